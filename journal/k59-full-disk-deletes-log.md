@@ -10,6 +10,9 @@
 - **The audit trail.** An error of the trail used to pause the log. With [the strict durable batch](k19-ports-on-slow-disks.md) that would refuse connections, so
   the log now grows instead and keeps the trail's records. If the disk is full too, a snapshot replaces that log. Its records are then in memory only,
   as they were while the log was paused. The trail first gets 16 MiB of the reserve for the records from before the disk filled.
+- **A regression of the first version,** found by an independent tester (a model). With `audit/` on full volumes of its own, a fetched state was never written, so two fetches or one recovery stopped new connections.
+  Such a snapshot is now written, and the files that it supersedes are *retained* until the trail works: a start loads them first, for their audit records. The records of the batches between the two
+  states are in memory only, as before, so `DurableBatchTest` exempts those while a state is retained. `DiskWriterTest.AFetchedStateIsWrittenAndTheOldLogRetainedWhileTheAuditTrailFails` shows it.
 - **Rejected.** Overwriting preallocated files in place would close the moment in which another program can take the space between the reserve and a
   file. But a reader would have to tell old contents from new, and it gains nothing on a copy-on-write file system.
 - **Tests.** `DiskErrorTest.TheSyncedLogSurvivesRetriesAndAFailedFinalSnapshot`, `DiskWriterTest.AFullDiskStaysCurrentWithinItsReserveThoughTheAuditTrailFails`,

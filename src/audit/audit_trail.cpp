@@ -56,9 +56,9 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
   if (position.batch <= cursor_.batch) return;
   const AuditTime time{header.wall_time_ms, static_cast<std::int64_t>(header.group_time_ms.get_value())};
   AuditSpan span{cursor_, position, time, time, 0, std::min(header.clock_error, ClockError::kUnbounded)};
-  if ((std::exchange(last_epoch_, header.position.epoch) != header.position.epoch ||
-       header.follows_outage()) &&
-      (header.clock_error != ClockError::kUnmeasured || is_after_downtime(time)))
+  const bool begins_epoch = std::exchange(last_epoch_, header.position.epoch) != header.position.epoch;
+  if (header.follows_outage() ||
+      (begins_epoch && (header.clock_error != ClockError::kUnmeasured || is_after_downtime(time))))
     span.flags = AuditSpan::kFollowsDowntime;
   if (header.follows_recovery()) span.flags |= AuditSpan::kFollowsRecovery;
   cursor_ = position;

@@ -27,9 +27,9 @@ void EmitController::set_read_barrier(std::optional<group::ReadBarrier> barrier)
                         is_replicated_ ? barrier->start_ns + limits_.get_usable_lease_ns() : kEndOfTimeNs);
 }
 
-void EmitController::set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) {
+void EmitController::set_durable_batch(BatchIndex batch) {
   EmitPermission::store(permission_.durable_batch_, batch);
-  synced_batch_ = newest_synced_batch;
+  durable_batch_ = batch;
 }
 
 void EmitController::release_batches(BatchIndex applied_batch) {
@@ -53,7 +53,7 @@ void EmitController::age_commits(MonotonicNs now_ns) {
 void EmitController::revoke_all() {
   FTNAT_ASSERT(permission_.get_writable_epoch() == 0);
   set_read_barrier(std::nullopt);
-  set_durable_batch(0, 0);
+  set_durable_batch(0);
   committed_batch_ = 0;
   delayed_commit_ = {};
   EmitPermission::store(permission_.released_batch_, 0);

@@ -4,7 +4,7 @@
 //   replication.enabled   wait_for_disk   A batch is released
 //   false                 false           at once
 //   true                  false           when it is committed
-//   either                true            when it is also on a disk
+//   either                true            when it is also durable
 #pragma once
 
 #include "config/config.h"
@@ -22,13 +22,13 @@ class EmitController {
   [[nodiscard]] const EmitPermission& get_permission() const { return permission_; }
   // The last released batch of the log.
   [[nodiscard]] BatchIndex get_released_batch() const {
-    return waits_for_disk_ ? std::min(committed_batch_, synced_batch_) : committed_batch_;
+    return waits_for_disk_ ? std::min(committed_batch_, durable_batch_) : committed_batch_;
   }
 
   // See group::StateHost for these six.
   void set_read_barrier(std::optional<group::ReadBarrier> barrier);
   void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
-  void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch);
+  void set_durable_batch(BatchIndex batch);
   void set_writable_epoch(Epoch epoch) { permission_.writable_epoch_ = epoch; }
   void set_log_overloaded(bool is_overloaded) {
     EmitPermission::store(permission_.is_log_overloaded_, is_overloaded);
@@ -50,7 +50,7 @@ class EmitController {
   const bool is_replicated_;
   const bool waits_for_disk_;
   BatchIndex committed_batch_ = 0;
-  BatchIndex synced_batch_ = 0;
+  BatchIndex durable_batch_ = 0;
   log::DelayedBatch delayed_commit_;
 };
 

@@ -1,6 +1,6 @@
 // The time by which the primary judges packets and stamps batches. It never steps back, and does not count an
 // outage: each epoch continues it from the last batch of the log, and within an epoch it stops at a limit
-// that only commits extend.
+// that only released batches extend.
 #pragma once
 
 #include <algorithm>

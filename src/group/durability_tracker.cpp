@@ -36,12 +36,7 @@ void DurabilityTracker::advance() {
   std::ranges::sort(synced_batches, std::greater());
   const BatchIndex stored_batch = synced_batches[context_.options.is_replicated ? kRequiredDiskCount - 1 : 0];
   const BatchIndex batch = std::min(std::max(durable_batch_, stored_batch), committed_batch);
-  const BatchIndex newest_batch =
-      std::min(std::max(newest_synced_batch_, synced_batches[0]), committed_batch);
-  if (batch == durable_batch_ && newest_batch == newest_synced_batch_) return;
-  durable_batch_ = batch;
-  newest_synced_batch_ = newest_batch;
-  context_.host.set_durable_batch(batch, newest_batch);
+  if (std::exchange(durable_batch_, batch) != batch) context_.host.set_durable_batch(batch);
 }
 
 std::string DurabilityTracker::explain_lagging_disks() const {

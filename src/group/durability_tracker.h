@@ -28,7 +28,6 @@ class DurabilityTracker {
   const Membership& membership_;
   std::array<LagDetector, kGroupSize> disk_lags_;  // Behind the commit index, by node.
   BatchIndex durable_batch_ = 0;
-  BatchIndex newest_synced_batch_ = 0;
 };
 
 }  // namespace ftnat::group

@@ -63,6 +63,10 @@ bool Member::Protocol::step(std::uint32_t max_wait_us) {
       *this, std::clamp<std::int64_t>(convert_to_whole_us(wait_ns + kMicrosecondNs - 1), 0, max_wait_us));
   context_.now_ns = context_.options.read_clock();
   context_.running_ns += std::min(context_.now_ns - previous_ns, kMaxStepIntervalNs);
+  if (context_.options.waits_for_disk) {
+    const BatchIndex synced_batch = context_.host.get_synced_batch();
+    if (std::exchange(synced_batch_, synced_batch) != synced_batch) context_.request_control_step();
+  }
   // Batches go first, since packets wait for them.
   bool has_worked = advance_log();
   if (context_.now_ns >= context_.control_timer_ns) {
@@ -311,6 +315,8 @@ void Member::Protocol::send_heartbeats() {
                  : context_.condition.is_replay_overloaded || context_.condition.is_dispatch_overloaded;
     heartbeat.state.health = context_.health;
     SentHeartbeat& sent = sent_heartbeats_[peer];
+    if (context_.options.waits_for_disk && heartbeat.synced_batch != sent.synced_batch)
+      sent.due_ns = std::min(sent.due_ns, sent.sent_ns + kMinHeartbeatIntervalNs);
     // The primary echoes a replica's read barrier at once, so it rarely needs a timer of its own.
     const bool owes_echo = primary_ && heartbeat.echo_sent_ns != sent.echo_sent_ns &&
                            membership_.get_heartbeat(peer).state.election_state != ElectionState::kPrimary;
@@ -321,7 +327,8 @@ void Member::Protocol::send_heartbeats() {
       send_heartbeat(peer, heartbeat);
       if (should_probe_link(peer)) context_.network.send_message(peer, get_object_bytes(kPadding), {});
       sent = {heartbeat.state, heartbeat.echo_sent_ns,
-              context_.now_ns + context_.heartbeat_interval_ns * (primary_ ? 3 : 2) / 2};
+              context_.now_ns + context_.heartbeat_interval_ns * (primary_ ? 3 : 2) / 2, context_.now_ns,
+              heartbeat.synced_batch};
     }
     context_.check_deadline(sent.due_ns);
   }

@@ -36,7 +36,7 @@ struct MemberOptions {
   std::uint32_t election_timeout_ms = 0;  // 0: it follows the measured delays.
   ForwardingLimits limits;
   std::uint32_t disk_sync_interval_ms = 0;  // A disk that lags by this long is not slow.
-  bool waits_for_disk = false;              // A replica whose disk fails cannot take over then.
+  bool waits_for_disk = false;              // Packets wait for each sync, so it is announced early.
   bool is_replicated = true;  // False: this node is the primary alone, and every sealed batch is committed.
   bool bootstrap = false;     // Starts a new group if all three nodes are empty.
   std::uint64_t nonce = 0;    // Random, and different at every start.

@@ -26,6 +26,8 @@ class Member::Protocol final : public PeerListener {
     Announcement state;
     MonotonicNs echo_sent_ns = 0;
     MonotonicNs due_ns = 0;
+    MonotonicNs sent_ns = 0;
+    BatchIndex synced_batch = 0;
   };
 
   bool step(std::uint32_t max_wait_us);
@@ -82,6 +84,7 @@ class Member::Protocol final : public PeerListener {
   SteeringHeartbeat steering_heartbeat_;                   // The last one sent.
   MonotonicNs steering_due_ns_ = 0;
   std::array<std::uint64_t, kGroupSize> heartbeat_sequences_{};
+  BatchIndex synced_batch_ = 0;  // As of the last step, with waits_for_disk.
   std::uint64_t takeover_count_ = 0;
 
   MonotonicNs stop_request_ns_ = kNeverNs;

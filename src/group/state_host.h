@@ -68,8 +68,7 @@ class StateHost {
   [[nodiscard]] virtual BatchIndex get_synced_batch() const = 0;
   // The current log is on two nodes' disks up to `batch`. Called in every role.
   // `batch` is committed, and falls only after fetch_state().
-  // newest_synced_batch is committed too, and is on at least one disk.
-  virtual void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) = 0;
+  virtual void set_durable_batch(BatchIndex batch) = 0;
 
   // The workers may emit for one read lease from the start of `barrier`. Empty: they must stop.
   virtual void set_read_barrier(std::optional<ReadBarrier> barrier) = 0;

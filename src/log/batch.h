@@ -28,7 +28,7 @@ enum class BatchKind : std::uint8_t {
 struct BatchHeader {
   // The first batch after a recovery: batches that were committed may be missing before it.
   static constexpr std::uint64_t kFollowsRecovery = 1;
-  // The group clock has stood still since the previous batch of the same epoch.
+  // Within an epoch: the wall time since the previous batch has passed, though the group clock stood still.
   static constexpr std::uint64_t kFollowsOutage = 0x80;
   static constexpr unsigned kBranchIdShift = 8;
 

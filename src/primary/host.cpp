@@ -27,7 +27,9 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
 
 bool Host::relay_messages() {
   emit_controller_.release_batches(get_applied_batch());
-  return relay_.relay_messages(emit_controller_.get_released_batch());
+  const BatchIndex released_batch = emit_controller_.get_released_batch();
+  if (std::exchange(released_batch_, released_batch) < released_batch) writer_.record_release();
+  return relay_.relay_messages(released_batch);
 }
 
 group::HostCondition Host::check_condition(MonotonicNs now_ns) {
@@ -61,14 +63,13 @@ bool Host::fetch_state(NodeIndex primary, LogPosition position) {
 }
 
 void Host::set_committed_batch(BatchIndex batch) {
-  writer_.record_commit();
   emit_controller_.set_committed_batch(batch);
   emit_controller_.release_batches(get_applied_batch());
   relay_.read_answers(batch);
   follower_.dispatcher.set_committed_batch(batch);
   follower_.replay.report_commit();
   // With wait_for_disk, packets wait for the dispatcher.
-  if (epoch_ != 0 && emit_controller_.get_released_batch() < batch) follower_.dispatcher.wake();
+  if (emit_controller_.get_released_batch() < batch) follower_.dispatcher.wake();
 }
 
 void Host::set_read_barrier(std::optional<group::ReadBarrier> barrier) {

@@ -38,9 +38,7 @@ class Host final : public group::StateHost {
   [[nodiscard]] BatchIndex get_synced_batch() const override {
     return disk_log_.is_paused() ? 0 : disk_log_.get_synced_batch(follower_.state.get_identity().log_id);
   }
-  void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override {
-    emit_controller_.set_durable_batch(batch, newest_synced_batch);
-  }
+  void set_durable_batch(BatchIndex batch) override { emit_controller_.set_durable_batch(batch); }
 
   void set_read_barrier(std::optional<group::ReadBarrier> barrier) override;
   void send_steering_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
@@ -81,7 +79,8 @@ class Host final : public group::StateHost {
   const audit::AuditSink* audit_sink_;
   datapath::RequestRelay relay_;
   StallDetector dispatcher_detector_;
-  Epoch epoch_ = 0;  // 0 unless this node is the primary.
+  BatchIndex released_batch_ = 0;  // As of the last relay_messages().
+  Epoch epoch_ = 0;                // 0 unless this node is the primary.
 };
 
 }  // namespace ftnat::primary

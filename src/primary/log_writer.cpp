@@ -94,15 +94,15 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
   if (!has_batch && !policy_batch_) return false;
   const peer::VotedTime time = open_batch_time_.choose_stamp(wall_clock_, now_ns);
   const bool follows_recovery = is_recovery_ && end_.position.epoch != epoch_;
-  const MonotonicNs clock_offset_ns = group_clock_.get_time_ns(now_ns) - now_ns;
+  const OutageMarker::Sample clocks{epoch_, now_ns, group_clock_.get_time_ns(now_ns),
+                                    open_batch_time_.stamps_early() ? wall_clock_.get_time(now_ns) : time};
   log::BatchHeader header{
       .clock_error = time.error,
       .position = {epoch_, 0},
       .group_time_ms = group_clock_.get_time(now_ns),
       .wall_time_ms = time.wall_ms,
       .flags = log::make_batch_flags(log_.get_branch_id(), follows_recovery, time.wall_ms)};
-  if (end_.position.epoch == epoch_ && clock_offset_ns != last_clock_offset_ns_)
-    header.flags |= log::BatchHeader::kFollowsOutage;
+  if (outage_marker_.follows_outage(clocks)) header.flags |= log::BatchHeader::kFollowsOutage;
   if (has_batch) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
@@ -114,11 +114,11 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
   open_batch_time_.finish_batch();
   end_ = {log_.get_position(), header.group_time_ms};
   last_batch_ns_ = now_ns;
-  last_clock_offset_ns_ = clock_offset_ns;
+  outage_marker_.finish_batch(clocks);
   return true;
 }
 
-void LogWriter::record_commit() {
+void LogWriter::record_release() {
   if (open_epoch_ != 0) group_clock_.extend_limit(clock_.get_monotonic_ns(), read_lease_ns_);
 }
 

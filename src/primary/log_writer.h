@@ -9,6 +9,7 @@
 #include "nat/translate/executor.h"
 #include "peer/clock_exchange.h"
 #include "primary/open_batch_time.h"
+#include "primary/outage_marker.h"
 #include "transfer/log_follower.h"
 
 namespace ftnat::primary {
@@ -33,9 +34,9 @@ class LogWriter {
   // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose
   // replay needs the staged rules unchanged.
   void mark_epoch_committed();
-  // The commit index has advanced. Without a commit, no packet can refresh a connection and the leases end,
-  // so the group clock runs for only about one read lease after each call.
-  void record_commit();
+  // A batch has been released. Until the next one is, no packet that refreshes a connection can leave, so the
+  // group clock runs for only about one read lease after each call.
+  void record_release();
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
   // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated,
@@ -111,7 +112,7 @@ class LogWriter {
   BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
   recovery::StatePosition end_ GUARDED_BY(seal_mutex_);
   MonotonicNs last_batch_ns_ GUARDED_BY(seal_mutex_) = 0;
-  MonotonicNs last_clock_offset_ns_ GUARDED_BY(seal_mutex_) = 0;  // Of the group clock, at the last batch.
+  OutageMarker outage_marker_ GUARDED_BY(seal_mutex_);
   std::atomic<bool> needs_batch_{false};  // Even an empty one. Written under seal_mutex_.
 };
 

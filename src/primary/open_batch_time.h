@@ -15,6 +15,8 @@ class OpenBatchTime {
   explicit OpenBatchTime(const config::ReplicationConfig& config)
       : emits_before_seal_(!config.enabled && !config.wait_for_disk) {}
 
+  [[nodiscard]] bool stamps_early() const { return emits_before_seal_; }
+
   void mark_streams_empty(const peer::ClockExchange& clock, MonotonicNs now_ns) {
     if (emits_before_seal_) empty_time_ = {now_ns, clock.get_time(now_ns)};
     seal_time_.reset();

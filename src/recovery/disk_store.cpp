@@ -3,6 +3,7 @@
 #include "base/copy_bytes.h"
 #include "base/errors.h"
 #include "base/logging.h"
+#include "recovery/retained_state.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -62,7 +63,6 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   loaded_committed_position_ =
       result.end.position == chain_end_.position ? chain_end_.committed_position : result.end.position;
   synced_batch_ = result.end.position.batch;
-  has_snapshot_ = result.end.position.batch != 0;
   return result.end;
 }
 
@@ -184,6 +184,7 @@ void DiskStore::abandon_snapshot() {
 void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) {
   FTNAT_ASSERT(snapshot_file_ != nullptr && info.base_batch <= info.position.batch);
   std::exchange(snapshot_file_, nullptr)->sync();
+  const bool retains_files = has_retained_state();
   auto lock = acquire_lock();
   const StoredFile snapshot = create_name(log_id, false);
   // A rename that fails may have happened, and load() would not get past that file to another increment.
@@ -202,13 +203,13 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   chain_log_id_ = log_id;
   update_synced_batch();
   chain_end_ = info;
-  has_snapshot_ = true;
   if (is_full) full_bytes_ = snapshot_bytes_;
   largest_snapshot_bytes_ = std::max(is_full ? 0 : largest_snapshot_bytes_, snapshot_bytes_);
   increment_bytes_ = is_full ? 0 : increment_bytes_ + snapshot_bytes_;
   increment_count_ = is_full ? 0 : increment_count_ + 1;
   sync_log_file();
   log_file_.reset();
+  if (retains_files) return;
   remove_files_if(lock, [&](const StoredFile& file) {
     if (!file.is_log) return is_full && file.sequence < snapshot.sequence;
     // A log of another log ID that began during the snapshot is the newer of the two.
@@ -228,6 +229,33 @@ void DiskStore::remove_files_if(std::unique_lock<std::mutex>& lock,
   lock = acquire_lock();
   std::erase_if(stored_files_,
                 [&](const StoredFile& file) { return std::ranges::count(names, file.name) != 0; });
+}
+
+std::vector<std::string> DiskStore::list_retention_markers() const {
+  std::vector<std::string> names = files_.list_files();
+  std::erase_if(names, [](const std::string& name) { return !parse_retention_marker(name); });
+  std::ranges::sort(names, {}, parse_retention_marker);
+  return names;
+}
+
+void DiskStore::retain_state() {
+  auto lock = acquire_lock();
+  const std::string name = fmt::format("{}{}", kRetentionMarkerPrefix, next_sequence_);
+  lock.unlock();
+  // After a snapshot that failed, the cursor may already be that snapshot's.
+  if (std::ranges::count(files_.list_files(), name) == 0) write_chunk_file(files_, name, load_audit_cursor());
+}
+
+void DiskStore::release_retained_states() {
+  if (const auto names = list_retention_markers(); !names.empty()) files_.remove_files(names);
+}
+
+void DiskStore::visit_retained_states(const std::function<void(DiskStore&)>& visit) {
+  for (const std::string& name : list_retention_markers()) {
+    RetainedStateView view(files_, name, parse_retention_marker(name).value_or(0));
+    DiskStore store(view);
+    visit(store);
+  }
 }
 
 void DiskStore::save_clean_stop(Bytes contents) { write_chunk_file(files_, kCleanStopName, contents); }

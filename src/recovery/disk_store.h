@@ -32,11 +32,9 @@ class DiskStore {
   void sync_log();
 
   // These queries take no lock, so they do not wait for the disk.
-  // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only when a snapshot
-  // finds that files have disappeared.
+  // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only with
+  // forget_missing_files().
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const;
-  // Whether load() would find a state.
-  [[nodiscard]] bool has_snapshot() const { return has_snapshot_; }
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
   [[nodiscard]] bool has_log_gap() const { return get_gap_end_batch() != 0; }
   // The earliest cut of such a snapshot, or 0.
@@ -44,6 +42,8 @@ class DiskStore {
 
   // See FileSystem::reserve_space.
   ReserveStatus reserve_space(std::uint64_t size_bytes) { return files_.reserve_space(size_bytes); }
+  // If a snapshot or a log has disappeared, nothing counts as synced until the next full snapshot.
+  void forget_missing_files();
   // Throws unless a file can be written and synced. Abandons any unfinished snapshot.
   void probe_disk();
 
@@ -54,9 +54,17 @@ class DiskStore {
   // Abandons any unfinished snapshot.
   void begin_snapshot();
   void append_snapshot_chunk(Bytes chunk);
-  // Call it once the cut is committed. Removes the files that the snapshot supersedes.
+  // Call it once the cut is committed. Removes the files that the snapshot supersedes, unless a state is
+  // retained.
   void finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info);
   void abandon_snapshot();
+
+  // See recovery/retained_state.h. Call the first before save_audit_cursor() and finish_snapshot().
+  void retain_state();
+  void release_retained_states();
+  [[nodiscard]] bool has_retained_state() const { return !list_retention_markers().empty(); }
+  // Calls visit() with a store that loads each of them, the oldest first.
+  void visit_retained_states(const std::function<void(DiskStore&)>& visit);
 
   void save_clean_stop(Bytes contents);
   // Removes what save_clean_stop() stored, durably, and returns it. Empty if it is corrupt or unreadable, or
@@ -80,8 +88,9 @@ class DiskStore {
   };
 
   [[nodiscard]] std::unique_lock<std::mutex> acquire_lock() const;
+  // In the order of their sequences.
+  [[nodiscard]] std::vector<std::string> list_retention_markers() const;
   void update_synced_batch();
-  void forget_missing_files();
   void sync_log_file();
   StoredFile create_name(std::uint64_t log_id, bool is_log);
   // Releases `lock` during the I/O.
@@ -104,7 +113,6 @@ class DiskStore {
   std::atomic<std::uint64_t> chain_log_id_{0};  // Of the snapshots that load() would use; 0 while it changes.
   std::atomic<BatchIndex> synced_batch_{0};
   std::atomic<BatchIndex> gap_end_batch_{0};
-  std::atomic<bool> has_snapshot_{false};
 
   // Owned by the thread that writes snapshots.
   std::unique_ptr<OutputFile> snapshot_file_;

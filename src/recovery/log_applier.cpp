@@ -79,6 +79,7 @@ bool LogApplier::apply_policy_batch(log::BatchView batch) {
   if (!policy) return false;
   try {
     nat::check_policy_conflicts(state_, *policy);
+    state_.pool.vacate_generation(*policy);
     state_.install_policy(policy);
     return true;
   } catch (const InputError&) {

@@ -14,6 +14,9 @@ constexpr MonotonicNs kMinRetryDelayNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kMaxRetryDelayNs = 5 * kSecondNs;
 constexpr MonotonicNs kHangingWriteNs = 5 * kSecondNs;
 constexpr MonotonicNs kAuditFlushTimeoutNs = 30 * kSecondNs;
+// New connections may be waiting for a snapshot that repairs the log.
+constexpr MonotonicNs kRepairAuditFlushTimeoutNs = kSecondNs;
+constexpr MonotonicNs kFileCheckIntervalNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kReserveUpdateIntervalNs = 100 * kMillisecondNs;
 // The reserve has this much, and twice the size of a snapshot: once for the next snapshot, and once for the
 // log that arrives meanwhile and for the growth of the state.
@@ -24,10 +27,9 @@ constexpr std::uint64_t kSnapshotBytesPerConnection = 64;
 constexpr std::uint64_t kMaxExcessLogBytes = std::uint64_t{8} << 30;
 
 // The state directory may still work, so this error does not pause the log.
-class AuditFlushError : public std::system_error {
+class AuditFlushError : public std::runtime_error {
  public:
-  AuditFlushError()
-      : std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail") {}
+  AuditFlushError() : std::runtime_error("cannot write the audit trail; the node's log has the cause") {}
 };
 
 }  // namespace
@@ -115,6 +117,10 @@ bool DiskWriter::start_attempt(MonotonicNs now_ns) {
   } else if (is_snapshot_due(now_ns)) {
     phase_ = Phase::kFlushingAudit;
     if (!has_audit_error_ || !needs_audit_flush()) start_snapshot();
+  } else if (now_ns >= next_file_check_ns_) {
+    // The open log still syncs after its directory was emptied or replaced.
+    next_file_check_ns_ = now_ns + kFileCheckIntervalNs;
+    store_.forget_missing_files();
   }
   return true;
 }
@@ -156,13 +162,14 @@ bool DiskWriter::is_log_too_long() const {
                                : has_audit_error_ && log_bytes >= 4 * snapshot_bytes + kMaxExcessLogBytes;
 }
 
-// A failing audit trail must not cost the connections too. So a snapshot does without the flush at a clean
-// stop, if there is no room to keep the log, and if it is the first, before which a restart reads no log. The
-// trail still has the records in memory, and marks a gap if it loses them.
+// A failing audit trail must not cost the connections too. So it postpones only a snapshot that the disk can
+// do without.
 bool DiskWriter::needs_audit_flush() const {
-  return !is_final_ && store_.has_snapshot() && !is_log_too_long() &&
-         !(reserve_.is_disk_full && (log_.is_paused() || needs_repair()));
+  return !is_final_ && !is_log_too_long() && !log_.is_paused() && !needs_repair();
 }
+
+// Otherwise the trail has the records only in memory, and marks a gap if it loses them.
+bool DiskWriter::can_retain_log() const { return !reserve_.is_disk_full && !is_log_too_long(); }
 
 void DiskWriter::probe_disk() {
   store_.probe_disk();
@@ -191,8 +198,10 @@ bool DiskWriter::is_snapshot_due(MonotonicNs now_ns) const {
   if (state_.get_status() != group::StateStatus::kReady || dispatcher_.get_committed_batch() == 0 ||
       state_.get_applied_batch() == 0)
     return false;
+  // The snapshot after an audit error waits for the trail, and then removes the retained files.
+  const bool is_early = is_log_too_long() || (has_audit_error_ && can_retain_log());
   return (needs_repair() && state_.get_applied_batch() >= get_required_batch()) ||
-         now_ns - get_last_snapshot_ns() >= (is_log_too_long() ? kMinRetryDelayNs : snapshot_interval_ns_);
+         now_ns - get_last_snapshot_ns() >= (is_early ? kMinRetryDelayNs : snapshot_interval_ns_);
 }
 
 bool DiskWriter::needs_repair() const {
@@ -200,9 +209,10 @@ bool DiskWriter::needs_repair() const {
 }
 
 void DiskWriter::start_snapshot() {
-  const auto get_base = [this](const replica::StateIdentity& identity) {
-    // Only a full snapshot frees the space of the earlier ones.
-    return reserve_.is_disk_full ? 0 : store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
+  // Only a full snapshot frees the space of the earlier ones.
+  const bool is_full = reserve_.is_disk_full || store_.has_retained_state();
+  const auto get_base = [this, is_full](const replica::StateIdentity& identity) {
+    return is_full ? 0 : store_.get_snapshot_base(identity.log_id, identity.slot_layout_id);
   };
   snapshot_log_bytes_ = log_.get_total_bytes();
   phase_ = Phase::kScanning;
@@ -267,6 +277,11 @@ bool DiskWriter::finish_snapshot(MonotonicNs now_ns) {
 }
 
 void DiskWriter::publish_snapshot() {
+  if (has_audit_error_ && can_retain_log()) {
+    store_.retain_state();
+  } else {
+    store_.release_retained_states();
+  }
   if (audit_cursor_ != nullptr) store_.save_audit_cursor(audit_cursor_->encode_state());
   store_.finish_snapshot(snapshot_log_id_, snapshot_info_);
 }
@@ -281,8 +296,11 @@ void DiskWriter::check_log_id() const {
 bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
   if (audit_sink_ == nullptr) return true;
   const std::uint64_t error_count = audit_sink_->get_statistics().write_error_count.get();
-  if (!audit_flush_)
-    audit_flush_ = AuditFlush{audit_sink_->request_flush(), error_count, now_ns + kAuditFlushTimeoutNs};
+  if (!audit_flush_) {
+    const bool is_urgent = !is_final_ && !needs_audit_flush() && can_retain_log();
+    audit_flush_ = AuditFlush{audit_sink_->request_flush(), error_count,
+                              now_ns + (is_urgent ? kRepairAuditFlushTimeoutNs : kAuditFlushTimeoutNs)};
+  }
   if (audit_sink_->is_flushed(audit_flush_->ticket)) {
     audit_flush_.reset();
     has_audit_error_ = false;
@@ -292,7 +310,7 @@ bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
   audit_flush_.reset();
   has_audit_error_ = true;
   if (needs_audit_flush()) throw AuditFlushError();
-  log_error("cannot write the audit trail; its newest records are in memory only");
+  if (!can_retain_log()) log_error("cannot write the audit trail; its newest records are in memory only");
   return true;
 }
 
@@ -308,7 +326,7 @@ void DiskWriter::schedule_retry() {
                    std::clamp(attempt_bytes_ * kRetryDelayPerByteNs, kMinRetryDelayNs, kMaxRetryDelayNs);
 }
 
-void DiskWriter::report_error(const std::system_error& error) {
+void DiskWriter::report_error(const std::runtime_error& error) {
   if (get_error() != error.what()) log_error("{}", error.what());
   set_error(error.what());
 }

@@ -11,8 +11,8 @@
 //
 // A restart restores audit records from the log, so a snapshot replaces the log only once the audit trail has
 // synced its records: kFlushingAudit, kResumingLog and kFinishing each wait for a flush first. While the
-// trail fails, the log grows instead, and each snapshot starts with kFlushingAudit. See needs_audit_flush()
-// for the exceptions.
+// trail fails, the log grows instead, and each snapshot starts with kFlushingAudit. One that cannot wait
+// retains the old files (recovery/retained_state.h), unless there is no room for them.
 #pragma once
 
 #include <deque>
@@ -88,6 +88,7 @@ class DiskWriter final : public Task {
   // Whether the log has used its share of the disk, so that it can continue only after a snapshot.
   [[nodiscard]] bool is_log_too_long() const;
   [[nodiscard]] bool needs_audit_flush() const;
+  [[nodiscard]] bool can_retain_log() const;
   [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const;
   void update_reserve(MonotonicNs now_ns);
   void probe_disk();
@@ -95,11 +96,11 @@ class DiskWriter final : public Task {
   // Throws SnapshotError if the node has left the log of the unfinished snapshot.
   void check_log_id() const;
   // Requests a flush unless one is pending, and returns whether it has completed. If the audit trail cannot
-  // be written, it throws std::system_error if needs_audit_flush(), and otherwise returns true.
+  // be written, it throws std::runtime_error if needs_audit_flush(), and otherwise returns true.
   bool poll_audit_flush(MonotonicNs now_ns);
   void abandon_attempt();
   void schedule_retry();
-  void report_error(const std::system_error& error);
+  void report_error(const std::runtime_error& error);
   void handle_error(const std::system_error& error);
   void set_error(std::string error);
 
@@ -124,6 +125,7 @@ class DiskWriter final : public Task {
   bool has_audit_error_ = false;     // The last flush failed.
   recovery::ReserveStatus reserve_;
   MonotonicNs next_reserve_update_ns_ = 0;
+  MonotonicNs next_file_check_ns_ = 0;
   // DiskLogWriter::get_total_bytes() at the start of the last finished snapshot.
   std::uint64_t superseded_log_bytes_ = 0;
 

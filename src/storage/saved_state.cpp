@@ -10,6 +10,16 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
                                          const recovery::ReplayOptions& options,
                                          const std::function<bool()>& can_fetch_state,
                                          std::uint16_t format_version) {
+  // Only for the audit records of their logs.
+  store.visit_retained_states([&](recovery::DiskStore& retained) {
+    try {
+      load_saved_state(
+          retained, rows, log, recorder, options, [] { return false; }, format_version);
+    } catch (const std::runtime_error& error) {
+      log_warning("ignoring a retained state: {}", error.what());
+    }
+    rows.clear();
+  });
   bool has_started = false;
   const auto start_at_snapshot = [&](LogPosition position) {
     if (std::exchange(has_started, true)) return;

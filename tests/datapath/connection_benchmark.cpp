@@ -56,7 +56,7 @@ class ConnectionLoad {
     nat::append_policy(primary_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
     node_.commit_batches(1);
     node_.controller.set_writable_epoch(3);
-    node_.controller.set_durable_batch(kMaxBatchIndex, 0);
+    node_.controller.set_durable_batch(kMaxBatchIndex);
   }
 
   // Returns the nanoseconds of the primary and of replay.

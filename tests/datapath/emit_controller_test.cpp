@@ -58,7 +58,7 @@ TEST_F(EmitControllerTest, ReleasesOnlyWhatCommitsInItsOwnEpoch) {
 TEST_F(EmitControllerTest, WithWaitForDiskABatchMustBeCommittedAndSynced) {
   EmitController controller({.wait_for_disk = true}, limits_, log_);
   const auto release_after_sync = [&](BatchIndex synced_batch) {
-    controller.set_durable_batch(0, synced_batch);
+    controller.set_durable_batch(synced_batch);
     controller.release_batches(20);
     return controller.get_permission().get_released_batch(3);
   };

@@ -25,7 +25,7 @@ class FragmentExchangeTest : public testing::Test {
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
     nodes_[0].controller.set_writable_epoch(3);
-    nodes_[0].controller.set_durable_batch(kMaxBatchIndex, 0);
+    nodes_[0].controller.set_durable_batch(kMaxBatchIndex);
     run_nodes();
     for (std::uint32_t subscriber = 0; subscriber < externals_.size(); ++subscriber) {
       for (const Endpoint server : {kServer, kOtherServer}) {

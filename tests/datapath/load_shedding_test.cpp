@@ -112,7 +112,7 @@ class LoadShedding : public testing::Test {
                        nat::encode_policy(policy->get_data()));
     node_.commit_batches(1);
     node_.controller.set_writable_epoch(3);
-    node_.controller.set_durable_batch(kMaxBatchIndex, 0);
+    node_.controller.set_durable_batch(kMaxBatchIndex);
     node_.run_step();
     for (std::uint32_t index = 0; index < kQuietSubscriberCount; ++index)
       port_.add_arrival({build_frame({.source = {{kInsideBase + index}, 1000}, .destination = kServer})});

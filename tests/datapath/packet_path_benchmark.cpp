@@ -34,7 +34,7 @@ class Fixture {
     nat::append_policy(state, sequencer_, log, header_, policy, nat::encode_policy(policy->get_data()));
     node_.commit_batches(1);
     node_.controller.set_writable_epoch(3);
-    node_.controller.set_durable_batch(kMaxBatchIndex, 0);
+    node_.controller.set_durable_batch(kMaxBatchIndex);
     node_.renew_lease();
     node_.run_until_idle();
   }

@@ -31,7 +31,7 @@ class RequestTest : public testing::TestWithParam<std::uint64_t> {
     for (NodeIndex index = 0; index < kGroupSize; ++index) {
       nodes_.emplace_back(new test::WorkerNode{index, state_, sequencer_, log_, ports_[index], clock_,
                                                std::mt19937_64(random_()), config});
-      nodes_[index]->controller.set_durable_batch(kMaxBatchIndex, 0);
+      nodes_[index]->controller.set_durable_batch(kMaxBatchIndex);
       nodes_[index]->renew_lease();
       nodes_[index]->run_step();
     }

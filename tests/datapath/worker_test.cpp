@@ -22,7 +22,7 @@ class WorkerTest : public testing::TestWithParam<config::OutputCommit> {
     nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
     node_.commit_batches(1);
     node_.controller.set_writable_epoch(3);
-    node_.controller.set_durable_batch(kMaxBatchIndex, 0);
+    node_.controller.set_durable_batch(kMaxBatchIndex);
     advance_time(0);
     add_packet(1000);
   }
@@ -148,7 +148,7 @@ TEST_P(WorkerTest, DoesNotTransmitIfTheLeaseEndsDuringAStep) {
 
 TEST_P(WorkerTest, PacketsThatWaitForTheDisksLeaveHalfOfTheHoldQueue) {
   const std::size_t capacity = queue_.get_buffer_count() / 2;
-  node_.controller.set_durable_batch(0, 0);
+  node_.controller.set_durable_batch(0);
   for (std::uint32_t count = 2; count <= capacity / 2; ++count) {
     const std::uint32_t host = count % 256;  // None is a heavy source.
     queue_.add_input({test::build_frame(
@@ -239,12 +239,12 @@ TEST_P(WorkerTest, BoundsTheHeldFrames) {
 }
 
 TEST_P(WorkerTest, AFrameWaitsUntilItsPortIsOnTheDisks) {
-  node_.controller.set_durable_batch(0, 0);
+  node_.controller.set_durable_batch(0);
   node_.run_until_idle();
   commit_answers();
   node_.run_until_idle();
   EXPECT_TRUE(queue_.get_output().empty());
-  node_.controller.set_durable_batch(log_.get_last_batch(), 0);
+  node_.controller.set_durable_batch(log_.get_last_batch());
   node_.run_until_idle();
   commit_answers();
   node_.run_until_idle();

@@ -58,9 +58,7 @@ class Environment final : public group::PeerNetwork, public test::IdleHost {
     log.release_batches(batch);
   }
   [[nodiscard]] BatchIndex get_synced_batch() const override { return log.get_evictable_batch(); }
-  void set_durable_batch(BatchIndex batch, BatchIndex) override {
-    FTNAT_ASSERT(batch <= log.get_last_batch());
-  }
+  void set_durable_batch(BatchIndex batch) override { FTNAT_ASSERT(batch <= log.get_last_batch()); }
   void start_primary(Epoch epoch, bool, const log::History&) override { epoch_ = epoch; }
   bool seal_batch(bool) override {
     return log.append(

@@ -70,7 +70,7 @@ void fuzz_requests(SharedLog& shared, Bytes input) {
   MemoryPort port;
   test::WorkerNode node = shared.create_node(0, port);
   node.controller.set_writable_epoch(kHeader.position.epoch);
-  node.controller.set_durable_batch(kMaxBatchIndex, 0);
+  node.controller.set_durable_batch(kMaxBatchIndex);
   shared.seal_batch();
   node.commit_batches(shared.log.get_last_batch());
   datapath::MessageQueue messages;

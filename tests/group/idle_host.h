@@ -15,7 +15,7 @@ struct IdleHost : group::StateHost {
   void set_committed_batch(BatchIndex) override {}
   [[nodiscard]] BatchIndex get_applied_batch() const override { return 0; }
   [[nodiscard]] BatchIndex get_synced_batch() const override { return 0; }
-  void set_durable_batch(BatchIndex, BatchIndex) override {}
+  void set_durable_batch(BatchIndex) override {}
   void set_read_barrier(std::optional<group::ReadBarrier>) override {}
   void send_steering_heartbeat(const SteeringHeartbeat&, MonotonicNs) override {}
   [[nodiscard]] Epoch get_fence_epoch() const override { return 0; }

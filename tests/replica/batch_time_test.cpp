@@ -22,5 +22,23 @@ TEST(BatchTimeTest, WithoutReplicationABatchIsNotStampedAfterItsFirstPacket) {
   }
 }
 
+TEST(BatchTimeTest, TheBatchWhoseStampJumpsAfterAPauseFollowsAnOutage) {
+  LogNode node(config::Standby::kHot, std::size_t{4} << 20, /*is_replicated=*/false);
+  node.open_epoch(1);
+  std::uint16_t source_port = 1000;
+  const auto seal_after = [&](std::int64_t delay_ms) {
+    node.send_packet(++source_port);
+    node.clock.now_ns += convert_ms_to_ns(delay_ms);
+    EXPECT_TRUE(node.writer.seal_batch());
+    node.commit_log();
+    return node.log.get_batch(node.log.get_last_batch()).get_header();
+  };
+  const log::BatchHeader paused = seal_after(3000);
+  const log::BatchHeader next = seal_after(1);
+  EXPECT_EQ(next.wall_time_ms - paused.wall_time_ms, 3000);
+  EXPECT_TRUE(next.follows_outage());
+  EXPECT_FALSE(seal_after(1).follows_outage());
+}
+
 }  // namespace
 }  // namespace ftnat::replica

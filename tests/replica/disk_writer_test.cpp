@@ -153,6 +153,14 @@ TEST_F(DiskWriterTest, TheLogContinuesAndIsKeptWhileOnlyTheAuditTrailFails) {
   EXPECT_TRUE(run_until([&] { return get_error().empty(); }));
 }
 
+TEST_F(DiskWriterTest, AnEmptiedDirectoryGetsANewSnapshotAtOnce) {
+  start_replica(config::Standby::kHot, kHourS);
+  check_new_batch_is_durable();
+  replica_->disk.remove_files(replica_->disk.list_files());
+  EXPECT_TRUE(run_until([&] { return replica_->get_synced_batch() == 0; }));
+  check_new_batch_is_durable();
+}
+
 TEST_F(DiskWriterTest, ACleanStopThatCannotBeRemovedIsIgnored) {
   start_replica(config::Standby::kHot, kHourS);
   replica_->store.save_clean_stop(std::array<std::uint8_t, 3>{1, 2, 3});
@@ -270,16 +278,44 @@ TEST_F(DiskWriterTest, ASnapshotCompletesIfTheWritersOutrunTheDisk) {
   check_new_batch_is_durable();
 }
 
+TEST_F(DiskWriterTest, AFetchedStateIsWrittenAndTheOldLogRetainedWhileTheAuditTrailFails) {
+  start_replica(config::Standby::kHot, kHourS);
+  for (int round = 0; round < 2; ++round) check_new_batch_is_durable();
+  const auto list_retained_batches = [&] {
+    std::vector<BatchIndex> batches;
+    replica_->store.visit_retained_states([&](recovery::DiskStore& retained) {
+      nat::NatState state(SampleHistory::get_layout(), 1);
+      batches.push_back(retained.load(state).position.batch);
+    });
+    return batches;
+  };
+  audit_sink_.is_failing = true;
+  std::vector<BatchIndex> expected_batches;
+  for (int round = 0; round < 2; ++round) {
+    expected_batches.push_back(replica_->get_synced_batch());
+    replica_->fetch_state();
+    check_new_batch_is_durable();
+  }
+  EXPECT_EQ(list_retained_batches(), expected_batches);
+  EXPECT_TRUE(run_until([&] { return !get_error().empty(); }));
+  audit_sink_.is_failing = false;
+  EXPECT_TRUE(run_until([&] { return get_error().empty(); }));
+  EXPECT_THAT(list_retained_batches(), testing::IsEmpty());
+  EXPECT_EQ(recovery::list_state_files(replica_->disk).size(), 1);
+}
+
 TEST_F(DiskWriterTest, ASnapshotWaitsForTheAuditTrailFor30Seconds) {
   start_replica(config::Standby::kHot, kHourS);
   check_new_batch_is_durable();
+  const MonotonicNs snapshot_ns = replica_->writer.get_last_snapshot_ns();
   audit_sink_.is_blocked = true;
-  replica_->fetch_state();
+  replica_->append_batch();
+  runner_.now_ns += convert_s_to_ns(kHourS);
   runner_.run_for(29'900);
   EXPECT_EQ(get_error(), "");
   runner_.run_for(200);
   EXPECT_THAT(get_error(), HasSubstr("cannot write the audit trail"));
-  EXPECT_EQ(replica_->get_synced_batch(), 0);
+  EXPECT_EQ(replica_->writer.get_last_snapshot_ns(), snapshot_ns);
   audit_sink_.is_blocked = false;
   EXPECT_TRUE(runner_.run_until([&] { return get_error().empty(); }, 5100));
   check_new_batch_is_durable();

@@ -110,6 +110,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
   }
 
   std::vector<PowerLoss> power_losses_;
+  RecordSet required_records_;
   std::mutex recording_mutex_;
   bool is_recording_ = true;
   SystemClock clock_;
@@ -143,18 +144,25 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
         {replica_->disk.create_crash_image(), std::move(records), std::max(highest_batch, durable_batch)});
   }
 
-  // A restart adds the records of the batches that it replays to the trail.
-  static void check_restart(PowerLoss& power_loss, const RecordSet& expected_records) {
+  // A restart adds the records of the batches that it replays to the trail. While a state is retained, the
+  // records of a gap in the log have never been on the disk. Any that an earlier restart had must remain.
+  void check_restart(PowerLoss& power_loss, const RecordSet& expected_records) {
     simulation::MemoryDisk disk(power_loss.image, [](bool) {});
     nat::NatState state(SampleHistory::get_layout(), 1);
     const auto visit_batch = [&](LogPosition, log::BatchView batch) {
       add_records(power_loss.audit_records, batch);
     };
+    recovery::DiskStore(disk).visit_retained_states([&](recovery::DiskStore& retained) {
+      retained.load(state, {}, visit_batch);
+      state.clear();
+    });
     ASSERT_GE(recovery::DiskStore(disk).load(state, {}, visit_batch).position.batch,
               power_loss.highest_durable_batch);
+    const bool has_retained_state = recovery::DiskStore(disk).has_retained_state();
     for (const auto& record : expected_records) {
-      ASSERT_TRUE(std::get<0>(record) > power_loss.highest_durable_batch ||
-                  power_loss.audit_records.contains(record))
+      if (std::get<0>(record) > power_loss.highest_durable_batch) continue;
+      if (!has_retained_state || power_loss.audit_records.contains(record)) required_records_.insert(record);
+      ASSERT_EQ(power_loss.audit_records.contains(record), required_records_.contains(record))
           << "a record of batch " << std::get<0>(record) << " is lost; the durable batch was "
           << power_loss.highest_durable_batch;
     }

@@ -83,9 +83,9 @@ struct LogNode {
   }
   // Also makes it durable.
   void commit_log() {
-    writer.record_commit();
+    writer.record_release();
     follower.dispatcher.set_committed_batch(log.get_last_batch());
-    emit_controller.set_durable_batch(log.get_last_batch(), log.get_last_batch());
+    emit_controller.set_durable_batch(log.get_last_batch());
   }
 
   void start_epoch(Epoch epoch) { writer.start(epoch, false); }

@@ -97,6 +97,21 @@ TEST_F(DurabilityTest, AReloadWithOneWorkingDiskTakesEffectAndFails) {
     EXPECT_EQ(get_process(node).get_components().state.get_policy().get_settings(), create_nat_settings(1));
 }
 
+// The LogChecker throws if the recovery loses a batch on which an emitted packet depends.
+TEST_F(DurabilityTest, WaitForDiskSurvivesARecoveryWithoutTheFastestDisk) {
+  start_group({.log_bytes = 1 << 20, .waits_for_disk = true});
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_disk(kSecondNs);
+  run_ms(100);
+  get_process(0).crash();
+  for (const NodeIndex node : {1, 2}) restart_node(node);
+  run_rounds(4);
+  RunResult result;
+  ASSERT_EQ(request_recovery(world_, get_process(1), result, Loss::kUnusedBatches), std::nullopt);
+  const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
+  EXPECT_TRUE(
+      world_.run_until([&] { return world_.packet_checker.get_emitted_count() > emitted_count; }, kSecondNs));
+}
+
 TEST_F(DurabilityTest, AStalledLogWriterOfThePrimaryDoesNotStopServiceWithWaitForDisk) {
   start_group({.log_bytes = 1 << 20, .waits_for_disk = true});
   ServiceChecker checker(world_);
@@ -163,7 +178,7 @@ TEST_F(DurabilityTest, WaitsForTheSecondSurvivorsDiskAfterACrash) {
   get_process(2).stall_disk(2000 * kMillisecondNs);
   run_ms(600);
   get_process(0).crash();
-  ASSERT_TRUE(world_.run_until([&] { return !get_status(1).peers[0].is_reachable; }, 2 * kRoundNs));
+  ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 2 * kRoundNs));
   const BatchIndex durable_batch = get_host(1).get_durable_batch();
   run_ms(1300);
   EXPECT_EQ(get_host(1).get_durable_batch(), durable_batch);

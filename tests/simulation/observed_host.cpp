@@ -152,11 +152,11 @@ void ObservedHost::set_committed_batch(BatchIndex batch) {
   host_.set_committed_batch(batch);
 }
 
-void ObservedHost::set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) {
-  if (std::max(batch, newest_synced_batch) > committed_batch_ || batch < durable_batch_)
+void ObservedHost::set_durable_batch(BatchIndex batch) {
+  if (batch > committed_batch_ || batch < durable_batch_)
     throw Violation(fmt::format("the durable batch goes from {} to {}", durable_batch_, batch));
   durable_batch_ = batch;
-  host_.set_durable_batch(batch, newest_synced_batch);
+  host_.set_durable_batch(batch);
 }
 
 void ObservedHost::delay_cold_replay() {

@@ -39,7 +39,7 @@ class ObservedHost final : public group::StateHost {
   [[nodiscard]] group::HostBacklog get_backlog() const override;
   bool fetch_state(NodeIndex primary, LogPosition position) override;
   void set_committed_batch(BatchIndex batch) override;
-  void set_durable_batch(BatchIndex batch, BatchIndex newest_synced_batch) override;
+  void set_durable_batch(BatchIndex batch) override;
   void prepare_takeover() override;
   void start_primary(Epoch epoch, bool is_recovery, const log::History& history) override;
   bool seal_batch(bool is_probing) override;

@@ -8,8 +8,8 @@ class OutageTest : public MemberTest {
  protected:
   static constexpr MonotonicNs kOutageNs = 5 * kSecondNs;
 
-  OutageTest() {
-    start_group();
+  explicit OutageTest(const WorldSettings& settings = {}) {
+    start_group(settings);
     start_time_ms_ = get_committed_time_ms();
   }
   GroupTimeMs get_committed_time_ms() { return world_.log_checker.get_committed_batch().time.latest_ms; }
@@ -51,6 +51,33 @@ TEST_F(OutageTest, OneReplicaIsDownAndTheOtherIsStopped) {
   world_.scheduler.run_for(kOutageNs);
   world_.start_process(2);
   check_clock_after_outage();
+}
+
+class DiskOutageTest : public OutageTest {
+ protected:
+  DiskOutageTest() : OutageTest({.log_bytes = 1 << 20, .waits_for_disk = true}) {
+    for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stall_disk(kOutageNs);
+  }
+};
+
+TEST_F(DiskOutageTest, TheClockStopsThoughBatchesCommit) {
+  world_.scheduler.run_for(kOutageNs);
+  check_clock_after_outage();
+}
+
+TEST_F(DiskOutageTest, ThePrimaryStopsProducingAnswersThatItMustKeep) {
+  const auto count_record_bytes = [&] {
+    std::uint64_t size_bytes = 0;
+    for (NodeIndex node = 0; node < kGroupSize; ++node) {
+      for (std::size_t worker = 0; worker < kWorkerCount; ++worker)
+        size_bytes += get_process(node).get_components().sequencer.get_stream(worker).get_appended_bytes();
+    }
+    return size_bytes;
+  };
+  world_.scheduler.run_for(kSecondNs);
+  const std::uint64_t size_bytes = count_record_bytes();
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_EQ(count_record_bytes(), size_bytes);
 }
 
 TEST(GroupClockTest, AReadingFromBeforeAnOutageDoesNotStepBack) {

@@ -49,9 +49,22 @@ BatchIndex cut_power_after_disk_faults(World& world, RunResult& result) {
   Process* primary = world.find_primary();
   if (primary != nullptr && scheduler.draw_percent(50)) start_reload(world, *primary, result);
   BatchIndex required_batch = 0;
+  BatchIndex stored_batch = 0;  // On two disks.
   const auto record_synced_batches = [&] {
-    for (Machine& machine : world.machines)
-      required_batch = std::max(required_batch, machine.process->get_host().get_synced_batch());
+    std::array<BatchIndex, kGroupSize> synced_batches;
+    for (NodeIndex node = 0; node < kGroupSize; ++node) {
+      const node::NodeComponents& components = world.machines[node].process->get_components();
+      synced_batches[node] =
+          components.disk_store.get_synced_batch(components.follower.state.get_identity().log_id);
+    }
+    std::ranges::sort(synced_batches, std::greater());
+    required_batch = std::max(required_batch, synced_batches[0]);
+    stored_batch = std::max(stored_batch, synced_batches[1]);
+    for (Machine& machine : world.machines) {
+      if (const BatchIndex batch = machine.process->get_host().get_durable_batch(); batch > stored_batch)
+        throw Violation(
+            fmt::format("P3: the ports of batch {} may be used, but two disks do not have it", batch));
+    }
     return false;
   };
   world.run_until(record_synced_batches, scheduler.draw_between(0, kMaxDiskFaultNs));

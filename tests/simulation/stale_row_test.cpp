@@ -13,9 +13,11 @@ using packet::kTcpAck, packet::kTcpFin, packet::kTcpRst, packet::kTcpSyn;
 class StaleRowTest : public MemberTest {
  protected:
   // These two return whether the server's data still passes after the timeout of an incomplete handshake.
+  // `mutation` applies only once the random traffic has ended, whose promises it would break too.
   // The stale node has the closed row of the 5-tuple's previous connection.
-  bool reopen_and_idle() {
+  bool reopen_and_idle(std::string_view mutation = {}) {
     start_idle_group();
+    const mutants::ScopedMutant mutant(mutation);
     start_handshake(1000, 2000);
     send_segment(Side::kInside, kTcpAck, 1001, 2001);
     send_segment(Side::kInside, kTcpFin | kTcpAck, 1001, 2001);
@@ -28,8 +30,9 @@ class StaleRowTest : public MemberTest {
   }
 
   // The stale node has only the first SYN of a simultaneous open.
-  bool open_and_idle() {
+  bool open_and_idle(std::string_view mutation = {}) {
     start_idle_group();
+    const mutants::ScopedMutant mutant(mutation);
     EXPECT_TRUE(send_segment(Side::kInside, kTcpSyn, 1000, 0));
     run_rounds(1);
     get_process(1).stall_tasks("replay", 8 * kRoundNs);
@@ -94,16 +97,12 @@ class StaleRowTest : public MemberTest {
 
 TEST_F(StaleRowTest, AReopenedConnectionOutlivesItsHandshake) { EXPECT_TRUE(reopen_and_idle()); }
 
-TEST_F(StaleRowTest, ItEndsWithTheMutant) {
-  const mutants::ScopedMutant mutant("reopen_with_opening_timeout");
-  EXPECT_FALSE(reopen_and_idle());
-}
+TEST_F(StaleRowTest, ItEndsWithTheMutant) { EXPECT_FALSE(reopen_and_idle("reopen_with_opening_timeout")); }
 
 TEST_F(StaleRowTest, AnOpeningRowSendsTheLastAckToThePrimary) { EXPECT_TRUE(open_and_idle()); }
 
 TEST_F(StaleRowTest, AnOpeningRowHidesTheLastAckWithTheMutant) {
-  const mutants::ScopedMutant mutant("pass_opening_row");
-  EXPECT_FALSE(open_and_idle());
+  EXPECT_FALSE(open_and_idle("pass_opening_row"));
 }
 
 TEST_F(StaleRowTest, AChallengeAckAtAStaleReplicaUndoesTheReset) {

@@ -33,8 +33,10 @@ struct RecoveryQuarantine {
 
   std::uint32_t generation : kGenerationBitCount = 0;  // Changes at each recovery.
   std::uint32_t has_previous_ended : 1 = 0;            // The ports of earlier generations no longer count.
-  std::uint32_t optional_tick_count : 31 - kGenerationBitCount =
-      0;                    // How much earlier a full address may end it.
+  // How much earlier a full address may end it.
+  std::uint32_t optional_tick_count : 30 - kGenerationBitCount = 0;
+  // Blocks still had `generation` at the recovery. Its policy batch gives them the previous one.
+  std::uint32_t reuses_generation : 1 = 0;
   Tick end_tick = kNoTick;  // kNoTick: the group has had no recovery.
 
   [[nodiscard]] bool is_active(GroupTimeMs now) const { return get_current_tick(now) < end_tick; }

@@ -94,6 +94,7 @@ bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& lo
   if (!log.append(log::BatchView(log::build_batch(header, body).data()))) return false;
   sequencer.open_batch(header.position.batch + 1);
   policy->set_batch(header.position.batch);
+  state.pool.vacate_generation(*policy);
   state.install_policy(std::move(policy));
   return true;
 }

@@ -69,6 +69,19 @@ void PortPool::install_policy(const Policy& policy, const Policy* previous) {
   allocated_block_count_.store(block_count, std::memory_order_relaxed);
 }
 
+void PortPool::vacate_generation(const Policy& policy) {
+  const RecoveryQuarantine& recovery = policy.get_recovery();
+  if (!recovery.reuses_generation || policy_ == nullptr) return;
+  const std::uint32_t previous_generation = policy_->get_recovery().generation;
+  if (previous_generation == recovery.generation) return;  // A later reload.
+  for (std::uint32_t block = 0; block < get_block_count(); ++block) {
+    BlockRow row = blocks.load(block).row;
+    if (row.owner == 0 || row.generation != recovery.generation) continue;
+    row.generation = previous_generation;
+    blocks.store(block, row, policy.get_batch(), 0);
+  }
+}
+
 void PortPool::reserve_static_blocks(const Policy& policy, bool is_reserved) {
   for (const StaticMapping& mapping : policy.get_settings().static_mappings) {
     const std::uint32_t block = find_block(policy, mapping.external);

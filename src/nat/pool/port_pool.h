@@ -61,6 +61,9 @@ class PortPool {
 
   // Adopts the addresses and static mappings of `policy` in place of those of `previous`, which may be null.
   void install_policy(const Policy& policy, const Policy* previous);
+  // Precedes install_policy() for a policy batch, with no writer running. If that starts a recovery
+  // quarantine in a generation that blocks still have, it gives them another, so that every block is stale.
+  void vacate_generation(const Policy& policy);
   void prefault(const Policy& policy) const;
   void clear();
   [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;

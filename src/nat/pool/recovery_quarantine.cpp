@@ -1,22 +1,22 @@
 #include "nat/pool/recovery_quarantine.h"
 
-#include <bitset>
-
 namespace ftnat::nat {
 namespace {
 
 constexpr std::uint32_t kGenerationCount = 1U << RecoveryQuarantine::kGenerationBitCount;
 
-// The next generation that no owned block has, so that every block is stale however old it is.
-std::uint32_t choose_generation(const PortPool& pool, std::uint32_t previous) {
-  std::bitset<kGenerationCount> used_generations;
+// The next of the generations that the fewest owned blocks have, and whether any has it.
+std::pair<std::uint32_t, bool> choose_generation(const PortPool& pool, std::uint32_t previous) {
+  std::array<std::uint32_t, kGenerationCount> block_counts{};
   for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
-    if (const BlockRow row = pool.blocks.load(block).row; row.owner != 0)
-      used_generations.set(row.generation);
+    if (const BlockRow row = pool.blocks.load(block).row; row.owner != 0) ++block_counts[row.generation];
   }
-  std::uint32_t step = 1;
-  while (step < kGenerationCount - 1 && used_generations[(previous + step) % kGenerationCount]) ++step;
-  return (previous + step) % kGenerationCount;
+  std::uint32_t chosen = (previous + 1) % kGenerationCount;
+  for (std::uint32_t step = 2; step < kGenerationCount; ++step) {
+    const std::uint32_t generation = (previous + step) % kGenerationCount;
+    if (block_counts[generation] < block_counts[chosen]) chosen = generation;
+  }
+  return {chosen, block_counts[chosen] != 0};
 }
 
 // No lost connection with this timeout would have lasted longer without a packet.
@@ -37,9 +37,11 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
                                                timeouts.udp_ms, timeouts.dns_ms, timeouts.icmp_ms})));
   const Tick end_tick =
       std::max({previous.end_tick, early_end_tick, compute_end_tick(now, timeouts.tcp_established_ms)});
-  return {.generation = choose_generation(state.pool, previous.generation),
+  const auto [generation, is_used] = choose_generation(state.pool, previous.generation);
+  return {.generation = generation,
           .has_previous_ended = !previous.is_active(now),
           .optional_tick_count = end_tick - early_end_tick,
+          .reuses_generation = is_used,
           .end_tick = end_tick};
 }
 
