@@ -17,7 +17,8 @@ void PeerLinkMonitor::count_heartbeat(NodeIndex peer, const Heartbeat& heartbeat
   if (heartbeat.sequence > reception.heartbeat_sequence + 1) ++reception.gap_count;
   if (heartbeat.sequence < reception.heartbeat_sequence) --reception.gap_count;
   reception.heartbeat_sequence = std::max(reception.heartbeat_sequence, heartbeat.sequence);
-  if (reception.gap_count >= kMinLossyGapCount) {
+  // Half as many keep a link lossy, or one window below the mean would outlast the hold time.
+  if (reception.gap_count >= kMinLossyGapCount / (has_lossy_link() ? 2 : 1)) {
     lossy_end_ns_ = context_.running_ns + kSlowLinkHoldNs;
   } else if (++reception.heartbeat_count < kLossWindowHeartbeatCount) {
     return;
