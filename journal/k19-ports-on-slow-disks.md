@@ -11,7 +11,7 @@
 - **Tests.** `DurabilityTest.StandsStillUntilTwoDisksWorkAgain`, `FollowsSlowDisks` and `WaitsForTheSecondSurvivorsDiskAfterACrash`, which replace three tests
   of the old rule. The simulator's third power loss follows up to 2 s of hanging, failing, full or slow disks; with the mutant `ignore_lagging_disks` it breaks P3.
 - **Cost.** Availability. New connections also wait while one node is down and a second has fetched the state but not yet written it, and after a bootstrap or a
-  recovery until one replica has a snapshot on disk.
+  recovery until one replica has a snapshot on disk. A node without replication needs its one disk, since its next start after a crash is a recovery too.
 
 ## What remains: the early end of a full address's quarantine
 
