@@ -13,6 +13,8 @@
 - **A regression of the first version,** found by an independent tester (a model). With `audit/` on full volumes of its own, a fetched state was never written, so two fetches or one recovery stopped new connections.
   Such a snapshot is now written, and the files that it supersedes are *retained* until the trail works: a start loads them first, for their audit records. The records of the batches between the two
   states are in memory only, as before, so `DurableBatchTest` exempts those while a state is retained. `DiskWriterTest.AFetchedStateIsWrittenAndTheOldLogRetainedWhileTheAuditTrailFails` shows it.
+- **The reserve's size,** from the same tester. The first estimate of a snapshot counted only connections, so a new group's reserve missed its subscribers for a minute. And each start on a full disk gave the
+  audit trail another quarter. See `DiskWriterTest.TheEstimateOfASnapshotCoversAllOfItsRows` and `UnwritableDiskTest.ARestartOnAFullDiskKeepsTheReserve`.
 - **Rejected.** Overwriting preallocated files in place would close the moment in which another program can take the space between the reserve and a
   file. But a reader would have to tell old contents from new, and it gains nothing on a copy-on-write file system.
 - **Tests.** `DiskErrorTest.TheSyncedLogSurvivesRetriesAndAFailedFinalSnapshot`, `DiskWriterTest.AFullDiskStaysCurrentWithinItsReserveThoughTheAuditTrailFails`,
@@ -20,4 +22,4 @@
   synced batch is lost. `DurableBatchTest` now requires the highest batch that was ever reported as synced.
 - **The tester's script** loses 0 of 10,189 connections. Its variant with SIGTERM expected that `ftnat recover` is needed; the stop is now clean, so
   a copy without that step was run.
-- **Cost.** The reserve takes up to half of the free space: 2.6 GB for 20 million connections, instead of 16 MiB.
+- **Cost.** The reserve takes up to half of the free space: about 2.7 GB for 20 million connections and 2 million subscribers, instead of 16 MiB.

@@ -99,9 +99,12 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
     try {
       return receive_line(channel.value());
     } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
+      const std::string message =
           fmt::format("node {} failed while it ran the command, which may or may not have taken effect: {}",
-                      name, error.what()));
+                      name, error.what());
+      // The next primary applies or confirms the settings. It could not list what a termination has ended.
+      if (request.value("command", "") == "reload_settings") throw NotPrimaryError(message);
+      throw std::runtime_error(message);
     }
   };
   return read_admin_reply(read_line, write_line);

@@ -36,8 +36,9 @@ void SpaceReserve::grow_by(std::uint64_t size_bytes) const {
   for (std::uint64_t step_bytes = size_bytes; file.is_open() && step_bytes >= kMinGrowthBytes;
        step_bytes = std::min(step_bytes / 2, size_bytes)) {
     const std::uint64_t old_bytes = get_size_bytes();
-    // A call that fails may have allocated a part.
-    posix_fallocate(file.get(), static_cast<off_t>(old_bytes), static_cast<off_t>(step_bytes));
+    // A call that fails may have allocated a part. Where it is unsupported there is no reserve:
+    // posix_fallocate() would write each block instead, and so hold up the snapshots.
+    fallocate(file.get(), 0, static_cast<off_t>(old_bytes), static_cast<off_t>(step_bytes));
     size_bytes -= std::min(size_bytes, get_size_bytes() - old_bytes);
   }
 }
@@ -45,12 +46,12 @@ void SpaceReserve::grow_by(std::uint64_t size_bytes) const {
 void SpaceReserve::mark_disk_full() {
   if (size_before_full_bytes_) return;
   size_before_full_bytes_ = get_size_bytes();
+  if (target_bytes_ == 0) return;  // The disk was full at the start, so an earlier run has freed the share.
   shrink_by(std::min(kMaxAuditShareBytes, *size_before_full_bytes_ / 4));
 }
 
 ReserveStatus SpaceReserve::update_size(std::uint64_t target_bytes) {
   const std::lock_guard guard(mutex_);
-  target_bytes_ = target_bytes;
   std::error_code error;
   const std::uint64_t free_bytes = std::filesystem::space(path_.parent_path(), error).available;
   if (error) return {};
@@ -66,6 +67,7 @@ ReserveStatus SpaceReserve::update_size(std::uint64_t target_bytes) {
     // Under a quota, the free space is not available.
     if (get_size_bytes() + kMinGrowthBytes > restored_bytes) size_before_full_bytes_.reset();
   }
+  target_bytes_ = target_bytes;
   return {get_size_bytes(), size_before_full_bytes_.has_value()};
 }
 

@@ -22,7 +22,6 @@ constexpr MonotonicNs kReserveUpdateIntervalNs = 100 * kMillisecondNs;
 // log that arrives meanwhile and for the growth of the state.
 constexpr std::uint64_t kMinReserveBytes = std::uint64_t{32} << 20;
 constexpr std::uint64_t kReserveStepBytes = std::uint64_t{1} << 20;
-constexpr std::uint64_t kSnapshotBytesPerConnection = 64;
 // A log is too long once it exceeds four snapshots by this much.
 constexpr std::uint64_t kMaxExcessLogBytes = std::uint64_t{8} << 30;
 
@@ -131,16 +130,12 @@ bool DiskWriter::flush_audit(MonotonicNs now_ns) {
   return true;
 }
 
-std::uint64_t DiskWriter::estimate_snapshot_bytes() const {
-  return std::max(source_.get_connection_count() * kSnapshotBytesPerConnection,
-                  store_.get_largest_snapshot_bytes());
-}
-
 void DiskWriter::update_reserve(MonotonicNs now_ns) {
   next_reserve_update_ns_ = now_ns + kReserveUpdateIntervalNs;
+  snapshot_bytes_ = std::max(source_.estimate_snapshot_bytes(), store_.get_largest_snapshot_bytes());
   const bool was_disk_full = reserve_.is_disk_full;
-  reserve_ = store_.reserve_space(kMinReserveBytes +
-                                  2 * estimate_snapshot_bytes() / kReserveStepBytes * kReserveStepBytes);
+  reserve_ =
+      store_.reserve_space(kMinReserveBytes + 2 * snapshot_bytes_ / kReserveStepBytes * kReserveStepBytes);
   log_.set_short_of_space(reserve_.is_disk_full || has_audit_error_);
   if (!reserve_.is_disk_full && !was_disk_full) return;
   std::string warning;
@@ -157,9 +152,8 @@ void DiskWriter::update_reserve(MonotonicNs now_ns) {
 // On a full disk, the log may take half of the reserve that the next snapshot leaves.
 bool DiskWriter::is_log_too_long() const {
   const std::uint64_t log_bytes = log_.get_total_bytes() - superseded_log_bytes_;
-  const std::uint64_t snapshot_bytes = estimate_snapshot_bytes();
-  return reserve_.is_disk_full ? log_bytes != 0 && log_bytes + snapshot_bytes >= reserve_.size_bytes
-                               : has_audit_error_ && log_bytes >= 4 * snapshot_bytes + kMaxExcessLogBytes;
+  return reserve_.is_disk_full ? log_bytes != 0 && log_bytes + snapshot_bytes_ >= reserve_.size_bytes
+                               : has_audit_error_ && log_bytes >= 4 * snapshot_bytes_ + kMaxExcessLogBytes;
 }
 
 // A failing audit trail must not cost the connections too. So it postpones only a snapshot that the disk can

@@ -89,7 +89,6 @@ class DiskWriter final : public Task {
   [[nodiscard]] bool is_log_too_long() const;
   [[nodiscard]] bool needs_audit_flush() const;
   [[nodiscard]] bool can_retain_log() const;
-  [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const;
   void update_reserve(MonotonicNs now_ns);
   void probe_disk();
   void start_snapshot();
@@ -124,6 +123,7 @@ class DiskWriter final : public Task {
   std::uint64_t stored_log_id_ = 0;  // Of the last snapshot; 0 if a snapshot is needed whatever the log ID.
   bool has_audit_error_ = false;     // The last flush failed.
   recovery::ReserveStatus reserve_;
+  std::uint64_t snapshot_bytes_ = 0;  // The estimated size of the next full snapshot.
   MonotonicNs next_reserve_update_ns_ = 0;
   MonotonicNs next_file_check_ns_ = 0;
   // DiskLogWriter::get_total_bytes() at the start of the last finished snapshot.

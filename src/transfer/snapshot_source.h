@@ -3,6 +3,7 @@
 #pragma once
 
 #include "recovery/snapshot_scanner.h"
+#include "recovery/snapshot_size.h"
 #include "transfer/log_follower.h"
 
 namespace ftnat::transfer {
@@ -62,7 +63,13 @@ class SnapshotSource {
 
   // Null if the node has no state to offer now.
   std::unique_ptr<RunningSnapshot> start_snapshot(const Request& request);
-  [[nodiscard]] std::uint64_t get_connection_count() const { return rows_.slots.get_used_count(); }
+  // 0 if the node has no state.
+  [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const {
+    std::uint64_t size_bytes = 0;
+    follower_.state.read_rows(follower_.state.get_identity(),
+                              [&] { size_bytes = recovery::estimate_snapshot_bytes(rows_); });
+    return size_bytes;
+  }
   // For a clean stop, whose snapshot does not wait for a commit: no batch after `position` will commit.
   void set_last_committed_position(LogPosition position);
 

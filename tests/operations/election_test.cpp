@@ -32,6 +32,20 @@ class OperationsElections : public RunningGroup {
   std::atomic<int> election_count_{0};
 };
 
+TEST_F(OperationsElections, AForwardedReloadSurvivesACrashOfThePrimary) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  const std::string node = "--node=" + config_.nodes[(primary + 1) % kGroupSize].name;
+  config_.nat.firewall_rules.push_back({.destinations = {{{0xC6130107U}, 32}}});
+  write_config();
+  const std::jthread reload([&] { expect_success({"reload", node}, "applied to the group"); });
+  // The command still waits one read lease after the commit.
+  EXPECT_TRUE(wait_until([&] {
+    return run_command({"show-config", node}).output.find("198.19.1.7") != std::string::npos;
+  }));
+  nodes_[primary].reset();
+}
+
 class OperationsForwarding : public OperationsElections,
                              public testing::WithParamInterface<config::Standby> {};
 

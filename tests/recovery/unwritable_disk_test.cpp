@@ -72,6 +72,15 @@ TEST_F(UnwritableDiskTest, AFileThatExceedsTheReserveFailsAndReturnsItsSpace) {
   });
 }
 
+TEST_F(UnwritableDiskTest, ARestartOnAFullDiskKeepsTheReserve) {
+  run_on_small_disk([this] {
+    open_directory(directory_.get_path() / "state")->reserve_space(kReserveBytes);
+    fill_disk();
+    EXPECT_EQ(open_directory(directory_.get_path() / "state")->reserve_space(kReserveBytes).size_bytes,
+              kReserveBytes);
+  });
+}
+
 TEST_F(UnwritableDiskTest, AReadOnlyDiskWithoutTheDirectoryIsEmptyUntilItIsWritable) {
   run_on_small_disk([this] {
     const auto remount_disk = [this](unsigned flags) {

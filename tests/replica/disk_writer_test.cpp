@@ -161,6 +161,14 @@ TEST_F(DiskWriterTest, AnEmptiedDirectoryGetsANewSnapshotAtOnce) {
   check_new_batch_is_durable();
 }
 
+TEST_F(DiskWriterTest, TheEstimateOfASnapshotCoversAllOfItsRows) {
+  constexpr std::size_t kPolicyAndHeaderBytes = 1024;
+  start_replica(config::Standby::kHot, kHourS);
+  for (int round = 0; round < 10; ++round) replica_->append_batch();
+  EXPECT_GE(replica_->source.estimate_snapshot_bytes() + kPolicyAndHeaderBytes,
+            replica_->primary.take_snapshot(0).size());
+}
+
 TEST_F(DiskWriterTest, ACleanStopThatCannotBeRemovedIsIgnored) {
   start_replica(config::Standby::kHot, kHourS);
   replica_->store.save_clean_stop(std::array<std::uint8_t, 3>{1, 2, 3});
