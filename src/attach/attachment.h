@@ -13,8 +13,9 @@ class Attachment : public port::Steering {
   [[nodiscard]] virtual port::NextHopResolvers get_resolvers() = 0;
   // The caller runs each on a thread of its own.
   [[nodiscard]] virtual std::vector<Task*> get_tasks() = 0;
-  // The external addresses whose traffic the node attracts. Any thread may call it.
-  virtual void set_pool(const AddressSet& pool) = 0;
+  // Whose traffic the node attracts on the outside: by ARP, or by routes. Any thread may call these.
+  virtual void set_pool(const AddressSet& /*pool*/) {}
+  virtual void set_announced_prefixes(const std::vector<Ipv4Prefix>& /*prefixes*/) {}
   // See TrafficPort::set_mtus. Any thread may call it.
   virtual void set_mtus(port::SideMtus mtus) = 0;
 };

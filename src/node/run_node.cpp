@@ -9,6 +9,7 @@
 #include "base/stop_signal.h"
 #include "config/host_check.h"
 #include "metrics/metrics.h"
+#include "node/announced_prefixes.h"
 #include "node/node.h"
 
 namespace ftnat::node {
@@ -27,11 +28,9 @@ void prefault_added_addresses(const Node& node, std::uint32_t& prefaulted_count)
   prefaulted_count = policy->get_address_count();
 }
 
-// With the addresses that a reload has removed and that still have mappings. Empty before the first policy.
-AddressSet collect_pool_addresses(const Node& node) {
-  const auto policy = node.get_state().share_policy();
-  if (!policy) return {};
-  std::vector<nat::PoolRange> ranges = policy->get_data().address_ranges;
+// With the addresses that a reload has removed and that still have mappings.
+AddressSet collect_pool_addresses(const nat::Policy& policy) {
+  std::vector<nat::PoolRange> ranges = policy.get_data().address_ranges;
   std::ranges::sort(ranges, {}, &nat::PoolRange::first);
   AddressSet pool;
   for (const nat::PoolRange& range : ranges) {
@@ -40,9 +39,22 @@ AddressSet collect_pool_addresses(const Node& node) {
   return pool;
 }
 
+// last_policy is the one that the port already has.
+void refresh_traffic_port(Node& node, std::weak_ptr<const nat::Policy>& last_policy) {
+  const port::TrafficPort& port = node.get_port();
+  const std::shared_ptr<const nat::Policy> policy = node.get_state().share_policy();
+  if (!policy || std::exchange(last_policy, policy).lock() == policy) return port.refresh_port({});
+  const AddressSet pool = collect_pool_addresses(*policy);
+  const nat::NatSettings& settings = policy->get_data().settings;
+  port.set_mtus({settings.inside_mtu, settings.outside_mtu});
+  port.set_announced_prefixes(list_announced_prefixes(node.get_state().layout, settings, pool));
+  port.refresh_port(pool);
+}
+
 // Logs changes of role and protection until a stop signal, and repeats open_admin_socket().
 void supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
   std::string last_description;
+  std::weak_ptr<const nat::Policy> last_policy;
   std::uint32_t prefaulted_count = 0;
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
     const group::MemberStatus status = node.get_member_status();
@@ -55,11 +67,7 @@ void supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
     if (delay_ms > kMinLoggedLinkDelayMs) {
       log_warning("the link thread was delayed for {} ms; give it a CPU of its own", delay_ms);
     }
-    node.get_port().refresh_port(collect_pool_addresses(node));
-    if (const auto policy = node.get_state().share_policy()) {
-      const nat::NatSettings& settings = policy->get_data().settings;
-      node.get_port().set_mtus({settings.inside_mtu, settings.outside_mtu});
-    }
+    refresh_traffic_port(node, last_policy);
     prefault_added_addresses(node, prefaulted_count);
     open_admin_socket();
   }

@@ -53,6 +53,9 @@ class XdpPort final : public port::QueueSet {
   void set_pool(const AddressSet& pool) {
     if (std::exchange(pool_, pool) != pool) attachment_->set_pool(pool);
   }
+  void set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
+    attachment_->set_announced_prefixes(prefixes);
+  }
   void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
@@ -99,7 +102,8 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
           .steering = {xdp_port, &xdp_port->get_steering()},
           .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port),
           .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
-          .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port)};
+          .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
+          .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)};
 }
 
 }  // namespace ftnat::node

@@ -56,6 +56,15 @@ void PathMonitor::handle_answer(std::uint64_t sequence, std::uint32_t host_fault
   answer_mask_ |= 1;
 }
 
+void PathMonitor::record_heartbeat() {
+  if (sent_sequence_ - answered_sequence_ <= kMaxAnswerAge) {
+    overdue_interval_count_ = 0;
+  } else if (std::exchange(overdue_interval_sequence_, sent_sequence_) != sent_sequence_ &&
+             ++overdue_interval_count_ >= kMinLateIntervalCount) {
+    set_impairment(std::max(get_impairment(), Impairment::kLoss));
+  }
+}
+
 bool PathMonitor::is_working() const {
   return answer_mask_ != 0 && sent_sequence_ - answered_sequence_ <= kMaxAnswerAge &&
          get_impairment() == Impairment::kNone;
@@ -82,9 +91,13 @@ void PathMonitor::judge_probe(std::uint64_t sequence, bool is_answered) {
   if (lost_count_ == kMinInterruptionLength) record_interruption(Impairment::kLoss);
   if (lost_count_ != 1) return;
   loss_bursts_.add_event(sequence);
+  if (is_full_size(sequence)) full_size_loss_bursts_.add_event(sequence);
+  // Bit errors mostly hit large packets, so those have a window of as many probes.
+  const std::ptrdiff_t burst_count = std::max(loss_bursts_.count_events(sequence, kLossWindow),
+                                              full_size_loss_bursts_.count_events(sequence, 4 * kLossWindow));
   if (lost_full_size_count_ >= kMinLostFullSizeCount && answered_small_count_ >= kMinAnsweredSmallCount) {
     set_impairment(Impairment::kMtu);
-  } else if (loss_bursts_.count_events(sequence, kLossWindow) >=
+  } else if (burst_count >=
              (get_impairment() == Impairment::kNone ? kMinLossBurstCount : kMinLossBurstCount / 2)) {
     set_impairment(Impairment::kLoss);
   }

@@ -52,6 +52,8 @@ class PathMonitor {
   // host_fault_count is the sum of both sockets' drop counters and the far end's PauseCounter. If it has
   // changed, a thread has not kept up, which is no fault of the path.
   void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count);
+  // Shows that the far end runs and can be heard, so that its overdue answers count as lost.
+  void record_heartbeat();
   // The probes up to the next answer do not count. For a far end that has restarted.
   void discard_pending_probes() { host_fault_count_.reset(); }
 
@@ -102,7 +104,11 @@ class PathMonitor {
   // The probe intervals with a late answer since the last timely one, and sent_sequence_ in the last of them.
   std::uint64_t late_interval_count_ = 0;
   std::uint64_t late_interval_sequence_ = 0;
+  // The same for the intervals with a heartbeat, since the answers became overdue.
+  std::uint64_t overdue_interval_count_ = 0;
+  std::uint64_t overdue_interval_sequence_ = 0;
   EventHistory loss_bursts_;
+  EventHistory full_size_loss_bursts_;
   EventHistory small_probe_losses_;
   EventHistory interruptions_;
   Impairment impairment_ = Impairment::kNone;

@@ -44,6 +44,9 @@ struct TrafficPort {
   std::function<void(const AddressSet& pool)> set_pool = [](const AddressSet&) {};
   // The same thread calls it with the policy's MTUs, which are the size of the port's largest probes.
   std::function<void(SideMtus mtus)> set_mtus = [](SideMtus) {};
+  // The same thread calls it for each new policy. A routed node announces nothing before the first call.
+  std::function<void(const std::vector<Ipv4Prefix>& prefixes)> set_announced_prefixes =
+      [](const std::vector<Ipv4Prefix>&) {};
 };
 
 }  // namespace ftnat::port

@@ -53,5 +53,22 @@ TEST(NeighbourTable, BoundsTheRequestsOfAScan) {
   EXPECT_EQ(request_count, NeighbourTable::kMaxUnresolvedCount);
 }
 
+TEST(NeighbourTable, SilentNeighboursDoNotKeepOthersFromBeingResolved) {
+  NeighbourTable table;
+  std::size_t request_count = 0;
+  for (std::uint32_t time_ms = 0; time_ms < 5000; time_ms += 50) {
+    const MonotonicNs now = convert_ms_to_ns(time_ms);
+    table.expire_first_requests(now);
+    if (time_ms % 250 == 0) request_count += table.run_timers(now).size();
+    for (std::uint32_t address = 0; address < 4000; ++address)
+      request_count += table.look_up({{address}}, now).needs_request;
+    if (time_ms < 250) continue;
+    const port::NextHop hop{{100'000 + time_ms}};
+    ASSERT_TRUE(table.look_up(hop, now).needs_request) << time_ms;
+    table.learn(hop, kMac, false, now);
+  }
+  EXPECT_LE(request_count, 4000 + 20 * 1280);
+}
+
 }  // namespace
 }  // namespace ftnat::attach

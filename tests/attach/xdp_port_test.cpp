@@ -11,6 +11,7 @@
 
 #include <mutex>
 
+#include "attach/routed/kernel_routes.h"
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
 #include "attach/segment/segment_prober.h"
@@ -504,6 +505,32 @@ TEST_F(XdpPortTest, TheRoutedFenceSeesTheTokenOfAFrameThatWaitedForItsNextHop) {
     return published_ns.has_value();
   }));
   EXPECT_EQ(published_ns, token_ns);
+}
+
+TEST_F(XdpPortTest, ARoutedNodePrefersItsOldRouterUntilTheFenceOfANewOneIsOpen) {
+  run_shell(R"(
+    ip address add 198.51.100.9/24 dev a-out
+    for host in 2 3; do ip neighbour add 198.51.100.$host dev a-out lladdr 02:00:00:00:00:0$host; done
+    ip route add default table 102 via 198.51.100.2)");
+  KernelRoutes routes(read_interface("a-out"), 102, {});
+  routes.step(kSecondNs);
+  run_shell("ip route replace default table 102 nexthop via 198.51.100.2 nexthop via 198.51.100.3");
+  for (const auto& [time_ms, expected] :
+       {std::pair(1100, kGateway), std::pair(2599, kGateway), std::pair(2600, kOnLinkServer)}) {
+    routes.step(convert_ms_to_ns(time_ms));
+    EXPECT_EQ(routes.get_routes()->find_next_hop(kRemoteServer, UINT32_MAX), expected) << time_ms;
+  }
+}
+
+TEST_F(XdpPortTest, ThousandsOfFramesWaitForTheirNeighbours) {
+  constexpr int kBurstCount = 20;
+  const auto port = open_primary("a", 1);
+  port::PortQueue& queue = port->get_queue();
+  std::vector<Frame> frames;
+  for (int burst = 0; burst < kBurstCount; ++burst)
+    std::ranges::copy(inject_frames(queue, "a", kOnLinkServer, 100), std::back_inserter(frames));
+  EXPECT_EQ(transmit_frames(queue, frames), frames.size());
+  EXPECT_EQ(queue.get_unresolved_frame_count(), 0);
 }
 
 TEST_F(XdpPortTest, NewPortLearnsTheHighestEpochFromTheFilter) {

@@ -63,6 +63,20 @@ TEST_F(PathMonitorTest, DetectsRandomLossWithinASecondAndKeepsReportingIt) {
   }
 }
 
+TEST_F(PathMonitorTest, DetectsTheLossOfFivePercentOfTheFullSizeProbes) {
+  EXPECT_EQ(run_probes(350, [](std::uint64_t sequence) { return sequence % 80 == 0 ? kLost : 0; }),
+            Impairment::kLoss);
+}
+
+TEST_F(PathMonitorTest, OverdueAnswersAreLostIfTheFarEndIsStillHeard) {
+  const PathModel path = [&](std::uint64_t) {
+    monitor_.record_heartbeat();
+    return kLost;
+  };
+  EXPECT_EQ(run_probes(25, path), Impairment::kNone);
+  EXPECT_EQ(run_probes(5, path), Impairment::kLoss);
+}
+
 TEST_F(PathMonitorTest, DetectsAGrowingQueue) {
   int round_trip = 0;
   EXPECT_EQ(run_probes(35, [&](std::uint64_t) { return ++round_trip; }), Impairment::kDelay);

@@ -109,6 +109,9 @@ class RoutedNetwork(Network):
         path = self.log_directory / f"bird-{host}"
         self._daemons[host] = self.start(host, f"bird -f -c {path}.conf -s {path}.sock", f"bird-{host}")
 
+    def signal_bird(self, host: str, signal_number: int) -> None:
+        self._daemons[host].send_signal(signal_number)
+
     def kill_bird(self, host: str) -> None:
         self._daemons[host].kill()
         self._daemons.pop(host).wait()

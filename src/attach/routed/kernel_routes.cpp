@@ -11,6 +11,9 @@ namespace ftnat::attach {
 namespace {
 
 constexpr MonotonicNs kGatewayConfirmIntervalNs = kSecondNs;
+// A router's fence opens only once it has this node's routes too. FRR sends those about a second into a
+// session.
+constexpr MonotonicNs kNewGatewayDelayNs = 1500 * kMillisecondNs;
 constexpr MonotonicNs kMaxRouteWaitNs = 100 * kMillisecondNs;  // The delay of a stop.
 
 port::NetlinkPointer<nl_sock> subscribe_to_events(std::initializer_list<int> groups) {
@@ -50,7 +53,7 @@ KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table
       neighbour_events_(subscribe_to_events({RTNLGRP_NEIGH})),
       source_mac_(interface.mac, {.requires_switch_filter = false}, 0),
       update_step_(fmt::format("reading the routes of {} in table {}", interface.name, table)) {
-  publish_snapshot({});
+  publish_snapshot({}, 0);
 }
 
 MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
@@ -62,9 +65,10 @@ MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
       if (are_routes_stale_) read_routes();
       Neighbours gateway_macs = read_gateway_macs(should_probe);
       if (std::exchange(are_routes_stale_, false) || gateway_macs != snapshot_.get()->gateway_macs)
-        publish_snapshot(std::move(gateway_macs));
+        publish_snapshot(std::move(gateway_macs), now_ns);
     });
   }
+  if (next_ready_ns_ && now_ns >= *next_ready_ns_) publish_snapshot(snapshot_.get()->gateway_macs, now_ns);
   progress_count_.add();
   return now_ns + kMaxRouteWaitNs;
 }
@@ -143,11 +147,31 @@ KernelRoutes::Neighbours KernelRoutes::read_gateway_macs(bool should_probe) {
   return gateway_macs;
 }
 
-void KernelRoutes::publish_snapshot(Neighbours gateway_macs) {
+// A route keeps its oldest gateways, and those that are no longer new.
+void KernelRoutes::remove_new_gateways(port::Routes& routes, MonotonicNs now_ns) {
+  std::map<Ipv4Address, MonotonicNs> previous_times_ns = std::exchange(ready_times_ns_, {});
+  next_ready_ns_.reset();
+  for (auto& [prefix, gateways] : routes) {
+    MonotonicNs oldest_ns = std::numeric_limits<MonotonicNs>::max();
+    for (const Ipv4Address gateway : gateways) {
+      const MonotonicNs ready_ns =
+          previous_times_ns.emplace(gateway, now_ns + kNewGatewayDelayNs).first->second;
+      ready_times_ns_[gateway] = ready_ns;
+      oldest_ns = std::min(oldest_ns, ready_ns);
+      if (ready_ns > now_ns) next_ready_ns_ = std::min(next_ready_ns_.value_or(ready_ns), ready_ns);
+    }
+    std::erase_if(gateways, [&](Ipv4Address gateway) {
+      return ready_times_ns_.at(gateway) > std::max(oldest_ns, now_ns);
+    });
+  }
+}
+
+void KernelRoutes::publish_snapshot(Neighbours gateway_macs, MonotonicNs now_ns) {
   port::Routes routes = routes_;
   for (auto& [prefix, gateways] : routes)
     std::erase_if(gateways, [&](Ipv4Address gateway) { return !gateway_macs.contains(gateway); });
   std::erase_if(routes, [](const auto& route) { return route.second.empty(); });
+  remove_new_gateways(routes, now_ns);
   snapshot_.set(std::make_shared<Snapshot>(Snapshot{port::RouteTable(routes), std::move(gateway_macs)}));
   version_.add();
   std::uint64_t address_count = 0;

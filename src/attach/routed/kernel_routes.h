@@ -40,9 +40,10 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   };
 
   void read_routes();
+  void remove_new_gateways(port::Routes& routes, MonotonicNs now_ns);
   // With should_probe, the kernel resolves or confirms each gateway: it does not see the workers' frames.
   Neighbours read_gateway_macs(bool should_probe);
-  void publish_snapshot(Neighbours gateway_macs);
+  void publish_snapshot(Neighbours gateway_macs, MonotonicNs now_ns);
 
   const int interface_index_;
   const std::uint32_t table_;
@@ -52,7 +53,9 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   const port::NetlinkPointer<nl_sock> neighbour_events_;
   port::SourceMac source_mac_;
   RetriedStep update_step_;
-  port::Routes routes_;  // With the unresolved gateways.
+  port::Routes routes_;                                // With the unresolved gateways.
+  std::map<Ipv4Address, MonotonicNs> ready_times_ns_;  // By gateway: when it stops being new.
+  std::optional<MonotonicNs> next_ready_ns_;
   bool are_routes_stale_ = true;
   MonotonicNs next_probe_ns_ = 0;
   SharedValue<std::shared_ptr<const Snapshot>> snapshot_;

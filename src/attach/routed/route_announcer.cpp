@@ -15,6 +15,8 @@ namespace ftnat::attach {
 namespace {
 
 constexpr MonotonicNs kRouteRepairIntervalNs = kSecondNs;
+// After the last update that had it. A node that misses the change has withdrawn by then.
+constexpr MonotonicNs kReplacedPrefixLifetimeNs = 3 * kSecondNs;
 constexpr MonotonicNs kAnnouncerStepIntervalNs = 50 * kMillisecondNs;
 
 // Returns its interface index.
@@ -49,8 +51,9 @@ void RouteAnnouncer::set_metric(RouteMetric metric) {
   wake();
 }
 
-void RouteAnnouncer::set_pool(const AddressSet& pool) {
-  pool_.set(pool);
+void RouteAnnouncer::set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
+  outside_prefixes_.set(prefixes);
+  has_outside_prefixes_ = true;
   has_change_ = true;
   wake();
 }
@@ -60,10 +63,11 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   progress_count_.add();
   if (!has_change_.exchange(false) && now_ns < next_repair_ns_) return now_ns + kAnnouncerStepIntervalNs;
   next_repair_ns_ = now_ns + kRouteRepairIntervalNs;
+  update_prefixes(now_ns);
   std::set<Route> routes;
   if (const RouteMetric metric = metric_.get(); metric != RouteMetric::kNoRoutes) {
     routes.insert({inside_table_, {}, metric});
-    for (const Ipv4Prefix& prefix : pool_.get().get_prefixes())
+    for (const auto& [prefix, expiry_ns] : prefix_expiries_ns_)
       routes.insert({outside_table_, prefix, metric});
   }
   is_failing_.set(!update_step_.run([&] {
@@ -74,6 +78,21 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
     }
   }));
   return now_ns + kAnnouncerStepIntervalNs;
+}
+
+// A prefix that a shorter one replaces stays for a while, or a node that misses the change would get all of
+// its traffic.
+void RouteAnnouncer::update_prefixes(MonotonicNs now_ns) {
+  const std::vector<Ipv4Prefix> prefixes = outside_prefixes_.get();
+  for (const Ipv4Prefix& prefix : prefixes) prefix_expiries_ns_[prefix] = now_ns + kReplacedPrefixLifetimeNs;
+  const std::vector<Ipv4Prefix> aggregates = AddressSet(prefixes).get_prefixes();
+  std::erase_if(prefix_expiries_ns_, [&](const auto& entry) {
+    const Ipv4Prefix& prefix = entry.first;
+    const auto next = std::ranges::upper_bound(aggregates, prefix.address, {}, &Ipv4Prefix::address);
+    const bool is_covered =
+        next != aggregates.begin() && next[-1].length <= prefix.length && next[-1].contains(prefix.address);
+    return !is_covered || now_ns >= entry.second;
+  });
 }
 
 void RouteAnnouncer::change_route(const Route& route, bool is_added) {

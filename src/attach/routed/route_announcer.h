@@ -5,6 +5,7 @@
 // when the process ends, however it ends.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/address_set.h"
@@ -21,7 +22,8 @@ enum class RouteMetric : std::uint32_t {
   kPreferred = 10,
   kDegraded = 20,
   kImpaired = 25,
-  kDraining = 30
+  kDraining = 30,
+  kStarting = 40
 };
 
 // As a task it changes the routes, which can block. The setters never wait for it.
@@ -32,7 +34,8 @@ class RouteAnnouncer final : public Task {
   MonotonicNs step(MonotonicNs now_ns) override;
 
   void set_metric(RouteMetric metric);
-  void set_pool(const AddressSet& pool);
+  void set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes);
+  [[nodiscard]] bool has_outside_prefixes() const { return has_outside_prefixes_; }
   [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
@@ -44,6 +47,7 @@ class RouteAnnouncer final : public Task {
     auto operator<=>(const Route&) const = default;
   };
 
+  void update_prefixes(MonotonicNs now_ns);
   void change_route(const Route& route, bool is_added);
 
   const std::uint32_t inside_table_;
@@ -54,7 +58,9 @@ class RouteAnnouncer final : public Task {
   RetriedStep update_step_{"writing the announced routes"};
   std::set<Route> installed_routes_;
   Relaxed<RouteMetric> metric_;
-  SharedValue<AddressSet> pool_;
+  SharedValue<std::vector<Ipv4Prefix>> outside_prefixes_;
+  std::atomic<bool> has_outside_prefixes_{false};  // Sequentially consistent: it follows outside_prefixes_.
+  std::map<Ipv4Prefix, MonotonicNs> prefix_expiries_ns_;  // Of the announced ones.
   std::atomic<bool> has_change_{false};  // Sequentially consistent: the task sees the metric that set it.
   MonotonicNs next_repair_ns_ = 0;
   Relaxed<bool> is_failing_;

@@ -13,6 +13,9 @@ constexpr MonotonicNs kBfdSilenceTimeoutNs = 400 * kMillisecondNs;
 constexpr MonotonicNs kMinDegradedDurationNs = 100 * kMillisecondNs;
 // A withdrawn node keeps its routes for this long, so that the fence passes the packets that it still gets.
 constexpr MonotonicNs kDrainDurationNs = ForwardingLimits().hold_limit_ns;
+// New routes have the worst metric for this long, so that the fence on one side is open before the other side
+// sends traffic.
+constexpr MonotonicNs kStartDurationNs = 100 * kMillisecondNs;
 // When a router fails, the nodes lose its routes up to one BFD interval apart.
 constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
@@ -37,7 +40,9 @@ void RoutedAttachment::set_mtus(port::SideMtus mtus) {
 
 void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   update_quality(heartbeat, now_ns);
-  announcer_.set_metric(choose_metric(heartbeat.nodes[self_].health, now_ns));
+  const RouteMetric metric = choose_metric(heartbeat.nodes[self_].health, now_ns);
+  announcer_.set_metric(metric);
+  quality_.is_announcing_routes = metric != RouteMetric::kNoRoutes;
   if (now_ns >= next_bfd_update_ns_) update_bfd(now_ns);
 }
 
@@ -68,9 +73,11 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
 }
 
 RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
-  if (health == Health::kWithdrawn)
+  if (health == Health::kWithdrawn || !announcer_.has_outside_prefixes())
     return now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes;
+  if (now_ns >= drain_end_ns_) start_end_ns_ = now_ns + kStartDurationNs;
   drain_end_ns_ = now_ns + kDrainDurationNs;
+  if (now_ns < start_end_ns_) return RouteMetric::kStarting;
   if (quality_.is_degraded()) return RouteMetric::kImpaired;
   if (health == Health::kHealthy || (health == Health::kRecovering && now_ns < preference_expiry_ns_))
     preference_expiry_ns_ = now_ns + kMinDegradedDurationNs;

@@ -27,7 +27,9 @@ class RoutedAttachment final : public Attachment {
   [[nodiscard]] std::vector<Task*> get_tasks() override {
     return {&routes_[0], &routes_[1], &probers_[0], &probers_[1], &announcer_};
   }
-  void set_pool(const AddressSet& pool) override { announcer_.set_pool(pool); }
+  void set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
+    announcer_.set_outside_prefixes(prefixes);
+  }
   void set_mtus(port::SideMtus mtus) override;
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
@@ -60,6 +62,7 @@ class RoutedAttachment final : public Attachment {
   MonotonicNs missing_routes_deadline_ns_ = 0;
   MonotonicNs next_bfd_update_ns_ = 0;
   MonotonicNs preference_expiry_ns_ = 0;
+  MonotonicNs start_end_ns_ = 0;
   MonotonicNs drain_end_ns_ = 0;
 };
 

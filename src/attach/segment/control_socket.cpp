@@ -44,6 +44,9 @@ ControlSocket::ControlSocket(const port::Interface& interface, FrameClass frame_
     check_system_call(setsockopt(descriptor_.get(), SOL_PACKET, option, &enabled, sizeof enabled),
                       "setting a packet socket option");
   }
+  constexpr int kArpBufferBytes = 4 << 20;  // For the replies to thousands of requests.
+  if (frame_class == FrameClass::kOther)
+    set_socket_option(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE, kArpBufferBytes);
   // Only a socket for all protocols sees the VLAN tag of a frame.
   const sockaddr_ll address{AF_PACKET, htons(ETH_P_ALL), interface.index};
   check_system_call(bind(descriptor_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),

@@ -1,5 +1,6 @@
 #include "attach/segment/neighbour_table.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace ftnat::attach {
@@ -9,7 +10,30 @@ NeighbourTable::Lookup NeighbourTable::look_up(const port::NextHop& hop, Monoton
     entry->second.use_time = now;
     return {.mac = entry->second.mac};
   }
+  if (const auto silent = silent_.find(hop); silent != silent_.end()) {
+    SilentEntry& entry = silent->second;
+    if (now <= entry.resolve_end_time) return {};
+    entry.resolve_end_time = now + kResolveTimeoutNs;
+    if (repeated_request_count_ == kMaxUnresolvedCount / 4) return {};
+    ++repeated_request_count_;
+    entry.request_time = now;
+    return {.needs_request = true};
+  }
+  has_refused_request_ |= unresolved_.size() == kMaxUnresolvedCount;
   return {.needs_request = unresolved_.size() < kMaxUnresolvedCount && unresolved_.emplace(hop, now).second};
+}
+
+void NeighbourTable::expire_first_requests(MonotonicNs now) {
+  if (now < next_expiry_time_) return;
+  next_expiry_time_ = now + kFirstReplyTimeoutNs / 5;
+  const std::size_t expired_count = std::erase_if(unresolved_, [&](const auto& item) {
+    const MonotonicNs request_time = item.second;
+    if (silent_.size() == kMaxEntryCount) return now - request_time > kResolveTimeoutNs;
+    return now - request_time >= kFirstReplyTimeoutNs &&
+           silent_.emplace(item.first, SilentEntry{request_time + kResolveTimeoutNs, request_time}).second;
+  });
+  if (expired_count != 0 && (std::exchange(has_refused_request_, false) || silent_.size() == kMaxEntryCount))
+    ++version_;
 }
 
 void NeighbourTable::learn(const port::NextHop& hop, const port::MacAddress& mac, bool may_create,
@@ -20,24 +44,41 @@ void NeighbourTable::learn(const port::NextHop& hop, const port::MacAddress& mac
     return;
   }
   // Unrequested entries leave room for requested ones.
-  const bool is_requested = unresolved_.erase(hop) != 0;
+  const bool is_requested = unresolved_.erase(hop) + silent_.erase(hop) != 0;
   if (entries_.size() >= (is_requested ? kMaxEntryCount : may_create ? kMaxEntryCount / 2 : 0)) return;
   entries_.emplace(hop, Entry{mac, now, now, now});
   ++version_;
 }
 
 std::vector<port::NextHop> NeighbourTable::run_timers(MonotonicNs now) {
-  const std::size_t expired_count =
-      std::erase_if(unresolved_, [now](const auto& item) { return now - item.second > kResolveTimeoutNs; }) +
-      std::erase_if(entries_,
-                    [now](const auto& item) { return now - item.second.use_time > kIdleTimeoutNs; });
+  expire_first_requests(now);
+  repeated_request_count_ = 0;
+  std::size_t expired_count = std::erase_if(
+      entries_, [now](const auto& item) { return now - item.second.use_time > kIdleTimeoutNs; });
+  std::erase_if(silent_, [now](const auto& item) {
+    return item.second.resolve_end_time == 0 && now - item.second.request_time > kRefreshIntervalNs;
+  });
+  std::vector<decltype(silent_)::value_type*> retries;
+  for (auto& item : silent_) {
+    if (now <= item.second.resolve_end_time) {
+      retries.push_back(&item);
+    } else {
+      expired_count += std::exchange(item.second.resolve_end_time, {}) != 0;
+    }
+  }
   if (expired_count != 0 || now >= next_invalidation_time_) {
     next_invalidation_time_ = now + kRefreshIntervalNs;
     ++version_;
   }
   std::vector<port::NextHop> requests;
-  requests.reserve(unresolved_.size());
-  for (const auto& [hop, request_time] : unresolved_) requests.push_back(hop);
+  // Those that have waited longest.
+  const std::size_t retry_count = std::min(retries.size(), kMaxUnresolvedCount);
+  std::ranges::nth_element(retries, retries.begin() + retry_count, {},
+                           [](const auto* item) { return item->second.request_time; });
+  for (auto* item : std::span(retries).first(retry_count)) {
+    item->second.request_time = now;
+    requests.push_back(item->first);
+  }
   for (auto& [hop, entry] : entries_) {
     const bool is_stale =
         entry.use_time - std::max(entry.answer_time, entry.request_time) > kRefreshIntervalNs;

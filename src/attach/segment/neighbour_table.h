@@ -10,10 +10,14 @@ namespace ftnat::attach {
 
 // The caller serializes all calls but get_version(). A neighbour that stops answering keeps its last MAC
 // address for as long as it is in use.
+//
+// A neighbour whose first request stays unanswered counts as silent. Requests to silent neighbours have a
+// budget of their own, so a scan or many offline subscribers do not keep others from being resolved.
 class NeighbourTable {
  public:
   static constexpr std::size_t kMaxEntryCount = 65536;
   static constexpr std::size_t kMaxUnresolvedCount = 1024;  // Bounds the ARP requests that a scan causes.
+  static constexpr MonotonicNs kFirstReplyTimeoutNs = 50 * kMillisecondNs;
   static constexpr MonotonicNs kRetryIntervalNs = 250 * kMillisecondNs;
   static constexpr MonotonicNs kResolveTimeoutNs = kSecondNs;
   static constexpr MonotonicNs kRefreshIntervalNs = 15 * kSecondNs;
@@ -28,6 +32,8 @@ class NeighbourTable {
   Lookup look_up(const port::NextHop& hop, MonotonicNs now);
   // Records the sender of an ARP packet. Without `may_create`, only updates an entry that exists (RFC 826).
   void learn(const port::NextHop& hop, const port::MacAddress& mac, bool may_create, MonotonicNs now);
+  // Makes room for further first requests. Call it every kFirstReplyTimeoutNs, or more often.
+  void expire_first_requests(MonotonicNs now);
   // Expires entries, and returns those to request again. Call it every kRetryIntervalNs.
   std::vector<port::NextHop> run_timers(MonotonicNs now);
 
@@ -46,6 +52,15 @@ class NeighbourTable {
 
   std::map<port::NextHop, Entry> entries_;
   std::map<port::NextHop, MonotonicNs> unresolved_;  // The time of the first request.
+  struct SilentEntry {
+    MonotonicNs resolve_end_time;  // It is retried until then.
+    MonotonicNs request_time;
+  };
+  std::map<port::NextHop, SilentEntry> silent_;  // At most kMaxEntryCount.
+  std::size_t repeated_request_count_ =
+      0;  // That look_up() has granted to silent neighbours since run_timers().
+  MonotonicNs next_expiry_time_ = 0;
+  bool has_refused_request_ = false;
   MonotonicNs next_invalidation_time_ = 0;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> version_{1};
 };

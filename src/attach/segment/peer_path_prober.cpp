@@ -23,6 +23,7 @@ void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port:
                                   MonotonicNs expiry_ns) {
   Peer& peer = peers_[heartbeat.header.node];
   peer.is_gateway_path_impaired = heartbeat.is_gateway_path_impaired != 0;
+  peer.monitor.record_heartbeat();
   peer.mac = mac;
   peer.expiry_ns = expiry_ns;
   if (std::exchange(peer.session_id, heartbeat.session_id) != heartbeat.session_id)

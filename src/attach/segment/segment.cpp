@@ -11,7 +11,7 @@ namespace ftnat::attach {
 namespace {
 
 constexpr std::size_t kMaxAnnouncementCount = 1024;  // On-link pool addresses times VLANs.
-constexpr MonotonicNs kIdleStepIntervalNs = 50 * kMillisecondNs;
+constexpr MonotonicNs kIdleStepIntervalNs = 20 * kMillisecondNs;
 // The interval doubles after each announcement.
 constexpr MonotonicNs kMinAnnouncementIntervalNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kMaxAnnouncementIntervalNs = 2 * kSecondNs;
@@ -124,8 +124,10 @@ MonotonicNs Segment::step(MonotonicNs now_ns) {
     next_timer_ns_ = now_ns + NeighbourTable::kRetryIntervalNs;
     run_timers(now_ns);
   }
+  neighbours_.expire_first_requests(now_ns);
+  const MonotonicNs request_ns = send_queued_requests(now_ns);
   progress_count_.add();
-  return frame ? now_ns : std::min(announcement_ns, now_ns + kIdleStepIntervalNs);
+  return frame ? now_ns : std::min(announcement_ns, request_ns);
 }
 
 void Segment::wait_for_work(MonotonicNs timeout_ns) {
@@ -177,7 +179,7 @@ void Segment::run_timers(MonotonicNs now_ns) {
   for (const port::VlanTags& tags : settings_.vlans) {
     if (link_.gateway) neighbours_.look_up({*link_.gateway, tags}, now_ns);
   }
-  for (const port::NextHop& hop : neighbours_.run_timers(now_ns)) send_arp_request(hop);
+  if (queued_requests_.empty()) queued_requests_ = neighbours_.run_timers(now_ns);
   if (link_.gateway && now_ns >= next_gateway_probe_ns_) {
     next_gateway_probe_ns_ = now_ns + kGatewayProbeIntervalNs;
     unanswered_gateway_probe_count_.add();
@@ -189,6 +191,19 @@ void Segment::run_timers(MonotonicNs now_ns) {
   // heartbeats.
   for (const port::VlanTags& tags : std::span(settings_.vlans).subspan(1))
     socket_.send(build_control_frame({kBroadcastMac, interface_.mac, tags, kEtherTypeProbe}, {}));
+}
+
+// A few at a time, since a worker that misses its cache waits for the lock.
+MonotonicNs Segment::send_queued_requests(MonotonicNs now_ns) {
+  constexpr int kRequestBurstSize = 12;
+  if (queued_requests_.empty()) return now_ns + kIdleStepIntervalNs;
+  if (now_ns < next_request_ns_) return next_request_ns_;
+  for (int index = 0; index < kRequestBurstSize && !queued_requests_.empty(); ++index) {
+    send_arp_request(queued_requests_.back());
+    queued_requests_.pop_back();
+  }
+  next_request_ns_ = now_ns + kMillisecondNs;
+  return next_request_ns_;
 }
 
 MonotonicNs Segment::send_due_announcements(MonotonicNs now_ns) {

@@ -73,6 +73,8 @@ class Segment final : public Task, public port::NextHopResolver {
   void handle_arp(const port::EthernetHeader& header, const ArpPacket& packet, MonotonicNs now_ns);
   void send_neighbour_probes();
   void run_timers(MonotonicNs now_ns);
+  // Returns the time of the next call.
+  MonotonicNs send_queued_requests(MonotonicNs now_ns);
   // Returns the time of the next announcement.
   MonotonicNs send_due_announcements(MonotonicNs now_ns);
   // Returns false, and sends nothing, unless the node claims the packet's sender address.
@@ -111,6 +113,8 @@ class Segment final : public Task, public port::NextHopResolver {
   std::array<AnnouncementTimer, kGroupSize> announcement_timers_ GUARDED_BY(mutex_);
   MonotonicNs next_gateway_probe_ns_ GUARDED_BY(mutex_) = 0;
   MonotonicNs next_learning_frame_ns_ GUARDED_BY(mutex_) = 0;
+  std::vector<port::NextHop> queued_requests_ GUARDED_BY(mutex_);
+  MonotonicNs next_request_ns_ GUARDED_BY(mutex_) = 0;
   MonotonicNs next_timer_ns_ GUARDED_BY(mutex_) = 0;
 };
 

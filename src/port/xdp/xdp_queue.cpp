@@ -11,7 +11,7 @@
 namespace ftnat::port {
 namespace {
 
-constexpr std::size_t kMaxWaitingFrameCount = 512;
+constexpr std::size_t kMaxWaitingFrameCount = 2048;
 constexpr MonotonicNs kWaitTimeoutNs = 50 * kMillisecondNs;
 constexpr std::uint32_t kWaitingPollIntervalUs = 200;
 constexpr MonotonicNs kTokenLifetimeNs = ForwardingLimits().read_lease_ns;
@@ -121,7 +121,7 @@ void XdpQueue::retry_waiting_frames() {
   if (!has_new_version && now < waiting_frames_.front().deadline) return;
   std::erase_if(waiting_frames_, [&](const WaitingFrame& waiting) {
     if (now < waiting.deadline)
-      return set_destination(waiting.frame, waiting.path.hop) &&
+      return has_new_version && set_destination(waiting.frame, waiting.path.hop) &&
              sockets_.enqueue(waiting.frame, waiting.path.flow_hash, waiting.token_ns + kTokenLifetimeNs);
     drop_frame(waiting.frame);
     return true;
