@@ -22,6 +22,9 @@ In the second case the gateway took the other one for dead, so it expected no ec
 
 A member that hears no other one now needs an ARP reply on one side. One whose port is silent only answers for its claims, and announces nothing.
 
+That test then failed now and then. The healthy member also missed its echoes, and on a side without neighbours it could time out first, so both withdrew.
+An ARP reply on either side now excuses both.
+
 ## Tests
 
 `XdpPortTest.AnyNeighbourThatTheOwnerHasHeardDecidesWhichPortIsFaulty` fails without the fix. The original case now costs 55 to 59 ms in ten of ten rounds.

@@ -91,7 +91,10 @@ void SegmentAttachment::receive_heartbeats(MonotonicNs now_ns) {
 // If every other node falls silent at once, this one may have stopped receiving on both sides. For a while it
 // then needs an ARP reply on one of them.
 bool SegmentAttachment::should_expect_echo(const port::ForwarderStates& states, MonotonicNs now_ns) {
-  bool is_receiving = probers_[0].has_recent_arp_reply(now_ns) || probers_[1].has_recent_arp_reply(now_ns);
+  // The others do not echo even where this node's port works, so their silence on the other side proves
+  // nothing.
+  if (probers_[0].has_recent_arp_reply(now_ns) || probers_[1].has_recent_arp_reply(now_ns)) return false;
+  bool is_receiving = false;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     if (node == self_ || states[node].is_suspected) continue;
     is_receiving = true;
