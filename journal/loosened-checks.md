@@ -1,0 +1,92 @@
+# Verdicts on the loosened checks
+
+An independent reviewer (a model), who wrote none of the changes, compared each commit and its journal entry with the test at 5bbfa74.
+**The verdicts are from reading.** Nothing was built or run, no check was changed, and the replacements are untested. A link to a known bug is an inference.
+
+Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are as strict.
+
+| Verdict | Meaning |
+| --- | --- |
+| Restore | The old check was right. Restore it and fix the system |
+| Weaker | The old check was wrong, but today's excuses more than the cause. The row gives an equally strict replacement |
+| As strict | The old check was wrong, and today's is as strict |
+
+## L2: the system tests
+
+| Change | Verdict | Reason | Action |
+| --- | --- | --- | --- |
+| Every run may fail `outage` (cec81cd) | Weaker | Scheduling gaps do lengthen `outage_ms`. But `list_speed_checks` needs no evidence of one, and accepts any length. Failures like K38 and K41 pass | Record scheduling gaps with a timer thread on each CPU. Subtract those within an outage, and require 1,000 ms |
+| Half-working links are judged by `loss_ms` too (f5ae61e) | Weaker | It bounds a stall, but not a long delay without loss, which is the symptom of K41 | The same subtraction, on `outage_ms` alone |
+| A run with a crash may fail `counters` (cec81cd) | Weaker | A late link thread explains only missing counts with `"dependency"`. Also accepted: any number missing (K3, K122), double counts, unreadable counters, and lost counts with `"all"` | Require `report["counters"]`, and extra packets and bytes within their allowance. No exception with `"all"`. Otherwise extend the crashed node's window by its measured scheduling gap |
+| A run may fail `loss` if it lost only first packets to `overload` (e49340f) | Weaker | The condition reads the losses outside outages, so it holds as `0 == 0 <= 0`. It then accepts every failure of `check_avoidable_losses`. `test_faults.py` repeats most of those assertions, but not the strict run's "no refusals" | Give avoidable losses a check name of their own, never excused. Excuse `loss` only with `lost_packets > 0`, after a measured scheduling gap |
+| The SYN flood may cost others' first packets (e49340f) | Weaker | It cannot tell a busy host from a flood that gets others refused, which is the test's subject (K45) | Require `lost_packets == 0`, except after a measured scheduling gap |
+| The test of default settings accepts exit code 1 (48f9b48) | Weaker | It also accepts failed `loss` and `resumption`, so nothing in it bounds the loss. Its reason, costly false alarms, was deleted in 4686e3f | Call `wait_for_report()` with its default, and assert `lost_at_survivors == 0` for each crash |
+| The fleet has `--max-outage-ms 60000` (12a7a68) | Weaker | Losses within an outage are excused, so a shard may drop everything for 59 s | The default limit, less scheduling gaps. At the least, assert `loss_ms < 1000` for each outage |
+
+## L7: the promise check
+
+| Change | Verdict | Reason | Action |
+| --- | --- | --- | --- |
+| A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Excuse only the lost tail, the killed nodes' last counts, and a disk that was full or 2 MiB behind |
+| A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Restore, and keep a failing record. If a late request is the cause, refresh from the packet's arrival time |
+| 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Apply it only after a double failure, and only until the queue has emitted a packet that was sent after the event |
+| Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Excuse only packets sent at least `HOLD_LIMIT_S` before replay caught up. A lost lease has its own exception |
+| Last fragments across a slow link (39ca6c0, c08a707) | Weaker | The manual lets a node's fault drop its datagrams. But `backoff_s` runs from the return of `protected`, for up to about 1.2 s, and a lost first fragment is excused too. It may hide K114 | Require that the first fragment left, and count `backoff_s` from the end of the cut |
+| Packets sent while all three nodes stop (d52dcc8) | As strict | The inference of one queue for each epoch was wrong. Since 803b599 the exception needs a logged abandoned switchover, and ends at the last exit | None here. The loss itself is part of K44, and `losses` does not judge it either |
+| Drops behind a backlog (5f6a1bb) | As strict | Each now needs a backlog in its own queue and one counted `hold_queue_full` | None |
+| TCP connections of a lost tail (b48dd42) | As strict | P2 excludes them (K2). The commit narrows the exception: it ends once both directions pass | None |
+
+## L1: the bench
+
+| Change | Verdict | Reason | Action |
+| --- | --- | --- | --- |
+| A fault with no outage gets the losses of the 50 ms before it (20e09a6) | Weaker | A crash does lose packets in flight. But the rule covers every action and node, and a run that is not strict judges few faults' losses | Attribute only packets steered to the fault's node, and only if `is_failure` holds |
+| Half of one node's share is an outage (c8f33fe) | As strict | It was weaker. Today 95% of the losses must be at one node | None |
+| An unanswered handshake is retried while data is lost (332bdba, 026a7b1) | As strict | Before, any data loss turned the check off. Now the verdict is only postponed | None |
+| 15 attempts in the warm-up (b10a179) | As strict | Only before a connection's first emission, in a phase that overloads the NAT on purpose | None |
+| The generator waits for room after its pause (b0a2486) | As strict | The overflow was its own. The measured pause bounds the wait, and latency still counts from the scheduled time | None |
+| 10 ms of lost counts when unpinned (4686e3f) | Weaker | Five times the window, whether or not the link thread waited. That cause was presumed (K3) | 2 ms plus the scheduling gap measured before the crash |
+| 3 s for protection before the counters are read (bf91c5e) | As strict | Stricter: the replicas are compared more often | None. After 3 s it still omits them without failing |
+
+## L3: `System.faults`
+
+| Change | Verdict | Reason | Action |
+| --- | --- | --- | --- |
+| 16 CPUs and staggered starts (b671761, 833f66e) | As strict | The same assertions. The test had overloaded its own host | None. K39 needs a contention test of its own |
+| `lease_ms=200` for a hot replica's faults (9bc6580) | Weaker | A replica may rightly have traffic. But with default timeouts any loss at it now passes, even in a pause of 10 ms. Only kills had lost packets (K44) | In the default runs, require no loss in a short pause. With `"primary"` steering, require none at all unless the primary was late or joining in the previous 500 ms |
+| `lease_ms=100` in the report's test (3a46467) | As strict | It tests the report, which needs a loss to show | None |
+| Two faults may miss the primary (aafddff) | Weaker | The race is real, but most faults occur once, so a kind can go untested in every run | Repeat a fault that missed, and require each to hit the primary |
+| Any primary after a refused reload or a replica's restart (aafddff) | As strict | Protection still needs all three processes | None |
+| Unplanned takeovers fail nothing (124691b, 4686e3f) | Weaker | Zero is wrong with a timeout of 2 ms. But elections are not free (K26, K42, K113), and a cold one stops all traffic | Fail a takeover unless a measured scheduling gap of about the election timeout precedes it |
+
+## L4: the sanitizers
+
+| Change | Verdict | Reason | Action |
+| --- | --- | --- | --- |
+| 12 ports a rule under TSan (b337448) | Weaker | Release and ASan keep 80, so the timing is tested. TSan no longer sees the full reload under load, and the stall of K47 has no confirmed cause | Also run 80 under TSan, without the assertions on loss and epoch |
+| `quarantine_size_mb=16` (cbb3ce8) | Weaker | One test stalled, but every test now detects a use after free within 16 MB of frees, not 256 | Set it only for `OperationsLargePolicy` |
+| ASan returns no memory (dceab4d) | As strict | The effect was measured, and no detection is lost | None |
+| 120 s to become protected (8ececf1) | Weaker | Only TSan needed it, and every build has it | Keep 30 s unless `FTNAT_HAS_TSAN` is defined |
+| No metrics server in the rolling restart (9b2285f) | Restore | It avoided a race at each SIGTERM (K48) | Done in cd15873 |
+
+## L5: the simulator
+
+| Change | Verdict | Reason | Action |
+| --- | --- | --- | --- |
+| Every node is faulty if the primary's links lose packets (e2c228a, narrowed by 8edd9e6) | Weaker | Packets were at most 13 ms late. The flag also lets healthy nodes lose packets, once the fault exceeds 200 ms | Remove the flag, and add one commit timeout to `delay_ns` for this fault |
+| The same in a slow cold takeover (7869b18) | Weaker | Those packets would have been lost at the dead primary too (K44, seed 304095). But the flag follows `max_replay_ns`, not the actual takeover, and covers the whole fault | Excuse only packets that arrive between the read lease's end and the first commit, and allow loss only at the losing standby |
+| Two outages for one fault (06cd9b4, b91844c) | Restore | Traffic returns to a node that is still faulty: K46. Every kind of fault now gets the second outage | `kMaxOutageCount = 1`. Rank the faulty node below the peers that it degraded |
+| Six election timeouts for four (1c425eb) | Restore | The manual promises an election after 10 ms + 3 T, and 2 T for cuts and stalls, which get the six too. Six was fitted: 1 of 800 seeds failed instead of 7. Probably K46 | Restore four, and make the detector meet the bound without a second probe |
+| Survivors may be degraded after the takeover (1a13b2e) | Weaker | Requests that waited explain a short time. The check is off for the rest of the crash | Resume it once the requests from before the takeover are answered and the health has been updated |
+| P1 accepts any later version for concurrent segments (narrowed by 365f960) | Weaker | A safety check. That version need not contain the segment's change, so an early release can pass in a handshake or close. Four of five failures were not traced | Record a version at every write of a row, and delete `has_concurrent_segment` |
+
+## L6: single tests
+
+| Change | Verdict | Reason | Action |
+| --- | --- | --- | --- |
+| 10 epochs for 2 on a slow network (1c425eb) | As strict | A grace period that doubles from 10 ms gives about that many in 3 s. The next 3 s may add only one | None |
+| That test needs 10 commits, not 100 (9233224) | Restore | Found in this reading. The commit gives no reason for a tenth of the progress. No known bug covers it | Restore 100, and trace a failure |
+| 5 epochs for 1 after full logs (1c425eb) | Restore | The primary is healthy and its links carry the load, yet four elections pass. Nothing derives the five. No known bug covers it, but K26 and K42 show what elections cost | Restore 1. Do not count a backlog that is draining as commit lag |
+| `LinkStall` stalls for 0.5 timeouts, not 1.6 (6428254) | As strict | An election after one timeout is the design. A second test requires no loss at 1.6 | None |
+| One more heartbeat in `NoNodeIsProtectedWhileAReplicaIsDown` (0d84a30) | As strict | It read the status exactly at the timeout. The addition is the status's maximum age | None |
+| The full-disk test expects no takeover (a7c523b) | As strict | Stricter: no loss and no refusal for twice the hold limit | None |
