@@ -118,10 +118,12 @@ class MessageQueue {
   // A holder bounds its unanswered counts, but keeps sending hints, and requests in place of expired ones.
   // Those that find the queue full are left to expire too.
   void push_request(const MessageHeader& header, Bytes body) {
-    constexpr std::size_t kCapacityBytes = std::size_t{16} << 20;
-    if (header.kind == MessageKind::kCounts || get_bytes().size() < kCapacityBytes)
+    const std::size_t capacity_bytes = is_stalled_ ? std::size_t{128} << 10 : std::size_t{16} << 20;
+    if (header.kind == MessageKind::kCounts || get_bytes().size() < capacity_bytes)
       push_message(header, body);
   }
+  // While the consumer is stalled, most requests would outlive their frames, so the queue takes few.
+  void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   // The queue is not empty. The body is valid until the next push_message().
   [[nodiscard]] Message get_first() const {
     const auto header = load_unaligned<MessageHeader>(&bytes_[first_byte_]);
@@ -136,6 +138,7 @@ class MessageQueue {
  private:
   std::vector<std::uint8_t> bytes_;
   std::size_t first_byte_ = 0;
+  bool is_stalled_ = false;
 };
 
 // Passes messages from one thread to another. Neither ever waits for the other, and no message is lost.

@@ -60,6 +60,7 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   executor_.set_durable_batch(permission_.get_durable_batch());
   // Every answer would have to be kept for as long as the disks fail. The backlog has a limit instead.
   awaits_release_ = waits_for_disk_ && group_clock_.is_stopped(now_ns);
+  backlog_.set_stalled(awaits_release_);
   const bool has_worked = run_waiting_requests(now_ms);
   const auto measure_backlog = [this] {
     return static_cast<double>(backlog_.get_bytes().size()) / kMaxBacklogBytes;
