@@ -12,6 +12,8 @@ derive the ID from the policy's hash key, so all three agree. A peer's saved inc
 foreign third. By their disks alone, that case equals two old disks beside the only current one, so the vote is void if the third's group
 started after the last change of the other two. `ftnat recover` then refuses until `--from` chooses.
 
+[A later test](history1-wall-times-as-evidence.md) replaced that condition.
+
 **Test:** `HistoryTest.AnEarlierGroupsDiskWithAHigherEpochIsDiscarded`,
 `HistoryTest.TheOperatorChoosesBetweenALaterGroupAndTwoDisksOfAnEarlierOne`. The script that first showed it restores all three disks for
 each further attempt, which a running fence now exposes. It was rerun with a new fence for each attempt.

@@ -11,4 +11,6 @@ since. A replica that suspects the primary probes with each heartbeat.
 
 **Test:** `PeerLinkTest.LeasesContinueWhileNoLinkCarriesTheLog`.
 
+**Open:** A false alarm during the fault still elects a primary that cannot commit. On a busy machine, the script that first showed it failed two of three runs in that way, as it seems.
+
 **Cost:** Such an election can start up to one heartbeat interval and half a round trip later.

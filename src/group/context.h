@@ -52,8 +52,8 @@ struct GroupContext {
   log::History history = options.history;
   // Known to be committed when the log was loaded or its fetch began.
   LogPosition base_committed_position = options.committed_position;
-  WallTimeMs base_commit_time_ms = 0;
-  std::optional<StateSummary> discarded_state;  // The committed part of the state that a fetch is replacing.
+  WallTimeMs fetched_commit_time_ms = 0;        // The primary's, when the last fetch began.
+  std::optional<StateSummary> discarded_state;  // What the disk may have of the state that a fetch replaces.
 
   [[nodiscard]] StateSummary get_state_summary() const {
     if (discarded_state) return *discarded_state;
@@ -61,8 +61,8 @@ struct GroupContext {
     const LogPosition committed = log.find_position(committed_batch);
     return {history, log.get_position(),
             std::max(base_committed_position, committed.batch == committed_batch ? committed : LogPosition()),
-            committed_batch != 0 ? options.read_commit_time()
-                                 : std::max(base_commit_time_ms, options.read_commit_time())};
+            committed_batch == 0 && fetched_commit_time_ms != 0 ? fetched_commit_time_ms
+                                                                : options.read_commit_time()};
   }
 
   // A read barrier, a request or a worker is late beyond this. An election ends sooner, or all traffic would

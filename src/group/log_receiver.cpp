@@ -118,10 +118,12 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
     return;
   }
   discarded_position_ = position;
-  context_.discarded_state = own_state.get_committed_prefix();
+  // A log that has committed nothing in this run is on the disk as a whole.
+  if (!context_.discarded_state)
+    context_.discarded_state = context_.committed_batch == 0 ? own_state : own_state.get_committed_prefix();
   context_.history = primary_state->history;
   context_.base_committed_position = primary_state->committed_position;
-  context_.base_commit_time_ms = primary_state->commit_time_ms;
+  context_.fetched_commit_time_ms = primary_state->commit_time_ms;
   fetch_epoch_ = epoch_;
   next_fetch_ns_ = context_.now_ns + kMinFetchIntervalNs;
   is_log_unusable_ = false;

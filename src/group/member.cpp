@@ -84,6 +84,7 @@ bool Member::Protocol::advance_log() {
 void Member::Protocol::advance_control() {
   context_.control_timer_ns = context_.now_ns + context_.heartbeat_interval_ns;
   context_.condition = context_.host.check_condition(context_.now_ns);
+  if (membership_.is_leaving()) context_.condition.fault = "it is moving to another machine";
   if (stop_request_ns_ != kNeverNs) context_.condition.fault = "it is stopping";
   detector_.update_suspicions();
   const bool is_in_recovery = is_recovering();
@@ -338,16 +339,24 @@ void Member::Protocol::send_heartbeat(NodeIndex peer, const Heartbeat& heartbeat
   static_assert(sizeof(HeartbeatWithSummary) <= kMaxDatagramBytes);
   const Announcement& own = heartbeat.state;
   const Announcement& other = membership_.get_heartbeat(peer).state;
-  const bool needs_summary = !is_admitted(own.admission_state) ||
-                             other.admission_state < AdmissionState::kJoining ||
-                             own.history_id != other.history_id ||
-                             own.session_state == SessionState::kNeedsSnapshot || is_recovering();
+  const bool needs_summary =
+      !is_admitted(own.admission_state) || other.admission_state < AdmissionState::kJoining ||
+      own.election_state == ElectionState::kIdle || own.election_state == ElectionState::kPreVoting ||
+      own.history_id != other.history_id || own.session_state == SessionState::kNeedsSnapshot ||
+      is_recovering();
   if (!needs_summary) return context_.network.send_datagram(peer, get_object_bytes(heartbeat));
-  context_.network.send_datagram(
-      peer, get_object_bytes(HeartbeatWithSummary{heartbeat, context_.get_state_summary()}));
+  HeartbeatWithSummary message{heartbeat, context_.get_state_summary()};
+  message.summary.fence_epoch = context_.host.get_fence_epoch();
+  context_.network.send_datagram(peer, get_object_bytes(message));
 }
 
 void Member::Protocol::send_steering_heartbeat() {
+  // The network knows a node by its index, which the successor of a leaving node uses now.
+  const auto is_reachable = [this](NodeIndex peer) { return membership_.has_recent_echo(peer); };
+  if (membership_.is_leaving() && std::ranges::none_of(context_.peers, is_reachable) &&
+      steering_heartbeat_.nodes[context_.self].health == Health::kWithdrawn) {
+    return;
+  }
   const Epoch epoch = membership_.get_adopted_epoch();
   SteeringHeartbeat heartbeat{.adopted_epoch = epoch, .timeout_ns = detector_.get_steering_timeout_ns()};
   heartbeat.nodes[context_.self] = {context_.health, false, primary_ && primary_->is_serving() ? epoch : 0};

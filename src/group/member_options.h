@@ -26,10 +26,9 @@ struct CleanStopState {
   Incarnations incarnations;
   std::uint64_t witness_mask = 0;  // The bit of the one peer whose answer admits the next run, or 0.
   Epoch recovery_epoch = 0;        // See Membership::is_recovery().
-  WallTimeMs commit_time_ms = 0;   // See StateSummary.
   std::uint64_t node_mask = 0;     // The bit of the node that stopped. A migrated file has all three.
 };
-static_assert(sizeof(CleanStopState) == 104);
+static_assert(sizeof(CleanStopState) == 96);
 
 struct MemberOptions {
   NodeIndex self = 0;
@@ -39,6 +38,7 @@ struct MemberOptions {
   bool waits_for_disk = false;              // Packets wait for each sync, so it is announced early.
   bool is_replicated = true;  // False: this node is the primary alone, and every sealed batch is committed.
   bool bootstrap = false;     // Starts a new group if all three nodes are empty.
+  bool has_gateway = false;   // The fence's epoch is then known once the traffic path has no fault.
   std::uint64_t nonce = 0;    // Random, and different at every start.
   // Present if the last run stopped cleanly. Ignored unless the loaded log ends at its position. Without it,
   // a loaded state (any log position but 0, 0) is used only by request_recover().
@@ -48,7 +48,7 @@ struct MemberOptions {
   LogPosition committed_position;
   std::function<MonotonicNs()> read_clock;
   std::function<WallTimeMs()> read_wall_clock = [] { return WallTimeMs{0}; };
-  // When the last batch that the host has loaded or dispatched was sealed, or 0.
+  // When the last batch that the host has loaded or dispatched was sealed, roughly, or 0.
   std::function<WallTimeMs()> read_commit_time = [] { return WallTimeMs{0}; };
   std::array<std::string, kGroupSize> node_names = {"node 0", "node 1", "node 2"};  // For status texts.
 };

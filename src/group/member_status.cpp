@@ -97,11 +97,7 @@ void Member::Protocol::advance_operation() {
   if (!operation_.switchover_target) {
     const bool has_primary = followed_primary || (primary_ && primary_->has_quorum());
     if (has_primary || is_overdue) {
-      const std::string refusal =
-          find_recovery_sources(context_, membership_, receiver_, recovery_source_).refusal;
-      finish_operation(has_primary, refusal.empty()
-                                        ? "no reachable node with a usable state was elected in time"
-                                        : refusal);
+      finish_operation(has_primary, explain_failed_recovery());
     }
   } else if (primary_) {
     if (!primary_->get_successor())
@@ -110,6 +106,22 @@ void Member::Protocol::advance_operation() {
     finish_operation(followed_primary == operation_.switchover_target,
                      "the primary stepped down, but the target was not elected");
   }
+}
+
+bool Member::Protocol::has_following_peer() const {
+  return std::ranges::any_of(context_.peers, [this](NodeIndex peer) {
+    const Announcement& state = membership_.get_heartbeat(peer).state;
+    return membership_.has_recent_echo(peer) && state.election_state == ElectionState::kFollowing &&
+           is_admitted(state.admission_state) && get_epoch_owner(state.adopted_epoch) != context_.self;
+  });
+}
+
+std::string Member::Protocol::explain_failed_recovery() const {
+  if (has_following_peer())
+    return "a peer follows the recovered primary, but this node does not reach it; see `ftnat status` there";
+  const std::string refusal =
+      find_recovery_sources(context_, membership_, receiver_, recovery_source_).refusal;
+  return refusal.empty() ? "no reachable node with a usable state was elected in time" : refusal;
 }
 
 Role Member::Protocol::get_role() const {
@@ -288,7 +300,7 @@ std::string Member::Protocol::explain_waiting() const {
   // A refused peer may have the state in a later format, and a recovery would discard that.
   const bool has_refused_peer = std::ranges::any_of(
       context_.peers, [&](NodeIndex peer) { return context_.network.get_refusal(peer).has_value(); });
-  if (voter_count < 2 && reachable_count >= 2 && !has_refused_peer) {
+  if (voter_count < 2 && reachable_count >= 2 && !has_refused_peer && !has_following_peer()) {
     reasons.emplace_back(
         "fewer than two reachable nodes can prove that they have every committed record; if that lasts, run "
         "`ftnat recover` to resume from the newest state");

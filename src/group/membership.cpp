@@ -31,7 +31,6 @@ Membership::Membership(GroupContext& context) : context_(context), clean_disk_(c
     forget_clean_disk();
     return;
   }
-  context_.base_commit_time_ms = clean_disk_->commit_time_ms;
   if (clean_disk_->incarnations[context_.self].number != 0) return;
   // A node that ran without replication has no number, knows nothing of its peers, and has committed its log.
   context_.base_committed_position = clean_disk_->position;
@@ -198,6 +197,8 @@ std::string Membership::explain_later_history() const {
   const StateSummary own = context_.get_state_summary();
   std::vector<std::pair<NodeIndex, StateSummary>> trusted_states = {{context_.self, own}};
   Epoch known_epoch = clean_disk_->adopted_epoch;
+  Epoch fence_epoch = context_.host.get_fence_epoch();
+  bool has_working_path = !context_.has_fault();
   std::size_t admitted_count = 0;
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = get_heartbeat(peer);
@@ -207,6 +208,8 @@ std::string Membership::explain_later_history() const {
     const bool is_trusted = has_trusted_state(peer) &&
                             (has_same_history(own, *state) || heartbeat.state.incarnations[context_.self] ==
                                                                   clean_disk_->incarnations[context_.self]);
+    fence_epoch = std::max(fence_epoch, state->fence_epoch);
+    has_working_path |= !heartbeat.state.has_fault;
     admitted_count += is_peer_admitted ? 1 : 0;
     if (is_trusted) trusted_states.emplace_back(peer, *state);
     if (is_trusted || is_peer_admitted)
@@ -215,7 +218,6 @@ std::string Membership::explain_later_history() const {
   if (admitted_count == context_.peers.size()) return "";
   for (const NodeIndex peer : context_.peers) {
     const std::string& name = context_.options.node_names[peer];
-    if (is_loading(peer) && admitted_count == 0) return fmt::format("the state of {} may be newer", name);
     const std::optional<StateSummary>& state = summaries[peer];
     if (!state || is_state_outvoted(summaries, peer)) continue;
     // A migrated clean stop has no committed position, but still shows that another group has run.
@@ -228,7 +230,8 @@ std::string Membership::explain_later_history() const {
       return fmt::format("{} has a state that may be newer than this node's: {}", name,
                          describe_state(*state));
   }
-  const Epoch fence_epoch = context_.host.get_fence_epoch();
+  if (context_.options.has_gateway && admitted_count == 0 && fence_epoch == 0 && !has_working_path)
+    return "no gateway has reported the last epoch that it has seen";
   return fence_epoch > known_epoch
              ? fmt::format("the fence has seen epoch {}, which no cleanly stopped node knows", fence_epoch)
              : "";
@@ -373,7 +376,7 @@ std::optional<CleanStopState> Membership::get_clean_stop_state() const {
                         incarnations_,
                         choose_witness(),
                         recovery_epoch_,
-                        context_.get_state_summary().commit_time_ms,
+
                         std::uint64_t{1} << context_.self};
 }
 

@@ -66,6 +66,8 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] std::string explain_peer(const Primary& primary, NodeIndex peer) const;
   [[nodiscard]] std::string explain_replica(NodeIndex primary) const;
   [[nodiscard]] std::string explain_group(NodeIndex primary) const;
+  [[nodiscard]] bool has_following_peer() const;
+  [[nodiscard]] std::string explain_failed_recovery() const;
   [[nodiscard]] std::string explain_waiting() const;
   [[nodiscard]] std::string explain_unreachable(NodeIndex peer) const;
 

@@ -5,13 +5,14 @@
 namespace ftnat::group {
 namespace {
 
-bool covers_all_states(const StateSummaries& summaries, NodeIndex node) {
+// voter_mask has the nodes that have served with their state in this run, which no disks outvote.
+bool covers_all_states(const StateSummaries& summaries, std::uint32_t voter_mask, NodeIndex node) {
   const std::optional<StateSummary>& state = summaries[node];
   if (!state) return false;
   for (NodeIndex other_node = 0; other_node < kGroupSize; ++other_node) {
     const std::optional<StateSummary>& other = summaries[other_node];
-    if (other && !is_state_outvoted(summaries, other_node) && !covers_state(node, *state, other_node, *other))
-      return false;
+    if ((voter_mask >> other_node & 1) == 0 && is_state_outvoted(summaries, other_node)) continue;
+    if (other && !covers_state(node, *state, other_node, *other)) return false;
   }
   return true;
 }
@@ -50,9 +51,15 @@ RecoverySources find_recovery_sources(const GroupContext& context, const Members
     return {0, fmt::format("{} {}", names[chosen_node],
                            state ? "has no complete state in memory" : "is not reachable")};
   }
+  std::uint32_t voter_mask = 0;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    const AdmissionState state = node == context.self ? membership.get_admission_state()
+                                                      : membership.get_heartbeat(node).state.admission_state;
+    if (state == AdmissionState::kVoter) voter_mask |= 1U << node;
+  }
   RecoverySources sources;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    if (!covers_all_states(summaries, node)) continue;
+    if (!covers_all_states(summaries, voter_mask, node)) continue;
     if (is_in_memory(node)) {
       sources.node_mask |= 1U << node;
     } else {

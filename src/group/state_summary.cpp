@@ -27,6 +27,10 @@ bool are_related(const StateSummary& first, const StateSummary& second) {
          (one.get_id() == other.get_id() || find_origin(one, other) || find_origin(other, one));
 }
 
+bool has_changed_before(const StateSummary& state, const StateSummary& other) {
+  return state.get_change_time_ms() != 0 && state.get_change_time_ms() <= other.get_change_time_ms();
+}
+
 bool was_compared(NodeIndex node, const log::History& history) {
   return (history.compared_mask >> node & 1) != 0;
 }
@@ -45,6 +49,7 @@ StateSummary StateSummary::omit_uncommitted_recoveries() const {
 }
 
 WallTimeMs StateSummary::get_change_time_ms() const {
+  if (commit_time_ms == 0) return 0;
   return std::max({commit_time_ms, history.bootstrap_time_ms, history.recovery_time_ms});
 }
 
@@ -61,7 +66,7 @@ bool descends_from(const StateSummary& state, const StateSummary& other) {
   if (newer.history.get_id() == older.history.get_id()) return newer.position >= older.position;
   const std::optional<LogPosition> origin = find_origin(newer.history, older.history);
   // An ancestor that went on for longer than its descendant was not given up for it.
-  return origin && (older.position <= *origin || newer.get_change_time_ms() >= older.get_change_time_ms());
+  return origin && (older.position <= *origin || has_changed_before(older, newer));
 }
 
 bool covers_state(NodeIndex node, const StateSummary& state, NodeIndex other_node,
@@ -73,7 +78,7 @@ bool covers_state(NodeIndex node, const StateSummary& state, NodeIndex other_nod
   const StateSummary older = other.omit_uncommitted_recoveries();
   // If the other recovery found an earlier state on `node`, then `node` has joined its own history since.
   return !find_origin(older.history, newer.history) && was_compared(node, older.history) &&
-         !was_compared(other_node, newer.history) && newer.get_change_time_ms() >= older.get_change_time_ms();
+         !was_compared(other_node, newer.history) && has_changed_before(older, newer);
 }
 
 bool is_state_outvoted(const StateSummaries& summaries, NodeIndex node) {
@@ -82,12 +87,8 @@ bool is_state_outvoted(const StateSummaries& summaries, NodeIndex node) {
   const std::optional<StateSummary>& second = summaries[(node + 2) % kGroupSize];
   if (!state || !first || !second || state->is_empty() || first->is_empty() || second->is_empty())
     return false;
-  const log::History& history = state->history;
-  // Another group may still be running elsewhere.
-  const bool has_start_time = history.group_id != first->history.group_id && history.bootstrap_time_ms != 0;
-  const WallTimeMs time_ms = has_start_time ? history.bootstrap_time_ms : state->get_change_time_ms();
   return are_related(*first, *second) && !are_related(*state, *first) && !are_related(*state, *second) &&
-         time_ms <= std::max(first->get_change_time_ms(), second->get_change_time_ms());
+         (has_changed_before(*state, *first) || has_changed_before(*state, *second));
 }
 
 std::string describe_state(const StateSummary& state) {

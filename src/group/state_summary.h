@@ -18,16 +18,17 @@ struct StateSummary {
   LogPosition position;
   LogPosition committed_position;  // As far as the node knows.
   WallTimeMs commit_time_ms = 0;   // When a batch near committed_position was sealed, or 0.
+  Epoch fence_epoch = 0;           // In a heartbeat: the highest that the sender has read.
 
   [[nodiscard]] bool is_empty() const { return position == LogPosition(); }
   // The same state without its batches after committed_position.
   [[nodiscard]] StateSummary get_committed_prefix() const;
   // The same state without the recoveries that have committed no batch, and so supersede nothing.
   [[nodiscard]] StateSummary omit_uncommitted_recoveries() const;
-  // The last wall time at which the state is known to have changed, or 0.
+  // The wall time of the state's last change, or 0 if that is unknown.
   [[nodiscard]] WallTimeMs get_change_time_ms() const;
 };
-static_assert(sizeof(StateSummary) == 264 && std::has_unique_object_representations_v<StateSummary>);
+static_assert(sizeof(StateSummary) == 272 && std::has_unique_object_representations_v<StateSummary>);
 
 // By node. Empty for a node that does not answer.
 using StateSummaries = std::array<std::optional<StateSummary>, kGroupSize>;
@@ -43,7 +44,7 @@ bool descends_from(const StateSummary& state, const StateSummary& other);
 bool covers_state(NodeIndex node, const StateSummary& state, NodeIndex other_node, const StateSummary& other);
 
 // Whether the two other nodes have states of one line of histories, and `node` has one that is unrelated to
-// both and older: of a group that started, or of a history that last changed, before their last change.
+// both and is known to have last changed before they did.
 bool is_state_outvoted(const StateSummaries& summaries, NodeIndex node);
 
 // For an operator, such as "batch 7 of epoch 3 of group 1f0c93aa, 0 recoveries, last changed ...".

@@ -51,11 +51,17 @@ struct BatchHeader {
 };
 static_assert(sizeof(BatchHeader) == 56);
 
+constexpr std::uint64_t kMinBranchId = std::uint64_t{1} << 48;
+
+// 0 if branch_id is an epoch, or 0.
+constexpr WallTimeMs get_branch_start_ms(std::uint64_t branch_id) {
+  return WallTimeMs{static_cast<std::int64_t>(branch_id < kMinBranchId ? 0 : branch_id - kMinBranchId)};
+}
+
 // BatchHeader::flags for a batch that is sealed at wall_time_ms. last_branch_id is BatchLog::get_branch_id().
 // A branch's ID is its start time, plus a bit that puts it above every epoch.
 constexpr std::uint64_t make_batch_flags(std::uint64_t last_branch_id, bool follows_recovery,
                                          WallTimeMs wall_time_ms) {
-  constexpr std::uint64_t kMinBranchId = std::uint64_t{1} << 48;
   const std::uint64_t new_branch_id =
       kMinBranchId + static_cast<std::uint64_t>(wall_time_ms.get_value()) % kMinBranchId;
   const std::uint64_t branch_id = follows_recovery || last_branch_id == 0 ? new_branch_id : last_branch_id;

@@ -76,19 +76,19 @@ auto call_member(LinkTask& link, Function function) {
 
 Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
     : directory_lock_(lock_directory(config.nodes[self].data_directory)),
-      files_(open_state_directory(config.nodes[self].data_directory)),
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       loading_announcer_(*network_, self),
       loading_thread_(start_task_thread(loading_announcer_, "loading")),
+      files_(open_state_directory(config.nodes[self].data_directory)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       event_exporter_(create_event_exporter(config, self, *network_)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
       components_(config, self, prepare_environment(config, self)) {}
 
 void Node::join_group(bool bootstrap) {
+  components_.join_group(components_.host, bootstrap);  // It may wait for the disk.
   loading_thread_ = {};
-  components_.join_group(components_.host, bootstrap);
   threads_.emplace(components_, replay_cpu_clock_);
 }
 
@@ -198,7 +198,14 @@ group::MemberStatus Node::recover(std::optional<NodeIndex> source) {
          get_monotonic_ns() < deadline_ns &&
          std::ranges::any_of(status.peers, &group::PeerStatus::is_loading)) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    status = get_member_status();
+    const auto earlier_peers = std::exchange(status, get_member_status()).peers;
+    for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
+      if (earlier_peers[peer].is_loading && !status.peers[peer].is_loading &&
+          !status.peers[peer].is_reachable)
+        throw std::runtime_error(fmt::format(
+            "{} was loading its state, and no longer answers; repeat the command to recover without it",
+            get_config().nodes[peer].name));
+    }
   }
   run_operation([source](group::Member& member) { return member.request_recover(source); });
   return status;

@@ -59,10 +59,10 @@ class Node final : public admin::NodeControl {
       const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const FileDescriptor directory_lock_;
-  const std::unique_ptr<recovery::FileSystem> files_;
   const std::unique_ptr<peer::ClockExchange> network_;
   group::LoadingAnnouncer loading_announcer_;
   std::jthread loading_thread_;  // Runs loading_announcer_ until join_group().
+  const std::unique_ptr<recovery::FileSystem> files_;
   const port::TrafficPort port_;
   const std::unique_ptr<audit::EventExporter> event_exporter_;  // The trail calls it.
   const std::unique_ptr<audit::AuditTrail> audit_trail_;

@@ -55,6 +55,7 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
 transfer::LogFollower::Options NodeComponents::load_state() {
   const recovery::StatePosition start = storage::load_saved_state(
       disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); });
+  recorder.set_snapshot_time(disk_store.get_loaded_commit_time_ms());
   return {.start = start,
           .log_id = disk_store.choose_log_id(environment.random),
           .random = environment.random,
@@ -89,13 +90,14 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
       .waits_for_disk = config.replication.wait_for_disk,
       .is_replicated = config.replication.enabled,
       .bootstrap = bootstrap,
+      .has_gateway = config.datapath.port == config::PortKind::kTunnel,
       .nonce = environment.random(),
       .history = state.share_policy() ? state.share_policy()->get_data().history : log::History(),
       .committed_position = disk_store.get_loaded_committed_position(),
       .read_clock = [&clock = environment.clock] { return clock.get_monotonic_ns(); },
       .read_wall_clock =
           [this] { return environment.network.get_time(environment.clock.get_monotonic_ns()).wall_ms; },
-      .read_commit_time = [this] { return recorder.get_last_wall_time_ms(); }};
+      .read_commit_time = [this] { return recorder.estimate_commit_time_ms(); }};
   for (NodeIndex index = 0; index < std::min<std::size_t>(config.nodes.size(), kGroupSize); ++index)
     options.node_names[index] = config.nodes[index].name;
   if (const auto saved = disk_store.take_clean_stop(); saved.size() == sizeof(group::CleanStopState))

@@ -24,6 +24,8 @@ class DiskStore {
 
   // After load(): the last loaded position that is known to be committed.
   [[nodiscard]] LogPosition get_loaded_committed_position() const { return loaded_committed_position_; }
+  // After load(), and before the next snapshot: SnapshotInfo::commit_time_ms of the last loaded one.
+  [[nodiscard]] WallTimeMs get_loaded_commit_time_ms() const { return chain_end_.commit_time_ms; }
   // After load(): a log ID for the batches that follow. If it is the loaded one, they need no new snapshot.
   [[nodiscard]] std::uint64_t choose_log_id(const RandomSource& random = generate_random_word) const;
 

@@ -41,8 +41,9 @@ struct SnapshotInfo {
   std::uint32_t max_connections = 0;
   // On disk: the cut, unless a clean stop saved batches that it did not know to be committed.
   LogPosition committed_position = position;
+  WallTimeMs commit_time_ms = 0;  // When a batch near committed_position was sealed, or 0.
 };
-static_assert(sizeof(SnapshotInfo) == 80);
+static_assert(sizeof(SnapshotInfo) == 88);
 
 // Before version 4, it ends before committed_position.
 constexpr std::size_t get_snapshot_info_size(std::uint16_t version) {

@@ -34,6 +34,13 @@ class EventRecorder {
   [[nodiscard]] audit::AuditCursor& get_cursor() { return cursor_; }
   // When the last recorded batch was sealed, or 0.
   [[nodiscard]] WallTimeMs get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
+  // The same, or until a batch is recorded the approximate time of the loaded snapshot.
+  [[nodiscard]] WallTimeMs estimate_commit_time_ms() const {
+    const WallTimeMs time_ms = get_last_wall_time_ms();
+    return time_ms != 0 ? time_ms : snapshot_time_ms_;
+  }
+  // Before any other thread runs.
+  void set_snapshot_time(WallTimeMs time_ms) { snapshot_time_ms_ = time_ms; }
   // The last policy batch recorded since skip_to(), or 0.
   [[nodiscard]] BatchIndex get_last_policy_batch() const { return last_policy_batch_; }
 
@@ -48,6 +55,7 @@ class EventRecorder {
   audit::AuditCursor cursor_;
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
   Relaxed<WallTimeMs> last_wall_time_ms_;
+  WallTimeMs snapshot_time_ms_ = 0;
   std::atomic<BatchIndex> last_policy_batch_{0};
   std::mutex recovery_mutex_;
   Epoch recovery_epoch_ GUARDED_BY(recovery_mutex_) = 0;

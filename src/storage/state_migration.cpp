@@ -33,6 +33,7 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
     audit_trail->append(header, events);
   };
   std::vector<std::uint8_t> audit_cursor;
+  WallTimeMs branch_start_ms = 0;
   const auto load_with_audit_cursor = [&](nat::NatState& rows, std::uint16_t version) {
     recovery::DiskStore store(files);
     log::BatchLog log(sizeof(log::BatchHeader));
@@ -40,6 +41,8 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
     const recovery::StatePosition end = load_saved_state(
         store, rows, log, recorder, {.thread_count = thread_count}, [] { return false; }, version);
     wall_time_ms = recorder.get_last_wall_time_ms();
+    const Epoch branch_id = recorder.get_cursor().skip_to(end.position, /*is_from_disk=*/true).epoch;
+    branch_start_ms = log::get_branch_start_ms(branch_id.get_value());
     audit_cursor = recorder.get_cursor().encode_state();
     return end;
   };
@@ -47,8 +50,10 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
     if (audit_trail != nullptr) wait_until_written(*audit_trail);
     if (!audit_cursor.empty()) recovery::DiskStore(files).save_audit_cursor(audit_cursor);
   };
-  recovery::migrate_state_directory(files, layout,
-                                    {thread_count, append_events, flush_events, load_with_audit_cursor});
+  const auto estimate_commit_time = [&] { return std::max(wall_time_ms, branch_start_ms); };
+  recovery::migrate_state_directory(
+      files, layout,
+      {thread_count, append_events, flush_events, estimate_commit_time, load_with_audit_cursor});
   return wall_time_ms;
 } catch (const std::system_error& error) {
   throw std::runtime_error(

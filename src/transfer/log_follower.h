@@ -19,7 +19,8 @@ struct LogFollower {
 
   LogFollower(nat::NatState& rows, log::BatchLog& log, replica::EventRecorder& recorder, const Clock& clock,
               const Options& options)
-      : state(log, options.start, options.log_id, options.random),
+      : event_recorder(recorder),
+        state(log, options.start, options.log_id, options.random),
         dispatcher(rows.counters, log, state, recorder, clock, options.store_batches),
         replay(rows, log, state, dispatcher, clock, options.replay),
         installer(rows, log, state, replay, dispatcher) {}
@@ -29,6 +30,7 @@ struct LogFollower {
     if (replay.replay_to_end()) dispatcher.dispatch_to_end();
   }
 
+  const replica::EventRecorder& event_recorder;
   replica::ReplicaState state;
   replica::CommitDispatcher dispatcher;
   replica::ReplayDriver replay;

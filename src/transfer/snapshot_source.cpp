@@ -49,6 +49,7 @@ std::unique_ptr<RunningSnapshot> SnapshotSource::start_snapshot(const Request& r
     const auto arm = [&](const recovery::StatePosition& cut) {
       recovery::SnapshotInfo info{cut.position, cut.group_time_ms, base, identity.slot_layout_id};
       info.committed_position = std::min(cut.position, last_committed_position_.value_or(cut.position));
+      info.commit_time_ms = follower_.event_recorder.estimate_commit_time_ms();
       snapshot.reset(new RunningSnapshot(*this, request.capture_index, identity, info));
       snapshot->awaits_inputs_ = !replica_position;
     };

@@ -17,6 +17,7 @@ FIXTURES = Path(__file__).parents[1] / "fixtures"
 VERSIONS = ["version1", "version2", "version3"]
 SIZE_OFFSET = 8
 VERSION_OFFSET = 12
+INCARNATIONS_OFFSET = 48
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
 
 
@@ -59,11 +60,12 @@ def count_packets(state):
 
 
 def check_state(group, expected, may_drain=False):
-    """With may_drain, a new primary may have released spare blocks of the draining address."""
+    """With may_drain, each new primary may move a few random spare blocks off the draining address."""
     state = group.describe_state()
     if may_drain:
-        assert state["pool"]["draining_blocks"] <= expected["pool"]["draining_blocks"]
-        state["pool"]["draining_blocks"] = expected["pool"]["draining_blocks"]
+        moved_count = expected["pool"]["draining_blocks"] - state["pool"]["draining_blocks"]
+        assert 0 <= moved_count <= expected["pool"]["draining_blocks"] // 4  # Most are in quarantine.
+        state["pool"]["draining_blocks"] += moved_count
     assert [row[:-1] for row in state["connections"]] == [row[:-1] for row in expected["connections"]]
     for row, expected_row in zip(state["connections"], expected["connections"]):
         assert row[-1] == pytest.approx(expected_row[-1], abs=WAIT_TIMEOUT_S), row
@@ -129,6 +131,19 @@ def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(versio
         wait_until(lambda: group.get_status("b"), "status")
         group.stop_nodes(signal.SIGKILL)
         assert group.look_up("b", endpoint, wall_time)[1] == answer[1] != []
+
+
+def test_a_node_that_ran_alone_has_its_own_history(tmp_path):
+    with create_group("version3/clean-stop", tmp_path) as group:
+        path = tmp_path / "a/state/clean-stop"
+        contents = bytearray(path.read_bytes())
+        struct.pack_into("<6Q", contents, INCARNATIONS_OFFSET, 0, 1, 0, 0, 0, 0)  # Only its own nonce.
+        struct.pack_into("<Q", contents, 0, xxhash.xxh3_64_intdigest(contents[SIZE_OFFSET:]))
+        path.write_bytes(contents)
+        group.start_nodes()
+        wait_until(lambda: "a has a state that may be" in group.get_status("b").get("reason", ""), "reason")
+        group.recover_group()
+        assert group.wait_for_primary() == "a"
 
 
 @pytest.mark.parametrize("pattern", ["*.snapshot", "clean-stop"])

@@ -77,7 +77,7 @@ class HistoryFaults {
       expect(attempt < 5 && wait_for_primary(3 * kSecondNs), "P5: no reload succeeds");
       outcome.reset();
       world_.find_primary()->change_settings(create_nat_settings(version_),
-                                             [&](Process::Refusal refusal) { outcome = refusal; });
+                                             [&](const Process::Refusal& refusal) { outcome = refusal; });
       expect(world_.run_until([&] { return outcome.has_value(); }, 60 * kSecondNs),
              "P5: a reload does not end");
     }
@@ -137,11 +137,29 @@ class HistoryFaults {
     world_.machines[node].disk = backups_[owner][index];
   }
 
+  void interrupt_starts() {
+    for (int count = 0; count < 8; ++count) {
+      const NodeIndex node = scheduler_.draw_below(kGroupSize);
+      if (Process* const process = find_process(node)) {
+        world_.trace("node {} is asked to stop", node);
+        process->stop_cleanly();
+      } else {
+        start_node(node);
+      }
+      scheduler_.run_for(scheduler_.draw_scale(10 * kMicrosecondNs, 150 * kMillisecondNs));
+    }
+    stop_nodes(draw_order(), 100);
+  }
+
   // After a clean stop, one disk of any kind needs no operator.
   void restart_cleanly() {
     stop_nodes(draw_order(), 100);
     restart_fence();
-    replace_disk(scheduler_.draw_below(kGroupSize));
+    if (scheduler_.draw_percent(70)) {
+      replace_disk(scheduler_.draw_below(kGroupSize));
+    } else {
+      interrupt_starts();
+    }
     for (const NodeIndex node : draw_order()) {
       start_node(node);
       scheduler_.run_for(scheduler_.draw_scale(10 * kMicrosecondNs, 200 * kMillisecondNs));

@@ -135,6 +135,38 @@ TEST_F(HistoryTest, TheOperatorChoosesBetweenALaterGroupAndTwoDisksOfAnEarlierOn
   EXPECT_TRUE(wait_until_protected());
 }
 
+TEST_F(HistoryTest, TwoForeignDisksDoNotOutvoteAStateThatChangedLater) {
+  start_unobserved_group();
+  stop_nodes({0, 1, 2});
+  std::array disks = {world_.machines[0].disk, world_.machines[1].disk, world_.machines[2].disk};
+  start_new_group();
+  stop_nodes({0, 1, 2});
+  world_.far_end.fence_epoch = 0;
+  for (const NodeIndex node : {0, 1, 2}) std::swap(world_.machines[node].disk, disks[node]);
+  start_nodes({0, 1, 2});
+  ASSERT_TRUE(wait_until_protected());
+  stop_nodes({0, 1, 2});
+  for (const NodeIndex node : {1, 2}) world_.machines[node].disk = disks[node];
+  // The time of the last change must outlast the clean-stop file.
+  ASSERT_EQ(world_.machines[0].disk.erase("clean-stop"), 1);
+  start_nodes({0, 1, 2});
+  EXPECT_THAT(get_process(0).request_recover(), testing::Optional(testing::HasSubstr("--from NAME")));
+}
+
+TEST_F(HistoryTest, AFenceThatOnlyTheEmptyNodeHasReadExposesTwoBackups) {
+  start_group({.is_fence_visible = false});
+  stop_nodes({2, 1, 0});
+  const std::array backups = {world_.machines[0].disk, world_.machines[1].disk, DiskImage()};
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  stop_nodes({0, 1, 2});
+  for (const NodeIndex node : {0, 1, 2}) world_.machines[node].disk = backups[node];
+  start_nodes({2});
+  world_.far_end.fence_epoch = 0;
+  start_nodes({0, 1});
+  EXPECT_THAT(get_status(0).reason, testing::HasSubstr("the fence has seen epoch"));
+}
+
 TEST_F(HistoryTest, RunningAloneIsARecoveryUnlessTheNodeStoppedAlone) {
   start_unobserved_group();
   stop_nodes({0, 1, 2});
@@ -181,6 +213,8 @@ TEST_F(HistoryTest, ARecoveryWithOneLinkCutElectsTheNewestState) {
     world_.links[0][2].is_cut = world_.links[2][0].is_cut = true;
     start_nodes({1, 2});
     EXPECT_EQ(recover_on(node), 0);
+    run_rounds(44);
+    EXPECT_THAT(get_status(node).operation.error, testing::Not(testing::HasSubstr("elected in time")));
     world_.links = {};
     wait_for_protection(world_);
   }
@@ -196,6 +230,21 @@ TEST_F(HistoryTest, ARecoveryWaitsForANodeThatLoadsItsState) {
   run_rounds(1);
   EXPECT_THAT(get_process(1).request_recover(),
               testing::Optional(testing::HasSubstr("node 0 is still loading")));
+}
+
+TEST_F(HistoryTest, ANodeThatHangsWhileItLoadsDoesNotKeepTwoWitnessesDown) {
+  start_group();
+  get_process(2).pause(10 * kSecondNs);
+  run_rounds(4);
+  stop_nodes({1, 0});
+  for (const NodeIndex node : {0, 1}) world_.start_process(node);
+  for (int round = 0; round < 16; ++round) {
+    for (const NodeIndex node : {0, 1})
+      get_process(2).get_network().send_datagram(node, get_object_bytes(group::LoadingNotice()));
+    run_rounds(1);
+  }
+  ASSERT_TRUE(get_status(0).peers[2].is_loading);
+  EXPECT_NE(world_.find_primary(), nullptr);
 }
 
 // Only node 2 has saved the first recovery, which has the higher epoch.
@@ -221,6 +270,15 @@ TEST_F(HistoryTest, ARecoveryDoesNotElectAnAbandonedOne) {
   crash_nodes({1 - primary});
   start_nodes({1 - primary, 2});
   EXPECT_EQ(recover_on(2), primary);
+}
+
+TEST(SimulationHistories, LoseAReloadWithEachMutant) {
+  for (const char* name : {"ignore_later_history", "compare_across_histories"}) {
+    bool has_loss = false;
+    for (std::uint64_t index = 0; index < 300 && !has_loss; ++index)
+      has_loss = run_seed(kFirstHistorySeed + index, name).violation.starts_with("P2");
+    EXPECT_TRUE(has_loss) << name;
+  }
 }
 
 TEST(SimulationHistories, KeepTheLastConfirmedReload) {

@@ -196,8 +196,9 @@ void start_termination(World& world, Process& process, RunResult& result) {
 
 std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss) {
   auto refusal = member.request_recover();
-  // Wall clocks that start anywhere can leave two histories unordered.
-  if (refusal && refusal->find("--from") != std::string::npos) {
+  // Wall clocks that start anywhere can leave a history unordered with that of an earlier, lossy recovery.
+  if (loss == Loss::kEverything && result.recovery_count > 0 && refusal &&
+      refusal->find("--from") != std::string::npos) {
     for (NodeIndex source = 0; refusal && source < kGroupSize; ++source)
       refusal = member.request_recover(source);
   }

@@ -21,7 +21,6 @@ struct CleanStopPayload {
   std::array<std::uint64_t, std::size_t{2} * kGroupSize> incarnations{};
   std::uint64_t witness_mask = 0;
   Epoch recovery_epoch = 0;
-  WallTimeMs commit_time_ms = 0;
   std::uint64_t node_mask = 0;
 };
 
@@ -64,11 +63,28 @@ std::vector<VersionedFile> list_versioned_files(FileSystem& files) {
 
 bool has_clean_stop(FileSystem& files) { return std::ranges::count(files.list_files(), kCleanStopName) != 0; }
 
-// Every node of a group derives the same ID, since the bootstrap chose the hash key at random.
-void assign_group_id(nat::NatState& state) {
+std::optional<CleanStopPayload> read_clean_stop(FileSystem& files) {
+  if (!has_clean_stop(files) || read_version(files, kCleanStopName) == 0) return std::nullopt;
+  std::vector<std::uint8_t> payload;
+  files.read_file(kCleanStopName, [&](Bytes bytes) {
+    if (const auto old_chunk = parse_chunk(bytes)) {
+      payload.assign(old_chunk->payload.begin(), old_chunk->payload.end());
+    } else if (const auto old_payload = version1::parse_chunk(bytes, version1::ChunkHeader::kEnd, 0)) {
+      payload.assign(old_payload->begin(), old_payload->end());
+    }
+  });
+  if (payload.empty()) return std::nullopt;
+  payload.resize(sizeof(CleanStopPayload));
+  return load_unaligned<CleanStopPayload>(payload.data());
+}
+
+// Every node of a group derives the same group ID, since the bootstrap chose the hash key at random. A run
+// without replication has left the peers' history, at an unknown position.
+void assign_history(nat::NatState& state, bool has_stopped_alone) {
   const auto previous = state.share_policy();
-  const auto policy = previous->replace_history(
-      state.layout, {.group_id = previous->compute_keyed_hash(UINT64_MAX, UINT64_MAX) | 1});
+  log::History history{.group_id = previous->compute_keyed_hash(UINT64_MAX, UINT64_MAX) | 1};
+  if (has_stopped_alone) history.add_recovery({.id = generate_random_word() | 1}, 0, 0);
+  const auto policy = previous->replace_history(state.layout, history);
   policy->set_batch(previous->get_batch());
   state.install_policy(policy);
 }
@@ -77,14 +93,19 @@ void assign_group_id(nat::NatState& state) {
 void write_migrated_snapshot(FileSystem& files, nat::NatState& state, StatePosition end,
                              std::uint16_t old_version, const MigrationOptions& options) {
   options.flush_events();
-  assign_group_id(state);
+  const std::optional<CleanStopPayload> stop = read_clean_stop(files);
+  // Such a node is the first one, and has no incarnation number.
+  const bool has_stopped_alone = stop && stop->incarnations[0] == 0 && stop->incarnations[1] != 0;
+  assign_history(state, has_stopped_alone);
   DiskStore store(files);
   // Only a clean stop saves uncommitted batches, and the old formats do not say how many.
-  SnapshotScanner scanner(state, 0,
-                          {.position = end.position,
-                           .group_time_ms = end.group_time_ms,
-                           .slot_layout_id = generate_random_word(),
-                           .committed_position = has_clean_stop(files) ? LogPosition() : end.position});
+  SnapshotScanner scanner(
+      state, 0,
+      {.position = end.position,
+       .group_time_ms = end.group_time_ms,
+       .slot_layout_id = generate_random_word(),
+       .committed_position = has_clean_stop(files) && !has_stopped_alone ? LogPosition() : end.position,
+       .commit_time_ms = options.estimate_commit_time()});
   try {
     store.begin_snapshot();
     for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
@@ -237,17 +258,9 @@ class Version1Migration {
 void migrate_clean_stop(FileSystem& files) {
   // Before version 4, the only trace of a recovery that has logged nothing is that it skipped these epochs.
   constexpr Epoch kRecoveryEpochGap = 1000;
-  std::vector<std::uint8_t> payload;
-  files.read_file(kCleanStopName, [&](Bytes bytes) {
-    if (const auto old_chunk = parse_chunk(bytes)) {
-      payload.assign(old_chunk->payload.begin(), old_chunk->payload.end());
-    } else if (const auto old_payload = version1::parse_chunk(bytes, version1::ChunkHeader::kEnd, 0)) {
-      payload.assign(old_payload->begin(), old_payload->end());
-    }
-  });
-  if (payload.empty()) return;
-  payload.resize(sizeof(CleanStopPayload));
-  auto stop = load_unaligned<CleanStopPayload>(payload.data());
+  const std::optional<CleanStopPayload> saved = read_clean_stop(files);
+  if (!saved) return;
+  CleanStopPayload stop = *saved;
   if (stop.adopted_epoch >= stop.position.epoch + kRecoveryEpochGap) stop.recovery_epoch = stop.adopted_epoch;
   stop.node_mask = (1U << kGroupSize) - 1;
   std::vector<std::uint8_t> chunk(sizeof(ChunkHeader) + sizeof stop);

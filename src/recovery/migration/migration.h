@@ -20,6 +20,8 @@ struct MigrationOptions {
       append_events = [](auto&&...) {};
   // Returns once the appended events are durable, or throws.
   std::function<void()> flush_events = [] {};
+  // After the load: a wall time at which the state was in use, as late as is known, or 0.
+  std::function<WallTimeMs()> estimate_commit_time = [] { return WallTimeMs{0}; };
   // If set, it replaces load_state() and append_events for version 3 and later, whose audit records are
   // numbered by the branches in the audit cursor.
   std::function<StatePosition(nat::NatState& state, std::uint16_t version)> load_with_audit_cursor;
