@@ -457,6 +457,25 @@ TEST_F(OperationsAudit, UnreadableFileHasItsOwnExitCode) {
   EXPECT_EQ(run_command({"lookup", to_string(observation.external), "--at", time}).exit_code, 0);
 }
 
+TEST_F(OperationsAudit, AStartRestoresTheRecordsOfARetainedLog) {
+  start_group();
+  discard_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    std::filesystem::remove_all(get_audit_directory(index));
+    std::ofstream(get_audit_directory(index)) << "not a directory";
+    start_node(index);
+  }
+  observe_packets(1000);
+  stop_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    std::filesystem::remove(get_audit_directory(index));
+    start_node(index);
+  }
+  wait_until_protected();
+  const Observation& last = observations_.back();
+  EXPECT_THAT(look_up(last, config_.nodes[0]).output, testing::HasSubstr(to_string(last.subscriber)));
+}
+
 TEST_F(OperationsAudit, FailedDiskAtAStartDoesNotStopServiceAndItsBacklogIsWritten) {
   start_group();
   discard_group();
