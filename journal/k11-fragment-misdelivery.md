@@ -23,4 +23,8 @@ No field then differs from those of one reordered datagram, which RFC 4787 REQ-1
 **Tests.** `FragmentIdentity.NoLossOrOrderMisdeliversAFragmentWithAChecksum` and `FragmentIdentity.TheUdpLengthSeparatesDatagramsWithoutAChecksum` fail without the fix.
 `FragmentIdentity.EveryOrderPassesOnAnyNodes` guards the other side.
 
+**Regressions of the first fix,** found by an independent tester (a model), area `packet fixes`. With the link between two nodes cut, neither learned the other's sum; now a node that has
+verified the datagram tells both. Two datagrams of 64 KiB in one shard evicted each other; now a shard may exceed its share until the cache holds 16 MiB, and copies do not time out while others leave.
+`TheFirstFragmentsNodeVerifiesForTwoThatDoNotHearEachOther` and `InterleavedLargeDatagramsPassInOneShard` cover them.
+
 **Cost.** Inbound middle fragments are copied, and wait for the rest. A datagram whose fragments are duplicated across two nodes may be dropped. A report grows from 56 to 64 bytes.

@@ -13,6 +13,9 @@ connections. At that limit it closes the oldest connection that has sent no requ
 Its destructor waits for no client. That also removes the suppressed race in `httplib::Server::stop` (half of K48), so the rolling restart
 runs with its metrics servers under ThreadSanitizer again (part of L4).
 
+The first version also closed connections whose request was being handled, so one busy client made `/health` fail. An independent tester (a model), area `packet fixes`, found that.
+Further connections now wait in the kernel's queue instead.
+
 **Tests.** `HttpServerTest.*`. `MetricsServerStopsReadingALongRequest` also compiles against the old server, and fails there.
 
 **Cost.** The build needs Boost's headers.

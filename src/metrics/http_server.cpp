@@ -81,12 +81,18 @@ class HttpServer::Listener {
     accept_connection();
   }
 
+  [[nodiscard]] std::size_t count_handled_connections() const {
+    return std::ranges::count(connections_, Phase::kHandling, &Connection::phase);
+  }
+
   void accept_connection() {
+    is_accept_deferred_ = count_handled_connections() >= limits_.max_connection_count;
+    if (is_accept_deferred_) return;
     acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
       if (error) return schedule_retry(&Listener::accept_connection);
-      if (connections_.size() >= limits_.max_connection_count) {
-        const auto idle = std::ranges::find(connections_, Phase::kReading, &Connection::phase);
-        const ConnectionPointer oldest = idle != connections_.end() ? *idle : connections_.front();
+      if (connections_.size() - count_handled_connections() >= limits_.max_connection_count) {
+        const ConnectionPointer oldest = *std::ranges::find_if(
+            connections_, [](const ConnectionPointer& other) { return other->phase != Phase::kHandling; });
         close_connection(oldest);
       }
       read_request(connections_.emplace_back(std::make_shared<Connection>(std::move(socket))));
@@ -101,6 +107,7 @@ class HttpServer::Listener {
     connection->handler_timer.cancel();
     connection->phase = Phase::kClosed;
     connections_.remove(connection);
+    if (is_accept_deferred_) accept_connection();
   }
 
   // Never reads a body.
@@ -125,7 +132,7 @@ class HttpServer::Listener {
 
   void start_handler(const ConnectionPointer& connection) {
     // Calls outlive their connections while the handler is blocked.
-    if (pending_call_count_ >= limits_.max_connection_count)
+    if (pending_call_count_ > 2 * limits_.max_connection_count)
       return write_response(connection, failure_response_);
     ++pending_call_count_;
     connection->handler_timer.expires_after(limits_.handler_timeout);
@@ -154,6 +161,7 @@ class HttpServer::Listener {
   void write_response(const ConnectionPointer& connection, const HttpResponse& response) {
     if (connection->phase != Phase::kHandling) return;
     connection->phase = Phase::kWriting;
+    if (is_accept_deferred_) accept_connection();
     auto& message = connection->response;
     message.result(response.status);
     message.keep_alive(false);
@@ -176,6 +184,7 @@ class HttpServer::Listener {
   asio::steady_timer retry_timer_{context_};
   std::list<ConnectionPointer> connections_;  // Oldest first.
   std::size_t pending_call_count_ = 0;
+  bool is_accept_deferred_ = false;
   bool has_warned_ = false;
   asio::thread_pool handler_thread_{1};
   std::thread thread_;

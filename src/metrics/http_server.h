@@ -12,7 +12,8 @@ namespace ftnat::metrics {
 
 struct HttpLimits {
   std::uint32_t max_request_bytes = 16 * 1024;
-  // A further connection replaces the oldest one that has sent no request, or else the oldest one.
+  // If this many wait for their clients, a further connection replaces the oldest. If this many wait for the
+  // handler, it stays in the kernel's queue.
   std::size_t max_connection_count = 64;
   std::chrono::milliseconds connection_timeout{10'000};  // From the accept until the close.
   std::chrono::milliseconds handler_timeout{2000};

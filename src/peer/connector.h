@@ -2,11 +2,11 @@
 // connect() or a handshake. Of each pair of nodes, the one with the lower index dials the link.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 
+#include "base/futex_condition.h"
 #include "base/threads.h"
 #include "peer/acceptor.h"
 #include "peer/datagram_codec.h"
@@ -69,7 +69,7 @@ class Connector {
   const std::function<void()> notify_link_;
 
   mutable std::mutex mutex_;
-  std::condition_variable changed_;
+  FutexCondition changed_;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::array<Peer, kGroupSize> peers_ GUARDED_BY(mutex_);
   std::deque<Session> bulk_sessions_ GUARDED_BY(mutex_);

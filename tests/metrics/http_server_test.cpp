@@ -96,6 +96,27 @@ TEST_F(HttpServerTest, NewConnectionReplacesTheOldestIdleOne) {
   EXPECT_THAT(receive_until_closed(clients[7]), Optional(StartsWith("HTTP/1.1 200")));
 }
 
+TEST_F(HttpServerTest, ARequestIsNotReplacedWhileItsHandlerRuns) {
+  std::promise<void> call_start;
+  std::promise<void> call_end;
+  const auto handle_request = [&](const std::string& path) {
+    if (path == "/slow") call_start.set_value(), call_end.get_future().wait();
+    return HttpResponse{.status = 200};
+  };
+  const HttpServer server(to_string(address_), handle_request, {.status = 503},
+                          {.max_connection_count = 1, .connection_timeout = 1h, .handler_timeout = 1h});
+  const FileDescriptor first_client = connect_client();
+  send_text(first_client, "GET /slow HTTP/1.0\r\n\r\n");
+  call_start.get_future().wait();
+  const FileDescriptor second_client = connect_client();
+  send_text(second_client, "POST / HTTP/1.0\r\n\r\n");
+  std::array<pollfd, 1> descriptors{{{second_client.get(), POLLIN}}};
+  wait_for_events(descriptors, 200 * kMillisecondNs);  // The server may accept it only later.
+  call_end.set_value();
+  EXPECT_THAT(receive_until_closed(first_client), Optional(StartsWith("HTTP/1.1 200")));
+  EXPECT_THAT(receive_until_closed(second_client), Optional(StartsWith("HTTP/1.1 405")));
+}
+
 TEST_F(HttpServerTest, TimeoutCoversTheWholeRequest) {
   start_server({.connection_timeout = 100ms});
   const FileDescriptor client = connect_client();

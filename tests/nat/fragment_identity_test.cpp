@@ -33,11 +33,13 @@ class CacheGroup {
       const auto& [sender, next] = results.front();
       for (const auto& held : next.released) count_delivery(held.bytes, next.route.value());
       for (NodeIndex peer = 0; next.report && peer < kGroupSize; ++peer) {
-        if (peer != sender) results.emplace_back(peer, caches_[peer].add_report(sender, *next.report, 0));
+        if (peer != sender && (are_all_linked || peer == 0 || sender == 0))
+          results.emplace_back(peer, caches_[peer].add_report(sender, *next.report, 0));
       }
     }
   }
 
+  bool are_all_linked = true;  // Otherwise nodes 1 and 2 do not hear each other.
   std::size_t misdelivered_count = 0;
   std::size_t delivered_count = 0;
 
@@ -92,6 +94,25 @@ TEST(FragmentIdentity, EveryOrderPassesOnAnyNodes) {
       group.add_fragment(random() % kGroupSize, datagram, index);
     ASSERT_EQ(std::exchange(group.delivered_count, 0), fragment_count) << identification;
   }
+}
+
+TEST(FragmentIdentity, TheFirstFragmentsNodeVerifiesForTwoThatDoNotHearEachOther) {
+  CacheGroup group;
+  group.are_all_linked = false;
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    group.add_fragment(node, make_datagram(packet::Protocol::kUdp, 1, kGroupSize), node);
+  EXPECT_EQ(group.delivered_count, kGroupSize);
+}
+
+TEST(FragmentIdentity, InterleavedLargeDatagramsPassInOneShard) {
+  constexpr std::size_t kFragmentCount = 1000;
+  CacheGroup group;
+  PacketSpec datagram = make_datagram(packet::Protocol::kUdp, 1, kFragmentCount);
+  for (std::size_t index = 0; index < 2 * kFragmentCount; ++index) {
+    datagram.identification = index % 2;
+    group.add_fragment(0, datagram, index / 2);
+  }
+  EXPECT_EQ(group.delivered_count, 2 * kFragmentCount);
 }
 
 TEST(FragmentIdentity, TheUdpLengthSeparatesDatagramsWithoutAChecksum) {

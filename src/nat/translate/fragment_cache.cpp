@@ -89,8 +89,10 @@ FragmentCache::Shard::Shard() {
 
 void FragmentCache::set_held_bytes(Shard& shard, std::size_t position, std::size_t size_bytes) {
   const std::size_t change = size_bytes - std::exchange(shard.get_datagram(position).held_bytes, size_bytes);
+  if (change == 0) return;
   shard.held_bytes += change;
-  if (change != 0) usage_->add_bytes(shard.slots[position].account, static_cast<std::int32_t>(change));
+  held_bytes_ += change;
+  usage_->add_bytes(shard.slots[position].account, static_cast<std::int32_t>(change));
 }
 
 std::size_t FragmentCache::remove_slot(Shard& shard, std::size_t position) {
@@ -120,6 +122,7 @@ std::size_t FragmentCache::evict_datagram(Shard& shard, bool needs_bytes) {
 
 FragmentCache::FragmentCache(std::uint64_t seed, NodeIndex node_index, std::size_t shard_count)
     : seed_(seed),
+      node_index_(node_index),
       shards_(shard_count),
       host_pair_counts_(shard_count * kHostPairCountersPerShard),
       identifications_(seed, node_index, shard_count * kOriginalIdentificationsPerShard) {}
@@ -184,7 +187,8 @@ void FragmentCache::release_fragments(Shard& shard, std::size_t position, Result
     result.released.swap(datagram.held);
     set_held_bytes(shard, position, 0);
   }
-  if (datagram.is_complete()) result.evicted_count += remove_slot(shard, position);
+  if (datagram.is_complete() || datagram.is_verified_by_peer)
+    result.evicted_count += remove_slot(shard, position);
 }
 
 FragmentReport FragmentCache::create_report(Shard& shard, std::size_t position, const Route& route) const {
@@ -202,6 +206,7 @@ FragmentReport FragmentCache::create_report(Shard& shard, std::size_t position, 
   if (first.sum) report.flags |= FragmentReport::kHasSum;
   if (datagram.is_complete()) {
     report.flags |= FragmentReport::kIsComplete;
+    if (datagram.is_intact()) report.verified_bytes = datagram.peer_bytes;
   } else if (usage_->is_heavy_sender(slot.account)) {
     report.flags |= FragmentReport::kHasHeavySender;
   }
@@ -261,7 +266,12 @@ FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentRe
     datagram.peer_sums.at(peer) = report.later_sum;
   }
   if (datagram.total_bytes == 0) datagram.total_bytes = report.total_bytes;
-  if (!has_route && !datagram.held.empty()) result.report = create_report(shard, position, route);
+  const std::uint32_t later_bytes = datagram.received_bytes - datagram.first.range.end;
+  datagram.is_verified_by_peer = later_bytes != 0 && later_bytes == report.verified_bytes.at(node_index_);
+  const bool is_awaited_by_both_peers =
+      route.inbound && datagram.is_intact() && std::ranges::count(datagram.peer_bytes, 0) == 1;
+  if ((!has_route && !datagram.held.empty()) || is_awaited_by_both_peers)
+    result.report = create_report(shard, position, route);
   release_fragments(shard, position, result);
   return result;
 }
@@ -308,7 +318,8 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   if (first_route && shard.slots[position].is_admitted && !datagram.is_complete())
     result.incomplete_key = key;
   release_fragments(shard, position, result);
-  while (shard.held_bytes > kHeldBytesPerShard) result.evicted_count += evict_datagram(shard, true);
+  while (shard.held_bytes > kHeldBytesPerShard && held_bytes_ > kUnpartitionedHeldBytes)
+    result.evicted_count += evict_datagram(shard, true);
   return result;
 }
 

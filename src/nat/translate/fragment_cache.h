@@ -17,6 +17,7 @@
 // Fragments may reach different nodes. The node with the first one then *shares* the route in a
 // FragmentReport, which a peer's cache takes as that fragment. From then on each node reports the length and
 // the sum of the fragments that it receives, so that all three can verify the datagram and then forget it.
+// One that has verified it says so, for a node that cannot hear the third.
 //
 // The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
 // full shard evicts a datagram of whoever uses most of the cache, the oldest among equals. So real datagrams
@@ -46,6 +47,8 @@ class FragmentCache {
   static constexpr std::size_t kShardCount = 512;
   static constexpr std::size_t kDatagramsPerShard = 32;
   static constexpr std::size_t kHeldBytesPerShard = 128 << 10;
+  // Until the whole cache holds this much, a shard may hold more than its share.
+  static constexpr std::size_t kUnpartitionedHeldBytes = 16 << 20;
 
   struct HeldFragment {
     packet::Packet packet;
@@ -121,12 +124,14 @@ class FragmentCache {
     [[nodiscard]] bool is_intact() const;  // It has exactly its length, and its checksum if there is one.
     [[nodiscard]] bool is_complete() const { return total_bytes != 0 && count_bytes() >= total_bytes; }
     [[nodiscard]] bool may_release_fragments() const {
-      return route && (!route->inbound || route->drop_reason != packet::DropReason::kNone || is_intact());
+      return route && (!route->inbound || route->drop_reason != packet::DropReason::kNone ||
+                       is_verified_by_peer || is_intact());
     }
 
     std::optional<Route> route;
     Fragment first;  // With a route.
     bool is_shared = false;
+    bool is_verified_by_peer = false;
     // It has replaced a datagram whose report may still arrive.
     bool is_ambiguous = false;
     std::optional<GroupTimeMs> peer_route_end_ms;        // Set if the route is from a report.
@@ -191,6 +196,8 @@ class FragmentCache {
   void set_held_bytes(Shard& shard, std::size_t position, std::size_t size_bytes);
 
   std::uint64_t seed_;
+  NodeIndex node_index_;
+  std::atomic<std::size_t> held_bytes_{0};  // Of all shards.
   std::unique_ptr<FragmentUsage> usage_ = std::make_unique<FragmentUsage>(seed_);
   std::vector<Shard> shards_;
   // Datagrams by the hash of their addresses and protocol. Relaxed: the counts order nothing.

@@ -56,7 +56,8 @@ struct FragmentReport {
   std::uint16_t later_sum = 0;    // Of the same fragments.
   std::uint16_t total_bytes = 0;  // 0 if the reporting node does not know.
   std::uint16_t flags = 0;
-  std::array<std::uint16_t, 3> reserved{};
+  // If the reporting node has verified the whole datagram: the later_bytes of each peer that it included.
+  std::array<std::uint16_t, kGroupSize> verified_bytes{};
 };
 static_assert(sizeof(FragmentReport) == 64);
 

@@ -232,9 +232,11 @@ void Translator::add_copy(FragmentCache::HeldFragment translated, const Route& r
 
 void Translator::emit_copies(GroupTimeMs now_ms) {
   for (; !copies_.empty(); copies_.pop_front()) {
-    if (now_ms >= copies_.front().deadline_ms) {
+    if (now_ms >= std::max(copies_.front().deadline_ms, last_copy_ms_ + kCopyTimeoutMs)) {
       sink_.count_drop(packet::DropReason::kNoBuffer);
-    } else if (!emit_copy(copies_.front())) {
+    } else if (emit_copy(copies_.front())) {
+      last_copy_ms_ = now_ms;
+    } else {
       return;
     }
   }

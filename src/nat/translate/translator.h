@@ -100,6 +100,7 @@ class Translator {
   FrameSink& sink_;
   IcmpRateLimiter icmp_limiter_;
   UnsentReports unsent_reports_;
+  GroupTimeMs last_copy_ms_ = 0;  // When one last left. None times out while they keep leaving.
   std::deque<Copy> copies_;
 };
 
