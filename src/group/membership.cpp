@@ -103,12 +103,11 @@ void Membership::handle_conflict(const Incarnation& reported) {
     incarnations_[context_.self].number = reported.number + 1;
     predecessor_nonce_ = 0;
     forget_clean_disk();
-  } else if (reported.nonce == kRetiredNonce) {
-    is_retired_ = true;
   } else if (abandoned_successor_ == AbandonedIncarnation{reported.nonce, get_incarnation().nonce}) {
     incarnations_[context_.self].number = reported.number + 1;
-  } else if (reported.number == get_incarnation().number) {
-    is_retired_ = true;  // That is no later run, but an earlier one that only this peer has heard of.
+  } else if (reported.nonce == kRetiredNonce || reported.number == get_incarnation().number) {
+    // The same number is that of no later run, but of an earlier one that only this peer has heard of.
+    is_retired_ = true;
   } else {
     is_superseded_ = true;
   }

@@ -49,11 +49,18 @@ void HandshakeSet::add_connection(FileDescriptor socket, const Endpoint& remote,
   connections_.push_back({std::move(socket), remote, std::move(handshake), get_monotonic_ns()});
 }
 
+void limit_segment_size(const FileDescriptor& socket, Ipv4Address destination) {
+  constexpr int kMaxSegmentBytes = 1460;
+  if (destination.value >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET)
+    set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentBytes);
+}
+
 void HandshakeSet::dial_peer(Ipv4Address source, const Endpoint& destination, Handshake handshake) {
   FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // A node that restarts can then bind its port even if this socket happened to take it as its source port.
   set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  limit_segment_size(socket, destination.address);
   const sockaddr_in local = to_socket_address({source, 0});
   const sockaddr_in remote = to_socket_address(destination);
   if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) return;

@@ -17,6 +17,10 @@ struct PendingConnection {
   MonotonicNs start_ns;
 };
 
+// Before `socket` connects to `destination`: limits both directions to packets of 1,500 bytes, the size that
+// the group probes. The loopback interface has no path that could drop larger ones.
+void limit_segment_size(const FileDescriptor& socket, Ipv4Address destination);
+
 class HandshakeSet {
  public:
   // A full set drops its oldest connection that has not sent a PSK identity, or else its oldest.
