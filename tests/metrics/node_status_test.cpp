@@ -24,7 +24,8 @@ const json kPrimaryStatus = R"({
   "health": "recovering", "is_forwarding": true, "election_timeout_ms": 250.0,
   "primary": {"name": "a", "address": "192.0.2.1:7400"}, "firewall_hits": {"0": 24},
   "pool": {"addresses": 25, "total_blocks": 26, "used_blocks": 27, "spare_blocks": 28,
-           "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5},
+           "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5,
+           "unavailable_blocks": 100},
   "audit": {"written_records": 32, "dropped_records": 33, "write_errors": 34, "gaps": 35},
   "ipfix": {"sent_events": 36, "dropped_events": 37, "errors": 38},
   "syslog": {"sent_events": 39, "dropped_events": 40, "errors": 41}})"_json;
@@ -76,7 +77,7 @@ ftnat_can_take_over 0
 ftnat_takeovers_total 4
 ftnat_table_entries 7
 ftnat_table_capacity 8
-ftnat_pool_used_blocks 27
+ftnat_pool_used_blocks 127
 ftnat_pool_spare_blocks 28
 ftnat_pool_blocks 26
 ftnat_resident_bytes 9
