@@ -67,6 +67,13 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
 
   const std::scoped_lock lock(mutex_);
   if (position.epoch != backfill_limit_.epoch) backfill_limit_ = position;
+  // Lookups in the lost tail need this batch on disk, and a peer may have more of that tail.
+  if (header.follows_recovery()) {
+    request_backfill(position);
+    is_backfill_urgent_ = true;
+    ++requested_flush_count_;
+    wakeup_.notify_all();
+  }
   if (header.kind == log::BatchKind::kPolicy && group_) add_static_ports(events);
   if (queued_record_count_ + events.size() > options_.max_queued_record_count ||
       queue_.size() >= kMaxQueuedBlockCount) {

@@ -12,10 +12,8 @@ namespace {
 constexpr std::size_t kExportMessageBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxReplyEventCount = std::size_t{1} << 18;  // For each collector.
 constexpr std::size_t kMaxExportStateBytes = std::size_t{1} << 31;
-// With a trail, an old file costs only duplicates, and a stop saves events only for those that the trail
-// omits.
+// With a trail, an old file costs only duplicates.
 constexpr int kSaveIntervalCountWithTrail = 10;
-constexpr std::size_t kMaxSavedEventCountWithTrail = std::size_t{1} << 18;
 // Each so many bytes of the file delay the next save by one interval.
 constexpr std::size_t kSavedBytesPerInterval = std::size_t{1} << 20;
 
@@ -173,13 +171,14 @@ void EventExporter::save_state_if_due() {
 }
 
 std::size_t EventExporter::save_state(bool is_final) {
-  const std::size_t max_count_with_trail = is_final ? kMaxSavedEventCountWithTrail : 0;
+  // A stop saves every event, since the trail has neither the refusals nor the allocations of a recovery.
+  const std::size_t max_event_count = options_.has_trail && !is_final ? 0 : SIZE_MAX;
   ExportState state;
   for (const auto& [name, queue] : queues_) {
     CollectorState& collector = state[name];
     collector.progress = queue.get_progress();
-    collector.queued = queue.copy_batches(is_final ? BatchSet() : collector.progress.acknowledged,
-                                          options_.has_trail ? max_count_with_trail : SIZE_MAX);
+    collector.queued =
+        queue.copy_batches(is_final ? BatchSet() : collector.progress.acknowledged, max_event_count);
   }
   const std::vector<std::uint8_t> bytes = encode_export_state(state);
   try {

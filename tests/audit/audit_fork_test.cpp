@@ -74,6 +74,22 @@ TEST_F(AuditFork, ReplayedBatchesShowTheBranchOfTheirSnapshot) {
   expect_unbroken_trail("a");
 }
 
+TEST_F(AuditFork, ATrailIsIncompleteUntilItHasStoredARecovery) {
+  add_branch(false);
+  const std::size_t recovery_index = add_branch(true);
+  AuditOptions options = make_options("a");
+  options.has_threads = false;
+  AuditTrail trail(options);
+  append_batches(trail, 1, recovery_index - 1);
+  trail.write_queue();
+  trail.run_maintenance_pass();
+  ASSERT_FALSE(trail.lacks_records());
+  trail.append(log_[recovery_index].header, log_[recovery_index].events);
+  EXPECT_TRUE(trail.lacks_records());
+  trail.run_maintenance_pass();
+  EXPECT_FALSE(trail.lacks_records());
+}
+
 TEST_F(AuditFork, ReleaseTimeIsExactOnlyWithoutAGap) {
   add_batch({{0, 1}, {1, 1}, {2, 1}, {3, 1}});
   add_batch({{3, kNoSubscriber}});

@@ -202,6 +202,18 @@ TEST_F(ExportDelivery, EventsInTheSendBufferStayDueAcrossAStop) {
   EXPECT_TRUE(wait_until_sent(exporter, 80));
 }
 
+TEST_F(ExportDelivery, AStopSavesTheAllocationsOfARecoveryBehindALongBacklog) {
+  options_.has_trail = true;
+  {
+    EventExporter exporter(config_, options_);
+    exporter.append({1, 1}, make_allocations(300'000));
+    exporter.append_recovered_allocations(2, make_allocations(1));
+  }
+  const std::string contents = read_input_file(options_.state_path, SIZE_MAX);
+  const ExportState state = decode_export_state(std::vector<std::uint8_t>(contents.begin(), contents.end()));
+  EXPECT_EQ(state.at("syslog " + to_string(address_)).queued.events.size(), 300'001U);
+}
+
 TEST_F(ExportDelivery, ANodeFetchesTheEventsThatItHasSkipped) {
   EventExporter peer(config_);
   peer.append({1, 1}, make_allocations(3));

@@ -91,6 +91,30 @@ TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
                              HasSubstr(" 2 Data Records")));
 }
 
+TEST_F(IpfixTest, NewPrimaryOmitsEventsThatWereAcknowledgedLongAgo) {
+  ExportStatistics statistics;
+  ExportQueue old_primary(statistics, false);
+  old_primary.append_batch({1, 1}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)}, {});
+  old_primary.mark_sent(old_primary.copy_due_batches(1).batches);
+  old_primary.settle_batches(0);
+  old_primary.settle_batches(ExportQueue::kRepetitionNs);
+  const TemporaryDirectory directory;
+  const std::vector<std::uint8_t> state =
+      encode_export_state({{"IPFIX " + to_string(address_), {old_primary.get_progress()}}});
+  replace_file(directory.get_path() / kExportStateName, std::string(state.begin(), state.end()));
+  {
+    EventExporter exporter(config_, {.state_path = directory.get_path() / kExportStateName});
+    exporter.append({1, 1}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)});
+    exporter.append({1, 2}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 2222)});
+    exporter.set_primary(true);
+    ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == 1; }));
+    close(accept(listener_.get(), nullptr, nullptr));
+    ASSERT_TRUE(wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == 2; }));
+  }
+  EXPECT_THAT(decode_connection(),
+              testing::AllOf(HasSubstr("portRangeStart : 2222"), HasSubstr(" 1 Data Records")));
+}
+
 TEST_F(IpfixTest, SpareBlocksAreNotExported) {
   {
     EventExporter exporter(config_);
