@@ -13,3 +13,6 @@
 | `apply` checked the key file's mode after it had stored the file | It checks first | The tester's script |
 
 **Cost.** After a write-back, repeat `drain --force` for machines that are still dead.
+
+**Three faults of these fixes,** found by another independent tester (a model). A `withdraw` that failed for lack of a route blocked every drain. A failed `announce` was forgotten at the next `withdraw`, so the primary
+kept returning. Now only `announce` counts, with a backoff (`FleetRouteHook.FailsOnlyByTwoAnnouncementsAndUntilOneSucceeds`). A repeated `apply` confirmed a removal that had timed out; it now finds such a group in the ledger.

@@ -11,3 +11,5 @@
 **Tests.** `test_no_member_bootstraps_after_etcd_and_the_disks_have_lost_their_data` in `tests/system/test_fleet_agent.py`. It replaces the store's test of those keys.
 
 **Cost.** A shard that loses all three disks and agents before the controller has seen its first epoch still bootstraps again.
+
+**A regression,** found by an independent tester (a model) of this fix: the placement lost the key `may_bootstrap`, which 0.3.0 needs after a downgrade. It is written again, always as `false`.

@@ -11,3 +11,8 @@
 **Tests.** `test_a_primary_keeps_its_routes_and_follows_the_file_without_a_working_disk` and `test_an_agent_without_etcd_and_free_space_announces_its_groups_new_address` in `tests/system/test_fleet_agent.py`. `FleetReportsTest.ATargetThatCannotWriteItsFilesGetsNoMemberAndIsAvoided`.
 
 **Cost.** A new controller forgets the backoff.
+
+**Still open.** A target with space for the member's files, but not for its snapshot, still gets the member.
+
+**A read-only disk,** found by an independent tester (a model) of this fix, kept a cleanly stopped shard down: the agent could not open `node.log`. The node then logs to the agent's
+standard error. Only the tester's script covers that.

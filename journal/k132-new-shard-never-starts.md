@@ -11,3 +11,5 @@
 **Tests.** `FleetReportsTest.ALostMemberOfANewShardIsReplacedUntilTheFirstEpoch` and `AddressPlannerTest.BlocksAShardsNameUntilItsEarlierGroupHasStopped`. Only the script of the find covers the third trigger.
 
 **Cost.** Adding a removed shard's name again waits for every machine that is not declared dead.
+
+**A fourth trigger,** found by an independent tester (a model) of this fix: a first member on a full disk. It is replaced too (`FleetReportsTest.AMemberOfANewShardThatCannotStartIsReplaced`).

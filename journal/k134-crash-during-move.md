@@ -28,3 +28,5 @@ and `test_a_shard_outlives_its_primary_machine_during_a_move` in `tests/system/t
 
 **Cost.** In 42 crashes of a random member or machine within 1.8 s of a drain, with small tables, `lease_ms = 200` and a shared host, no connection was lost and none needed an operator. 18 of them stopped new connections for
 1.1 to 1.9 s, which is still over the promised second; the others for at most 0.32 s. The rollback needs etcd. A move holds two slots. The tunnel's hello has 8 more bytes.
+
+**A member that answers heartbeats but gets no log,** found by an independent tester (a model) of this fix, did not cancel the move. The primary now also requires that it is caught up.

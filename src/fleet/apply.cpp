@@ -115,15 +115,36 @@ std::vector<std::string> describe_running_groups(const FleetState& state, const 
   return descriptions;
 }
 
+// The same for the groups that an earlier command removed. Their members may be on any machine.
+std::set<std::string> describe_unplaced_groups(const FleetState& state, const Placement& removed) {
+  std::set<std::string> unreported_machines;
+  for (const auto& [id, machines] : state.ledger.voter_sets) {
+    for (const std::string& machine : machines) {
+      if (!state.reports.contains(machine) && !state.is_declared_dead(machine))
+        unreported_machines.insert(machine);
+    }
+  }
+  std::set<std::string> descriptions;
+  for (const auto& entry : state.ledger.claims) {
+    const AddressClaim& claim = entry.second;
+    if (state.placement.shards.contains(claim.shard) || removed.shards.contains(claim.shard)) continue;
+    const auto runs_shard = [&](const auto& report) { return report.second.contains(claim.shard); };
+    if (unreported_machines.size() > 1 || std::ranges::any_of(state.reports, runs_shard))
+      descriptions.insert(claim.shard + " (removed, but may still run)");
+  }
+  return descriptions;
+}
+
 void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t version,
                          const std::set<std::string>& shards, const Placement& removed,
                          std::uint32_t timeout_s) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
-  for (; !shards.empty() || !removed.shards.empty(); std::this_thread::sleep_for(kApplyPollInterval)) {
+  if (timeout_s == 0) return;
+  for (;; std::this_thread::sleep_for(kApplyPollInterval)) {
     std::vector<std::string> pending_shards = describe_pending_shards(store, next, version, shards);
-    if (!removed.shards.empty())
-      std::ranges::copy(describe_running_groups(store.read_state(), removed),
-                        std::back_inserter(pending_shards));
+    const FleetState state = store.read_state();
+    std::ranges::copy(describe_running_groups(state, removed), std::back_inserter(pending_shards));
+    std::ranges::copy(describe_unplaced_groups(state, removed), std::back_inserter(pending_shards));
     if (pending_shards.empty()) return;
     if (get_monotonic_ns() >= deadline_ns) {
       throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",

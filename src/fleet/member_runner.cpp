@@ -1,6 +1,7 @@
 #include "fleet/member_runner.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "admin/admin_client.h"
 #include "base/clock.h"
@@ -121,8 +122,8 @@ void MemberRunner::run_step() {
   report_.file_version = is_in_force ? config_source_.file_version : 0;
   report_.error = file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() +
                   reload_step_.get_error() + termination_step_.get_error();
-  report_.is_hook_failing = !route_hook_.get_error().empty();
-  if (report_.is_hook_failing) report_.error += "route_hook: " + route_hook_.get_error();
+  report_.is_hook_failing = route_hook_.is_failing();
+  report_.hook_error = route_hook_.get_error();
   shared_report_.set(report_);
 
   if (assignment.is_current && report_.is_serving &&
@@ -212,7 +213,10 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
                                           "--agent-socket",      agent_socket_};
     has_bootstrap_option_ = assignment.may_bootstrap && !has_seen_epoch_;
     if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
-    process_.emplace(arguments, log_path);
+    // With a read-only disk, the node logs to this process's standard error.
+    const bool can_write_log = access(log_path.c_str(), W_OK) == 0 ||
+                               (errno == ENOENT && access(log_path.parent_path().c_str(), W_OK) == 0);
+    process_.emplace(arguments, can_write_log ? log_path : "");
     has_started_ = true;
     served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);

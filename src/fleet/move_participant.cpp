@@ -18,7 +18,8 @@ bool is_staying(const MemberMove& move, MemberId id) {
 bool has_staying_quorum(const MemberMove& move, const metrics::NodeStatus& status) {
   return (status.is_primary() || status.role == group::Role::kReplica) &&
          std::ranges::any_of(status.peers, [&](const metrics::PeerStatus& peer) {
-           return peer.name != get_node_name(move.index) && peer.is_reachable;
+           return peer.name != get_node_name(move.index) && peer.is_reachable &&
+                  (peer.is_caught_up || !status.is_primary());
          });
 }
 

@@ -99,7 +99,17 @@ class Planner {
   [[nodiscard]] bool has_failed(const Group& group, NodeIndex index) const {
     const MemberPlacement& member = group.placement.members[index];
     return !group.health.is_caught_up[index] &&
-           (is_lost(member.machine) || timers_.stalled_members.contains(member.id));
+           (is_lost(member.machine) || timers_.stalled_members.contains(member.id) ||
+            blocks_bootstrap(group, index));
+  }
+
+  // Its node cannot start, as with a full disk, while the other two wait.
+  [[nodiscard]] bool blocks_bootstrap(const Group& group, NodeIndex index) const {
+    const auto is_waiting = [](const MemberReport* report) { return report && report->role == "waiting"; };
+    const MemberReport* report = group.health.reports[index];
+    return timers_.stalled_bootstraps.contains(group.name) && report && report->role == "stopped" &&
+           !report->error.empty() &&
+           std::ranges::count_if(group.health.reports, is_waiting) == kGroupSize - 1;
   }
 
   // A request outlasts a short loss of protection, so that a chain of switchovers is not left half done.
@@ -191,7 +201,7 @@ class Planner {
     // A bootstrap needs all three members. The timer outlasts the reports of a restored etcd.
     const bool is_empty = group.placement.awaits_bootstrap &&
                           timers_.stalled_bootstraps.contains(group.name) &&
-                          std::ranges::count(group.health.reports, nullptr) == 1;
+                          std::ranges::count(group.health.reports, nullptr) <= 1;
     const auto drain = state_.drains.find(group.get_machine(index));
     if (std::ranges::count(group.health.is_confirmed, true) == kGroupSize - 1) {
       if (!start_copy(group, index, machines)) is_repair_waiting_ = true;

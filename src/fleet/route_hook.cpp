@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/child_process.h"
 #include "base/clock.h"
 
@@ -10,6 +12,8 @@ namespace {
 
 constexpr std::uint32_t kHookTimeoutMs = 5000;
 constexpr MonotonicNs kHookRetryIntervalNs = kSecondNs;
+constexpr MonotonicNs kMinHookBackoffNs = 1200 * kSecondNs;
+constexpr MonotonicNs kMaxHookBackoffNs = 86'400 * kSecondNs;
 
 std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   std::string text;
@@ -50,6 +54,15 @@ void RouteHook::run_program() {
     if (*exit_code != 0) throw std::runtime_error(fmt::format("exit code {}", *exit_code));
   });
   last_run_ns_ = get_monotonic_ns();
+  const bool is_announce = last_arguments_[command_.size()] == "announce";
+  const bool has_failed = !step_.get_error().empty();
+  if (is_announce && !has_failed) backoff_ns_ = backoff_end_ns_ = 0;
+  if (std::exchange(has_announce_failed_, is_announce && has_failed) && has_announce_failed_) {
+    if (!is_failing()) backoff_ns_ = std::clamp(2 * backoff_ns_, kMinHookBackoffNs, kMaxHookBackoffNs);
+    backoff_end_ns_ = last_run_ns_ + backoff_ns_;
+  }
 }
+
+bool RouteHook::is_failing() const { return get_monotonic_ns() < backoff_end_ns_; }
 
 }  // namespace ftnat::fleet

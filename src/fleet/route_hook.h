@@ -21,6 +21,10 @@ class RouteHook {
   // Of the last run. Empty if it succeeded.
   [[nodiscard]] const std::string& get_error() const { return step_.get_error(); }
 
+  // Whether `announce` has failed twice in a row, and not succeeded since. That outlasts a `withdraw`, and
+  // ends after a backoff that doubles each time.
+  [[nodiscard]] bool is_failing() const;
+
  private:
   void run_program();
 
@@ -29,6 +33,9 @@ class RouteHook {
   RetriedStep step_;
   std::vector<std::string> last_arguments_;
   MonotonicNs last_run_ns_ = 0;
+  bool has_announce_failed_ = false;  // The last run was an `announce` that failed.
+  MonotonicNs backoff_ns_ = 0;
+  MonotonicNs backoff_end_ns_ = 0;
 };
 
 }  // namespace ftnat::fleet

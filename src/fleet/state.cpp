@@ -14,6 +14,8 @@ void to_json(nlohmann::json& value, const Placement& placement) {
            {"shards", placement.shards},
            {"last_poll_id", placement.last_poll_id}};
   for (nlohmann::json& shard : value["shards"]) {
+    // Every format under /v1/ has this key, which a downgrade needs.
+    for (nlohmann::json& member : shard["members"]) member["may_bootstrap"] = false;
     for (const auto& item : defaults.items()) {
       if (shard[item.key()] == item.value()) shard.erase(item.key());
     }

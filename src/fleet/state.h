@@ -104,7 +104,9 @@ struct MemberReport {
   bool may_have_voted = false;
   bool is_abandoned = false;
   group::AbandonedIncarnation abandoned_incarnation;  // Zeroes if no process was running.
-  bool is_hook_failing = false;
+  bool is_hook_failing = false;                       // See RouteHook::is_failing().
+  std::string
+      hook_error;     // Of its last run. Not part of `error`: `withdraw` may fail just for lack of a route.
   std::string error;  // Why the agent could not start or reload the node.
   bool operator==(const MemberReport&) const = default;
 };
@@ -176,6 +178,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, gene
                                                 policy_file_version, synced_policy_batch, poll_id,
                                                 written_file_version, needs_restart, failed_move_id,
                                                 may_have_voted, is_abandoned, abandoned_incarnation,
-                                                is_hook_failing, error)
+                                                is_hook_failing, hook_error, error)
 
 }  // namespace ftnat::fleet

@@ -38,10 +38,9 @@ void infer_unreported_primary(const ShardPlacement& placement, ShardHealth& heal
 
 std::string get_shard_state(const FleetState& state, const ShardPlacement& placement,
                             const ShardHealth& health) {
-  const auto is_hook_failing = [](const MemberReport* report) { return report && report->is_hook_failing; };
+  const MemberReport* primary = health.primary ? health.reports[*health.primary] : nullptr;
   if (health.is_serving)
-    return health.is_protected() && std::ranges::none_of(health.reports, is_hook_failing) ? "protected"
-                                                                                          : "degraded";
+    return primary && health.is_protected() && !primary->is_hook_failing ? "protected" : "degraded";
   // A quorum may exist among the members without a report, and those that still follow a primary.
   std::size_t unreported_count = 0;
   std::size_t following_count = 0;
@@ -66,6 +65,10 @@ std::string describe_member_problem(const FleetState& state, const std::string& 
                                     const MemberReport* report, bool is_confirmed) {
   if (!state.reports.contains(machine)) return fmt::format("machine {} is lost", machine);
   if (report && !report->error.empty()) return fmt::format("on {}: {}", machine, report->error);
+  if (is_confirmed && report && !report->hook_error.empty())
+    return fmt::format("on {}: route_hook: {}", machine, report->hook_error);
+  if (is_confirmed && report && report->is_hook_failing)
+    return fmt::format("on {}: route_hook has failed to announce", machine);
   if (is_confirmed) return "";
   const bool is_following = report && (report->role == "replica" || report->role == "primary");
   return fmt::format("the member on {} is {}", machine,

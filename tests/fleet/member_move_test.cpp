@@ -90,6 +90,7 @@ TEST_F(FleetReportsTest, ACrashDuringAMoveBringsTheOldMemberBack) {
   EXPECT_EQ(get_placement().members, first_members_);
   EXPECT_EQ(get_placement().abandoned_incarnation, (group::AbandonedIncarnation{11, 12}));
   EXPECT_GT(get_placement().get_generation(), generation);
+  EXPECT_EQ(nlohmann::json(state_.placement)["shards"]["s0"]["members"][0]["may_bootstrap"], false);
   EXPECT_EQ(nlohmann::json(state_.placement).get<Placement>(), state_.placement);
 }
 
@@ -152,6 +153,15 @@ TEST_F(FleetReportsTest, ALostMemberOfANewShardIsReplacedUntilTheFirstEpoch) {
   EXPECT_EQ(get_placement().members, first_members_);
   EXPECT_FALSE(get_placement().awaits_bootstrap);
   EXPECT_GT(state_.placement.last_poll_id, 0U) << "agents write back only a higher value";
+}
+
+TEST_F(FleetReportsTest, AMemberOfANewShardThatCannotStartIsReplaced) {
+  get_placement().awaits_bootstrap = true;
+  get_report("m0") = {.id = 1, .error = "No space left on device"};
+  get_report("m1") = {.id = 2, .role = "waiting"};
+  get_report("m2") = {.id = 3, .role = "waiting"};
+  run_planner({.stalled_bootstraps = {"s0"}});
+  EXPECT_EQ(get_placement().members[0].machine, "m3");
 }
 
 TEST_F(FleetReportsTest, AShardWithoutItsGatewayBlocksNoRepair) {

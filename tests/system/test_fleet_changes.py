@@ -168,7 +168,8 @@ def test_a_removed_shard_keeps_its_addresses_until_it_has_stopped(fleet):
         os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGSTOP)
     text = (fleet.directory / "fleet.toml").read_text()
     edit_file(fleet, text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')], "")
-    assert "s0 (removed, but may still run)" in run_failing_command(fleet, "apply", "--wait", "1")
+    for _ in range(2):
+        assert "s0 (removed, but may still run)" in run_failing_command(fleet, "apply", "--wait", "1")
     add_prefix_to_s1(fleet)
     assert_pool_sizes_stay(fleet, [7, 7])
     wait_until(lambda: "the removed shard s0 has stopped" in fleet.get_status()["shards"]["s1"]["reason"])
