@@ -576,7 +576,7 @@ TEST_F(XdpPortTest, OneReplicaClaimsWithoutAnElectionAndTheResumedPrimaryReclaim
 TEST_F(XdpPortTest, TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn) {
   const std::array nodes = {open_primary("a", 3), open_replica("b")};
   nodes[0]->set_state(Health::kWithdrawn, 3);
-  ASSERT_TRUE(wait_for_announcement("b"));
+  ASSERT_TRUE(wait_for_sole_claim("b"));  // Node a may not have yielded by the first announcement.
   nodes[1]->set_state(Health::kWithdrawn);
   EXPECT_TRUE(wait_for_sole_claim("b"));
 }
