@@ -19,7 +19,7 @@ The link thread watches each task's progress with a `StallTimer` of 500 ms.
 | Thread | Reaction | Why |
 | --- | --- | --- |
 | ARP | The node withdraws | |
-| Route announcer | It withdraws, and ends its BFD and BGP sessions | Only that thread could remove the routes |
+| Route announcer | It is impaired. Once it withdraws, it ends its BFD and BGP sessions | Only that thread could remove the routes. Ending the sessions at once would withdraw the last nodes that forward if all wait for a kernel lock |
 | Route reader, router prober | It is impaired | It can still forward, and a large table can keep all three readers busy at once |
 
 A node without BFD now withdraws after 400 ms, not 1 s. A tester of the connectors had shown that a crashed routing daemon took all of P5's second with cold standbys; it now takes 361 to 421 ms.

@@ -41,5 +41,8 @@ def test_the_routers_avoid_a_node_with_a_stalled_attachment_thread(routed_networ
     for index, reason in ((0, "reads the kernel's routes"), (3, "probes the routers"), (4, "announces")):
         with stall_thread(thread_ids[index]):
             group.wait_for_reason("a", reason)
+            if reason == "announces":  # Its routes stay for as long as it can forward.
+                routed_network.configure("switch", "link set a-peers nomaster")
             routed_network.wait_for_next_hops({"b", "c"})
+        routed_network.configure("switch", "link set a-peers master peers")
         group.wait_for_protection()

@@ -43,7 +43,7 @@ void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monoto
   const RouteMetric metric = choose_metric(heartbeat.nodes[self_].health, now_ns);
   announcer_.set_metric(metric);
   quality_.is_announcing_routes = metric != RouteMetric::kNoRoutes;
-  if (now_ns >= next_bfd_update_ns_) update_bfd(now_ns);
+  if (now_ns >= next_bfd_update_ns_) update_bfd(heartbeat.nodes[self_].health, now_ns);
 }
 
 void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
@@ -69,6 +69,7 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
     if (routes_stalls_[side].is_stalled())
       quality_.impairment = "the thread that reads the kernel's routes is stalled";
   }
+  if (announcer_stall_.is_stalled()) quality_.impairment = "the thread that announces the routes is stalled";
   if (quality_.impairment != hold_down_.get_impairment()) quality_.should_keep_traffic = false;
 }
 
@@ -84,11 +85,11 @@ RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
   return now_ns < preference_expiry_ns_ ? RouteMetric::kPreferred : RouteMetric::kDegraded;
 }
 
-void RoutedAttachment::update_bfd(MonotonicNs now_ns) {
+void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
   next_bfd_update_ns_ = now_ns + kBfdUpdateIntervalNs;
   // A stalled announcer cannot withdraw the routes, so the sessions must end.
   announcer_stall_.record_progress(announcer_.get_progress_count(), now_ns);
-  if (!announcer_stall_.is_stalled())
+  if (health != Health::kWithdrawn || !announcer_stall_.is_stalled())
     devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
   for (const Side side : {Side::kInside, Side::kOutside}) {
     BfdMonitor& monitor = bfd_monitors_[to_index(side)];
@@ -103,7 +104,6 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
                                          "no BFD session is up on the outside interface"};
   constexpr std::array kRouteFaults = {"inside.route_table has no route to a reachable router",
                                        "outside.route_table has no route to a reachable router"};
-  if (announcer_stall_.is_stalled()) return "the thread that announces the routes is stalled";
   for (std::size_t side = 0; side < routes_.size(); ++side) {
     const BfdMonitor& monitor = bfd_monitors_[side];
     if (monitor.packet_count == 0 || monitor.silence.get_silence_ns() > kBfdSilenceTimeoutNs)

@@ -45,7 +45,7 @@ class RoutedAttachment final : public Attachment {
 
   RouteMetric choose_metric(Health health, MonotonicNs now_ns);
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
-  void update_bfd(MonotonicNs now_ns);
+  void update_bfd(Health health, MonotonicNs now_ns);
 
   const port::XdpDevices& devices_;
   const NodeIndex self_;
