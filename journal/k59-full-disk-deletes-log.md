@@ -15,6 +15,8 @@
   states are in memory only, as before, so `DurableBatchTest` exempts those while a state is retained. `DiskWriterTest.AFetchedStateIsWrittenAndTheOldLogRetainedWhileTheAuditTrailFails` shows it.
 - **The reserve's size,** from the same tester. The first estimate of a snapshot counted only connections, so a new group's reserve missed its subscribers for a minute. And each start on a full disk gave the
   audit trail another quarter. See `DiskWriterTest.TheEstimateOfASnapshotCoversAllOfItsRows` and `UnwritableDiskTest.ARestartOnAFullDiskKeepsTheReserve`.
+- **A small disk stayed full,** as a rerun of the script then showed. Once a snapshot had filled it, the reserve took all space that was freed. It now takes back only what it had:
+  `UnwritableDiskTest.ADiskThatItsOwnFileFilledIsNotFullAfterItsRemoval`.
 - **Rejected.** Overwriting preallocated files in place would close the moment in which another program can take the space between the reserve and a
   file. But a reader would have to tell old contents from new, and it gains nothing on a copy-on-write file system.
 - **Tests.** `DiskErrorTest.TheSyncedLogSurvivesRetriesAndAFailedFinalSnapshot`, `DiskWriterTest.AFullDiskStaysCurrentWithinItsReserveThoughTheAuditTrailFails`,

@@ -46,7 +46,7 @@ void SpaceReserve::grow_by(std::uint64_t size_bytes) const {
 void SpaceReserve::mark_disk_full() {
   if (size_before_full_bytes_) return;
   size_before_full_bytes_ = get_size_bytes();
-  if (target_bytes_ == 0) return;  // The disk was full at the start, so an earlier run has freed the share.
+  if (!has_updated_size_) return;  // The disk was full at the start, so an earlier run has freed the share.
   shrink_by(std::min(kMaxAuditShareBytes, *size_before_full_bytes_ / 4));
 }
 
@@ -67,7 +67,7 @@ ReserveStatus SpaceReserve::update_size(std::uint64_t target_bytes) {
     // Under a quota, the free space is not available.
     if (get_size_bytes() + kMinGrowthBytes > restored_bytes) size_before_full_bytes_.reset();
   }
-  target_bytes_ = target_bytes;
+  has_updated_size_ = true;
   return {get_size_bytes(), size_before_full_bytes_.has_value()};
 }
 
@@ -94,7 +94,8 @@ void SpaceReserve::run_allocation(std::uint64_t size_bytes, const std::function<
 void SpaceReserve::reclaim_space(std::uint64_t size_bytes) {
   const std::lock_guard guard(mutex_);
   if (!size_before_full_bytes_) return;
-  const std::uint64_t limit_bytes = std::max(target_bytes_, *size_before_full_bytes_);
+  // No more than it had, or a disk that only a snapshot has filled would stay full.
+  const std::uint64_t limit_bytes = *size_before_full_bytes_;
   grow_by(std::min(size_bytes, limit_bytes - std::min(limit_bytes, get_size_bytes())));
 }
 

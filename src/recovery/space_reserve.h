@@ -34,7 +34,7 @@ class SpaceReserve {
 
   const std::filesystem::path path_;
   std::mutex mutex_;
-  std::uint64_t target_bytes_ GUARDED_BY(mutex_) = 0;
+  bool has_updated_size_ GUARDED_BY(mutex_) = false;
   // Set while the disk counts as full: the reserve's size when the disk filled.
   std::optional<std::uint64_t> size_before_full_bytes_ GUARDED_BY(mutex_);
 };

@@ -72,6 +72,19 @@ TEST_F(UnwritableDiskTest, AFileThatExceedsTheReserveFailsAndReturnsItsSpace) {
   });
 }
 
+TEST_F(UnwritableDiskTest, ADiskThatItsOwnFileFilledIsNotFullAfterItsRemoval) {
+  run_on_small_disk([this] {
+    const auto files = open_directory(directory_.get_path() / "state");
+    files->reserve_space(10 * kReserveBytes);
+    auto file = files->create_file("large");
+    for (int step = 0; step < 30; ++step) file->append(std::vector<std::uint8_t>(1 << 20));
+    file.reset();
+    EXPECT_TRUE(files->reserve_space(10 * kReserveBytes).is_disk_full);
+    files->remove_files(std::array{std::string("large")});
+    EXPECT_FALSE(files->reserve_space(10 * kReserveBytes).is_disk_full);
+  });
+}
+
 TEST_F(UnwritableDiskTest, ARestartOnAFullDiskKeepsTheReserve) {
   run_on_small_disk([this] {
     open_directory(directory_.get_path() / "state")->reserve_space(kReserveBytes);
