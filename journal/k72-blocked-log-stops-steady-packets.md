@@ -11,6 +11,7 @@ since. A replica that suspects the primary probes with each heartbeat.
 
 **Test:** `PeerLinkTest.LeasesContinueWhileNoLinkCarriesTheLog`.
 
-**Open:** A false alarm during the fault still elects a primary that cannot commit. On a busy machine, the script that first showed it failed two of three runs in that way, as it seems.
+**Open:** Any other election during the fault still gives a primary that cannot commit. On a busy machine, the script that first showed it
+failed all three runs of this fix, 0.5 to 3 s into the fault. False alarms are the likely cause, but that is not confirmed.
 
 **Cost:** Such an election can start up to one heartbeat interval and half a round trip later.
