@@ -30,3 +30,6 @@ and `test_a_shard_outlives_its_primary_machine_during_a_move` in `tests/system/t
 1.1 to 1.9 s, which is still over the promised second; the others for at most 0.32 s. The rollback needs etcd. A move holds two slots. The tunnel's hello has 8 more bytes.
 
 **A member that answers heartbeats but gets no log,** found by an independent tester (a model) of this fix, did not cancel the move. The primary now also requires that it is caught up.
+
+**A drain lost 121 packets** once in `System.Fleet`. From the logs, the old member had traffic when the gateway ended its session, which can happen on a busy host. The gateway now keeps that session until the
+new member takes it, and the peers keep their links until 100 ms after the old member has withdrawn, or for at most 1 s.

@@ -9,6 +9,8 @@ namespace {
 
 // An election, or a short pause, must not cancel a long copy.
 constexpr MonotonicNs kQuorumLossTimeoutNs = 150 * kMillisecondNs;
+constexpr MonotonicNs kWithdrawalTimeoutNs = kSecondNs;
+constexpr MonotonicNs kFrameDrainNs = 100 * kMillisecondNs;
 
 bool is_staying(const MemberMove& move, MemberId id) {
   return move.has_started() && id != move.old_member.id && id != move.new_member.id;
@@ -39,10 +41,19 @@ ShardPlacement MoveParticipant::choose_placement(ShardPlacement placement,
   if (report.generation == placement.get_generation() &&
       std::ranges::any_of(status->peers, is_moved_peer_reachable)) {
     reached_member_id_ = move.new_member.id;
-  } else if (!has_staying_quorum(move, *status)) {
+  } else if (!has_old_member_drained(move, *status) || !has_staying_quorum(move, *status)) {
     placement.members[move.index] = move.old_member;
   }
   return placement;
+}
+
+// The group stops being protected when the old member withdraws.
+bool MoveParticipant::has_old_member_drained(const MemberMove& move, const metrics::NodeStatus& status) {
+  const MonotonicNs now_ns = get_monotonic_ns();
+  if (std::exchange(draining_move_id_, move.new_member.id) != move.new_member.id)
+    drain_end_ns_ = now_ns + kWithdrawalTimeoutNs;
+  if (!status.is_protected) drain_end_ns_ = std::min(drain_end_ns_, now_ns + kFrameDrainNs);
+  return now_ns >= drain_end_ns_;
 }
 
 bool MoveParticipant::may_start_node(const ShardPlacement& placement, const MemberReport& report) {

@@ -24,9 +24,13 @@ class MoveParticipant {
                    const std::optional<metrics::NodeStatus>& status, MemberReport& report);
 
  private:
+  // Whether the old member has had time to give up its traffic, and to get answers for its held frames.
+  bool has_old_member_drained(const MemberMove& move, const metrics::NodeStatus& status);
   void check_quorum(const MemberMove& move, const std::optional<metrics::NodeStatus>& status,
                     MemberReport& report);
 
+  MemberId draining_move_id_ = 0;  // The new member of the move that drain_end_ns_ is for.
+  MonotonicNs drain_end_ns_ = 0;
   MemberId reached_member_id_ = 0;    // The last new member that has answered the node.
   bool may_be_leaving_ = false;       // A request that timed out may have taken effect.
   MemberId rollback_generation_ = 0;  // The last one that the node was told of.

@@ -36,7 +36,11 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
 ShardGateway::~ShardGateway() { threads_.pop_back(); }
 
 config::Config ShardGateway::make_config() const {
-  return make_group_config(local_, *desired_.fleet, shard_, desired_.placement.shards.at(shard_));
+  ShardPlacement placement = desired_.placement.shards.at(shard_);
+  // The old member of a move may still have frames. Once it has withdrawn, the gateway learns the new one's
+  // address from the group.
+  if (placement.move.has_started()) placement.members[placement.move.index] = placement.move.old_member;
+  return make_group_config(local_, *desired_.fleet, shard_, placement);
 }
 
 void ShardGateway::follow_placement(FleetStore& store) {
