@@ -33,3 +33,7 @@ and `test_a_shard_outlives_its_primary_machine_during_a_move` in `tests/system/t
 
 **A drain lost 121 packets** once in `System.Fleet`. From the logs, the old member had traffic when the gateway ended its session, which can happen on a busy host. The gateway now keeps that session until the
 new member takes it, and the peers keep their links until 100 ms after the old member has withdrawn, or for at most 1 s.
+
+16 runs of that test on shared CPUs then lost no packet in a drain that was checked, but 6 failed earlier. In 5, `merge-reports` failed, and the packet counts show that the two generators' periods began 1.3 to 2 s apart; they now share a `--start-at`.
+In one, a killed agent still held its directory's lock, so the tests now wait for a process's last thread.
+12 of 12 runs then passed.

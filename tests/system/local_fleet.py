@@ -40,8 +40,10 @@ def read_arguments(pid):
 
 
 def has_exited(pid):
+    """A process keeps its file locks until its last thread has ended, which may be in an fsync."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        return not read_arguments(pid)
+        status = Path(f"/proc/{pid}/status").read_text()
+        return "State:\tZ" in status and "Threads:\t1\n" in status
     return True
 
 

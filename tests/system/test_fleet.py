@@ -126,8 +126,10 @@ def assert_no_second_bootstrap(fleet):
 
 
 def test_fleet_keeps_every_connection(fleet):
+    # `merge-reports` refuses periods that start a second apart, and each warm-up waits for its own disks.
+    start_option = ("--start-at", str(round(time.time()) + 20))
     generators = [
-        fleet.start_generator(shard, "--report", f"{shard}.json", *OUTAGE_LIMIT, *options)
+        fleet.start_generator(shard, "--report", f"{shard}.json", *OUTAGE_LIMIT, *start_option, *options)
         for shard, options in zip(SHARDS, (["--record-redundancy"], []))]
     for shard in SHARDS:
         fleet.wait_for_traffic(shard)
