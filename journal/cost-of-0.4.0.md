@@ -13,3 +13,17 @@ The fixes were timed together, not one by one. "Withheld" is the time for which 
 | cf21fd1 | 58 s | Passed | 19.3 and 3.8 ms | 3.2 us; 62 us | 20.2 |
 
 The host was too contended to resolve a small cost. The outage of 1,333 ms lost 52,803 packets, about 10 ms of traffic, so most of it was high latency. Its cause is unknown, and a regression is not excluded.
+
+A second series ran on a quieter host. All six runs passed.
+
+| Commit | Withheld | Outages of the two crashes | Median latency; of first packets | Cores | First packets that waited for a disk |
+| --- | --- | --- | --- | --- | --- |
+| 9639e88 | 152 s | 3.9 and 3.8 ms | 3.1 us; 57 us | 20.2 | 985 |
+| 224a7d5 | 10 s | 3.7 and 3.8 ms | 3.2 us; 61 us | 20.4 | 1,147 |
+| 9639e88 | 8 s | 2.8 and 2.9 ms | 2.9 us; 58 us | 20.3 | 941 |
+| 224a7d5 | 2 s | 2.8 and 14.8 ms | 2.9 us; 59 us | 20.3 | 2,645 |
+| 9639e88 | 8 s | 3.8 and 2.8 ms | 2.8 us; 52 us | 20.3 | 1,191 |
+| 224a7d5 | 1 s | 2.8 and 11.8 ms | 2.6 us; 52 us | 20.3 | 2,478 |
+
+Latency and CPU time show no cost. The second crash's outage was 12 to 15 ms in two of three runs, with the same loss as the short ones; the cause was not traced.
+More first packets wait for a disk, perhaps because the log on disk now has the traffic counts. The tunnel, AF_XDP, `"spread"`, `wait_for_disk` and the highest rates were not timed.

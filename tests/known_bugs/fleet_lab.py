@@ -294,7 +294,7 @@ class Fleet:
             f"gateway-{shard}", self.program, "fleet", "gateway", "--config", "fleet.toml", "--shard", shard
         )
 
-    def start_fleet(self, machine_count, shard_names, etcd_options=(), **machine_keys):
+    def start_fleet(self, machine_count, shard_names, etcd_options=(), needs_protection=True, **machine_keys):
         for number in range(1, machine_count + 1):
             if f"m{number}" not in self.machines:
                 self.add_machine(f"m{number}", **machine_keys)
@@ -306,7 +306,8 @@ class Fleet:
         self.start_agents(self.machines)
         for shard in self.shards:
             self.start_gateway(shard)
-        self.wait_until_protected()
+        if needs_protection:
+            self.wait_until_protected()
 
     def run_program(self, *arguments):
         result = subprocess.run(
