@@ -22,13 +22,17 @@ std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json&
 bool apply_settings(NodeControl& node, const nat::NatSettings& settings,
                     std::optional<nat::SettingsVersion> version = {}) {
   if (!node.get_member_status().is_serving) return false;
-  // An earlier reload that timed out may have installed these settings without a commit.
-  const auto policy = read_committed_policy(node);
-  if (policy->get_settings() != settings || (version && *version != policy->get_data().version)) {
-    primary::wait_for_change(node.get_operator_task().change_settings(settings, version));
-  } else {
-    primary::wait_for_change(node.get_operator_task().confirm_change(policy->get_batch()));
+  try {
+    // An earlier reload that timed out may have installed these settings without a commit.
+    const auto policy = read_committed_policy(node);
+    if (policy->get_settings() == settings && (!version || *version == policy->get_data().version)) {
+      primary::wait_for_change(node.get_operator_task().confirm_change(policy->get_batch()));
+      return true;
+    }
+  } catch (const NotPrimaryError&) {
+    return false;
   }
+  primary::wait_for_change(node.get_operator_task().change_settings(settings, version));
   return true;
 }
 
@@ -192,7 +196,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     is_applied = apply_settings(node_, next.nat, parse_settings_version(request));
   }
   bool is_in_force = is_applied;
-  if (!is_applied && status.role == group::Role::kReplica) {
+  if (!is_applied && (status.role == group::Role::kReplica || status.is_serving)) {
     const auto policy = node_.wait_for_current_policy();
     is_in_force = policy && policy->get_settings() == next.nat;
   }

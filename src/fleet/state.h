@@ -12,9 +12,16 @@
 #include "fleet/address_ledger.h"
 #include "group/abandoned_incarnation.h"
 
-namespace ftnat::group {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AbandonedIncarnation, nonce, predecessor_nonce)
-}  // namespace ftnat::group
+template <>
+struct nlohmann::adl_serializer<ftnat::group::AbandonedIncarnation> {
+  static void to_json(json& object, const ftnat::group::AbandonedIncarnation& incarnation) {
+    object = {{"nonce", incarnation.nonce}, {"predecessor_nonce", incarnation.predecessor_nonce}};
+  }
+  static void from_json(const json& object, ftnat::group::AbandonedIncarnation& incarnation) {
+    object.at("nonce").get_to(incarnation.nonce);
+    object.at("predecessor_nonce").get_to(incarnation.predecessor_nonce);
+  }
+};
 
 namespace ftnat::fleet {
 
