@@ -27,3 +27,5 @@ A second series ran on a quieter host. All six runs passed.
 
 Latency and CPU time show no cost. The second crash's outage was 12 to 15 ms in two of three runs, with the same loss as the short ones; the cause was not traced.
 More first packets wait for a disk, perhaps because the log on disk now has the traffic counts. The tunnel, AF_XDP, `"spread"`, `wait_for_disk` and the highest rates were not timed.
+
+One run of `System.faults` with `"spread"` took 1,293 ms to resume after `small_mtu` with one peer cut off. That test accepts a failed `outage` check. The cause was not traced.

@@ -18,3 +18,6 @@
 An address that would refuse a connection still ends its quarantine after 338 s, so a lost TCP connection's port can be bound before `tcp_established` has passed.
 The recovered state cannot tell which of its reserved ports the lost tail used, since only the tail recorded that. On an address whose other ports are all bound, any rule must
 therefore either refuse for 8,370 s or take such a port. `wait_for_disk` removes the lost connections, and a larger pool the need.
+
+`System.faults` required no loss while every write on all three disks fails, which only the old rule could give. It failed once, with one first packet lost. For faults of all disks it now requires
+that no established connection loses a packet, and that at most four packets, the attempts of one opening, are lost for each counted wait for the disks. An independent reviewer (a model) gave that bound. The bench's strict verdict, which `scripts/fault-suite` uses, still has the old rule.

@@ -12,6 +12,7 @@ SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
 REPLICA_FAULTS = "\n".join(line for line in SUITE_PATH.read_text().splitlines()
                            if "target" not in line or 'target = "replica"' in line)
 HOLD_LIMIT_MS = 750
+MAX_OPENING_ATTEMPT_COUNT = 4
 LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
 MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
 MODES.append(("dependency", "hot", "spread"))
@@ -100,7 +101,11 @@ def test_every_fault_is_survived(runs, mode):
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
         is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"
-        if is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
+        if fault["target"] == "all" and fault["action"] in ("full_disk", "slow_disk"):
+            # Without two working disks, a new connection that has no reserved port must wait.
+            assert fault["lost_established_packets"] == 0, fault
+            assert fault["lost_packets"] <= MAX_OPENING_ATTEMPT_COUNT * report["nodes"]["disk_waits"], fault
+        elif is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
             assert fault["lost_packets"] == 0, fault
         elif fault["target"] == "replica":
             continue
