@@ -47,15 +47,6 @@ The scripts are in `tests/known_bugs`. The README lists all known issues.
 - Cause: `Connection::refresh_timer` and `is_unchanged_by` test only for a deadline that is too near.
 - Fix to try: a packet that can refresh is not steady (or sends a hint) if the deadline is over 1.125 timeouts away, and restarts the timer.
 
-### With cold standbys, a primary that seals no batch is never replaced, and stays `protected` (rank 2: a rank 1 result with a narrow trigger)
-- Script: `stalled_snapshot_cut_stops_new_connections` (needs gdb). Promises: G7, G13, O4.
-- Trigger: the primary's `bulk` thread stalls inside `LogWriter::arm_cut`, which holds `seal_mutex_` and runs for every increment. No other fault.
-- Observed: no new connection for the whole 10 s, `hold_timeout` drops, "0 bytes of log", and the status `protected`. Control (stalled just before the
-  mutex): a gap of 14 ms. With hot standbys the same stall, in the `disk` thread, caused a takeover in 241 ms (one run).
-- Cause: `Primary::should_hand_over` lets a `degraded` primary go only to a `healthy` peer, and a cold one never is. `Election::update_commit_lag` sees
-  no lag, since every sealed batch is committed. `explain_primary` ignores a delay however long it lasts.
-- Fix to try: make a request delay or a batch interval over `worker_stall_timeout_ms` a `HostCondition::fault`. That may be one fix with find 1.
-
 ### SIGHUP kills a node, and the unit does not restart it (rank 3)
 - Script: `hangup_kills_node`. Promise: O26. It was a lead of section 1.
 - Observed: the node dies of the signal and saves nothing. The unit has `Restart=on-failure`, for which systemd counts SIGHUP as a clean exit;
@@ -146,14 +137,6 @@ in time", and a's status goes on asking for `recover`. Yet c was elected and the
 Cause: `advance_operation` succeeds only if this node follows the winner; it could accept a peer that does.
 
 ## Area: fixes of packets
-
-### Rank 1 (other triggers of K67; 9639e88 has it too): a jumbo-frame MTU mismatch, or a throttle, between the replicas is still `protected`
-- Script: `replica_link_cannot_carry_log` (`--throttle`). Promises: O4, G5, G7 ("throttled or MTU-limited links").
-- Trigger: the peer interfaces have MTU 9,000, and the replicas' path drops packets above 8,950 (a VXLAN hop). `protected`; the primary crashes; one burst of 1,000 new connections follows.
-- Observed: 0 of 32,000 new connections for the rest of the run (8 s), 3 of 3 runs. Control (limit 9,000): a gap of 0.01 s. Without the burst it passes, since no segment is full.
-  `--throttle` (4 Mbit/s, 10,000 connections/s): `protected`, then 0 of 80,000 new connections, 2 of 2; control (1 Gbit/s) clean. 10 Mbit/s carries that load; 1 Mbit/s is detected.
-- Cause: `Padding` has 1,500 bytes whatever the connection's MSS is, and nothing sets `TCP_MAXSEG`. 15 kB/s of probes say nothing about the log's rate.
-- Fix to try: clamp `TCP_MAXSEG` to the probe's size, or size the probe by the MSS. For the throttle, probe in bursts that follow the log's current rate, or state the limit.
 
 ### Rank 3, REGRESSION (c551507; the journal admits it, the manual does not): an ACK that left before a RST was sent undoes that RST
 - Script: `earlier_segment_undoes_reset --inbound`. Promise: N7. No fault, `"spread"`.

@@ -7,8 +7,8 @@
 
 **Cause:** A probe has 1,500 bytes, but the log's segments were as large as the interface allowed.
 
-**Fix:** Peer connections set `TCP_MAXSEG` to 1,460, except on loopback, so the probes test the size that is used. Still open: the probes do
-not show whether that link has the bandwidth for the log.
+**Fix:** Peer connections set `TCP_MAXSEG` to 1,460, except on loopback, so the probes test the size that is used. The link's
+bandwidth is tested [separately](k67-throttled-link-between-replicas.md).
 
 **Test:** `SegmentSizeTest.NeitherEndSendsASegmentThatIsLargerThanAProbe`.
 

@@ -152,6 +152,7 @@ void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, By
       break;
     }
     has_stored_batches_ = true;
+    received_bytes_ += batch->get_bytes().size();
     batches = batches.subspan(batch->get_bytes().size());
   }
   // Two nodes have a batch of this epoch now, so every later primary has it.

@@ -24,6 +24,8 @@ class LogReceiver {
   bool acknowledge_batches();
 
   [[nodiscard]] std::optional<NodeIndex> get_primary() const { return primary_; }
+  // The total size of the batches that this process has received.
+  [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
   // The end of the log, or, until a fetch completes, of the log that it replaces.
   [[nodiscard]] LogPosition get_vote_position() const;
   [[nodiscard]] bool is_fetching() const { return discarded_position_.has_value(); }
@@ -61,6 +63,7 @@ class LogReceiver {
   MonotonicNs next_request_ns_ = 0;  // When an unanswered or suspended session is requested again.
   std::optional<LogPosition> catch_up_position_;  // A joining node is a voter once it has stored this.
   std::optional<LogPosition> discarded_position_;
+  std::uint64_t received_bytes_ = 0;
   Epoch fetch_epoch_ = 0;
   MonotonicNs next_fetch_ns_ = 0;
 };

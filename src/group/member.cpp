@@ -92,7 +92,7 @@ void Member::Protocol::advance_control() {
   if (primary_) advance_primary(*primary_, is_in_recovery);
   if (stop_request_ns_ != kNeverNs && !is_stopping_) advance_drain();
   if (!primary_) advance_replica(is_in_recovery);
-  link_monitor_.advance(receiver_.get_primary(), election_.suspects_primary());
+  link_monitor_.advance(election_.suspects_primary());
   durability_.advance();
   advance_lease();
   record_overloads();
@@ -266,7 +266,7 @@ NodeIndex Member::Protocol::get_recovery_source() const {
   return peer ? membership_.get_heartbeat(*peer).state.recovery_source : kNoNode;
 }
 
-std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
+std::uint32_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   if (!receiver_.is_ready()) return 0;
   const HostBacklog backlog = context_.host.get_backlog();
   const MonotonicNs request_delay_ns = context_.condition.request_delay_ns;
@@ -275,6 +275,7 @@ std::uint16_t Member::Protocol::get_state_flags(NodeIndex peer) const {
          (context_.condition.is_replay_late ? Heartbeat::kIsReplayLate : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (link_monitor_.can_carry_log(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
+         (link_monitor_.lacks_bandwidth(kGroupSize - context_.self - peer) ? Heartbeat::kLacksBandwidth : 0) |
          (link_monitor_.has_lossy_link() ? Heartbeat::kHasLossyLink : 0) |
          (membership_.is_log_trusted() ? Heartbeat::kHasTrustedLog : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |

@@ -229,6 +229,13 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
                               : membership_.get_heartbeat(node).has_flag(Heartbeat::kHasLossyLink))
       reasons.push_back(fmt::format("a peer's link to {} loses packets", context_.options.node_names[node]));
   }
+  for (const NodeIndex peer : context_.peers) {
+    if (reasons.empty() && membership_.get_heartbeat(peer).has_flag(Heartbeat::kLacksBandwidth)) {
+      const auto& names = context_.options.node_names;
+      reasons.push_back(fmt::format("the link from {} to {} is too slow to carry the log after a takeover",
+                                    names[peer], names[kGroupSize - context_.self - peer]));
+    }
+  }
   if (std::string reason = durability_.explain_lagging_disks(); !reason.empty())
     reasons.push_back(std::move(reason));
   if (audit_copy_count < 2)

@@ -83,36 +83,37 @@ struct Announcement {
 
 struct Heartbeat {
   // The sender's state is complete, even if it is not eligible.
-  static constexpr std::uint16_t kHasState = 1;
+  static constexpr std::uint32_t kHasState = 1;
   // The sender's HostBacklog. Only together with kHasState.
-  static constexpr std::uint16_t kHasReplayLag = 2;
-  static constexpr std::uint16_t kLacksAuditRecords = 4;
+  static constexpr std::uint32_t kHasReplayLag = 2;
+  static constexpr std::uint32_t kLacksAuditRecords = 4;
   // The sender is a replica of the receiver, and would store and acknowledge a batch that arrived now.
-  static constexpr std::uint16_t kAwaitsLog = 8;
+  static constexpr std::uint32_t kAwaitsLog = 8;
   // The sender is the primary, and commits nothing because its promotion or a policy's transfer is under way.
-  static constexpr std::uint16_t kReportsProgress = 16;
+  static constexpr std::uint32_t kReportsProgress = 16;
   // The sender is not admitted yet, and its incarnations are those that it saved at a clean stop.
-  static constexpr std::uint16_t kHasCleanDisk = 32;
-  static constexpr std::uint16_t kHasSeenLog = 64;  // The sender has heard of a log that was not empty.
-  static constexpr std::uint16_t kReachesThirdNode = 128;  // That node's answers and probes arrive in time.
-  static constexpr std::uint16_t kCanForward = 256;        // Now or, as a cold replica, after a takeover.
-  static constexpr std::uint16_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
+  static constexpr std::uint32_t kHasCleanDisk = 32;
+  static constexpr std::uint32_t kHasSeenLog = 64;  // The sender has heard of a log that was not empty.
+  static constexpr std::uint32_t kReachesThirdNode = 128;  // That node's answers and probes arrive in time.
+  static constexpr std::uint32_t kCanForward = 256;        // Now or, as a cold replica, after a takeover.
+  static constexpr std::uint32_t kIsProtected = 512;  // The sender is the primary, and any one node may fail.
   // The sender is stopping, and still needs a quorum for its last frames and counts.
-  static constexpr std::uint16_t kIsDraining = 1024;
+  static constexpr std::uint32_t kIsDraining = 1024;
   // HostCondition::is_replay_late. It changes too often to be announced at once.
-  static constexpr std::uint16_t kIsReplayLate = 2048;
+  static constexpr std::uint32_t kIsReplayLate = 2048;
   // A request of the sender is about to be late.
-  static constexpr std::uint16_t kRequestsProbe = 4096;
-  static constexpr std::uint16_t kHasImpairedPath = 8192;  // See PathQuality::impairment.
-  static constexpr std::uint16_t kHasLossyLink = 16384;    // See PeerLinkMonitor::has_lossy_link().
+  static constexpr std::uint32_t kRequestsProbe = 4096;
+  static constexpr std::uint32_t kHasImpairedPath = 8192;  // See PathQuality::impairment.
+  static constexpr std::uint32_t kHasLossyLink = 16384;    // See PeerLinkMonitor::has_lossy_link().
   // The sender's state has the traffic counts of its whole log, unlike the disk of a crashed node.
-  static constexpr std::uint16_t kHasTrustedLog = 32768;
+  static constexpr std::uint32_t kHasTrustedLog = 32768;
+  // The sender's link to the third node is slower than the log. See group/rate_probe.h.
+  static constexpr std::uint32_t kLacksBandwidth = 65536;
 
-  [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (state_flags & flag) != 0; }
+  [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 
   std::uint32_t version = kGroupProtocolVersion;
-  std::uint16_t state_flags = 0;
-  std::uint16_t reserved = 0;
+  std::uint32_t state_flags = 0;
   std::uint64_t sequence = 0;    // Counts the sender's heartbeats to this receiver.
   MonotonicNs sent_ns = 0;       // On the sender's clock, not after the send.
   MonotonicNs echo_sent_ns = 0;  // Of the last heartbeat from the receiver.

@@ -33,8 +33,17 @@ void PeerLinkMonitor::handle_padding(NodeIndex peer, std::uint64_t probe_number)
   links_[peer].reception.received_ns = context_.running_ns;
 }
 
-void PeerLinkMonitor::advance(std::optional<NodeIndex> primary, bool is_suspected) {
-  for (const NodeIndex peer : context_.peers) update_reception(peer);
+void PeerLinkMonitor::handle_connection_reset(NodeIndex peer) {
+  links_[peer].sent_ns.reset();
+  links_[peer].rate_probe.cancel_train();
+}
+
+void PeerLinkMonitor::advance(bool is_suspected) {
+  const std::optional<NodeIndex> primary = receiver_.get_primary();
+  for (const NodeIndex peer : context_.peers) {
+    update_reception(peer);
+    advance_rate_probe(peer, primary && primary != peer && !is_suspected);
+  }
   context_.has_recent_probe = false;
   if (!primary) return;
   const NodeIndex replica = kGroupSize - context_.self - *primary;
@@ -42,6 +51,29 @@ void PeerLinkMonitor::advance(std::optional<NodeIndex> primary, bool is_suspecte
   const std::optional<MonotonicNs> received_ns = links_[replica].reception.received_ns;
   context_.has_recent_probe =
       received_ns && context_.running_ns - *received_ns < context_.election_timeout_ns;
+}
+
+// The probes must delay neither a takeover nor a fetch.
+void PeerLinkMonitor::advance_rate_probe(NodeIndex peer, bool may_send) {
+  Link& link = links_[peer];
+  RateProbe& probe = link.rate_probe;
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  const MonotonicNs timeout_ns = context_.get_peer_timeout_ns();
+  probe.update_log_rate(receiver_.get_received_bytes(), context_.running_ns);
+  // A pause or a cut stops the peer's answers, while a queue only delays them.
+  if (!may_send || !receiver_.is_ready() || !heartbeat.has_flag(Heartbeat::kHasState) ||
+      context_.running_ns - link.reception.echo_ns > timeout_ns / 2) {
+    probe.cancel_train();
+    return;
+  }
+  probe.judge_echo(heartbeat.echo_probe_number, link.reception.echo_ns, timeout_ns);
+  // A probe that the send queue refuses stays due, and so counts as delayed.
+  const std::uint64_t due_number = probe.schedule_probes(link.sent_number, context_.running_ns, timeout_ns);
+  while (link.sent_number < due_number && send_probe(peer, link.sent_number + 1)) {
+    ++link.sent_number;
+    link.sent_ns = context_.running_ns;
+    link.was_queued = true;
+  }
 }
 
 // A probe that cannot be sent keeps its number, so that the peer misses it.
@@ -53,8 +85,11 @@ void PeerLinkMonitor::send_probe_if_due(NodeIndex peer, MonotonicNs interval_ns)
       !membership_.is_live_member(peer))
     return;
   link.sent_ns = context_.running_ns;
-  link.was_queued =
-      context_.network.send_message(peer, get_object_bytes(Padding{.probe_number = ++link.sent_number}), {});
+  link.was_queued = send_probe(peer, ++link.sent_number);
+}
+
+bool PeerLinkMonitor::send_probe(NodeIndex peer, std::uint64_t number) {
+  return context_.network.send_message(peer, get_object_bytes(Padding{.probe_number = number}), {});
 }
 
 void PeerLinkMonitor::update_reception(NodeIndex peer) {
@@ -62,6 +97,8 @@ void PeerLinkMonitor::update_reception(NodeIndex peer) {
   Reception& reception = links_[peer].reception;
   if (const std::uint64_t nonce = heartbeat.state.incarnations[peer].nonce; nonce != reception.nonce)
     links_[peer] = {.reception = {nonce}};
+  if (std::exchange(reception.echo_sent_ns, heartbeat.echo_sent_ns) != heartbeat.echo_sent_ns)
+    reception.echo_ns = context_.running_ns;
   reception.awaited_number = std::min(reception.awaited_number, heartbeat.probe_number);
   if (reception.received_number >= reception.awaited_number) {
     reception.awaited_number = membership_.has_echo(peer) ? heartbeat.probe_number : 0;

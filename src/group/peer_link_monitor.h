@@ -3,24 +3,25 @@
 // Heartbeats are too small, and too easily repeated, to show a low MTU or a blocked stream. So each replica
 // sends the other a numbered full packet at a fixed interval, on their message connection. Its heartbeats
 // have the last number, so the receiver knows which probes are overdue. Gaps in the heartbeats show packet
-// loss.
+// loss. Further probes test the bandwidth (group/rate_probe.h).
 #pragma once
 
-#include "group/membership.h"
+#include "group/log_receiver.h"
+#include "group/rate_probe.h"
 
 namespace ftnat::group {
 
 class PeerLinkMonitor {
  public:
-  PeerLinkMonitor(GroupContext& context, const Membership& membership)
-      : context_(context), membership_(membership) {}
+  PeerLinkMonitor(GroupContext& context, const Membership& membership, const LogReceiver& receiver)
+      : context_(context), membership_(membership), receiver_(receiver) {}
 
   void count_heartbeat(NodeIndex peer, const Heartbeat& heartbeat);
   void handle_padding(NodeIndex peer, std::uint64_t probe_number);
-  void handle_connection_reset(NodeIndex peer) { links_[peer].sent_ns.reset(); }
-  // Sends the probe that is due, and judges the received ones. `primary` is the one that this node follows.
-  // While it is suspected, a probe is due with each heartbeat. Sets GroupContext::has_recent_probe.
-  void advance(std::optional<NodeIndex> primary, bool is_suspected);
+  void handle_connection_reset(NodeIndex peer);
+  // Sends the probes that are due, and judges the received ones. While the primary is suspected, a probe is
+  // due with each heartbeat. Sets GroupContext::has_recent_probe.
+  void advance(bool is_suspected);
 
   void fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
     heartbeat.probe_number = links_[peer].sent_number;
@@ -29,6 +30,10 @@ class PeerLinkMonitor {
 
   // Whether `peer` answers, and none of its probes is overdue, or recently was while its heartbeats passed.
   [[nodiscard]] bool can_carry_log(NodeIndex peer) const;
+  // Whether the link to `peer` has recently been slower than the log.
+  [[nodiscard]] bool lacks_bandwidth(NodeIndex peer) const {
+    return links_[peer].rate_probe.is_link_slow(context_.running_ns);
+  }
   // Whether about 5% or more of a peer's heartbeats have recently been lost, each in a gap of its own.
   [[nodiscard]] bool has_lossy_link() const { return context_.running_ns < lossy_end_ns_; }
 
@@ -42,6 +47,8 @@ class PeerLinkMonitor {
     MonotonicNs slow_end_ns = 0;
     bool is_overdue = false;
     std::optional<MonotonicNs> received_ns;
+    MonotonicNs echo_sent_ns = 0;  // Of its last heartbeat.
+    MonotonicNs echo_ns = 0;       // When that last changed.
     std::uint64_t heartbeat_sequence = 0;
     int heartbeat_count = 0;  // These two are of the current window.
     int gap_count = 0;
@@ -51,13 +58,17 @@ class PeerLinkMonitor {
     std::optional<MonotonicNs> sent_ns;
     bool was_queued = false;  // The network has accepted the last probe.
     Reception reception;
+    RateProbe rate_probe;
   };
 
   void send_probe_if_due(NodeIndex peer, MonotonicNs interval_ns);
+  bool send_probe(NodeIndex peer, std::uint64_t number);
+  void advance_rate_probe(NodeIndex peer, bool may_send);
   void update_reception(NodeIndex peer);
 
   GroupContext& context_;
   const Membership& membership_;
+  const LogReceiver& receiver_;
   std::array<Link, kGroupSize> links_;
   MonotonicNs lossy_end_ns_ = 0;
 };

@@ -45,7 +45,7 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] bool should_pause_reserver() const;
   [[nodiscard]] bool awaits_second_voter() const;
   void advance_drain();
-  [[nodiscard]] std::uint16_t get_state_flags(NodeIndex peer) const;
+  [[nodiscard]] std::uint32_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;
   [[nodiscard]] bool is_recovering() const;
   // A reachable peer that requests a recovery or, with includes_relays, relays such a request.
@@ -75,7 +75,7 @@ class Member::Protocol final : public PeerListener {
   Membership membership_{context_};
   LogReceiver receiver_{context_, membership_};
   FailureDetector detector_{context_, membership_};
-  PeerLinkMonitor link_monitor_{context_, membership_};
+  PeerLinkMonitor link_monitor_{context_, membership_, receiver_};
   Election election_{context_, membership_, receiver_, detector_};
   ReadLease lease_{context_, membership_};
   HealthMonitor health_monitor_{context_, lease_};

@@ -39,6 +39,7 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   // The dispatcher frees the log's space.
   if (dispatcher_detector_.measure_stall_ns(now_ns) >= stall_timeout_ns_ + replica::kIdlePollDelayNs)
     fault = "the dispatch thread is stalled";
+  if (writer_.get_blocked_ns() >= stall_timeout_ns_) fault = "a stalled thread blocks the log";
   if (stall_ns >= stall_timeout_ns_) fault = "a worker is stalled";
   return {.fault = fault,
           .path = steering_.get_path_quality(),

@@ -10,6 +10,8 @@ namespace {
 // last batch is uncommitted, or a long outage of both replicas would fill the log.
 constexpr MonotonicNs kMaxBatchIntervalNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kProbeBatchIntervalNs = 2 * kMillisecondNs;
+// A longer time between two calls of seal_batch() is a pause of the link task.
+constexpr MonotonicNs kMaxSealAttemptIntervalNs = 10 * kMillisecondNs;
 
 }  // namespace
 
@@ -77,12 +79,22 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
 bool LogWriter::seal_batch(bool is_probing) {
   if (epoch_ == 0 || (!has_begun_epoch_ && !follower_.state.is_writing())) return false;
   const std::unique_lock lock(seal_mutex_, std::try_to_lock);
-  if (!lock) return false;
   const MonotonicNs now_ns = clock_.get_monotonic_ns();
+  if (!lock) {
+    blocked_ns_ += std::min(now_ns - failed_lock_ns_.value_or(now_ns), kMaxSealAttemptIntervalNs);
+    failed_lock_ns_ = now_ns;
+    return false;
+  }
+  reset_blocked_time();
   if (!has_begun_epoch_) begin_epoch(now_ns);
   if (!append_batch(now_ns, is_probing)) return false;
   if (open_epoch_ != epoch_) open_epoch_ = epoch_.load();
   return true;
+}
+
+void LogWriter::reset_blocked_time() {
+  blocked_ns_ = 0;
+  failed_lock_ns_.reset();
 }
 
 bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
@@ -134,6 +146,7 @@ bool LogWriter::stop() {
   const std::unique_lock operator_lock(operator_mutex_, std::try_to_lock);
   const std::unique_lock seal_lock(seal_mutex_, std::try_to_lock);
   if (!operator_lock || !seal_lock) return false;
+  reset_blocked_time();
   policy_batch_.reset();
   if (has_begun_epoch_ && !is_flushed()) append_batch(clock_.get_monotonic_ns());
   follower_.replay.demote(has_begun_epoch_ ? std::optional(end_) : std::nullopt);

@@ -31,6 +31,8 @@ class LogWriter {
   // For the link task; see StateHost. None of them blocks.
   void start(Epoch epoch, bool is_recovery, const log::History& history = {});
   bool seal_batch(bool is_probing = false);
+  // For how long another task has kept seal_batch() from sealing. A pause of the link task does not count.
+  [[nodiscard]] MonotonicNs get_blocked_ns() const { return blocked_ns_; }
   // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose
   // replay needs the staged rules unchanged.
   void mark_epoch_committed();
@@ -76,6 +78,7 @@ class LogWriter {
 
  private:
   void begin_epoch(MonotonicNs now_ns);
+  void reset_blocked_time();
   bool append_batch(MonotonicNs now_ns, bool is_probing = false);
   // Calls function() under operator_mutex_ if `epoch` is open, and returns whether it was.
   bool run_in_epoch(Epoch epoch, const std::function<void()>& function);
@@ -97,6 +100,10 @@ class LogWriter {
   std::atomic<Epoch> open_epoch_{0};       // epoch_ while it is open, and 0 otherwise.
   std::atomic<Epoch> committed_epoch_{0};  // epoch_ at the last mark_epoch_committed().
   std::atomic<bool> is_recovery_{false};   // Of epoch_.
+
+  // These two are the link task's.
+  MonotonicNs blocked_ns_ = 0;
+  std::optional<MonotonicNs> failed_lock_ns_;  // The time of the last seal_batch(), if it was blocked.
 
   std::mutex history_mutex_;                         // Held only for a copy.
   log::History history_ GUARDED_BY(history_mutex_);  // Of epoch_.

@@ -25,6 +25,24 @@ TEST_F(PeerLinkTest, ALinkBetweenTheReplicasThatCannotCarryTheLogIsNoProtection)
   }
 }
 
+// The log has about 400 kB/s. At 200 kB/s, a single probe takes 8 ms.
+TEST_F(PeerLinkTest, ALinkBetweenTheReplicasThatIsSlowerThanTheLogIsNoProtection) {
+  start_group({.packet_interval_ns = 400 * kMicrosecondNs, .log_bytes = 1 << 20, .election_timeout_ms = 8});
+  for (const NodeIndex sender : {1, 2}) {
+    Link& link = world_.links[sender][kGroupSize - sender];
+    link.byte_ns = kMicrosecondNs;
+    EXPECT_FALSE(world_.run_until([&] { return !get_status(0).is_protected; }, 2 * kSecondNs))
+        << world_.describe_nodes();
+    link.byte_ns = 5 * kMicrosecondNs;
+    run_rounds(8);
+    EXPECT_FALSE(becomes_protected(3 * kSecondNs));
+    link.byte_ns = 0;
+    run_rounds(48);
+    EXPECT_THAT(get_status(0).reason, testing::HasSubstr(fmt::format("the link from node {} to", sender)));
+    EXPECT_TRUE(becomes_protected(kSecondNs));
+  }
+}
+
 TEST_F(PeerLinkTest, ALossyLinkIsNoProtection) {
   start_group({.election_timeout_ms = 8});
   world_.is_traffic_paused = true;

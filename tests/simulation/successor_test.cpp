@@ -18,5 +18,18 @@ TEST_F(SuccessorTest, AStoppingPrimaryServesUntilItHasPassedOverAStalledColdRepl
   EXPECT_TRUE(get_status(2).is_serving);
 }
 
+TEST_F(SuccessorTest, AColdReplicaTakesOverWhileASnapshotCutBlocksTheLog) {
+  start_group({.min_replay_ns = kMillisecondNs, .max_replay_ns = 2 * kMillisecondNs, .log_bytes = 4 << 20});
+  wait_for_protection(world_);
+  // The callback runs under the lock that sealing needs.
+  ASSERT_TRUE(get_process(0).get_components().writer.arm_cut([&](const recovery::StatePosition& /*cut*/) {
+    EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving || get_status(2).is_serving; },
+                                 kWorkerStallTimeoutNs + 4 * kRoundNs))
+        << world_.describe_nodes();
+    EXPECT_FALSE(world_.run_until([&] { return world_.is_protected(); }, kSecondNs));
+  }));
+  wait_for_protection(world_);
+}
+
 }  // namespace
 }  // namespace ftnat::simulation

@@ -1,0 +1,19 @@
+# A throttled link between the replicas was `protected`
+
+**Found by:** An independent tester (a model), who read the fix of [k67](k67-link-between-replicas.md).
+
+**How it showed:** That link had 4 Mbit/s, at 10,000 new connections a second. The status was `protected`, and after the primary's crash 0 of
+80,000 new connections opened.
+
+**Cause:** 15 kB/s of probes say nothing about the log's rate.
+
+**Fix:** Each replica paces probes to the other at 5/4 of the rate at which it receives the log (`RateProbe`), and reports the link when one
+has waited for a peer timeout. The train then stops until the queue is empty, so that a takeover finds little ahead of it. Short bursts were
+not built: by calculation, the tester's bucket of 32 kB would have passed 100 ms of log in time. A copy of the whole log was not built either,
+since it doubles each replica's peer traffic.
+
+**Test:** `PeerLinkTest.ALinkBetweenTheReplicasThatIsSlowerThanTheLogIsNoProtection`. The tester's script gave `degraded` at 2, 4, 7 and 10 Mbit/s.
+At 20 Mbit/s and 1 Gbit/s it gave `protected`, and a gap of 0.01 s after the crash.
+
+**Cost:** 5/4 of a slow log's bytes in each direction between the replicas, and a quarter of a fast one's. A link that only just carries the
+log, as 10 Mbit/s does there, is reported too.
