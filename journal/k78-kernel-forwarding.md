@@ -20,11 +20,15 @@ It uses netlink, which needs only `CAP_NET_ADMIN` and no writable `/proc/sys`.
 
 Refusing to start would have broken machines that run Docker or libvirt. A pinned XDP program that drops would have broken the promise that ftnat detaches when it ends.
 
+That left the time from a boot to ftnat's start, in which a segment's neighbours still have the machine's MAC address. A process now records its interfaces, and `ftnat-interfaces.service`
+applies the setting to them before the network comes up. It also sets `rp_filter`, which drops everything on an interface without an address and survives Docker's write to `ip_forward`. A record needs no knowledge of
+the configuration, so it serves nodes, gateways and fleets alike. Announcing a MAC address that the kernel does not own would have needed no unit, but breaks port security.
+
 ## Tests
 
 `XdpPortTest.KernelForwardingStaysDisabledOnTheTrafficInterfacesAlone` fails without the fix. In the original cases the denied host now gets 0 of 1,886 packets,
-and none in ten crashes.
+and none in ten crashes. `test_boot.py` runs the units' commands in a namespace: a packet passes before them, and none after them or after a new write to `ip_forward`. No real boot was tested.
 
 ## Cost and limits
 
-Two more netlink requests every 250 ms. The setting stays after ftnat ends. Between a boot and ftnat's first start only the machine's own configuration applies.
+Two more netlink requests every 250 ms. The setting stays after ftnat ends. Where ftnat is not started by its unit, only the machine's own configuration applies after a boot.

@@ -12,13 +12,6 @@ The scripts are in `tests/known_bugs`. The README lists all known issues.
 - Cause: `check_shard_overlaps` does not compare the groups' addresses with each other, or with other shards' pools. `Segment::handle_arp` silently ignores another host that claims one of its addresses.
 - Fix: add those ranges to `check_disjoint`, by VLAN. Report a foreign claim in the status.
 
-### Rank 2. Segment: a node whose port lacks one VLAN keeps the traffic (a lead of section 2)
-- Promises: G5, G7, C11, O4. Script: `segment_missing_vlan`.
-- Trigger: `vlans = [0, 20]`, and the owner's switch port stops passing VLAN 20.
-- Observed: 0 of 160 packets of that VLAN in 8 s, `protected`. Control (the whole port is dead): 160 of 160.
-- Cause: `SegmentProber` uses only `vlans.at(0)`. The gateway's probe uses only `gateway_tags_`, and an answer in any VLAN counts.
-- Fix: rotate some heartbeats over all VLANs, and keep an echo timer for each.
-
 ### Rank 3. Two groups on different segments of one switch depose each other's primaries
 - Promise: docs/deployment.md says that `group_id` must be "unique among the groups on a segment", and to name every port in one `attach`. Script: `switch_filter_couples_groups`.
 - Observed: with the default `group_id`, each switchover of one group causes up to 37 epochs of elections in the other, until both happen to have the same epoch. No packet was lost. Control (`group_id = 2`): none.
@@ -161,16 +154,6 @@ Cause: `advance_operation` succeeds only if this node follows the winner; it cou
 - Observed: `protected`; after SIGTERM or SIGKILL to the primary, all traffic stops for the rest of the run (9.3-10 s of 10; 3 of 3). Control (stalled inside the wait): 0.02 s.
 - Cause: the thread holds `Event::mutex_`, and `Host::prepare_takeover` calls `replay.wake()` on the link thread, which then sends no heartbeat. Nothing wakes or watches a cold replica's `replay` before that.
 - Fix to try: make `Event::signal` lock-free (a futex or an eventfd). With one such event for each waiter, that also fixes find 1.
-
-## Area: fixes of probes
-
-### Rank 2. K69 remains for severe loss on a segment, and for loss that depends on size on all three ports
-- Promises: G5, G7, O4, docs/deployment.md ("about 3%"). Scripts: `segment_severe_loss_keeps_traffic [--large [--routed]]`, `FAULT="large 5" tunnel_severe_loss_keeps_traffic`.
-- Severe loss: the primary's port loses 85-92% each way. The outage is 2,434 and 3,140 ms with `lease_ms = 100`, `protected` meanwhile, and 1,472 ms with the default timeout at 85% (a run at 92% with it passed). Control (30%): 128 ms. Routed and the tunnel passed at 50-90%.
-- Cause: `PathMonitor` judges a loss only at the next answer, and under 2% of probes get one, while one echo or ARP reply keeps the silence timer from firing. Fix: count a probe as lost when it is overdue and the peer's heartbeats still arrive.
-- `--large`: 5% of the frames over 1,000 bytes are lost, as with bit errors. The node keeps its traffic with no end: 503 of 10,000 inbound packets lost, `protected` in 97 of 97 samples; routed 98 of 98; the tunnel took about 6 s.
-- Cause: only every fourth probe is large, so four losses in 128 probes need 12% of the full-size packets, not 3%. Fix: a separate, longer window for the full-size probes.
-- 9639e88 has both (K69).
 
 ## Leads
 

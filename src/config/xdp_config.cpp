@@ -7,7 +7,6 @@ namespace ftnat::config {
 namespace {
 
 constexpr int kMaxVlanId = 4094;
-constexpr std::size_t kMaxVlanCount = 256;
 constexpr std::uint32_t kVlanIdMask = 0xFFFF;
 
 // "" is the default: for a node, the name in [datapath.xdp].
@@ -109,8 +108,8 @@ void bind_xdp_keys(TomlTable& table, port::XdpSettings& settings, bool is_used) 
   if (!is_routed) {
     table.bind_integer("group_id", settings.group_id, 1, UINT8_MAX);
     table.bind_list("vlans", settings.vlans, make_vlan_type());
-    if (settings.vlans.empty() || settings.vlans.size() > kMaxVlanCount)
-      table.reject("vlans", fmt::format("expected 1 to {} elements", kMaxVlanCount));
+    if (settings.vlans.empty() || settings.vlans.size() > port::kMaxVlanCount)
+      table.reject("vlans", fmt::format("expected 1 to {} elements", port::kMaxVlanCount));
     table.bind_bool("switch_filter", settings.requires_switch_filter);
   }
   table.bind_bool("zero_copy", settings.allows_zero_copy);

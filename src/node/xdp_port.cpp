@@ -2,6 +2,7 @@
 
 #include "attach/routed/routed_attachment.h"
 #include "attach/segment/segment_attachment.h"
+#include "base/files.h"
 #include "node/task_thread.h"
 #include "port/xdp/xdp_queue.h"
 
@@ -18,6 +19,26 @@ bool refresh_interface(const port::Interface& interface) {
   } catch (const std::system_error& error) {  // Such as a lack of file descriptors.
     log_warning("cannot check interface {}: {}", interface.name, error.what());
     return false;
+  }
+}
+
+// For packaging/ftnat-interfaces.service. Only a segment's neighbours go on sending to a machine that has
+// rebooted. A failing disk must not end the start, so the record is written only when it changes.
+void record_interfaces(const port::XdpSettings& settings) {
+  const char* directory = secure_getenv("FTNAT_INTERFACE_DIRECTORY");
+  if (directory == nullptr) return;
+  const std::filesystem::path path = std::filesystem::path(directory) / std::to_string(settings.group_id);
+  const std::string names =
+      settings.attachment == port::AttachmentKind::kSegment
+          ? fmt::format("{}\n{}\n", settings.segments[0].interface, settings.segments[1].interface)
+          : "";
+  try {
+    constexpr std::size_t kMaxRecordBytes = 4096;
+    if (std::filesystem::exists(path) && read_input_file(path, kMaxRecordBytes) == names) return;
+    std::filesystem::create_directories(directory);
+    replace_file(path, names);
+  } catch (const std::runtime_error& error) {
+    log_warning("cannot record the traffic interfaces for the next boot: {}", error.what());
   }
 }
 
@@ -96,6 +117,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
   port::check_interface(interfaces[0], datapath.xdp, datapath.worker_count, nat.inside_mtu);
   port::check_interface(interfaces[1], datapath.xdp, datapath.worker_count, nat.outside_mtu);
   for (const port::Interface& interface : interfaces) port::disable_kernel_forwarding(interface.name);
+  record_interfaces(datapath.xdp);
   const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key);
   xdp_port->refresh_port(AddressSet(nat.external_prefixes));
   return {.queues = xdp_port,

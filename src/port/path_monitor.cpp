@@ -1,5 +1,6 @@
 #include "port/path_monitor.h"
 
+#include <bit>
 #include <utility>
 
 namespace ftnat::port {
@@ -20,6 +21,8 @@ constexpr std::uint64_t kMinInterruptionLength = 3;
 constexpr std::uint64_t kInterruptionWindow = 3000;
 
 constexpr int kMinLossBurstCount = 4;  // In kLossWindow. Half as many prolong an impairment.
+constexpr std::uint64_t kFullSizeLossWindow = 4 * kLossWindow;
+constexpr unsigned kExtraProbeCount = 4;  // In each interval of a loss test.
 constexpr int kMinInterruptionCount = 3;
 // A far end that was paused answers its old probes all at once, and a standing queue does not.
 constexpr std::uint64_t kMinLateIntervalCount = 5;
@@ -36,7 +39,36 @@ std::optional<std::uint64_t> PathMonitor::start_probe(MonotonicNs now_ns) {
   return ++sent_sequence_;
 }
 
+// The regular probe is last, so that a limit on the packet rate drops it too.
+void PathMonitor::send_probes(const std::function<void(std::uint64_t sequence)>& send_probe) {
+  if (std::uint8_t* mask = find_pending_mask(sent_sequence_); mask != nullptr && is_working()) {
+    for (unsigned index = 1; index <= kExtraProbeCount; ++index) {
+      *mask |= 1U << index;
+      send_probe(sent_sequence_ + index * kExtraProbeStride);
+    }
+  }
+  send_probe(sent_sequence_);
+}
+
+void PathMonitor::start_loss_test() {
+  if (find_pending_mask(sent_sequence_ + 1) == nullptr && get_impairment() == Impairment::kNone &&
+      !is_losing_small_probes())
+    loss_test_ = {.first_sequence = sent_sequence_ + 1};
+}
+
+std::uint8_t* PathMonitor::find_pending_mask(std::uint64_t sequence) {
+  const std::uint64_t index = sequence - loss_test_.first_sequence;
+  return loss_test_.first_sequence != 0 && index < LossTest::kIntervalCount ? &loss_test_.pending_masks[index]
+                                                                            : nullptr;
+}
+
+bool PathMonitor::is_losing_small_probes() const {
+  return small_probe_losses_.count_events(sent_sequence_, kLossWindow) >= 2;
+}
+
 void PathMonitor::handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count) {
+  if (std::uint8_t* mask = find_pending_mask(sequence % kExtraProbeStride))
+    *mask &= ~(1U << sequence / kExtraProbeStride);
   if (sequence > sent_sequence_) return;
   if (sequence <= answered_sequence_) {
     if (const std::uint64_t distance = answered_sequence_ - sequence; distance < kReorderDistance)
@@ -88,19 +120,41 @@ void PathMonitor::judge_probe(std::uint64_t sequence, bool is_answered) {
     answered_small_count_ = is_answered ? answered_small_count_ + 1 : 0;
     if (!is_answered) small_probe_losses_.add_event(sequence);
   }
+  judge_full_size_loss(sequence);
   if (lost_count_ == kMinInterruptionLength) record_interruption(Impairment::kLoss);
   if (lost_count_ != 1) return;
   loss_bursts_.add_event(sequence);
   if (is_full_size(sequence)) full_size_loss_bursts_.add_event(sequence);
   // Bit errors mostly hit large packets, so those have a window of as many probes.
-  const std::ptrdiff_t burst_count = std::max(loss_bursts_.count_events(sequence, kLossWindow),
-                                              full_size_loss_bursts_.count_events(sequence, 4 * kLossWindow));
+  const std::ptrdiff_t burst_count =
+      std::max(loss_bursts_.count_events(sequence, kLossWindow),
+               full_size_loss_bursts_.count_events(sequence, kFullSizeLossWindow));
   if (lost_full_size_count_ >= kMinLostFullSizeCount && answered_small_count_ >= kMinAnsweredSmallCount) {
     set_impairment(Impairment::kMtu);
   } else if (burst_count >=
              (get_impairment() == Impairment::kNone ? kMinLossBurstCount : kMinLossBurstCount / 2)) {
     set_impairment(Impairment::kLoss);
   }
+}
+
+void PathMonitor::judge_full_size_loss(std::uint64_t sequence) {
+  const std::uint8_t* mask = find_pending_mask(sequence);
+  const int lost_extra_count = mask == nullptr ? 0 : std::popcount(*mask);
+  // The regular probes judge a loss of all sizes, at the pace that the owners' rules for the blame expect. If
+  // most of an interval's extra probes are lost, the cause is an outage, a policer or the test's own load.
+  if (sequence - loss_test_.first_sequence < kLossWindow &&
+      (is_losing_small_probes() || lost_extra_count > 2)) {
+    loss_test_ = {};
+    full_size_loss_end_sequence_ = 0;
+  } else if (lost_extra_count != 0 && ++loss_test_.lossy_interval_count >= kMinLossBurstCount) {
+    full_size_loss_end_sequence_ = sent_sequence_ + kFullSizeLossWindow;
+  }
+  if (!is_full_size(sequence) || lost_count_ != 1 || lost_full_size_count_ != 1) return;
+  if (sent_sequence_ < full_size_loss_end_sequence_)
+    full_size_loss_end_sequence_ = sent_sequence_ + kFullSizeLossWindow;
+  const std::uint64_t first_sequence = loss_test_.first_sequence;
+  start_loss_test();
+  loss_test_count_ += loss_test_.first_sequence != first_sequence;
 }
 
 void PathMonitor::judge_delay(std::uint64_t sequence) {

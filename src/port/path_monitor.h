@@ -5,9 +5,12 @@
 // probe is as large as the largest packet. Mere silence is no impairment: each port has its own timeout for
 // that.
 //
-//   if (const auto sequence = monitor.start_probe(now_ns)) send(*sequence,
-//   PathMonitor::is_full_size(*sequence)); monitor.handle_answer(sequence, host_fault_count);  // As they
-//   arrive. const Impairment impairment = monitor.get_impairment();
+//   if (monitor.start_probe(now_ns)) monitor.send_probes([](auto sequence) { ... is_full_size(sequence) });
+//   monitor.handle_answer(sequence, host_fault_count);  // As they arrive.
+//   const Impairment impairment = monitor.get_impairment();
+//
+// Bit errors mostly hit large packets, and 25 a second take seconds to show a loss of 5%. So the loss of one
+// starts a loss test: for 400 ms, four extra full-size probes precede each regular one.
 //
 // Time is counted in probes, so a pause of the owner does not age them. Consecutive losses are one loss
 // burst, so a single outage is no impairment either.
@@ -15,6 +18,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -40,15 +44,23 @@ class PathMonitor {
  public:
   static constexpr MonotonicNs kProbeIntervalNs = 10 * kMillisecondNs;
 
-  // The probes' numbers follow initial_sequence. A random one, below 2^63, keeps recorded answers from
+  // The probes' numbers follow initial_sequence. A random one keeps recorded answers from
   // counting.
   explicit PathMonitor(std::uint64_t initial_sequence = 0)
-      : sent_sequence_(initial_sequence), answered_sequence_(initial_sequence) {}
+      : sent_sequence_(initial_sequence % (kExtraProbeStride / 2)), answered_sequence_(sent_sequence_) {}
 
-  static constexpr bool is_full_size(std::uint64_t sequence) { return sequence % 4 == 0; }
+  static constexpr bool is_full_size(std::uint64_t sequence) {
+    return sequence % 4 == 0 || sequence >= kExtraProbeStride;
+  }
 
   // The sequence number of the probe to send, if one is due.
   std::optional<std::uint64_t> start_probe(MonotonicNs now_ns);
+  // Calls send_probe with the sequence number of each extra probe that is due, and then with that one.
+  void send_probes(const std::function<void(std::uint64_t sequence)>& send_probe);
+  // Does nothing during a loss test, or while the path is impaired or loses small probes.
+  void start_loss_test();
+  // Counts the loss tests that this monitor's own probes have started.
+  [[nodiscard]] std::uint64_t get_loss_test_count() const { return loss_test_count_; }
   // host_fault_count is the sum of both sockets' drop counters and the far end's PauseCounter. If it has
   // changed, a thread has not kept up, which is no fault of the path.
   void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count);
@@ -58,7 +70,8 @@ class PathMonitor {
   void discard_pending_probes() { host_fault_count_.reset(); }
 
   [[nodiscard]] Impairment get_impairment() const {
-    return sent_sequence_ < impairment_end_sequence_ ? impairment_ : Impairment::kNone;
+    if (sent_sequence_ < impairment_end_sequence_) return impairment_;
+    return sent_sequence_ < full_size_loss_end_sequence_ ? Impairment::kLoss : Impairment::kNone;
   }
   // Whether the path answers in time, and is not impaired.
   [[nodiscard]] bool is_working() const;
@@ -67,6 +80,17 @@ class PathMonitor {
   [[nodiscard]] bool has_lost_small_probe() const;
 
  private:
+  // An extra probe's number is that of the next regular probe plus a multiple of this.
+  static constexpr std::uint64_t kExtraProbeStride = std::uint64_t{1} << 60;
+
+  struct LossTest {
+    static constexpr std::size_t kIntervalCount = 40;
+
+    std::uint64_t first_sequence = 0;
+    std::array<std::uint8_t, kIntervalCount> pending_masks{};  // Each interval's unanswered extra probes.
+    int lossy_interval_count = 0;
+  };
+
   // The sequence numbers at the latest events of one kind, newest first.
   class EventHistory {
    public:
@@ -85,6 +109,10 @@ class PathMonitor {
   };
 
   void judge_probe(std::uint64_t sequence, bool is_answered);
+  void judge_full_size_loss(std::uint64_t sequence);
+  // Null unless the regular probe `sequence` is in the loss test.
+  std::uint8_t* find_pending_mask(std::uint64_t sequence);
+  [[nodiscard]] bool is_losing_small_probes() const;
   void judge_delay(std::uint64_t sequence);
   void record_interruption(Impairment impairment);
   void set_impairment(Impairment impairment);
@@ -113,6 +141,9 @@ class PathMonitor {
   EventHistory interruptions_;
   Impairment impairment_ = Impairment::kNone;
   std::uint64_t impairment_end_sequence_ = 0;
+  LossTest loss_test_;  // The latest. Its first_sequence is 0 if it was abandoned.
+  std::uint64_t loss_test_count_ = 0;
+  std::uint64_t full_size_loss_end_sequence_ = 0;  // Of the impairment that a loss test has found.
 };
 
 // Counts the pauses of the thread that answers probes.

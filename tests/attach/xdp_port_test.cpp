@@ -57,6 +57,9 @@ class TestNode {
     resume();
   }
 
+  // How often the host has kept any node's link thread from running.
+  static inline std::atomic<int> stall_count;
+
   void set_state(Health health, Epoch primary_epoch = 0) {
     const std::lock_guard lock(mutex_);
     heartbeat_.nodes.at(index_) = {.health = health, .primary_epoch = primary_epoch};
@@ -78,9 +81,12 @@ class TestNode {
   void pause() { thread_ = {}; }
   void resume() {
     thread_ = std::jthread([this](const std::stop_token& stop) {
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+      for (MonotonicNs last_ns = get_monotonic_ns(); !stop.stop_requested();
+           std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
         const std::lock_guard lock(mutex_);
-        port_.steering->send_heartbeat(heartbeat_, get_monotonic_ns());
+        const MonotonicNs now_ns = get_monotonic_ns();
+        stall_count += now_ns - std::exchange(last_ns, now_ns) > convert_ms_to_ns(kSilenceMs / 2);
+        port_.steering->send_heartbeat(heartbeat_, now_ns);
       }
     });
   }
@@ -227,15 +233,32 @@ class XdpPortTest : public testing::Test {
     return poll_until([&] { return receive_announcement(10) == mac; }, timeout_ms);
   }
 
+  // A stall ends a node's claim by design, so only a check without one can fail.
+  testing::AssertionResult wait_for_sole_claim(const std::string& node) {
+    constexpr int kMaxAttemptCount = 5;
+    for (int attempt = 1;; ++attempt) {
+      const int stall_count = TestNode::stall_count;
+      testing::AssertionResult result = check_sole_claim(node);
+      // A stall counts when it ends.
+      if (result || attempt == kMaxAttemptCount ||
+          !poll_until([&] { return TestNode::stall_count != stall_count; }, 5 * kSilenceMs))
+        return result;
+    }
+  }
+
   // Whether `node` announces the address, is the last to do so, and alone answers for it.
-  bool wait_for_sole_claim(const std::string& node) {
-    if (!wait_for_announcement(node)) return false;
+  testing::AssertionResult check_sole_claim(const std::string& node) {
+    if (!wait_for_announcement(node)) return testing::AssertionFailure() << "it does not announce";
     const port::MacAddress mac = read_interface(node + "-out").mac;
     port::MacAddress last_mac = mac;
     while (const auto announced_mac = receive_announcement(kSilenceMs)) last_mac = *announced_mac;
+    if (last_mac != mac) return testing::AssertionFailure() << "another node announced last";
     server->send_arp(true, kGateway, kOutsideAddress);
-    return last_mac == mac && server->receive_arp(false, kOutsideAddress, kGateway) == mac &&
-           !server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs);
+    const auto reply_mac = server->receive_arp(false, kOutsideAddress, kGateway);
+    if (!reply_mac) return testing::AssertionFailure() << "no node answers";
+    if (reply_mac != mac || server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs))
+      return testing::AssertionFailure() << "another node answers";
+    return testing::AssertionSuccess();
   }
 
   std::unique_ptr<TestNode> open_replica(const std::string& node) {

@@ -77,7 +77,7 @@ def run_main(run_case):
         for path in directory.glob("*.log"):
             shutil.copy(path, output_directory)
     subprocess.call(["umount", "--lazy", directory])
-    directory.rmdir()
+    shutil.rmtree(directory, ignore_errors=True)  # A node may have created its directory again.
     print(summary, flush=True)
     os._exit(exit_code)  # The kernel ends the other processes of the PID namespace.
 

@@ -32,6 +32,7 @@ class GroupOptions:
     steering: str = "primary"
     standby: str = "hot"
     address_count: int = 1
+    vlans: tuple[int, ...] = (0,)
     worker_stall_timeout_ms: int = 300
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
     output_commit: str = ""  # Empty: the default.
@@ -44,6 +45,7 @@ class GroupOptions:
         inside, outside = (json.dumps([f"{address}/24" for address in addresses[:self.address_count]])
                            for addresses in (INSIDE_ADDRESSES, OUTSIDE_ADDRESSES))
         return f"""switch_filter = {json.dumps(self.has_switch_filter)}
+            vlans = {list(self.vlans)}
             inside.address = {inside}
             inside.gateway = "{ACCESS_ADDRESS}"
             outside.address = {outside}

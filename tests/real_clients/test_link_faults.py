@@ -1,11 +1,12 @@
 """A part of the table of link faults, without time limits. measure_link_faults.py runs all of it."""
+import itertools
 import time
 
 import pytest
 
 from group import Group, GroupOptions
 from link_faults import FullSizeTraffic, LinkFault
-from network import NODE_NAMES, Network, wait_until
+from network import NODE_NAMES, SIDES, Network, wait_until
 from routed_network import FENCE_TABLE, RoutedNetwork, get_link_address
 
 
@@ -46,6 +47,20 @@ def test_an_impaired_trunk_leaves_the_traffic_on_the_routers_switch(network: Net
     for name in ("a", "b"):
         group.wait_for_reason(name, "MTU")
     wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
+
+
+def test_a_node_whose_port_lacks_a_vlan_hands_over(network: Network) -> None:
+    for name, side in itertools.product(NODE_NAMES, SIDES):
+        network.run(name, f"ethtool -K {side} rxvlan off")
+        network.run("switch", f"ethtool -K {name}-{side} txvlan off")
+    group = Group(network, GroupOptions(vlans=(0, 20)))
+    name = group.wait_for_protection()
+    network.run("switch", "nft --file -", f"""table bridge fault {{ chain forward {{
+        type filter hook forward priority 0; oifname {name}-inside vlan id 20 drop; }}; }}""")
+    group.wait_for_reason(name, "the inside link does not pass every VLAN")
+    assert not group.get_status(group.wait_for_primary(excluded_name=name)).get("is_protected")
+    network.run("switch", "nft delete table bridge fault")
+    group.wait_for_protection()
 
 
 def test_a_routers_limit_on_echo_replies_is_no_impairment(routed_network: RoutedNetwork) -> None:

@@ -57,7 +57,8 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   for (const Ipv4Address router : routes_.list_gateways()) {
     RouterPath& path = paths_[router];
     path.expiry_ns = now_ns + kRouterPathLifetimeNs;
-    if (const auto sequence = path.monitor.start_probe(now_ns)) send_request(router, *sequence);
+    if (path.monitor.start_probe(now_ns))
+      path.monitor.send_probes([&](std::uint64_t sequence) { send_request(router, sequence); });
     if (!test_for_rate_limit(router, path, now_ns))
       impairment = std::max(impairment, path.monitor.get_impairment());
   }

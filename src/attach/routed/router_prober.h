@@ -28,7 +28,7 @@ class RouterProber final : public Task {
 
  private:
   struct RouterPath {
-    port::PathMonitor monitor{generate_random_word() >> 1};
+    port::PathMonitor monitor{generate_random_word()};
     MonotonicNs expiry_ns = 0;
     ArpPathProber arp_prober;
     std::uint64_t arp_reply_count = 0;

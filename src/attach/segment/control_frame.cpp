@@ -56,6 +56,24 @@ std::uint64_t compute_message_tag(const port::MacAddress& source, Message messag
   return load_unaligned<std::uint64_t>(hash.data());
 }
 
+template <class Message>
+ControlFrame build_tagged_frame(port::EthernetHeader header, Message message, const peer::SharedKey& key) {
+  header.ether_type = kEtherTypeProbe;
+  message.tag = compute_message_tag(header.source, message, key);
+  return build_control_frame(header, get_object_bytes(message));
+}
+
+template <class Probe>
+std::optional<Probe> parse_probe_or_answer(const port::EthernetFrame& frame, std::uint8_t probe_operation,
+                                           std::uint8_t answer_operation, std::uint8_t group_id,
+                                           const peer::SharedKey& key) {
+  std::optional<Probe> probe = parse_probe<Probe>(frame, probe_operation, group_id);
+  if (!probe) probe = parse_probe<Probe>(frame, answer_operation, group_id);
+  const bool is_valid = probe && probe->header.node < kGroupSize &&
+                        probe->tag == compute_message_tag(frame.header.source, *probe, key);
+  return is_valid ? probe : std::nullopt;
+}
+
 }  // namespace
 
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload) {
@@ -91,9 +109,7 @@ ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packe
 
 ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbeat heartbeat,
                                      const peer::SharedKey& key) {
-  header.ether_type = kEtherTypeProbe;
-  heartbeat.tag = compute_message_tag(header.source, heartbeat, key);
-  return build_control_frame(header, get_object_bytes(heartbeat));
+  return build_tagged_frame(header, heartbeat, key);
 }
 
 std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
@@ -108,18 +124,21 @@ std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFram
 }
 
 ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, const peer::SharedKey& key) {
-  header.ether_type = kEtherTypeProbe;
-  probe.tag = compute_message_tag(header.source, probe, key);
-  return build_control_frame(header, get_object_bytes(probe));
+  return build_tagged_frame(header, probe, key);
 }
 
 std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
                                           const peer::SharedKey& key) {
-  std::optional<PathProbe> probe = parse_probe<PathProbe>(frame, kPathProbe, group_id);
-  if (!probe) probe = parse_probe<PathProbe>(frame, kPathAnswer, group_id);
-  const bool is_valid = probe && probe->header.node < kGroupSize &&
-                        probe->tag == compute_message_tag(frame.header.source, *probe, key);
-  return is_valid ? probe : std::nullopt;
+  return parse_probe_or_answer<PathProbe>(frame, kPathProbe, kPathAnswer, group_id, key);
+}
+
+ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::SharedKey& key) {
+  return build_tagged_frame(header, probe, key);
+}
+
+std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                          const peer::SharedKey& key) {
+  return parse_probe_or_answer<VlanProbe>(frame, kVlanProbe, kVlanAnswer, group_id, key);
 }
 
 ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,

@@ -1,6 +1,8 @@
-// The frames that a node itself exchanges on a segment: ARP packets, heartbeats, path probes and fence
-// probes.
+// The frames that a node itself exchanges on a segment: ARP packets, heartbeats, and path, VLAN and
+// fence probes.
 #pragma once
+
+#include <bitset>
 
 #include "attach/segment/recent_neighbours.h"
 #include "base/forwarding.h"
@@ -58,13 +60,31 @@ struct PathProbe {
   ProbeHeader header{};
   std::uint32_t host_fault_count = 0;  // The sender's part. See PathMonitor::handle_answer().
   std::uint64_t sequence = 0;
-  std::uint64_t tag = 0;  // As in a SegmentHeartbeat.
+  std::uint64_t loss_test_count = 0;  // Of the sender's monitor of this path.
+  std::uint64_t tag = 0;              // As in a SegmentHeartbeat.
 };
 static_assert(std::has_unique_object_representations_v<PathProbe>);
 
 ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, const peer::SharedKey& key);
 // Empty unless `frame` is an authentic kPathProbe or kPathAnswer of this group.
 std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                          const peer::SharedKey& key);
+
+using VlanMask = std::bitset<port::kMaxVlanCount>;  // By index in XdpSettings::vlans.
+
+// A probe of a VlanProber, or its answer. Padding may follow it.
+struct VlanProbe {
+  ProbeHeader header{};
+  std::uint32_t settings_hash = 0;  // Of the sender's side and VLANs.
+  std::uint64_t round = 0;
+  VlanMask working_mask;  // The sender's.
+  std::uint64_t tag = 0;  // As in a SegmentHeartbeat.
+};
+static_assert(std::has_unique_object_representations_v<VlanProbe>);
+
+ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::SharedKey& key);
+// Empty unless `frame` is an authentic kVlanProbe or kVlanAnswer of this group.
+std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
                                           const peer::SharedKey& key);
 
 struct FenceReply {

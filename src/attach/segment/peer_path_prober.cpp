@@ -33,11 +33,13 @@ void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port:
 void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   const std::optional<PathProbe> probe = parse_path_probe(frame, group_id_, key_);
   if (!probe || probe->header.node == self_) return;
+  Peer& peer = peers_[probe->header.node];
+  if (probe->loss_test_count > std::exchange(peer.loss_test_count, probe->loss_test_count))
+    start_loss_tests();
   if (probe->header.operation == kPathProbe) {
-    send_probe(frame.header.source, kPathAnswer, probe->sequence, frame.payload.size());
+    send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size());
   } else {
-    peers_[probe->header.node].monitor.handle_answer(probe->sequence,
-                                                     probe->host_fault_count + socket_.count_drops());
+    peer.monitor.handle_answer(probe->sequence, probe->host_fault_count + socket_.count_drops());
   }
 }
 
@@ -45,19 +47,29 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
                                      MonotonicNs now_ns) {
   pause_counter_.count_pauses(now_ns);
   bool has_failure = false;
+  std::uint64_t loss_test_count = 0;
   for (Peer& peer : peers_) {
     // The monitor of a silent node runs too, so that its impairment expires.
-    if (const auto sequence = peer.monitor.start_probe(now_ns); sequence && now_ns < peer.expiry_ns)
-      send_probe(peer.mac, kPathProbe, *sequence,
-                 port::PathMonitor::is_full_size(*sequence) ? mtu_.get() : 0);
+    if (peer.monitor.start_probe(now_ns) && now_ns < peer.expiry_ns) {
+      peer.monitor.send_probes([&](std::uint64_t sequence) {
+        send_probe(peer, peer.mac, kPathProbe, sequence,
+                   port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0);
+      });
+    }
+    loss_test_count += peer.monitor.get_loss_test_count();
     has_failure |= peer.monitor.has_recent_failure();
   }
+  if (std::exchange(loss_test_count_, loss_test_count) != loss_test_count) start_loss_tests();
   if (gateway && has_failure) {
     gateway_prober_.send_due_probe(sender_, *gateway, mtu_.get(), now_ns);
   } else {
     gateway_prober_.reset_monitor();
   }
   update_impairment(now_ns);
+}
+
+void PeerPathProber::start_loss_tests() {
+  for (Peer& peer : peers_) peer.monitor.start_loss_test();
 }
 
 void PeerPathProber::update_impairment(MonotonicNs now_ns) {
@@ -77,13 +89,16 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   impairment_ = is_confirmed || is_lasting ? impairment : port::Impairment::kNone;
 }
 
-void PeerPathProber::send_probe(const port::MacAddress& destination, std::uint8_t operation,
+void PeerPathProber::send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,
                                 std::uint64_t sequence, std::size_t payload_bytes) {
   const std::uint32_t host_fault_count =
       socket_.count_drops() + pause_counter_.count_pauses(get_monotonic_ns());
-  const ControlFrame frame =
-      build_path_probe(sender_.create_header(destination),
-                       {{kProbeVersion, operation, group_id_, self_}, host_fault_count, sequence}, key_);
+  const ControlFrame frame = build_path_probe(sender_.create_header(destination),
+                                              {{kProbeVersion, operation, group_id_, self_},
+                                               host_fault_count,
+                                               sequence,
+                                               peer.monitor.get_loss_test_count()},
+                                              key_);
   sender_.send_frame(frame, payload_bytes);
 }
 

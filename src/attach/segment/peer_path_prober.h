@@ -4,7 +4,8 @@
 // An impaired path between two nodes does not show which of them has the worse path to the traffic. So each
 // then probes the gateway too, and tells the others the result. A node with a working path ignores its paths
 // to nodes whose gateway path is impaired. It becomes impaired if two of the remaining paths are, and stays
-// so until a path to a node works or none is impaired.
+// so until a path to a node works or none is impaired. Since it needs two paths, a loss test on one of them,
+// from either end, starts one on each.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
@@ -21,6 +22,7 @@ class PeerPathProber {
                  const peer::SharedKey& key, const ControlSocket& socket);
 
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
+  [[nodiscard]] std::uint16_t get_mtu() const { return mtu_.get(); }
   // Call it for each accepted heartbeat. Its sender gets probes until expiry_ns.
   void refresh_peer(const SegmentHeartbeat& heartbeat, const port::MacAddress& mac, MonotonicNs expiry_ns);
   // Ignores a frame that is neither a path probe nor an answer.
@@ -34,16 +36,18 @@ class PeerPathProber {
 
  private:
   struct Peer {
-    port::PathMonitor monitor{generate_random_word() >> 1};
+    port::PathMonitor monitor{generate_random_word()};
     port::MacAddress mac{};
     MonotonicNs expiry_ns = 0;
     std::uint64_t session_id = 0;
     bool is_gateway_path_impaired = false;
+    std::uint64_t loss_test_count = 0;  // In its last probe or answer.
   };
 
+  void start_loss_tests();
   void update_impairment(MonotonicNs now_ns);
-  void send_probe(const port::MacAddress& destination, std::uint8_t operation, std::uint64_t sequence,
-                  std::size_t payload_bytes);
+  void send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,
+                  std::uint64_t sequence, std::size_t payload_bytes);
 
   const std::uint8_t group_id_;
   const std::uint8_t self_;
@@ -55,6 +59,7 @@ class PeerPathProber {
   Relaxed<std::uint16_t> mtu_;
   std::array<Peer, kGroupSize> peers_;
   port::PauseCounter pause_counter_;
+  std::uint64_t loss_test_count_ = 0;  // The sum over the monitors.
   port::Impairment impairment_ = port::Impairment::kNone;
 };
 

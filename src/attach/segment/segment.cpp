@@ -104,7 +104,7 @@ std::optional<ArpPathProber::Router> Segment::get_gateway() const {
   const std::uint64_t mac = gateway_mac_.get();
   if (mac == 0 || !link_.gateway) return std::nullopt;
   return ArpPathProber::Router{*link_.gateway, load_unaligned<port::MacAddress>(get_object_bytes(mac).data()),
-                               gateway_reply_count_.get()};
+                               gateway_reply_counts_[0].get()};
 }
 
 void Segment::probe_neighbour() {
@@ -153,12 +153,12 @@ void Segment::handle_arp(const port::EthernetHeader& header, const ArpPacket& pa
     if (is_in_vlan && packet.sender_address == link_.gateway) {
       unanswered_gateway_probe_count_.set(0);
       gateway_tags_ = header.tags;
+      gateway_reply_counts_.at(vlan - settings_.vlans.begin()).add();
     }
     if (vlan == settings_.vlans.begin() && packet.sender_address == link_.gateway) {
       std::uint64_t mac = 0;
       std::memcpy(&mac, packet.sender_mac.data(), packet.sender_mac.size());
       gateway_mac_.set(mac);
-      gateway_reply_count_.add();
     }
   }
   if (!packet.is_request || !is_for_group) return;

@@ -61,6 +61,8 @@ class Segment final : public Task, public port::NextHopResolver {
   // Empty until the gateway has answered in the first VLAN.
   [[nodiscard]] std::optional<ArpPathProber::Router> get_gateway() const;
   [[nodiscard]] bool is_gateway_silent() const;
+  // By index in XdpSettings::vlans.
+  [[nodiscard]] std::span<const Counter> get_gateway_reply_counts() const { return gateway_reply_counts_; }
   [[nodiscard]] std::uint64_t get_arp_reply_count() const { return arp_reply_count_.get(); }
 
  private:
@@ -100,7 +102,7 @@ class Segment final : public Task, public port::NextHopResolver {
   std::array<Relaxed<std::uint32_t>, kGroupSize> steering_packet_counts_;
   Counter unanswered_gateway_probe_count_;
   Counter arp_reply_count_;
-  Counter gateway_reply_count_;
+  std::array<Counter, port::kMaxVlanCount> gateway_reply_counts_;
   Counter gateway_mac_;  // Its first six bytes, or 0.
   Counter progress_count_;
   RecentNeighbours recent_neighbours_;

@@ -51,9 +51,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   // A cold replica is withdrawn, but echoes.
   const bool is_echo_expected = heartbeat.can_peer_forward || should_expect_echo(states, now_ns);
   for (SegmentProber& prober : probers_) prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
-  hold_down_.update_impairment(describe_impairment(probers_[0].get_path_prober().get_impairment(),
-                                                   probers_[1].get_path_prober().get_impairment()),
-                               now_ns);
+  hold_down_.update_impairment(find_impairment(), now_ns);
   quality_ = hold_down_.create_quality(heartbeat);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
   drop_stale_claims(heartbeat, now_ns);
@@ -68,6 +66,16 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
                         .timeout_ns = heartbeat.timeout_ns},
                        now_ns);
   }
+}
+
+std::string_view SegmentAttachment::find_impairment() {
+  const std::string_view impairment = describe_impairment(probers_[0].get_path_prober().get_impairment(),
+                                                          probers_[1].get_path_prober().get_impairment());
+  if (!impairment.empty()) return impairment;
+  if (probers_[0].has_missing_vlan()) return "the inside link does not pass every VLAN of datapath.xdp.vlans";
+  if (probers_[1].has_missing_vlan())
+    return "the outside link does not pass every VLAN of datapath.xdp.vlans";
+  return {};
 }
 
 // A heartbeat that one segment has delayed must not undo a later one from the other segment.

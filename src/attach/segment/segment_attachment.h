@@ -30,6 +30,7 @@ class SegmentAttachment final : public Attachment {
 
  private:
   [[nodiscard]] bool should_expect_echo(const port::ForwarderStates& states, MonotonicNs now_ns);
+  [[nodiscard]] std::string_view find_impairment();
   void drop_stale_claims(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   [[nodiscard]] bool may_claim_while_withdrawn(const ForwarderState& own_state) const;
   void receive_heartbeats(MonotonicNs now_ns);

@@ -35,6 +35,11 @@ SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSe
       segment_(segment),
       socket_(interface, FrameClass::kProbes),
       path_prober_(interface, settings, self, key, socket_),
+      vlan_sender_(interface, VlanProber::find_longest_tags(settings), socket_),
+      vlan_prober_(settings, side, self, interface.mac, key, segment.get_gateway_reply_counts(),
+                   [this](const ControlFrame& frame, bool is_full_size) {
+                     vlan_sender_.send_frame(frame, is_full_size ? path_prober_.get_mtu() : 0);
+                   }),
       replay_filter_(self, session_id),
       fault_(find_fault()) {}
 
@@ -51,6 +56,7 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
       if (handle_heartbeat(frame->header.source, *heartbeat, now_ns)) accept_heartbeat(*heartbeat);
     } else {
       path_prober_.handle_frame(*frame);
+      vlan_prober_.handle_frame(*frame);
     }
   }
 }
@@ -113,6 +119,7 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     send_heartbeat(challenge.destination);
   }
   path_prober_.send_due_probes(segment_.get_gateway(), now_ns);
+  vlan_prober_.send_due_probes(now_ns);
   if (std::exchange(probed_epoch_, heartbeat.primary_epoch) == heartbeat.primary_epoch &&
       now_ns < next_port_probe_ns_)
     return;

@@ -10,6 +10,7 @@
 #include "attach/segment/peer_path_prober.h"
 #include "attach/segment/replay_filter.h"
 #include "attach/segment/segment.h"
+#include "attach/segment/vlan_prober.h"
 #include "attach/stall_timer.h"
 #include "base/hash.h"
 #include "port/router.h"
@@ -37,6 +38,7 @@ class SegmentProber {
   // Whether it has a fault other than a silent gateway, which all nodes may have.
   [[nodiscard]] bool has_own_fault() const;
   [[nodiscard]] PeerPathProber& get_path_prober() { return path_prober_; }
+  [[nodiscard]] bool has_missing_vlan() const { return vlan_prober_.has_missing_vlan(); }
   [[nodiscard]] std::uint8_t get_claim_mask(NodeIndex node) const {
     return peers_[node].heartbeat.claim_mask;
   }
@@ -76,6 +78,8 @@ class SegmentProber {
   Segment& segment_;
   ControlSocket socket_;
   PeerPathProber path_prober_;
+  PaddedFrameSender vlan_sender_;
+  VlanProber vlan_prober_;
   std::array<Peer, kGroupSize> peers_;
   ReplayFilter replay_filter_;
   std::vector<Challenge> pending_challenges_;

@@ -41,16 +41,17 @@ void QueueConnection::set_path(const DataPath& path) {
 
 void QueueConnection::run_probe(MonotonicNs now_ns) {
   update_channel();
-  const std::optional<std::uint64_t> sequence = channel_ ? monitor_.start_probe(now_ns) : std::nullopt;
-  if (!sequence) return;
+  if (!channel_ || !monitor_.start_probe(now_ns)) return;
   if (!std::exchange(is_probe_pending_, true)) silence_.restart(now_ns);
   silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * PathMonitor::kProbeIntervalNs)
                                 : kNeverAnsweredNs);
   was_suspended_.set(suspension_.was_suspended(now_ns));
   impairment_.set(monitor_.get_impairment());
   channel_->select_mtu(monitor_.get_impairment() == Impairment::kMtu);
-  socket_.send_probe(*channel_, {.node = self_, .requests_min_mtu = channel_->uses_min_mtu},
-                     {*sequence, now_ns});
+  monitor_.send_probes([&](std::uint64_t sequence) {
+    socket_.send_probe(*channel_, {.node = self_, .requests_min_mtu = channel_->uses_min_mtu},
+                       {sequence, now_ns});
+  });
 }
 
 std::size_t QueueConnection::send_frames(std::span<const Frame> frames, MonotonicNs token_ns) {

@@ -24,6 +24,8 @@ enum {
   kSegmentHeartbeat = 4,
   kPathProbe = 5,
   kPathAnswer = 6,
+  kVlanProbe = 7,
+  kVlanAnswer = 8,
 };
 
 struct __attribute__((packed)) TokenMac {

@@ -13,6 +13,7 @@ namespace ftnat::port {
 // The VLAN tags of a frame, outermost first. Each is its EtherType << 16 | its VLAN ID, or 0 if absent.
 using VlanTags = std::array<std::uint32_t, 2>;
 
+constexpr std::size_t kMaxVlanCount = 256;
 constexpr std::uint16_t kEtherTypeVlan = 0x8100;
 constexpr std::uint16_t kEtherTypeServiceVlan = 0x88A8;
 
