@@ -6,6 +6,6 @@
 
 **Cause.** The threads of the `Connector` share one condition variable, which is notified under a mutex that the link thread takes. A notification in glibc 2.36 waits until the threads that it woke earlier have run.
 
-**Fix.** `FutexCondition`, whose notification is one increment and one wake-up. `Event` has a single waiter, so it has no such wait.
+**Fix.** `FutexCondition`, whose notification is one increment and one wake-up. The audit trail and the logger use it too, and each thread of a `ThreadPool` has an `Event` of its own.
 
 **Test.** `FutexCondition.AStalledWaiterBlocksNoNotification`, which fails with `std::condition_variable`.

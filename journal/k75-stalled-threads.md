@@ -11,6 +11,6 @@
 | `attachment` | Nothing watched it, and it ran the probe timers itself | A stalled ARP thread is a path fault, a stalled route announcer also ends BFD, and a stalled route reader degrades the node | `XdpPortTest.AStalledArpThreadIsAPathFault`, `tests/real_clients/test_stalled_threads.py` |
 
 Counting only applied records as progress was rejected. A promotion also undoes rows, decodes a policy and starts a quarantine, and each uncounted step of 500 ms would
-have deposed every winner in turn. Waiting for a compilation of rules still counts as no progress, which belongs to K76.
+have deposed every winner in turn.
 
 **Cost.** A few instructions for each step of a worker or task.

@@ -24,14 +24,6 @@ The scripts are in `tests/known_bugs`. The README lists all known issues.
 
 ## Area: core
 
-### With cold standbys, `connections` repeats and misses thousands after takeovers, and exits with 0 (rank 2)
-- Script: `cold_listing_repeats_connections`. Promise: O6 ("fails if its node stops forwarding").
-- Trigger: the reader pauses for 6 s, as a pager does, and meanwhile the role moves away and back. No packet is sent during the listing.
-- Observed: of 40,000 unchanged connections, 7,168 to 7,855 are listed twice, and up to 1,241 are missing. Control (no switchover): exact.
-- Cause: `list_connections` resumes by slot, and checks only `StateIdentity`. A deposed cold node applies a full snapshot of the new primary through
-  `SnapshotInstaller::update_state`, which moves connections to that node's slots, and keeps `slot_layout_id`.
-- Fix to try: change `slot_layout_id`, or a count that the listing compares, whenever `update_state` applies a snapshot.
-
 ### A lowered timeout does not apply at the next refresh (rank 2)
 - Script: `lowered_timeout_is_not_applied`. Promises: O11 ("a timeout applies at the next refresh"), N5. No fault. It was a lead of section 4.
 - Trigger: a reload lowers `udp` and `tcp_established` to 2 s. Existing connections send for 3 s more, and are then idle for 6 s.
@@ -149,12 +141,6 @@ Cause: `advance_operation` succeeds only if this node follows the winner; it cou
 - Script: `udp_surplus_fragments_are_lost`. Promise: N15. 2 of 4 fragments are emitted; 9639e88 and the control: 4. The manual's "contradicts the datagram's length" may be meant to cover it.
 - Cause: `add_fragment` takes the UDP length as the exact IP payload length. Outbound datagrams need no such check.
 
-### Rank 2 (a rank 1 result with a narrow trigger of K140; 9639e88 has it too): a cold replica's `replay` thread stalls in `Event::wait_for`, and blocks its link thread at the takeover
-- Script: `stalled_replay_thread_blocks_link_thread` (`--crash`). Promises: G7, G15, O4. A stall at a random instruction hit it first (`load/stall_thread cold next replay kill 14785`).
-- Observed: `protected`; after SIGTERM or SIGKILL to the primary, all traffic stops for the rest of the run (9.3-10 s of 10; 3 of 3). Control (stalled inside the wait): 0.02 s.
-- Cause: the thread holds `Event::mutex_`, and `Host::prepare_takeover` calls `replay.wake()` on the link thread, which then sends no heartbeat. Nothing wakes or watches a cold replica's `replay` before that.
-- Fix to try: make `Event::signal` lock-free (a futex or an eventfd). With one such event for each waiter, that also fixes find 1.
-
 ## Leads
 
 Suspected from reading, or seen once. None has a script.
@@ -163,7 +149,7 @@ Suspected from reading, or seen once. None has a script.
 | --- | --- |
 | History | Interrupted starts once left a cleanly stopped group waiting for `recover`. Power losses alone can make `recover` demand `--from`. For 500 ms after its primary's crash, a fetching node makes `recover` say "nothing to recover". Wrong wall clocks are untested. The history rules have no mutant. Simulator seed 5000935 failed on an intermediate commit |
 | Disks | Each restart on a full disk gives away part of the reserve. A hanging disk blocks SIGTERM. A recovery with over 4 million blocks drops its export |
-| Stalls | `ThreadPool` and `AuditTrail` have condition variables with several waiters, as in K141. A stalled idle `operator` thread stays `protected`. A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
+| Stalls | A stalled idle `operator` thread stays `protected`. A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
 | Packets | `ResetTimeTable` wraps, so a RST in the same slot 36 to 71 minutes earlier may suppress a report. `output_commit = "all"` counts packets that never leave. A reopening from outside with a nearby ISN may keep the old FIN |
 | Connectors | A routed run lost 25% while other processes kept creating network namespaces. FRR's `coalesce-time` may widen K86. A paused `bgpd` may stop all traffic with cold standbys. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
 | Fleet | A repair does not test its target's disk or traffic interface. A gateway ignores a rebuilt fleet with a lower file version. An agent's clean stop once took 1.84 s of outage. A node that is down for 25 s of every 35 fires no alert |

@@ -60,21 +60,21 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   const bool should_end = request.value("end", false);
   std::uint64_t count = 0;
-  std::optional<replica::StateIdentity> first_identity;
+  std::optional<replica::SlotVersion> first_version;
   std::vector<nat::Connection> connections;
   std::shared_future<void> confirmation;
   bool is_durable = true;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit;) {
     QueryResult<std::vector<nat::Connection>> found;
     GroupTimeMs now_ms = 0;
-    const auto identity =
+    const auto version =
         node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
           now_ms = node.get_group_time();
           found = find_connections(state, filter, now_ms, slot, kScanSlotCount);
           end_slot = state.get_connection_end_slot();
           return found.batch;
         });
-    if (std::exchange(first_identity, identity).value_or(identity) != identity)
+    if (std::exchange(first_version, version).value_or(version) != version)
       throw std::runtime_error("the node fetched a snapshot during the listing, which is incomplete");
     found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
     count += found.value.size();

@@ -59,9 +59,9 @@ class NodeControl {
   // node has no read lease, or loses it first.
   virtual void wait_for_read_barrier() const = 0;
   // Like read_state(), but needs a read lease in every role. `function` returns the newest batch that
-  // it has seen, and is repeated if that does not commit. Returns the identity of the rows. Throws
+  // it has seen, and is repeated if that does not commit. Returns the rows' slot version. Throws
   // NotPrimaryError if they do not follow the log, and std::runtime_error if nothing commits.
-  virtual replica::StateIdentity read_committed_state(
+  virtual replica::SlotVersion read_committed_state(
       const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const = 0;
   // The last committed policy batch in this node's log, or 0. A cold replica's rows may not have it yet.
   [[nodiscard]] virtual BatchIndex get_last_policy_batch() const = 0;

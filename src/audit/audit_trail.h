@@ -1,7 +1,6 @@
 // Writes a node's port audit trail from the committed log, and keeps it complete. See docs/audit.md.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <semaphore>
@@ -11,6 +10,7 @@
 #include "audit/audit_sink.h"
 #include "base/clock.h"
 #include "base/file_descriptor.h"
+#include "base/futex_condition.h"
 
 namespace ftnat::audit {
 
@@ -105,7 +105,7 @@ class AuditTrail final : public AuditSink {
   MonotonicNs last_append_ns_ = 0;
 
   mutable std::mutex mutex_;
-  std::condition_variable_any wakeup_;
+  FutexCondition wakeup_;
   GroupPointer group_;                  // Only the caller of append() writes it.
   std::optional<GroupId> owner_id_;     // The group to which the files in the audit directory belong.
   std::filesystem::path journal_path_;  // Only the writer thread writes it. Set until the journal is sealed.

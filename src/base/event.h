@@ -1,37 +1,36 @@
 #pragma once
 
-#include <atomic>
-#include <chrono>
-#include <condition_variable>
-#include <mutex>
-#include <utility>
+#include "base/futex.h"
 
 namespace ftnat {
 
-// Wakes one waiting thread. A signal with no waiter ends the next wait at once.
+// Wakes one waiting thread. A signal with no waiter ends the next wait at once. It has no lock, so a thread
+// that stalls in any of its functions blocks no other.
 class Event {
  public:
   void signal() {
-    {
-      const std::lock_guard guard(mutex_);
-      is_signaled_ = true;
-    }
-    condition_.notify_one();
+    if (state_.exchange(kSignaled) == kAwaited) wake_futex(state_);
   }
   // Returns whether there was a signal.
   bool wait_for(std::chrono::microseconds timeout) {
-    std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, timeout, [this] { return is_signaled_.load(); });
-    return take_signal();
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    while (!take_signal()) {
+      std::uint32_t expected = kClear;
+      state_.compare_exchange_strong(expected, kAwaited);
+      if (!wait_on_futex(state_, kAwaited, deadline)) return state_.exchange(kClear) == kSignaled;
+    }
+    return true;
   }
   // The same without waiting.
-  bool take_signal() { return is_signaled_ && is_signaled_.exchange(false); }
+  bool take_signal() { return state_ == kSignaled && state_.exchange(kClear) == kSignaled; }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  // Set under mutex_. Sequentially consistent: whoever takes the signal sees what preceded it.
-  std::atomic<bool> is_signaled_{false};
+  static constexpr std::uint32_t kClear = 0;
+  static constexpr std::uint32_t kAwaited = 1;
+  static constexpr std::uint32_t kSignaled = 2;
+
+  // Sequentially consistent: whoever takes the signal sees what preceded it.
+  std::atomic<std::uint32_t> state_{kClear};
 };
 
 }  // namespace ftnat

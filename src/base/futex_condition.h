@@ -2,43 +2,43 @@
 // earlier have run, so one stalled waiter blocks whoever notifies another.
 #pragma once
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <atomic>
-#include <chrono>
-#include <climits>
 #include <mutex>
+#include <stop_token>
+
+#include "base/futex.h"
 
 namespace ftnat {
 
-// Its functions are those of std::condition_variable.
+// Its functions are those of std::condition_variable_any.
 class FutexCondition {
  public:
   void notify_all() {
     ++sequence_;
-    syscall(SYS_futex, &sequence_, FUTEX_WAKE_PRIVATE, INT_MAX);
+    wake_futex(sequence_);
   }
 
-  template <class Predicate>
-  bool wait_for(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout, Predicate is_ready) {
+  template <class Lock, class Predicate>
+  bool wait_for(Lock& lock, std::chrono::nanoseconds timeout, Predicate is_ready) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
-    while (!is_ready()) {
-      const std::int64_t remaining_ns =
-          std::chrono::nanoseconds(deadline - std::chrono::steady_clock::now()).count();
-      if (remaining_ns <= 0) return false;
-      const timespec remaining{remaining_ns / std::nano::den, remaining_ns % std::nano::den};
-      const std::uint32_t sequence = sequence_;
+    // The sequence is read before the predicate, since a stop request notifies without the lock.
+    for (std::uint32_t sequence = sequence_; !is_ready(); sequence = sequence_) {
+      if (std::chrono::steady_clock::now() >= deadline) return false;
       lock.unlock();
-      syscall(SYS_futex, &sequence_, FUTEX_WAIT_PRIVATE, sequence, &remaining);
+      wait_on_futex(sequence_, sequence, deadline);
       lock.lock();
     }
     return true;
   }
 
-  template <class Predicate>
-  void wait(std::unique_lock<std::mutex>& lock, Predicate is_ready) {
+  template <class Lock, class Predicate>
+  bool wait_for(Lock& lock, const std::stop_token& stop_token, std::chrono::nanoseconds timeout,
+                Predicate is_ready) {
+    const std::stop_callback on_stop(stop_token, [this] { notify_all(); });
+    return wait_for(lock, timeout, [&] { return stop_token.stop_requested() || is_ready(); }) && is_ready();
+  }
+
+  template <class Lock, class Predicate>
+  void wait(Lock& lock, Predicate is_ready) {
     while (!wait_for(lock, std::chrono::hours(1), is_ready)) {
     }
   }

@@ -19,6 +19,10 @@ class ThreadCpuClock {
     clockid_t clock = 0;
     if (pthread_getcpuclockid(pthread_self(), &clock) == 0) clock_ = clock;
   }
+  // For a wait loop without a SpinWait.
+  static void set_caller_waiting(bool is_waiting) {
+    if (SpinWait::waiting_flag != nullptr) *SpinWait::waiting_flag = is_waiting;
+  }
   // 0 while the thread waits in a SpinWait, which is no work, and after it has exited. Until a thread is
   // bound, the monotonic time.
   [[nodiscard]] MonotonicNs read_ns() const {

@@ -41,26 +41,23 @@ bool ThreadPool::try_run_task_as(std::size_t thread_index) {
 
 void ThreadPool::wake_threads(std::size_t count, std::span<const int> cpus) {
   if (threads_.size() < count || !std::ranges::equal(cpus, cpus_)) {
-    while (threads_.size() < count) threads_.emplace_back(std::bind_front(&ThreadPool::serve_tasks, this));
+    while (threads_.size() < count) {
+      PoolThread& added = threads_.emplace_back();
+      added.thread = std::jthread(std::bind_front(&ThreadPool::serve_tasks, this, std::ref(added.wakeup)));
+    }
     cpus_.assign(cpus.begin(), cpus.end());
-    for (std::jthread& thread : threads_) pin_thread(thread.native_handle(), cpus);
+    for (PoolThread& entry : threads_) pin_thread(entry.thread.native_handle(), cpus);
   }
-  {
-    const std::lock_guard guard(mutex_);
-    wake_count_ = count;
-  }
-  for (; count > 0; --count) wake_condition_.notify_one();
+  for (std::size_t index = 0; index < count; ++index) threads_[index].wakeup.signal();
 }
 
-void ThreadPool::serve_tasks(const std::stop_token& stop_token) {
+void ThreadPool::serve_tasks(Event& wakeup, const std::stop_token& stop_token) {
   configure_thread(thread_name_, {});
-  std::unique_lock lock(mutex_);
-  while (wake_condition_.wait(lock, stop_token, [this] { return wake_count_ > 0; })) {
-    --wake_count_;
-    lock.unlock();
+  const std::stop_callback on_stop(stop_token, [&wakeup] { wakeup.signal(); });
+  while (!stop_token.stop_requested()) {
+    wakeup.wait_for(std::chrono::hours(1));
     while (try_run_task()) {
     }
-    lock.lock();
   }
 }
 

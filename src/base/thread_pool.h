@@ -2,13 +2,13 @@
 // that has time to spare.
 #pragma once
 
-#include <condition_variable>
+#include <deque>
 #include <functional>
-#include <mutex>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "base/event.h"
 #include "base/threads.h"
 #include "base/types.h"
 
@@ -19,10 +19,10 @@ class ThreadPool {
   // Tasks that run at the same time have different thread indexes, below max_thread_count.
   using TaskFunction = std::function<void(std::size_t task_index, std::size_t thread_index)>;
 
-  // max_thread_count is 1 to 64.
+  // max_thread_count is at least 1. At most 64 threads run tasks at a time.
   ThreadPool(std::string thread_name, std::size_t max_thread_count)
       : thread_name_(std::move(thread_name)),
-        free_indexes_(UINT64_MAX >> (64 - max_thread_count) & ~std::uint64_t{1}) {}
+        free_indexes_(UINT64_MAX >> (64 - std::min<std::size_t>(max_thread_count, 64)) & ~std::uint64_t{1}) {}
 
   // Calls run_task for each index below task_count. The caller has thread index 0, and wakes thread_count - 1
   // of the pool's threads, which run on `cpus` if there are any. It waits only for tasks that have started,
@@ -35,9 +35,14 @@ class ThreadPool {
   [[nodiscard]] std::size_t get_unfinished_count() const { return unfinished_count_; }
 
  private:
+  struct PoolThread {
+    Event wakeup;
+    std::jthread thread;
+  };
+
   bool try_run_task_as(std::size_t thread_index);
   void wake_threads(std::size_t count, std::span<const int> cpus);
-  void serve_tasks(const std::stop_token& stop_token);
+  void serve_tasks(Event& wakeup, const std::stop_token& stop_token);
 
   const std::string thread_name_;
   // These three are sequentially consistent: they pass run_task_, and the tasks' data, between threads.
@@ -45,11 +50,8 @@ class ThreadPool {
   std::atomic<std::size_t> unfinished_count_{0};
   std::atomic<std::uint64_t> free_indexes_;
   const TaskFunction* run_task_ = nullptr;
-  alignas(kCacheLineBytes) std::mutex mutex_;
-  std::condition_variable_any wake_condition_;
-  std::size_t wake_count_ GUARDED_BY(mutex_) = 0;
-  std::vector<int> cpus_;              // Of threads_.
-  std::vector<std::jthread> threads_;  // Last, so that they end first.
+  alignas(kCacheLineBytes) std::vector<int> cpus_;  // Of threads_.
+  std::deque<PoolThread> threads_;                  // Last, so that they end first.
 };
 
 }  // namespace ftnat

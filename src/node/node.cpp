@@ -108,6 +108,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .takeover_replay = get_takeover_replay(config, config.nodes[self]),
       .background_replay = get_background_replay(config.nodes[self]),
       .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
+      .measure_lock_stall_ns = WatchedMutex::measure_stall_ns,
       .run_task_until = run_task_until,
       .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
   peer::fill_random_bytes(environment.hash_key);
@@ -248,10 +249,10 @@ void Node::wait_for_read_barrier() const {
   }
 }
 
-replica::StateIdentity Node::read_committed_state(
+replica::SlotVersion Node::read_committed_state(
     const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const {
   const replica::ReplicaState& state = components_.follower.state;
-  const auto get_version = [&] { return std::pair(state.get_identity(), state.get_lost_tail_count()); };
+  const auto get_version = [&] { return std::pair(state.get_slot_version(), state.get_lost_tail_count()); };
   const MonotonicNs deadline_ns = get_monotonic_ns() + primary::kCommitTimeoutNs;
   auto version = get_version();
   std::optional<BatchIndex> batch;
@@ -263,7 +264,7 @@ replica::StateIdentity Node::read_committed_state(
       read_state(
           [&](const nat::NatState& rows, const nat::Policy& policy) { batch = function(rows, policy); });
       // Otherwise frequent elections would repeat a slow read of committed rows without end.
-      if (batch <= earlier_committed_batch && state.get_identity() == version.first) return version.first;
+      if (batch <= earlier_committed_batch && state.get_slot_version() == version.first) return version.first;
     }
     // The version is read second: a commit index that it confirms is of the log that the rows had.
     const bool is_committed = batch && *batch <= components_.follower.dispatcher.get_committed_batch();

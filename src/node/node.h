@@ -49,7 +49,7 @@ class Node final : public admin::NodeControl {
   group::MemberStatus recover(std::optional<NodeIndex> source) override;
   [[nodiscard]] primary::OperatorTask& get_operator_task() override { return components_.operator_task; }
   void wait_for_read_barrier() const override;
-  replica::StateIdentity read_committed_state(
+  replica::SlotVersion read_committed_state(
       const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const override;
 
  private:

@@ -41,7 +41,7 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                .get_required_batch = [this] { return disk_writer.get_required_batch(); },
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
       host(worker_environment, log, follower, workers, emit_controller, writer, *environment.port.steering,
-           fetcher, disk_writer.get_log(), environment.audit_sink) {}
+           fetcher, disk_writer.get_log(), environment.audit_sink, environment.measure_lock_stall_ns) {}
 
 std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);

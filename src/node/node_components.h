@@ -40,6 +40,7 @@ struct NodeEnvironment {
   recovery::ReplayOptions takeover_replay;
   recovery::ReplayOptions background_replay;
   std::function<MonotonicNs()> read_replay_cpu_ns;
+  primary::Host::LockStallMeter measure_lock_stall_ns = [](MonotonicNs) { return MonotonicNs{0}; };
   // Steps a task on the calling thread until the predicate is true.
   std::function<void(Task&, const std::function<bool()>&)> run_task_until;
   BufferSizes sizes;

@@ -8,6 +8,7 @@
 
 #include "base/futex_condition.h"
 #include "base/threads.h"
+#include "base/watched_mutex.h"
 #include "peer/acceptor.h"
 #include "peer/datagram_codec.h"
 #include "peer/message_stream.h"
@@ -68,7 +69,7 @@ class Connector {
   const Endpoint listen_endpoint_;
   const std::function<void()> notify_link_;
 
-  mutable std::mutex mutex_;
+  mutable WatchedMutex mutex_;
   FutexCondition changed_;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::array<Peer, kGroupSize> peers_ GUARDED_BY(mutex_);

@@ -9,7 +9,7 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
            transfer::LogFollower& follower, datapath::WorkerPool& workers,
            datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
            transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
-           const audit::AuditSink* audit_sink)
+           const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns)
     : clock_(environment.clock),
       group_clock_(environment.group_clock),
       read_lease_ns_(environment.limits.read_lease_ns),
@@ -22,6 +22,7 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
       fetcher_(fetcher),
       disk_log_(disk_log),
       audit_sink_(audit_sink),
+      measure_lock_stall_ns_(measure_lock_stall_ns),
       relay_(environment, workers, log),
       dispatcher_detector_(follower.dispatcher.get_progress_counter()) {}
 
@@ -32,10 +33,23 @@ bool Host::relay_messages() {
   return relay_.relay_messages(released_batch);
 }
 
+std::string_view Host::find_latent_stall(MonotonicNs now_ns) {
+  // A hot replica whose replay stalls loses its read lease instead.
+  if (epoch_ == 0 && !follower_.replay.is_hot(now_ns)) {
+    replay_progress_.set(follower_.replay.get_progress());
+  } else {
+    replay_progress_.add();
+  }
+  const MonotonicNs timeout_ns = stall_timeout_ns_ + replica::kIdlePollDelayNs;
+  if (replay_detector_.measure_stall_ns(now_ns) >= timeout_ns) return "the replay thread is stalled";
+  return measure_lock_stall_ns_(now_ns) >= timeout_ns ? "a stalled thread holds a lock" : "";
+}
+
 group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   emit_controller_.age_commits(now_ns);
   const auto [stall_ns, request_ns] = workers_.measure_delays(now_ns);
   std::string_view fault = steering_.get_path_fault(now_ns);
+  if (const std::string_view stall = find_latent_stall(now_ns); !stall.empty()) fault = stall;
   // The dispatcher frees the log's space.
   if (dispatcher_detector_.measure_stall_ns(now_ns) >= stall_timeout_ns_ + replica::kIdlePollDelayNs)
     fault = "the dispatch thread is stalled";

@@ -15,12 +15,15 @@ namespace ftnat::primary {
 
 class Host final : public group::StateHost {
  public:
+  // See WatchedMutex::measure_stall_ns().
+  using LockStallMeter = MonotonicNs (*)(MonotonicNs now_ns);
+
   // audit_sink is null if it is disabled.
   Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
        transfer::LogFollower& follower, datapath::WorkerPool& workers,
        datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
        transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
-       const audit::AuditSink* audit_sink);
+       const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns);
 
   // The link task calls it after each step of the protocol. Returns whether there was work.
   bool relay_messages();
@@ -65,6 +68,9 @@ class Host final : public group::StateHost {
   bool stop_primary() override;
 
  private:
+  // A stall that has no effect until a takeover needs that thread, or its lock. Empty if there is none.
+  std::string_view find_latent_stall(MonotonicNs now_ns);
+
   const Clock& clock_;
   const datapath::GroupClock& group_clock_;
   const MonotonicNs read_lease_ns_;
@@ -77,8 +83,11 @@ class Host final : public group::StateHost {
   transfer::SnapshotFetcher& fetcher_;
   const storage::DiskLogWriter& disk_log_;
   const audit::AuditSink* audit_sink_;
+  const LockStallMeter measure_lock_stall_ns_;
   datapath::RequestRelay relay_;
   StallDetector dispatcher_detector_;
+  Counter replay_progress_;
+  StallDetector replay_detector_{replay_progress_};
   BatchIndex released_batch_ = 0;  // As of the last relay_messages().
   Epoch epoch_ = 0;                // 0 unless this node is the primary.
 };

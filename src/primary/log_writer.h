@@ -105,7 +105,7 @@ class LogWriter {
   MonotonicNs blocked_ns_ = 0;
   std::optional<MonotonicNs> failed_lock_ns_;  // The time of the last seal_batch(), if it was blocked.
 
-  std::mutex history_mutex_;                         // Held only for a copy.
+  WatchedMutex history_mutex_;                       // Held only for a copy.
   log::History history_ GUARDED_BY(history_mutex_);  // Of epoch_.
 
   // The link task only tries to lock these two, so whoever unlocks one wakes it. operator_mutex_ comes first.

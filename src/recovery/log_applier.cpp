@@ -56,7 +56,8 @@ void LogApplier::compile_policy(log::BatchView batch) {
   compiled_policy_.reset();
   const auto previous = state_.share_policy();
   const nat::RuleCompiler::Result compilation = compile_staged_rules();
-  const auto staged_policy = compilation.valid() ? compilation.get() : nullptr;
+  const auto staged_policy =
+      compilation.valid() ? state_.rule_compiler.wait_for_result(compilation) : nullptr;
   if (compilation.valid()) state_.rule_compiler.discard_rules();
   auto data = nat::decode_policy(batch.get_body(), previous.get(), state_.rule_stage.get_rules().get_bytes(),
                                  staged_policy.get());

@@ -51,6 +51,7 @@ class CommitDispatcher final : public Task {
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }
+  [[nodiscard]] BatchIndex get_last_policy_batch() const { return recorder_.get_last_policy_batch(); }
   [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return backpressure_.is_active(now_ns); }
   // Of the delivered batches.
   [[nodiscard]] const CommitHistory& get_history() const { return history_; }

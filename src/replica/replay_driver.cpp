@@ -20,6 +20,8 @@ constexpr std::size_t kReadyLagBytes = std::size_t{6} << 20;
 constexpr std::size_t kExcessiveLagBytesPerThread = std::size_t{48} << 20;
 // A row that moves to another connection is unlinked and linked, at up to 0.5 us each.
 constexpr std::size_t kExcessiveChangeCountPerThread = 750'000;
+// One thread compiles a policy, at 30 to 50 ns for each byte of its encoding.
+constexpr std::size_t kExcessivePolicyBytes = std::size_t{8} << 20;
 // A cold replica whose log filled up could never reach the cut of a later snapshot.
 constexpr double kMaxColdLogFill = 0.75;
 // While batches keep arriving, the task collects them for this long, and the link task need not wake it.
@@ -58,6 +60,7 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   bool has_replayed = false;
   if (!state_.has_valid_rows()) {
     pause_.reset();
+    policy_backlog_ = {};
   } else if (undo_lost_tail()) {
     if (state_.begin_promotion()) {
       promote();
@@ -178,12 +181,19 @@ bool ReplayDriver::replay_hot(MonotonicNs now_ns) {
 
 bool ReplayDriver::replay_cold() {
   const std::uint64_t log_id = state_.get_identity().log_id;
-  if (std::exchange(cold_log_id_, log_id) != log_id) cold_end_batch_ = 0;
+  if (std::exchange(cold_log_id_, log_id) != log_id) {
+    cold_end_batch_ = 0;
+    policy_backlog_ = {};
+  }
   if ((has_failed_update_.exchange(false) && has_excessive_lag()) || log_.is_full() ||
       log_.compute_fill_after(state_.get_applied_batch()) > kMaxColdLogFill) {
     cold_end_batch_ = dispatcher_.get_committed_batch();
   }
-  return replay_batches(cold_end_batch_, kColdStepBytes, options_.takeover_replay);
+  return replay_batches(cold_end_batch_, kColdStepBytes, options_.takeover_replay) ||
+         policy_backlog_.scan_log(
+             log_, state_.get_applied_batch(),
+             std::min(dispatcher_.get_last_policy_batch(), dispatcher_.get_committed_batch()),
+             rows_.rule_stage.get_rules().size_bytes, kColdStepBytes);
 }
 
 bool ReplayDriver::replay_batches(BatchIndex last_batch, std::size_t max_bytes,
@@ -221,12 +231,15 @@ void ReplayDriver::report_update_step(std::size_t change_count) {
 
 void ReplayDriver::publish_lag() {
   lag_bytes_.set(state_.is_writing() ? 0 : log_.count_bytes_after(state_.get_applied_batch()));
+  policy_backlog_.remove_applied_policies(state_.get_applied_batch());
+  pending_policy_bytes_.set(policy_backlog_.count_bytes());
 }
 
 double ReplayDriver::compute_lag_ratio() const {
   return std::max(static_cast<double>(get_lag_bytes()) / kExcessiveLagBytesPerThread,
                   static_cast<double>(update_change_count_.get()) / kExcessiveChangeCountPerThread) /
-         static_cast<double>(options_.takeover_replay.thread_count);
+             static_cast<double>(options_.takeover_replay.thread_count) +
+         static_cast<double>(pending_policy_bytes_.get()) / kExcessivePolicyBytes;
 }
 
 }  // namespace ftnat::replica

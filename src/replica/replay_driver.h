@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "recovery/replayer.h"
 #include "replica/commit_dispatcher.h"
+#include "replica/policy_backlog.h"
 #include "replica/replay_lag_meter.h"
 
 namespace ftnat::replica {
@@ -66,20 +67,23 @@ class ReplayDriver final : public Task {
     return options_.standby == config::Standby::kHot && backpressure_.is_active(now_ns);
   }
   [[nodiscard]] std::uint64_t get_lag_bytes() const { return lag_bytes_.get(); }
+  // Whether a cold replica's rows lack a committed policy batch.
+  [[nodiscard]] bool has_pending_policy() const { return pending_policy_bytes_.get() != 0; }
   // See ReplayLagMeter. 0 unless the node is a ready hot replica.
   [[nodiscard]] MonotonicNs get_recent_lag_ns() const {
     return !measures_lag_.get() ? 0 : lag_meter_.get_recent_lag_ns(clock_.get_monotonic_ns());
   }
-  // Whether a takeover would replay, or wait for a snapshot update, for more than about half a second.
+  // Whether a takeover would replay, compile or wait for a snapshot update for over about half a second.
   [[nodiscard]] bool has_excessive_lag() const { return compute_lag_ratio() > 1; }
   // The lag as a share of that limit.
   [[nodiscard]] double compute_lag_ratio() const;
   [[nodiscard]] std::uint64_t get_replayed_record_count() const { return replayed_record_count_.get(); }
-  // Keeps changing while replay or a snapshot update does work, and not while it only waits for another
-  // thread.
+  // Keeps changing while replay works or waits for a snapshot update that does, and not while it waits for
+  // a stalled thread.
   [[nodiscard]] std::uint64_t get_progress() const {
     if (awaits_workers_.get()) return 0;
-    return options_.read_cpu_time_ns().get_value() + update_step_count_.get() +
+    const bool awaits_update = state_.get_step_mutex().has_waiters();
+    return options_.read_cpu_time_ns().get_value() + (awaits_update ? update_step_count_.get() : 0) +
            rows_.replay_pool.get_unfinished_count();
   }
 
@@ -90,7 +94,7 @@ class ReplayDriver final : public Task {
   bool undo_lost_tail();
   bool catch_up();
   void promote();
-  // Each of these three returns whether it has replayed anything.
+  // Each of these three returns whether it has read any batch.
   bool replay_hot(MonotonicNs now_ns);
   bool replay_cold();
   bool replay_batches(BatchIndex last_batch, std::size_t max_bytes, const recovery::ReplayOptions& options);
@@ -111,6 +115,7 @@ class ReplayDriver final : public Task {
   // A cold replica replays up to this batch, as long as the log has this ID.
   BatchIndex cold_end_batch_ = 0;
   std::uint64_t cold_log_id_ = 0;
+  PolicyBacklog policy_backlog_ GUARDED_BY(state_.get_step_mutex());  // Of that log too.
 
   ReplayLagMeter lag_meter_;
   LogBackpressure backpressure_;
@@ -123,6 +128,7 @@ class ReplayDriver final : public Task {
   alignas(kCacheLineBytes) std::atomic<bool> has_failed_update_{false};
   Relaxed<bool> awaits_workers_;
   Counter lag_bytes_;
+  Counter pending_policy_bytes_;
   Counter update_change_count_;
   Counter update_step_count_;
   Counter replayed_record_count_;

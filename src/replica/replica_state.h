@@ -32,6 +32,13 @@ struct StateIdentity {
   bool operator==(const StateIdentity&) const = default;
 };
 
+// Changes whenever a connection may have moved to another slot.
+struct SlotVersion {
+  StateIdentity identity;
+  std::uint64_t snapshot_update_count = 0;
+  bool operator==(const SlotVersion&) const = default;
+};
+
 class ReplicaState {
  public:
   // The rows are valid and at `start`, where `log` ends. log_id lasts until the first reset().
@@ -41,6 +48,7 @@ class ReplicaState {
   // For any thread.
   [[nodiscard]] group::StateStatus get_status() const { return status_; }
   [[nodiscard]] StateIdentity get_identity() const { return {log_id_, slot_layout_id_}; }
+  [[nodiscard]] SlotVersion get_slot_version() const { return {get_identity(), snapshot_update_count_}; }
   [[nodiscard]] bool has_valid_rows() const { return has_valid_rows_; }
   [[nodiscard]] bool is_following() const { return role_ == Role::kFollowing; }
   [[nodiscard]] bool is_writing() const { return role_ == Role::kWriting; }
@@ -85,6 +93,8 @@ class ReplicaState {
   void advance_to(recovery::StatePosition position);
   // The earliest batch to which the undo log can return the rows.
   [[nodiscard]] BatchIndex get_undo_limit() const { return undo_limit_; }
+  // A cold replica's rows are about to get the slots of a snapshot.
+  void begin_snapshot_update() { ++snapshot_update_count_; }
   // A snapshot, which saves no pre-images, has moved the rows to `position`.
   void jump_to(recovery::StatePosition position);
   // The log now ends at `end`, before the rows' position.
@@ -128,6 +138,7 @@ class ReplicaState {
   std::atomic<bool> has_valid_rows_{true};
   std::atomic<bool> has_lost_tail_{false};
   std::atomic<std::uint64_t> lost_tail_count_{0};
+  std::atomic<std::uint64_t> snapshot_update_count_{0};
   std::atomic<std::uint64_t> log_id_;
   std::atomic<std::uint64_t> slot_layout_id_;
 };

@@ -119,7 +119,7 @@ bool SnapshotFetcher::is_increment_due(MonotonicNs now_ns) const {
   }
   const BatchIndex applied_batch = follower_.state.get_applied_batch();
   return log_.compute_fill_after(applied_batch) > kIncrementLogFill ||
-         follower_.replay.compute_lag_ratio() > kIncrementLagRatio ||
+         follower_.replay.compute_lag_ratio() > kIncrementLagRatio || follower_.replay.has_pending_policy() ||
          applied_batch < options_.get_required_batch() ||
          now_ns - last_fetch_ns_ >= convert_ms_to_ns(config_.cold_snapshot_interval_ms);
 }

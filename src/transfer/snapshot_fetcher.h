@@ -67,7 +67,7 @@ class SnapshotFetcher final : public Task {
   const Options options_;
 
   Relaxed<NodeIndex> primary_;
-  std::mutex mutex_;
+  WatchedMutex mutex_;
   std::optional<Job> requested_job_ GUARDED_BY(mutex_);
 
   Phase phase_ = Phase::kIdle;

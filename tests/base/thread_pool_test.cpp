@@ -86,5 +86,18 @@ TEST(ThreadPool, WaitingForAStalledThreadIsNoProgress) {
   stall_end.count_down();
 }
 
+// 64 workers and the operator are 65 writers.
+TEST(ThreadPool, SharesItsTasksAboveSixtyFourThreads) {
+  for (const std::size_t max_thread_count : {64, 65}) {
+    ThreadPool pool("test", max_thread_count);
+    std::vector<std::size_t> thread_indexes;
+    pool.run_tasks(2, 1, {}, [&](std::size_t /*task_index*/, std::size_t thread_index) {
+      thread_indexes.push_back(thread_index);
+      pool.try_run_task();
+    });
+    EXPECT_EQ(thread_indexes, (std::vector<std::size_t>{0, 1})) << max_thread_count;
+  }
+}
+
 }  // namespace
 }  // namespace ftnat

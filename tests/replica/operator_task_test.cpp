@@ -280,5 +280,25 @@ TEST(OperatorTaskTest, RetiresADrainedAddress) {
   EXPECT_EQ(node.rows.get_policy().get_address_state(0), nat::AddressState::kRetired);
 }
 
+TEST(OperatorTaskTest, RulesThatAColdTakeoverWouldCompileCountAsReplayLag) {
+  Primary node;
+  LogNode replica(config::Standby::kCold, std::size_t{32} << 20);
+  // 500 kB to encode, and little to compile.
+  nat::NatSettings settings = LogNode::get_initial_settings();
+  settings.firewall_rules.emplace_back().destinations.resize(100'000, {{0x0A000000}, 8});
+  for (int reload_count = 0; reload_count < 15; ++reload_count) {
+    EXPECT_FALSE(replica.follower.replay.has_excessive_lag());
+    settings.firewall_rules[0].destinations.pop_back();
+    ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings)), "");
+    replica.follow_log(node);
+    replica.step_follower();
+  }
+  EXPECT_TRUE(replica.follower.replay.has_excessive_lag());
+  replica.follower.replay.report_failed_update();
+  replica.step_follower();
+  EXPECT_FALSE(replica.follower.replay.has_pending_policy());
+  EXPECT_FALSE(replica.follower.replay.has_excessive_lag());
+}
+
 }  // namespace
 }  // namespace ftnat::replica

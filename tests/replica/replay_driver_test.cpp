@@ -1,4 +1,5 @@
 #include "packet/wire.h"
+#include "tests/base/test_support.h"
 #include "tests/replica/log_node.h"
 
 namespace ftnat::replica {
@@ -167,6 +168,22 @@ TEST(ColdReplayTest, ReplaysAnExcessiveLagOnceASnapshotUpdateHasFailed) {
   replay.report_failed_update();
   node.step_follower();
   EXPECT_EQ(replay.get_lag_bytes(), 0);
+}
+
+// Otherwise the replicas replace a winner that waits for a compilation.
+TEST(ColdReplayTest, WaitingForARunningCompilationIsProgress) {
+  ThreadCpuClock clock;
+  const nat::RuleCompiler compiler;
+  std::promise<std::shared_ptr<const nat::Policy>> compilation;
+  const std::jthread replay_thread([&, result = compilation.get_future().share()] {
+    clock.bind_calling_thread();
+    EXPECT_EQ(compiler.wait_for_result(result), nullptr);
+  });
+  for (int round = 0; round < 20 && !HasFailure(); ++round) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    EXPECT_TRUE(wait_until([&, start_ns = clock.read_ns()] { return clock.read_ns() != start_ns; }));
+  }
+  compilation.set_value(nullptr);
 }
 
 }  // namespace

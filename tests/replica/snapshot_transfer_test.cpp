@@ -281,5 +281,15 @@ TEST_F(SnapshotTransferTest, TheServerClosesInvalidRequestsAndForwardsThoseOfAno
   EXPECT_THROW(silent_channel->try_receive(), std::runtime_error);
 }
 
+TEST_F(SnapshotTransferTest, FetchesAnIncrementAtOnceAfterAReload) {
+  fetch_state();
+  nat::NatSettings settings = history_.nat.get_state().get_policy().get_settings();
+  settings.firewall_rules.push_back({.destinations = {{{0x0A000000}, 8}}});
+  history_.nat.reload(settings);
+  for (int count = 0; count < 2; ++count) run_batch();
+  check_replica_catches_up();
+  EXPECT_FALSE(replica_.follower.replay.has_pending_policy());
+}
+
 }  // namespace
 }  // namespace ftnat::replica

@@ -5,11 +5,11 @@
 #include <spdlog/pattern_formatter.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <deque>
-#include <mutex>
 
+#include "base/futex_condition.h"
 #include "base/threads.h"
+#include "base/watched_mutex.h"
 
 namespace ftnat {
 namespace {
@@ -32,8 +32,8 @@ bool write_message(int descriptor, spdlog::formatter& formatter, const spdlog::d
 
 struct NonBlockingSink::Queue {
   // Never held during a write.
-  std::mutex mutex;
-  std::condition_variable changed;
+  WatchedMutex mutex;
+  FutexCondition changed;
   std::deque<spdlog::details::log_msg_buffer> messages;  // The front stays until it is written.
   std::uint64_t dropped_count = 0;
   bool is_closed = false;

@@ -1,16 +1,17 @@
 #pragma once
 
-#include <spdlog/sinks/base_sink.h>
+#include <spdlog/sinks/base_sink-inl.h>
 
 #include <map>
-#include <mutex>
+
+#include "base/watched_mutex.h"
 
 namespace ftnat {
 
 // Passes on a bounded number of log messages in each interval, and then reports how many it suppressed.
 // Messages that differ only in their digits share a lower bound, so that one repeating message does not hide
 // the others.
-class RateLimitedSink : public spdlog::sinks::base_sink<std::mutex> {
+class RateLimitedSink : public spdlog::sinks::base_sink<WatchedMutex> {
  public:
   static constexpr std::chrono::seconds kInterval{10};
   static constexpr std::size_t kMaxMessageCount = 200;

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/thread_cpu_clock.h"
 #include "nat/policy/policy.h"
 #include "nat/policy/rule_stage.h"
 
@@ -17,10 +18,13 @@ class RuleCompiler {
 
   // `rules` are complete.
   Result compile_rules(const NatLayout& layout, const StagedRules& rules);
+  // Returns result.get(). The caller's ThreadCpuClock advances meanwhile, unless the compiling thread stalls.
+  [[nodiscard]] std::shared_ptr<const Policy> wait_for_result(const Result& result) const;
   // Frees the last result.
   void discard_rules();
 
  private:
+  ThreadCpuClock cpu_clock_;  // Of the compiling thread. Before result_, whose destructor joins that.
   std::mutex mutex_;
   StagedRules rules_;
   Result result_;

@@ -4,8 +4,8 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 
+#include "base/watched_mutex.h"
 #include "nat/records.h"
 
 namespace ftnat::nat {
@@ -36,7 +36,7 @@ class RuleStage {
   void apply_record(Bytes record);
 
  private:
-  mutable std::mutex mutex_;
+  mutable WatchedMutex mutex_;
   StagedRules rules_;
 };
 

@@ -121,7 +121,7 @@ class NatState {
   std::size_t writer_count_;
   Relaxed<std::uint32_t> loaded_end_slot_;
   std::shared_ptr<const Policy> policy_;
-  alignas(kCacheLineBytes) mutable std::mutex policy_mutex_;
+  alignas(kCacheLineBytes) mutable WatchedMutex policy_mutex_;
   std::shared_ptr<const Policy> cleared_policy_ GUARDED_BY(policy_mutex_);
 };
 
