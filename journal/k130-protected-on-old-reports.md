@@ -10,4 +10,8 @@
 
 **Tests.** `test_a_failed_withdrawal_is_repeated_and_a_stop_is_reported` in `tests/system/test_fleet_agent.py`. Only the tester's script covers the quota.
 
-**Cost.** If all three machines of a shard crash at once, their reports still last for `machine_timeout_s`. Moves and restarts poll the agents instead.
+**After a crash** of all three machines their reports last for `machine_timeout_s`. The status now reads the age of each report's lease, and ignores a report whose agent has missed a renewal
+(`FleetStoreTest.FindsAMachineThatStopsRenewingLongBeforeItsLeaseExpires`, `FleetReportsTest.TheReportsOfSilentMachinesProveNothing`). A shard of which no member forwards, as without its gateway,
+is `not_serving` (`FleetReportsTest.AShardOfWhichNoMemberForwardsIsNotServing`).
+
+**Cost.** `fleet status` makes one more request for each machine, and an agent renews its lease every second, not every two. A status is up to 2 s old. Moves and restarts poll the agents instead.

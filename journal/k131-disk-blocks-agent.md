@@ -12,7 +12,7 @@
 
 **Cost.** A new controller forgets the backoff.
 
-**Still open.** A target with space for the member's files, but not for its snapshot, still gets the member.
+**Other triggers:** [a nearly full disk](move-onto-nearly-full-disk.md), [a frozen one](frozen-disk-blocks-drain.md).
 
 **A read-only disk,** found by an independent tester (a model) of this fix, kept a cleanly stopped shard down: the agent could not open `node.log`. The node then logs to the agent's
 standard error. Only the tester's script covers that.

@@ -10,4 +10,5 @@
 - **Cost.** With a collector, a recovery scans the blocks once more, and exports one event for each allocated block.
 - **A second find** (an independent tester, a model, reviewing this fix): a clean stop saved only the oldest 262,144 events and so lost this list. It now saves all of them, up to
   192 MiB for each unreachable collector (`ExportDelivery.AStopSavesTheAllocationsOfARecoveryBehindALongBacklog`).
-- **Remains.** The list is lost if the winner crashes within about a second, before either the collector or a peer has it.
+- **If the winner crashes** before a peer has copied the list, its successor lacks batch 0 of the branch, and makes the list itself
+  (`EventRecorder.ASuccessorExportsTheAllocationsThatARecoverysWinnerDidNot`). Only that takeover scans the blocks.

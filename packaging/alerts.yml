@@ -19,7 +19,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.job }} lacks a replica. One more failure stops the service."
+          summary: "{{ $labels.job }} is not protected, so one more failure may stop it or lose data. See ftnat status."
       - alert: FtnatNodeLate
         expr: quantile_over_time(0.5, ftnat_health[5m]) < 3 and ftnat_forwarding == 1
         for: 5m

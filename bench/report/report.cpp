@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/clock.h"
 #include "bench/workload_file.h"
 
 namespace ftnat::bench {
@@ -154,6 +155,8 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                    {"setup", Report::object()},
                    {"violations", Report::object()},
                    {"violation_examples", totals.violation_examples},
+                   {"start_wall_time_ms",
+                    get_wall_time_ms() - (get_monotonic_ns() - measurement.start_ns) / kMillisecondNs},
                    {"duration_s", round_figure(period.duration_s)},
                    {"offered_pps", round_figure(period.offered_pps)},
                    {"delivered_pps", round_figure(period.delivered_pps)},

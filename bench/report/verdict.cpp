@@ -44,6 +44,12 @@ void check_losses(Failures& failures, const Report& figures, const ServiceRules&
                                     rules.has_external_faults ? "" : "the faults' ", kMaxLossShare * 100));
 }
 
+// A new connection must then wait if it has no reserved port.
+bool stops_all_disks(const Fault& fault) {
+  return fault.target == FaultTarget::kAll &&
+         (fault.action == FaultAction::kFullDisk || fault.action == FaultAction::kSlowDisk);
+}
+
 bool may_lose_packets(const Fault& fault, bool was_primary, const LossRules& rules) {
   if (fault.action == FaultAction::kSwitchover || fault.action == FaultAction::kStop) return false;
   if (!rules.is_strict || fault.target == FaultTarget::kGateway) return true;
@@ -86,6 +92,8 @@ void check_avoidable_losses(Report& report, const Measurement& measurement, cons
       // An overload that costs established connections nothing at other times explains no such loss here.
       if (is_lossless && period.lost_established_packets == 0)
         check_count(fault["lost_established_packets"], subject, kEstablishedPackets);
+    } else if (is_lossless && stops_all_disks(measurement.faults[index].fault)) {
+      check_count(fault["lost_established_packets"], subject, kEstablishedPackets);
     } else if (is_lossless) {
       check_count(fault["lost_packets"], subject, "packets");
     } else if (rules.is_strict && rules.has_hot_standby && measurement.identifies_nodes) {

@@ -61,6 +61,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "status") return get_status();
   if (command == "connections" || command == "subscriber") node_.wait_for_read_barrier();
   if (command == "connections") return list_connections(node_, request, write_line);
+  if (command == "end_connections") return end_announced_connections(node_, request);
   if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "config") return show_config(write_line);

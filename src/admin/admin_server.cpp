@@ -1,6 +1,7 @@
 #include "admin/admin_server.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "base/errors.h"
@@ -8,6 +9,8 @@
 
 namespace ftnat::admin {
 namespace {
+
+constexpr int kFileCheckIntervalMs = 1000;
 
 void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   try {
@@ -29,16 +32,30 @@ AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::
       accept_thread_([this](const std::stop_token& stop_token) { accept_clients(stop_token); }) {}
 
 AdminServer::~AdminServer() {
-  if (!is_agent_socket(path_)) unlink(path_.c_str());
   accept_thread_.request_stop();
+  std::unique_lock lock(listener_mutex_);
+  if (!is_agent_socket(path_)) unlink(path_.c_str());
   shutdown(listener_.get(), SHUT_RDWR);
+  lock.unlock();
   accept_thread_.join();
   for (const auto& client : clients_) client->connection.shut_down();
+}
+
+void AdminServer::restore_socket_file(const std::stop_token& stop_token) try {
+  const std::scoped_lock lock(listener_mutex_);
+  if (!stop_token.stop_requested() && !is_agent_socket(path_) && !std::filesystem::exists(path_))
+    listener_ = listen_on_admin_socket(path_);
+} catch (const std::system_error&) {
+  // The disk is not writable yet, which the status reports.
 }
 
 void AdminServer::accept_clients(const std::stop_token& stop_token) {
   configure_thread("admin", {});
   while (!stop_token.stop_requested()) {
+    if (pollfd entry{listener_.get(), POLLIN, 0}; poll(&entry, 1, kFileCheckIntervalMs) <= 0) {
+      restore_socket_file(stop_token);
+      continue;
+    }
     FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
     clients_.remove_if([](const auto& client) { return client->is_finished.load(); });
     if (!socket.is_open()) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <list>
+#include <mutex>
 #include <thread>
 
 #include "admin/admin_socket.h"
@@ -21,7 +22,8 @@ using AdminHandler =
 nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_request,
                                     const AdminHandler& handler, const AdminLineSink& write_line);
 
-// Serves each client on its own thread, which inherits the constructing thread's CPU affinity.
+// Serves each client on its own thread, which inherits the constructing thread's CPU affinity. Creates the
+// socket file again if it disappears, as with a replaced disk.
 class AdminServer {
  public:
   // A client is disconnected once it has made no progress for client_timeout_ms.
@@ -37,11 +39,13 @@ class AdminServer {
   };
 
   void accept_clients(const std::stop_token& stop_token);
+  void restore_socket_file(const std::stop_token& stop_token);
   void serve_client(AdminConnection& connection) const;
 
   std::filesystem::path path_;
   AdminHandler handler_;
   std::uint32_t client_timeout_ms_;
+  std::mutex listener_mutex_;  // The accepting thread holds it to replace listener_, and others to read it.
   FileDescriptor listener_;
   std::list<std::unique_ptr<Client>> clients_;  // Owned by the accepting thread.
   std::jthread accept_thread_;

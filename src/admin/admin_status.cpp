@@ -23,6 +23,15 @@ group::RoleStatus describe_role(group::RoleStatus status) {
   return status;
 }
 
+// It may have been replaced, and then never learns of its successor.
+bool is_isolated_primary(const NodeControl& node, const group::MemberStatus& member) {
+  const auto is_reachable = [&](NodeIndex offset) {
+    return member.peers[(node.get_index() + offset) % kGroupSize].is_reachable;
+  };
+  return node.get_config().replication.enabled && member.role == group::Role::kPrimary &&
+         !member.is_serving && member.health == Health::kWithdrawn && !is_reachable(1) && !is_reachable(2);
+}
+
 std::vector<metrics::PeerStatus> describe_peers(const NodeControl& node, const group::MemberStatus& member) {
   const config::Config& config = node.get_config();
   std::vector<metrics::PeerStatus> peers;
@@ -109,13 +118,15 @@ group::MemberStatus AdminCommands::wait_for_settled_status() {
 }
 
 metrics::NodeStatus AdminCommands::get_status() {
-  const group::MemberStatus member = wait_for_settled_status();
+  group::MemberStatus member = wait_for_settled_status();
+  const bool is_isolated = is_isolated_primary(node_, member);
+  if (is_isolated) member.role = group::Role::kWaiting;
   const NodeStatistics statistics = node_.get_statistics();
   metrics::NodeStatus status{describe_node(node_, member, statistics), statistics.snapshot_age_s};
   static_cast<group::RoleStatus&>(status) = describe_role(member);
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
-  if (member.has_primary()) {
+  if (member.has_primary() && !is_isolated) {
     const std::scoped_lock lock(nodes_mutex_);
     const config::NodeConfig& primary = nodes_[member.primary];
     status.primary = {.name = primary.name, .address = fmt::format("{}:{}", primary.host, primary.port)};

@@ -1,6 +1,7 @@
 #include "admin/connection_listing.h"
 
 #include "admin/admin_queries.h"
+#include "admin/pending_terminations.h"
 #include "base/logging.h"
 
 namespace ftnat::admin {
@@ -31,6 +32,17 @@ std::vector<nat::Connection> find_ended_connections(const NodeControl& node,
     return batch;
   });
   return ended;
+}
+
+void announce_connections(const std::vector<nat::Connection>& connections, GroupTimeMs now_ms,
+                          const AdminLineSink& write_line) {
+  for (const nat::Connection& connection : connections) {
+    const auto key =
+        std::bit_cast<std::array<char, sizeof(packet::FlowKey)>>(connection.get_key(Side::kInside));
+    write_line(std::string(kAnnouncementPrefix).append(key.data(), key.size()) +
+               format_connection(connection, now_ms));
+  }
+  write_line(kAnnouncementPrefix);
 }
 
 // Returns whether the termination is durable.
@@ -82,6 +94,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
     connections.insert(connections.end(), found.value.begin(), found.value.end());
     if (should_end && slot < end_slot && count < limit && connections.size() < kConnectionsPerTermination)
       continue;
+    if (request.value("should_announce", false)) announce_connections(connections, now_ms, write_line);
     // An earlier command may have ended connections that match, and failed before that was durable.
     if (should_end)
       confirmation = node.get_operator_task().confirm_change(node.get_member_status().committed_batch);
@@ -94,6 +107,19 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
     if (confirmation.valid()) primary::wait_for_change(confirmation);
   }
   return {{"count", count}};
+}
+
+nlohmann::json end_announced_connections(NodeControl& node, const nlohmann::json& request) {
+  const auto& bytes = request.at("text").get_ref<const std::string&>();
+  std::vector<packet::FlowKey> keys(bytes.size() / sizeof(packet::FlowKey));
+  std::copy_n(bytes.data(), keys.size() * sizeof(packet::FlowKey), reinterpret_cast<char*>(keys.data()));
+  node.wait_for_read_barrier();
+  try {
+    primary::wait_for_change(node.get_operator_task().terminate_connections(std::move(keys)));
+  } catch (const primary::NotDurableError&) {
+    // The `connections` request that follows must end the rest, and then reports this.
+  }
+  return {};
 }
 
 }  // namespace ftnat::admin

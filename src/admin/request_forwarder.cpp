@@ -10,6 +10,7 @@ namespace {
 // Covers a promotion, and the time until the new primary's replicas have caught up.
 constexpr MonotonicNs kRefusalTimeoutNs = 3 * kSecondNs;
 constexpr std::chrono::milliseconds kAttemptInterval(5);
+constexpr std::size_t kTextPartBytes = std::size_t{1} << 20;
 
 Bytes get_line_bytes(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
@@ -46,7 +47,9 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
                                              const AdminLineSink& write_line) {
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   std::uint64_t line_count = 0;
+  PendingTerminations terminations;
   const AdminLineSink count_line = [&](std::string_view line) {
+    terminations.remove_connection(line);
     ++line_count;
     write_line(line);
   };
@@ -58,8 +61,17 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       const group::MemberStatus status = node_.get_member_status();
       const NodeIndex target =
           is_read_only && status.health != Health::kWithdrawn ? node_.get_index() : find_primary(status);
-      return target == node_.get_index() ? handler_(request, count_line)
-                                         : send_request(target, request, count_line);
+      const auto run_on_target = [&](const nlohmann::json& attempt) {
+        return target == node_.get_index()
+                   ? handler_(attempt, count_line)
+                   : send_request(target, attempt, count_line, kRequestTimeoutNs, &terminations);
+      };
+      if (!terminations.is_empty()) {
+        run_on_target(terminations.make_request());
+        terminations.write_lines(count_line);
+      }
+      request["limit"] = limit - line_count;
+      return run_on_target(request);
     } catch (const NotPrimaryError& error) {
       if (is_read_only && line_count > 0)
         throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
@@ -67,7 +79,6 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       const MonotonicNs now_ns = get_monotonic_ns();
       if (std::exchange(refusing_epoch, epoch) != epoch) refusal_deadline_ns = now_ns + kRefusalTimeoutNs;
       if (now_ns >= std::min(refusal_deadline_ns, deadline_ns)) throw std::runtime_error(error.what());
-      request["limit"] = limit - line_count;
     }
   }
 }
@@ -81,9 +92,12 @@ peer::BlockingBulkChannel RequestForwarder::wrap_channel(std::unique_ptr<group::
 }
 
 nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json request,
-                                              const AdminLineSink& write_line, MonotonicNs timeout_ns) {
+                                              const AdminLineSink& write_line, MonotonicNs timeout_ns,
+                                              PendingTerminations* terminations) {
   const std::string text = request.value("text", "");
   request.erase("text");
+  const bool should_announce = terminations != nullptr && request.value("end", false);
+  request["should_announce"] = should_announce;
   const std::string& name = node_.get_config().nodes[peer].name;
   std::optional<peer::BlockingBulkChannel> channel;
   try {
@@ -91,19 +105,27 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
     channel->send(std::array{kAdminChannelTag, static_cast<std::uint8_t>(node_.get_index())});
     channel->receive();
     channel->send(get_line_bytes(format_admin_line(request)));
-    channel->send(get_line_bytes(text));
+    for (std::size_t offset = 0; offset < text.size(); offset += kTextPartBytes)
+      channel->send(get_line_bytes(std::string_view(text).substr(offset, kTextPartBytes)));
+    channel->send({});
   } catch (const std::runtime_error& error) {
     throw NotPrimaryError(fmt::format("cannot reach node {}: {}", name, error.what()));
   }
   const auto read_line = [&] {
     try {
-      return receive_line(channel.value());
+      while (true) {
+        const std::string_view line = receive_line(channel.value());
+        if (!should_announce || !line.starts_with(kAnnouncementPrefix)) return line;
+        line == kAnnouncementPrefix ? channel.value().send({})
+                                    : terminations->add_announcement(line.substr(kAnnouncementPrefix.size()));
+      }
     } catch (const std::runtime_error& error) {
       const std::string message =
           fmt::format("node {} failed while it ran the command, which may or may not have taken effect: {}",
                       name, error.what());
-      // The next primary applies or confirms the settings. It could not list what a termination has ended.
-      if (request.value("command", "") == "reload_settings") throw NotPrimaryError(message);
+      // The next primary applies or confirms the settings.
+      if (should_announce || request.value("command", "") == "reload_settings")
+        throw NotPrimaryError(message);
       throw std::runtime_error(message);
     }
   };
@@ -114,10 +136,13 @@ void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel
   peer::BlockingBulkChannel blocking_channel = wrap_channel(std::move(channel), peer);
   const AdminLineSink write_line = [&](std::string_view line) {
     blocking_channel.send(get_line_bytes(line));
+    if (line == kAnnouncementPrefix) blocking_channel.receive();
   };
   const auto read_request = [&] {
     nlohmann::json request = parse_admin_line(receive_line(blocking_channel));
-    request["text"] = receive_line(blocking_channel);
+    std::string text;
+    for (std::string_view part; !(part = receive_line(blocking_channel)).empty();) text += part;
+    request["text"] = std::move(text);
     return request;
   };
   write_line("");

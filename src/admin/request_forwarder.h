@@ -3,12 +3,14 @@
 // A request for a peer takes one bulk channel:
 //   to the peer:   kAdminChannelTag | the sender's node index
 //   from the peer: an empty message. After a failure up to here, nothing has run
-//   to the peer:   the request without "text", then "text", which may be too large to parse at each attempt
-//   from the peer: each line of the reply
+//   to the peer:   the request without "text", then "text", which may be too large to parse at each attempt,
+//                  in parts, then an empty message
+//   from the peer: each line of the reply, and the announcements of pending_terminations.h
 #pragma once
 
 #include "admin/admin_server.h"
 #include "admin/node_control.h"
+#include "admin/pending_terminations.h"
 #include "peer/blocking_channel.h"
 
 namespace ftnat::admin {
@@ -25,11 +27,13 @@ class RequestForwarder {
 
   // For any admin thread. Repeats `request` after each NotPrimaryError, with its "limit" reduced by the lines
   // written, until one epoch has refused it for 3 s. With is_read_only, this node runs it if it forwards, and
-  // it is not repeated after its first line. Throws std::runtime_error if the node that runs it fails.
+  // it is not repeated after its first line. If the node that runs it fails, a reload or a termination is
+  // repeated too, and any other request throws std::runtime_error.
   nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line);
   // One attempt on `peer`.
   nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line,
-                              MonotonicNs timeout_ns = kRequestTimeoutNs);
+                              MonotonicNs timeout_ns = kRequestTimeoutNs,
+                              PendingTerminations* terminations = nullptr);
 
  private:
   // The channel may be silent for the whole time of a request, while `peer` answers heartbeats.

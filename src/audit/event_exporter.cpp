@@ -89,6 +89,13 @@ void EventExporter::append_recovered_allocations(Epoch branch_id, std::span<cons
   append({branch_id, 0}, events);
 }
 
+bool EventExporter::lacks_recovered_allocations(Epoch branch_id) const {
+  return std::ranges::any_of(queues_, [position = LogPosition{branch_id, 0}](const auto& entry) {
+    return entry.second.get_progress().first < position &&
+           !entry.second.get_known_batches().contains(position);
+  });
+}
+
 void EventExporter::load_from_trail(const std::vector<GroupFiles>& groups) {
   for (auto& [name, queue] : queues_) fill_queue_from_trail(queue, groups);
 }

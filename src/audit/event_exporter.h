@@ -47,6 +47,8 @@ class EventExporter {
   void append_recovered_allocations(Epoch branch_id, std::span<const nat::NatEvent> events);
 
   // Any thread calls the rest.
+  // Whether a collector has had events of an earlier branch, and this node has not got batch 0 of this one.
+  [[nodiscard]] bool lacks_recovered_allocations(Epoch branch_id) const;
   // `request` is the channel's first message, which starts with kExportChannelTag.
   void serve_peer(peer::BlockingChannel& channel, Bytes request);
   // Queues the oldest batches of the trail that are due, as far as there is room.

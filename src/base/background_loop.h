@@ -58,16 +58,23 @@ class RetriedStep {
   std::string error_;
 };
 
-// Calls `step` on a new thread, with interval_ms between calls, until the thread is asked to stop.
-inline std::jthread start_background_loop(std::uint32_t interval_ms, std::function<void()> step) {
-  return std::jthread([interval_ms, step = std::move(step)](const std::stop_token& stop) {
+// Calls `step` on a new thread until the thread is asked to stop. `step` returns the milliseconds until its
+// next call.
+inline std::jthread start_background_loop(std::function<std::uint32_t()> step) {
+  return std::jthread([step = std::move(step)](const std::stop_token& stop) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any never_notified;
-    while (!stop.stop_requested()) {
-      step();
-      never_notified.wait_for(lock, stop, std::chrono::milliseconds(interval_ms), [] { return false; });
-    }
+    while (!stop.stop_requested())
+      never_notified.wait_for(lock, stop, std::chrono::milliseconds(step()), [] { return false; });
+  });
+}
+
+// The same with interval_ms between calls.
+inline std::jthread start_background_loop(std::uint32_t interval_ms, std::function<void()> step) {
+  return start_background_loop([interval_ms, step = std::move(step)] {
+    step();
+    return interval_ms;
   });
 }
 

@@ -12,7 +12,6 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
-#include "base/files.h"
 
 namespace ftnat {
 namespace {
@@ -59,12 +58,15 @@ pid_t spawn_on_parent_thread(const std::function<pid_t()>& spawn) {
 }  // namespace
 
 ChildProcess::ChildProcess(const std::vector<std::string>& arguments, const std::filesystem::path& log_path,
+                           int parent_death_signal)
+    : ChildProcess(log_path.empty() ? FileDescriptor() : open_file(log_path, O_WRONLY | O_CREAT | O_APPEND),
+                   arguments, parent_death_signal) {}
+
+ChildProcess::ChildProcess(const FileDescriptor& log_file, const std::vector<std::string>& arguments,
                            int parent_death_signal) {
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(),
                          [](const std::string& argument) { return const_cast<char*>(argument.c_str()); });
-  const FileDescriptor log_file =
-      log_path.empty() ? FileDescriptor() : open_file(log_path, O_WRONLY | O_CREAT | O_APPEND);
   std::array<int, 2> pipe_ends{};
   check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC), "pipe2");
   const FileDescriptor read_end(pipe_ends[0]);
@@ -113,6 +115,13 @@ int ChildProcess::stop(std::uint32_t timeout_ms) {
   send_signal(SIGCONT);
   if (!wait_for_exit(timeout_ms)) send_signal(SIGKILL);
   return wait_for_exit(UINT32_MAX).value();
+}
+
+void ChildProcess::kill_and_detach(std::uint32_t timeout_ms) {
+  send_signal(SIGKILL);
+  if (wait_for_exit(timeout_ms)) return;
+  exit_code_ = kSignalExitCodeBase + SIGKILL;
+  std::thread([pid = pid_] { TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0)); }).detach();
 }
 
 std::filesystem::path get_executable_path() {

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/files.h"
+
 namespace ftnat {
 
 // A program in its own process group. It receives parent_death_signal when this process ends, whichever
@@ -19,6 +21,9 @@ class ChildProcess {
   // is empty. Throws std::system_error if the program cannot be executed.
   explicit ChildProcess(const std::vector<std::string>& arguments, const std::filesystem::path& log_path = {},
                         int parent_death_signal = SIGKILL);
+  // The same with an open log_file, which may be empty.
+  ChildProcess(const FileDescriptor& log_file, const std::vector<std::string>& arguments,
+               int parent_death_signal = SIGKILL);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();
@@ -31,6 +36,9 @@ class ChildProcess {
   bool is_running() { return !wait_for_exit(0); }
   // Sends SIGTERM and SIGCONT, and SIGKILL after timeout_ms. Returns the exit code.
   int stop(std::uint32_t timeout_ms);
+  // Sends SIGKILL. A process that outlasts timeout_ms, as in a write to a hanging disk, never leaves the
+  // kernel again. It counts as ended, and is reaped in the background.
+  void kill_and_detach(std::uint32_t timeout_ms);
 
  private:
   pid_t pid_;

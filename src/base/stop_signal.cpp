@@ -21,6 +21,13 @@ void block_stop_signals() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
+void block_hangup_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 bool wait_for_stop_signal(std::uint32_t timeout_ms) {
   const sigset_t signals = get_stop_signals();
   const timespec timeout{timeout_ms / 1000, timeout_ms % 1000 * 1'000'000L};

@@ -9,6 +9,9 @@ namespace ftnat {
 // mask.
 void block_stop_signals();
 
+// For a service: systemd does not restart one that SIGHUP has killed. Call it before starting any thread.
+void block_hangup_signal();
+
 // Returns whether one of the signals arrived within timeout_ms, and consumes it.
 bool wait_for_stop_signal(std::uint32_t timeout_ms);
 

@@ -37,7 +37,8 @@ struct FleetArguments {
 
 FleetStatus read_fleet_status(fleet::FleetStore& store) {
   store.refresh();
-  return fleet::make_fleet_status(store.get_fleet(), store.read_state(), store.read_controller().machine);
+  return fleet::make_fleet_status(store.get_fleet(), store.read_state(), store.read_controller().machine,
+                                  store.find_silent_machines());
 }
 
 // Returns the first status that satisfies is_done, or the last one after wait_s.
@@ -128,6 +129,7 @@ void undrain_machine(const fleet::Fleet& fleet, const FleetArguments& arguments)
 
 void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   block_stop_signals();
+  block_hangup_signal();
   install_service_logger("gateway");
   for (bool is_stopped = false; !is_stopped;) {
     const fleet::ShardGateway shard_gateway(fleet, arguments.shard, node::create_gateway_port,

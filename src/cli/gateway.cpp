@@ -12,6 +12,7 @@ namespace {
 
 void run_gateway(const config::Config& config, const std::string& address) {
   block_stop_signals();
+  block_hangup_signal();
   install_service_logger("gateway");
   const NodeIndex gateway_index = gateway::find_gateway_index(config, address);
   const port::GatewayOptions options = gateway::load_gateway_options(config, gateway_index);

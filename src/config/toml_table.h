@@ -21,7 +21,8 @@
 
 namespace ftnat::config {
 
-constexpr std::size_t kMaxFileBytes = std::size_t{64} << 20;
+// Admits the printed form of the largest rule set, with 22 bytes for each prefix.
+constexpr std::size_t kMaxFileBytes = std::size_t{128} << 20;
 
 class TomlDocument;
 

@@ -24,6 +24,16 @@ void check_pool_size(const TomlTable& root, const Config& config) {
                           config.layout.port_block_size, address_count));
 }
 
+// No host answers a packet from these (RFC 1122, section 3.2.1.3).
+void check_pool_addresses(const TomlTable& root, const Config& config) {
+  const AddressSet unusable = AddressSet(config.nat.external_prefixes) &
+                              parse_address_set("0.0.0.0/8,127.0.0.0/8,224.0.0.0/4,255.255.255.255").value();
+  if (unusable.is_empty()) return;
+  root.reject("nat.external_prefixes",
+              fmt::format("expected unicast addresses outside 0.0.0.0/8 and 127.0.0.0/8, found {}",
+                          to_string(unusable.get_prefixes().front())));
+}
+
 void check_log_size(const TomlTable& root, const Config& config) {
   if (config.replication.log_buffer_mb == 0) return;
   const std::size_t required_mb = (get_required_log_bytes(config) + kMebibyte - 1) / kMebibyte;
@@ -54,27 +64,6 @@ void check_xdp_settings(const TomlTable& root, const Config& config) {
 
 bool has_xdp_gateway(const Config& config) {
   return config.datapath.port == PortKind::kTunnel && config.gateway.port == PortKind::kXdp;
-}
-
-// `node` is null for the gateway. `path` is the table in which a name can be set.
-void check_interfaces(const TomlTable& root, const Config& config, const NodeConfig* node,
-                      const std::string& path) {
-  std::array<std::string, 2> names;
-  for (std::size_t side = 0; side < names.size(); ++side) {
-    const bool is_overridden = node != nullptr && !node->interfaces[side].empty();
-    names[side] = is_overridden ? node->interfaces[side] : config.datapath.xdp.segments[side].interface;
-    if (names[side].empty())
-      root.reject(fmt::format("datapath.xdp.{}.interface", kSideNames[side]), "expected an interface name");
-  }
-  if (names[0] == names[1])
-    root.reject(path, fmt::format("its inside and outside interfaces are both {}", names[0]));
-}
-
-// Whether two processes would bind one port of one machine.
-bool is_same_endpoint(const HostPort& first, const HostPort& second) {
-  const Endpoint listen_endpoint = get_listen_endpoint(first);
-  return listen_endpoint == get_listen_endpoint(second) &&
-         (listen_endpoint.address != Ipv4Address() || is_equal_ignoring_case(first.host, second.host));
 }
 
 void check_node(const TomlTable& root, const Config& config, std::size_t index) {
@@ -119,8 +108,28 @@ void check_distinct_nodes(const TomlTable& root, const Config& config, std::size
 
 }  // namespace
 
+void check_interfaces(const TomlTable& root, const Config& config, const NodeConfig* node,
+                      const std::string& path) {
+  std::array<std::string, 2> names;
+  for (std::size_t side = 0; side < names.size(); ++side) {
+    const bool is_overridden = node != nullptr && !node->interfaces[side].empty();
+    names[side] = is_overridden ? node->interfaces[side] : config.datapath.xdp.segments[side].interface;
+    if (names[side].empty())
+      root.reject(fmt::format("datapath.xdp.{}.interface", kSideNames[side]), "expected an interface name");
+  }
+  if (names[0] == names[1])
+    root.reject(path, fmt::format("its inside and outside interfaces are both {}", names[0]));
+}
+
+bool is_same_endpoint(const HostPort& first, const HostPort& second) {
+  const Endpoint listen_endpoint = get_listen_endpoint(first);
+  return listen_endpoint == get_listen_endpoint(second) &&
+         (listen_endpoint.address != Ipv4Address() || is_equal_ignoring_case(first.host, second.host));
+}
+
 void validate_group(const TomlTable& root, const Config& config) {
   check_pool_size(root, config);
+  check_pool_addresses(root, config);
   check_log_size(root, config);
   if (config.datapath.port == PortKind::kXdp || has_xdp_gateway(config)) check_xdp_settings(root, config);
 }

@@ -2,10 +2,17 @@
 // `check-config`, `reload`, `run` and `fleet apply` agree on them. Each throws InputError through `root`.
 #pragma once
 
+#include "base/socket.h"
 #include "config/config.h"
 #include "config/toml_table.h"
 
 namespace ftnat::config {
+
+// `node` is null for the gateway. `path` is the table in which a name can be set.
+void check_interfaces(const TomlTable& root, const Config& config, const NodeConfig* node,
+                      const std::string& path);
+// Whether two processes would bind one port of one machine.
+bool is_same_endpoint(const HostPort& first, const HostPort& second);
 
 // Ignores Config::nodes. Call it after validate_nat().
 void validate_group(const TomlTable& root, const Config& config);

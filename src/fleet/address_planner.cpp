@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "fleet/member_pool.h"
+#include "fleet/size_limits.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -86,6 +87,12 @@ class LedgerView {
     return addresses & AddressSet(prefixes);
   }
 
+  // A plan that etcd refuses as too large would stop every shard's repairs.
+  [[nodiscard]] bool has_space_for(std::size_t claim_bytes) const {
+    if (!plan_bytes_) plan_bytes_ = get_plan_bytes(state_.placement, state_.ledger);
+    return *plan_bytes_ + claim_bytes <= kMaxStoredBytes;
+  }
+
   // Whether every machine has stored this ledger, and none runs a member that `is_counted` selects.
   [[nodiscard]] bool is_absent_everywhere(
       const std::function<bool(const std::string& shard, const MemberReport&)>& is_counted) const {
@@ -137,6 +144,7 @@ class LedgerView {
   std::map<std::pair<std::string, GroupId>, std::vector<const AddressClaim*>> claims_;
   bool has_majority_ = false;
   std::set<std::string> missing_voters_;
+  mutable std::optional<std::size_t> plan_bytes_;
 };
 
 // Decides from state.ledger, which is what the machines have confirmed, and changes a copy.
@@ -263,7 +271,11 @@ class AddressPlanner {
     }
     missing =
         view_.select_free_prefixes(shard, missing, fleet_.shards.at(shard).config.nat.external_prefixes);
-    if (!missing.is_empty()) add_claim(shard, missing);
+    if (missing.is_empty()) return;
+    const std::size_t claim_bytes = get_claim_bytes(shard, missing);
+    if (!view_.has_space_for(new_claim_bytes_ + claim_bytes)) return;
+    new_claim_bytes_ += claim_bytes;
+    add_claim(shard, missing);
   }
 
   const Fleet& fleet_;
@@ -271,6 +283,7 @@ class AddressPlanner {
   const std::function<LedgerEntryId()>& generate_id_;
   const LedgerView view_;
   AddressLedger next_;
+  std::size_t new_claim_bytes_ = 0;
 };
 
 std::string describe_missing_voters(const LedgerView& view) {
@@ -293,6 +306,8 @@ std::string explain_wait(const FleetState& state, const LedgerView& view, const 
     return fmt::format("the removed shard {} has stopped on every machine{}", shard,
                        describe_missing_voters(view));
   const AddressClaim* conflict = view.find_conflict(shard, missing);
+  if (!conflict && view.has_majority() && !view.has_space_for(get_claim_bytes(shard, missing)))
+    return "the ledger has space for it; `ftnat fleet check` gives the limit";
   if (!conflict) return "a majority of the machines has stored its claim" + describe_missing_voters(view);
   if (view.is_placed(*conflict)) return fmt::format("shard {} has retired it", conflict->shard);
   return fmt::format("the removed shard {} has stopped on every machine{}", conflict->shard,
@@ -332,8 +347,8 @@ std::map<std::string, std::string> explain_missing_addresses(const Fleet& fleet,
       continue;
     const AddressSet missing = get_file_addresses(fleet, name) - view.get_granted_addresses(name);
     if (missing.is_empty()) continue;
-    reasons[name] =
-        fmt::format("{} is not used until {}", to_string(missing), explain_wait(state, view, name, missing));
+    reasons[name] = fmt::format("{:.1000} is not used until {}", to_string(missing),
+                                explain_wait(state, view, name, missing));
   }
   return reasons;
 }

@@ -17,12 +17,21 @@
 namespace ftnat::fleet {
 namespace {
 
+// A crash during a move stops its shard until the agents have rolled the move back, in about eight polls.
+constexpr std::uint32_t kMovePollIntervalMs = 10;
+constexpr MonotonicNs kMovePollExtensionNs = 2 * kSecondNs;  // The last steps follow the move's end in etcd.
+
 // What the etcd thread hands to the main thread.
 struct Instructions {
   std::shared_ptr<const DesiredState> desired;
   std::string ledger_digest;  // Empty while the copy on disk is older than `desired`.
   bool is_current = false;
   bool has_members_of_other_fleet = false;
+  MonotonicNs fast_poll_end_ns = 0;
+
+  [[nodiscard]] std::uint32_t get_poll_interval_ms(const LocalSettings& local) const {
+    return get_monotonic_ns() < fast_poll_end_ns ? kMovePollIntervalMs : local.poll_interval_ms;
+  }
 };
 
 // By shard name, the node index of each member on `machine`, the extra members of moves included.
@@ -63,8 +72,7 @@ class EtcdSession {
       publish_report(report);
       if (store_.refresh()) is_adopted_ = false;
       if (!is_adopted_) adopt_desired_state();
-      if (term_ && is_adopted_) run_controller_round(store_, *term_, timers_);
-      if (!term_ && is_adopted_) advance_local_moves(store_, machine_);
+      if (is_adopted_) run_round(report);
     }) && is_adopted_;
     // Only the moves of external addresses wait for the disk, through the digest.
     if (!instructions_.ledger_digest.empty() || !instructions_.desired->fleet) return;
@@ -85,6 +93,21 @@ class EtcdSession {
   [[nodiscard]] const Instructions& get_instructions() const { return instructions_; }
 
  private:
+  // A round reads every machine's report, so only a failing move gets more than one in poll_interval_ms.
+  void run_round(const AgentReport& report) {
+    const MonotonicNs now_ns = get_monotonic_ns();
+    bool is_move_failing = false;
+    for (const auto& [name, shard] : instructions_.desired->placement.shards) {
+      if (shard.move.phase == MovePhase::kNone || !report.members.contains(name)) continue;
+      instructions_.fast_poll_end_ns = now_ns + kMovePollExtensionNs;
+      is_move_failing |=
+          shard.move.phase == MovePhase::kCancelling || report.members.at(name).failed_move_id != 0;
+    }
+    if (!is_move_failing && now_ns < next_round_ns_) return;
+    next_round_ns_ = now_ns + convert_ms_to_ns(local_fleet_.local.poll_interval_ms);
+    term_ ? run_controller_round(store_, *term_, timers_) : advance_local_moves(store_, machine_);
+  }
+
   // Precedes the first write to etcd.
   void join_fleet() {
     store_.refresh();
@@ -132,7 +155,7 @@ class EtcdSession {
       timers_ = {};
     }
     term_ = term;
-    next_renewal_ns_ = start_ns + convert_s_to_ns(local_fleet_.local.machine_timeout_s) / 5;
+    next_renewal_ns_ = start_ns + get_renewal_interval_ns(local_fleet_.local);
   }
 
   void adopt_desired_state() {
@@ -163,6 +186,7 @@ class EtcdSession {
       false;  // A report's write has failed directly after a renewal, and none has succeeded since.
   bool is_adopted_ = false;  // instructions_ has the store's desired state.
   MonotonicNs next_renewal_ns_ = 0;
+  MonotonicNs next_round_ns_ = 0;
   std::optional<AgentReport> written_report_;
   std::optional<ControllerTerm> term_;
   ControllerTimers timers_;
@@ -230,6 +254,7 @@ class Supervisor {
           .placement = placement,
           .pool = get_member_pool(desired, shard, index),
           .ledger_digest = instructions.ledger_digest,
+          .poll_interval_ms = instructions.get_poll_interval_ms(local_),
           .may_bootstrap = instructions.is_current && placement.awaits_bootstrap,
           .is_current = instructions.is_current};
       MemberRunner& runner =
@@ -252,6 +277,7 @@ class Supervisor {
 
 void run_agent(const Fleet& local_fleet, const std::string& machine) {
   block_stop_signals();
+  block_hangup_signal();
   install_service_logger("agent");
   get_machine(local_fleet, machine);
   const LocalSettings& local = local_fleet.local;
@@ -267,13 +293,14 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
   EtcdSession session(local_fleet, machine, directory / ".desired.json");
   SharedValue<Instructions> instructions(session.get_instructions());
   SharedValue<AgentReport> report(supervisor.follow_instructions(instructions.get()));
-  std::jthread etcd_thread = start_background_loop(local.poll_interval_ms, [&] {
+  std::jthread etcd_thread = start_background_loop([&] {
     session.run_step(report.get());
     instructions.set(session.get_instructions());
+    return session.get_instructions().get_poll_interval_ms(local);
   });
   const std::jthread catalog_thread =
       start_shard_catalog(local_fleet, directory, [&] { return instructions.get().is_current; });
-  while (!wait_for_stop_signal(local.poll_interval_ms / 2)) {
+  while (!wait_for_stop_signal(instructions.get().get_poll_interval_ms(local) / 2)) {
     const Instructions current = instructions.get();
     if (current.has_members_of_other_fleet) {
       throw InputError(

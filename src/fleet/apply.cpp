@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_config.h"
+#include "fleet/size_limits.h"
 #include "fleet/status.h"
 
 namespace ftnat::fleet {
@@ -45,7 +46,8 @@ std::optional<std::string> check_restarts(const Fleet& current, const FleetState
     const bool has_all_agents = std::ranges::all_of(status.members, [&](const PlacedMemberStatus& member) {
       return state.reports.contains(member.machine) || state.is_declared_dead(member.machine);
     });
-    if (!has_all_agents || status.state == "degraded")
+    const bool has_quorum = status.state == "degraded" || get_shard_health(state, name).is_serving;
+    if (!has_all_agents || (has_quorum && status.state != "protected"))
       refuse_restart(next, name, "repair it first: " + status.reason);
     if (!unpolled_shard && !find_unpolled_machines(state, name).empty()) unpolled_shard = name;
   }
@@ -162,6 +164,7 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     const DesiredState& current = store.get_desired_state();
     const FleetState state = store.read_state();
     if (current.fleet) check_fleet_change(*current.fleet, current.placement, next);
+    check_size_limits(next, current.ledger);
     if (const std::vector<std::string> restarted = find_restarted_shards(current, next); !restarted.empty()) {
       if (!may_restart) refuse_restart(next, restarted.front(), "add --restart");
       const std::optional<std::string> unpolled_shard =

@@ -110,8 +110,9 @@ void ControllerTimers::update_moves(const Fleet& fleet, const FleetState& state,
       continue;
     }
     timers.stalled_moves.insert(name);
-    const bool has_target_confirmed =
-        !shard.move.has_started() && report && report->poll_id == shard.poll_id && report->error.empty();
+    const bool has_target_confirmed = !shard.move.has_started() && report &&
+                                      report->poll_id == shard.poll_id &&
+                                      explain_unfit_target(state, name).empty();
     Backoff& backoff = target_backoffs_[member.machine];
     if (has_target_confirmed || now < backoff.end_ns) continue;
     backoff.duration_ns =

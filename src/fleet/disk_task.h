@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <future>
+#include <optional>
 #include <thread>
 
 namespace ftnat::fleet {
@@ -28,8 +29,19 @@ class DiskTask {
       }).detach();
       error_.wait_for(kTimeout);
     }
-    const std::string error = is_finished() ? error_.get() : "the disk has not finished a write";
+    const std::string error =
+        version_ == version && is_finished() ? error_.get() : "the disk has not finished a write";
     if (!error.empty()) throw std::runtime_error(error);
+  }
+
+  // The result of `query`, or nothing if it fails, or if the disk has not finished it or an earlier one.
+  template <class Query, class Result = std::optional<std::invoke_result_t<Query>>>
+  Result run_query(Query query) try {
+    const auto result = std::make_shared<Result>();
+    run_operation(version_ + 1, [result, query = std::move(query)] { *result = query(); });
+    return std::move(*result);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
   }
 
  private:

@@ -50,6 +50,10 @@ std::string describe_refusal(const httplib::Response& response) {
     return "HTTP 404: etcd's JSON gateway is off; set `enable-grpc-gateway: true` in its --config-file";
   if (response.body.find("user name is empty") != std::string::npos)
     return "etcd has authentication enabled; set fleet.etcd_user and fleet.etcd_password_file";
+  if (response.body.find("CommonName") != std::string::npos) {
+    return "with authentication enabled, etcd's JSON gateway refuses a client certificate that has a common "
+           "name; issue fleet.etcd_certificate_file without one";
+  }
   return fmt::format("HTTP {} {:.200}", response.status, response.body);
 }
 
@@ -161,6 +165,13 @@ bool EtcdClient::commit(const EtcdTransaction& transaction) {
 
 EtcdLease EtcdClient::grant_lease(std::uint32_t timeout_s) {
   return get_integer(post("lease/grant", {{"TTL", timeout_s}}), "ID");
+}
+
+std::int64_t EtcdClient::get_min_lease_age_s(EtcdLease lease) {
+  const json reply = post("lease/timetolive", {{"ID", std::to_string(lease)}});
+  // TTL is rounded down, and -1 for an expired lease.
+  const std::int64_t remaining_s = get_integer(reply, "TTL");
+  return remaining_s < 0 ? INT32_MAX : get_integer(reply, "grantedTTL") - remaining_s - 1;
 }
 
 bool EtcdClient::renew_lease(EtcdLease lease) {

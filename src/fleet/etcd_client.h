@@ -51,6 +51,8 @@ class EtcdClient {
   EtcdLease grant_lease(std::uint32_t timeout_s);
   // Returns false if the lease has expired.
   bool renew_lease(EtcdLease lease);
+  // A lower bound on the time since the last renewal.
+  std::int64_t get_min_lease_age_s(EtcdLease lease);
 
  private:
   nlohmann::json post(const std::string& path, const nlohmann::json& request);

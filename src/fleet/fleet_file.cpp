@@ -4,10 +4,12 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/socket.h"
 #include "config/group_keys.h"
 #include "config/nat_config.h"
 #include "config/validation.h"
 #include "fleet/allocator.h"
+#include "fleet/size_limits.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -172,6 +174,55 @@ void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
   check_disjoint(group_ids, "datapath.xdp.group_id", "the switch filter has one fence for each group_id");
 }
 
+// A group answers ARP requests for its own addresses, and for its pool.
+void check_segment_addresses(const std::vector<Entry<Shard>>& shards, Side side, const std::string& key) {
+  std::vector<ExclusiveRange> ranges;
+  for (const auto& [name, shard, table] : shards) {
+    if (!uses_xdp(shard.config)) continue;
+    const port::XdpSettings& xdp = shard.config.datapath.xdp;
+    std::vector<Ipv4Prefix> prefixes;
+    if (side == Side::kOutside) prefixes = shard.config.nat.external_prefixes;
+    for (const Ipv4Address address : xdp.segments[to_index(side)].addresses)
+      prefixes.push_back({address, 32});
+    for (const Ipv4Prefix& prefix : AddressSet(prefixes).get_prefixes()) {
+      for (const port::VlanTags& tags : xdp.vlans) {
+        ranges.push_back({fmt::format("{}", fmt::join(tags, " ")), prefix.address.value,
+                          prefix.address.value + prefix.get_address_count() - 1,
+                          fmt::format("{} of shard {}", to_string(prefix), name), table});
+      }
+    }
+  }
+  check_disjoint(ranges, key, "shards on one VLAN need their own addresses");
+}
+
+// Any shard may be placed in any slot.
+void check_gateway_ports(const Fleet& fleet, const Entry<Shard>& shard) {
+  if (shard.value.config.datapath.port != config::PortKind::kTunnel) return;
+  for (const std::string& gateway : shard.value.config.tunnel.gateways) {
+    const auto [host, port] = parse_host_port(gateway).value();
+    for (const auto& [name, machine] : fleet.machines) {
+      if (port >= machine.first_port && port < machine.first_port + machine.slot_count &&
+          config::is_same_endpoint({machine.host, port}, {host, port})) {
+        shard.table->reject("tunnel.gateway", fmt::format("{} is the address of slot {} of machine {}",
+                                                          gateway, port - machine.first_port, name));
+      }
+    }
+  }
+}
+
+// A machine with one slot may take either interface's name from the shard.
+void check_default_interfaces(const Fleet& fleet, const Entry<Shard>& shard) {
+  if (shard.value.config.datapath.port != config::PortKind::kXdp) {
+    if (uses_xdp(shard.value.config))
+      config::check_interfaces(*shard.table, shard.value.config, nullptr, "datapath.xdp");
+    return;
+  }
+  for (const auto& [name, machine] : fleet.machines) {
+    config::check_interfaces(*shard.table, shard.value.config,
+                             machine.slots.empty() ? nullptr : &machine.slots.front(), "datapath.xdp");
+  }
+}
+
 // An interface carries one node's XDP program, and any shard may be placed in any slot.
 void check_slot_interfaces(const Entry<Machine>& machine) {
   std::set<std::string> interfaces;
@@ -310,6 +361,14 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
       })) {
     std::ranges::for_each(machines, check_slot_interfaces);
   }
+  if (use == FileUse::kInUse) return fleet;
+  check_segment_addresses(shards, Side::kInside, "datapath.xdp.inside.address");
+  check_segment_addresses(shards, Side::kOutside, "datapath.xdp.outside.address");
+  for (const Entry<Shard>& shard : shards) {
+    check_gateway_ports(fleet, shard);
+    check_default_interfaces(fleet, shard);
+  }
+  check_size_limits(fleet, {});
   return fleet;
 }
 

@@ -1,5 +1,7 @@
 #include "fleet/member_move.h"
 
+#include <fmt/format.h>
+
 namespace ftnat::fleet {
 namespace {
 
@@ -12,8 +14,8 @@ MoveStep judge_proposal(const FleetState& state, const std::string& shard, bool 
       !state.reports.contains(move.new_member.machine) || state.drains.contains(move.new_member.machine)) {
     return MoveStep::kEnd;
   }
-  const bool is_confirmed = find_unpolled_machines(state, shard).empty() &&
-                            find_report(state, shard, move.new_member)->error.empty();
+  const bool is_confirmed =
+      find_unpolled_machines(state, shard).empty() && explain_unfit_target(state, shard).empty();
   return is_confirmed ? MoveStep::kStart : MoveStep::kWait;
 }
 
@@ -47,6 +49,17 @@ MoveStep judge_copy(const FleetState& state, const std::string& shard, bool has_
 }
 
 }  // namespace
+
+std::string explain_unfit_target(const FleetState& state, const std::string& shard) {
+  const ShardPlacement& placement = state.placement.shards.at(shard);
+  const MemberReport* target = find_report(state, shard, placement.move.new_member);
+  const MemberReport* source = find_report(state, shard, placement.move.old_member);
+  if (!target || target->poll_id != placement.poll_id) return "";
+  if (!target->error.empty() || !source || target->free_disk_bytes >= source->required_disk_bytes)
+    return target->error;
+  return fmt::format("its disk has {} bytes free, and the member needs {}", target->free_disk_bytes,
+                     source->required_disk_bytes);
+}
 
 void advance_move(const FleetState& state, const std::string& shard, bool has_timed_out, Placement& next) {
   ShardPlacement& placement = next.shards.at(shard);

@@ -15,6 +15,9 @@
 
 namespace ftnat::fleet {
 
+// Why the target of the shard's proposed move cannot take the member. Empty if it can, or has not answered.
+std::string explain_unfit_target(const FleetState& state, const std::string& shard);
+
 // Takes at most one step of the move of `shard` in `next`, which has that shard as state.placement does.
 // has_timed_out: the move's phase has lasted too long.
 void advance_move(const FleetState& state, const std::string& shard, bool has_timed_out, Placement& next);

@@ -1,7 +1,7 @@
 #include "fleet/member_runner.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "admin/admin_client.h"
 #include "base/clock.h"
@@ -19,6 +19,11 @@ constexpr std::uint32_t kHookPollIntervalMs = 10;  // Adds to the outage of a sh
 constexpr std::uint32_t kOperationTimeoutMs = 10'000;
 constexpr std::uint32_t kCleanStopTimeoutMs = 60'000;  // A clean stop writes a snapshot.
 constexpr std::uint32_t kRetireTimeoutMs = 2000;
+constexpr std::uint32_t kKillTimeoutMs = 2000;
+constexpr MonotonicNs kWithdrawalDelayNs = kSecondNs;  // For the successor's agent to announce.
+// Two snapshots exist while one replaces the other.
+constexpr std::uint64_t kDiskBytesPerEntry = 256;
+constexpr std::uint64_t kMinDiskBytes = std::uint64_t{16} << 20;
 constexpr MonotonicNs kRestartQuorumTimeoutNs = 2 * kSecondNs;
 
 // An unchanged file needs no free space.
@@ -52,8 +57,7 @@ MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fl
       switchover_step_("switchover of shard " + shard),
       move_step_("move of shard " + shard),
       termination_step_("recovered pool of shard " + shard),
-      thread_(start_background_loop(local.route_hook.empty() ? local.poll_interval_ms : kHookPollIntervalMs,
-                                    [this] { run_step(); })) {}
+      thread_(start_background_loop([this] { return run_step(); })) {}
 
 MemberRunner::~MemberRunner() { stop_node(kCleanStopTimeoutMs); }
 
@@ -63,11 +67,26 @@ void MemberRunner::request_stop() {
   if (process_) process_->send_signal(SIGTERM);
 }
 
+void MemberRunner::end_process(std::uint32_t timeout_ms) {
+  if (!process_) return;
+  if (timeout_ms != 0) {
+    process_->send_signal(SIGTERM);
+    process_->send_signal(SIGCONT);
+  }
+  if (!process_->wait_for_exit(timeout_ms)) process_->kill_and_detach(kKillTimeoutMs);
+  process_.reset();
+}
+
 void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   request_stop();
+  while (!local_.route_hook.empty() && get_monotonic_ns() < withdrawal_ns_) {
+    const std::optional<metrics::NodeStatus> status = admin::try_get_node_status(agent_socket_);
+    if (!status || !status->is_forwarding()) withdrawal_ns_ = 0;
+    std::this_thread::sleep_for(std::chrono::milliseconds(kHookPollIntervalMs));
+  }
   update_routes(assignment_.get(), 0);
   if (process_) process_->wait_for_exit(timeout_ms);
-  process_.reset();
+  end_process(0);
 }
 
 RouteHook MemberRunner::retire() {
@@ -82,7 +101,7 @@ RouteHook MemberRunner::retire() {
 
 std::filesystem::path MemberRunner::find_admin_socket() const { return process_ ? agent_socket_ : ""; }
 
-void MemberRunner::run_step() {
+std::uint32_t MemberRunner::run_step() {
   MemberAssignment assignment = assignment_.get();
   assignment.placement =
       move_participant_.choose_placement(assignment.placement, find_admin_socket(), report_);
@@ -100,7 +119,7 @@ void MemberRunner::run_step() {
   update_routes(assignment, served_epoch_);
   move_step_.run(
       [&] { move_participant_.follow_move(assignment.placement, find_admin_socket(), status, report_); });
-  if (report_.is_abandoned) process_.reset();
+  if (report_.is_abandoned) end_process(0);
   if (are_peers_current && pool_step_.run([&] { read_pool(assignment); })) {
     update_routes(assignment, served_epoch_);
     report_.ledger_digest = assignment.ledger_digest;
@@ -114,6 +133,7 @@ void MemberRunner::run_step() {
   } else {
     report_.ledger_digest.clear();
   }
+  report_disk_space(assignment.placement, status);
   report_.poll_id = assignment.placement.poll_id;
   if (!is_file_outdated_) report_.written_file_version = config_source_.file_version;
   report_.needs_restart = process_ && get_stop_keys(config_) != started_stop_keys_;
@@ -134,6 +154,21 @@ void MemberRunner::run_step() {
     switchover_step_.run([&] { admin::send_admin_request(agent_socket_, request, kOperationTimeoutMs); });
     next_switchover_ns_ = get_monotonic_ns() + kRetryIntervalNs;
   }
+  return local_.route_hook.empty() ? assignment.poll_interval_ms : kHookPollIntervalMs;
+}
+
+// Once for each poll, so that the report does not change with every connection.
+void MemberRunner::report_disk_space(const ShardPlacement& placement,
+                                     const std::optional<metrics::NodeStatus>& status) {
+  if (report_.poll_id != placement.poll_id) report_.required_disk_bytes = report_.free_disk_bytes = 0;
+  if (placement.move.phase != MovePhase::kProposed) return;
+  if (placement.move.old_member.id == report_.id && report_.required_disk_bytes == 0)
+    report_.required_disk_bytes = kMinDiskBytes + (status ? kDiskBytesPerEntry * status->table_entries : 0);
+  if (placement.move.new_member.id != report_.id || report_.free_disk_bytes != 0) return;
+  const auto get_free_bytes = [path = local_.data_directory / placement.move.new_member.machine] {
+    return std::filesystem::space(path).available;
+  };
+  report_.free_disk_bytes = query_task_.run_query(get_free_bytes).value_or(0);
 }
 
 void MemberRunner::derive_config(const MemberAssignment& assignment) {
@@ -196,14 +231,12 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
   if (process_ && !is_file_outdated_ && get_stop_keys(config_) != started_stop_keys_ &&
       may_restart(assignment)) {
     log_info("restarting member {} of shard {} with new settings", report_.id, shard_);
-    process_->stop(kCleanStopTimeoutMs);
-    process_.reset();
+    end_process(kCleanStopTimeoutMs);
   }
   // It was started before the agent had reached etcd. One node with the option is enough.
   if (process_ && index_ == 0 && assignment.may_bootstrap && !has_seen_epoch_ && !has_bootstrap_option_ &&
       report_.role == "waiting") {
-    process_->stop(kCleanStopTimeoutMs);
-    process_.reset();
+    end_process(kCleanStopTimeoutMs);
   }
   if (!process_) {
     next_start_ns_ = get_monotonic_ns() + kRetryIntervalNs;
@@ -213,10 +246,9 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
                                           "--agent-socket",      agent_socket_};
     has_bootstrap_option_ = assignment.may_bootstrap && !has_seen_epoch_;
     if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
-    // With a read-only disk, the node logs to this process's standard error.
-    const bool can_write_log = access(log_path.c_str(), W_OK) == 0 ||
-                               (errno == ENOENT && access(log_path.parent_path().c_str(), W_OK) == 0);
-    process_.emplace(arguments, can_write_log ? log_path : "");
+    // With a read-only or hanging disk, the node logs to this process's standard error.
+    const auto open_log = [log_path] { return open_file(log_path, O_WRONLY | O_CREAT | O_APPEND); };
+    process_.emplace(query_task_.run_query(open_log).value_or(FileDescriptor()), arguments);
     has_started_ = true;
     served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);
@@ -237,6 +269,7 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   report_.is_serving = status.is_serving;
   report_.is_protected = status.is_protected || status.can_take_over;
   report_.is_disk_failing = status.is_disk_failing();
+  report_.is_withdrawn = reply && !status.is_forwarding();
   report_.is_peer_caught_up = {};
   for (const metrics::PeerStatus& peer : status.peers)
     report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;
@@ -247,12 +280,15 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   if (reply ? !status.is_primary() : !process_) served_epoch_ = 0;
   if (report_.is_serving) served_epoch_ = report_.epoch;
   status_read_ns_ = get_monotonic_ns();
+  if (served_epoch_ != 0) withdrawal_ns_ = status_read_ns_ + kWithdrawalDelayNs;
+  if (!reply || !status.is_forwarding()) withdrawal_ns_ = 0;
   if (status.is_serving || status.role == group::Role::kReplica || status.role == group::Role::kJoining)
     last_quorum_ns_ = status_read_ns_;
   return reply;
 }
 
 void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch) {
+  if (epoch == 0 && get_monotonic_ns() < withdrawal_ns_) return;
   const Shard& shard = assignment.fleet->shards.at(shard_);
   const std::vector<Ipv4Prefix>& file_prefixes = shard.config.nat.external_prefixes;
   // An agent without etcd may not know every address of its group.

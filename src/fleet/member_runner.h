@@ -18,6 +18,7 @@ struct MemberAssignment {
   ShardPlacement placement;
   MemberPool pool;
   std::string ledger_digest;  // Of the ledger that `pool` follows from. Empty if that is not on disk.
+  std::uint32_t poll_interval_ms = 0;
   bool may_bootstrap = false;
   bool is_current = false;  // The agent's last exchange with etcd succeeded.
 };
@@ -40,7 +41,8 @@ class MemberRunner {
 
  private:
   [[nodiscard]] std::filesystem::path find_admin_socket() const;  // Empty without a process.
-  void run_step();
+  // Returns the milliseconds until the next step.
+  std::uint32_t run_step();
   void derive_config(const MemberAssignment& assignment);
   void write_config();
   // The request carries the configuration, so that a full disk delays no change.
@@ -54,6 +56,9 @@ class MemberRunner {
   void read_synced_policy(const MemberAssignment& assignment);
   void reload_settings(const MemberAssignment& assignment);
   void end_foreign_connections(const MemberAssignment& assignment);
+  void report_disk_space(const ShardPlacement& placement, const std::optional<metrics::NodeStatus>& status);
+  // Sends SIGTERM, and SIGKILL after timeout_ms.
+  void end_process(std::uint32_t timeout_ms);
   void stop_node(std::uint32_t timeout_ms);
 
   const LocalSettings& local_;
@@ -72,6 +77,7 @@ class MemberRunner {
   MemberAssignment config_source_;    // What config_ follows from.
   std::uint64_t config_version_ = 0;  // Counts the changes of config_.
   DiskTask config_task_;
+  DiskTask query_task_;
   std::filesystem::path agent_socket_;  // Of process_.
   AddressSet last_pool_;                // The last one that was read, in last_pool_epoch_.
   Epoch last_pool_epoch_ = 0;
@@ -87,6 +93,7 @@ class MemberRunner {
   MonotonicNs next_pool_read_ns_ = 0;
   MonotonicNs next_switchover_ns_ = 0;
   MonotonicNs next_termination_ns_ = 0;
+  MonotonicNs withdrawal_ns_ = 0;  // A former primary that still forwards keeps its routes until then.
   MonotonicNs status_read_ns_ = 0;
   MonotonicNs last_quorum_ns_ = 0;  // Of the last status in which the node served, or followed a primary.
   MoveParticipant move_participant_;

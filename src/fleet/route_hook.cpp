@@ -15,13 +15,13 @@ constexpr MonotonicNs kHookRetryIntervalNs = kSecondNs;
 constexpr MonotonicNs kMinHookBackoffNs = 1200 * kSecondNs;
 constexpr MonotonicNs kMaxHookBackoffNs = 86'400 * kSecondNs;
 
+}  // namespace
+
 std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   std::string text;
   for (const Ipv4Prefix& prefix : prefixes) text += (text.empty() ? "" : ",") + to_string(prefix);
   return text;
 }
-
-}  // namespace
 
 RouteHook::RouteHook(std::vector<std::string> command, const std::string& shard_name)
     : command_(std::move(command)), shard_name_(shard_name), step_("route_hook of shard " + shard_name) {}
@@ -49,6 +49,7 @@ void RouteHook::run_program() {
     const std::optional<int> exit_code = process.wait_for_exit(kHookTimeoutMs);
     if (!exit_code) {
       kill(-process.get_pid(), SIGKILL);  // A child of the hook could undo a later run.
+      process.kill_and_detach(kHookTimeoutMs);
       throw std::runtime_error(fmt::format("killed after {} ms", kHookTimeoutMs));
     }
     if (*exit_code != 0) throw std::runtime_error(fmt::format("exit code {}", *exit_code));

@@ -8,6 +8,9 @@
 
 namespace ftnat::fleet {
 
+// One argument of the hook.
+std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes);
+
 class RouteHook {
  public:
   // An empty `command` does nothing.

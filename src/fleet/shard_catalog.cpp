@@ -4,6 +4,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "fleet/disk_task.h"
 #include "fleet/store.h"
 
 namespace ftnat::fleet {
@@ -41,24 +42,24 @@ class CatalogUpdater {
       : path_(std::move(path)),
         key_(fmt::format("/ftnat/{}/v1/shard_catalog", local_fleet.local.name)),
         store_(local_fleet),
-        client_(local_fleet.local) {}
+        client_(local_fleet.local),
+        copy_(load_shard_catalog(path_)) {}
 
   void update_catalog() {
-    if (!copy_) copy_ = load_shard_catalog(path_);
     const WallTimeMs start_ms = get_wall_time_ms();
     const EtcdEntry entry = client_.get_entries(key_)[""];
     store_.refresh();
     if (!store_.get_desired_state().fleet) return;  // A new etcd, or one that has lost its data.
     const ShardCatalog stored = parse_catalog(entry.value);
     ShardCatalog catalog = stored;
-    catalog.add_older_catalog(*copy_);
+    catalog.add_older_catalog(copy_);
     catalog.record_shards(store_.get_desired_state(), get_wall_time_ms());
     copy_ = catalog;
     if (catalog != stored && !client_.commit({.expected_revisions = {{key_, entry.revision}},
                                               .puts = {{key_, format_catalog(catalog)}}}))
       return;
     catalog.complete_until_ms = start_ms;
-    save_shard_catalog(path_, catalog);
+    save_task_.run_operation(++save_count_, [path = path_, catalog] { save_shard_catalog(path, catalog); });
   }
 
  private:
@@ -66,7 +67,9 @@ class CatalogUpdater {
   const std::string key_;
   FleetStore store_;
   EtcdClient client_;
-  std::optional<ShardCatalog> copy_;
+  ShardCatalog copy_;
+  DiskTask save_task_;
+  std::uint64_t save_count_ = 0;
 };
 
 }  // namespace

@@ -96,6 +96,10 @@ struct MemberReport {
   bool is_serving = false;
   bool is_protected = false;  // On a replica: it could take over.
   bool is_disk_failing = false;
+  bool is_withdrawn = false;  // The node answers, and does not forward.
+  // Only while a move is proposed: what the node's state needs on a disk, and what the new member's has.
+  std::uint64_t required_disk_bytes = 0;
+  std::uint64_t free_disk_bytes = 0;
   std::int64_t file_version = 0;  // On a primary: of the fleet file whose settings are in force.
   std::array<bool, kGroupSize> is_peer_caught_up{};  // On a primary.
   std::string reason;                                // On a primary: why the group is not protected.
@@ -185,6 +189,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, gene
                                                 policy_file_version, synced_policy_batch, poll_id,
                                                 written_file_version, needs_restart, failed_move_id,
                                                 may_have_voted, is_abandoned, abandoned_incarnation,
-                                                is_hook_failing, hook_error, error)
+                                                is_hook_failing, hook_error, error, is_withdrawn,
+                                                required_disk_bytes, free_disk_bytes)
 
 }  // namespace ftnat::fleet

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "fleet/address_planner.h"
+#include "fleet/member_move.h"
 #include "group/epoch.h"
 
 namespace ftnat::fleet {
@@ -39,6 +40,8 @@ void infer_unreported_primary(const ShardPlacement& placement, ShardHealth& heal
 std::string get_shard_state(const FleetState& state, const ShardPlacement& placement,
                             const ShardHealth& health) {
   const MemberReport* primary = health.primary ? health.reports[*health.primary] : nullptr;
+  const auto is_withdrawn = [](const MemberReport* report) { return report && report->is_withdrawn; };
+  if (std::ranges::all_of(health.reports, is_withdrawn)) return "not_serving";
   if (health.is_serving)
     return primary && health.is_protected() && !primary->is_hook_failing ? "protected" : "degraded";
   // A quorum may exist among the members without a report, and those that still follow a primary.
@@ -54,15 +57,15 @@ std::string get_shard_state(const FleetState& state, const ShardPlacement& place
 
 std::string describe_move(const FleetState& state, const std::string& shard, const MemberMove& move) {
   if (move.phase == MovePhase::kNone) return "";
-  const MemberReport* report = move.has_started() ? nullptr : find_report(state, shard, move.new_member);
+  const std::string problem = move.has_started() ? "" : explain_unfit_target(state, shard);
   return fmt::format("{} from {} to {}{}",
                      move.phase == MovePhase::kCancelling ? "cancelling a move" : "moving a member",
-                     move.old_member.machine, move.new_member.machine,
-                     report && !report->error.empty() ? ": " + report->error : "");
+                     move.old_member.machine, move.new_member.machine, problem.empty() ? "" : ": " + problem);
 }
 
 std::string describe_member_problem(const FleetState& state, const std::string& machine,
-                                    const MemberReport* report, bool is_confirmed) {
+                                    const MemberReport* report, bool is_confirmed, bool is_silent) {
+  if (is_silent) return fmt::format("machine {} has stopped reporting", machine);
   if (!state.reports.contains(machine)) return fmt::format("machine {} is lost", machine);
   if (report && !report->error.empty()) return fmt::format("on {}: {}", machine, report->error);
   if (is_confirmed && report && !report->hook_error.empty())
@@ -79,7 +82,8 @@ std::string describe_member_problem(const FleetState& state, const std::string& 
 
 // address_reason is empty if the shard has all of its external addresses.
 ShardStatus make_shard_status(const FleetState& state, const std::string& name,
-                              const std::string& address_reason) {
+                              const std::string& address_reason,
+                              const std::set<std::string>& silent_machines) {
   if (!state.placement.shards.contains(name)) {
     return {
         .state = "unplaced",
@@ -101,7 +105,8 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
                                : report                ? report->role
                                                        : "unknown",
                        .is_caught_up = health.is_caught_up[index]});
-    problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index]));
+    problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index],
+                                               silent_machines.contains(member.machine)));
   }
   if (health.primary && health.reports[*health.primary])
     problems.push_back(health.reports[*health.primary]->reason);
@@ -130,13 +135,19 @@ std::string get_machine_state(const FleetState& state, const std::string& name, 
 
 }  // namespace
 
-FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller) {
+FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller,
+                              const std::set<std::string>& silent_machines) {
+  FleetState recent_state = state;
+  for (const std::string& machine : silent_machines) {
+    if (recent_state.reports.erase(machine) != 0) recent_state.drains.erase(machine);
+  }
   FleetStatus result{.name = fleet.local.name, .controller = controller, .is_protected = true};
   std::map<std::string, std::size_t> member_counts;
   std::map<std::string, std::size_t> primary_counts;
   std::map<std::string, std::string> address_reasons = explain_missing_addresses(fleet, state);
   for (const auto& [name, shard] : fleet.shards) {
-    ShardStatus& status = result.shards[name] = make_shard_status(state, name, address_reasons[name]);
+    ShardStatus& status = result.shards[name] =
+        make_shard_status(recent_state, name, address_reasons[name], silent_machines);
     status.vlan = shard.vlan;
     for (const PlacedMemberStatus& member : status.members) ++member_counts[member.machine];
     if (const MemberPlacement* extra =

@@ -41,7 +41,9 @@ struct FleetStatus {
   std::map<std::string, ShardStatus> shards;
 };
 
-FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller);
+// The reports of silent_machines are too old to describe a shard.
+FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller,
+                              const std::set<std::string>& silent_machines = {});
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacedMemberStatus, id, machine, slot, role, is_caught_up)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, state, epoch, primary, members, reason, vlan)

@@ -46,10 +46,17 @@ std::string format_members(const MachineReport& members) {
 
 }  // namespace
 
+MonotonicNs get_renewal_interval_ns(const LocalSettings& local) {
+  return std::min(convert_s_to_ns(local.machine_timeout_s) / 5,
+                  std::max(kSecondNs, convert_ms_to_ns(5 * local.poll_interval_ms)));
+}
+
 FleetStore::FleetStore(const Fleet& local_fleet)
     : path_(local_fleet.path),
       prefix_(fmt::format("/ftnat/{}/v1/", local_fleet.local.name)),
       lease_timeout_s_(local_fleet.local.machine_timeout_s),
+      silence_timeout_ns_(get_renewal_interval_ns(local_fleet.local) +
+                          std::max(kSecondNs, convert_ms_to_ns(2 * local_fleet.local.poll_interval_ms))),
       client_(local_fleet.local) {}
 
 bool FleetStore::refresh() {
@@ -89,6 +96,15 @@ FleetState FleetStore::read_state() {
     }
   }
   return state;
+}
+
+std::set<std::string> FleetStore::find_silent_machines() {
+  std::set<std::string> machines;
+  for (const auto& [machine, entry] : client_.get_entries(prefix_ + "live/machines/", false)) {
+    if (entry.lease != 0 && client_.get_min_lease_age_s(entry.lease) * kSecondNs >= silence_timeout_ns_)
+      machines.insert(machine);
+  }
+  return machines;
 }
 
 ControllerTerm FleetStore::read_controller() {

@@ -11,10 +11,14 @@
 //   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
 #pragma once
 
+#include "base/clock.h"
 #include "fleet/desired_state.h"
 #include "fleet/etcd_client.h"
 
 namespace ftnat::fleet {
+
+// Of an agent's lease.
+MonotonicNs get_renewal_interval_ns(const LocalSettings& local);
 
 struct ControllerTerm {
   std::string machine;  // Empty if there is no controller.
@@ -41,6 +45,8 @@ class FleetStore {
   [[nodiscard]] const Fleet& get_fleet() const;
   // The placement and the ledger of the last refresh(), with the current reports and drains.
   FleetState read_state();
+  // The machines that have a report, but have missed a renewal of its lease.
+  std::set<std::string> find_silent_machines();
   ControllerTerm read_controller();
 
   // These four return false, having changed nothing, if the desired state has changed since the last
@@ -73,6 +79,7 @@ class FleetStore {
   const std::filesystem::path path_;
   const std::string prefix_;
   const std::uint32_t lease_timeout_s_;
+  const MonotonicNs silence_timeout_ns_;
   EtcdClient client_;
   DesiredState desired_;
   std::map<std::string, EtcdRevision> revisions_;  // Of the keys under desired/ at the last refresh().

@@ -78,6 +78,7 @@ void supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
 void run_node(const config::Config& config, NodeIndex self, const NodeOptions& options) {
   config::check_node_may_run(config, self);
   block_stop_signals();
+  block_hangup_signal();
   install_service_logger(config.nodes[self].name);
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);

@@ -32,7 +32,9 @@ class CommitDispatcher final : public Task {
   void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
 
   // For a promotion; see EventRecorder.
-  void prepare_recovery(Epoch epoch) { recorder_.prepare_recovery(epoch); }
+  void prepare_epoch(Epoch epoch, bool is_recovery, Epoch branch_id) {
+    recorder_.prepare_epoch(epoch, is_recovery, branch_id);
+  }
 
   // For SnapshotInstaller, which holds ReplicaState's step mutex.
   // Calls invalidate_rows() and empties the log, so that it ends at `position`. Returns false, with no

@@ -13,7 +13,7 @@ void EventRecorder::record_batch(log::BatchView batch) {
   if (header.kind == log::BatchKind::kPolicy) last_policy_batch_ = header.position.batch;
   record_held_batches(header);
   if (audit_sink_ == nullptr && event_exporter_ == nullptr) return;
-  if (header.follows_recovery() && event_exporter_ != nullptr) report_recovered_allocations(header);
+  if (header.position.epoch == recovery_epoch_.get()) report_recovered_allocations(header);
   events_.clear();
   nat::extract_events(batch, events_);
   report_events(header, events_);
@@ -62,9 +62,10 @@ void EventRecorder::identify_group(bool is_from_disk) {
   }
 }
 
-void EventRecorder::prepare_recovery(Epoch epoch) {
+void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, Epoch branch_id) {
   const auto policy = rows_.share_policy();
   if (event_exporter_ == nullptr || !policy) return;
+  if (!is_recovery && !event_exporter_->lacks_recovered_allocations(branch_id)) return;
   std::vector<nat::NatEvent> events;
   for (const auto& [protocol, inside, external] : policy->get_settings().static_mappings)
     events.push_back({0, inside.address, external.address, external.port, external.port,
@@ -78,13 +79,14 @@ void EventRecorder::prepare_recovery(Epoch epoch) {
                       static_cast<std::uint16_t>(first_port + pool.get_block_size() - 1)});
   }
   const std::scoped_lock lock(recovery_mutex_);
-  recovery_epoch_ = epoch;
+  recovery_epoch_.set(epoch);
   recovered_allocations_ = std::move(events);
 }
 
 void EventRecorder::report_recovered_allocations(const log::BatchHeader& header) {
   const std::scoped_lock lock(recovery_mutex_);
-  if (header.position.epoch != recovery_epoch_) return;
+  if (header.position.epoch != recovery_epoch_.get()) return;
+  recovery_epoch_.set(0);
   for (nat::NatEvent& event : recovered_allocations_) event.wall_time_ms = header.wall_time_ms;
   event_exporter_->append_recovered_allocations(Epoch{header.get_branch_id()},
                                                 std::exchange(recovered_allocations_, {}));

@@ -27,8 +27,10 @@ class EventRecorder {
   void identify_group(bool is_from_disk);
   // Only the primary exports to the collectors.
   void set_primary(bool is_primary);
-  // This node is about to begin `epoch` as a recovery. Any thread may call it, while nothing writes the rows.
-  void prepare_recovery(Epoch epoch);
+  // This node is about to begin `epoch` after a batch of branch_id. It then exports every allocation if
+  // is_recovery, or if the list of that branch's recovery was lost with its winner. Any thread may call it,
+  // while nothing writes the rows.
+  void prepare_epoch(Epoch epoch, bool is_recovery, Epoch branch_id);
 
   // To save it with a snapshot, and to restore it before the first skip_to().
   [[nodiscard]] audit::AuditCursor& get_cursor() { return cursor_; }
@@ -58,7 +60,7 @@ class EventRecorder {
   WallTimeMs snapshot_time_ms_ = 0;
   std::atomic<BatchIndex> last_policy_batch_{0};
   std::mutex recovery_mutex_;
-  Epoch recovery_epoch_ GUARDED_BY(recovery_mutex_) = 0;
+  Relaxed<Epoch> recovery_epoch_;  // Its first batch reports the list. Changed under recovery_mutex_.
   std::vector<nat::NatEvent> recovered_allocations_ GUARDED_BY(recovery_mutex_);
 };
 

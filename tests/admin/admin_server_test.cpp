@@ -41,6 +41,11 @@ TEST_F(AdminServerTest, StreamsLinesOnLongPathWithRestrictedMode) {
   EXPECT_EQ(std::filesystem::status(path_).permissions(), std::filesystem::perms(0660));
 }
 
+TEST_F(AdminServerTest, ListensAgainAfterItsDirectoryIsRemoved) {
+  std::filesystem::rename(path_.parent_path(), directory_.get_path() / "failed-disk");
+  EXPECT_TRUE(wait_until([&] { return try_get_node_status(path_).has_value(); }));
+}
+
 TEST_F(AdminServerTest, RejectsInvalidRequests) {
   expect_error({{"command", "other"}}, "unknown command");
   expect_error({{"command", 1}}, "no string \"command\"");

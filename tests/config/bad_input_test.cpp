@@ -39,6 +39,19 @@ TEST(TomlLimits, RefusesDeepKeysAndValuesWhereverTheyStand) {
     EXPECT_THAT(get_error("x = " + repeat_text(opening, 50'000)), HasSubstr("nested over 32 deep"));
 }
 
+TEST(TomlLimits, AdmitThePrintedFormOfTheLargestRuleSet) {
+  const auto get_printed_bytes = [](std::size_t rule_count, std::size_t prefix_count) {
+    Config config = parse_config(kMinimalText, "f.toml");
+    config.nat.firewall_rules.assign(rule_count,
+                                     {.destinations = std::vector(prefix_count, Ipv4Prefix{{~0U}, 32})});
+    return format_config(config).size();
+  };
+  const std::size_t rule_bytes = get_printed_bytes(2, 1) - get_printed_bytes(1, 1);
+  const std::size_t prefix_bytes = get_printed_bytes(1, 2) - get_printed_bytes(1, 1);
+  EXPECT_LT(rule_bytes * nat::kMaxFirewallRuleCount + prefix_bytes * nat::kMaxFirewallElementCount,
+            kMaxFileBytes);
+}
+
 TEST(TomlLimits, RefusesTooManyValuesAndTables) {
   EXPECT_THAT(get_error("x = [" + repeat_text("1,", kMaxTomlValueCount) + "]"), HasSubstr("6000000 values"));
   EXPECT_THAT(get_error(repeat_text("[[a]]\n", kMaxTomlTableCount + 1)), HasSubstr("300000 tables"));
@@ -112,6 +125,9 @@ TEST(Config, RefusesWhatNoNodeCouldStartWith) {
       {{"datapath.xdp.inside.address=[]"}, "expected 1 to 3"},
       {{"nat.outside_mtu=9000"}, "nat.outside_mtu: expected at most 3818"},
       {{"datapath.xdp.inside.interface=''"}, "inside.interface: expected an interface name"},
+      {{"nat.external_prefixes=224.0.0.0/30"}, "expected unicast addresses"},
+      {{"nat.external_prefixes=127.0.0.0/30"}, "expected unicast addresses"},
+      {{"nat.external_prefixes=255.255.255.254/31"}, "found 255.255.255.255/32"},
       {{"nat.external_prefixes=10.0.0.0/16", "nat.port_block_size=4"}, "expected at most 16644 addresses"},
       {{"replication.log_buffer_mb=1", "datapath.worker_count=5"}, "expected 0, or at least 2 for 5 workers"},
       {{"replication.log_buffer_mb=1", "datapath.worker_count=4"}, "no error"},

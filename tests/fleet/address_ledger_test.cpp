@@ -85,6 +85,14 @@ class AddressPlannerTest : public testing::Test {
   LedgerEntryId last_id_ = 100;
 };
 
+TEST_F(AddressPlannerTest, AddsNoClaimThatWouldMakeEtcdRefuseThePlan) {
+  confirm_ledger({"m0", "m1", "m2"});
+  for (std::uint32_t index = 0; index < 55'000; ++index)
+    fleet_.shards["s0"].config.nat.external_prefixes.push_back({{0xC612'0000 + 2 * index}, 32});
+  EXPECT_EQ(plan_ledger().claims.size(), 1U);
+  EXPECT_NE(explain_missing_addresses(fleet_, state_)["s0"].find("the ledger has space"), std::string::npos);
+}
+
 TEST_F(AddressPlannerTest, GrantsWithAMajorityOfEachVoterSet) {
   state_.ledger.voter_sets[3] = {"m0", "m5", "m6"};
   confirm_ledger({"m0", "m1", "m5"});

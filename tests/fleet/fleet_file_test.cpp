@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "fleet/member_config.h"
+#include "fleet/size_limits.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -136,6 +137,72 @@ TEST(FleetFile, KeepsAStoredFileThatWouldBeRefusedAsANewOne) {
     EXPECT_THROW(parse_fleet(file, "fleet.toml", FileUse::kNew), InputError);
     EXPECT_NO_THROW(parse_fleet(file, "fleet.toml", FileUse::kInUse));
   }
+}
+
+void expect_refusal_as_new_file(const std::string& text, const std::string& message) {
+  EXPECT_THAT([&] { parse_fleet(text, "fleet.toml"); }, ThrowsMessage<InputError>(HasSubstr(message)));
+  EXPECT_NO_THROW(parse_fleet(text, "fleet.toml", FileUse::kInUse));
+}
+
+TEST(FleetFile, RejectsTwoShardsThatAnswerArpForOneAddress) {
+  const auto make_file = [](const char* inside, const char* outside) {
+    return fmt::format(
+        "gateway.port = 'xdp'\ndatapath.xdp.inside = {{interface = 'a', address = '10.0.0.1/24'}}\n"
+        "datapath.xdp.outside = {{interface = 'b', address = '198.18.9.1/16'}}\n{}datapath.xdp.group_id = 2\n"
+        "datapath.xdp.inside.address = '{}'\ndatapath.xdp.outside.address = '{}'\n",
+        kFile, inside, outside);
+  };
+  expect_refusal_as_new_file(make_file("10.0.0.1/24", "198.18.9.2/16"),
+                             "inside.address: 10.0.0.1/32 of shard");
+  expect_refusal_as_new_file(make_file("10.0.0.2/24", "198.18.9.1/16"), "outside.address: 198.18.9.1/32 of");
+  expect_refusal_as_new_file(make_file("10.0.0.2/24", "198.18.0.7/16"),
+                             "overlaps 198.18.0.0/24 of shard north");
+  EXPECT_NO_THROW(parse_fleet(make_file("10.0.0.2/24", "198.18.9.2/16"), "fleet.toml"));
+  EXPECT_NO_THROW(parse_fleet(make_file("10.0.0.1/24", "198.18.9.1/16") + "vlan = 7", "fleet.toml"));
+}
+
+TEST(FleetFile, RejectsAShardThatCouldNotRunInEverySlot) {
+  EXPECT_THAT([] { parse_edited_file("192.0.2.9:7471", "192.0.2.3:7001"); },
+              ThrowsMessage<InputError>(HasSubstr("is the address of slot 1 of machine m3")));
+  EXPECT_NO_THROW(parse_edited_file("192.0.2.9:7471", "192.0.2.3:7002"));
+  expect_refusal_as_new_file(
+      "machine = [{name = 'a', host = 'a', slot_count = 1}, {name = 'b', host = 'b', slot_count = 1},\n"
+      "  {name = 'c', host = 'c', slot = [{inside_interface = 'eth1'}]}]\n"
+      "[[shard]]\nname = 'north'\nnat = {inside_prefixes = ['100.64.0.0/16'], external_prefixes = "
+      "['198.18.0.1']}\n"
+      "datapath.port = 'xdp'\ndatapath.xdp.inside = {interface = 'eth0', address = '10.0.0.1/24'}\n"
+      "datapath.xdp.outside = {interface = 'eth1', address = '10.0.1.1/24'}\n",
+      "interfaces are both eth1");
+}
+
+// The machines of kFile, and a shard with separate addresses.
+std::string make_large_file(int inside_count, int external_count) {
+  std::string text = std::string(kFile.substr(0, kFile.find("[[shard]]"))) +
+                     "[[shard]]\nname = 'large'\ntunnel.gateway = 'g:1'\n";
+  for (const auto& [key, network, count] :
+       {std::tuple("inside", "100.70", inside_count), std::tuple("external", "198.19", external_count)}) {
+    text += fmt::format("nat.{}_prefixes = [", key);
+    for (int index = 0; index < count; ++index)
+      text += fmt::format("'{}.{}.{}',\n", network, index / 128, index % 128 * 2);
+    text += "]\n";
+  }
+  return text + "nat.port_block_size = 16128\n";
+}
+
+TEST(FleetFile, RejectsAFileWhoseStateExceedsOneRequestOfEtcd) {
+  expect_refusal_as_new_file(make_large_file(1, 32'000), "bytes in etcd");
+  const Fleet fleet = parse_fleet(make_large_file(1, 25'000), "fleet.toml");
+  const AddressSet pool(fleet.shards.at("large").config.nat.external_prefixes);
+  EXPECT_NO_THROW(
+      check_size_limits(fleet, {.claims = {{1, {.shard = "large", .held = pool, .usable = pool}}}}));
+  EXPECT_THROW(check_size_limits(fleet, {.claims = {{1, {.shard = "draining", .held = pool}}}}), InputError);
+}
+
+TEST(FleetFile, RejectsPrefixesThatExceedAnArgumentOfTheHook) {
+  const std::string hook = "[fleet]\nroute_hook = ['true']";
+  expect_refusal_as_new_file(make_large_file(8192, 1) + hook, "nat.inside_prefixes of shard large take");
+  expect_refusal_as_new_file(make_large_file(1, 8192) + hook, "nat.external_prefixes of shard large take");
+  EXPECT_NO_THROW(parse_fleet(make_large_file(4096, 4096) + hook, "fleet.toml"));
 }
 
 TEST(FleetKeys, DependOnTheShardAndTheFleetKey) {

@@ -114,6 +114,35 @@ TEST_F(FleetReportsTest, ATargetThatCannotWriteItsFilesGetsNoMemberAndIsAvoided)
   EXPECT_EQ(get_placement().move.new_member.machine, "m4");
 }
 
+TEST_F(FleetReportsTest, ATargetWithoutSpaceForTheStateGetsNoMemberAndIsAvoided) {
+  propose_move();
+  answer_poll({"m0", "m1", "m2", "m3"});
+  get_report("m2").required_disk_bytes = 1000;
+  get_report("m3").free_disk_bytes = 999;
+  ControllerTimers timers;
+  EXPECT_EQ(run_planner(timers.update(fleet_, state_, 100 * kSecondNs)), MovePhase::kProposed);
+  EXPECT_TRUE(get_status().reason.ends_with("999 bytes free, and the member needs 1000"));
+  EXPECT_TRUE(timers.update(fleet_, state_, 110 * kSecondNs).avoided_machines.contains("m3"));
+  get_report("m3").free_disk_bytes = 1000;
+  EXPECT_EQ(run_planner(), MovePhase::kCopying);
+}
+
+TEST_F(FleetReportsTest, TheReportsOfSilentMachinesProveNothing) {
+  const FleetStatus status = make_fleet_status(fleet_, state_, "", {"m0", "m1", "m2"});
+  EXPECT_EQ(status.shards.at("s0").state, "unknown");
+  EXPECT_EQ(status.machines.at("m0").state, "up");
+  EXPECT_EQ(make_fleet_status(fleet_, state_, "", {"m1"}).shards.at("s0").reason,
+            "machine m1 has stopped reporting");
+  EXPECT_TRUE(make_fleet_status(fleet_, state_, "", {"m3"}).is_protected);
+}
+
+TEST_F(FleetReportsTest, AShardOfWhichNoMemberForwardsIsNotServing) {
+  get_report("m1").is_withdrawn = get_report("m2").is_withdrawn = true;
+  EXPECT_EQ(get_status().state, "protected") << "cold replicas";
+  get_report("m0").is_withdrawn = true;
+  EXPECT_EQ(get_status().state, "not_serving");
+}
+
 TEST_F(FleetReportsTest, ACopyHasTheMemberTimeoutAndAnUnreachableTargetTheMachineTimeout) {
   start_move();
   ControllerTimers timers;

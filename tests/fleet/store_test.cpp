@@ -89,6 +89,15 @@ TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
   EXPECT_EQ(first.get_desired_state().placement.last_member_id, 2);
 }
 
+TEST_F(FleetStoreTest, FindsAMachineThatStopsRenewingLongBeforeItsLeaseExpires) {
+  fleet_.local.machine_timeout_s = 600;
+  FleetStore store(fleet_);
+  store.renew_lease();
+  store.write_report("m1", {});
+  EXPECT_TRUE(wait_until([&] { return store.find_silent_machines().contains("m1"); }));
+  EXPECT_TRUE(wait_until([&] { return store.renew_lease() && store.find_silent_machines().empty(); }));
+}
+
 TEST_F(FleetStoreTest, AWriteBackRevokesTheBackupsDeclarationsOfDeath) {
   FleetStore store(fleet_);
   store.refresh();

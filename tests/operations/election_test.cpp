@@ -46,6 +46,39 @@ TEST_F(OperationsElections, AForwardedReloadSurvivesACrashOfThePrimary) {
   nodes_[primary].reset();
 }
 
+TEST_F(OperationsElections, AForwardedTerminationSurvivesACrashOfThePrimary) {
+  start_group();
+  ASSERT_EQ(send_datagrams(make_requests(0, 30), Side::kInside).size(), 30U);
+  const NodeIndex primary = wait_until_protected();
+  const std::string node = "--node=" + config_.nodes[(primary + 1) % kGroupSize].name;
+  std::jthread termination([&] {
+    expect_success({"connections", node, "--end", "--all", "--limit", "10"}, "Connections ended: 10\n");
+  });
+  EXPECT_TRUE(wait_until([&] {
+    return run_command({"connections", node}).output.ends_with("Connections: 20\n");
+  }));
+  nodes_[primary].reset();
+  termination.join();
+  expect_success({"connections", node}, "Connections: 20\n");
+}
+
+TEST_F(OperationsElections, APrimaryThatReachesNoPeerDoesNotClaimTheRole) {
+  config_.replication.lease_ms = 400;
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize]->send_signal(SIGKILL);
+  EXPECT_TRUE(wait_until([&] {
+    const auto status = admin::try_get_node_status(config_.nodes[primary].admin_socket);
+    return status && status->role == group::Role::kWaiting && !status->primary;
+  }));
+}
+
+TEST_F(OperationsElections, AHangupSignalDoesNotEndANode) {
+  start_group();
+  nodes_[0]->send_signal(SIGHUP);
+  EXPECT_EQ(nodes_[0]->stop(60'000), 0);
+}
+
 class OperationsForwarding : public OperationsElections,
                              public testing::WithParamInterface<config::Standby> {};
 

@@ -139,7 +139,7 @@ class LocalFleet:
             process.kill()
             process.wait()
         for pattern in ("*.log", "fleet-data/agent-*.log", "fleet-data/*/*/node.log"):
-            for log_path in sorted(self.directory.glob(pattern)):
+            for log_path in filter(Path.is_file, sorted(self.directory.glob(pattern))):
                 print(f"== {log_path}", *log_path.read_text().splitlines()[-40:], sep="\n")
 
 

@@ -30,20 +30,14 @@ def get_epochs(status):
 def assert_refused(fleet, machine):
     """The gateway and the peers refuse the old member of s0 on `machine`, and it never leaves its role."""
     log_path = fleet.data_directory / machine / "s0/node.log"
-
-    def is_isolated():
-        # A resumed primary learns of its successor only if its socket has queued a heartbeat of that epoch.
-        status = fleet.get_node_status(machine, "s0")
-        return status.get("role") in ("waiting", "primary") and not (
-            status["is_serving"] or status["is_forwarding"]
-            or any(peer["is_reachable"] for peer in status["peers"]))
-    wait_until(is_isolated)
+    wait_until(lambda: fleet.get_node_status(machine, "s0").get("role") == "waiting")
     wait_until(lambda: "refuses this node" in log_path.read_text().split("committing")[-1])
     host = fleet.get_status()["machines"][machine]["host"]
     wait_until(lambda: any(re.search(f'refused a connection.*"{host}:[0-9]+" on the peer', path.read_text())
                            for path in fleet.data_directory.glob("*/s0/node.log")))
     time.sleep(0.7)  # Two leases, after which an admitted node would have joined.
-    assert is_isolated()
+    status = fleet.get_node_status(machine, "s0")
+    assert status["role"] == "waiting" and not any(peer["is_reachable"] for peer in status["peers"])
 
 
 def lose_and_return_machine(fleet):
@@ -154,6 +148,7 @@ def test_fleet_keeps_every_connection(fleet):
     # Every lost packet belongs to one of the two crashes: the drain and the switchovers lose none.
     assert sum(fault["lost_packets"] for fault in losses) == report["lost_packets"]
     for fault in losses:
+        assert fault["loss_ms"] < 1000
         start_ms = report["shards"][fault["target"]]["start_wall_time_ms"] + fault["at_s"] * 1000
         assert not drain_start_ms < start_ms < drain_end_ms - 250
 

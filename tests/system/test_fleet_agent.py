@@ -1,14 +1,18 @@
 """An agent whose disk, hook or etcd fails, or that stops."""
 
+import ctypes
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
 from bench_process import wait_until
 from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
                          has_exited, kill_process, read_arguments)
+
+PTRACE_SEIZE = 0x4206
 
 
 @pytest.fixture
@@ -35,13 +39,52 @@ def kill_machine(fleet, machine):
     wait_until(lambda: all(map(has_exited, node_pids)))
 
 
+def block_file(fleet, machine, name):
+    """Opening the file blocks from now on, as on a hanging disk."""
+    os.mkfifo(fleet.directory / "fifo")
+    (fleet.directory / "fifo").rename(fleet.data_directory / machine / name)
+
+
+def test_a_hanging_disk_blocks_neither_a_nodes_restart_nor_the_agents_stop(fleet):
+    machine = get_machines(fleet.get_status(), "s0")[0]
+    block_file(fleet, machine, "s0/node.log")
+    node_pid, = fleet.find_node_pids([machine], ["s0"])
+    kill_process(node_pid)
+    wait_until(lambda: fleet.find_node_pids([machine], ["s0"]))
+    block_file(fleet, machine, ".shards.json.tmp")
+    time.sleep(1.5)  # The agent writes that file every second.
+    agent_pid = fleet.read_pid(f"agent-{machine}")
+    os.kill(agent_pid, signal.SIGTERM)
+    wait_until(lambda: has_exited(agent_pid))
+
+
+def test_a_node_that_cannot_be_reaped_blocks_no_drain(fleet):
+    machine = get_machines(fleet.get_status(), "s0")[0]
+    node_pid, = fleet.find_node_pids([machine], ["s0"])
+    # The agent cannot reap a process before its tracer has, nor one that waits for a frozen disk.
+    assert ctypes.CDLL(None).ptrace(PTRACE_SEIZE, node_pid, None, None) == 0
+    try:
+        fleet.run_command("drain", machine, "--wait", "60")
+    finally:
+        os.kill(node_pid, signal.SIGKILL)
+        os.waitpid(node_pid, 0)
+
+
+def test_a_former_primary_keeps_its_routes_for_a_second(fleet):
+    machine, _ = find_primary(fleet, "s0")
+    agent_pid = fleet.read_pid(f"agent-{machine}")
+    wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "announce")
+    call_count = len(list_hook_calls(fleet, agent_pid))
+    start_s = time.monotonic()
+    fleet.run_ftnat("switchover", "--socket", fleet.data_directory / machine / "s0/admin.sock")
+    wait_until(lambda: any(call[0] == "withdraw" for call in list_hook_calls(fleet, agent_pid)[call_count:]))
+    assert time.monotonic() - start_s > 0.5
+
+
 def test_a_primary_keeps_its_routes_and_follows_the_file_without_a_working_disk(fleet):
     machine = fleet.get_status()["shards"]["s0"]["primary"]
-    (fleet.data_directory / machine / "s0/admin.sock").unlink()
-    # Opening these blocks, as on a hanging disk.
-    for name in (".desired.json.tmp", "s0/ftnat.toml.tmp"):
-        os.mkfifo(fleet.directory / "fifo")
-        (fleet.directory / "fifo").rename(fleet.data_directory / machine / name)
+    for name in ("s0/admin.sock", ".desired.json.tmp", "s0/ftnat.toml.tmp"):
+        block_file(fleet, machine, name)
     edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
     fleet.run_command("apply")
     assert list_hook_calls(fleet, fleet.read_pid(f"agent-{machine}"))[-1][0] == "announce"

@@ -1,7 +1,9 @@
 """What happens to a fleet's machines in operation: moves, full disks, upgrades and restarts."""
 
+import http.server
 import json
 import shutil
+import threading
 import time
 
 from bench_process import FTNAT, wait_until
@@ -179,3 +181,15 @@ def test_a_disabled_json_gateway_is_named():
     with create_fleet() as fleet:
         fleet.start_etcd("--enable-grpc-gateway=false")
         assert "enable-grpc-gateway: true" in run_failing_command(fleet, "status")
+
+
+def test_a_refused_common_name_is_named():
+    class RefusingGateway(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(400, explain="CommonName of client sending a request against gateway")
+
+    with create_fleet() as fleet:
+        with http.server.HTTPServer((f"{fleet.network}.100", 23790), RefusingGateway) as server:
+            threading.Thread(target=server.handle_request, daemon=True).start()
+            assert "etcd_certificate_file without one" in run_failing_command(fleet, "status")
