@@ -17,14 +17,6 @@ The scripts are in `tests/known_bugs`. The README lists all known issues.
 
 ## Area: core
 
-### A lowered timeout does not apply at the next refresh (rank 2)
-- Script: `lowered_timeout_is_not_applied`. Promises: O11 ("a timeout applies at the next refresh"), N5. No fault. It was a lead of section 4.
-- Trigger: a reload lowers `udp` and `tcp_established` to 2 s. Existing connections send for 3 s more, and are then idle for 6 s.
-- Observed: inbound packets still pass, and `connections` shows 328 s and 8,360 s to go. So lowering a timeout frees nothing of a full table or pool,
-  and leaves the filter open, until the old deadline. Control (opened after the reload): both expired.
-- Cause: `Connection::refresh_timer` and `is_unchanged_by` test only for a deadline that is too near.
-- Fix to try: a packet that can refresh is not steady (or sends a hint) if the deadline is over 1.125 timeouts away, and restarts the timer.
-
 ## Area: operator
 
 ### Rank 2: reloads of new peer addresses exit with 0 and stop all traffic (O8, O10, O21; no fault; a lead of section 1) - `reload_of_addresses_stops_service`

@@ -2,6 +2,7 @@
 
 #include "admin/admin_queries.h"
 #include "admin/connection_listing.h"
+#include "admin/row_removal.h"
 #include "audit/wall_time.h"
 #include "base/errors.h"
 #include "base/files.h"
@@ -29,6 +30,7 @@ bool apply_settings(NodeControl& node, const nat::NatSettings& settings,
       primary::wait_for_change(node.get_operator_task().confirm_change(policy->get_batch()));
       return true;
     }
+    wait_for_static_endpoints(node, policy->get_settings(), settings);
   } catch (const NotPrimaryError&) {
     return false;
   }

@@ -1,6 +1,7 @@
 // The admin requests that read the running configuration.
 #include "admin/admin_commands.h"
 #include "config/settings_changes.h"
+#include "nat/policy/policy_change.h"
 
 namespace ftnat::admin {
 namespace {
@@ -40,7 +41,9 @@ nlohmann::json AdminCommands::show_config(const AdminLineSink& write_line) {
 nlohmann::json AdminCommands::compare_settings(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
-  const auto changes = config::find_setting_changes(read_committed_policy(node_)->get_settings(), next.nat);
+  const auto policy = read_committed_policy(node_);
+  nat::Policy::check_address_count(next.layout, nat::count_unretired_addresses(policy.get(), next.nat));
+  const auto changes = config::find_setting_changes(policy->get_settings(), next.nat);
   nlohmann::json listed_changes = nlohmann::json::array();
   for (const auto& [key, before, after] :
        std::span(changes).first(std::min(changes.size(), kMaxListedChangeCount)))

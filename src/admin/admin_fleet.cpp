@@ -2,6 +2,7 @@
 #include "admin/admin_commands.h"
 #include "base/address_set.h"
 #include "base/errors.h"
+#include "config/own_addresses.h"
 
 namespace ftnat::admin {
 
@@ -12,6 +13,9 @@ void AdminCommands::set_peer_addresses(const std::vector<config::NodeConfig>& no
     const std::scoped_lock lock(nodes_mutex_);
     nodes_[index] = nodes.at(index);
   }
+  const config::Config& running = node_.get_config();
+  const std::scoped_lock lock(nodes_mutex_);
+  node_.set_own_addresses(config::collect_own_addresses(running, nodes_));
 }
 
 nlohmann::json AdminCommands::reload_peers(const nlohmann::json& request) {

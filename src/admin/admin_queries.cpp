@@ -24,7 +24,7 @@ double get_seconds_until(GroupTimeMs time_ms, GroupTimeMs now) {
 
 nlohmann::json describe_block(const nat::PortPool& pool, const nat::Policy& policy, std::uint32_t block,
                               const nat::BlockRow& row, GroupTimeMs now) {
-  const std::uint16_t used_port_count = pool.blocks.get_derived(block).port_count.get();
+  const std::uint16_t used_port_count = pool.count_bound_ports(block);
   nlohmann::json description = {
       {"external_address", to_string(policy.get_address(pool.get_address_index(block)))},
       {"first_port", pool.get_first_port(block)},
@@ -104,12 +104,14 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
     const nat::CounterRow counter = state.counters.load(nat::get_traffic_counter(*index, side));
     result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
   }
-  // Only blocks with a free port are linked to their subscriber, so this scans the pool.
+  // The subscriber's BlockTree needs its lock, so this scans the pool. A later policy may reuse a retired
+  // index.
   const nat::PortPool& pool = state.pool;
   const std::uint32_t block_count = policy.get_address_count() * pool.get_blocks_per_address();
   for (std::uint32_t block = 0; block < block_count && usage.block_count.get() != 0; ++block) {
     const nat::BlockRow row = pool.blocks.load(block).row;
-    if (row.owner == *index + 1)
+    if (row.owner == *index + 1 &&
+        policy.get_address_state(pool.get_address_index(block)) != nat::AddressState::kRetired)
       result.value[pool.is_spare(block) ? "spare_blocks" : "blocks"].push_back(
           describe_block(pool, policy, block, row, now));
   }

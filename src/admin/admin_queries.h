@@ -38,6 +38,9 @@ struct QueryResult {
   BatchIndex batch = 0;
 };
 
+// The slots that one read of the state scans.
+constexpr std::uint32_t kScanSlotCount = 16384;
+
 // The live connections that match, in slot_count slots from first_slot.
 QueryResult<std::vector<nat::Connection>> find_connections(const nat::NatState& state,
                                                            const ConnectionFilter& filter, GroupTimeMs now,

@@ -2,15 +2,22 @@
 
 #include "admin/admin_queries.h"
 #include "admin/pending_terminations.h"
+#include "admin/row_removal.h"
 #include "base/logging.h"
 
 namespace ftnat::admin {
 namespace {
 
-// The slots that one read of the state scans.
-constexpr std::uint32_t kScanSlotCount = 16384;
+// A busy mapping opens connections between a scan and its termination, and they would keep a removed address
+// from draining. It opens none for seconds after that, so the next scan normally finds the last of them.
+constexpr int kMaxScanCount = 8;
 // A termination takes a read lease to become visible, so it collects this many connections first.
 constexpr std::size_t kConnectionsPerTermination = 500'000;
+
+bool is_on_draining_address(const nat::Policy& policy, const nat::Connection& connection) {
+  const auto index = policy.find_address_index(connection.get_local_endpoint(Side::kOutside).address);
+  return index && policy.get_address_state(*index) == nat::AddressState::kDraining;
+}
 
 void write_connections(const std::vector<nat::Connection>& connections, GroupTimeMs now_ms,
                        const AdminLineSink& write_line) {
@@ -76,18 +83,26 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   std::vector<nat::Connection> connections;
   std::shared_future<void> confirmation;
   bool is_durable = true;
+  std::vector<packet::FlowKey> draining_keys;
+  bool needs_another_scan = false;
+  int scan_count = 1;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit;) {
     QueryResult<std::vector<nat::Connection>> found;
     GroupTimeMs now_ms = 0;
+    std::shared_ptr<const nat::Policy> policy;
     const auto version =
         node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
           now_ms = node.get_group_time();
           found = find_connections(state, filter, now_ms, slot, kScanSlotCount);
           end_slot = state.get_connection_end_slot();
+          policy = state.share_policy();
           return found.batch;
         });
     if (std::exchange(first_version, version).value_or(version) != version)
       throw std::runtime_error("the node fetched a snapshot during the listing, which is incomplete");
+    std::erase_if(found.value, [&](const nat::Connection& connection) {
+      return scan_count > 1 && !is_on_draining_address(*policy, connection);
+    });
     found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
     count += found.value.size();
     slot += kScanSlotCount;
@@ -99,12 +114,20 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
     if (should_end)
       confirmation = node.get_operator_task().confirm_change(node.get_member_status().committed_batch);
     if (should_end && !connections.empty()) is_durable = end_connections(node, connections, write_line);
+    for (const nat::Connection& connection : connections) {
+      if (!should_end || !is_on_draining_address(*policy, connection)) continue;
+      draining_keys.push_back(connection.get_key(Side::kInside));
+      needs_another_scan = true;
+    }
     write_connections(std::exchange(connections, {}), now_ms, write_line);
+    if (slot >= end_slot && std::exchange(needs_another_scan, false) && scan_count++ < kMaxScanCount)
+      slot = 0;
   }
   if (should_end) {
     log_info("the operator ended {} connections", count);
     if (!is_durable) throw primary::NotDurableError();
     if (confirmation.valid()) primary::wait_for_change(confirmation);
+    wait_for_row_removal(node, std::move(draining_keys));
   }
   return {{"count", count}};
 }

@@ -48,6 +48,8 @@ class NodeControl {
   virtual void run_on_link_task(const std::function<void(group::Member&)>& function) = 0;
   // Only for get_refusal(), set_peer_address() and open_bulk_channel().
   [[nodiscard]] virtual group::PeerNetwork& get_network() const = 0;
+  // Replaces NatLayout::own_addresses.
+  virtual void set_own_addresses(std::vector<Ipv4Address> addresses) = 0;
   // `handler` gets the bulk channels that start with kAdminChannelTag. If it is empty, they are closed.
   virtual void set_admin_channel_handler(transfer::BulkServer::Handler handler) = 0;
 

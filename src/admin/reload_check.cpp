@@ -7,6 +7,7 @@
 #include "config/host_check.h"
 #include "config/log_size.h"
 #include "config/nat_config.h"
+#include "nat/policy/policy_change.h"
 
 namespace ftnat::admin {
 namespace {
@@ -70,7 +71,7 @@ nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, co
   return {{"command", "check_settings"},
           {"file_checksum", compute_file_checksum(text)},
           {"settings_digest", config::compute_settings_digest(next.nat)},
-          {"address_count", nat::AddressNumbering(next.nat.external_prefixes).get_count()},
+          {"address_count", nat::count_unretired_addresses(policy.get(), next.nat)},
           {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
           {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
 }

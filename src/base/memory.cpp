@@ -45,20 +45,29 @@ MemoryRegion::MemoryRegion(std::size_t size_bytes) : size_bytes_(std::max<std::s
 
 MemoryRegion::~MemoryRegion() { munmap(data_, size_bytes_); }
 
-void MemoryRegion::prefault(std::size_t size_bytes) const {
+void MemoryRegion::prefault(std::size_t size_bytes, std::size_t offset) const {
   if (size_bytes >= kHugePageBytes) madvise(data_, round_up_to_huge_page(size_bytes), MADV_HUGEPAGE);
+  const std::size_t start = offset / kPageBytes * kPageBytes;
   // Not MADV_POPULATE_WRITE: it holds the process's mmap lock throughout, and so stalls any worker or link
   // thread that allocates. The locked write keeps what other threads write to the page meanwhile.
-  process_slices(std::min(size_bytes, size_bytes_), [this](std::size_t offset, std::size_t length) {
-    for (std::size_t position = offset; position < offset + length; position += kPageBytes) {
-      asm volatile("lock orb $0, %0" : "+m"(data_[position]));
-    }
-  });
+  process_slices(std::min(size_bytes, size_bytes_) - start,
+                 [&](std::size_t slice_offset, std::size_t length) {
+                   for (std::size_t position = start + slice_offset; position < start + slice_offset + length;
+                        position += kPageBytes) {
+                     asm volatile("lock orb $0, %0" : "+m"(data_[position]));
+                   }
+                 });
 }
 
 void MemoryRegion::clear(std::size_t size_bytes) const {
-  process_slices(size_bytes,
-                 [this](std::size_t offset, std::size_t length) { std::memset(data_ + offset, 0, length); });
+  process_slices(size_bytes, [this](std::size_t offset, std::size_t length) {
+    static constexpr std::array<std::uint8_t, kPageBytes> kZeroPage{};
+    for (std::size_t position = offset; position < offset + length; position += kPageBytes) {
+      const std::size_t count = std::min(kPageBytes, offset + length - position);
+      if (std::memcmp(data_ + position, kZeroPage.data(), count) != 0)
+        std::memset(data_ + position, 0, count);
+    }
+  });
 }
 
 }  // namespace ftnat

@@ -17,10 +17,10 @@ class MemoryRegion {
 
   [[nodiscard]] std::uint8_t* data() const { return data_; }
   [[nodiscard]] std::size_t size() const { return size_bytes_; }
-  // Commits the first size_bytes, on huge pages if the kernel has them, without changing their contents.
+  // Commits [offset, size_bytes), on huge pages if the kernel has them, without changing their contents.
   // Uses several threads on a large range.
-  void prefault(std::size_t size_bytes) const;
-  // Zeroes the first size_bytes. Uses several threads on a large range.
+  void prefault(std::size_t size_bytes, std::size_t offset = 0) const;
+  // Zeroes the first size_bytes, and commits no page. Uses several threads on a large range.
   void clear(std::size_t size_bytes) const;
 
  private:
@@ -37,7 +37,9 @@ class LargeArray {
   Element& operator[](std::size_t index) const { return data()[index]; }
   [[nodiscard]] Element* data() const { return reinterpret_cast<Element*>(region_.data()); }
   [[nodiscard]] std::size_t size() const { return count_; }
-  void prefault(std::size_t count) const { region_.prefault(count * sizeof(Element)); }
+  void prefault(std::size_t end, std::size_t begin = 0) const {
+    region_.prefault(end * sizeof(Element), begin * sizeof(Element));
+  }
   void prefault() const { prefault(count_); }
   void clear(std::size_t count) const { region_.clear(count * sizeof(Element)); }
   void clear() const { clear(count_); }

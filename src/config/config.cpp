@@ -41,7 +41,7 @@ void bind_config(TomlTable& root, Config& config) {
   bind_group_keys(root, config);
   root.bind_table("nat").require_keys({"inside_prefixes", "external_prefixes"});
   bind_nodes(root, config);
-  config.layout.own_addresses = collect_own_addresses(config);
+  config.layout.own_addresses = collect_own_addresses(config, config.nodes);
 }
 
 // The default files of "dir/ftnat.toml" are dir/ftnat.key, dir/ftnat.ring and dir/ftnat-data/NODE.

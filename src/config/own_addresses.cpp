@@ -5,7 +5,7 @@
 
 namespace ftnat::config {
 
-std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
+std::vector<Ipv4Address> collect_own_addresses(const Config& config, std::span<const NodeConfig> nodes) {
   std::set<Ipv4Address> addresses;
   const auto add_host = [&](std::string_view host_port) {
     if (const auto address = parse_address(host_port.substr(0, host_port.find(':'))))
@@ -14,7 +14,7 @@ std::vector<Ipv4Address> collect_own_addresses(const Config& config) {
   for (const port::SegmentSettings& segment : config.datapath.xdp.segments)
     addresses.insert(segment.addresses.begin(), segment.addresses.end());
   if (config.datapath.port == PortKind::kTunnel) std::ranges::for_each(config.tunnel.gateways, add_host);
-  for (const NodeConfig& node : config.nodes) {
+  for (const NodeConfig& node : nodes) {
     add_host(node.host);
     add_host(node.metrics_address);
   }

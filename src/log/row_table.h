@@ -86,7 +86,9 @@ class RowTable {
   [[nodiscard]] static constexpr std::size_t get_slot_bytes() { return sizeof(Slot); }
 
   [[nodiscard]] const void* locate(std::uint32_t index) const { return &slots_[index]; }
-  void prefault(std::size_t slot_count) const { slots_.prefault(slot_count); }
+  void prefault(std::size_t end_slot, std::size_t first_slot = 0) const {
+    slots_.prefault(end_slot, first_slot);
+  }
   void clear(std::size_t slot_count) const { slots_.clear(slot_count); }
 
  private:

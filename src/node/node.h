@@ -38,6 +38,9 @@ class Node final : public admin::NodeControl {
   [[nodiscard]] BatchIndex get_synced_batch() override;
   void run_on_link_task(const std::function<void(group::Member&)>& function) override;
   [[nodiscard]] group::PeerNetwork& get_network() const override { return *network_; }
+  void set_own_addresses(std::vector<Ipv4Address> addresses) override {
+    components_.state.own_addresses.set_addresses(std::move(addresses));
+  }
   void set_admin_channel_handler(transfer::BulkServer::Handler handler) override;
   void read_state(
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const override;

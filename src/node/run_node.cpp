@@ -20,12 +20,12 @@ constexpr std::uint32_t kSupervisionIntervalMs = 100;
 
 // Commits the memory of the addresses that a replayed reload has added. That can take seconds, so replay,
 // for which a takeover waits, does not.
-void prefault_added_addresses(const Node& node, std::uint32_t& prefaulted_count) {
+void prefault_added_addresses(const Node& node, std::weak_ptr<const nat::Policy>& last_policy) {
   const nat::NatState& state = node.get_state();
   const auto policy = state.share_policy();
-  if (!policy || policy->get_address_count() <= prefaulted_count) return;
+  if (!policy || policy == last_policy.lock()) return;
   state.pool.prefault(*policy);
-  prefaulted_count = policy->get_address_count();
+  last_policy = policy;
 }
 
 // With the addresses that a reload has removed and that still have mappings.
@@ -55,7 +55,7 @@ void refresh_traffic_port(Node& node, std::weak_ptr<const nat::Policy>& last_pol
 void supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
   std::string last_description;
   std::weak_ptr<const nat::Policy> last_policy;
-  std::uint32_t prefaulted_count = 0;
+  std::weak_ptr<const nat::Policy> prefaulted_policy;
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
     const group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
@@ -68,7 +68,7 @@ void supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
       log_warning("the link thread was delayed for {} ms; give it a CPU of its own", delay_ms);
     }
     refresh_traffic_port(node, last_policy);
-    prefault_added_addresses(node, prefaulted_count);
+    prefault_added_addresses(node, prefaulted_policy);
     open_admin_socket();
   }
 }

@@ -36,6 +36,7 @@ namespace ftnat::packet {
   REASON(kConnectionQuota, "connection_quota")                       \
   REASON(kConnectionRate, "connection_rate")                         \
   REASON(kAddressExhausted, "address_exhausted")                     \
+  REASON(kAddressDraining, "address_draining")                       \
   REASON(kPoolExhausted, "pool_exhausted")                           \
   REASON(kTableFull, "table_full")                                   \
   REASON(kOverload, "overload")                                      \

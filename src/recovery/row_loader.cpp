@@ -24,7 +24,8 @@ bool has_valid_blocks(const nat::PortPool& pool, const nat::RowChanges& changes,
     if (old_number == own_number && change.row.owner == own_number) return true;
     if (change.block != pool_block) return false;
     if (old_number == 0) return change.row.owner == own_number && !usage.is_reserved;
-    return old_number == own_number && log::is_unused_row(change.row) && usage.port_count.get() == 0 &&
+    return old_number == own_number && log::is_unused_row(change.row) &&
+           pool.count_bound_ports(change.block) == 0 &&
            changes.connection_change == nat::ConnectionChange::kNone;
   };
   return std::ranges::all_of(blocks, is_valid) &&

@@ -126,7 +126,7 @@ TEST_F(SnapshotDiffHistoryTest, ACorruptSnapshotChangesNothing) {
 TEST_F(SnapshotDiffHistoryTest, RejectsABlockThatIsReleasedUnderAConnection) {
   nat::NatState& primary = history_.nat.get_state();
   std::uint32_t block = 0;
-  while (primary.pool.blocks.get_derived(block).port_count.get() == 0) ++block;
+  while (primary.pool.count_bound_ports(block) == 0) ++block;
   primary.pool.blocks.restore(block, {}, 1);
   EXPECT_FALSE(apply_snapshot(replica_, history_.take_snapshot(0)));
 }

@@ -70,15 +70,10 @@ def assert_pool_sizes_stay(fleet, expected_sizes):
 
 
 def finish_draining(fleet):
-    # New connections would keep the subscribers' port blocks in use.
-    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nfirewall.rule = [{action = "deny"}]\n')
-    fleet.run_command("apply", "--wait", "0")
-
-    def end_connections():
-        run_group_command(fleet, "s0", "connections", "--external", MOVED_PREFIX, "--end")
-        pool = get_pool(fleet, "s0")
-        return pool["addresses"] == 3 and pool["draining_addresses"] == 0
-    wait_until(end_connections)
+    """The traffic goes on, and one command must be enough."""
+    wait_until(lambda: get_pool(fleet, "s0")["addresses"] == 3)
+    run_group_command(fleet, "s0", "connections", "--external", MOVED_PREFIX, "--end")
+    wait_until(lambda: get_pool(fleet, "s0")["draining_addresses"] == 0)
 
 
 def finish_move(fleet):

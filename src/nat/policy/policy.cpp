@@ -10,7 +10,7 @@
 namespace ftnat::nat {
 namespace {
 
-constexpr std::uint32_t kMaxBlockCount = 1U << 28;
+constexpr std::uint32_t kMaxBlockCount = 1U << kBlockIndexBitCount;
 
 std::uint64_t pack_static_key(Side side, packet::Protocol protocol, Endpoint endpoint) {
   return std::uint64_t{endpoint.address.value} << 32 | std::uint64_t{endpoint.port} << 16 |
@@ -33,6 +33,14 @@ std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
   return std::min(kMaxExternalAddressCount, kMaxBlockCount / (kDynamicPortCount / layout.port_block_size));
 }
 
+void Policy::check_address_count(const NatLayout& layout, std::size_t address_count) {
+  if (address_count <= get_max_address_count(layout)) return;
+  throw InputError(
+      fmt::format("nat.external_prefixes: with port_block_size = {}, the pool can have at most {} "
+                  "addresses, including those that are draining",
+                  layout.port_block_size, get_max_address_count(layout)));
+}
+
 Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
     : data_(std::move(data)),
       timeouts_(build_timeout_table(data_.settings.timeouts)),
@@ -43,12 +51,7 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
                     ? previous->firewall_
                     : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
   for (const PoolRange& range : data_.address_ranges) {
-    if (address_states_.size() + range.count > get_max_address_count(layout)) {
-      throw InputError(
-          fmt::format("nat.external_prefixes: with port_block_size = {}, the pool can have at most {} "
-                      "addresses, including those that a reload removed",
-                      layout.port_block_size, get_max_address_count(layout)));
-    }
+    check_address_count(layout, address_states_.size() + range.count);
     addresses_.add_range(range.first, range.count);
     address_states_.resize(address_states_.size() + range.count, range.state);
   }

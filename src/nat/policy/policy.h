@@ -16,9 +16,12 @@
 
 namespace ftnat::nat {
 
+constexpr std::uint32_t kBlockIndexBitCount = 28;
+
 using HashKey = std::array<std::uint8_t, 16>;
 
-// An address keeps its index for ever. One that a reload removed drains until it has no port block.
+// An address that a reload removed drains until it has no port block. Then it is retired, and an added
+// address can take its index.
 enum class AddressState : std::uint8_t { kActive, kDraining, kRetired };
 
 struct PoolRange {
@@ -93,6 +96,8 @@ class Policy {
   // It shares the compiled rules of `previous` if they are equal.
   Policy(const NatLayout& layout, PolicyData data, const Policy* previous = nullptr);
   static std::uint32_t get_max_address_count(const NatLayout& layout);
+  // Throws InputError if address_count exceeds that.
+  static void check_address_count(const NatLayout& layout, std::size_t address_count);
 
   // A copy with another history, and without a batch.
   [[nodiscard]] std::shared_ptr<Policy> replace_history(const NatLayout& layout,

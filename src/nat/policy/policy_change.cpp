@@ -22,22 +22,41 @@ bool is_drained(const NatState& state, const Policy& policy, std::uint32_t addre
 std::vector<PoolRange> number_addresses(const NatState& state, const Policy* previous,
                                         const NatSettings& settings) {
   const AddressNumbering configured(settings.external_prefixes);
+  std::vector<Ipv4Address> added;
+  for (std::uint32_t index = 0; index < configured.get_count(); ++index) {
+    const Ipv4Address address = configured.get_address(index);
+    if (previous == nullptr || !previous->find_address_index(address)) added.push_back(address);
+  }
+  auto next_added = added.begin();
   std::vector<PoolRange> ranges;
   for (std::uint32_t index = 0; previous != nullptr && index < previous->get_address_count(); ++index) {
     const Ipv4Address address = previous->get_address(index);
-    const auto removed_state =
-        is_drained(state, *previous, index) ? AddressState::kRetired : AddressState::kDraining;
-    append_address(ranges, address, configured.find_index(address) ? AddressState::kActive : removed_state);
-  }
-  for (std::uint32_t index = 0; index < configured.get_count(); ++index) {
-    const Ipv4Address address = configured.get_address(index);
-    if (previous == nullptr || !previous->find_address_index(address))
+    if (configured.find_index(address)) {
       append_address(ranges, address, AddressState::kActive);
+    } else if (previous->get_address_state(index) == AddressState::kRetired && next_added != added.end()) {
+      append_address(ranges, *next_added++, AddressState::kActive);
+    } else {
+      append_address(ranges, address,
+                     is_drained(state, *previous, index) ? AddressState::kRetired : AddressState::kDraining);
+    }
   }
+  for (; next_added != added.end(); ++next_added) append_address(ranges, *next_added, AddressState::kActive);
   return ranges;
 }
 
-// The mappings of `settings` that `other` lacks.
+}  // namespace
+
+std::size_t count_unretired_addresses(const Policy* previous, const NatSettings& settings) {
+  const AddressNumbering configured(settings.external_prefixes);
+  std::size_t count = configured.get_count();
+  for (std::uint32_t index = 0; previous != nullptr && index < previous->get_address_count(); ++index) {
+    if (previous->get_address_state(index) != AddressState::kRetired &&
+        !configured.find_index(previous->get_address(index)))
+      ++count;
+  }
+  return count;
+}
+
 std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other) {
   const auto get_fields = [](const StaticMapping& mapping) {
     return std::tuple(mapping.protocol, mapping.inside, mapping.external);
@@ -50,8 +69,6 @@ std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const 
   });
   return difference;
 }
-
-}  // namespace
 
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery,

@@ -16,6 +16,12 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
                                       const Policy* compiled_rules = nullptr,
                                       std::optional<SettingsVersion> version = {});
 
+// The active and the draining addresses after a reload to `settings`. `previous` may be null.
+std::size_t count_unretired_addresses(const Policy* previous, const NatSettings& settings);
+
+// The static mappings of `settings` that `other` lacks.
+std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other);
+
 // The policy that starts a recovery quarantine at `now`.
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now);
 

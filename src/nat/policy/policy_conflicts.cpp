@@ -9,7 +9,9 @@ namespace ftnat::nat {
 void check_policy_conflicts(const NatState& state, const Policy& policy) {
   const auto previous = state.share_policy();
   for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
-    if (index >= policy.get_address_count() || policy.get_address(index) != previous->get_address(index)) {
+    if (index >= policy.get_address_count() ||
+        (policy.get_address(index) != previous->get_address(index) &&
+         previous->get_address_state(index) != AddressState::kRetired)) {
       throw InputError("the policy renumbers the external addresses");
     }
   }

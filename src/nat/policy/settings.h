@@ -75,7 +75,7 @@ struct NatLayout {
   std::uint32_t port_block_size = 64;       // 1 to kDynamicPortCount.
   std::uint32_t max_connections = 1'000'000;
   Filtering filtering = Filtering::kAddressAndPortDependent;
-  // Of the group, its nodes and its gateway; sorted. Replay does not read them, so a restart may change them.
+  // Sorted. The initial value of NatState::own_addresses, so a restart may change them.
   std::vector<Ipv4Address> own_addresses;
   bool operator==(const NatLayout&) const = default;
 };

@@ -85,21 +85,31 @@ void PortPool::vacate_generation(const Policy& policy) {
 void PortPool::reserve_static_blocks(const Policy& policy, bool is_reserved) {
   for (const StaticMapping& mapping : policy.get_settings().static_mappings) {
     const std::uint32_t block = find_block(policy, mapping.external);
-    if (block == kNoIndex || std::exchange(blocks.get_derived(block).is_reserved, is_reserved) == is_reserved)
-      continue;
+    if (block == kNoIndex || blocks.get_derived(block).is_reserved == is_reserved) continue;
+    blocks.get_derived(block).is_reserved = is_reserved;
     addresses.get_derived(get_address_index(block)).static_block_count += is_reserved ? 1 : -1;
     flip_used_bit(block);
   }
 }
 
 void PortPool::prefault(const Policy& policy) const {
-  const std::size_t block_count = std::size_t{policy.get_address_count()} * blocks_per_address_;
-  addresses.prefault(policy.get_address_count());
-  blocks.prefault(block_count);
-  if (policy.get_recovery().end_tick != kNoTick) quarantined_ports.prefault(block_count * groups_per_block_);
-  quarantines.prefault(block_count);
-  large_bitmaps_.prefault(count_large_bitmap_words(block_count));
-  block_bits_.prefault(std::size_t{policy.get_address_count()} * address_word_count_);
+  for (std::uint32_t begin = 0, end = 0; end <= policy.get_address_count(); ++end) {
+    if (end < policy.get_address_count() && policy.get_address_state(end) != AddressState::kRetired) continue;
+    if (begin < end) prefault_addresses(begin, end, policy.get_recovery().end_tick != kNoTick);
+    begin = end + 1;
+  }
+}
+
+void PortPool::prefault_addresses(std::size_t begin, std::size_t end, bool has_quarantine) const {
+  const std::size_t first_block = begin * blocks_per_address_;
+  const std::size_t end_block = end * blocks_per_address_;
+  addresses.prefault(end, begin);
+  blocks.prefault(end_block, first_block);
+  if (has_quarantine)
+    quarantined_ports.prefault(end_block * groups_per_block_, first_block * groups_per_block_);
+  quarantines.prefault(end_block, first_block);
+  large_bitmaps_.prefault(count_large_bitmap_words(end_block), count_large_bitmap_words(first_block));
+  block_bits_.prefault(end * address_word_count_, begin * address_word_count_);
 }
 
 void PortPool::clear() {
@@ -192,8 +202,13 @@ void PortPool::set_spare_bit(std::uint32_t block, bool is_spare) {
     word.fetch_xor(get_bit(offset), std::memory_order_relaxed);
 }
 
-void PortPool::set_allocated(std::uint32_t block, bool is_allocated) {
-  if (std::exchange(blocks.get_derived(block).is_allocated, is_allocated) == is_allocated) return;
+void PortPool::set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags) {
+  const unsigned old_flags = blocks.get_derived(block).flags;
+  if (flags == old_flags) return;
+  blocks.get_derived(block).flags = flags;
+  BlockTree(blocks, subscriber).update_block(block);
+  const bool is_allocated = flags != 0;
+  if (is_allocated == (old_flags != 0)) return;
   set_spare_bit(block, !is_allocated);
   const std::uint32_t address_index = get_address_index(block);
   const std::uint32_t change = is_allocated ? 1 : -1;
@@ -209,12 +224,28 @@ void PortPool::add_allocation_prefetches(std::uint32_t block, PrefetchList& list
   list.add_write(&get_block_bits(get_address_index(block))[block % blocks_per_address_ / kWordBits]);
 }
 
-void PortPool::update_allocation(std::uint32_t block) { set_allocated(block, !is_spare(block)); }
+std::uint64_t PortPool::get_unrecorded_ports(std::uint32_t group) const {
+  return get_unbound_ports(group) &
+         ~(group < get_quarantined_group_count() ? quarantined_ports.load(group).row.bits : 0);
+}
+
+unsigned PortPool::compute_allocated_flags(std::uint32_t block) const {
+  const std::uint32_t port_count = count_bound_ports(block);
+  if (port_count == block_size_) return BlockUsage::kMapped;
+  const unsigned flags = BlockUsage::kOpen | (port_count != 0 ? BlockUsage::kMapped : 0);
+  for (std::uint32_t group = get_first_group(block); group < get_first_group(block + 1); ++group) {
+    if (get_unrecorded_ports(group) != 0) return flags | BlockUsage::kOpenInQuarantine;
+  }
+  return flags;
+}
+
+void PortPool::update_block(SubscriberUsage& subscriber, std::uint32_t block) {
+  set_flags(subscriber, block, compute_flags(block));
+}
 
 bool PortPool::is_spare(std::uint32_t block) const {
   const BlockRow row = blocks.load(block).row;
-  return row.owner != 0 && row.quarantine_end_tick == kNoTick &&
-         blocks.get_derived(block).port_count.get() == 0;
+  return row.owner != 0 && row.quarantine_end_tick == kNoTick && count_bound_ports(block) == 0;
 }
 
 std::uint32_t PortPool::find_spare_block(std::uint32_t address_index, std::uint64_t hash) const {
@@ -261,59 +292,45 @@ bool PortPool::is_port_used(std::uint32_t block, std::uint16_t port) const {
   return (get_bitmap(block)[offset / kWordBits].get() & get_bit(offset)) != 0;
 }
 
-OptionalIndex& PortPool::find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const {
-  OptionalIndex* position = &subscriber.first_open_block;
-  while (position->get() < block) position = &blocks.get_derived(position->get()).next_open_block;
-  return *position;
-}
-
-void PortPool::insert_open_block(SubscriberUsage& subscriber, std::uint32_t block) const {
-  OptionalIndex& position = find_list_position(subscriber, block);
-  blocks.get_derived(block).next_open_block.set(position.get());
-  position.set(block);
-}
-
-void PortPool::remove_open_block(SubscriberUsage& subscriber, std::uint32_t block) const {
-  find_list_position(subscriber, block).set(blocks.get_derived(block).next_open_block.get());
-}
-
 void PortPool::link_block(SubscriberUsage& subscriber, std::uint32_t block) {
-  insert_open_block(subscriber, block);
+  BlockTree(blocks, subscriber).insert_block(block);
   subscriber.block_count.add();
   addresses.get_derived(get_address_index(block)).owned_block_count.add();
   flip_used_bit(block);
   if (is_spare(block)) set_spare_bit(block, true);
-  update_allocation(block);
+  update_block(subscriber, block);
   update_availability(get_address_index(block));
 }
 
 void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
-  remove_open_block(subscriber, block);
+  set_flags(subscriber, block, 0);
+  BlockTree(blocks, subscriber).erase_block(block);
   subscriber.block_count.subtract();
   addresses.get_derived(get_address_index(block)).owned_block_count.subtract();
   flip_used_bit(block);
-  set_allocated(block, false);
   set_spare_bit(block, false);
   update_availability(get_address_index(block));
 }
 
-void PortPool::link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port) {
+void PortPool::set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port,
+                              bool is_bound) {
   const std::uint32_t offset = port - get_first_port(block);
-  set_allocated(block, true);
-  get_bitmap(block)[offset / kWordBits].add(get_bit(offset));
-  subscriber.port_count.add();
-  auto& port_count = blocks.get_derived(block).port_count;
-  port_count.add();
-  if (port_count.get() == block_size_) remove_open_block(subscriber, block);
+  Relaxed<std::uint64_t>& bitmap = get_bitmap(block)[offset / kWordBits];
+  bitmap.set(bitmap.get() ^ get_bit(offset));
+  if (groups_per_block_ != 1) blocks.get_derived(block).bound_ports.add(is_bound ? 1 : -1);
+  subscriber.port_count.add(is_bound ? 1 : -1);
+  // With another bound port and another free one in the group, no flag depends on this port.
+  if ((bitmap.get() & ~get_bit(offset)) == 0 ||
+      (get_unrecorded_ports(get_first_group(block) + offset / kWordBits) & ~get_bit(offset)) == 0)
+    set_flags(subscriber, block, compute_allocated_flags(block));
+}
+
+void PortPool::link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port) {
+  set_port_bound(subscriber, block, port, true);
 }
 
 void PortPool::unlink_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port) {
-  const std::uint32_t offset = port - get_first_port(block);
-  get_bitmap(block)[offset / kWordBits].subtract(get_bit(offset));
-  subscriber.port_count.subtract();
-  auto& port_count = blocks.get_derived(block).port_count;
-  if (port_count.get() == block_size_) insert_open_block(subscriber, block);
-  port_count.subtract();
+  set_port_bound(subscriber, block, port, false);
 }
 
 }  // namespace ftnat::nat

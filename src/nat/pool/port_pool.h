@@ -14,9 +14,8 @@
 #pragma once
 
 #include "base/prefetch_list.h"
-#include "nat/policy/policy.h"
+#include "nat/pool/block_tree.h"
 #include "nat/state/expiry_schedule.h"
-#include "nat/state/subscriber.h"
 
 namespace ftnat::nat {
 
@@ -34,23 +33,6 @@ struct AddressUsage {
   std::array<std::uint8_t, 16> padding;  // Gives each address its own cache line.
 };
 
-struct BlockRow {
-  std::uint32_t owner : 32 - RecoveryQuarantine::kGenerationBitCount;  // 1 + the subscriber; 0: free.
-  std::uint32_t generation : RecoveryQuarantine::kGenerationBitCount;  // See recovery_quarantine.h.
-  // The block is not returned before then. kNoTick until its last port has been freed for the first time.
-  Tick quarantine_end_tick;
-};
-static_assert(sizeof(BlockRow) == 8 &&
-              kMaxSubscriberCount >> (32 - RecoveryQuarantine::kGenerationBitCount) == 0);
-
-struct BlockUsage {
-  OptionalIndex next_open_block;
-  Relaxed<std::uint16_t> port_count;
-  bool is_reserved;               // For a static mapping.
-  bool is_allocated;              // Counted in AddressUsage::allocated_block_count.
-  Relaxed<std::uint64_t> bitmap;  // The ports in use, if the block has at most 64.
-};
-
 struct QuarantineRow {
   std::uint64_t bits;  // See recovery_quarantine.h.
 };
@@ -64,7 +46,7 @@ class PortPool {
   // Precedes install_policy() for a policy batch, with no writer running. If that starts a recovery
   // quarantine in a generation that blocks still have, it gives them another, so that every block is stale.
   void vacate_generation(const Policy& policy);
-  void prefault(const Policy& policy) const;
+  void prefault(const Policy& policy) const;  // Leaves out the retired addresses.
   void clear();
   [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
 
@@ -123,29 +105,31 @@ class PortPool {
   // A free block of the address, whose lock the caller holds, or kNoIndex.
   [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
   // Whether a block is not spare. The caller holds the lock of its owner.
-  [[nodiscard]] bool is_allocated(std::uint32_t block) const {
-    return blocks.get_derived(block).is_allocated;
-  }
-  // The block after `block` in its owner's list of blocks with an unbound port, or kNoIndex.
-  [[nodiscard]] std::uint32_t get_next_open_block(std::uint32_t block) const {
-    return blocks.get_derived(block).next_open_block.get();
+  [[nodiscard]] bool is_allocated(std::uint32_t block) const { return blocks.get_derived(block).flags != 0; }
+  [[nodiscard]] std::uint32_t count_bound_ports(std::uint32_t block) const {
+    const std::uint64_t word = blocks.get_derived(block).bound_ports.get();
+    return groups_per_block_ == 1 ? std::popcount(word) : word;
   }
   [[nodiscard]] std::uint64_t get_bound_ports(std::uint32_t group) const {
-    return groups_per_block_ == 1 ? blocks.get_derived(group).bitmap.get() : large_bitmaps_[group].get();
+    return groups_per_block_ == 1 ? blocks.get_derived(group).bound_ports.get() : large_bitmaps_[group].get();
   }
   [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const;
   [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
   void add_allocation_prefetches(std::uint32_t block, PrefetchList& list) const;
 
+  // The BlockUsage::flags that an owned block should have.
+  [[nodiscard]] unsigned compute_flags(std::uint32_t block) const {
+    return is_spare(block) ? 0 : compute_allocated_flags(block);
+  }
   // These five keep the derived state in step with the rows.
-  void update_allocation(std::uint32_t block);  // Of an owned block.
+  void update_block(SubscriberUsage& subscriber, std::uint32_t block);  // After a change of its rows.
   void link_block(SubscriberUsage& subscriber, std::uint32_t block);
   void unlink_block(SubscriberUsage& subscriber, std::uint32_t block);
   void link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
   void unlink_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
 
   log::RowTable<AddressRow, AddressUsage> addresses;
-  log::RowTable<BlockRow, BlockUsage> blocks;
+  BlockTable blocks;
   log::RowTable<QuarantineRow> quarantined_ports;  // By group.
   ExpirySchedule quarantines;                      // By block.
 
@@ -157,7 +141,7 @@ class PortPool {
   };
 
   [[nodiscard]] Relaxed<std::uint64_t>* get_bitmap(std::uint32_t block) const {
-    return groups_per_block_ == 1 ? &blocks.get_derived(block).bitmap
+    return groups_per_block_ == 1 ? &blocks.get_derived(block).bound_ports
                                   : &large_bitmaps_[std::size_t{block} * groups_per_block_];
   }
   [[nodiscard]] std::size_t count_large_bitmap_words(std::size_t block_count) const {
@@ -168,14 +152,15 @@ class PortPool {
   [[nodiscard]] BlockBits* get_block_bits(std::uint32_t address_index) const {
     return &block_bits_[std::size_t{address_index} * address_word_count_];
   }
+  void prefault_addresses(std::size_t begin, std::size_t end, bool has_quarantine) const;
   void flip_used_bit(std::uint32_t block);
   void set_spare_bit(std::uint32_t block, bool is_spare);
-  void set_allocated(std::uint32_t block, bool is_allocated);
+  // The unbound ports that the group's quarantine row lacks.
+  [[nodiscard]] std::uint64_t get_unrecorded_ports(std::uint32_t group) const;
+  [[nodiscard]] unsigned compute_allocated_flags(std::uint32_t block) const;
+  void set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags);
+  void set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port, bool is_bound);
   [[nodiscard]] std::uint32_t choose_candidate(std::uint64_t hash) const;
-  // The list element that points to the first open block at or after `block`.
-  [[nodiscard]] OptionalIndex& find_list_position(SubscriberUsage& subscriber, std::uint32_t block) const;
-  void insert_open_block(SubscriberUsage& subscriber, std::uint32_t block) const;
-  void remove_open_block(SubscriberUsage& subscriber, std::uint32_t block) const;
   void reserve_static_blocks(const Policy& policy, bool is_reserved);
   void update_availability(std::uint32_t address_index);
 

@@ -9,6 +9,9 @@ namespace ftnat::nat {
 namespace {
 
 constexpr int kAddressAttemptCount = 4;
+// Bounds the open blocks that a reservation compares. The default quota fills this many default blocks.
+constexpr int kMaxComparedBlockCount = 64;
+constexpr std::uint32_t kMaxAbandonedBlockCount = 8;
 
 // Another hash, for the next choice of one record.
 std::uint64_t advance_hash(std::uint64_t hash) { return XXH3_64bits(&hash, sizeof hash); }
@@ -48,9 +51,30 @@ std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
   return shift + count_bytes_up_to(spread_bits * kEveryByte, rank - (sums << 8 >> shift & 0xFF));
 }
 
+// Pairs the subscriber with an active address on which it has a mapping, and returns whether there is one.
+// paired_address alone may name an address that the subscriber took while a reload had removed its own.
+bool PortTransaction::update_pairing() {
+  if (!pool_.is_active(changes_.subscriber.paired_address - 1)) changes_.subscriber.paired_address = 0;
+  if (get_usage().port_count.get() == 0) return false;
+  const std::uint32_t root = get_usage().root_block.get();  // Prefetched, unlike the other blocks.
+  if ((is_on_paired_address(root) && pool_.count_bound_ports(root) != 0) ||
+      find_paired_block(BlockUsage::kMapped) != kNoIndex)
+    return true;
+  for (std::uint32_t index = 0;; ++index) {
+    const std::uint32_t block =
+        get_block_tree().find_block(index * pool_.get_blocks_per_address(), kNoIndex, BlockUsage::kMapped);
+    if (block == kNoIndex) return false;
+    index = pool_.get_address_index(block);
+    if (pool_.is_active(index)) {
+      changes_.subscriber.paired_address = index + 1;
+      return true;
+    }
+  }
+}
+
 // Leaves out the ports that a new mapping may not take.
 void PortTransaction::load_reservations() {
-  if (!pool_.is_active(changes_.subscriber.paired_address - 1)) changes_.subscriber.paired_address = 0;
+  has_active_mapping_ = update_pairing();
   const auto [row, batch] = state_.reservations.load(record_.subscriber);
   changes_.old_reservations = changes_.reservations = row;
   for (ReservedPorts& set : changes_.reservations.sets) {
@@ -104,13 +128,17 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     }
   };
   if (block_ != kNoIndex) search_block(block_);
-  for (const bool is_spare : {false, true}) {
+  const bool is_in_quarantine = get_policy().get_recovery().is_active(record_.time_ms);
+  int block_count = 0;
+  for (const unsigned flag :
+       {is_in_quarantine ? BlockUsage::kOpenInQuarantine : BlockUsage::kOpen, BlockUsage::kSpare}) {
     if (best.bits != 0) break;
-    for (std::uint32_t block = get_usage().first_open_block.get();
-         block != kNoIndex && std::popcount(best.bits) < (block > last_needed_block ? 1 : expected_count);
-         block = pool_.get_next_open_block(block)) {
-      if (is_on_paired_address(block) && pool_.is_allocated(block) != is_spare) search_block(block);
-    }
+    find_paired_block(flag, [&](std::uint32_t block) {
+      if (best.bits != 0 && (block > last_needed_block || ++block_count > kMaxComparedBlockCount))
+        return true;
+      search_block(block);
+      return std::popcount(best.bits) >= expected_count;
+    });
   }
   return best;
 }
@@ -118,16 +146,14 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
 // The first allocated open blocks, up to the result, would hold the mappings of all of them and one more.
 std::uint32_t PortTransaction::find_last_needed_block() const {
   if (get_usage().block_count.get() <= 1) return kNoIndex;
-  const std::uint32_t first_block = get_usage().first_open_block.get();
   std::uint32_t port_count = 0;
-  for (std::uint32_t block = first_block; block != kNoIndex; block = pool_.get_next_open_block(block)) {
-    if (is_on_paired_address(block)) port_count += pool_.blocks.get_derived(block).port_count.get();
-  }
-  std::uint32_t block_count = port_count / pool_.get_block_size() + 1;
-  for (std::uint32_t block = first_block; block != kNoIndex; block = pool_.get_next_open_block(block)) {
-    if (is_on_paired_address(block) && pool_.is_allocated(block) && --block_count == 0) return block;
-  }
-  return kNoIndex;
+  int open_count = 0;
+  find_paired_block(BlockUsage::kOpen, [&](std::uint32_t block) {
+    port_count += pool_.count_bound_ports(block);
+    return ++open_count == kMaxComparedBlockCount;
+  });
+  std::uint32_t needed_count = port_count / pool_.get_block_size() + 1;
+  return find_paired_block(BlockUsage::kOpen, [&](std::uint32_t) { return --needed_count == 0; });
 }
 
 packet::DropReason PortTransaction::plan_binding(bool is_replay) {
@@ -135,7 +161,7 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   load_reservations();
   const std::uint64_t hash =
       compute_port_hash(get_policy(), {key.local_address, key.local_port}, changes_.subscriber.sequence);
-  if (get_usage().port_count.get() == 0) leave_overloaded_address(hash, is_replay);
+  if (!has_active_mapping_) change_address(hash, is_replay);
   drop_surplus_reservations();
   ReservedPorts& set = changes_.reservations.sets[0];
   GroupPorts ports = set.bits != 0 ? GroupPorts{set.group, set.bits} : find_free_ports(hash, 1);
@@ -193,30 +219,50 @@ std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay
                ? get_policy().find_address_index(record_.pool.external_address).value_or(kNoIndex)
                : kNoIndex;
   }
-  const auto static_index =
-      get_policy().find_static_address_index(state_.numbering.get_address(record_.subscriber));
+  const auto static_index = find_static_address();
   if (static_index && pool_.is_available(*static_index)) return *static_index;
   return pool_.choose_address(advance_hash(hash));
 }
 
+std::optional<std::uint32_t> PortTransaction::find_static_address() const {
+  return get_policy().find_static_address_index(state_.numbering.get_address(record_.subscriber));
+}
+
+// The allocated blocks of an address that the subscriber leaves stay with it for their quarantine, on top of
+// its quota. So they may be one block, or an eighth of the quota.
+bool PortTransaction::may_abandon_blocks() const {
+  const std::uint32_t quota = get_policy().get_settings().max_ports_per_subscriber;
+  std::uint32_t remaining_count = std::clamp(quota / 8 / pool_.get_block_size(), 1U, kMaxAbandonedBlockCount);
+  return get_block_tree().find_block(0, kNoIndex, BlockUsage::kMapped | BlockUsage::kOpen,
+                                     [&](std::uint32_t) { return remaining_count-- == 0; }) == kNoIndex;
+}
+
+// The address of the subscriber's static mapping, or an emptier one if its own is overloaded, or kNoIndex.
+std::uint32_t PortTransaction::choose_better_address(std::uint64_t hash) const {
+  const std::uint32_t old_index = changes_.subscriber.paired_address - 1;
+  const auto static_index = find_static_address();
+  if (static_index && (*static_index == old_index || pool_.is_available(*static_index))) return *static_index;
+  if (!pool_.is_overloaded(old_index) || !may_abandon_blocks()) return kNoIndex;
+  const std::uint32_t new_index = pool_.choose_address(advance_hash(hash));
+  const bool is_emptier = new_index != kNoIndex && pool_.count_allocated_blocks(new_index) + 1 <
+                                                       pool_.count_allocated_blocks(old_index);
+  return is_emptier ? new_index : kNoIndex;
+}
+
 // Only a mapping pairs a subscriber with its address. The unlocked counts are inputs, which the pool access
 // logs.
-void PortTransaction::leave_overloaded_address(std::uint64_t hash, bool is_replay) {
+void PortTransaction::change_address(std::uint64_t hash, bool is_replay) {
   const std::uint32_t old_index = changes_.subscriber.paired_address - 1;
-  if (old_index == kNoIndex || !(is_replay || pool_.is_overloaded(old_index))) return;
-  const std::uint32_t new_index = choose_address(hash, is_replay);
-  if (new_index != kNoIndex && new_index != old_index &&
-      (is_replay || pool_.count_allocated_blocks(new_index) + 1 < pool_.count_allocated_blocks(old_index)) &&
-      try_take_block(new_index, hash)) {
-    drop_reservations();
-  }
+  if (old_index == kNoIndex) return;
+  const std::uint32_t new_index = is_replay ? choose_address(hash, is_replay) : choose_better_address(hash);
+  if (new_index != kNoIndex && new_index != old_index && try_take_block(new_index, hash)) drop_reservations();
 }
 
 packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_replay) {
   const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
   if (paired_index != kNoIndex) {
     if (try_take_block(paired_index, hash)) return packet::DropReason::kNone;
-    if (get_usage().port_count.get() != 0) {  // RFC 7857 section 4: a full paired address does not spill.
+    if (has_active_mapping_) {  // RFC 7857 section 4: a full paired address does not spill.
       full_address_ = paired_index;
       return packet::DropReason::kAddressExhausted;
     }
@@ -268,7 +314,7 @@ bool PortTransaction::plan_release() {
   const std::uint32_t block =
       pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
   if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber ||
-      pool_.blocks.get_derived(block).port_count.get() != 0 ||
+      pool_.count_bound_ports(block) != 0 ||
       pool_.blocks.load(block).row.quarantine_end_tick > get_current_tick(record_.time_ms) ||
       has_quarantined_ports(state_, block, record_.time_ms)) {
     return false;
@@ -310,7 +356,7 @@ void PortTransaction::plan_unbinding() {
   const std::uint32_t block = pool_.find_block(get_policy(), connection.get_local_endpoint(Side::kOutside));
   if (pool_.get_quarantined_group_count() != 0)
     plan_quarantined_ports(state_, block, record_.time_ms, changes_);
-  const std::uint32_t port_count = pool_.blocks.get_derived(block).port_count.get();
+  const std::uint32_t port_count = pool_.count_bound_ports(block);
   if (port_count ==
       pool_.get_block_size()) {  // The port may be the only free one, which the next mapping takes.
     const ReservedPorts set = state_.reservations.load(record_.subscriber).row.sets[0];

@@ -53,6 +53,15 @@ class PortTransaction {
   [[nodiscard]] SubscriberUsage& get_usage() const {
     return state_.subscribers.get_derived(record_.subscriber);
   }
+  [[nodiscard]] BlockTree get_block_tree() const { return {pool_.blocks, get_usage()}; }
+  // BlockTree::find_block() on the paired address.
+  template <class... Predicate>
+  std::uint32_t find_paired_block(unsigned flag, Predicate... predicate) const {
+    const std::uint32_t end = changes_.subscriber.paired_address * pool_.get_blocks_per_address();
+    if (end == 0) return kNoIndex;
+    return get_block_tree().find_block(end - pool_.get_blocks_per_address(), end, flag, predicate...);
+  }
+  bool update_pairing();
   void load_reservations();
   void drop_reservations();
   void drop_surplus_reservations();
@@ -64,7 +73,10 @@ class PortTransaction {
                                            std::uint32_t last_needed_block = kNoIndex) const;
   [[nodiscard]] std::uint32_t find_last_needed_block() const;
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, bool is_replay) const;
-  void leave_overloaded_address(std::uint64_t hash, bool is_replay);
+  [[nodiscard]] std::optional<std::uint32_t> find_static_address() const;
+  [[nodiscard]] bool may_abandon_blocks() const;
+  [[nodiscard]] std::uint32_t choose_better_address(std::uint64_t hash) const;
+  void change_address(std::uint64_t hash, bool is_replay);
   packet::DropReason plan_block(std::uint64_t hash, bool is_replay);
   bool plan_spare_block(std::uint64_t hash, bool is_replay);
   bool try_take_block(std::uint32_t address_index, std::uint64_t hash);
@@ -85,6 +97,7 @@ class PortTransaction {
   BatchIndex reservation_batch_ = kMaxBatchIndex;
   std::uint32_t full_address_ = kNoIndex;
   bool needs_reservation_ = false;
+  bool has_active_mapping_ = false;  // A dynamic one, on an active address.
 };
 
 // The hash that chooses the block and the port of a new mapping. It covers the subscriber's sequence number,

@@ -60,7 +60,9 @@ class ExpirySchedule {
     list.add_read(&page_ticks_[slot / kPageSlots]);
   }
   void prefetch_page(std::size_t page, Tick now) const;
-  void prefault(std::size_t slot_count) const { ticks_.prefault(slot_count); }
+  void prefault(std::size_t end_slot, std::size_t first_slot = 0) const {
+    ticks_.prefault(end_slot, first_slot);
+  }
   void clear(std::size_t slot_count) const {
     ticks_.clear(slot_count);
     page_ticks_.clear(count_pages(slot_count));

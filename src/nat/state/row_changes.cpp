@@ -28,7 +28,7 @@ void apply_block_change(NatState& state, std::uint32_t subscriber, const BlockCh
   if (is_returned) pool.unlink_block(usage, change.block);
   pool.blocks.store(change.block, change.row, batch, writer);
   if (is_taken) pool.link_block(usage, change.block);
-  if (!is_returned) pool.update_allocation(change.block);
+  if (!is_returned) pool.update_block(usage, change.block);
   if (change.row.quarantine_end_tick != kNoTick)
     pool.quarantines.schedule(change.block, change.row.quarantine_end_tick);
 }

@@ -20,13 +20,16 @@ bool has_valid_mapping(const NatState& state, const Connection& connection, std:
          !state.pool.is_port_used(block, external.port);
 }
 
-void call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t subscriber,
+// Returns false if the block is reserved for a static mapping.
+bool call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t subscriber,
                            void (PortPool::*function)(SubscriberUsage&, std::uint32_t)) {
   SubscriberUsage& usage = state.subscribers.get_derived(subscriber);
   const std::lock_guard subscriber_guard(usage.lock);
   const std::lock_guard address_guard(
       state.pool.addresses.get_derived(state.pool.get_address_index(block)).lock);
+  if (state.pool.blocks.get_derived(block).is_reserved) return false;
   (state.pool.*function)(usage, block);
+  return true;
 }
 
 }  // namespace
@@ -46,22 +49,23 @@ bool can_link_connection(const NatState& state, const Connection& connection, st
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
   if (before.owner == 0 || before.owner == after.owner) return true;
-  if (state.pool.blocks.get_derived(slot).port_count.get() != 0) return false;
-  call_with_block_locks(state, slot, before.owner - 1, &PortPool::unlink_block);
-  return true;
+  if (state.pool.count_bound_ports(slot) != 0) return false;
+  return call_with_block_locks(state, slot, before.owner - 1, &PortPool::unlink_block);
 }
 
 bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
   if (after.owner == 0) return true;
-  if (after.owner > state.numbering.get_count() || state.pool.blocks.get_derived(slot).is_reserved)
-    return false;
+  if (after.owner > state.numbering.get_count()) return false;
   state.pool.quarantines.schedule(slot, std::max<Tick>(after.quarantine_end_tick, 1));
-  if (before.owner == after.owner) {
-    state.pool.update_allocation(slot);
-    return true;
-  }
-  call_with_block_locks(state, slot, after.owner - 1, &PortPool::link_block);
-  return true;
+  return call_with_block_locks(state, slot, after.owner - 1,
+                               before.owner == after.owner ? &PortPool::update_block : &PortPool::link_block);
+}
+
+bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, const QuarantineRow& after) {
+  if (before.bits == after.bits) return true;
+  const std::uint32_t block = state.pool.get_block(slot);
+  const std::uint32_t owner = state.pool.get_owner(block);
+  return owner == kNoIndex || call_with_block_locks(state, block, owner, &PortPool::update_block);
 }
 
 void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockRow& other,
@@ -75,7 +79,8 @@ bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, c
   const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);
   state.unlink_connection(slot, before);
   if (!before.has_flag(Connection::kStatic | Connection::kExempt)) {  // Its block may be spare again.
-    state.pool.update_allocation(
+    state.pool.update_block(
+        state.subscribers.get_derived(before.subscriber),
         state.pool.find_block(state.get_policy(), before.get_local_endpoint(Side::kOutside)));
   }
   return true;

@@ -20,6 +20,10 @@ bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const
 void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockRow& other,
                         PrefetchList& list);
 
+inline bool unlink_row(NatState&, std::uint32_t, const QuarantineRow&, const QuarantineRow&) { return true; }
+bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, const QuarantineRow& after);
+inline void add_row_prefetches(const NatState&, const QuarantineRow&, const QuarantineRow&, PrefetchList&) {}
+
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
 bool is_same_flow(const Connection& left, const Connection& right);
 // Whether a new connection agrees with the other rows of its subscriber, whose lock the caller holds. The
@@ -33,8 +37,8 @@ void add_row_prefetches(const NatState& state, const Connection& row, const Conn
 
 // The rows from which nothing is derived.
 template <class Row>
-concept UnlinkedRow = std::same_as<Row, SubscriberRow> || std::same_as<Row, ReservationRow> ||
-    std::same_as<Row, AddressRow> || std::same_as<Row, QuarantineRow>;
+concept UnlinkedRow =
+    std::same_as<Row, SubscriberRow> || std::same_as<Row, ReservationRow> || std::same_as<Row, AddressRow>;
 
 template <class Table>
 concept LinkedTable = !std::same_as<Table, CounterTable> && !UnlinkedRow<typename Table::RowType>;

@@ -18,12 +18,14 @@ SlotAllocator::SlotAllocator(std::uint32_t slot_count, std::size_t writer_count)
 
 std::uint32_t SlotAllocator::allocate(std::size_t writer, std::uint32_t limit) {
   Cache& cache = caches_[writer];
-  if (cache.slots.empty()) {
+  if (cache.slots.empty() || taken_count_.get() > limit) {
     const std::lock_guard guard(lock_);
+    return_slots(cache, cache.slots.size());
     while (cache.slots.size() < group_size_ && get_end_slot() - 1 - stack_size_ < limit) {
       cache.slots.push_back(stack_size_ > 0 ? stack_[--stack_size_] : get_end_slot());
       if (cache.slots.back() == get_end_slot()) end_slot_.add();
     }
+    update_taken_count();
     if (cache.slots.empty()) return kNoSlot;
   }
   const std::uint32_t slot = cache.slots.back();
@@ -38,9 +40,14 @@ void SlotAllocator::release(std::size_t writer, std::uint32_t slot) {
   cache.used_count.subtract();
   if (cache.slots.size() < 2 * group_size_ - 1) return;
   const std::lock_guard guard(lock_);
-  std::copy_n(cache.slots.begin(), group_size_, &stack_[stack_size_]);
-  stack_size_ += group_size_;
-  cache.slots.erase(cache.slots.begin(), cache.slots.begin() + group_size_);
+  return_slots(cache, group_size_);
+  update_taken_count();
+}
+
+void SlotAllocator::return_slots(Cache& cache, std::size_t count) {
+  std::copy_n(cache.slots.begin(), count, stack_.data() + stack_size_);
+  stack_size_ += count;
+  cache.slots.erase(cache.slots.begin(), cache.slots.begin() + count);
 }
 
 void SlotAllocator::allocate_slots(std::span<const std::uint32_t> sorted_slots) {
@@ -55,6 +62,7 @@ void SlotAllocator::allocate_slots(std::span<const std::uint32_t> sorted_slots) 
   stack_size_ =
       std::remove_if(stack_.data() + first, stack_.data() + stack_size_, is_allocated) - stack_.data();
   caches_[0].used_count.add(sorted_slots.size());
+  update_taken_count();
 }
 
 std::uint32_t SlotAllocator::peek(std::size_t writer, std::size_t distance) const {
@@ -85,6 +93,7 @@ void SlotAllocator::reset(std::uint32_t end_slot, std::span<const std::uint32_t>
   std::ranges::copy(free_slots, stack_.data());
   stack_size_ = free_slots.size();
   end_slot_.set(end_slot);
+  update_taken_count();
 }
 
 }  // namespace ftnat::nat

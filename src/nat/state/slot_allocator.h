@@ -15,7 +15,8 @@ class SlotAllocator {
   // The slots are 1 to slot_count - 1.
   SlotAllocator(std::uint32_t slot_count, std::size_t writer_count);
 
-  // Returns kNoSlot if the used and the cached slots together have reached `limit`.
+  // Returns kNoSlot if the used and the cached slots together have reached `limit`. That holds
+  // after calls with a higher limit too, as in replay.
   std::uint32_t allocate(std::size_t writer, std::uint32_t limit);
   void release(std::size_t writer, std::uint32_t slot);
   // The slot that the writer's allocation will return after `distance` others, or kNoSlot.
@@ -39,12 +40,17 @@ class SlotAllocator {
     Counter used_count;  // Allocations minus releases, modulo 2^64.
   };
 
+  // These two need lock_, or that no writer runs.
+  void return_slots(Cache& cache, std::size_t count);
+  void update_taken_count() { taken_count_.set(get_end_slot() - 1 - stack_size_); }
+
   std::size_t group_size_;
   std::vector<Cache> caches_;
   alignas(kCacheLineBytes) SpinLock lock_;
   LargeArray<std::uint32_t> stack_;
   std::uint32_t stack_size_ = 0;
   alignas(kCacheLineBytes) Relaxed<std::uint32_t> end_slot_;
+  Relaxed<std::uint32_t> taken_count_;  // The used and the cached slots.
 };
 
 }  // namespace ftnat::nat

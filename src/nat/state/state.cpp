@@ -115,6 +115,10 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
     subscribers.get_derived(before.subscriber).unverified_count.subtract();
   if (after.has_flag(Connection::kUnverified))
     subscribers.get_derived(after.subscriber).unverified_count.add();
+  if (before.has_flag(Connection::kTerminated))
+    subscribers.get_derived(before.subscriber).terminated_count.subtract();
+  if (after.has_flag(Connection::kTerminated))
+    subscribers.get_derived(after.subscriber).terminated_count.add();
   if (has_permission(before) == has_permission(after)) return;
   if (has_permission(before)) {
     mappings.remove_reference(get_permission_key(before.get_key(Side::kOutside)));
@@ -171,14 +175,14 @@ void NatState::add_new_slot_prefetches(std::size_t writer, std::size_t distance,
 
 void NatState::add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
   const SubscriberUsage& usage = subscribers.get_derived(subscriber);
-  const std::uint32_t open_block = usage.first_open_block.get();
-  if (open_block != kNoIndex) {
-    list.add_write(pool.blocks.locate(open_block));
-    if (usage.port_count.get() == 0) pool.add_allocation_prefetches(open_block, list);
+  const std::uint32_t root_block = usage.root_block.get();
+  if (root_block != kNoIndex) {
+    list.add_write(pool.blocks.locate(root_block));
+    if (usage.port_count.get() == 0) pool.add_allocation_prefetches(root_block, list);
   }
   for (const ReservedPorts& set : reservations.load(subscriber).row.sets) {
     const std::uint32_t block = pool.get_block(set.group);
-    if (set.bits != 0 && block != open_block && block < pool.get_block_count())
+    if (set.bits != 0 && block != root_block && block < pool.get_block_count())
       list.add_write(pool.blocks.locate(block));
   }
 }
@@ -211,14 +215,18 @@ std::uint64_t NatState::compute_digest() const {
   for (std::uint32_t slot = 1; slot < get_connection_end_slot(); ++slot) {
     const Connection connection = connections.load(slot).row;
     if (connection.protocol != packet::Protocol::kNone) digest += hash_values(connection);
+    if (connection.has_flag(Connection::kTerminated)) --digest;
   }
   for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index) {
     if (subscribers.get_batch(index) == 0) continue;
-    const SubscriberUsage& usage = subscribers.get_derived(index);
+    SubscriberUsage& usage = subscribers.get_derived(index);
+    const std::uint32_t first_open_block =
+        BlockTree(pool.blocks, usage).find_block(0, kNoIndex, BlockUsage::kOpen | BlockUsage::kSpare);
+    digest += usage.terminated_count.get();  // The rows' flags have subtracted it.
     digest +=
         hash_values(index, subscribers.load(index).row, reservations.load(index).row.copy_without_batches(),
                     usage.connection_count.get(), usage.unverified_count.get(), usage.port_count.get(),
-                    usage.block_count.get(), usage.first_open_block.get());
+                    usage.block_count.get(), first_open_block);
   }
   for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
     digest += hash_values(index, pool.addresses.load(index).row,
@@ -226,8 +234,9 @@ std::uint64_t NatState::compute_digest() const {
   }
   for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
     if (pool.get_owner(block) == kNoIndex) continue;
-    digest +=
-        hash_values(block, pool.blocks.load(block).row, pool.blocks.get_derived(block).port_count.get());
+    digest += hash_values(block, pool.blocks.load(block).row,
+                          static_cast<std::uint16_t>(pool.count_bound_ports(block)));
+    if (pool.blocks.get_derived(block).flags != pool.compute_flags(block)) digest += hash_values(block);
   }
   for (std::uint32_t group = 0; group < pool.get_quarantined_group_count(); ++group) {
     if (const QuarantineRow row = pool.quarantined_ports.load(group).row; row.bits != 0)

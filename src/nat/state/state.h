@@ -12,6 +12,7 @@
 #include "nat/state/counter_table.h"
 #include "nat/state/flow_index.h"
 #include "nat/state/mapping_table.h"
+#include "nat/state/own_addresses.h"
 #include "nat/state/slot_allocator.h"
 
 namespace ftnat::nat {
@@ -65,9 +66,9 @@ class NatState {
   std::uint32_t add_mapping_prefetches(const Connection& connection, PrefetchList& list) const;
   // The slot that `writer` allocates after `distance` others.
   void add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const;
-  // The blocks in which the subscriber binds and reserves ports next. Reads its two rows.
+  // The subscriber's root block, and those in which it binds ports next. Reads its two rows.
   void add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
-  // Updates what is derived from a connection's flags: its filter permission and the unverified count.
+  // Updates what is derived from a connection's flags: its filter permission and its subscriber's counts.
   void update_flag_state(const Connection& before, const Connection& after);
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key) const;
@@ -100,6 +101,7 @@ class NatState {
 
   const NatLayout layout;
   const AddressNumbering numbering;
+  OwnAddresses own_addresses{layout.own_addresses};
   log::CaptureSet captures;
   log::WorkerGate worker_gate;
   ThreadPool replay_pool;  // Its thread indexes are writer indexes.

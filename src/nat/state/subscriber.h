@@ -29,9 +29,10 @@ struct SubscriberUsage {
   SpinLock lock;
   Relaxed<std::uint32_t> connection_count;
   Relaxed<std::uint32_t> unverified_count;  // Those of its connections with Connection::kUnverified.
+  Relaxed<std::uint32_t> terminated_count;  // Those with Connection::kTerminated.
   Relaxed<std::uint32_t> port_count;
   Relaxed<std::uint32_t> block_count;
-  OptionalIndex first_open_block;  // The list of its blocks with a free port, in index order.
+  OptionalIndex root_block;        // Of its BlockTree.
   std::uint32_t next_notice_tick;  // Rate-limits the events about its quota; decides nothing.
 };
 

@@ -130,8 +130,7 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
   }
   list.issue();
   for (const std::uint32_t block : std::span(blocks).first(block_count))
-    list.add_write(state_.pool.quarantines.locate(block),
-                   state_.pool.blocks.get_derived(block).port_count.get() == 1);
+    list.add_write(state_.pool.quarantines.locate(block), state_.pool.count_bound_ports(block) == 1);
   list.issue();
   for (const DueSlot due : due_slots) {
     const auto [connection, batch] = state_.connections.load(due.slot);
@@ -160,8 +159,7 @@ void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now
     const BlockRow row = pool.blocks.load(due.slot).row;
     Tick tick = kNoTick;
     // A block that is in use is scheduled again when its last port is freed.
-    if (row.owner != 0 && pool.blocks.get_derived(due.slot).port_count.get() == 0 &&
-        !pool.is_spare(due.slot)) {
+    if (row.owner != 0 && pool.count_bound_ports(due.slot) == 0 && !pool.is_spare(due.slot)) {
       record_credit_ -= 1;
       if (!executor_.release_block(due.slot, now)) {
         const RecoveryQuarantine& recovery = state_.get_policy().get_recovery();

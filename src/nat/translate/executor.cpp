@@ -37,9 +37,14 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
     record.subscriber = located.subscriber;
     return process_locked(record, may_create);
   }
-  if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts()))
+  if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts())) {
+    if (version.row.needs_shorter_deadline(input, now, policy.get_timeouts())) {
+      record.input.is_hint = true;
+      execute(record);
+    }
     return get_passing_decision(version.row, input.key.side,
                                 get_later_batch(version.batch, policy.get_batch()));
+  }
   Decision decision;
   const auto log_record = [&](Bytes bytes, BatchIndex dependency, const Connection& connection) {
     decision = get_passing_decision(connection, input.key.side, stream_.append(bytes, dependency));

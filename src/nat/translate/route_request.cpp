@@ -35,7 +35,7 @@ LocalVerdict judge_without_connection(const NatState& state, const RouteRequest&
 }  // namespace
 
 bool is_own_destination(const NatState& state, const packet::FlowKey& key) {
-  return std::ranges::binary_search(state.layout.own_addresses, key.remote_address) &&
+  return state.own_addresses.contains(key.remote_address) &&
          !state.get_policy().is_external(key.remote_address);
 }
 

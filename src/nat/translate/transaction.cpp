@@ -7,6 +7,13 @@ constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
 
 Endpoint get_local_endpoint(const packet::FlowKey& key) { return {key.local_address, key.local_port}; }
 
+// 1 / rate seconds, rounded up or down by the position of start_us in its second, so that `rate` successive
+// intervals take a whole second.
+std::uint64_t compute_arrival_interval_us(std::uint64_t start_us, std::uint64_t rate) {
+  const std::uint64_t index = ((start_us % kMicrosecondsPerSecond + 1) * rate - 1) / kMicrosecondsPerSecond;
+  return (index + 1) * kMicrosecondsPerSecond / rate - index * kMicrosecondsPerSecond / rate;
+}
+
 }  // namespace
 
 Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& record, BatchIndex durable_batch)
@@ -118,8 +125,17 @@ packet::DropReason Transaction::plan_opening() {
   if (reason != packet::DropReason::kNone) return reason;
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
     return packet::DropReason::kTcpNoState;
+  if (would_keep_address_from_draining()) return packet::DropReason::kAddressDraining;
   after.open(input, record_.time_ms, policy_.get_timeouts());
   return judge_first_packet();
+}
+
+// Terminated rows keep their mapping until they are removed. Meanwhile no mapping of their subscriber on a
+// removed address gets a new connection, so that the mapping ends with those rows.
+bool Transaction::would_keep_address_from_draining() const {
+  if (usage_.terminated_count.get() == 0 || changes_.connection.has_flag(Connection::kExempt)) return false;
+  const auto external = state_.mappings.find(get_mapping_key(changes_.connection));
+  return external && !state_.pool.is_active(policy_.find_address_index(external->address).value_or(kNoIndex));
 }
 
 packet::DropReason Transaction::judge_first_packet() {
@@ -186,7 +202,8 @@ packet::DropReason Transaction::charge_connection_rate() {
   if (rate == 0) return packet::DropReason::kNone;
   const std::uint64_t now_us = record_.time_ms.get_value() * 1000;
   std::uint64_t& last_arrival_us = changes_.subscriber.rate_arrivals_us[to_index(record_.input.key.side)];
-  const std::uint64_t arrival_us = std::max(last_arrival_us, now_us) + kMicrosecondsPerSecond / rate;
+  const std::uint64_t start_us = std::max(last_arrival_us, now_us);
+  const std::uint64_t arrival_us = start_us + compute_arrival_interval_us(start_us, rate);
   if (arrival_us > now_us + kMicrosecondsPerSecond) return packet::DropReason::kConnectionRate;
   last_arrival_us = arrival_us;
   return packet::DropReason::kNone;

@@ -50,6 +50,7 @@ class Transaction {
   packet::DropReason plan_opening();
   packet::DropReason admit_outbound();
   packet::DropReason admit_inbound();
+  [[nodiscard]] bool would_keep_address_from_draining() const;
   // What applies to every new connection, also to one that needs no new row.
   packet::DropReason judge_first_packet();
   [[nodiscard]] bool is_within_connection_quota() const;
