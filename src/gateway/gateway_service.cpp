@@ -2,17 +2,20 @@
 
 #include "base/logging.h"
 #include "base/stop_signal.h"
+#include "port/pool_thread.h"
 
 namespace ftnat::gateway {
 
 bool log_counters_until_stopped(const port::Gateway& gateway, const std::function<bool()>& needs_restart) {
   constexpr std::uint32_t kPollIntervalMs = 20;
   constexpr std::uint32_t kCounterIntervalMs = 60'000;
-  for (std::uint64_t elapsed_ms = kPollIntervalMs;; elapsed_ms += kPollIntervalMs) {
-    const bool is_stopped = wait_for_stop_signal(kPollIntervalMs);
-    gateway.get_network().refresh_port({});
+  const std::jthread pool_thread = port::start_pool_thread(gateway.get_network(), [&] {
     if (const std::optional<AddressSet> pool = gateway.collect_on_link_pool())
       gateway.get_network().set_pool(*pool);
+  });
+  for (std::uint64_t elapsed_ms = kPollIntervalMs;; elapsed_ms += kPollIntervalMs) {
+    const bool is_stopped = wait_for_stop_signal(kPollIntervalMs);
+    gateway.get_network().refresh_port();
     const bool is_last = is_stopped || needs_restart();
     if (!is_last && elapsed_ms % kCounterIntervalMs != 0) continue;
     std::string text;

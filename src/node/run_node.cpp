@@ -11,6 +11,7 @@
 #include "metrics/metrics.h"
 #include "node/announced_prefixes.h"
 #include "node/node.h"
+#include "port/pool_thread.h"
 
 namespace ftnat::node {
 namespace {
@@ -43,18 +44,17 @@ AddressSet collect_pool_addresses(const nat::Policy& policy) {
 void refresh_traffic_port(Node& node, std::weak_ptr<const nat::Policy>& last_policy) {
   const port::TrafficPort& port = node.get_port();
   const std::shared_ptr<const nat::Policy> policy = node.get_state().share_policy();
-  if (!policy || std::exchange(last_policy, policy).lock() == policy) return port.refresh_port({});
+  if (!policy || std::exchange(last_policy, policy).lock() == policy) return;
   const AddressSet pool = collect_pool_addresses(*policy);
   const nat::NatSettings& settings = policy->get_data().settings;
   port.set_mtus({settings.inside_mtu, settings.outside_mtu});
   port.set_announced_prefixes(list_announced_prefixes(node.get_state().layout, settings, pool));
-  port.refresh_port(pool);
+  if (!pool.is_empty()) port.set_pool(pool);
 }
 
 // Logs changes of role and protection until a stop signal, and repeats open_admin_socket().
 void supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
   std::string last_description;
-  std::weak_ptr<const nat::Policy> last_policy;
   std::weak_ptr<const nat::Policy> prefaulted_policy;
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
     const group::MemberStatus status = node.get_member_status();
@@ -67,7 +67,7 @@ void supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
     if (delay_ms > kMinLoggedLinkDelayMs) {
       log_warning("the link thread was delayed for {} ms; give it a CPU of its own", delay_ms);
     }
-    refresh_traffic_port(node, last_policy);
+    node.get_port().refresh_port();
     prefault_added_addresses(node, prefaulted_policy);
     open_admin_socket();
   }
@@ -83,6 +83,8 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
   Node node(config, self, options);
+  std::weak_ptr<const nat::Policy> last_policy;
+  std::jthread pool_thread;  // Runs during the stop too.
   try {
     admin::AdminCommands commands(node);
     std::optional<admin::AdminServer> admin;
@@ -118,6 +120,7 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
     }
     join_group();
     join_result.get();
+    pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
     supervise_node(node, open_admin_socket);
   } catch (const std::runtime_error&) {
     node.stop();

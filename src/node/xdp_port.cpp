@@ -4,6 +4,7 @@
 #include "attach/segment/segment_attachment.h"
 #include "base/files.h"
 #include "node/task_thread.h"
+#include "port/pool_thread.h"
 #include "port/xdp/xdp_queue.h"
 
 namespace ftnat::node {
@@ -80,8 +81,7 @@ class XdpPort final : public port::QueueSet {
   void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
-  void refresh_port(const AddressSet& pool) {
-    if (!pool.is_empty()) set_pool(pool);
+  void refresh_port() {
     if (get_monotonic_ns() < next_check_ns_) return;
     next_check_ns_ = get_monotonic_ns() + kInterfaceCheckIntervalNs;
     for (const port::Interface& interface : devices_.get_interfaces()) {
@@ -119,13 +119,14 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
   for (const port::Interface& interface : interfaces) port::disable_kernel_forwarding(interface.name);
   record_interfaces(datapath.xdp);
   const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key);
-  xdp_port->refresh_port(AddressSet(nat.external_prefixes));
-  return {.queues = xdp_port,
-          .steering = {xdp_port, &xdp_port->get_steering()},
-          .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port),
-          .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
-          .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
-          .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)};
+  xdp_port->set_pool(AddressSet(nat.external_prefixes));
+  return port::watch_pool_thread(
+      {.queues = xdp_port,
+       .steering = {xdp_port, &xdp_port->get_steering()},
+       .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port),
+       .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
+       .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
+       .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)});
 }
 
 }  // namespace ftnat::node

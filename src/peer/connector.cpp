@@ -12,11 +12,14 @@ constexpr std::chrono::nanoseconds kResolveInterval(kHandshakeTimeoutNs.get_valu
 constexpr std::chrono::milliseconds kResolveRetryInterval(200);
 constexpr std::size_t kMaxQueuedBulkCount = 16;
 
-// Each node states its own address. A replaced machine that returns states the old one, and is refused.
-std::vector<CompatibilityItem> add_address_item(std::vector<CompatibilityItem> items, NodeIndex node,
-                                                const HostPort& address) {
-  items.push_back({fmt::format("the address of node {}", node), to_string(address)});
-  return items;
+std::optional<std::string> find_refusal(const Handshake& handshake,
+                                        const std::vector<CompatibilityItem>& items) {
+  if (handshake.get_state() == Handshake::State::kRefused) return handshake.get_refusal();
+  if (auto refusal = find_incompatibility(items, handshake.get_peer_hello().items)) return refusal;
+  for (const Hello* hello : {&handshake.get_local_hello(), &handshake.get_peer_hello()}) {
+    if (!hello->parameters.empty()) return std::string(hello->parameters.begin(), hello->parameters.end());
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -24,17 +27,14 @@ std::vector<CompatibilityItem> add_address_item(std::vector<CompatibilityItem> i
 Connector::Connector(const PeerNetworkOptions& options, std::function<void()> notify_link)
     : tls_options_{options.key, "peer", options.self},
       group_items_(options.compatibility_items),
-      own_items_(add_address_item(group_items_, options.self, options.addresses[options.self])),
       listen_endpoint_(get_listen_endpoint(options.addresses[options.self])),
       notify_link_(std::move(notify_link)) {
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) peers_[peer].address = options.addresses[peer];
-  acceptor_.emplace(
-      listen_endpoint_, tls_options_,
-      [this](NodeIndex, const Endpoint&) { return Hello{.items = own_items_}; },
-      [this](PendingConnection& connection) {
-        const std::lock_guard lock(mutex_);
-        deliver_connection(connection);
-      });
+  acceptor_.emplace(listen_endpoint_, tls_options_, std::bind_front(&Connector::create_accepting_hello, this),
+                    [this](PendingConnection& connection) {
+                      const std::lock_guard lock(mutex_);
+                      deliver_connection(connection);
+                    });
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
     if (peer == options.self) continue;
     threads_.emplace_back([this, peer] { run_resolver(peer); });
@@ -51,7 +51,35 @@ Connector::~Connector() {
 }
 
 Handshake Connector::create_dialing_handshake(NodeIndex peer, Purpose purpose) const {
-  return {tls_options_, [this, purpose](NodeIndex) { return Hello{purpose, own_items_}; }, peer};
+  const auto create_hello = [this, purpose](NodeIndex index) {
+    const std::lock_guard lock(mutex_);
+    return Hello{purpose, list_items(index)};
+  };
+  return {tls_options_, create_hello, peer};
+}
+
+// A machine may be replaced by one with its host name, and then boot again. DNS decides between the two.
+Hello Connector::create_accepting_hello(NodeIndex peer, const Endpoint& remote) {
+  const std::lock_guard lock(mutex_);
+  Peer& state = peers_[peer];
+  Hello hello{.items = list_items(peer)};
+  if (state.has_link && state.endpoint && state.endpoint->address == state.link_address &&
+      remote.address != state.link_address) {
+    const std::string refusal =
+        fmt::format("another machine, at {}, is connected as node {}", to_string(state.link_address), peer);
+    hello.parameters.assign(refusal.begin(), refusal.end());
+    state.has_other_dialer = true;
+    changed_.notify_all();
+  }
+  return hello;
+}
+
+// Each end states both addresses. So a replaced machine that returns with the old one is refused, and knows.
+std::vector<CompatibilityItem> Connector::list_items(NodeIndex peer) const {
+  std::vector<CompatibilityItem> items = group_items_;
+  for (const NodeIndex node : {peer, tls_options_.self})
+    items.push_back({fmt::format("the address of node {}", node), to_string(peers_[node].address)});
+  return items;
 }
 
 PeerUpdate Connector::take_update(NodeIndex peer) {
@@ -112,6 +140,7 @@ void Connector::run_resolver(NodeIndex peer) {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
     const HostPort address = state.address;
+    state.has_other_dialer = false;
     const auto is_outdated = [&] { return is_stopping_ || address != state.address; };
     lock.unlock();
     const auto endpoint = resolve_endpoint(address);
@@ -125,7 +154,10 @@ void Connector::run_resolver(NodeIndex peer) {
       state.refusal = fmt::format("cannot resolve the host name {}", address.host);
     }
     changed_.wait_for(lock, endpoint ? kResolveInterval : kResolveRetryInterval, is_outdated);
-    changed_.wait(lock, [&] { return is_outdated() || !state.has_link || !state.endpoint; });
+    changed_.wait(lock, [&] {
+      return is_outdated() || !state.has_link || !state.endpoint ||
+             state.endpoint->address != state.link_address || state.has_other_dialer;
+    });
   }
 }
 
@@ -160,11 +192,7 @@ std::optional<Session> Connector::admit_connection(PendingConnection& connection
   if (handshake.get_state() == Handshake::State::kMalformed) return std::nullopt;
   const NodeIndex index = handshake.get_peer();
   Peer& peer = peers_[index];
-  const std::optional<std::string> refusal =
-      handshake.get_state() == Handshake::State::kRefused
-          ? handshake.get_refusal()
-          : find_incompatibility(add_address_item(group_items_, index, peer.address),
-                                 handshake.get_peer_hello().items);
+  const std::optional<std::string> refusal = find_refusal(handshake, list_items(index));
   const MonotonicNs now_ns = get_monotonic_ns();
   if (!refusal) {
     peer.refusal.reset();
@@ -191,6 +219,8 @@ void Connector::deliver_connection(PendingConnection& connection) {
   peer.update.codec.emplace(session->tls.export_keys("datagram"));
   peer.update.session = std::move(session);
   peer.has_link = true;
+  peer.link_address = connection.remote.address;
+  changed_.notify_all();
   notify_link_();
 }
 

@@ -46,26 +46,30 @@ class Connector {
     HostPort address;
     std::optional<Endpoint> endpoint;  // What `address` last resolved to.
     bool has_link = false;
+    Ipv4Address link_address;       // The other end of the last link.
+    bool has_other_dialer = false;  // One was refused since the last resolution began.
     PeerUpdate update;
     std::optional<std::string> refusal;
     MonotonicNs next_log_ns = 0;
   };
 
   [[nodiscard]] Handshake create_dialing_handshake(NodeIndex peer, Purpose purpose) const;
-  // Resolves the peer's name while it has no link. Nothing else waits for DNS, so while that is slow or down,
-  // links and bulk channels go to the last known endpoint.
+  // Its parameters are empty, or the reason why another machine keeps the link.
+  [[nodiscard]] Hello create_accepting_hello(NodeIndex peer, const Endpoint& remote);
+  // Resolves the peer's name while it has no link, or connects from another address. Nothing else waits for
+  // DNS, so while that is slow or down, links and bulk channels go to the last known endpoint.
   void run_resolver(NodeIndex peer);
   void run_dialer(NodeIndex peer);
   // Dials until there is a link, or the endpoint changes.
   void dial_link(NodeIndex peer, const Endpoint& endpoint);
   // These need mutex_.
   [[nodiscard]] bool needs_link(NodeIndex peer) const;
+  [[nodiscard]] std::vector<CompatibilityItem> list_items(NodeIndex peer) const;
   std::optional<Session> admit_connection(PendingConnection& connection);
   void deliver_connection(PendingConnection& connection);
 
   const TlsOptions tls_options_;
   const std::vector<CompatibilityItem> group_items_;
-  const std::vector<CompatibilityItem> own_items_;  // The group's, and this node's address.
   const Endpoint listen_endpoint_;
   const std::function<void()> notify_link_;
 

@@ -31,21 +31,35 @@ struct Link {
 
 using DatagramBuffer = std::array<std::uint8_t, sizeof(DatagramHeader) + group::kMaxDatagramBytes>;
 
+// One for sending to each peer: a dead peer's datagrams wait for ARP, and fill their socket's send buffer.
+// Either may receive. The option follows the first bind(), which thus fails if another process has the port.
+std::array<FileDescriptor, kGroupSize - 1> create_datagram_sockets(const Endpoint& endpoint) {
+  std::array sockets = {create_bound_socket(SOCK_DGRAM, endpoint), create_socket(SOCK_DGRAM)};
+  for (const FileDescriptor& socket : sockets) set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in address = to_socket_address(endpoint);
+  check_system_call(bind(sockets[1].get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                    "cannot bind a second socket to UDP " + to_string(endpoint));
+  for (const FileDescriptor& socket : sockets) {
+    set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 0);
+    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, 1 << 20);
+    // Network control: on a link that also carries the tunnel, queues that honour it pass heartbeats first.
+    set_socket_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
+    set_socket_option(socket, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
+  }
+  return sockets;
+}
+
 class SocketNetwork final : public group::PeerNetwork {
  public:
   explicit SocketNetwork(const PeerNetworkOptions& options)
       : self_(options.self),
         silence_timeout_ns_(options.silence_timeout_ns),
         peers_{(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize},
-        datagram_socket_(create_bound_socket(SOCK_DGRAM, get_listen_endpoint(options.addresses[self_]))),
+        datagram_sockets_(create_datagram_sockets(get_listen_endpoint(options.addresses[self_]))),
         connector_(options, [this] {
           has_updates_ = true;
           wake();
         }) {
-    set_socket_option(datagram_socket_, SOL_SOCKET, SO_RCVBUF, 1 << 20);
-    // Network control: on a link that also carries the tunnel, queues that honour it pass heartbeats first.
-    set_socket_option(datagram_socket_, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
-    set_socket_option(datagram_socket_, SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
     for (const NodeIndex peer : peers_) links_[peer].stream.prefault();
     for (std::size_t index = 0; index < kDatagramBurstCount; ++index) {
       datagram_vectors_[index] = {&datagrams_[index], sizeof(DatagramBuffer)};
@@ -62,7 +76,7 @@ class SocketNetwork final : public group::PeerNetwork {
     const Bytes datagram = link.codec->seal_datagram(self_, payload, buffer);
     const Endpoint address = *link.address;
     lock.unlock();
-    send_datagram_to(datagram_socket_, datagram, address);
+    send_datagram_to(datagram_sockets_[peer == peers_[0] ? 0 : 1], datagram, address);
   }
 
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override {
@@ -81,11 +95,14 @@ class SocketNetwork final : public group::PeerNetwork {
     flush_messages();
     bool has_delivered = apply_updates(listener);
     now_ns_ = get_monotonic_ns();  // Before the wait: a pause of this thread must not count as silence.
-    std::array<pollfd, 4> descriptors = {create_poll_entry(peers_[0]), create_poll_entry(peers_[1]),
-                                         pollfd{datagram_socket_.get(), POLLIN}, waker_.create_poll_entry()};
+    std::array descriptors = {create_poll_entry(peers_[0]), create_poll_entry(peers_[1]),
+                              pollfd{datagram_sockets_[0].get(), POLLIN},
+                              pollfd{datagram_sockets_[1].get(), POLLIN}, waker_.create_poll_entry()};
     wait_for_input(descriptors,
                    has_delivered ? 0 : std::min(convert_us_to_ns(timeout_us), kKeepaliveIntervalNs));
-    if (descriptors[2].revents != 0) has_delivered |= deliver_datagrams(listener);
+    for (const pollfd& entry : std::span(descriptors).subspan(peers_.size(), datagram_sockets_.size())) {
+      if (entry.revents != 0) has_delivered |= deliver_datagrams(listener, entry.fd);
+    }
     for (std::size_t index = 0; index < peers_.size(); ++index) {
       has_delivered |= serve_link(listener, peers_[index], descriptors[index].revents);
     }
@@ -160,9 +177,8 @@ class SocketNetwork final : public group::PeerNetwork {
     return true;
   }
 
-  bool deliver_datagrams(group::PeerListener& listener) {
-    const int count =
-        recvmmsg(datagram_socket_.get(), datagram_headers_.data(), kDatagramBurstCount, 0, nullptr);
+  bool deliver_datagrams(group::PeerListener& listener, int descriptor) {
+    const int count = recvmmsg(descriptor, datagram_headers_.data(), kDatagramBurstCount, 0, nullptr);
     bool has_delivered = false;
     for (int index = 0; index < count; ++index) {
       const MutableBytes datagram = MutableBytes(datagrams_[index]).first(datagram_headers_[index].msg_len);
@@ -200,7 +216,7 @@ class SocketNetwork final : public group::PeerNetwork {
   const NodeIndex self_;
   const MonotonicNs silence_timeout_ns_;
   const std::array<NodeIndex, kGroupSize - 1> peers_;
-  const FileDescriptor datagram_socket_;
+  const std::array<FileDescriptor, kGroupSize - 1> datagram_sockets_;  // In the order of peers_.
   PollWaker waker_;
   MonotonicNs now_ns_ = 0;  // At the start of the latest poll.
   std::array<Link, kGroupSize> links_;

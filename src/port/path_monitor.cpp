@@ -33,9 +33,9 @@ constexpr MonotonicNs kHoldDownResetNs = 10 * kSecondNs;
 
 }  // namespace
 
-std::optional<std::uint64_t> PathMonitor::start_probe(MonotonicNs now_ns) {
+std::optional<std::uint64_t> PathMonitor::start_probe(MonotonicNs now_ns, MonotonicNs interval_ns) {
   if (now_ns < next_probe_ns_) return std::nullopt;
-  next_probe_ns_ = std::max(next_probe_ns_ + kProbeIntervalNs, now_ns + kProbeIntervalNs / 2);
+  next_probe_ns_ = std::max(next_probe_ns_ + interval_ns, now_ns + interval_ns / 2);
   return ++sent_sequence_;
 }
 
@@ -88,6 +88,14 @@ void PathMonitor::handle_answer(std::uint64_t sequence, std::uint32_t host_fault
   answer_mask_ |= 1;
 }
 
+void PathMonitor::handle_far_probe(std::uint64_t sequence, std::uint32_t host_fault_count) {
+  if (sequence >= kExtraProbeStride) return;
+  if (std::max(sequence, sent_sequence_) - std::min(sequence, sent_sequence_) > kInterruptionWindow)
+    *this = PathMonitor();  // The far end has restarted.
+  sent_sequence_ = std::max(sent_sequence_, sequence);
+  handle_answer(sequence, host_fault_count);
+}
+
 void PathMonitor::record_heartbeat() {
   if (sent_sequence_ - answered_sequence_ <= kMaxAnswerAge) {
     overdue_interval_count_ = 0;
@@ -110,6 +118,10 @@ bool PathMonitor::has_recent_failure() const {
 
 bool PathMonitor::has_lost_small_probe() const {
   return small_probe_losses_.count_events(sent_sequence_, 2 * kLossWindow) != 0;
+}
+
+bool PathMonitor::has_lost_full_size_probe() const {
+  return full_size_loss_bursts_.count_events(sent_sequence_, kFullSizeLossWindow) != 0;
 }
 
 void PathMonitor::judge_probe(std::uint64_t sequence, bool is_answered) {

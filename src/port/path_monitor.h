@@ -54,7 +54,7 @@ class PathMonitor {
   }
 
   // The sequence number of the probe to send, if one is due.
-  std::optional<std::uint64_t> start_probe(MonotonicNs now_ns);
+  std::optional<std::uint64_t> start_probe(MonotonicNs now_ns, MonotonicNs interval_ns = kProbeIntervalNs);
   // Calls send_probe with the sequence number of each extra probe that is due, and then with that one.
   void send_probes(const std::function<void(std::uint64_t sequence)>& send_probe);
   // Does nothing during a loss test, or while the path is impaired or loses small probes.
@@ -64,6 +64,9 @@ class PathMonitor {
   // host_fault_count is the sum of both sockets' drop counters and the far end's PauseCounter. If it has
   // changed, a thread has not kept up, which is no fault of the path.
   void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count);
+  // For a monitor of one direction, instead of the methods above: a probe of the far end's monitor has
+  // arrived.
+  void handle_far_probe(std::uint64_t sequence, std::uint32_t host_fault_count);
   // Shows that the far end runs and can be heard, so that its overdue answers count as lost.
   void record_heartbeat();
   // The probes up to the next answer do not count. For a far end that has restarted.
@@ -78,6 +81,7 @@ class PathMonitor {
   // Whether any recent probe was lost or late, even if too few were for an impairment.
   [[nodiscard]] bool has_recent_failure() const;
   [[nodiscard]] bool has_lost_small_probe() const;
+  [[nodiscard]] bool has_lost_full_size_probe() const;
 
  private:
   // An extra probe's number is that of the next regular probe plus a multiple of this.

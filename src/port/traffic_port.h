@@ -36,11 +36,12 @@ using SideMtus = std::array<std::uint16_t, 2>;
 struct TrafficPort {
   std::shared_ptr<QueueSet> queues;
   std::shared_ptr<Steering> steering;
-  // The owner calls it about every 100 ms, on one thread that may block, with the external addresses that are
-  // in use, or none if it does not know them. Throws std::runtime_error if the process must restart, because
-  // an interface has changed.
-  std::function<void(const AddressSet& pool)> refresh_port = [](const AddressSet&) {};
-  // A gateway's owner calls it on that thread instead of passing a pool there. This pool may be empty.
+  // The owner calls it about every 100 ms, on one thread that may block. Throws std::runtime_error if the
+  // process must restart, because an interface has changed.
+  std::function<void()> refresh_port = [] {};
+  // The pool thread (pool_thread.h) calls it in each iteration. Empty if the port needs no such thread.
+  std::function<void()> record_pool_progress;
+  // That thread calls it with the external addresses that are in use.
   std::function<void(const AddressSet& pool)> set_pool = [](const AddressSet&) {};
   // The same thread calls it with the policy's MTUs, which are the size of the port's largest probes.
   std::function<void(SideMtus mtus)> set_mtus = [](SideMtus) {};

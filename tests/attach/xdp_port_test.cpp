@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "attach/routed/kernel_routes.h"
+#include "attach/routed/routed_attachment.h"
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
 #include "attach/segment/segment_prober.h"
@@ -104,7 +105,8 @@ class TestNode {
     const std::lock_guard lock(mutex_);
     return port_.steering->get_fence_epoch();
   }
-  void refresh_port(const std::vector<Ipv4Prefix>& pool = {}) const { port_.refresh_port(AddressSet(pool)); }
+  void refresh_port() const { port_.refresh_port(); }
+  void set_pool(const std::vector<Ipv4Prefix>& pool) const { port_.set_pool(AddressSet(pool)); }
   [[nodiscard]] port::PortQueue& get_queue(std::size_t index = 0) const {
     return port_.queues->get_queue(index);
   }
@@ -545,6 +547,32 @@ TEST_F(XdpPortTest, ARoutedNodePrefersItsOldRouterUntilTheFenceOfANewOneIsOpen) 
   }
 }
 
+TEST_F(XdpPortTest, ALargePoolProlongsARoutedNodesDrain) {
+  const port::XdpDevices devices({read_interface("a-in"), read_interface("a-out")});
+  RoutedAttachment attachment(devices, {}, {}, 0, [] { return port::XdpQueue::kNoTokenNs; });
+  const auto is_announcing = [&](Health health, MonotonicNs now_ns) {
+    attachment.send_heartbeat(port::create_heartbeat(0, health), now_ns);
+    return attachment.get_path_quality().is_announcing_routes;
+  };
+  attachment.set_announced_prefixes(std::vector<Ipv4Prefix>(16'384));
+  EXPECT_TRUE(is_announcing(Health::kHealthy, 10 * kSecondNs));
+  EXPECT_TRUE(is_announcing(Health::kWithdrawn, 14 * kSecondNs));
+  EXPECT_FALSE(is_announcing(Health::kWithdrawn, 15 * kSecondNs));
+}
+
+TEST_F(XdpPortTest, ARoutedNodeDoesNotReadItsOwnRoutesAgain) {
+  run_shell("ip address add 198.51.100.1/24 dev a-out");
+  KernelRoutes routes(read_interface("a-out"), 102, AddressSet({Ipv4Prefix{}}));
+  routes.step(0);
+  const std::uint64_t version = routes.get_version();
+  constexpr int kRouteCount = 30;
+  for (int index = 0; index < kRouteCount; ++index) {
+    run_shell(fmt::format("ip route add 203.0.113.{} dev b-out table 102", index));
+    routes.step(0);
+  }
+  EXPECT_LT(routes.get_version() - version, kRouteCount);  // The new links may still cause events.
+}
+
 TEST_F(XdpPortTest, ThousandsOfFramesWaitForTheirNeighbours) {
   constexpr int kBurstCount = 20;
   const auto port = open_primary("a", 1);
@@ -823,7 +851,7 @@ TEST_F(XdpPortTest, AReplayedHeartbeatDoesNotKeepADeadNodesAddress) {
 
 TEST_F(XdpPortTest, AnswersArpForTheCurrentPool) {
   const auto port = open_primary("a", 1);
-  port->refresh_port({{kOnLinkServer, 32}});
+  port->set_pool({{kOnLinkServer, 32}});
   EXPECT_TRUE(server->receive_arp(true, kOnLinkServer, kOnLinkServer));
   server->send_arp(true, kGateway, kOnLinkPoolAddress);
   EXPECT_FALSE(server->receive_arp(false, kOnLinkPoolAddress, kGateway, kSilenceMs));

@@ -1,12 +1,14 @@
 #include "peer/socket_network.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
-#include <spdlog/spdlog.h>
+#include <sched.h>
 
 #include <future>
 #include <numeric>
 
 #include "base/clock.h"
+#include "base/files.h"
 #include "peer/blocking_channel.h"
 #include "tests/base/free_port.h"
 #include "tests/peer/recording_relay.h"
@@ -43,9 +45,6 @@ struct TestNode final : group::PeerListener {
 // Nodes 0 and 1 of a group. The test's thread is the link thread of both.
 class SocketNetworkTest : public testing::Test {
  protected:
-  // Creates the default logger before any thread, as main() does: TSan cannot see spdlog's own guard.
-  SocketNetworkTest() { spdlog::default_logger(); }
-
   void start_node(TestNode& node, NodeIndex index) {
     options_.self = index;
     node.network = create_socket_network(options_);
@@ -266,6 +265,56 @@ TEST_F(SocketNetworkTest, RefusesTheOldAddressOfAReplacedNode) {
   EXPECT_TRUE(acceptor_.messages.empty());
   EXPECT_EQ(acceptor_.reset_count, reset_count);
   EXPECT_EQ(acceptor_.network->get_refusal(0), std::nullopt);
+}
+
+TEST_F(SocketNetworkTest, AReplacedMachineLearnsWhyItIsRefused) {
+  const HostPort old_address = std::exchange(options_.addresses[0], find_free_address());
+  start_node(acceptor_, 1);
+  options_.addresses[0] = old_address;
+  start_node(dialer_, 0);
+  expect_refusals("the address of node 0", "the address of node 0");
+}
+
+TEST_F(SocketNetworkTest, NoOtherSocketCanBindTheDatagramPort) {
+  start_node(acceptor_, 1);
+  const FileDescriptor socket = create_socket(SOCK_DGRAM);
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in address = to_socket_address(get_listen_endpoint(options_.addresses[1]));
+  EXPECT_NE(bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+}
+
+// The nodes have addresses that are not loopback ones, in a network namespace of the test's own.
+class SocketNetworkNamespaceTest : public SocketNetworkTest {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "network namespaces need root";
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    ASSERT_EQ(
+        std::system(
+            "set -e; ip link set lo up; for host in 1 2 3; do ip address add 198.18.0.$host dev lo; done"),
+        0);
+    options_.addresses = {{{"198.18.0.1", 7001}, {"198.18.0.2", 7002}, {"198.18.0.3", 7003}}};
+  }
+  void TearDown() override { setns(original_namespace_.get(), CLONE_NEWNET); }
+
+  const FileDescriptor original_namespace_ = open_file("/proc/thread-self/ns/net", O_RDONLY);
+};
+
+TEST_F(SocketNetworkNamespaceTest, DatagramsThatWaitForADeadPeersArpReplyDoNotBlockThoseToTheOther) {
+  start_pair();
+  start_node(other_, 2);
+  ASSERT_TRUE(poll_until([&] {
+    dialer_.network->send_datagram(2, Message{1});
+    return !other_.datagrams.empty();
+  }));
+  ASSERT_EQ(std::system(R"(set -e
+    ip link add peers up type veth peer name switch && ip link set switch up
+    ip ntable change name arp_cache dev peers queue 100000 retrans 60000
+    ip route add 198.18.0.0/24 dev peers && ip address delete 198.18.0.3/32 dev lo)"),
+            0);
+  for (int index = 0; index < 20'000; ++index) dialer_.network->send_datagram(2, Message{1});
+  dialer_.network->send_datagram(1, Message{2});
+  EXPECT_TRUE(poll_until([&] { return !acceptor_.datagrams.empty(); }));
 }
 
 TEST_F(SocketNetworkTest, CarriesBulkMessagesUntilTheChannelCloses) {

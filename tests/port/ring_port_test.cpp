@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -105,6 +106,32 @@ TEST_F(RingPortTest, OwnBuffersAreFreeAgainOnceTheNetworkHasReadThem) {
   transmit_frames(queue, frames);
   EXPECT_FALSE(queue.allocate());
   EXPECT_EQ(collect_emitted().size(), 4U);
+  EXPECT_TRUE(queue.allocate());
+}
+
+TEST_F(RingPortTest, TheNextProcessReclaimsOnlyTheBuffersThatACrashLeftUnpublished) {
+  const pid_t child = fork();
+  if (child == 0) {
+    std::signal(SIGSEGV, [](int) { _exit(0); });
+    const auto port = create_port();
+    PortQueue& queue = port.queues->get_queue(0);
+    std::vector<Frame> frames;
+    while (const std::optional<Frame> frame = queue.allocate()) frames.push_back(*frame);
+    transmit_frames(queue, std::span(frames).first(1));
+    frames.back().data =
+        static_cast<std::uint8_t*>(mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    transmit_frames(queue, std::span(frames).subspan(1));
+    _exit(1);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  ASSERT_EQ(status, 0);
+  const auto port = create_port();
+  PortQueue& queue = port.queues->get_queue(0);
+  std::size_t buffer_count = 0;
+  while (queue.allocate()) ++buffer_count;
+  EXPECT_EQ(buffer_count, kLayout.node_buffer_count - 1);
+  EXPECT_EQ(collect_emitted().size(), 1U);
   EXPECT_TRUE(queue.allocate());
 }
 

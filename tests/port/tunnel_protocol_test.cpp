@@ -57,6 +57,55 @@ TEST(FrameCodecTest, DeliversOnlyIntactFramesInOrderAtAnyMtuAndLossRate) {
   }
 }
 
+TEST(FrameCodecTest, ReorderingWithinTheReplayWindowLosesNoFrame) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    FrameEncoder encoder;
+    DataCipher cipher({}, false);
+    encoder.set_mtu(576 + random() % 1000);
+    std::vector<TestFrame> sent;
+    std::vector<std::vector<std::uint8_t>> datagrams;
+    while (datagrams.size() < 48) {
+      TestFrame& frame =
+          sent.emplace_back(TestFrame{std::vector<std::uint8_t>(8 + random() % 2040), Side(random() % 2)});
+      std::ranges::generate(frame.bytes, std::ref(random));
+      encoder.append_frame(
+          {frame.bytes.data(), 0, static_cast<std::uint16_t>(frame.bytes.size()), frame.side});
+      if (sent.size() % 3 != 0) continue;
+      for (Bytes train = encoder.finish_train(cipher, {.time_ns = convert_ms_to_ns(sent.size())});
+           !train.empty(); train = train.subspan(datagrams.back().size()))
+        datagrams.emplace_back(train.data(),
+                               train.data() + std::min(train.size(), encoder.get_datagram_bytes()));
+    }
+    std::ranges::shuffle(datagrams, random);
+    MemoryQueue queue;
+    FrameDecoder decoder(queue);
+    for (const auto& datagram : datagrams)
+      decode_train(datagram, datagram.size(), decoder, queue, [] { return false; });
+    ASSERT_TRUE(std::ranges::is_permutation(queue.get_output(), sent));
+    EXPECT_EQ(queue.get_owned_count() + decoder.get_dropped_frame_count(), 0U);
+  }
+}
+
+TEST(FrameCodecTest, DoesNotJoinThePartsOfTwoSessionsAndCountsTheIncompleteFrame) {
+  MemoryQueue queue;
+  FrameDecoder decoder(queue);
+  std::vector<std::uint8_t> bytes(1000);
+  for (const int session : {0, 1}) {
+    FrameEncoder encoder;
+    DataCipher cipher({}, false);
+    encoder.set_mtu(576);
+    encoder.append_frame({bytes.data(), 0, 1000});
+    int index = 0;
+    decode_train(encoder.finish_train(cipher, {.time_ns = convert_ms_to_ns(session)}),
+                 encoder.get_datagram_bytes(), decoder, queue, [&] { return index++ != session; });
+  }
+  EXPECT_TRUE(queue.get_output().empty());
+  decoder.start_datagram({.sequence = 100}, {});
+  EXPECT_EQ(decoder.get_dropped_frame_count(), 1U);
+}
+
 class DataCipherTest : public testing::TestWithParam<bool> {};
 
 TEST_P(DataCipherTest, RefusesDamagedReplayedAndReflectedDatagrams) {

@@ -35,7 +35,10 @@ class TunnelSessionTest : public testing::Test {
                                  {current_id,
                                   {get_local_endpoint(data_socket_).port},
                                   get_local_endpoint(control_socket_).port,
-                                  1500});
+                                  1500,
+                                  OtherMachine::kNone,
+                                  0,
+                                  member_epoch_});
     };
     peer::HandshakeSet handshakes;
     handshakes.dial_peer(source_address_, endpoint_, {tls_options_, create_hello, kGatewayIndex});
@@ -77,6 +80,7 @@ class TunnelSessionTest : public testing::Test {
   TunnelOptions options_{.gateways = {find_free_address()},
                          .key = peer::generate_shared_key(),
                          .nodes = {{"a", 1}},
+                         .silence_timeout_ms = 200'000,
                          .encrypt_frames = true};
   const Endpoint endpoint_ = get_listen_endpoint(options_.gateways[0]);
   const std::shared_ptr<MemoryPort> network_ = std::make_shared<MemoryPort>();
@@ -86,6 +90,7 @@ class TunnelSessionTest : public testing::Test {
   const FileDescriptor data_socket_ = create_bound_socket(SOCK_DGRAM, {endpoint_.address, 0});
   Ipv4Address source_address_ = endpoint_.address;
   std::uint64_t report_counter_ = 0;
+  Epoch member_epoch_ = 0;
 };
 
 TEST_F(TunnelSessionTest, EncryptsFramesOnRequest) {
@@ -111,6 +116,32 @@ TEST_F(TunnelSessionTest, ANodeWithAnotherSourceAddressGetsANewSession) {
   source_address_.value ^= 0x100;  // Another loopback address.
   control_socket_ = create_bound_socket(SOCK_DGRAM, {source_address_, 0});
   TunnelSession session = create_tunnel_session(run_handshake(old_session.id)).value();
+  EXPECT_EQ(exchange_report(session, kPrimaryReport).fence_epoch, kEpoch);
+}
+
+TEST_F(TunnelSessionTest, AnotherMachineDoesNotTakeTheSessionOfAMember) {
+  // A cold replica is withdrawn.
+  for (const NodeReport& report : {kPrimaryReport, NodeReport{.is_member = 1}}) {
+    source_address_ = endpoint_.address;
+    TunnelSession session = start_session();
+    exchange_report(session, report);
+    source_address_.value ^= 0x100;
+    member_epoch_ = kEpoch;
+    ASSERT_EQ(find_tunnel_refusal(run_handshake(kNoSession).handshake),
+              "another machine is connected as the same node");
+    exchange_report(session, report);
+    EXPECT_TRUE(create_tunnel_session(run_handshake(session.id))) << "the same process may move";
+  }
+}
+
+TEST_F(TunnelSessionTest, OnlyAMemberTakesTheSessionOfAnotherRunningMachine) {
+  TunnelSession old_session = start_session();
+  exchange_report(old_session, {});
+  source_address_.value ^= 0x100;
+  control_socket_ = create_bound_socket(SOCK_DGRAM, {source_address_, 0});
+  EXPECT_FALSE(create_tunnel_session(run_handshake(kNoSession)));
+  member_epoch_ = kEpoch;
+  TunnelSession session = start_session();
   EXPECT_EQ(exchange_report(session, kPrimaryReport).fence_epoch, kEpoch);
 }
 

@@ -1,4 +1,6 @@
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 
 #include <numeric>
 
@@ -8,6 +10,22 @@
 #include "tests/peer/recording_relay.h"
 #include "tests/port/heartbeats.h"
 #include "tests/port/memory_port.h"
+
+namespace {
+
+constexpr std::string_view kGatewayName = "gateway.invalid";
+std::atomic<std::uint32_t> gateway_name_address;  // 0: DNS is down.
+
+}  // namespace
+
+// Replaces the C library's function in this program, so that kGatewayName never reaches a server.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** results) {
+  static const auto resolve = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (name != kGatewayName) return resolve(name, service, hints, results);
+  const ftnat::Ipv4Address address{gateway_name_address};
+  return address.value == 0 ? EAI_AGAIN : resolve(to_string(address).c_str(), service, hints, results);
+}
 
 namespace ftnat::port {
 namespace {
@@ -161,6 +179,34 @@ TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {
 
 INSTANTIATE_TEST_SUITE_P(Mtus, TunnelMtuTest,
                          testing::Combine(testing::Values(576, 1500, 9000, 65535), testing::Bool()));
+
+TEST_F(TunnelTest, ANodeGetsTheLongestFrameThatAGatewaysInterfaceReceives) {
+  start_group();
+  network_.add_input(create_frame(3840));
+  EXPECT_THAT(receive_frames(0, 1), ElementsAre(testing::Field(&Frame::length, 3840)));
+}
+
+TEST_F(TunnelTest, CountsTheFramesThatWaitedTooLongForANode) {
+  start_group();
+  network_.add_input(create_frame(100));
+  ASSERT_TRUE(poll_until([&] { return gateways_[0].gateway->get_counters().at("frames_to_nodes") == 1; }));
+  poll_until([] { return false; }, 2000);
+  EXPECT_TRUE(
+      run_until([&] { return get_queue(0).count_overflow_frames() + nodes_[0].held_frames[0].size() == 1; }));
+}
+
+TEST_F(TunnelTest, ANodeStartsWithoutDnsAndFollowsItsGatewaysName) {
+  gateway_name_address = 0;
+  options_.gateways[0] = {std::string(kGatewayName), find_free_wildcard_port()};
+  start_node(0);
+  EXPECT_TRUE(run_until([&] { return get_fault(0) == "the host name of tunnel.gateway does not resolve"; }));
+  for (int index = 0; index < 2; ++index) {
+    options_.gateways[0].host = find_free_address().host;
+    start_gateway();
+    gateway_name_address = get_listen_endpoint(options_.gateways[0]).address.value;
+    EXPECT_TRUE(wait_for_steering(0));
+  }
+}
 
 TEST_F(TunnelTest, FencesANodeThatPausedBetweenLeaseCheckAndTransmit) {
   start_group();

@@ -112,6 +112,9 @@ class RoutedNetwork(Network):
     def signal_bird(self, host: str, signal_number: int) -> None:
         self._daemons[host].send_signal(signal_number)
 
+    def get_bird_process_id(self, host: str) -> int:
+        return self._daemons[host].pid
+
     def kill_bird(self, host: str) -> None:
         self._daemons[host].kill()
         self._daemons.pop(host).wait()

@@ -6,7 +6,7 @@ import pytest
 
 from group import Group, GroupOptions
 from link_faults import FullSizeTraffic, LinkFault
-from network import NODE_NAMES, SIDES, Network, wait_until
+from network import INSIDE_ADDRESS, NODE_NAMES, SIDES, Network, wait_until
 from routed_network import FENCE_TABLE, RoutedNetwork, get_link_address
 
 
@@ -61,6 +61,16 @@ def test_a_node_whose_port_lacks_a_vlan_hands_over(network: Network) -> None:
     assert not group.get_status(group.wait_for_primary(excluded_name=name)).get("is_protected")
     network.run("switch", "nft delete table bridge fault")
     group.wait_for_protection()
+
+
+def test_of_two_gateways_the_one_that_receives_no_large_frame_yields(network: Network) -> None:
+    group = Group(network, GroupOptions(gateway_count=2))
+    traffic = FullSizeTraffic(network)
+    neighbour = network.run("access", f"ip neighbour show {INSIDE_ADDRESS}")
+    owner = next(name for name in group.gateways if network.get_mac(name, "inside") in neighbour)
+    network.run("switch", "nft --file -", f"""table bridge fault {{ chain forward {{
+        type filter hook forward priority 0; oifname {owner}-inside meta length > 1000 drop; }}; }}""")
+    wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
 
 
 def test_a_routers_limit_on_echo_replies_is_no_impairment(routed_network: RoutedNetwork) -> None:

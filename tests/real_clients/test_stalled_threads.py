@@ -1,4 +1,4 @@
-"""A routed node with one stalled thread of its attachment."""
+"""A routed node with one stalled thread of its attachment or its routing daemon."""
 import contextlib
 import ctypes
 import os
@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Iterator
 
 from group import Group, GroupOptions
+from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
 from routed_network import RoutedNetwork
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -25,19 +26,19 @@ def stall_thread(thread_id: int) -> Iterator[None]:
         library.ptrace(PTRACE_DETACH, thread_id, None, None)
 
 
-def list_attachment_threads(process_id: int) -> list[int]:
+def list_threads(process_id: int, name: str) -> list[int]:
     """In order of creation."""
     thread_ids = []
     for path in Path(f"/proc/{process_id}/task").iterdir():
         with contextlib.suppress(OSError):  # The thread of an admin client has ended.
-            if (path / "comm").read_text().strip() == "attachment":
+            if (path / "comm").read_text().strip() == name:
                 thread_ids.append(int(path.name))
     return thread_ids
 
 
 def test_the_routers_avoid_a_node_with_a_stalled_attachment_thread(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions())
-    thread_ids = list_attachment_threads(group.processes["a"].pid)
+    thread_ids = list_threads(group.processes["a"].pid, "attachment")
     for index, reason in ((0, "reads the kernel's routes"), (3, "probes the routers"), (4, "announces")):
         with stall_thread(thread_ids[index]):
             group.wait_for_reason("a", reason)
@@ -46,3 +47,24 @@ def test_the_routers_avoid_a_node_with_a_stalled_attachment_thread(routed_networ
             routed_network.wait_for_next_hops({"b", "c"})
         routed_network.configure("switch", "link set a-peers master peers")
         group.wait_for_protection()
+
+
+def test_a_node_announces_an_added_prefix_or_gives_up_its_traffic(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    with stall_thread(*list_threads(group.processes["a"].pid, "pool")):
+        group.wait_for_reason("a", "passes the pool")
+        routed_network.wait_for_next_hops({"b", "c"})
+    group.wait_for_protection()
+    with stall_thread(group.processes["a"].pid):
+        group.reload_pool(f'{EXTERNAL_PREFIX}", "203.0.113.64/29')
+        wait_until(lambda: "203.0.113.64/29" in routed_network.run("a", "ip route show table 102"), "route")
+
+
+def test_a_replica_whose_daemon_answers_only_bfd_could_not_forward(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions(standby="cold"))
+    primary = group.wait_for_protection()
+    replica = next(name for name in NODE_NAMES if name != primary)
+    with stall_thread(routed_network.get_bird_process_id(replica)):
+        group.wait_for_reason(replica, "a BGP session that has ended")
+        assert not group.get_status(replica)["is_protected"]
+    group.wait_for_protection()

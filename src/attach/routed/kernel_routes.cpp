@@ -1,5 +1,6 @@
 #include "attach/routed/kernel_routes.h"
 
+#include <netlink/msg.h>
 #include <netlink/route/neighbour.h>
 #include <netlink/route/route.h>
 
@@ -23,11 +24,49 @@ port::NetlinkPointer<nl_sock> subscribe_to_events(std::initializer_list<int> gro
   return socket;
 }
 
-// Returns whether there were any, or the socket has overflowed.
+// The announcer's routes have no gateway, and change in thousands. A route that replaces another may have
+// removed a gateway.
+bool is_irrelevant_event(nlmsghdr* message, ssize_t size) {
+  return nlmsg_ok(message, static_cast<int>(size)) != 0 &&
+         (message->nlmsg_type == RTM_NEWROUTE || message->nlmsg_type == RTM_DELROUTE) &&
+         (message->nlmsg_flags & NLM_F_REPLACE) == 0 &&
+         std::ranges::none_of(std::array{RTA_GATEWAY, RTA_MULTIPATH, RTA_NH_ID}, [&](int type) {
+           return nlmsg_find_attr(message, sizeof(rtmsg), type) != nullptr;
+         });
+}
+
+// Returns whether any was relevant, or the socket has overflowed.
 bool discard_events(nl_sock* socket) {
+  constexpr int kMaxEventCount = 4096;
+  std::array<nlmsghdr, 16> buffer{};
   bool has_events = false;
-  while (recv(nl_socket_get_fd(socket), nullptr, 0, MSG_DONTWAIT) >= 0 || errno == ENOBUFS) has_events = true;
+  for (int index = 0; index < kMaxEventCount; ++index) {
+    const ssize_t size = recv(nl_socket_get_fd(socket), buffer.data(), sizeof buffer, MSG_DONTWAIT);
+    if (size < 0 && errno != ENOBUFS) break;
+    has_events |= size < 0 || !is_irrelevant_event(buffer.data(), size);
+  }
   return has_events;
+}
+
+// The kernel leaves out the other routes, of which the announced ones alone can be 65,536.
+nl_cache* dump_interface_routes(int interface_index) {
+  const port::NetlinkPointer<nl_sock> socket = port::open_netlink_socket();
+  const int enabled = 1;
+  check_system_call(setsockopt(nl_socket_get_fd(socket.get()), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &enabled,
+                               sizeof enabled),
+                    "enabling netlink's dump filters");
+  struct {
+    rtmsg header;
+    rtattr attribute;
+    int interface_index;
+  } request{{.rtm_family = AF_INET}, {RTA_LENGTH(sizeof(int)), RTA_OIF}, interface_index};
+  port::check_netlink_call(nl_send_simple(socket.get(), RTM_GETROUTE, NLM_F_DUMP, &request, sizeof request),
+                           "RTM_GETROUTE");
+  nl_cache* cache = nullptr;
+  port::check_netlink_call(rtnl_route_alloc_cache(nullptr, AF_INET, 0, &cache), "allocating a route cache");
+  port::NetlinkPointer<nl_cache> owner(cache);
+  port::check_netlink_call(nl_cache_pickup(socket.get(), cache), "RTM_GETROUTE");
+  return owner.release();
 }
 
 // `prefixes` are disjoint and sorted.
@@ -99,8 +138,7 @@ std::vector<Ipv4Address> KernelRoutes::list_gateways() const {
 }
 
 void KernelRoutes::read_routes() {
-  nl_cache* cache = nullptr;
-  port::check_netlink_call(rtnl_route_alloc_cache(request_socket_.get(), AF_INET, 0, &cache), "RTM_GETROUTE");
+  nl_cache* cache = dump_interface_routes(interface_index_);
   routes_.clear();
   port::consume_cache<rtnl_route>(cache, [&](rtnl_route* route) {
     if (rtnl_route_get_table(route) != table_) return;

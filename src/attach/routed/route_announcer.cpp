@@ -53,12 +53,12 @@ void RouteAnnouncer::set_metric(RouteMetric metric) {
 
 void RouteAnnouncer::set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   outside_prefixes_.set(prefixes);
+  prefix_count_.set(std::ssize(prefixes));
   has_outside_prefixes_ = true;
   has_change_ = true;
   wake();
 }
 
-// Each update adds every route, which restores those that another program has removed.
 MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   progress_count_.add();
   if (!has_change_.exchange(false) && now_ns < next_repair_ns_) return now_ns + kAnnouncerStepIntervalNs;
@@ -72,10 +72,13 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   }
   is_failing_.set(!update_step_.run([&] {
     set_link_up(socket_.get(), device_index_);
-    for (const Route& route : routes) change_route(route, true);
+    for (const Route& route : routes) {
+      if (!installed_routes_.contains(route)) change_route(route, true);
+    }
     for (const Route& route : std::set(installed_routes_)) {
       if (!routes.contains(route)) change_route(route, false);
     }
+    repair_routes();
   }));
   return now_ns + kAnnouncerStepIntervalNs;
 }
@@ -95,7 +98,21 @@ void RouteAnnouncer::update_prefixes(MonotonicNs now_ns) {
   });
 }
 
-void RouteAnnouncer::change_route(const Route& route, bool is_added) {
+// Restores the routes that another program has removed. It tests some of them, and all if one is missing.
+void RouteAnnouncer::repair_routes() {
+  constexpr std::size_t kMaxTestedCount = 1024;
+  auto route =
+      next_repaired_route_ ? installed_routes_.lower_bound(*next_repaired_route_) : installed_routes_.end();
+  bool was_missing = false;
+  for (std::size_t count = 0; count < installed_routes_.size() && (was_missing || count < kMaxTestedCount);
+       ++count) {
+    if (route == installed_routes_.end()) route = installed_routes_.begin();
+    next_repaired_route_ = *route;
+    was_missing |= change_route(*route++, true);
+  }
+}
+
+bool RouteAnnouncer::change_route(const Route& route, bool is_added) {
   progress_count_.add();
   const port::NetlinkPointer<rtnl_route> message(rtnl_route_alloc());
   rtnl_route_set_table(message.get(), route.table);
@@ -110,11 +127,12 @@ void RouteAnnouncer::change_route(const Route& route, bool is_added) {
     const int result = rtnl_route_add(socket_.get(), message.get(), 0);
     if (result != -NLE_EXIST) port::check_netlink_call(result, "adding " + to_string(route.prefix));
     installed_routes_.insert(route);
-  } else {
-    const int result = rtnl_route_delete(socket_.get(), message.get(), 0);
-    if (result != -NLE_OBJ_NOTFOUND) port::check_netlink_call(result, "removing " + to_string(route.prefix));
-    installed_routes_.erase(route);
+    return result == 0;
   }
+  const int result = rtnl_route_delete(socket_.get(), message.get(), 0);
+  if (result != -NLE_OBJ_NOTFOUND) port::check_netlink_call(result, "removing " + to_string(route.prefix));
+  installed_routes_.erase(route);
+  return result == 0;
 }
 
 }  // namespace ftnat::attach

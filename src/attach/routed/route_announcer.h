@@ -36,6 +36,7 @@ class RouteAnnouncer final : public Task {
   void set_metric(RouteMetric metric);
   void set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes);
   [[nodiscard]] bool has_outside_prefixes() const { return has_outside_prefixes_; }
+  [[nodiscard]] std::int64_t get_prefix_count() const { return prefix_count_.get(); }
   [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
@@ -48,7 +49,9 @@ class RouteAnnouncer final : public Task {
   };
 
   void update_prefixes(MonotonicNs now_ns);
-  void change_route(const Route& route, bool is_added);
+  void repair_routes();
+  // Returns whether the kernel's table has changed.
+  bool change_route(const Route& route, bool is_added);
 
   const std::uint32_t inside_table_;
   const std::uint32_t outside_table_;
@@ -63,6 +66,8 @@ class RouteAnnouncer final : public Task {
   std::map<Ipv4Prefix, MonotonicNs> prefix_expiries_ns_;  // Of the announced ones.
   std::atomic<bool> has_change_{false};  // Sequentially consistent: the task sees the metric that set it.
   MonotonicNs next_repair_ns_ = 0;
+  std::optional<Route> next_repaired_route_;
+  Relaxed<std::int64_t> prefix_count_;
   Relaxed<bool> is_failing_;
   Counter progress_count_;
 };

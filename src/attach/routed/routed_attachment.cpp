@@ -16,8 +16,14 @@ constexpr MonotonicNs kDrainDurationNs = ForwardingLimits().hold_limit_ns;
 // New routes have the worst metric for this long, so that the fence on one side is open before the other side
 // sends traffic.
 constexpr MonotonicNs kStartDurationNs = 100 * kMillisecondNs;
+// Both durations grow by this for each announced prefix, which the kernel, the daemon and the routers
+// rewrite.
+constexpr MonotonicNs kPrefixUpdateNs = 200 * kMicrosecondNs;
 // When a router fails, the nodes lose its routes up to one BFD interval apart.
 constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
+
+constexpr std::string_view kStaleRoutesFault =
+    "the routing daemon keeps the routes of a BGP session that has ended";
 
 }  // namespace
 
@@ -30,8 +36,8 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses),
               KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table,
                            AddressSet({Ipv4Prefix{}}))},
-      probers_{RouterProber(devices.get_interfaces()[0], routes_[0]),
-               RouterProber(devices.get_interfaces()[1], routes_[1])},
+      probers_{RouterProber(devices, devices.get_interfaces()[0], routes_[0]),
+               RouterProber(devices, devices.get_interfaces()[1], routes_[1])},
       announcer_(settings.segments[0].route_table, settings.segments[1].route_table) {}
 
 void RoutedAttachment::set_mtus(port::SideMtus mtus) {
@@ -40,7 +46,10 @@ void RoutedAttachment::set_mtus(port::SideMtus mtus) {
 
 void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   update_quality(heartbeat, now_ns);
-  const RouteMetric metric = choose_metric(heartbeat.nodes[self_].health, now_ns);
+  const bool has_healthy_peer = std::ranges::any_of(heartbeat.nodes, [&](const ForwarderState& node) {
+    return &node != &heartbeat.nodes[self_] && node.health == Health::kHealthy && !node.is_suspected;
+  });
+  const RouteMetric metric = choose_metric(heartbeat.nodes[self_].health, has_healthy_peer, now_ns);
   announcer_.set_metric(metric);
   quality_.is_announcing_routes = metric != RouteMetric::kNoRoutes;
   if (now_ns >= next_bfd_update_ns_) update_bfd(heartbeat.nodes[self_].health, now_ns);
@@ -64,6 +73,7 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
   for (std::size_t side = 0; side < routes_.size(); ++side) {
     routes_stalls_[side].record_progress(routes_[side].get_progress_count(), now_ns);
     prober_stalls_[side].record_progress(probers_[side].get_progress_count(), now_ns);
+    if (probers_[side].get_stale_routes() != StaleRoutes::kNone) quality_.impairment = kStaleRoutesFault;
     if (prober_stalls_[side].is_stalled())
       quality_.impairment = "the thread that probes the routers is stalled";
     if (routes_stalls_[side].is_stalled())
@@ -73,11 +83,14 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
   if (quality_.impairment != hold_down_.get_impairment()) quality_.should_keep_traffic = false;
 }
 
-RouteMetric RoutedAttachment::choose_metric(Health health, MonotonicNs now_ns) {
+RouteMetric RoutedAttachment::choose_metric(Health health, bool has_healthy_peer, MonotonicNs now_ns) {
   if (health == Health::kWithdrawn || !announcer_.has_outside_prefixes())
     return now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes;
-  if (now_ns >= drain_end_ns_) start_end_ns_ = now_ns + kStartDurationNs;
-  drain_end_ns_ = now_ns + kDrainDurationNs;
+  const MonotonicNs update_ns = kPrefixUpdateNs * announcer_.get_prefix_count();
+  if (now_ns >= drain_end_ns_) start_end_ns_ = now_ns + kStartDurationNs + update_ns;
+  if (!has_healthy_peer)
+    start_end_ns_ = std::min(start_end_ns_, now_ns + kStartDurationNs);  // Traffic waits.
+  drain_end_ns_ = now_ns + kDrainDurationNs + update_ns;
   if (now_ns < start_end_ns_) return RouteMetric::kStarting;
   if (quality_.is_degraded()) return RouteMetric::kImpaired;
   if (health == Health::kHealthy || (health == Health::kRecovering && now_ns < preference_expiry_ns_))
@@ -109,6 +122,7 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
     if (monitor.packet_count == 0 || monitor.silence.get_silence_ns() > kBfdSilenceTimeoutNs)
       return kSessionFaults[side];
     if (!routes_[side].has_routes()) return kRouteFaults[side];
+    if (probers_[side].get_stale_routes() == StaleRoutes::kAll) return kStaleRoutesFault;
   }
   return announcer_.is_failing() ? "the announced routes cannot be written" : std::string_view();
 }

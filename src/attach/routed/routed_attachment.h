@@ -10,8 +10,8 @@
 #include "attach/routed/kernel_routes.h"
 #include "attach/routed/route_announcer.h"
 #include "attach/routed/router_prober.h"
-#include "attach/stall_timer.h"
 #include "port/silence_timer.h"
+#include "port/stall_timer.h"
 #include "port/xdp/xdp_devices.h"
 
 namespace ftnat::attach {
@@ -43,7 +43,7 @@ class RoutedAttachment final : public Attachment {
     port::SilenceTimer silence;
   };
 
-  RouteMetric choose_metric(Health health, MonotonicNs now_ns);
+  RouteMetric choose_metric(Health health, bool has_healthy_peer, MonotonicNs now_ns);
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   void update_bfd(Health health, MonotonicNs now_ns);
 
@@ -54,9 +54,9 @@ class RoutedAttachment final : public Attachment {
   std::array<RouterProber, 2> probers_;
   std::array<BfdMonitor, 2> bfd_monitors_;
   RouteAnnouncer announcer_;
-  StallTimer announcer_stall_;
-  std::array<StallTimer, 2> routes_stalls_;
-  std::array<StallTimer, 2> prober_stalls_;
+  port::StallTimer announcer_stall_;
+  std::array<port::StallTimer, 2> routes_stalls_;
+  std::array<port::StallTimer, 2> prober_stalls_;
   port::HoldDownTimer hold_down_;
   PathQuality quality_;
   MonotonicNs missing_routes_deadline_ns_ = 0;

@@ -13,6 +13,8 @@ namespace {
 // A monitor outlives its router's routes, so that it counts the interruptions of a link that keeps ending its
 // session.
 constexpr MonotonicNs kRouterPathLifetimeNs = 60 * kSecondNs;
+// From the end of a session until the daemon has removed its routes, and KernelRoutes has seen that.
+constexpr MonotonicNs kRouteRemovalTimeoutNs = 200 * kMillisecondNs;
 
 struct EchoMessage {
   icmphdr header;
@@ -36,8 +38,10 @@ void attach_nonce_filter(const FileDescriptor& socket, std::uint32_t nonce) {
 
 }  // namespace
 
-RouterProber::RouterProber(const port::Interface& interface, KernelRoutes& routes)
-    : routes_(routes),
+RouterProber::RouterProber(const port::XdpDevices& devices, const port::Interface& interface,
+                           KernelRoutes& routes)
+    : devices_(devices),
+      routes_(routes),
       socket_(check_system_call(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
                                 "opening an ICMP socket, which needs CAP_NET_RAW")),
       arp_socket_(interface, FrameClass::kOther),
@@ -54,18 +58,35 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   receive_replies();
   receive_arp_replies();
   port::Impairment impairment = port::Impairment::kNone;
-  for (const Ipv4Address router : routes_.list_gateways()) {
+  const std::vector<Ipv4Address> routers = routes_.list_gateways();
+  for (const Ipv4Address router : routers) {
     RouterPath& path = paths_[router];
     path.expiry_ns = now_ns + kRouterPathLifetimeNs;
-    if (path.monitor.start_probe(now_ns))
-      path.monitor.send_probes([&](std::uint64_t sequence) { send_request(router, sequence); });
-    if (!test_for_rate_limit(router, path, now_ns))
-      impairment = std::max(impairment, path.monitor.get_impairment());
+    path.echoes.send_due_requests([&](std::uint64_t sequence) { send_request(router, sequence); }, now_ns);
+    impairment =
+        std::max(impairment, path.echoes.judge_path(test_for_rate_limit(router, path, now_ns), now_ns));
   }
   impairment_.set(impairment);
+  update_stale_routes(routers, now_ns);
   std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
   progress_count_.add();
   return now_ns + port::PathMonitor::kProbeIntervalNs;
+}
+
+void RouterProber::update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
+  std::size_t stale_count = 0;
+  for (auto& [router, path] : paths_) {
+    if (!std::ranges::binary_search(routers, router)) {
+      if (std::exchange(path.session_deadline_ns, MonotonicNs{0}) != 0) devices_.forget_bgp_session(router);
+    } else if (!devices_.has_bgp_session_ended(router)) {
+      path.session_deadline_ns = now_ns + kRouteRemovalTimeoutNs;
+    } else {
+      stale_count += now_ns >= path.session_deadline_ns;
+    }
+  }
+  stale_routes_.set(stale_count == 0               ? StaleRoutes::kNone
+                    : stale_count < routers.size() ? StaleRoutes::kSome
+                                                   : StaleRoutes::kAll);
 }
 
 void RouterProber::receive_replies() {
@@ -76,7 +97,7 @@ void RouterProber::receive_replies() {
     const auto path = paths_.find({ntohl(load_unaligned<iphdr>(buffer.data()).saddr)});
     const auto reply = load_unaligned<EchoMessage>(&buffer[sizeof(iphdr)]);
     if (path != paths_.end() && reply.header.type == ICMP_ECHOREPLY)
-      path->second.monitor.handle_answer(reply.sequence, port::count_socket_drops(socket_));
+      path->second.echoes.handle_reply(reply.sequence, port::count_socket_drops(socket_));
   }
 }
 
@@ -93,14 +114,13 @@ void RouterProber::receive_arp_replies() {
 
 bool RouterProber::test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns) {
   const std::optional<port::MacAddress> mac =
-      path.monitor.has_lost_small_probe() ? routes_.resolve_neighbour({router}) : std::nullopt;
+      path.echoes.has_lost_small_request() ? routes_.resolve_neighbour({router}) : std::nullopt;
   if (!mac) {
     path.arp_prober.reset_monitor();
     return false;
   }
   path.arp_prober.send_due_probe(arp_sender_, {router, *mac, path.arp_reply_count}, mtu_.get(), now_ns);
-  return path.monitor.get_impairment() != port::Impairment::kDelay &&
-         !path.arp_prober.get_monitor().has_recent_failure();
+  return !path.arp_prober.get_monitor().has_recent_failure();
 }
 
 void RouterProber::send_request(Ipv4Address router, std::uint64_t sequence) {

@@ -2,33 +2,43 @@
 // packets, and detects only silence. A router that answers no request is not judged.
 //
 // A router may limit the rate of its echo replies. So the loss of small requests counts only if ARP probes
-// are lost too.
+// are lost too. If they are not, the requests slow down until the router answers all of them.
+//
+// It also finds routers whose BGP session has ended while their routes stay, as those of a stalled daemon do.
+// That daemon's BFD may go on.
 #pragma once
 
+#include "attach/routed/echo_monitor.h"
 #include "attach/routed/kernel_routes.h"
 #include "attach/segment/arp_path_prober.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "port/path_monitor.h"
+#include "port/xdp/xdp_devices.h"
 
 namespace ftnat::attach {
+
+// How many of the routers in a table have no BGP session.
+enum class StaleRoutes : std::uint8_t { kNone, kSome, kAll };
 
 // As a task it sends the requests and reads the replies. Any thread may call the other methods.
 class RouterProber final : public Task {
  public:
-  // `routes` outlives the prober.
-  RouterProber(const port::Interface& interface, KernelRoutes& routes);
+  // `devices` and `routes` outlive the prober.
+  RouterProber(const port::XdpDevices& devices, const port::Interface& interface, KernelRoutes& routes);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
   // Of the worst path.
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_.get(); }
+  [[nodiscard]] StaleRoutes get_stale_routes() const { return stale_routes_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
   struct RouterPath {
-    port::PathMonitor monitor{generate_random_word()};
+    EchoMonitor echoes;
+    MonotonicNs session_deadline_ns = 0;  // For the removal of its routes.
     MonotonicNs expiry_ns = 0;
     ArpPathProber arp_prober;
     std::uint64_t arp_reply_count = 0;
@@ -36,9 +46,12 @@ class RouterProber final : public Task {
 
   void receive_replies();
   void receive_arp_replies();
+  void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
+  // Sends ARP probes while small requests are lost. Returns whether those pass.
   bool test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns);
   void send_request(Ipv4Address router, std::uint64_t sequence);
 
+  const port::XdpDevices& devices_;
   KernelRoutes& routes_;
   const std::uint32_t nonce_ = generate_random_word();
   const FileDescriptor socket_;
@@ -48,6 +61,7 @@ class RouterProber final : public Task {
   Relaxed<std::uint16_t> mtu_;
   Counter progress_count_;
   Relaxed<port::Impairment> impairment_;
+  Relaxed<StaleRoutes> stale_routes_;
 };
 
 }  // namespace ftnat::attach

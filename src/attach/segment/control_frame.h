@@ -31,6 +31,9 @@ std::optional<ArpPacket> parse_arp(const port::EthernetFrame& frame);
 // Sets the EtherType of `header`.
 ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packet);
 
+// What ARP probes show. See PeerPathProber.
+enum class GatewayPath : std::uint32_t { kUnknown, kImpaired, kLossless };
+
 // The payload of a frame with kEtherTypeProbe, in the nodes' byte order.
 struct SegmentHeartbeat {
   ProbeHeader header{};
@@ -38,7 +41,7 @@ struct SegmentHeartbeat {
   std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
   std::uint16_t side = 0;       // The index of the sender's Side.
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
-  std::uint32_t is_gateway_path_impaired = 0;                      // See PeerPathProber.
+  GatewayPath gateway_path = GatewayPath::kUnknown;
   NeighbourEntry neighbour;
   std::uint64_t session_id = 0;  // Of the sender's process. See ReplayFilter.
   // By node: the sender's sequence number, and the last one that it has received from each other node.

@@ -22,7 +22,7 @@ PeerPathProber::PeerPathProber(const port::Interface& interface, const port::Xdp
 void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port::MacAddress& mac,
                                   MonotonicNs expiry_ns) {
   Peer& peer = peers_[heartbeat.header.node];
-  peer.is_gateway_path_impaired = heartbeat.is_gateway_path_impaired != 0;
+  peer.gateway_path = heartbeat.gateway_path;
   peer.monitor.record_heartbeat();
   peer.mac = mac;
   peer.expiry_ns = expiry_ns;
@@ -36,10 +36,12 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   Peer& peer = peers_[probe->header.node];
   if (probe->loss_test_count > std::exchange(peer.loss_test_count, probe->loss_test_count))
     start_loss_tests();
+  const std::uint32_t host_fault_count = probe->host_fault_count + socket_.count_drops();
   if (probe->header.operation == kPathProbe) {
+    peer.inbound_monitor.handle_far_probe(probe->sequence, host_fault_count);
     send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size());
   } else {
-    peer.monitor.handle_answer(probe->sequence, probe->host_fault_count + socket_.count_drops());
+    peer.monitor.handle_answer(probe->sequence, host_fault_count);
   }
 }
 
@@ -68,6 +70,14 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
   update_impairment(now_ns);
 }
 
+GatewayPath PeerPathProber::get_gateway_path() const {
+  const port::PathMonitor& monitor = gateway_prober_.get_monitor();
+  if (monitor.get_impairment() != port::Impairment::kNone) return GatewayPath::kImpaired;
+  return monitor.is_working() && !monitor.has_recent_failure() && !monitor.has_lost_full_size_probe()
+             ? GatewayPath::kLossless
+             : GatewayPath::kUnknown;
+}
+
 void PeerPathProber::start_loss_tests() {
   for (Peer& peer : peers_) peer.monitor.start_loss_test();
 }
@@ -76,11 +86,14 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   const bool has_working_peer = std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
   const bool has_working_gateway = gateway_prober_.get_monitor().is_working();
   port::Impairment impairment = port::Impairment::kNone;
-  std::size_t impaired_count = is_gateway_path_impaired();
+  std::size_t impaired_count = get_gateway_path() == GatewayPath::kImpaired;
   for (const Peer& peer : peers_) {
-    if (peer.is_gateway_path_impaired && (has_working_peer || has_working_gateway)) continue;
+    if (peer.gateway_path == GatewayPath::kImpaired && (has_working_peer || has_working_gateway)) continue;
     impairment = std::max(impairment, peer.monitor.get_impairment());
-    impaired_count += peer.monitor.get_impairment() != port::Impairment::kNone;
+    if (peer.monitor.get_impairment() == port::Impairment::kNone) continue;
+    const bool is_receiver_at_fault = !has_working_peer && peer.gateway_path == GatewayPath::kLossless &&
+                                      peer.inbound_monitor.get_impairment() != port::Impairment::kNone;
+    impaired_count += is_receiver_at_fault ? 2 : 1;
   }
   if (impaired_count < 2) confirmation_deadline_ns_ = now_ns + kConfirmationTimeoutNs;
   const bool is_confirmed =

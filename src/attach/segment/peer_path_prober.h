@@ -6,6 +6,9 @@
 // to nodes whose gateway path is impaired. It becomes impaired if two of the remaining paths are, and stays
 // so until a path to a node works or none is impaired. Since it needs two paths, a loss test on one of them,
 // from either end, starts one on each.
+//
+// ARP replies are small, so they do not test what a node receives. But if another node's probes are lost on
+// their way here while its own gateway path loses none, that counts as a second impaired path.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
@@ -30,17 +33,16 @@ class PeerPathProber {
   // Also updates the impairment.
   void send_due_probes(const std::optional<ArpPathProber::Router>& gateway, MonotonicNs now_ns);
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_; }
-  [[nodiscard]] bool is_gateway_path_impaired() const {
-    return gateway_prober_.get_monitor().get_impairment() != port::Impairment::kNone;
-  }
+  [[nodiscard]] GatewayPath get_gateway_path() const;
 
  private:
   struct Peer {
     port::PathMonitor monitor{generate_random_word()};
+    port::PathMonitor inbound_monitor;  // Of its probes.
     port::MacAddress mac{};
     MonotonicNs expiry_ns = 0;
     std::uint64_t session_id = 0;
-    bool is_gateway_path_impaired = false;
+    GatewayPath gateway_path = GatewayPath::kUnknown;
     std::uint64_t loss_test_count = 0;  // In its last probe or answer.
   };
 

@@ -101,7 +101,7 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   for (std::size_t index = 0; index < kGroupSize; ++index)
     heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
   heartbeat.neighbour = segment_.get_recent_neighbours().get_next_entry();
-  heartbeat.is_gateway_path_impaired = path_prober_.is_gateway_path_impaired();
+  heartbeat.gateway_path = path_prober_.get_gateway_path();
   heartbeat.side = to_index(side_);
   replay_filter_.stamp_heartbeat(heartbeat, now_ns);
   const auto send_heartbeat = [&](const port::MacAddress& destination) {

@@ -11,9 +11,9 @@
 #include "attach/segment/replay_filter.h"
 #include "attach/segment/segment.h"
 #include "attach/segment/vlan_prober.h"
-#include "attach/stall_timer.h"
 #include "base/hash.h"
 #include "port/router.h"
+#include "port/stall_timer.h"
 #include "port/suspension_detector.h"
 
 namespace ftnat::attach {
@@ -97,7 +97,7 @@ class SegmentProber {
   std::uint64_t arp_reply_count_ = 0;
   MonotonicNs arp_reply_expiry_ns_ = 0;
   MonotonicNs next_arp_probe_ns_ = 0;
-  StallTimer segment_stall_;
+  port::StallTimer segment_stall_;
   std::string_view fault_;
   MonotonicNs next_warning_ns_ = 0;
 };

@@ -154,7 +154,8 @@ inline void wake_worker(std::atomic<std::uint32_t>& sleep_flag) {
   if (sleep_flag.load() != 0 && sleep_flag.exchange(0) != 0) syscall(SYS_futex, &sleep_flag, FUTEX_WAKE, 1);
 }
 
-// The last byte of a node's buffer: 1 from its publication until the network end has read the frame.
+// The last byte of a node's buffer: 1 from just before its publication until the network end has read the
+// frame.
 inline std::atomic_ref<std::uint8_t> get_in_use_flag(std::uint8_t* buffer) {
   return std::atomic_ref(buffer[kNetworkBufferBytes - 1]);
 }

@@ -21,6 +21,8 @@ constexpr unsigned kLinkShift = 24;
 constexpr std::uint32_t kBufferIndexMask = (1U << kLinkShift) - 1;
 // Longer than a store stays invisible to other cores. See wait_for_frames.
 constexpr MonotonicNs kSleepAnnouncementNs = 3 * kMicrosecondNs;
+// In a node's buffer that is in use: the position of its descriptor in the completion ring.
+constexpr std::size_t kCompletionPositionOffset = kNetworkBufferBytes - 2 * sizeof(std::uint32_t);
 
 class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
  public:
@@ -39,6 +41,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
       channel.shared = file.get_channel(lane, queue, link);
       channel.completion_count = channel.shared.publication->load();
     }
+    reclaim_unpublished_buffers();
   }
 
   // Takes as much as it can from one link before the next, so that a burst needs few publications.
@@ -125,6 +128,16 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     std::uint32_t completion_count = 0;
   };
 
+  // The lane's previous process may have ended between marking a buffer and publishing it.
+  void reclaim_unpublished_buffers() const {
+    for (std::uint32_t index = 0; index < layout_.node_buffer_count; ++index) {
+      std::uint8_t* data = buffers_ + (first_own_buffer_ + index) * kNetworkBufferBytes;
+      const auto position = load_unaligned<std::uint32_t>(data + kCompletionPositionOffset);
+      if (position - channels_[index % layout_.link_count].completion_count < capacity_)
+        get_in_use_flag(data).store(0);
+    }
+  }
+
   [[nodiscard]] std::atomic<RingDescriptor>* get_receive_slot(const Channel& channel,
                                                               std::uint32_t offset) const {
     return &channel.shared.receive_ring[(channel.receive_count + offset) & (capacity_ - 1)];
@@ -199,8 +212,9 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
         const std::uint32_t index = frame->handle & kBufferIndexMask;
         if (index >= link_buffer_count) {
           is_allocated_[index - first_own_buffer_] = false;
-          // Relaxed: the publication orders it.
-          get_in_use_flag(frame->data).store(1, std::memory_order_relaxed);
+          std::memcpy(frame->data + kCompletionPositionOffset, &count, sizeof count);
+          // Release: the position, for the lane's next process.
+          get_in_use_flag(frame->data).store(1, std::memory_order_release);
         }
         ring[count++ & index_mask] = {index,
                                       frame->length,

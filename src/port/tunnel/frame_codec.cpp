@@ -65,7 +65,17 @@ void FrameDecoder::start_datagram(const DataHeader& header, Bytes payload) {
   if (header.node >= kGroupSize) return;
   node_ = header.node;
   Reassembly& partial = reassemblies_[node_];
-  if (std::exchange(partial.sequence, header.sequence) + 1 != header.sequence) drop_partial_frame(partial);
+  if (partial.frame && (partial.sequence + 1 != header.sequence || partial.time_ns != header.time_ns)) {
+    partial.parts.add_part({partial.time_ns,
+                            partial.sequence,
+                            true,
+                            false,
+                            {partial.frame->data, partial.frame->data + partial.size}});
+    release_buffer(partial);
+  }
+  partial.sequence = header.sequence;
+  partial.time_ns = header.time_ns;
+  dropped_frame_count_ += partial.parts.expire_parts(header.sequence);
   payload_ = payload;
 }
 
@@ -79,7 +89,8 @@ std::size_t FrameDecoder::decode_frames(std::span<Frame> frames) {
       drop_partial_frame(partial);
       break;
     }
-    if (chunk.is_first) {
+    const bool is_reordered = !chunk.is_first && !partial.frame;
+    if (chunk.is_first || is_reordered) {
       drop_partial_frame(partial);
       partial.frame = buffers_.allocate();
       if (!partial.frame) return count;
@@ -87,15 +98,8 @@ std::size_t FrameDecoder::decode_frames(std::span<Frame> frames) {
     }
     const Bytes bytes = payload_.subspan(sizeof chunk, chunk.size);
     payload_ = payload_.subspan(sizeof chunk + chunk.size);
-    if (!partial.frame) continue;
-    Frame& frame = *partial.frame;  // Its length is the buffer's capacity until the last chunk.
-    if (partial.size + bytes.size() > frame.length) {
-      drop_partial_frame(partial);
-      continue;
-    }
-    std::memcpy(frame.data + partial.size, bytes.data(), bytes.size());
-    partial.size += bytes.size();
-    if (!chunk.is_last) continue;
+    if (!add_chunk(partial, bytes, is_reordered, chunk.is_last) || !partial.frame) continue;
+    Frame& frame = *partial.frame;
     frame.length = partial.size;
     frame.side = chunk.is_outside ? Side::kOutside : Side::kInside;
     frames[count++] = frame;
@@ -105,11 +109,44 @@ std::size_t FrameDecoder::decode_frames(std::span<Frame> frames) {
   return count;
 }
 
-void FrameDecoder::drop_partial_frame(Reassembly& partial) {
-  if (!partial.frame) return;
-  buffers_.release({&*partial.frame, 1});
+bool FrameDecoder::add_chunk(Reassembly& partial, Bytes bytes, bool is_reordered, bool is_last) {
+  if (is_reordered) {
+    const auto start = partial.parts.take_start(partial.time_ns, partial.sequence - 1);
+    if (!start) {
+      partial.parts.add_part(
+          {partial.time_ns, partial.sequence, false, is_last, {bytes.begin(), bytes.end()}});
+      release_buffer(partial);
+      return false;
+    }
+    append_bytes(partial, start->bytes);
+  }
+  append_bytes(partial, bytes);
+  // A chunk that is not the last ends its datagram.
+  for (; !is_last; ++partial.sequence) {
+    const auto part = partial.parts.take_continuation(partial.time_ns, partial.sequence + 1);
+    if (!part) return false;
+    append_bytes(partial, part->bytes);
+    is_last = part->is_last;
+  }
+  return true;
+}
+
+// The frame's length is the buffer's capacity until the last chunk.
+void FrameDecoder::append_bytes(Reassembly& partial, Bytes bytes) {
+  if (!partial.frame || partial.size + bytes.size() > partial.frame->length)
+    return drop_partial_frame(partial);
+  std::ranges::copy(bytes, partial.frame->data + partial.size);
+  partial.size += bytes.size();
+}
+
+void FrameDecoder::release_buffer(Reassembly& partial) {
+  if (partial.frame) buffers_.release({&*partial.frame, 1});
   partial.frame.reset();
-  ++dropped_frame_count_;
+}
+
+void FrameDecoder::drop_partial_frame(Reassembly& partial) {
+  dropped_frame_count_ += partial.frame.has_value();
+  release_buffer(partial);
 }
 
 }  // namespace ftnat::port

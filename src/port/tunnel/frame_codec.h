@@ -7,6 +7,7 @@
 
 #include "port/traffic_port.h"
 #include "port/tunnel/data_cipher.h"
+#include "port/tunnel/frame_parts.h"
 
 namespace ftnat::port {
 
@@ -33,7 +34,7 @@ class FrameEncoder {
 };
 
 // Copies frames into buffers from a PortQueue. Drops a frame that is malformed, incomplete or too long.
-// The datagrams of different nodes may alternate.
+// The datagrams of different nodes may alternate, and one node's may be reordered.
 class FrameDecoder {
  public:
   explicit FrameDecoder(PortQueue& buffers) : buffers_(buffers) {}
@@ -47,12 +48,18 @@ class FrameDecoder {
 
  private:
   struct Reassembly {
-    std::uint64_t sequence = 0;  // Of the node's last datagram.
+    std::uint64_t sequence = 0;  // Of the datagram with the node's last chunk, like time_ns.
+    MonotonicNs time_ns = 0;
+    FrameParts parts;  // Of frames whose datagrams were not consecutive.
     std::optional<Frame> frame;
     std::size_t size = 0;
   };
 
   void drop_partial_frame(Reassembly& partial);
+  // Returns whether the frame has ended. is_reordered: the chunk continues another frame than the last one's.
+  bool add_chunk(Reassembly& partial, Bytes bytes, bool is_reordered, bool is_last);
+  void append_bytes(Reassembly& partial, Bytes bytes);
+  void release_buffer(Reassembly& partial);
 
   PortQueue& buffers_;
   std::array<Reassembly, kGroupSize> reassemblies_;

@@ -150,6 +150,10 @@ peer::Hello Gateway::create_hello(NodeIndex node, const Endpoint& remote) const 
   parameters.current_session_id = get_session_id(node);
   const std::optional<TunnelSession>& session = sessions_[node];
   parameters.has_peer_moved = session && session->control_endpoint.address != remote.address;
+  if (const MonotonicNs now_ns = get_monotonic_ns();
+      parameters.has_peer_moved != 0 && now_ns < running_end_ns_[node])
+    parameters.other_machine =
+        now_ns < membership_end_ns_[node] ? OtherMachine::kMember : OtherMachine::kRunning;
   peer::Hello hello = create_tunnel_hello(options_, node, parameters);
   hello.items = get_node_items(node);
   return hello;
@@ -169,6 +173,7 @@ bool Gateway::learn_node_address(const peer::Handshake& handshake) {
   const NodeIndex node = handshake.get_peer();
   const peer::Hello& hello = handshake.get_peer_hello();
   if (hello.items.empty() || hello.parameters.size() != sizeof(TunnelParameters)) return false;
+  if (hello.items.front().value == get_node_items(node).front().value) return false;
   const Epoch epoch = load_unaligned<TunnelParameters>(hello.parameters.data()).member_epoch;
   std::vector<peer::CompatibilityItem> items = get_tunnel_items(options_, node);
   items.front().value = hello.items.front().value;
@@ -208,7 +213,7 @@ void Gateway::replace_session(NodeIndex node, std::optional<TunnelSession> sessi
   sessions_[node] = std::move(session);
   report_counters_[node] = 0;
   pools_[node] = {};
-  forwarding_end_ns_[node] = 0;
+  forwarding_end_ns_[node] = running_end_ns_[node] = membership_end_ns_[node] = 0;
   ++session_version_;
 }
 
@@ -237,8 +242,9 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   router_.handle_heartbeat(*node, {.health = report->health, .primary_epoch = report->primary_epoch},
                            report->timeout_ns, now_ns);
   highest_epoch_ = router_.get_highest_epoch();
-  if (report->health != Health::kWithdrawn)
-    forwarding_end_ns_[*node] = now_ns + convert_ms_to_ns(options_.silence_timeout_ms);
+  const MonotonicNs end_ns = running_end_ns_[*node] = now_ns + convert_ms_to_ns(options_.silence_timeout_ms);
+  if (report->health != Health::kWithdrawn) forwarding_end_ns_[*node] = end_ns;
+  if (report->health != Health::kWithdrawn || report->is_member != 0) membership_end_ns_[*node] = end_ns;
   if (report->health != Health::kWithdrawn) pool.expiry_ns = now_ns + ForwardingLimits().read_lease_ns;
   const GatewayStatus status{report->counter,
                              std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch()),

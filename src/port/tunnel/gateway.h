@@ -93,6 +93,9 @@ class Gateway {
   std::array<std::string, kGroupSize> learned_addresses_ GUARDED_BY(mutex_);
   // By node: until then, its session counts as that of a node with a read lease.
   std::array<MonotonicNs, kGroupSize> forwarding_end_ns_ GUARDED_BY(mutex_) = {};
+  // The same for a process that runs, and for one that the group has admitted.
+  std::array<MonotonicNs, kGroupSize> running_end_ns_ GUARDED_BY(mutex_) = {};
+  std::array<MonotonicNs, kGroupSize> membership_end_ns_ GUARDED_BY(mutex_) = {};
   Epoch highest_epoch_ GUARDED_BY(mutex_) = 0;  // Of router_.
   std::optional<peer::Acceptor> acceptor_;      // Last: its thread uses the members above.
 };

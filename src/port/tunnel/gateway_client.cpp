@@ -1,6 +1,5 @@
 #include "port/tunnel/gateway_client.h"
 
-#include "base/errors.h"
 #include "base/logging.h"
 
 namespace ftnat::port {
@@ -19,11 +18,6 @@ constexpr ImpairmentTexts kTunnelImpairments{
     .delay = "the tunnel delays packets",
     .mtu = "the tunnel loses packets of its full MTU; repair the link, or lower tunnel.max_mtu"};
 
-Endpoint resolve_gateway(const HostPort& address) {
-  if (const auto endpoint = resolve_endpoint(address)) return *endpoint;
-  throw InputError(fmt::format("tunnel.gateway: cannot resolve the host name {}", address.host));
-}
-
 Epoch get_member_epoch(const SteeringHeartbeat& heartbeat) {
   const bool has_primary = std::ranges::any_of(heartbeat.nodes, [&](const ForwarderState& node) {
     return !node.is_suspected && node.primary_epoch == heartbeat.adopted_epoch;
@@ -36,12 +30,11 @@ Epoch get_member_epoch(const SteeringHeartbeat& heartbeat) {
 GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_index, NodeIndex self,
                              std::vector<QueueConnection*> connections)
     : address_(options.gateways.at(gateway_index)),
-      endpoint_(resolve_gateway(address_)),
       self_(self),
       silence_timeout_ns_(convert_ms_to_ns(options.silence_timeout_ms)),
       connections_(std::move(connections)),
       socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(address_).address, 0})),
-      dialer_(options, self, address_, endpoint_, create_parameters(options.max_mtu)) {}
+      dialer_(options, self, address_, create_parameters()) {}
 
 void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   update_session(now_ns);
@@ -54,7 +47,8 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, Monotonic
   const NodeReport report{.counter = ++report_count_,
                           .primary_epoch = state.primary_epoch,
                           .timeout_ns = heartbeat.timeout_ns,
-                          .health = std::min(state.health, get_path_health())};
+                          .health = std::min(state.health, get_path_health()),
+                          .is_member = get_member_epoch(heartbeat) != 0};
   if (session_) session_->send_message(socket_, self_, get_object_bytes(report));
   dialer_.set_gateway_silent(!session_ || std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs,
                              get_member_epoch(heartbeat));
@@ -62,6 +56,7 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, Monotonic
 }
 
 std::string_view GatewayClient::get_path_fault() const {
+  if (!session_ && dialer_.is_unresolved()) return "the host name of tunnel.gateway does not resolve";
   if (!session_) return "this node has no session with the gateway";
   if (!was_answered_ || silence_.get_silence_ns() >= silence_timeout_ns_)
     return "the gateway does not answer";
@@ -70,9 +65,8 @@ std::string_view GatewayClient::get_path_fault() const {
   return {};
 }
 
-TunnelParameters GatewayClient::create_parameters(std::uint16_t max_mtu) const {
-  TunnelParameters parameters{.control_port = get_local_endpoint(socket_).port,
-                              .mtu = find_route_mtu(endpoint_, max_mtu)};
+TunnelParameters GatewayClient::create_parameters() const {
+  TunnelParameters parameters{.control_port = get_local_endpoint(socket_).port};
   for (std::size_t index = 0; index < connections_.size(); ++index)
     parameters.data_ports.at(index) = connections_[index]->get_port();
   return parameters;

@@ -10,8 +10,7 @@ namespace ftnat::port {
 
 class GatewayClient {
  public:
-  // `connections` has each queue's connection to that gateway. Throws InputError if the gateway's host name
-  // does not resolve.
+  // `connections` has each queue's connection to that gateway.
   GatewayClient(const TunnelOptions& options, std::size_t gateway_index, NodeIndex self,
                 std::vector<QueueConnection*> connections);
 
@@ -25,7 +24,7 @@ class GatewayClient {
   [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_; }
 
  private:
-  [[nodiscard]] TunnelParameters create_parameters(std::uint16_t max_mtu) const;
+  [[nodiscard]] TunnelParameters create_parameters() const;
   void update_session(MonotonicNs now_ns);
   void receive_statuses();
   void send_pool_if_due(MonotonicNs now_ns);
@@ -35,7 +34,6 @@ class GatewayClient {
   void log_lasting_fault(MonotonicNs now_ns);
 
   const HostPort address_;
-  const Endpoint endpoint_;
   const NodeIndex self_;
   const MonotonicNs silence_timeout_ns_;
   const std::vector<QueueConnection*> connections_;

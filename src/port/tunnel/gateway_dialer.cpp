@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/logging.h"
+#include "port/tunnel/data_socket.h"
 
 namespace ftnat::port {
 namespace {
@@ -10,23 +11,29 @@ namespace {
 constexpr MonotonicNs kDialIntervalNs = 5 * kMillisecondNs;
 // Limits the handshakes with a gateway that refuses the node, or whose datagrams do not arrive.
 constexpr std::chrono::milliseconds kHandshakeInterval(20);
+constexpr std::chrono::milliseconds kGatewayResolveInterval(500);
 
 }  // namespace
 
 GatewayDialer::GatewayDialer(const TunnelOptions& options, NodeIndex self, HostPort address,
-                             const Endpoint& gateway, const TunnelParameters& parameters)
+                             const TunnelParameters& parameters)
     : options_(options),
       address_(std::move(address)),
-      gateway_(gateway),
       tls_options_{options.key, kTunnelService, self},
       parameters_(parameters),
-      thread_([this](const std::stop_token& stop_token) { run_dialer(stop_token); }) {}
+      resolver_thread_([this] { run_resolver(); }),
+      thread_([this] { run_dialer(); }) {}
+
+GatewayDialer::~GatewayDialer() {
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  changed_.notify_all();
+}
 
 void GatewayDialer::set_gateway_silent(bool is_silent, Epoch member_epoch) {
   const std::lock_guard lock(mutex_);
   member_epoch_ = member_epoch;
-  should_dial_ = is_silent && !new_session_;
-  if (should_dial_) changed_.notify_one();
+  if (!std::exchange(should_dial_, is_silent && !new_session_) && should_dial_) changed_.notify_all();
 }
 
 std::optional<TunnelSession> GatewayDialer::take_session() {
@@ -34,30 +41,46 @@ std::optional<TunnelSession> GatewayDialer::take_session() {
   return std::exchange(new_session_, std::nullopt);
 }
 
-void GatewayDialer::run_dialer(const std::stop_token& stop_token) {
-  configure_thread("tunnel-dial", {});
+void GatewayDialer::run_resolver() {
+  configure_thread("tunnel-resolve", {});
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop_token, [this] { return should_dial_; }) && !stop_token.stop_requested()) {
+  while (changed_.wait(lock, [this] { return is_stopping_ || should_dial_; }), !is_stopping_) {
     lock.unlock();
-    dial_gateway(stop_token);
+    const std::optional<Endpoint> gateway = resolve_endpoint(address_);
+    is_unresolved_.set(!gateway);
     lock.lock();
-    changed_.wait_for(lock, stop_token, kHandshakeInterval, [] { return false; });
+    if (gateway) gateway_ = gateway;
+    changed_.notify_all();
+    changed_.wait_for(lock, kGatewayResolveInterval, [this] { return is_stopping_; });
   }
 }
 
-void GatewayDialer::dial_gateway(const std::stop_token& stop_token) {
+void GatewayDialer::run_dialer() {
+  configure_thread("tunnel-dial", {});
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, [this] { return is_stopping_ || (should_dial_ && gateway_); }), !is_stopping_) {
+    const Endpoint gateway = gateway_.value_or(Endpoint());
+    lock.unlock();
+    dial_gateway(gateway);
+    lock.lock();
+    changed_.wait_for(lock, kHandshakeInterval, [this] { return is_stopping_; });
+  }
+}
+
+void GatewayDialer::dial_gateway(const Endpoint& gateway) {
+  parameters_.mtu = find_route_mtu(gateway, options_.max_mtu);
   const auto create_hello = [this](NodeIndex) {
     const std::lock_guard lock(mutex_);
     parameters_.member_epoch = member_epoch_;
     return create_tunnel_hello(options_, tls_options_.self, parameters_);
   };
   peer::dial_until(
-      get_listen_endpoint(address_).address, gateway_, kDialIntervalNs,
+      get_listen_endpoint(address_).address, gateway, kDialIntervalNs,
       [&] { return peer::Handshake(tls_options_, create_hello, kGatewayIndex); },
       [&](std::optional<peer::PendingConnection> connection) {
         if (connection) handle_connection(*connection);
         const std::lock_guard lock(mutex_);
-        return connection || !should_dial_ || stop_token.stop_requested();
+        return connection || !should_dial_ || gateway_ != gateway || is_stopping_;
       });
 }
 

@@ -39,7 +39,8 @@ struct NodeReport {
   Epoch primary_epoch = 0;
   MonotonicNs timeout_ns = 0;
   Health health = Health::kWithdrawn;
-  std::array<std::uint8_t, 7> reserved{};
+  std::uint8_t is_member = 0;  // Not 0: it has a TunnelParameters::member_epoch.
+  std::array<std::uint8_t, 6> reserved{};
 };
 
 struct GatewayStatus {

@@ -25,7 +25,20 @@ peer::Hello create_tunnel_hello(const TunnelOptions& options, NodeIndex node,
 std::optional<std::string> find_tunnel_refusal(const peer::Handshake& handshake) {
   if (handshake.get_state() == peer::Handshake::State::kRefused) return handshake.get_refusal();
   if (handshake.get_state() != peer::Handshake::State::kAuthenticated) return std::nullopt;
-  return peer::find_incompatibility(handshake.get_local_hello().items, handshake.get_peer_hello().items);
+  const peer::Hello& local_hello = handshake.get_local_hello();
+  const peer::Hello& remote_hello = handshake.get_peer_hello();
+  if (auto refusal = peer::find_incompatibility(local_hello.items, remote_hello.items)) return refusal;
+  if (remote_hello.parameters.size() != sizeof(TunnelParameters)) return std::nullopt;
+  const auto local = load_unaligned<TunnelParameters>(local_hello.parameters.data());
+  const auto remote = load_unaligned<TunnelParameters>(remote_hello.parameters.data());
+  if (local.current_session_id == remote.current_session_id) return std::nullopt;  // The process has moved.
+  // Only the gateway sets the first, and only the node the second.
+  const OtherMachine other_machine = std::max(local.other_machine, remote.other_machine);
+  const bool is_dialer_member = std::max(local.member_epoch, remote.member_epoch) != 0;
+  if (other_machine == OtherMachine::kMember ||
+      (other_machine == OtherMachine::kRunning && !is_dialer_member))
+    return "another machine is connected as the same node";
+  return std::nullopt;
 }
 
 std::optional<TunnelSession> create_tunnel_session(const peer::PendingConnection& connection) {

@@ -5,6 +5,9 @@
 // gateway may have restarted. Each hello names the sender's current session; if both name the same, it
 // continues, so a gateway that was only slow loses no frame to a change of keys. A node that dials from
 // another address than before always gets a new session.
+//
+// A machine may be replaced by one with its host name, and then boot again. So while a session's reports
+// arrive, a process at another address takes it over only if the group has admitted that process alone.
 #pragma once
 
 #include "peer/handshake_set.h"
@@ -19,13 +22,17 @@ constexpr std::string_view kTunnelService = "tunnel";
 using SessionId = std::uint64_t;
 constexpr SessionId kNoSession = 0;
 
+// The process that has a node's session at the gateway, if it is at another address than the dialer.
+enum class OtherMachine : std::uint16_t { kNone, kRunning, kMember };
+
 // What one end states about itself in its hello.
 struct TunnelParameters {
   SessionId current_session_id = kNoSession;
   std::array<std::uint16_t, kMaxTunnelQueueCount> data_ports{};  // Of each queue.
   std::uint16_t control_port = 0;
-  std::uint16_t mtu = 0;             // Of its route to the other end, at most tunnel.max_mtu.
-  std::uint32_t has_peer_moved = 0;  // Not 0: the current session has another address for the other end.
+  std::uint16_t mtu = 0;  // Of its route to the other end, at most tunnel.max_mtu.
+  OtherMachine other_machine = OtherMachine::kNone;
+  std::uint16_t has_peer_moved = 0;  // Not 0: the current session has another address for the other end.
   Epoch member_epoch = 0;  // From a node: of the serving primary that it is, or that answers it. Otherwise 0.
 };
 static_assert(std::has_unique_object_representations_v<TunnelParameters>);
@@ -52,7 +59,7 @@ std::vector<peer::CompatibilityItem> get_tunnel_items(const TunnelOptions& optio
 peer::Hello create_tunnel_hello(const TunnelOptions& options, NodeIndex node,
                                 const TunnelParameters& parameters);
 
-// Why a finished handshake is refused: the key or a setting differs.
+// Why a finished handshake is refused: the key or a setting differs, or another machine has the session.
 std::optional<std::string> find_tunnel_refusal(const peer::Handshake& handshake);
 // Empty if the handshake has failed or is refused, or if the current session continues.
 std::optional<TunnelSession> create_tunnel_session(const peer::PendingConnection& connection);

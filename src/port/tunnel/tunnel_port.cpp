@@ -1,5 +1,6 @@
 #include "port/tunnel/tunnel_port.h"
 
+#include "port/pool_thread.h"
 #include "port/tunnel/gateway_client.h"
 #include "port/tunnel/pool_transfer.h"
 
@@ -56,8 +57,8 @@ class TunnelPort final : public QueueSet, public Steering {
     return std::ranges::max_element(clients_, {}, &GatewayClient::get_fence_epoch)->get_fence_epoch();
   }
 
-  void refresh_port(const AddressSet& pool) {
-    if (pool.is_empty() || !outside_subnet_) return;
+  void set_pool(const AddressSet& pool) {
+    if (!outside_subnet_) return;
     const AddressSet on_link_pool = pool & AddressSet({*outside_subnet_});
     if (std::exchange(on_link_pool_, on_link_pool) == on_link_pool) return;
     const std::vector<PoolChunk> chunks = split_pool(on_link_pool, ++pool_version_);
@@ -65,7 +66,7 @@ class TunnelPort final : public QueueSet, public Steering {
   }
 
  private:
-  // Only refresh_port() uses these three.
+  // Only set_pool() uses these three.
   const std::optional<Ipv4Prefix> outside_subnet_;
   std::optional<AddressSet> on_link_pool_;
   std::uint64_t pool_version_ = 0;
@@ -77,7 +78,9 @@ class TunnelPort final : public QueueSet, public Steering {
 
 TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes) {
   const auto port = std::make_shared<TunnelPort>(options, self, max_frame_bytes);
-  return {port, port, std::bind_front(&TunnelPort::refresh_port, port)};
+  const TrafficPort result{
+      .queues = port, .steering = port, .set_pool = std::bind_front(&TunnelPort::set_pool, port)};
+  return options.outside_subnet ? watch_pool_thread(result) : result;
 }
 
 }  // namespace ftnat::port

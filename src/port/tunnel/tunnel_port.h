@@ -5,11 +5,12 @@
 
 #include "port/traffic_port.h"
 #include "port/tunnel/protocol.h"
+#include "port/xdp/steering.h"
 
 namespace ftnat::port {
 
-// Frames of up to max_frame_bytes pass. Throws InputError if a gateway's host name does not resolve.
+// Frames of up to max_frame_bytes pass. The default is the longest that a gateway's port receives.
 TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self,
-                               std::size_t max_frame_bytes = 2048);
+                               std::size_t max_frame_bytes = kMaxXdpFrameBytes);
 
 }  // namespace ftnat::port

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/clock.h"
+#include "base/logging.h"
 
 namespace ftnat::port {
 namespace {
@@ -47,6 +48,12 @@ void QueueConnection::run_probe(MonotonicNs now_ns) {
                                 : kNeverAnsweredNs);
   was_suspended_.set(suspension_.was_suspended(now_ns));
   impairment_.set(monitor_.get_impairment());
+  if (socket_.get_incomplete_frame_count() != logged_incomplete_count_ && now_ns >= next_log_ns_) {
+    logged_incomplete_count_ = socket_.get_incomplete_frame_count();
+    next_log_ns_ = now_ns + kSocketLogIntervalNs;
+    log_warning("tunnel: {} frames from {} were incomplete so far", logged_incomplete_count_,
+                to_string(channel_->path.destination));
+  }
   channel_->select_mtu(monitor_.get_impairment() == Impairment::kMtu);
   monitor_.send_probes([&](std::uint64_t sequence) {
     socket_.send_probe(*channel_, {.node = self_, .requests_min_mtu = channel_->uses_min_mtu},
@@ -92,7 +99,9 @@ bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes dat
     monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_drops());
     return false;
   }
-  return clock_.convert_time(now_ns) - header.time_ns <= kMaxFrameAgeNs;
+  if (clock_.convert_time(now_ns) - header.time_ns <= kMaxFrameAgeNs) return true;
+  expired_datagram_count_.add();
+  return false;
 }
 
 TunnelQueue::TunnelQueue(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes)
@@ -164,6 +173,12 @@ std::optional<Frame> TunnelQueue::allocate() {
 void TunnelQueue::wait_for_frames(std::uint32_t timeout_us) {
   if (std::ranges::none_of(connections_, &DataSocket::has_buffered_input, &QueueConnection::get_socket))
     waker_.wait(descriptors_, convert_us_to_ns(timeout_us));
+}
+
+std::uint64_t TunnelQueue::count_overflow_frames() const {
+  std::uint64_t count = 0;
+  for (const QueueConnection& connection : connections_) count += connection.count_overflow_datagrams();
+  return count;
 }
 
 double TunnelQueue::measure_backlog() const {

@@ -6,6 +6,7 @@
 
 #include "base/poll_waker.h"
 #include "base/threads.h"
+#include "base/watched_mutex.h"
 #include "port/path_monitor.h"
 #include "port/silence_timer.h"
 #include "port/suspension_detector.h"
@@ -43,6 +44,10 @@ class QueueConnection {
   [[nodiscard]] MonotonicNs get_silence_ns() const { return silence_ns_.get(); }
   [[nodiscard]] Impairment get_impairment() const { return impairment_.get(); }
   [[nodiscard]] bool was_suspended() const { return was_suspended_.get(); }
+  // Any thread. Those that found the socket full, or waited there too long.
+  [[nodiscard]] std::uint64_t count_overflow_datagrams() const {
+    return socket_.count_drops() + expired_datagram_count_.get();
+  }
 
   // The worker's methods.
   std::size_t receive_frames(std::span<Frame> frames) { return socket_.receive_frames(frames); }
@@ -70,7 +75,10 @@ class QueueConnection {
   Relaxed<Impairment> impairment_;
   SilenceTimer silence_;
   Relaxed<MonotonicNs> silence_ns_;
-  std::mutex mutex_;
+  Counter expired_datagram_count_;
+  std::uint64_t logged_incomplete_count_ = 0;
+  MonotonicNs next_log_ns_ = 0;
+  WatchedMutex mutex_;
   std::unique_ptr<DataChannel> next_channel_ GUARDED_BY(mutex_);
   // Sequentially consistent: a worker that receives a new session's datagram also sees its channel.
   std::atomic<bool> has_next_channel_{false};
@@ -96,6 +104,8 @@ class TunnelQueue final : public PortQueue {
   void wake() override { waker_.wake(); }
   [[nodiscard]] double measure_backlog() const override;
   [[nodiscard]] std::size_t get_buffer_count() const override { return kBufferCount; }
+  // A dropped datagram counts as one frame.
+  [[nodiscard]] std::uint64_t count_overflow_frames() const override;
 
  private:
   static constexpr std::size_t kBufferCount = 8192;

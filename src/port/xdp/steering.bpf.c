@@ -5,6 +5,7 @@
 #include <linux/if_ether.h>
 #include <linux/in.h>
 #include <linux/ip.h>
+#include <linux/tcp.h>
 #include <linux/udp.h>
 // These need the types above.
 #include <bpf/bpf_endian.h>
@@ -29,6 +30,32 @@ struct {
   __type(value, __u64);
 } sessions SEC(".maps");
 
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, kMaxRouterCount);
+  __type(key, __be32);
+  __type(value, struct BgpState);
+} routers SEC(".maps");
+
+// RFC 4271. Only a segment's first message counts.
+static __always_inline void track_bgp_session(const struct iphdr* ip, const void* end) {
+  enum { kTypeOffset = 18, kOpen = 1, kUpdate = 2, kNotification = 3, kKeepalive = 4 };
+  const __be32 source = ip->saddr;
+  struct BgpState* state = bpf_map_lookup_elem(&routers, &source);
+  const struct tcphdr* tcp = (const void*)(ip + 1);
+  if (!state || (const void*)(tcp + 1) > end) return;
+  const __u32 ports = (__u32)tcp->source << 16 | tcp->dest;
+  const __u8* message = (const __u8*)tcp + tcp->doff * 4;
+  __u8 type = 0;
+  if ((const void*)(message + kTypeOffset + 1) <= end && (message[0] & message[5] & message[10] & message[15]) == 0xFF)
+    type = message[kTypeOffset];
+  if (type == kUpdate || type == kKeepalive) *state = (struct BgpState){ports, 0, bpf_ktime_get_ns()};
+  // Both ends dial, so the end of another connection says nothing about the established one.
+  if (state->ports == ports ? type == kNotification || tcp->fin || tcp->rst
+                            : state->ports == 0 && (type == kNotification || type == kOpen))
+    state->has_ended = 1;
+}
+
 // The verdict for a packet to one of the interface's addresses.
 static __always_inline int filter_sessions(const struct iphdr* ip, const void* end, __u32 side) {
   enum { kBgpPort = 179, kBfdPort = 3784, kSingleHopTtl = 255, kBfdStateUp = 3 };  // RFC 5881 and RFC 5880.
@@ -39,6 +66,7 @@ static __always_inline int filter_sessions(const struct iphdr* ip, const void* e
   const int is_bgp = ip->protocol == IPPROTO_TCP &&
                      (ports->source == bpf_htons(kBgpPort) || ports->dest == bpf_htons(kBgpPort));
   if (!is_bfd && !is_bgp) return XDP_PASS;
+  if (is_bgp) track_bgp_session(ip, end);
   const __u32 deadline_key = kSessionDeadlineKey;
   const __u64* deadline_ns = bpf_map_lookup_elem(&sessions, &deadline_key);
   if (deadline_ns && *deadline_ns != 0 && bpf_ktime_get_ns() > *deadline_ns) return XDP_DROP;

@@ -6,11 +6,20 @@
 enum {
   kMaxQueueCount = 256,
   kMaxHostAddressCount = 8,
+  kMaxRouterCount = 1024,
   kMaxXdpFrameBytes = 3840,  // The program truncates a longer frame to this.
   kNoSide = 2,
   kAbsentSideTag = 1,  // Equals no VLAN tag.
   // The keys of the map `sessions`. Those below it are sides, and count the BFD packets in the state Up.
   kSessionDeadlineKey = 2,  // In CLOCK_MONOTONIC. Later BFD and BGP packets are dropped. 0: none are.
+};
+
+// A value of the map `routers`, whose keys are the addresses that the port has added: what that router's BGP
+// packets show. All zeros: nothing yet.
+struct BgpState {
+  __u32 ports;  // Of the connection with the last KEEPALIVE or UPDATE.
+  __u32 has_ended;
+  __u64 time_ns;  // Of that message.
 };
 
 // The constants of one device's program. The arrays are indexed by Side.

@@ -118,6 +118,25 @@ void XdpDevices::set_session_deadline(MonotonicNs end_ns) const {
     bpf_map_update_elem(device.program.get_map_descriptor("sessions"), &key, &deadline_ns, BPF_ANY);
 }
 
+bool XdpDevices::has_bgp_session_ended(Ipv4Address router) const {
+  const std::uint32_t key = htonl(router.value);
+  BgpState latest_state{};  // A session can move among a bond's members.
+  for (const XdpDevice& device : devices_) {
+    const int map = device.program.get_map_descriptor("routers");
+    BgpState state{};
+    if (bpf_map_lookup_elem(map, &key, &state) != 0) bpf_map_update_elem(map, &key, &state, BPF_NOEXIST);
+    if (std::pair(state.time_ns, state.has_ended) > std::pair(latest_state.time_ns, latest_state.has_ended))
+      latest_state = state;
+  }
+  return latest_state.has_ended != 0;
+}
+
+void XdpDevices::forget_bgp_session(Ipv4Address router) const {
+  const std::uint32_t key = htonl(router.value);
+  for (const XdpDevice& device : devices_)
+    bpf_map_delete_elem(device.program.get_map_descriptor("routers"), &key);
+}
+
 std::uint64_t XdpDevices::count_bfd_packets(Side side) const {
   const std::uint32_t key = to_index(side);
   std::uint64_t total_count = 0;

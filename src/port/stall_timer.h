@@ -4,9 +4,9 @@
 
 #include "port/silence_timer.h"
 
-namespace ftnat::attach {
+namespace ftnat::port {
 
-// Lets the link thread notice that one of the attachment's tasks has stopped. Each task advances its progress
+// Lets the link thread notice that one of a port's tasks has stopped. Each task advances its progress
 // count at least every 100 ms.
 class StallTimer {
  public:
@@ -21,7 +21,7 @@ class StallTimer {
   static constexpr MonotonicNs kTimeoutNs = 500 * kMillisecondNs;
 
   std::uint64_t progress_count_ = 0;
-  port::SilenceTimer silence_;
+  SilenceTimer silence_;
 };
 
-}  // namespace ftnat::attach
+}  // namespace ftnat::port

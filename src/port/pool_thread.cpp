@@ -1,0 +1,57 @@
+#include "port/pool_thread.h"
+
+#include "base/threads.h"
+#include "port/stall_timer.h"
+
+namespace ftnat::port {
+namespace {
+
+class PoolWatchingSteering final : public Steering {
+ public:
+  explicit PoolWatchingSteering(std::shared_ptr<Steering> steering) : steering_(std::move(steering)) {}
+
+  void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
+    if (const std::uint64_t count = progress_count_.get(); count != 0) stall_.record_progress(count, now_ns);
+    steering_->send_heartbeat(heartbeat, now_ns);
+  }
+  std::string_view get_path_fault(MonotonicNs now_ns) override { return steering_->get_path_fault(now_ns); }
+  PathQuality get_path_quality() override {
+    PathQuality quality = steering_->get_path_quality();
+    if (stall_.is_stalled()) {
+      quality.impairment = "the thread that passes the pool to the traffic port is stalled";
+      quality.should_keep_traffic = false;
+    }
+    return quality;
+  }
+  Epoch get_fence_epoch() override { return steering_->get_fence_epoch(); }
+
+  void record_progress() { progress_count_.add(); }
+
+ private:
+  const std::shared_ptr<Steering> steering_;
+  Counter progress_count_;
+  StallTimer stall_;
+};
+
+}  // namespace
+
+TrafficPort watch_pool_thread(TrafficPort port) {
+  const auto steering = std::make_shared<PoolWatchingSteering>(std::move(port.steering));
+  port.steering = steering;
+  port.record_pool_progress = std::bind_front(&PoolWatchingSteering::record_progress, steering);
+  return port;
+}
+
+std::jthread start_pool_thread(const TrafficPort& port, std::function<void()> update_port) {
+  if (!port.record_pool_progress) return {};
+  return std::jthread([record_progress = port.record_pool_progress,
+                       update_port = std::move(update_port)](const std::stop_token& stop) {
+    configure_thread("pool", {});
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+      record_progress();
+      update_port();
+    }
+  });
+}
+
+}  // namespace ftnat::port

@@ -1,0 +1,46 @@
+#include "attach/routed/echo_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace ftnat::attach {
+namespace {
+
+// A router that answers all ARP probes, and the parameter's number of echo requests a second.
+class EchoMonitorTest : public testing::TestWithParam<int> {
+ protected:
+  // Returns the greatest impairment during that time.
+  port::Impairment run_monitor(int duration_ms, bool passes_full_size) {
+    port::Impairment impairment = port::Impairment::kNone;
+    for (int step = 0; step < duration_ms / 10; ++step) {
+      now_ns_ += 10 * kMillisecondNs;
+      token_count_ = std::min(token_count_ + GetParam() / 100.0, 5.0);
+      monitor_.send_due_requests(
+          [&](std::uint64_t sequence) {
+            if (token_count_ < 1) return;
+            --token_count_;
+            if (passes_full_size || !port::PathMonitor::is_full_size(sequence))
+              monitor_.handle_reply(sequence, 0);
+          },
+          now_ns_);
+      impairment = std::max(impairment, monitor_.judge_path(monitor_.has_lost_small_request(), now_ns_));
+    }
+    return impairment;
+  }
+
+  EchoMonitor monitor_;
+  MonotonicNs now_ns_ = 0;
+  double token_count_ = 5;
+};
+
+TEST_P(EchoMonitorTest, FindsAnMtuLimitTowardTheNodeDespiteTheRoutersLimit) {
+  EXPECT_EQ(run_monitor(700'000, true), port::Impairment::kNone);
+  EXPECT_EQ(run_monitor(30'000 / GetParam(), false), port::Impairment::kMtu);
+  for (int second = 0; second < 700; ++second) ASSERT_EQ(run_monitor(1000, false), port::Impairment::kMtu);
+  run_monitor(250'000 / GetParam(), true);
+  EXPECT_EQ(run_monitor(10'000, true), port::Impairment::kNone);
+}
+
+INSTANTIATE_TEST_SUITE_P(, EchoMonitorTest, testing::Values(10, 25, 50, 80));
+
+}  // namespace
+}  // namespace ftnat::attach
