@@ -38,6 +38,7 @@ class OverloadDetector {
     }
     return has_backlog && is_overloaded(now_ns);
   }
+  void reset_state() { *this = OverloadDetector(step_share_); }
   [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return now_ns < end_ns_; }
   // Whether an overload may be about to begin.
   [[nodiscard]] bool is_growing() const { return growth_ >= 2 && is_delayed_; }
@@ -67,7 +68,7 @@ class OverloadDetector {
     if (growth_ >= kMinGrowth && is_delayed_) end_ns_ = now_ns + kMaxDurationNs;
   }
 
-  const double step_share_;
+  double step_share_;
   std::uint64_t step_count_ = 0;  // Since backlog_start_ns_.
   MonotonicNs backlog_start_ns_ = 0;
   MonotonicNs updated_ns_ = 0;

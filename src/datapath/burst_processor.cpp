@@ -3,6 +3,31 @@
 #include "packet/rewrite.h"
 
 namespace ftnat::datapath {
+namespace {
+
+// `frame` is translated. An ICMP error or a later fragment has no connection of its own.
+bool is_connection_terminated(const nat::NatState& state, Frame frame, BatchIndex readable_batch) {
+  const Side egress = std::exchange(frame.side, get_opposite(frame.side));
+  packet::Packet packet;
+  if (packet::parse_packet(frame, packet) != packet::DropReason::kNone ||
+      packet.kind > packet::PacketKind::kFirstFragment)
+    return false;
+  packet::FlowKey key = packet.flow.key;
+  key.side = egress;
+  const auto is_terminated = [&](const nat::FoundConnection& found) {
+    return found.slot != nat::kNoSlot && found.version.batch <= readable_batch &&
+           found.version.row.has_flag(nat::Connection::kTerminated);
+  };
+  const nat::FoundConnection found = state.find_connection(key);
+  if (is_terminated(found)) return true;
+  // A hairpin also has its sender's connection.
+  return egress == Side::kInside && state.get_policy().is_external(key.remote_address) &&
+         is_terminated(state.find_connection(packet::make_flow_key(
+             {key.remote_address, key.remote_port}, found.version.row.get_local_endpoint(Side::kOutside),
+             key.protocol, Side::kOutside)));
+}
+
+}  // namespace
 
 using VerdictKind = nat::LocalVerdict::Kind;
 
@@ -20,13 +45,15 @@ BurstProcessor::BurstProcessor(const nat::NatState& state, const EmitPermission&
       emitted_resets_(emitted_resets),
       verifier_(state, emitted_resets, client) {}
 
-bool BurstProcessor::begin_burst(MonotonicNs now_ns) {
+bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
   const nat::Policy& policy = state_.get_policy();
   const MonotonicNs barrier_ns = permission_.get_barrier_ns();
   if (std::exchange(barrier_ns_, barrier_ns) != barrier_ns || policy.get_batch() > readable_batch_)
     readable_batch_ = permission_.get_readable_batch();
   policy_ = &policy;
   now_ns_ = now_ns;
+  lease_end_ns_ = lease_end_ns;
+  verdict_end_ns_ = std::min(output_.has_frames() ? verdict_end_ns_ : lease_end_ns, copy_verdict_end_ns_);
   now_ms_ = permission_.estimate_group_time(now_ns);
   timeouts_ = policy.get_timeouts();
   egress_mtus_ = {policy.get_settings().outside_mtu, policy.get_settings().inside_mtu};
@@ -81,10 +108,14 @@ void BurstProcessor::predict_slots(std::span<Item> items) const {
   }
 }
 
-void BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
-  remaining_opening_count_ = max_opening_count;
+void BurstProcessor::begin_segments() {
   verifier_.begin_burst(kMaxBurstSize, now_ns_, permission_.estimate_group_time_ns(now_ns_),
                         permission_.get_writable_epoch());
+}
+
+void BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
+  remaining_opening_count_ = max_opening_count;
+  begin_segments();
   // Equal groups, since a short one waits as long for memory as a full one.
   for (std::size_t count = (frames.size() + kMaxGroupSize - 1) / kMaxGroupSize; count > 0; --count) {
     const std::size_t group_size = frames.size() / count;
@@ -117,9 +148,10 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   const bool may_create = remaining_opening_count_ > 0;
   if (item.slot == nat::kNoSlot && packet.kind == packet::PacketKind::kFlow &&
       nat::is_outbound_opening(packet.flow)) {
-    // Clients repeat a refused opening, so its refusal must be cheap. The primary's rows lack no open
-    // connection.
-    if (!may_create && permission_.get_writable_epoch() != 0)
+    // Clients repeat a refused opening, so its refusal must be cheap. Only a SYN shows by itself that its
+    // connection is new: even a primary's rows may lack one, if it has been deposed.
+    if (!may_create && packet.flow.key.protocol == packet::Protocol::kTcp &&
+        permission_.get_writable_epoch() != 0)
       return output_.drop(frame, packet::DropReason::kOverload);
     remaining_opening_count_ -= may_create ? 1 : 0;
   }
@@ -131,34 +163,64 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
                                   ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
                                   : nat::judge_locally(state_, request, now_ms_, readable_batch_, item.slot);
-  if (verdict.kind == VerdictKind::kDecided && verdict.drop_reason == packet::DropReason::kNone &&
-      !is_later_fragment)
-    verifier_.add_packet(packet.flow, item.slot);
   if (verdict.needs_hint &&
       std::exchange(hint_times_ms_[item.hash % hint_times_ms_.size()], now_ms_) != now_ms_)
     client_.add_hint(packet.flow, verdict.subscriber);
   if (packet.kind == packet::PacketKind::kFirstFragment) get_datagram_flow_hash(frame, packet) = item.hash;
   const std::uint64_t flow_hash = is_later_fragment ? get_datagram_flow_hash(frame, packet) : item.hash;
   if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash)) {
+    if (verdict.drop_reason == packet::DropReason::kNone && !is_later_fragment)
+      verifier_.add_packet(packet.flow, item.slot);
     nat::Route route;
     verdict.fill_route(frame.side, route);
     return release_frame(frame, packet, route);
   }
 
-  // A scan must leave room for the requests.
-  const bool awaits_barrier = verdict.kind == VerdictKind::kRefusedUnlessStale;
-  const bool has_room = !awaits_barrier || barrier_waits_.size() < held_frames_.get_capacity() / 2;
-  HeldFrame* const held = has_room ? held_frames_.add_frame(flow_hash) : nullptr;
-  if (held == nullptr) return output_.drop(frame, packet::DropReason::kHoldQueueFull);
-  held->frame = frame;
+  HeldFrame* const held = hold_frame(frame, packet, flow_hash, verdict);
+  if (held == nullptr) return;
   held->packet = packet;
   held->arrival_ns = now_ns_;
+  held->lease_end_ns = lease_end_ns_;
   held->request = {.route_request = request, .subscriber = verdict.subscriber};
   held->route = {};
   verdict.fill_route(frame.side, held->route);
-  if (awaits_barrier) return barrier_waits_.push_back(held);
-  if (verdict.kind == VerdictKind::kNeedsPrimary) return client_.add_request(*held);
+  if (verdict.kind == VerdictKind::kRefusedUnlessStale) return barrier_waits_.push_back(held);
+  // A steady segment may undo a RST before it. So it accompanies the requests of its own burst, and precedes
+  // those of later ones. Otherwise it is judged again at its release, and the flow returns to the fast path.
+  const bool is_tcp = packet.flow.key.protocol == packet::Protocol::kTcp;
+  const bool has_read_row = reason == packet::DropReason::kNone && !is_later_fragment;
+  if (verdict.kind == VerdictKind::kNeedsPrimary ||
+      (is_tcp && has_read_row && held->request_arrival_ns == now_ns_)) {
+    if (is_tcp)
+      HoldQueue::revoke_verdicts_before(*held, [this](HeldFrame& earlier) { client_.add_request(earlier); });
+    held->request_arrival_ns = now_ns_;
+    return client_.add_request(*held);
+  }
+  held->is_provisional = has_read_row;
   held_frames_.mark_decided(*held);
+}
+
+HeldFrame* BurstProcessor::hold_frame(Frame frame, const packet::Packet& packet, std::uint64_t flow_hash,
+                                      const nat::LocalVerdict& verdict) {
+  const bool awaits_barrier = verdict.kind == VerdictKind::kRefusedUnlessStale;
+  // In the port's buffers, the refusals of an overload would prolong it.
+  if (awaits_barrier && verdict.drop_reason == packet::DropReason::kOverload &&
+      packet.kind == packet::PacketKind::kFlow) {
+    HeldFrame* const held = held_frames_.add_copy(flow_hash, frame);
+    if (held == nullptr) output_.count_drop(packet::DropReason::kOverload);
+    output_.discard(frame);
+    return held;
+  }
+  // A scan must leave room for the requests.
+  const bool has_room = !awaits_barrier || barrier_waits_.size() < held_frames_.get_capacity() / 2 +
+                                                                       held_frames_.get_copy_count();
+  HeldFrame* const held = has_room ? held_frames_.add_frame(flow_hash) : nullptr;
+  if (held == nullptr) {
+    output_.drop(frame, packet::DropReason::kHoldQueueFull);
+  } else {
+    held->frame = frame;
+  }
+  return held;
 }
 
 // A collision only sends a later fragment to the FragmentCache before the first one.
@@ -168,6 +230,7 @@ std::uint64_t& BurstProcessor::get_datagram_flow_hash(const Frame& frame, const 
 }
 
 void BurstProcessor::judge_barrier_waits() {
+  constexpr MonotonicNs kBufferTimeoutNs = 20 * kMillisecondNs;  // The port returns transmitted ones sooner.
   PrefetchList list;
   std::size_t count = 0;
   for (; count < std::min(2 * kMaxBurstSize, barrier_waits_.size()) &&
@@ -178,17 +241,52 @@ void BurstProcessor::judge_barrier_waits() {
   list.issue();
   for (; count > 0; --count) {
     HeldFrame& held = *barrier_waits_.front();
-    barrier_waits_.pop_front();
-    const nat::LocalVerdict verdict =
+    nat::LocalVerdict verdict =
         nat::judge_locally(state_, held.request.route_request, now_ms_, readable_batch_);
+    if (held.is_copy() && verdict.drop_reason == packet::DropReason::kNone) {
+      const std::optional<Frame> buffer = output_.allocate();
+      if (!buffer && now_ns_ < last_restoration_ns_ + kBufferTimeoutNs) return;
+      if (buffer && buffer->length >= held.frame.length) {
+        last_restoration_ns_ = now_ns_;
+        held_frames_.restore_copy(held, *buffer);
+      } else {
+        if (buffer) output_.discard(*buffer);
+        verdict = {.kind = VerdictKind::kDecided, .drop_reason = packet::DropReason::kNoBuffer};
+      }
+    }
+    barrier_waits_.pop_front();
     verdict.fill_route(held.frame.side, held.route);
     held.request.subscriber = verdict.subscriber;
     if (verdict.kind == VerdictKind::kNeedsPrimary) {
       client_.add_request(held);
     } else {
+      held.is_provisional = !held.is_first_of_flow() && !held.is_copy();
       held_frames_.mark_decided(held);
     }
   }
+}
+
+bool BurstProcessor::confirm_verdict(HeldFrame& held) {
+  const nat::LocalVerdict verdict =
+      nat::judge_locally(state_, held.request.route_request, now_ms_, permission_.get_readable_batch());
+  if (verdict.kind == VerdictKind::kNeedsPrimary ||
+      (verdict.kind == VerdictKind::kRefusedUnlessStale && held.arrival_ns > barrier_ns_)) {
+    held_frames_.revoke_releasable([this](HeldFrame& revoked) { client_.add_request(revoked); });
+    return false;
+  }
+  held.route = {};
+  verdict.fill_route(held.frame.side, held.route);
+  // A replica has its answers before it has replayed their batches.
+  if (verdict.drop_reason == packet::DropReason::kNone) {
+    begin_segments();
+    verifier_.add_packet(held.packet.flow, nat::kNoSlot);
+  }
+  return true;
+}
+
+void BurstProcessor::drop_held_frame(const HeldFrame& held, packet::DropReason reason) {
+  output_.count_drop(reason);
+  if (!held.is_copy()) output_.discard(held.frame);
 }
 
 bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
@@ -198,10 +296,14 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   // More than a burst can add, so that a backlog shrinks.
   for (; count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr; ++count) {
     if (count % kReleaseGroupSize == 0) held_frames_.prefetch_releasable(kReleaseGroupSize);
-    const HeldFrame& held = *held_frames_.get_releasable();
-    if (held.arrival_ns < min_arrival_ns) {
-      output_.drop(held.frame, packet::DropReason::kHoldTimeout);
+    HeldFrame& held = *held_frames_.get_releasable();
+    if (held.is_copy()) {
+      drop_held_frame(held, held.route.drop_reason);
+    } else if (held.arrival_ns < min_arrival_ns) {
+      drop_held_frame(held, packet::DropReason::kHoldTimeout);
     } else {
+      if (held.is_provisional && !confirm_verdict(held)) continue;
+      verdict_end_ns_ = std::min(verdict_end_ns_, held.lease_end_ns);
       output_.record_arrival(held.arrival_ns);
       const packet::FlowInput& input = held.packet.flow;
       if ((input.tcp.flags & packet::kTcpRst) != 0 && held.route.drop_reason == packet::DropReason::kNone)
@@ -222,9 +324,18 @@ void BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, co
 }
 
 bool BurstProcessor::release_fragments() {
-  output_.record_arrival(now_ns_);
   translator_.emit_copies(GroupTimeMs{convert_to_whole_ms(now_ns_)});
+  output_.record_arrival(now_ns_);
   return exchange_.exchange_reports(translator_, now_ns_, now_ms_);
+}
+
+void BurstProcessor::renew_verdicts() {
+  copy_verdict_end_ns_ = translator_.has_copies() ? verdict_end_ns_ : std::numeric_limits<MonotonicNs>::max();
+  if (has_valid_verdicts(now_ns_)) return;
+  output_.expire_frames_if([this](Frame frame, MonotonicNs /*arrival_ns*/) {
+    return is_connection_terminated(state_, frame, readable_batch_);
+  });
+  verdict_end_ns_ = lease_end_ns_;
 }
 
 void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {
@@ -234,7 +345,7 @@ void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {
     held_frames_.refuse_frame(*barrier_waits_.front(), packet::DropReason::kHoldTimeout);
   while (const HeldFrame* const held = held_frames_.get_releasable()) {
     if (held->arrival_ns >= min_arrival_ns) break;
-    output_.drop(held->frame, packet::DropReason::kHoldTimeout);
+    drop_held_frame(*held, packet::DropReason::kHoldTimeout);
     held_frames_.pop_releasable();
   }
 }

@@ -5,6 +5,9 @@
 // connection. A group of packets passes through one stage after another, with the prefetches for a stage in a
 // tight loop before it (base/prefetch_list.h). A steady packet, which only reads a released connection, is
 // rewritten at the last stage, with no lock and no shared write.
+//
+// A verdict is valid for the read lease under which its frame arrived, since `connections --end` outwaits
+// only that. A frame may wait for longer, and then leaves only after renew_verdicts().
 #pragma once
 
 #include "datapath/emit_permission.h"
@@ -23,9 +26,10 @@ class BurstProcessor {
                  ResetTimeTable& emitted_resets, HoldQueue& held_frames, RequestClient& client,
                  OutputQueue& output, MessageQueue& outbox, std::uint64_t seed);
 
-  // Precedes the next four in each burst of the WorkerGate. The node has a lease at now_ns, which is after
-  // the frames' arrival. Returns false if the policy is not released yet, so that no frame can be judged.
-  bool begin_burst(MonotonicNs now_ns);
+  // Precedes the next five in each burst of the WorkerGate. The node has a lease from now_ns, which is after
+  // the frames' arrival, until lease_end_ns. Returns false if the policy is not released yet, so that no
+  // frame can be judged.
+  bool begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns);
   // After max_opening_count new connections, it refuses the others.
   void judge_frames(std::span<const Frame> frames, std::size_t max_opening_count);
   // Translates or drops held frames that are decided. Returns whether there were any.
@@ -34,9 +38,14 @@ class BurstProcessor {
   bool verify_segments() {
     return verifier_.verify_segments(barrier_ns_, permission_.get_writable_epoch(), now_ns_);
   }
-  // Ends the burst: exchanges reports with the peers, and emits the fragments that waited for one or for a
+  // Exchanges reports with the peers, and emits the fragments that waited for one or for a
   // buffer. Returns whether there was work.
   bool release_fragments();
+  // Ends the burst. If a verdict in the OutputQueue is no longer valid, it drops the frames of terminated
+  // connections there.
+  void renew_verdicts();
+  // Whether the verdicts of all frames in the OutputQueue are valid.
+  [[nodiscard]] bool has_valid_verdicts(MonotonicNs now_ns) const { return now_ns < verdict_end_ns_; }
 
   void add_fragment_reports(NodeIndex peer, Bytes reports) { exchange_.add_received_reports(peer, reports); }
   // Whether release_fragments() has work, now or soon.
@@ -58,6 +67,8 @@ class BurstProcessor {
     packet::DropReason parse_error;
   };
 
+  // Precedes up to kMaxBurstSize calls of SegmentVerifier::add_packet().
+  void begin_segments();
   void judge_group(std::span<const Frame> frames);
   // Sets each Item::slot to the likely connection, and prefetches that.
   void predict_slots(std::span<Item> items) const;
@@ -70,6 +81,12 @@ class BurstProcessor {
   // Returns false unless the packet is steady and needs nothing but a rewrite.
   bool forward_item(Frame frame, const Item& item);
   void judge_item(Frame frame, const Item& item);
+  // Returns null, and drops `frame`, if there is no room.
+  HeldFrame* hold_frame(Frame frame, const packet::Packet& packet, std::uint64_t flow_hash,
+                        const nat::LocalVerdict& verdict);
+  // Judges the provisional get_releasable() again. Returns false if it now waits for the primary.
+  bool confirm_verdict(HeldFrame& held);
+  void drop_held_frame(const HeldFrame& held, packet::DropReason reason);
   void release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route);
   // Judges the frames again that were refused by rows older than themselves.
   void judge_barrier_waits();
@@ -89,6 +106,7 @@ class BurstProcessor {
   // For the current burst.
   const nat::Policy* policy_ = nullptr;
   MonotonicNs now_ns_ = 0;
+  MonotonicNs lease_end_ns_ = 0;
   GroupTimeMs now_ms_ = 0;
   MonotonicNs barrier_ns_ = 0;
   BatchIndex readable_batch_ = 0;  // Read after barrier_ns_, and before the rows that it is compared with.
@@ -96,7 +114,11 @@ class BurstProcessor {
   nat::TimeoutTable timeouts_{};
   std::array<std::uint16_t, 2> egress_mtus_{};  // By the side that a packet arrived on.
 
+  // The earliest end of a verdict in the OutputQueue, and among the Translator's copies.
+  MonotonicNs verdict_end_ns_ = 0;
+  MonotonicNs copy_verdict_end_ns_ = std::numeric_limits<MonotonicNs>::max();
   std::deque<HeldFrame*> barrier_waits_;  // Oldest first.
+  MonotonicNs last_restoration_ns_ = 0;   // Of a held copy.
   std::array<GroupTimeMs, 256>
       hint_times_ms_{};  // By flow hash. A flow sends one hint a millisecond at most.
   std::array<std::uint64_t, 8192> datagram_flow_hashes_{};

@@ -11,6 +11,7 @@ namespace ftnat::datapath {
 class EmitPermission {
  public:
   [[nodiscard]] bool has_lease(MonotonicNs now_ns) const { return now_ns < load(lease_end_ns_); }
+  [[nodiscard]] MonotonicNs get_lease_end_ns() const { return load(lease_end_ns_); }
   // The readable rows contain every change that was committed before this time.
   [[nodiscard]] MonotonicNs get_barrier_ns() const { return load(barrier_ns_); }
   // With a lease: a time that is not before the group clock, although the two machines' clocks drift.

@@ -11,10 +11,27 @@ HeldFrame** HoldQueue::find_last(std::uint64_t flow_hash) {
 }
 
 HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
-  if (free_frames_.empty()) {
-    if (frames_.size() == capacity_) return nullptr;
-    free_frames_.push_back(&frames_.emplace_back());
-  }
+  return get_frame_count() < capacity_ ? append_frame(flow_hash) : nullptr;
+}
+
+HeldFrame* HoldQueue::add_copy(std::uint64_t flow_hash, Frame frame) {
+  if (copy_count_ == kMaxCopyCount) return nullptr;
+  ++copy_count_;
+  HeldFrame* const held = append_frame(flow_hash);
+  held->copy_.assign(frame.data, frame.data + frame.length);
+  held->frame = {held->copy_.data(), 0, frame.length, frame.side};
+  return held;
+}
+
+void HoldQueue::restore_copy(HeldFrame& held, Frame buffer) {
+  std::ranges::copy(std::exchange(held.copy_, {}), buffer.data);
+  held.frame.data = buffer.data;
+  held.frame.handle = buffer.handle;
+  --copy_count_;
+}
+
+HeldFrame* HoldQueue::append_frame(std::uint64_t flow_hash) {
+  if (free_frames_.empty()) free_frames_.push_back(&frames_.emplace_back());
   HeldFrame* const held = free_frames_.back();
   free_frames_.pop_back();
   if (free_frames_.size() >= 2) free_frames_.end()[-2]->prefetch_lines();
@@ -23,7 +40,9 @@ HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
   held->next_of_flow_ = nullptr;
   held->next_in_bucket_ = previous != nullptr ? previous->next_in_bucket_ : nullptr;
   held->is_first_of_flow_ = previous == nullptr;
-  held->is_decided_ = false;
+  held->previous_of_flow_ = previous;
+  held->request_arrival_ns = previous != nullptr ? previous->request_arrival_ns : std::nullopt;
+  held->is_decided_ = held->is_provisional = held->has_request = false;
   if (previous != nullptr) previous->next_of_flow_ = held;
   bucket_filters_[flow_hash % kBucketCount] |= get_filter_bit(flow_hash);
   return held;
@@ -51,6 +70,10 @@ void HoldQueue::pop_releasable() {
   FTNAT_ASSERT(held->is_decided_ && held->is_first_of_flow_);
   releasable_.pop_front();
   free_frames_.push_back(held);
+  if (held->is_copy()) {
+    held->copy_ = std::vector<std::uint8_t>();  // Frees its memory.
+    --copy_count_;
+  }
   if (HeldFrame* const next = held->next_of_flow_) {
     next->is_first_of_flow_ = true;
     if (next->is_decided_) releasable_.push_back(next);

@@ -16,8 +16,18 @@ class HeldFrame {
   Frame frame;
   packet::Packet packet;
   MonotonicNs arrival_ns = 0;
+  MonotonicNs lease_end_ns = 0;  // Of the read lease at its arrival.
   Request request;
   nat::Route route;  // Complete once the frame is decided.
+  // `route` is from this node's rows, which the earlier frames of its flow may yet change.
+  bool is_provisional = false;
+  bool has_request = false;
+  // Of the latest frame up to this one in its flow that needed the primary when it arrived.
+  std::optional<MonotonicNs> request_arrival_ns;
+
+  // Whether `frame` points to a copy of the bytes, and not to a buffer of the port.
+  [[nodiscard]] bool is_copy() const { return !copy_.empty(); }
+  [[nodiscard]] bool is_first_of_flow() const { return is_first_of_flow_; }
 
   void prefetch_lines() const {
     const Bytes bytes(reinterpret_cast<const std::uint8_t*>(this), sizeof *this);
@@ -29,41 +39,71 @@ class HeldFrame {
  private:
   friend class HoldQueue;
 
+  std::vector<std::uint8_t> copy_;
   std::uint64_t flow_hash_ = 0;
   HeldFrame* next_of_flow_ = nullptr;
-  HeldFrame* next_in_bucket_ = nullptr;  // While this frame is the last of its flow.
+  HeldFrame* previous_of_flow_ = nullptr;  // Unless this frame is the first of its flow.
+  HeldFrame* next_in_bucket_ = nullptr;    // While this frame is the last of its flow.
   bool is_first_of_flow_ = false;
   bool is_decided_ = false;
 };
 
 class HoldQueue {
  public:
+  static constexpr std::size_t kMaxCopyCount = 8192;
+
   explicit HoldQueue(std::size_t capacity) : capacity_(capacity) {}
 
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
-  [[nodiscard]] std::size_t get_frame_count() const { return frames_.size() - free_frames_.size(); }
+  // Without the copies, which do not count toward the capacity.
+  [[nodiscard]] std::size_t get_frame_count() const {
+    return frames_.size() - free_frames_.size() - copy_count_;
+  }
+  [[nodiscard]] std::size_t get_copy_count() const { return copy_count_; }
+  [[nodiscard]] bool is_empty() const { return frames_.size() == free_frames_.size(); }
   // A flow's keyed 64-bit hash identifies it. A collision would only order two flows with each other.
   // False only if no frame of the flow is held. It reads one bit.
   [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const {
     return (bucket_filters_[flow_hash % kBucketCount] & get_filter_bit(flow_hash)) != 0;
   }
-  [[nodiscard]] bool has_flow(std::uint64_t flow_hash) {
-    return may_have_flow(flow_hash) && *find_last(flow_hash) != nullptr;
+  [[nodiscard]] bool has_flow(std::uint64_t flow_hash) const {
+    const HeldFrame* held = may_have_flow(flow_hash) ? buckets_[flow_hash % kBucketCount] : nullptr;
+    while (held != nullptr && held->flow_hash_ != flow_hash) held = held->next_in_bucket_;
+    return held != nullptr;
   }
 
   // Appends a frame to its flow, for the caller to fill in. Null if the queue is full.
   HeldFrame* add_frame(std::uint64_t flow_hash);
-  // Each held frame is decided exactly once.
+  // Like add_frame(), with a copy of `frame` filled in. The caller frees the original.
+  HeldFrame* add_copy(std::uint64_t flow_hash, Frame frame);
+  // Moves a copy into `buffer`, which has room for it.
+  void restore_copy(HeldFrame& held, Frame buffer);
+  // A held frame is decided exactly once, unless its provisional verdict is revoked.
   void mark_decided(HeldFrame& held);
   void refuse_frame(HeldFrame& held, packet::DropReason reason) {
     held.route = {.drop_reason = reason};
     mark_decided(held);
   }
   // A decided frame that is the first of its flow, or null.
-  [[nodiscard]] const HeldFrame* get_releasable() const {
+  [[nodiscard]] HeldFrame* get_releasable() const {
     return releasable_.empty() ? nullptr : releasable_.front();
   }
   void pop_releasable();
+  // These two revoke provisional verdicts, and call visit(frame) for each, oldest first.
+  // Those between `held`, its flow's last frame, and the previous one that has a request.
+  template <class Visitor>
+  static void revoke_verdicts_before(HeldFrame& held, Visitor visit) {
+    HeldFrame* start = &held;
+    while (!start->is_first_of_flow_ && !start->has_request) start = start->previous_of_flow_;
+    revoke_verdicts(start->next_of_flow_, visit);
+  }
+  // That of get_releasable(), and those up to the next frame of its flow that has a request.
+  template <class Visitor>
+  void revoke_releasable(Visitor visit) {
+    HeldFrame* const held = releasable_.front();
+    releasable_.pop_front();
+    revoke_verdicts(held, visit);
+  }
   // Prefetches what the release of the next max_count frames needs, which a round trip's work has evicted.
   void prefetch_releasable(std::size_t max_count) const;
 
@@ -73,8 +113,19 @@ class HoldQueue {
   static unsigned get_filter_bit(std::uint64_t flow_hash) { return 1U << flow_hash / kBucketCount % 8; }
   // The link to the flow's last frame, or the null link at the end of its bucket.
   HeldFrame** find_last(std::uint64_t flow_hash);
+  HeldFrame* append_frame(std::uint64_t flow_hash);
+  template <class Visitor>
+  static void revoke_verdicts(HeldFrame* held, Visitor visit) {
+    for (; held != nullptr && !held->has_request; held = held->next_of_flow_) {
+      if (!std::exchange(held->is_provisional, false)) continue;
+      held->is_decided_ = false;
+      held->route = {};
+      visit(*held);
+    }
+  }
 
   const std::size_t capacity_;
+  std::size_t copy_count_ = 0;
   std::array<std::uint8_t, kBucketCount> bucket_filters_{};  // The filter bits of each bucket's flows.
   std::deque<HeldFrame> frames_;                             // Grows to the most that were held at once.
   std::vector<HeldFrame*> free_frames_;  // A stack: the one freed last is still in the cache.

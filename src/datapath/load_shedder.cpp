@@ -44,8 +44,8 @@ LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state
       detector_(double{kMaxBurstSize} / static_cast<double>(port.get_buffer_count())),
       random_(static_cast<std::uint32_t>(random())) {}
 
-bool LoadShedder::is_held_above(std::size_t eighth_count) const {
-  return held_frames_.get_frame_count() >= held_frames_.get_capacity() * eighth_count / 8;
+bool LoadShedder::is_held_above(std::size_t eighth_count, std::size_t added_count) const {
+  return held_frames_.get_frame_count() + added_count >= held_frames_.get_capacity() * eighth_count / 8;
 }
 
 LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, MonotonicNs now_ns,
@@ -61,7 +61,8 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
   decay_samples(GroupTimeMs{convert_to_whole_ms(now_ns)});
   sample_burst(frames, permission_.estimate_group_time(now_ns), samples_held);
   if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_));
-  if (is_primary_overloaded || is_held_above(5))
+  // One burst can fill an eighth.
+  if (is_primary_overloaded || is_held_above(5, frames.size()))
     frames = frames.first(drop_heavy_frames(frames, held_sources_));
   if (is_held_above(6)) return {frames, 0};
   if (!detector_.is_overloaded(now_ns) || is_congestion_from_heavy_sources(now_ns)) return {frames};
@@ -95,11 +96,16 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms
   const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   std::size_t count = 0;
+  std::bitset<kMaxBurstSize> needs_primary;  // Whatever its row says.
   for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
     packet::Packet packet;
     const bool is_valid =
         packet::parse_packet(frames[next_sample_index_], packet) == packet::DropReason::kNone &&
         (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address));
+    needs_primary[count] =
+        packet.flow.key.side == Side::kInside &&
+        (packet.kind != packet::PacketKind::kFlow || packet.ip_length > policy.get_settings().outside_mtu ||
+         policy.is_external(packet.flow.key.remote_address));
     keys_[count] = packet.flow.key;
     segments_[count] = packet.flow.tcp;
     samples_[count] = is_valid ? LoadSample{packet.flow.key, classify_unconnected(packet), 0, kSlowWeight}
@@ -115,10 +121,12 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms
     if (sample.load_class != LoadClass::kOpening) continue;
     const auto [slot, version] = state_.find_connection(sample.key);
     if (slot == nat::kNoSlot) continue;
-    const bool is_steady =
-        version.row.is_steady({sample.key, segments_[index]}, now_ms, policy.get_timeouts());
+    const bool is_steady = !needs_primary[index] && version.row.is_steady({sample.key, segments_[index]},
+                                                                          now_ms, policy.get_timeouts());
     sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
-    is_held[index] = !is_steady || (samples_held && version.batch > permission_.get_readable_batch());
+    is_held[index] =
+        !is_steady || (samples_held && (version.batch > permission_.get_readable_batch() ||
+                                        held_frames_.has_flow(state_.flow_index.compute_hash(sample.key))));
   }
   work_sources_.add_samples(samples);
   if (!samples_held) return;

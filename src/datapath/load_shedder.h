@@ -32,7 +32,7 @@ class LoadShedder {
   Admission admit_burst(std::span<Frame> frames, MonotonicNs now_ns, bool is_primary_overloaded);
 
  private:
-  [[nodiscard]] bool is_held_above(std::size_t eighth_count) const;
+  [[nodiscard]] bool is_held_above(std::size_t eighth_count, std::size_t added_count = 0) const;
   void decay_samples(GroupTimeMs now);
   void sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms, bool samples_held);
   [[nodiscard]] bool is_congestion_from_heavy_sources(MonotonicNs now_ns) const;

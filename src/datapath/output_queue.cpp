@@ -22,11 +22,12 @@ void OutputQueue::hold_until_counted(MonotonicNs now_ns) {
     submit_counts(translated_.frames.size(), now_ns);
     const bool has_lost_counts = client_.has_too_many_counts();
     const RequestSequence sequence = client_.send_counts(now_ns);
-    for (const Frame frame : translated_.frames) {
+    for (std::size_t index = 0; index < translated_.frames.size(); ++index) {
+      const Frame frame = translated_.frames[index];
       if (has_lost_counts) {
         drop(frame, packet::DropReason::kLogFull);
       } else {
-        counted_frames_.push_back({frame, translated_.oldest_arrival_ns, sequence});
+        counted_frames_.push_back({frame, translated_.find_arrival_ns(index), sequence});
       }
     }
     translated_.frames.clear();
@@ -43,9 +44,39 @@ void OutputQueue::expire_frames(MonotonicNs min_arrival_ns) {
        counted_frames_.pop_front())
     drop(counted_frames_.front().frame, packet::DropReason::kHoldTimeout);
   if (!has_ready_frames() || ready_.oldest_arrival_ns >= min_arrival_ns) return;
-  for (const Frame frame : ready_.frames) drop(frame, packet::DropReason::kHoldTimeout);
-  ready_.frames.clear();
-  counts_.clear();
+  expire_group(ready_, [&](Frame /*frame*/, MonotonicNs arrival_ns) { return arrival_ns < min_arrival_ns; });
+}
+
+void OutputQueue::expire_frames_if(const FramePredicate& is_expired) {
+  expire_group(translated_, is_expired);
+  expire_group(answered_, is_expired);
+  std::erase_if(counted_frames_, [&](const CountedFrame& counted) {
+    if (!is_expired(counted.frame, counted.arrival_ns)) return false;
+    drop(counted.frame, packet::DropReason::kHoldTimeout);
+    return true;
+  });
+}
+
+void OutputQueue::expire_group(FrameGroup& group, const FramePredicate& is_expired) {
+  const FrameGroup old_group = group;
+  group.frames.clear();
+  auto count = &group == &translated_ ? counts_.begin() : counts_.end();
+  auto kept_end = count;
+  for (std::size_t index = 0; index < old_group.frames.size(); ++index) {
+    const MonotonicNs arrival_ns = old_group.find_arrival_ns(index);
+    const bool is_kept = !is_expired(old_group.frames[index], arrival_ns);
+    if (is_kept) {
+      group.record_arrival(arrival_ns);
+      group.frames.push_back(old_group.frames[index]);
+    } else {
+      drop(old_group.frames[index], packet::DropReason::kHoldTimeout);
+    }
+    for (; count != counts_.end() && count->frame_count == index + 1; ++count) {
+      if (is_kept)
+        *kept_end++ = {count->counter, count->ip_length, static_cast<std::uint32_t>(group.frames.size())};
+    }
+  }
+  counts_.erase(kept_end, counts_.end());
 }
 
 void OutputQueue::transmit_frames(port::FenceToken token, MonotonicNs now_ns) {

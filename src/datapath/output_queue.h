@@ -4,6 +4,8 @@
 // count is answered.
 #pragma once
 
+#include <functional>
+
 #include "base/threads.h"
 #include "datapath/request_client.h"
 #include "nat/translate/translator.h"
@@ -39,25 +41,46 @@ class OutputQueue final : public nat::FrameSink {
 
   // Precedes the emit() of a frame that arrived at arrival_ns.
   void record_arrival(MonotonicNs arrival_ns) override { translated_.record_arrival(arrival_ns); }
-  [[nodiscard]] MonotonicNs get_arrival_ns() const override { return translated_.oldest_arrival_ns; }
+  [[nodiscard]] MonotonicNs get_arrival_ns() const override { return translated_.last_run.arrival_ns; }
   // Makes the frames ready that may leave, and frees the dropped ones. Returns whether any is ready.
   bool prepare_frames(MonotonicNs now_ns);
-  // Drops the frames that arrived before min_arrival_ns. The ready ones expire together, with their oldest.
+  // Drops the frames that arrived before min_arrival_ns.
   void expire_frames(MonotonicNs min_arrival_ns);
+  // Drops each frame for which is_expired(frame, arrival_ns) is true.
+  using FramePredicate = std::function<bool(Frame, MonotonicNs)>;
+  void expire_frames_if(const FramePredicate& is_expired);
   void transmit_frames(port::FenceToken token, MonotonicNs now_ns);
 
   [[nodiscard]] bool has_ready_frames() const { return !ready_.frames.empty(); }
+  [[nodiscard]] bool has_frames() const {
+    return !translated_.frames.empty() || !counted_frames_.empty() || !answered_.frames.empty();
+  }
   // The frames that wait for the answer to their count.
   [[nodiscard]] std::size_t get_counted_frame_count() const { return counted_frames_.size(); }
 
  private:
   struct FrameGroup {
+    // The frames from begin_index up to the next run's arrived together.
+    struct Run {
+      std::size_t begin_index = 0;
+      MonotonicNs arrival_ns = 0;
+    };
+
     void record_arrival(MonotonicNs arrival_ns) {
+      if (frames.empty()) earlier_runs.clear();
+      if (last_run.begin_index < frames.size()) earlier_runs.push_back(last_run);
+      last_run = {frames.size(), arrival_ns};
       oldest_arrival_ns = frames.empty() ? arrival_ns : std::min(oldest_arrival_ns, arrival_ns);
+    }
+    [[nodiscard]] MonotonicNs find_arrival_ns(std::size_t index) const {
+      if (index >= last_run.begin_index) return last_run.arrival_ns;
+      return std::ranges::upper_bound(earlier_runs, index, {}, &Run::begin_index)[-1].arrival_ns;
     }
 
     std::vector<Frame> frames;
-    MonotonicNs oldest_arrival_ns = 0;
+    std::vector<Run> earlier_runs;
+    Run last_run;
+    MonotonicNs oldest_arrival_ns = 0;  // A lower bound.
   };
   struct Count {
     std::uint32_t counter;
@@ -70,6 +93,7 @@ class OutputQueue final : public nat::FrameSink {
     RequestSequence sequence;
   };
 
+  void expire_group(FrameGroup& group, const FramePredicate& is_expired);
   void submit_counts(std::size_t frame_count, MonotonicNs now_ns);
   void hold_until_counted(MonotonicNs now_ns);
 

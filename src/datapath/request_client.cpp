@@ -12,6 +12,7 @@ RequestClient::RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue
 
 void RequestClient::add_request(HeldFrame& held) {
   held.request.sequence = first_request_sequence_ + requests_.size();
+  held.has_request = true;
   requests_.push_back(&held);
   queue_request(held.request);
 }

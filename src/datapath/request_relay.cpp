@@ -46,7 +46,7 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
         for (auto& [peer, reports] : unsent_reports_)
           reports.insert(reports.end(), message.body.begin(), message.body.end());
       } else if (message.header.generation == generation_) {
-        unsent_requests_.push_message(message.header, message.body);
+        unsent_requests_.push_request(message.header, message.body);
       }
     });
   }

@@ -254,6 +254,8 @@ void RequestServer::handle_epoch(Epoch epoch, const EpochNotice& notice, Request
   disk_waits_.clear();
   disk_wait_counts_ = {};
   last_sequences_.clear();
+  detector_.reset_state();
+  refuses_connections_ = is_overloaded_ = false;
   while (!backlog_.is_empty() && backlog_.get_first().header.epoch < epoch) backlog_.pop_message();
   epoch_ = epoch;
 }

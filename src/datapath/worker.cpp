@@ -33,6 +33,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
                         environment.config.replication.output_commit == config::OutputCommit::kAll),
       busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)),
       hold_limit_ns_(environment.limits.get_usable_hold_ns()),
+      read_lease_ns_(environment.limits.read_lease_ns),
       held_frames_(port_.get_buffer_count() / 2),
       server_(environment, fragments.get_identifications(), reset_times.judged, index),
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
@@ -101,7 +102,7 @@ std::size_t Worker::count_waiting_frames() const {
 }
 
 bool Worker::has_frames() const {
-  return unjudged_count_ + count_waiting_frames() > 0 || output_.has_ready_frames();
+  return unjudged_count_ > 0 || !held_frames_.is_empty() || output_.has_frames();
 }
 
 bool Worker::has_fragment_work(MonotonicNs now_ns) const {
@@ -144,10 +145,11 @@ bool Worker::receive_frames(MonotonicNs now_ns) {
 bool Worker::run_burst(MonotonicNs now_ns) {
   bool has_worked = false;
   // The lease is read again inside the gate: without one, the state may be incomplete.
-  if (permission_.has_lease(now_ns) &&
-      (unjudged_count_ > 0 || held_frames_.get_frame_count() > 0 || processor_.has_fragment_work() ||
-       processor_.has_segment_work()) &&
-      processor_.begin_burst(now_ns)) {
+  // That of a node that runs alone has no end, but its verdicts need one.
+  const MonotonicNs lease_end_ns = std::min(permission_.get_lease_end_ns(), now_ns + read_lease_ns_);
+  if (now_ns < lease_end_ns &&
+      (has_frames() || processor_.has_fragment_work() || processor_.has_segment_work()) &&
+      processor_.begin_burst(now_ns, lease_end_ns)) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
       if (!waits_for_counts_) report_backlog(frame_count, now_ns);
@@ -159,6 +161,7 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     }
     has_worked |= processor_.verify_segments();
     has_worked |= processor_.release_fragments();
+    processor_.renew_verdicts();
   }
   client_.send_requests(now_ns);
   return (server_.is_active() && server_.run_step(now_ns)) || has_worked;
@@ -177,14 +180,16 @@ void Worker::notify_link_task() {
 }
 
 void Worker::flush_output(MonotonicNs now_ns) {
-  if (held_frames_.get_frame_count() > 0) processor_.expire_frames(now_ns - hold_limit_ns_);
+  if (!held_frames_.is_empty()) processor_.expire_frames(now_ns - hold_limit_ns_);
   if (!output_.prepare_frames(now_ns)) return output_.expire_frames(now_ns - hold_limit_ns_);
   // If the thread is paused after the checks below, the fence refuses what it transmits with this token.
   const port::FenceToken token = port_.take_fence_token(now_ns);
   // The thread may have been descheduled during the burst.
   const MonotonicNs check_ns = clock_.get_monotonic_ns();
   output_.expire_frames(check_ns - hold_limit_ns_);
-  if (output_.has_ready_frames() && permission_.has_lease(check_ns)) output_.transmit_frames(token, check_ns);
+  if (output_.has_ready_frames() && permission_.has_lease(check_ns) &&
+      processor_.has_valid_verdicts(check_ns))
+    output_.transmit_frames(token, check_ns);
 }
 
 Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {

@@ -87,6 +87,7 @@ class Worker final : public Task {
   const bool waits_for_counts_;
   const MonotonicNs busy_poll_ns_;
   const MonotonicNs hold_limit_ns_;
+  const MonotonicNs read_lease_ns_;
   PacketCounters counters_;
   Mailbox inbox_;
   Mailbox outbox_;

@@ -2,8 +2,7 @@
 // the same packets, one at a time.
 //
 // Only the packets of one flow and direction keep their order in a burst. So the frames are compared by flow,
-// and a burst has one direction of each connection. A steady segment is judged on arrival, before a change
-// that is ahead of it, so an established flow's burst ends when its TcpTracker changes. Hints are lost.
+// and a burst has one direction of each connection. Hints are lost.
 #include <map>
 #include <random>
 #include <set>
@@ -86,7 +85,7 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
   }
 
   void check_burst() {
-    const GroupTimeMs gap_ms{1000 + random_() % (draw_chance(30) ? 400'000 : 500)};
+    const GroupTimeMs gap_ms{2 + random_() % (draw_chance(30) ? 400'000 : 1500)};
     reference_.advance_time(gap_ms);
     burst_clock_.advance_time(gap_ms);
     for (Flow& flow : flows_) {
@@ -192,10 +191,6 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     write_be16(input.bytes, kTagOffset, is_unusual ? unique_tag : flow_index);
     write_be16(input.bytes, kErrorTagOffset, unique_tag);
     nat::TranslationResult result = reference_.translate(input.bytes, input.side);
-    // burst_nat_ still has the rows from before the burst.
-    const nat::TcpTracker old_tcp = find_outbound_row(burst_nat_, flow.request).tcp;
-    flow.has_ended_burst =
-        old_tcp.has_completed_handshake() && find_outbound_row(reference_nat_, flow.request).tcp != old_tcp;
     // A late reply to an earlier owner of the port is refused for another reason from now on.
     const Endpoint external = find_outbound_row(reference_nat_, spec).get_local_endpoint(Side::kOutside);
     for (Flow& other : flows_)

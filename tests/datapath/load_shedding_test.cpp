@@ -334,6 +334,31 @@ TEST_F(LoadShedding, AnElephantFlowThatFillsTheHoldQueue) {
   });
 }
 
+TEST_F(LoadShedding, AHairpinStreamThatFillsTheHoldQueue) {
+  const PacketSpec hairpin{.source = {kHeavyEndpoint.address, 0}, .destination = external_[0]};
+  port_.add_arrival(
+      {build_frame({.source = {{kInsideBase}, 1000}, .destination = external_[kQuietSubscriberCount]})});
+  port_.add_arrival({build_frame(hairpin)});
+  run_worker({}, 0, {});
+  check_quiet_traffic_passes({.heavy_rate = 0.5, .commit_delay = 12'000},
+                             [&] { return make_heavy(hairpin); });
+}
+
+TEST_F(LoadShedding, AStreamThatTheNatFragmentsFillsTheHoldQueue) {
+  const Arrival oversized = make_heavy(
+      {.source = {kHeavyEndpoint.address, 0}, .destination = kServer, .payload = make_payload(1600)});
+  check_quiet_traffic_passes({.heavy_rate = 0.25, .commit_delay = 18'000},
+                             [&] { return Arrival(oversized); });
+}
+
+TEST_F(LoadShedding, SteadyPacketsBehindAFewOversizedOnesFillTheHoldQueue) {
+  check_quiet_traffic_passes({.heavy_rate = 0.5, .commit_delay = 12'000}, [&] {
+    return make_heavy({.source = {kHeavyEndpoint.address, 0},
+                       .destination = kServer,
+                       .payload = make_payload(random_() % 500 == 0 ? 1600 : 8)});
+  });
+}
+
 TEST_F(LoadShedding, CountsThatFillHalfOfTheStreamCostNobodyAPacket) {
   run_worker({.quiet_rate = 0.1, .heavy_rate = 0.85, .seal_interval = 50'000}, 120'000,
              [&] { return make_data(Side::kInside); });

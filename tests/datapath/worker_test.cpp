@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "nat/policy/policy_change.h"
+#include "recovery/counter_folder.h"
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/worker_node.h"
 #include "tests/packet/packet_builder.h"
@@ -185,7 +186,7 @@ TEST_P(WorkerTest, OnlyALongPauseCountsAsAStall) {
     }
     return stall_ns;
   };
-  std::optional<log::WorkerPause> pause(state_.worker_gate);
+  auto pause = std::make_unique<log::WorkerPause>(state_.worker_gate);
   EXPECT_EQ(measure_stall_ns(200), 0);
   EXPECT_GE(measure_stall_ns(100), 40 * kMillisecondNs);
   pause.reset();
@@ -249,6 +250,143 @@ TEST_P(WorkerTest, AFrameWaitsUntilItsPortIsOnTheDisks) {
   commit_answers();
   node_.run_until_idle();
   EXPECT_EQ(queue_.get_output().size(), 1U);
+}
+
+TEST_P(WorkerTest, AReadyFrameDoesNotExpireWithAnOlderOne) {
+  node_.run_until_idle();
+  add_packet(1001);
+  advance_time(200 * kMillisecondNs);
+  advance_time(kHoldLimitNs - 200 * kMillisecondNs);
+  commit_answers();
+  ++clock_.now_ns;
+  node_.worker.step(clock_.now_ns - 1);  // The older frame reaches the hold limit during this step.
+  EXPECT_EQ(count_drops(packet::DropReason::kHoldTimeout), 1U);
+  ASSERT_EQ(queue_.get_output().size(), 1U);
+  EXPECT_EQ(test::read_translation({}, queue_.get_output()[0].bytes).destination.port, 1001);
+  advance_time(kMillisecondNs);
+  commit_batch();
+  for (BatchIndex batch = 1; batch <= log_.get_last_batch(); ++batch)
+    recovery::fold_counters(state_.counters, std::array{log_.get_batch(batch)});
+  EXPECT_EQ(state_.counters.load(nat::get_traffic_counter(0, Side::kInside)).packet_count,
+            GetParam() == config::OutputCommit::kAll ? 2 : 1);
+}
+
+// With "all" the frames wait translated, and otherwise in the HoldQueue.
+TEST_P(WorkerTest, AFrameThatOutlastsItsLeaseDoesNotLeaveAfterATermination) {
+  add_packet(1001);
+  node_.run_until_idle();
+  commit_answers();
+  node_.worker.get_server().get_executor().execute(
+      {.type = nat::RecordType::kTermination,
+       .subscriber = 0,
+       .input = {{kSubscriber, {0xC0000201}, 1000, 1000, packet::Protocol::kUdp}},
+       .time_ms = node_.group_clock.get_time(clock_.now_ns)});
+  commit_batch();
+  advance_time(ForwardingLimits().read_lease_ns);
+  ASSERT_EQ(queue_.get_output().size(), 1U);
+  EXPECT_EQ(test::read_translation({}, queue_.get_output()[0].bytes).destination.port, 1001);
+}
+
+// The executor stands in for the replay of a successor's batch.
+TEST_P(WorkerTest, AnOverloadedPrimaryPassesAConnectionThatItsNextBarrierShows) {
+  node_.controller.set_log_overloaded(true);
+  for (std::uint16_t port = 1001; port < 5000; ++port) add_packet(port);
+  ++clock_.now_ns;
+  node_.run_until_idle();
+  EXPECT_EQ(queue_.get_owned_count(), 0U);
+  node_.worker.get_server().get_executor().process(
+      {{kSubscriber, {0xC0000201}, 4999, 4999, packet::Protocol::kUdp}},
+      node_.group_clock.get_time(clock_.now_ns), true, nat::kNoSlot);
+  commit_batch();
+  advance_time(1);
+  commit_batch();
+  node_.run_until_idle();
+  EXPECT_EQ(count_drops(packet::DropReason::kOverload), 3999U);
+  ASSERT_EQ(queue_.get_output().size(), 1U);
+  EXPECT_EQ(test::read_translation({}, queue_.get_output()[0].bytes).destination.port, 4999);
+}
+
+TEST_P(WorkerTest, ASteadySegmentBehindAHeldResetTakesEffectInOrder) {
+  using packet::kTcpAck, packet::kTcpRst, packet::kTcpSyn;
+  test::PacketSpec spec{.protocol = packet::Protocol::kTcp,
+                        .source = {kSubscriber, 2000},
+                        .destination = {{0xC0000201}, 80},
+                        .sequence = 100,
+                        .acknowledgment = 501};
+  const auto find_row = [&] {
+    return state_
+        .find_connection(packet::make_flow_key(spec.source, spec.destination, spec.protocol, Side::kInside))
+        .version.row;
+  };
+  // Each segment is a burst. All are judged before the first request runs.
+  const auto send_segments = [&](std::initializer_list<std::uint8_t> flag_values) {
+    node_.controller.set_writable_epoch(0);
+    for (const std::uint8_t flags : flag_values) {
+      spec.tcp_flags = flags;
+      queue_.add_input({test::build_frame(spec)});
+      advance_time(1);
+    }
+    node_.controller.set_writable_epoch(3);
+    for (int round = 0; round < 4; ++round) {
+      advance_time(1);
+      commit_batch();
+    }
+  };
+  send_segments({kTcpSyn});
+  queue_.add_input({test::build_frame({.protocol = spec.protocol,
+                                       .source = spec.destination,
+                                       .destination = find_row().get_local_endpoint(Side::kOutside),
+                                       .tcp_flags = kTcpSyn | kTcpAck,
+                                       .sequence = 500,
+                                       .acknowledgment = ++spec.sequence}),
+                    Side::kOutside});
+  send_segments({kTcpAck});
+  ASSERT_TRUE(find_row().tcp.has_completed_handshake());
+  send_segments({kTcpRst, kTcpAck, kTcpAck});
+  EXPECT_FALSE(find_row().tcp.is_reset());
+  send_segments({kTcpRst, kTcpAck, kTcpRst});
+  EXPECT_TRUE(find_row().tcp.is_reset());
+  EXPECT_EQ(queue_.get_output().size(), 10U);
+}
+
+TEST_P(WorkerTest, AnOverloadEndsWithItsEpoch) {
+  RequestServer& server = node_.worker.get_server();
+  const std::vector<Request> requests(kMaxRequestsPerMessage);
+  for (int step = 0; step < 30; ++step) {
+    for (int count = 0; count < 4; ++count)
+      server.get_backlog().push_request({.epoch = 3, .holder = {.node = 1}},
+                                        get_array_bytes<Request>(requests));
+    clock_.now_ns += kMillisecondNs;
+    node_.run_step();
+  }
+  ASSERT_TRUE(server.refuses_connections());
+  node_.controller.set_writable_epoch(0);
+  node_.run_until_idle();
+  add_packet(1001);
+  node_.run_until_idle();
+  ASSERT_TRUE(sequencer_.seal_batch({.position = {6, 0}}, log_));
+  node_.commit_batches(log_.get_last_batch());
+  node_.controller.set_writable_epoch(6);
+  node_.run_until_idle();
+  EXPECT_EQ(node_.workers.get_statistics().created_connection_count, 2U);
+}
+
+TEST_P(WorkerTest, BoundsTheRequestsThatItsLinkCannotTake) {
+  node_.controller.set_writable_epoch(0);
+  ASSERT_TRUE(sequencer_.seal_batch({.position = {4, 0}}, log_));
+  node_.commit_batches(log_.get_last_batch());
+  node_.network.is_full = true;
+  for (std::size_t bytes = 0; bytes < std::size_t{18} << 20; bytes += kMaxBurstSize * sizeof(Request)) {
+    for (std::size_t count = 0; count < kMaxBurstSize; ++count) add_packet(1000);
+    advance_time(0);
+    for (int half = 0; half < 2; ++half) advance_time(kHoldLimitNs / 2 + 1);
+  }
+  node_.network.is_full = false;
+  node_.run_until_idle();
+  std::size_t sent_bytes = 0;
+  for (const auto& message : node_.network.messages) sent_bytes += message.size();
+  EXPECT_GT(sent_bytes, 0U);
+  EXPECT_LT(sent_bytes, std::size_t{17} << 20);
 }
 
 INSTANTIATE_TEST_SUITE_P(OutputCommit, WorkerTest,
