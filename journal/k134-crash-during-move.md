@@ -37,3 +37,6 @@ new member takes it, and the peers keep their links until 100 ms after the old m
 16 runs of that test on shared CPUs then lost no packet in a drain that was checked, but 6 failed earlier. In 5, `merge-reports` failed, and the packet counts show that the two generators' periods began 1.3 to 2 s apart; they now share a `--start-at`.
 In one, a killed agent still held its directory's lock, so the tests now wait for a process's last thread.
 12 of 12 runs then passed.
+
+**Faster polls.** The rollback took about eight polls of 200 ms. The four agents now poll every 10 ms from a move's proposal until 2 s after its end. With one seed, 16 crashes each, on a busy host:
+4 stopped new connections for over a second (at most 1.82 s) before, and none (at most 0.98 s) after. An old member that must fetch a large state still takes longer.

@@ -4,6 +4,7 @@
 #include "admin/connection_listing.h"
 #include "admin/row_removal.h"
 #include "audit/wall_time.h"
+#include "base/address_set.h"
 #include "base/errors.h"
 #include "base/files.h"
 #include "base/logging.h"
@@ -20,7 +21,7 @@ std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json&
 }
 
 // Returns false if this node is not the primary, and has tried nothing.
-bool apply_settings(NodeControl& node, const nat::NatSettings& settings,
+bool apply_settings(NodeControl& node, const nat::NatSettings& settings, bool needs_version,
                     std::optional<nat::SettingsVersion> version = {}) {
   if (!node.get_member_status().is_serving) return false;
   try {
@@ -34,6 +35,9 @@ bool apply_settings(NodeControl& node, const nat::NatSettings& settings,
   } catch (const NotPrimaryError&) {
     return false;
   }
+  if (needs_version && !version)
+    throw InputError(
+        "this node is a member of a fleet, so only `ftnat fleet apply` changes [nat] and [firewall]");
   primary::wait_for_change(node.get_operator_task().change_settings(settings, version));
   return true;
 }
@@ -72,6 +76,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "check_settings") return reload_check_.answer_request(request);
   if (command == "compare_settings") return compare_settings(request);
   if (command == "reload_settings") return reload_settings(request);
+  if (command == "reload_pool") return reload_pool(request);
   if (command == "reload_peers") return reload_peers(request);
   if (command == "addresses") return list_addresses();
   if (command == "synced_policy") return show_synced_policy();
@@ -154,10 +159,28 @@ nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) {
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
   reload_check_.check_group_keys(next);
   config::check_memory(next);
-  if (!apply_settings(node_, next.nat))
+  if (!apply_settings(node_, next.nat, is_fleet_member_))
     throw NotPrimaryError("[nat] and [firewall] were not applied: the primary is not serving");
   pending_file_.reset();
   return nlohmann::json::object();
+}
+
+nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
+  const std::scoped_lock reload_lock(reload_mutex_);
+  nat::NatSettings running = read_committed_policy(node_)->get_settings();
+  nat::NatSettings next = parse_file(request.at("text").get_ref<const std::string&>()).nat;
+  next.static_mappings = running.static_mappings;
+  const AddressSet pool(next.external_prefixes);
+  std::erase_if(next.static_mappings, [&](const nat::StaticMapping& mapping) {
+    return !pool.contains(AddressSet({{mapping.external.address, 32}}));
+  });
+  try {
+    return {{"is_applied", apply_settings(node_, next, /*needs_version=*/false)}};
+  } catch (const InputError&) {
+    running.firewall_rules = {{.is_allowed = false}};
+    apply_settings(node_, running, /*needs_version=*/false);
+    throw;
+  }
 }
 
 nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool is_dry_run) {
@@ -167,14 +190,17 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
                                                     : read_input_file(running.path, config::kMaxFileBytes);
   const config::Config next = parse_file(text);
   const std::vector<std::string> restart_keys = reload_check_.check_own_file(next);
+  if (!request.contains("text")) reload_check_.check_running_key_file();
   config::check_memory(next);
-  const nlohmann::json requirements = reload_check_.describe_requirements(next, text);
+  nlohmann::json requirements = reload_check_.describe_requirements(next, text);
   reload_check_.check_requirements(requirements);
   nlohmann::json reply = {{"node", running.nodes[node_.get_index()].name},
                           {"path", running.path.string()},
                           {"settings_digest", requirements.at("settings_digest")},
                           {"restart_keys", restart_keys}};
-  if (request.value("should_forward", false))
+  if (request.contains("file_version"))
+    requirements.erase("file_checksum");  // Each agent writes its own file.
+  if (request.value("should_forward", false) || request.contains("file_version"))
     reply["peers"] = reload_check_.check_peers(forwarder_, requirements);
   // A request of its own, since a reload_settings that is repeated after an election may find no change left.
   const auto add_changes = [&] {
@@ -196,7 +222,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {});
     reload_lock.lock();
   } else {
-    is_applied = apply_settings(node_, next.nat, parse_settings_version(request));
+    is_applied = apply_settings(node_, next.nat, is_fleet_member_, parse_settings_version(request));
   }
   bool is_in_force = is_applied;
   if (!is_applied && (status.role == group::Role::kReplica || status.is_serving)) {

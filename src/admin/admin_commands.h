@@ -11,8 +11,10 @@ namespace ftnat::admin {
 // Any thread may call its functions.
 class AdminCommands {
  public:
-  explicit AdminCommands(NodeControl& node)
+  // With is_fleet_member, only a reload that states its file's version may change the settings.
+  explicit AdminCommands(NodeControl& node, bool is_fleet_member = false)
       : node_(node),
+        is_fleet_member_(is_fleet_member),
         reload_check_(node),
         config_monitor_(node, reload_check_),
         nodes_(node.get_config().nodes),
@@ -44,6 +46,9 @@ class AdminCommands {
   nlohmann::json reload_settings(const nlohmann::json& request);
   // Applies only the peer addresses of the file, whatever else it holds.
   nlohmann::json reload_peers(const nlohmann::json& request);
+  // Applies the request's file, but keeps those static mappings in force that are in its pool. If the others
+  // still have connections, it denies every new connection instead, so that a later attempt succeeds.
+  nlohmann::json reload_pool(const nlohmann::json& request);
   // Calls the function of group::Member that the request's command names.
   nlohmann::json run_move_step(const nlohmann::json& request);
   void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
@@ -57,6 +62,7 @@ class AdminCommands {
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
 
   NodeControl& node_;
+  const bool is_fleet_member_;
   const ReloadCheck reload_check_;
   ConfigMonitor config_monitor_;
   Relaxed<bool> was_protected_;  // In the last settled status.

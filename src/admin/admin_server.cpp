@@ -1,7 +1,6 @@
 #include "admin/admin_server.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include "base/errors.h"
@@ -10,7 +9,7 @@
 namespace ftnat::admin {
 namespace {
 
-constexpr int kFileCheckIntervalMs = 1000;
+constexpr std::uint32_t kFileCheckIntervalMs = 1000;
 
 void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   try {
@@ -28,23 +27,32 @@ AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::
     : path_(std::move(path)),
       handler_(std::move(handler)),
       client_timeout_ms_(client_timeout_ms),
-      listener_(listen_on_admin_socket(path_)),
-      accept_thread_([this](const std::stop_token& stop_token) { accept_clients(stop_token); }) {}
-
-AdminServer::~AdminServer() {
-  accept_thread_.request_stop();
-  std::unique_lock lock(listener_mutex_);
-  if (!is_agent_socket(path_)) unlink(path_.c_str());
-  shutdown(listener_.get(), SHUT_RDWR);
-  lock.unlock();
-  accept_thread_.join();
-  for (const auto& client : clients_) client->connection.shut_down();
+      listener_(std::make_shared<FileDescriptor>(listen_on_admin_socket(path_))),
+      accept_thread_([this](const std::stop_token& stop_token) { accept_clients(stop_token); }) {
+  if (!is_agent_socket(path_))
+    file_thread_ = start_background_loop(kFileCheckIntervalMs, [this] { restore_socket_file(); });
 }
 
-void AdminServer::restore_socket_file(const std::stop_token& stop_token) try {
-  const std::scoped_lock lock(listener_mutex_);
-  if (!stop_token.stop_requested() && !is_agent_socket(path_) && !std::filesystem::exists(path_))
-    listener_ = listen_on_admin_socket(path_);
+AdminServer::~AdminServer() {
+  stop_serving();
+  file_thread_ = {};
+  if (!is_agent_socket(path_)) unlink(path_.c_str());
+}
+
+void AdminServer::stop_serving() {
+  if (!accept_thread_.request_stop()) return;
+  file_thread_.request_stop();
+  shutdown(listener_.get()->get(), SHUT_RDWR);
+  accept_thread_.join();
+  for (const auto& client : clients_) client->connection.shut_down();
+  clients_.clear();
+}
+
+void AdminServer::restore_socket_file() try {
+  if (std::filesystem::exists(path_)) return;
+  const std::shared_ptr<FileDescriptor> previous = listener_.get();
+  listener_.set(std::make_shared<FileDescriptor>(listen_on_admin_socket(path_)));
+  shutdown(previous->get(), SHUT_RDWR);
 } catch (const std::system_error&) {
   // The disk is not writable yet, which the status reports.
 }
@@ -52,11 +60,9 @@ void AdminServer::restore_socket_file(const std::stop_token& stop_token) try {
 void AdminServer::accept_clients(const std::stop_token& stop_token) {
   configure_thread("admin", {});
   while (!stop_token.stop_requested()) {
-    if (pollfd entry{listener_.get(), POLLIN, 0}; poll(&entry, 1, kFileCheckIntervalMs) <= 0) {
-      restore_socket_file(stop_token);
-      continue;
-    }
-    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    const std::shared_ptr<FileDescriptor> listener = listener_.get();
+    if (stop_token.stop_requested()) return;  // stop_serving() may have shut down only an earlier one.
+    FileDescriptor socket(accept4(listener->get(), nullptr, nullptr, SOCK_CLOEXEC));
     clients_.remove_if([](const auto& client) { return client->is_finished.load(); });
     if (!socket.is_open()) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));

@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <list>
-#include <mutex>
 #include <thread>
 
 #include "admin/admin_socket.h"
+#include "base/background_loop.h"
 
 namespace ftnat::admin {
 
@@ -28,8 +28,10 @@ class AdminServer {
  public:
   // A client is disconnected once it has made no progress for client_timeout_ms.
   AdminServer(std::filesystem::path path, AdminHandler handler, std::uint32_t client_timeout_ms = 30'000);
-  // Disconnects the clients, waits for their handlers and removes the socket file.
+  // Also removes the socket file, which waits for a hanging disk.
   ~AdminServer();
+  // Disconnects the clients and waits for their handlers.
+  void stop_serving();
 
  private:
   struct Client {
@@ -39,16 +41,16 @@ class AdminServer {
   };
 
   void accept_clients(const std::stop_token& stop_token);
-  void restore_socket_file(const std::stop_token& stop_token);
+  void restore_socket_file();
   void serve_client(AdminConnection& connection) const;
 
   std::filesystem::path path_;
   AdminHandler handler_;
   std::uint32_t client_timeout_ms_;
-  std::mutex listener_mutex_;  // The accepting thread holds it to replace listener_, and others to read it.
-  FileDescriptor listener_;
+  SharedValue<std::shared_ptr<FileDescriptor>> listener_;
   std::list<std::unique_ptr<Client>> clients_;  // Owned by the accepting thread.
   std::jthread accept_thread_;
+  std::jthread file_thread_;
 };
 
 }  // namespace ftnat::admin

@@ -34,6 +34,11 @@ void ConfigMonitor::read_changed_file() {
 void ConfigMonitor::compare_file() {
   read_changed_file();
   std::string mismatch = file_error_;
+  try {
+    reload_check_.check_running_key_file();
+  } catch (const std::exception& error) {
+    mismatch = error.what();
+  }
   if (const auto policy = find_policy(node_); mismatch.empty() && policy &&
                                               policy->get_batch() >= node_.get_last_policy_batch() &&
                                               policy->get_settings() != file_settings_) {

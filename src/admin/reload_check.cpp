@@ -62,6 +62,16 @@ std::vector<std::string> ReloadCheck::check_own_file(const config::Config& next)
   return keys;
 }
 
+void ReloadCheck::check_running_key_file() const {
+  const config::ReplicationConfig& replication = node_.get_config().replication;
+  if (!replication.enabled || std::filesystem::is_fifo(replication.key_file)) return;
+  if (const auto key = try_load_key(replication.key_file); key && key != running_key_) {
+    throw InputError(
+        fmt::format("replication.key_file: {} has another key, which cannot change while the group runs",
+                    replication.key_file.string()));
+  }
+}
+
 void ReloadCheck::check_group_keys(const config::Config& next) const {
   find_restart_keys(node_.get_config(), next, node_.get_index());
 }
@@ -70,8 +80,8 @@ nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, co
   const auto policy = find_policy(node_);
   return {{"command", "check_settings"},
           {"file_checksum", compute_file_checksum(text)},
-          {"settings_digest", config::compute_settings_digest(next.nat)},
           {"address_count", nat::count_unretired_addresses(policy.get(), next.nat)},
+          {"settings_digest", config::compute_settings_digest(next.layout, next.nat)},
           {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
           {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
 }
@@ -100,12 +110,14 @@ nlohmann::json ReloadCheck::answer_request(const nlohmann::json& request) const 
   check_requirements(request);
   const std::filesystem::path& path = node_.get_config().path;
   nlohmann::json reply = {{"path", path.string()}, {"has_same_settings", true}};
+  if (!request.contains("file_checksum")) return reply;
   if (std::filesystem::is_fifo(path)) return reply;  // A pipe can be read only once.
   try {
     const std::string text = read_input_file(path, config::kMaxFileBytes);
-    if (request.at("file_checksum") != compute_file_checksum(text))
-      reply["has_same_settings"] = request.at("settings_digest") ==
-                                   config::compute_settings_digest(config::parse_config(text, path).nat);
+    if (request.at("file_checksum") == compute_file_checksum(text)) return reply;
+    const config::Config file = config::parse_config(text, path);
+    reply["has_same_settings"] =
+        request.at("settings_digest") == config::compute_settings_digest(file.layout, file.nat);
   } catch (const InputError&) {
     reply["has_same_settings"] = false;
   }

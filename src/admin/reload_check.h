@@ -17,13 +17,16 @@ class ReloadCheck {
   [[nodiscard]] std::vector<std::string> check_own_file(const config::Config& next) const;
   // The same for a file of another host, whose paths may differ.
   void check_group_keys(const config::Config& next) const;
+  // Refuses another key in the file that the node was started with.
+  void check_running_key_file() const;
 
   // The request "check_settings": what [nat] and [firewall] of `next`, which was parsed from `text`, need of
   // each node.
   [[nodiscard]] nlohmann::json describe_requirements(const config::Config& next,
                                                      const std::string& text) const;
   void check_requirements(const nlohmann::json& request) const;
-  // Checks the requirements. The reply says whether this node's own file has those settings.
+  // Checks the requirements. If the request has "file_checksum", the reply says whether this node's own file
+  // has those settings.
   [[nodiscard]] nlohmann::json answer_request(const nlohmann::json& request) const;
   // Sends `request` to both peers. Returns their replies, with "error" for a peer that gave none.
   nlohmann::json check_peers(RequestForwarder& forwarder, const nlohmann::json& request) const;

@@ -53,7 +53,10 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
     ++line_count;
     write_line(line);
   };
-  const MonotonicNs deadline_ns = get_monotonic_ns() + kRequestTimeoutNs;
+  // A switchover that fails causes an election itself.
+  const MonotonicNs deadline_ns =
+      get_monotonic_ns() +
+      (request.at("command") == "switchover" ? 2 * kRefusalTimeoutNs : kRequestTimeoutNs);
   std::optional<Epoch> refusing_epoch;
   MonotonicNs refusal_deadline_ns = 0;
   for (;; std::this_thread::sleep_for(kAttemptInterval)) {

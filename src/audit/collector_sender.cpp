@@ -20,8 +20,10 @@ constexpr std::chrono::milliseconds kRetryInterval(500);
 constexpr std::chrono::microseconds kDatagramInterval(200);
 constexpr MonotonicNs kSocketTimeoutNs = 2 * kSecondNs;
 // By default TCP retransmits to a dead collector for about 15 minutes, and never notices one while it is
-// idle. The failure must show before the events that the collector had only buffered are settled.
+// idle.
 constexpr int kAcknowledgmentTimeoutMs = convert_to_whole_ms(ExportQueue::kRepetitionNs / 2);
+// Some servers answer the end of a stream with a RST. A later one is from a collector that was killed.
+constexpr MonotonicNs kMaxAbortiveCloseNs = 500 * kMillisecondNs;
 constexpr int kKeepaliveIntervalS = 10;
 // More than a socket's receive buffer takes, so that a collector that does not read completes no full round.
 constexpr std::size_t kMaxRoundEventCount = std::size_t{1} << 16;
@@ -31,14 +33,6 @@ constexpr MonotonicNs kExportAfterDemotionNs = kSecondNs;
 bool wait_until_writable(const FileDescriptor& connection, MonotonicNs timeout_ns) {
   pollfd descriptor{.fd = connection.get(), .events = POLLOUT};
   return wait_for_events({&descriptor, 1}, timeout_ns);
-}
-
-// A collector sends nothing, so a readable socket means that it has closed or refused the connection.
-void check_connection(const FileDescriptor& connection) {
-  char byte = 0;
-  const ssize_t length = recv(connection.get(), &byte, 1, MSG_DONTWAIT);
-  if (length == 0) throw std::runtime_error("the collector closed the connection");
-  if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
 }
 
 // The first send reports a refused connection.
@@ -100,21 +94,53 @@ void CollectorSender::run_sender(const std::stop_token& stop_token) {
 
 bool CollectorSender::run_round(const std::stop_token& stop_token) {
   const MonotonicNs now_ns = get_monotonic_ns();
-  if (connection_.is_open()) check_connection(connection_);
-  queue_.settle_batches(now_ns, connection_.is_open());
+  if (connection_.is_open()) check_connection();
+  if (queue_.settle_batches(now_ns, connection_.is_open()) && connection_.is_open())
+    replace_connection(stop_token);
   if (now_ns >= export_end_ns_.get()) return false;
   const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
   if (!round.events.empty()) send_events(round.events, stop_token);
-  queue_.mark_sent(round.batches);
+  queue_.mark_sent(round.batches,
+                   /*is_read=*/round.events.empty() || format_.transport != config::ExportTransport::kTcp);
   statistics_.sent_event_count += round.events.size();
   return !round.events.empty();
 }
 
-void CollectorSender::send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token) {
-  if (!connection_.is_open()) {
-    connection_ = connect_to_collector(collector_, format_.transport);
-    encoder_ = format_.create_encoder();
+void CollectorSender::open_connection() {
+  connection_ = connect_to_collector(collector_, format_.transport);
+  encoder_ = format_.create_encoder();
+}
+
+// A collector sends nothing, so a readable socket means that it has closed or refused the connection.
+void CollectorSender::check_connection() {
+  char byte = 0;
+  const ssize_t length = recv(connection_.get(), &byte, 1, MSG_DONTWAIT);
+  if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
+  if (length != 0) return;
+  queue_.mark_sent_batches_read();
+  throw std::runtime_error("the collector closed the connection");
+}
+
+// The next connection opens at once, so that a later crash of the collector shows.
+void CollectorSender::replace_connection(const std::stop_token& stop_token) {
+  check_system_call(shutdown(connection_.get(), SHUT_WR), "shutdown");
+  const MonotonicNs start_ns = get_monotonic_ns();
+  for (char byte = 0;; std::this_thread::sleep_for(kAcknowledgmentPollInterval)) {
+    const MonotonicNs elapsed_ns = get_monotonic_ns() - start_ns;
+    const ssize_t length = recv(connection_.get(), &byte, 1, MSG_DONTWAIT);
+    if (length == 0 || (length < 0 && errno == ECONNRESET && elapsed_ns < kMaxAbortiveCloseNs)) break;
+    if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
+    if (elapsed_ns >= convert_ms_to_ns(kAcknowledgmentTimeoutMs))
+      throw std::runtime_error(
+          "the collector has not read to the end of the connection, or has not closed it");
+    check_stop_deadline(stop_token);
   }
+  queue_.mark_sent_batches_read();
+  open_connection();
+}
+
+void CollectorSender::send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token) {
+  if (!connection_.is_open()) open_connection();
   const bool is_tcp = format_.transport == config::ExportTransport::kTcp;
   for (std::vector<ExportedEvent> message_events; !events.empty();
        events = events.subspan(message_events.size())) {
@@ -124,7 +150,7 @@ void CollectorSender::send_events(std::span<const QueuedEvent> events, const std
     encoder_->encode_events(message_events, [&](Bytes message) { send_message(message, stop_token); });
     if (!is_tcp) std::this_thread::sleep_for(kDatagramInterval);
   }
-  check_connection(connection_);
+  check_connection();
   if (is_tcp) wait_for_acknowledgment(stop_token);
 }
 
@@ -146,7 +172,7 @@ void CollectorSender::wait_for_acknowledgment(const std::stop_token& stop_token)
     int unacknowledged_bytes = 0;
     check_system_call(ioctl(connection_.get(), SIOCOUTQ, &unacknowledged_bytes), "ioctl SIOCOUTQ");
     if (unacknowledged_bytes == 0) return;
-    check_connection(connection_);
+    check_connection();
     check_stop_deadline(stop_token);
   }
 }

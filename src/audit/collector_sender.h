@@ -1,7 +1,8 @@
 // Sends the due events of an ExportQueue to its collector while the node is the primary.
 //
 // It works in rounds: it writes the due batches, and marks them as sent only once the collector's TCP has
-// acknowledged every byte.
+// acknowledged every byte. A collector that hangs acknowledges too, so the sender replaces its
+// connection before they are settled.
 #pragma once
 
 #include "audit/event_encoder.h"
@@ -33,6 +34,9 @@ class CollectorSender {
   void run_sender(const std::stop_token& stop_token);
   // Returns whether it sent any event.
   bool run_round(const std::stop_token& stop_token);
+  void open_connection();
+  void check_connection();
+  void replace_connection(const std::stop_token& stop_token);
   void send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token);
   void send_message(Bytes message, const std::stop_token& stop_token);
   void wait_for_acknowledgment(const std::stop_token& stop_token);

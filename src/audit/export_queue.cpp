@@ -96,10 +96,12 @@ BatchSet ExportQueue::get_known_batches() const {
   return batches;
 }
 
-// Half of the capacity stays free for the log, whose batches would otherwise evict the merged ones at once.
+// With a trail, half of the capacity stays free for the log, whose batches would otherwise evict the merged
+// ones at once. Without one, a peer's copy may be the only one.
 std::size_t ExportQueue::get_free_event_count() const {
   const std::scoped_lock lock(mutex_);
-  return capacity_ / 2 - std::min(capacity_ / 2, count_events(queued_ - sent_));
+  const std::size_t max_count = has_trail_ ? capacity_ / 2 : capacity_;
+  return max_count - std::min(max_count, count_events(queued_ - sent_));
 }
 
 ExportBatches ExportQueue::copy_batches(const BatchSet& excluded, std::size_t max_event_count) const {
@@ -112,26 +114,33 @@ ExportBatches ExportQueue::copy_due_batches(std::size_t max_event_count) const {
   return collect_events(queued_ - sent_, max_event_count);
 }
 
-void ExportQueue::mark_sent(const BatchSet& batches) {
+void ExportQueue::mark_sent(const BatchSet& batches, bool is_read) {
   const std::scoped_lock lock(mutex_);
   sent_ |= batches;
   progress_.acknowledged |= batches;
+  if (is_read) read_ |= batches;
 }
 
-void ExportQueue::settle_batches(MonotonicNs now_ns, bool is_connected) {
+void ExportQueue::mark_sent_batches_read() {
+  const std::scoped_lock lock(mutex_);
+  read_ |= sent_;
+}
+
+bool ExportQueue::settle_batches(MonotonicNs now_ns, bool is_connected) {
   const std::scoped_lock lock(mutex_);
   const bool is_first_sample = sent_samples_.empty();
   if (sent_.is_empty() ||
       (!is_first_sample && now_ns - sent_samples_.back().first < kAcknowledgmentSampleIntervalNs))
-    return;
-  BatchSet batches = add_and_age_samples(sent_samples_, now_ns, sent_ - progress_.settled, kRepetitionNs);
+    return false;
+  BatchSet batches = add_and_age_samples(sent_samples_, now_ns, sent_ - progress_.settled, repetition_ns_);
   if (is_connected && !is_first_sample) {
     connected_ns_ += kAcknowledgmentSampleIntervalNs;
     batches |= sent_ & add_and_age_samples(acknowledgment_samples_, connected_ns_,
                                            progress_.acknowledged - progress_.settled, kMaxRepetitionNs);
   }
-  progress_.settled |= batches;
-  remove_batches(batches);
+  progress_.settled |= batches & read_;
+  remove_batches(batches & read_);
+  return !(batches - progress_.settled).is_empty();
 }
 
 void ExportQueue::reset_connection() {

@@ -3,7 +3,9 @@
 // A committed batch is
 //   *acknowledged* once the collector's TCP has acknowledged its events, on any node's connection;
 //   *sent* if that was on this node's current connection;
-//   *settled* once it has been sent for kRepetitionNs. A collector that crashes loses what it has only
+//   *read* once the collector has closed that connection in order, which only an empty receive buffer allows;
+//   *settled* once it is read, and has been sent for kRepetitionNs. A collector that crashes loses what it
+//   has only
 //     buffered, so each new connection repeats every batch that is not settled;
 //   *queued* if it is not settled and this node has its events in memory.
 //
@@ -56,8 +58,9 @@ class ExportQueue {
   static constexpr MonotonicNs kMaxRepetitionNs = 600 * kSecondNs;
 
   // `capacity` is a count of events.
-  ExportQueue(ExportStatistics& statistics, bool has_trail, std::size_t capacity = kDefaultCapacity)
-      : statistics_(statistics), has_trail_(has_trail), capacity_(capacity) {}
+  ExportQueue(ExportStatistics& statistics, bool has_trail, std::size_t capacity = kDefaultCapacity,
+              MonotonicNs repetition_ns = kRepetitionNs)
+      : statistics_(statistics), has_trail_(has_trail), capacity_(capacity), repetition_ns_(repetition_ns) {}
 
   // From the log.
   void append_batch(LogPosition position, std::span<const nat::NatEvent> events, const QuotaLimits& limits);
@@ -77,9 +80,11 @@ class ExportQueue {
 
   // For the sender. The due batches are those that are queued and not sent.
   [[nodiscard]] ExportBatches copy_due_batches(std::size_t max_event_count) const;
-  void mark_sent(const BatchSet& batches);
-  // The connection, if there is one, has not failed until now_ns.
-  void settle_batches(MonotonicNs now_ns, bool is_connected = true);
+  void mark_sent(const BatchSet& batches, bool is_read = true);
+  void mark_sent_batches_read();
+  // The connection, if there is one, has not failed until now_ns. Returns whether a batch would be settled if
+  // it were read.
+  bool settle_batches(MonotonicNs now_ns, bool is_connected = true);
   void reset_connection();
 
  private:
@@ -97,10 +102,12 @@ class ExportQueue {
   ExportStatistics& statistics_;
   const bool has_trail_;
   const std::size_t capacity_;
+  const MonotonicNs repetition_ns_;
 
   mutable std::mutex mutex_;
   ExportProgress progress_;
   BatchSet sent_;
+  BatchSet read_;
   BatchSet queued_;
   BatchSet expired_;
   std::map<Epoch, std::deque<Entry>> entries_;  // By branch ID. None is empty, and each is sorted by batch.

@@ -25,7 +25,7 @@ const CommandRegistration kCheckConfigCommand([](CLI::App& app) {
       config::check_memory(config);
     } catch (const InputError& error) {
       // The file may be meant for another machine.
-      fmt::print(stderr, "ftnat: warning: no node can start on this machine: {}\n", error.what());
+      print_error(fmt::format("warning: no node can start on this machine: {}", error.what()));
     }
     fmt::print("{}",
                options->should_print ? config::format_config(config) : options->config_path + " is valid\n");

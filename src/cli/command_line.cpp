@@ -25,7 +25,7 @@ std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
 // The command has ended, so this may wait for a blocked standard error. Returns exit_code.
 int report_error(const std::exception& error, int exit_code) {
   spdlog::default_logger_raw()->flush();
-  fmt::print(stderr, "ftnat: {}\n", error.what());
+  print_error(error.what());
   return exit_code;
 }
 
@@ -39,6 +39,10 @@ int parse_and_run(CLI::App& app, int argc, char** argv) try {
 }
 
 }  // namespace
+
+void print_error(std::string_view message) {
+  std::fputs(fmt::format("ftnat: {}\n", message).c_str(), stderr);
+}
 
 void flush_standard_output() {
   check_system_call(std::fflush(stdout), "cannot write to standard output");

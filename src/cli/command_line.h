@@ -19,5 +19,7 @@ int run_command_line(const std::function<void(CLI::App&)>& define_command, int a
 
 // Throws std::runtime_error if any output could not be written.
 void flush_standard_output();
+// Ignores a failure to write, so that the exit code still tells the result.
+void print_error(std::string_view message);
 
 }  // namespace ftnat::cli

@@ -18,7 +18,7 @@ constexpr int kUncertainExitCode = 3;
 constexpr int kUnreadableExitCode = 4;
 // How long a running node may take to write the batches up to a recent time.
 constexpr WallTimeMs kMaxTrailDelayMs = 2500;
-// The time of a shard's removal is from one machine's clock.
+// The times of a shard's addition and removal are from the machines' own clocks.
 constexpr WallTimeMs kShardRemovalMarginMs = 5000;
 
 struct LookupArguments {
@@ -98,11 +98,19 @@ audit::LookupResult wait_for_answer(const TrailDirectories& directories, const a
 }
 
 // Why a shard that `catalog` lacks may have served at the time of the query.
-std::optional<std::string> explain_unknown_shards(const fleet::ShardCatalog& catalog,
+std::optional<std::string> explain_unknown_shards(const fleet::Fleet& fleet,
+                                                  const fleet::ShardCatalog& catalog,
                                                   const audit::LookupQuery& query) {
   if (catalog.complete_until_ms == INT64_MIN)
     return fmt::format("no agent on this host has stored the list of the fleet's shards ({})",
                        fleet::kShardCatalogName);
+  const auto is_listed = [&](const auto& shard) { return catalog.removal_times_ms.contains(shard.first); };
+  const auto is_running = [](const auto& entry) {
+    return entry.second == fleet::ShardCatalog::kNotRemovedMs;
+  };
+  if (!fleet.shards.empty() && std::ranges::any_of(catalog.removal_times_ms, is_running) &&
+      std::ranges::none_of(fleet.shards, is_listed))
+    return "this host's list of shards has none of the file's, so it may be of another fleet";
   if (query.time.last_ms > catalog.complete_until_ms)
     return "this host's list of the fleet's shards ends at " +
            audit::format_wall_time(catalog.complete_until_ms);
@@ -126,11 +134,15 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
     const auto removal = catalog.removal_times_ms.find(shard);
     const bool was_removed = removal != catalog.removal_times_ms.end() &&
                              removal->second < query.time.first_ms - kShardRemovalMarginMs;
+    const auto addition = catalog.addition_times_ms.find(shard);
+    const bool is_newer = addition != catalog.addition_times_ms.end() &&
+                          addition->second > query.time.last_ms + kShardRemovalMarginMs;
     audit::LookupResult result =
         was_removed ? look_up_in_directories(directories, query) : wait_for_answer(directories, query);
+    if (is_newer && result.holdings.empty()) continue;
     if (!was_removed || (!directories.empty() && !result.is_after_end)) results[shard] = std::move(result);
   }
-  if (const auto warning = explain_unknown_shards(catalog, query)) results[""].warnings = {*warning};
+  if (const auto warning = explain_unknown_shards(fleet, catalog, query)) results[""].warnings = {*warning};
   return results;
 }
 
@@ -234,7 +246,7 @@ int run_lookup_and_report_failure(const LookupArguments& options) try {
 } catch (const InputError&) {
   throw;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "ftnat: {}\n", error.what());
+  print_error(error.what());
   return kUnreadableExitCode;
 }
 

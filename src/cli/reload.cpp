@@ -79,8 +79,10 @@ nlohmann::json send_reloads(const std::vector<NodeReply>& nodes, bool is_dry_run
 
 void reload_nodes(const OperatorOptions& options, bool is_dry_run) {
   std::optional<std::string> digest;
-  if (options.socket_path.empty())
-    digest = config::compute_settings_digest(config::load_config(options.config_path).nat);
+  if (options.socket_path.empty()) {
+    const config::Config file = config::load_config(options.config_path);
+    digest = config::compute_settings_digest(file.layout, file.nat);
+  }
   const nlohmann::json replies = send_reloads(query_nodes(options), is_dry_run);
   if (options.is_json) {
     print_json(replies);

@@ -200,9 +200,13 @@ std::string format_static_mapping(nat::StaticMapping mapping) {
   return format_on_one_line(mapping, bind_static_mapping);
 }
 
-std::string compute_settings_digest(const nat::NatSettings& settings) {
+std::string compute_settings_digest(const nat::NatLayout& layout, const nat::NatSettings& settings) {
   const std::vector<std::uint8_t> bytes = nat::encode_policy({.settings = settings});
-  return fmt::format("{:016x}", XXH3_64bits(bytes.data(), bytes.size()));
+  std::string text =
+      fmt::format("{} {} {} {}", XXH3_64bits(bytes.data(), bytes.size()), layout.port_block_size,
+                  layout.max_connections, static_cast<int>(layout.filtering));
+  for (const Ipv4Prefix& prefix : layout.inside_prefixes) text += " " + to_string(prefix);
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
 }  // namespace ftnat::config

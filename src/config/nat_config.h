@@ -18,6 +18,6 @@ std::string format_firewall_rule(nat::FirewallRule rule);
 std::string format_static_mapping(nat::StaticMapping mapping);
 
 // Equal for equal settings.
-std::string compute_settings_digest(const nat::NatSettings& settings);
+std::string compute_settings_digest(const nat::NatLayout& layout, const nat::NatSettings& settings);
 
 }  // namespace ftnat::config

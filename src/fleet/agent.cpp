@@ -12,6 +12,7 @@
 #include "fleet/desired_state.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_runner.h"
+#include "fleet/pending_withdrawals.h"
 #include "fleet/shard_catalog.h"
 
 namespace ftnat::fleet {
@@ -27,6 +28,7 @@ struct Instructions {
   std::string ledger_digest;  // Empty while the copy on disk is older than `desired`.
   bool is_current = false;
   bool has_members_of_other_fleet = false;
+  bool was_in_other_fleet = false;
   MonotonicNs fast_poll_end_ns = 0;
 
   [[nodiscard]] std::uint32_t get_poll_interval_ms(const LocalSettings& local) const {
@@ -116,7 +118,10 @@ class EtcdSession {
           !find_local_members(*instructions_.desired, machine_).empty();
       if (instructions_.has_members_of_other_fleet) return;
       log_warning("ignoring {}, which is from another fleet", cache_path_.string());
-      instructions_ = {.desired = std::make_shared<DesiredState>()};
+      instructions_ = {.desired = std::make_shared<DesiredState>(), .was_in_other_fleet = true};
+      // Once the copy is replaced, a restarted agent could not tell whose catalog it has.
+      DiskTask().run_query(
+          [path = cache_path_.parent_path() / kShardCatalogName] { return std::filesystem::remove(path); });
     }
     // A machine that was removed from a fleet looks like one of its spares, until the file has a shard.
     if (find_local_members(*instructions_.desired, machine_).empty() &&
@@ -192,28 +197,14 @@ class EtcdSession {
   ControllerTimers timers_;
 };
 
-// Repeats the failed `withdraw` of a retired member until it succeeds.
-class PendingWithdrawal {
- public:
-  PendingWithdrawal(RouteHook hook, std::uint32_t interval_ms)
-      : hook_(std::move(hook)), thread_(start_background_loop(interval_ms, [this] {
-          hook_.repeat_failed_run();
-          has_succeeded_ = hook_.get_error().empty();
-        })) {}
-
-  [[nodiscard]] bool has_succeeded() const { return has_succeeded_; }
-
- private:
-  RouteHook hook_;
-  std::atomic<bool> has_succeeded_ = false;
-  std::jthread thread_;
-};
-
 // Starts and retires the machine's members.
 class Supervisor {
  public:
   Supervisor(const LocalSettings& local, std::string machine)
-      : local_(local), machine_(std::move(machine)), key_(peer::load_shared_key(local.key_file)) {}
+      : local_(local),
+        machine_(std::move(machine)),
+        key_(peer::load_shared_key(local.key_file)),
+        withdrawals_(local, machine_) {}
   ~Supervisor() { stop_members(); }
 
   // The nodes stop in parallel.
@@ -236,14 +227,11 @@ class Supervisor {
         continue;
       }
       log_info("retiring member {} of shard {}: it is no longer placed here", member.id, shard);
-      if (RouteHook hook = runner.retire(); !hook.get_error().empty())
-        withdrawals_.try_emplace(shard, std::move(hook), local_.poll_interval_ms);
+      if (const RouteHook& hook = runner.retire(); !hook.get_error().empty())
+        withdrawals_.add_withdrawal(shard, hook.get_last_arguments());
       entry = runners_.erase(entry);
     }
-    // A new member of the shard runs the hook itself.
-    std::erase_if(withdrawals_, [&](const auto& entry) {
-      return members.contains(entry.first) || entry.second.has_succeeded();
-    });
+    withdrawals_.remove_obsolete_withdrawals(members);
     AgentReport report{.ledger_digest = instructions.ledger_digest};
     for (const auto& [shard, index] : members) {
       const ShardPlacement placement = get_local_placement(desired.placement.shards.at(shard), machine_);
@@ -270,7 +258,7 @@ class Supervisor {
   const std::string machine_;
   const peer::SharedKey key_;
   std::map<std::string, MemberRunner> runners_;
-  std::map<std::string, PendingWithdrawal> withdrawals_;
+  PendingWithdrawals withdrawals_;
 };
 
 }  // namespace
@@ -298,8 +286,9 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
     instructions.set(session.get_instructions());
     return session.get_instructions().get_poll_interval_ms(local);
   });
-  const std::jthread catalog_thread =
-      start_shard_catalog(local_fleet, directory, [&] { return instructions.get().is_current; });
+  const std::jthread catalog_thread = start_shard_catalog(
+      local_fleet, directory, [&] { return instructions.get().is_current; },
+      [&] { return instructions.get().was_in_other_fleet; });
   while (!wait_for_stop_signal(instructions.get().get_poll_interval_ms(local) / 2)) {
     const Instructions current = instructions.get();
     if (current.has_members_of_other_fleet) {

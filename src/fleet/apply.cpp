@@ -36,11 +36,13 @@ std::vector<std::string> find_restarted_shards(const DesiredState& current, cons
 }
 
 // A group resumes by itself only if all three members stop cleanly and start again. One that does not serve
-// may need the change. Returns the first of `shards` whose agents have not all answered its poll_id.
-std::optional<std::string> check_restarts(const Fleet& current, const FleetState& state, const Fleet& next,
-                                          const std::vector<std::string>& shards) {
+// may need the change. Returns the first of `shards` whose poll_id lacks an answer, and whose answer that is.
+std::optional<std::pair<std::string, std::string>> check_restarts(FleetStore& store, const FleetState& state,
+                                                                  const Fleet& next,
+                                                                  const std::vector<std::string>& shards) {
+  const Fleet& current = store.get_fleet();
   const FleetStatus fleet_status = make_fleet_status(current, state, "");
-  std::optional<std::string> unpolled_shard;
+  std::optional<std::pair<std::string, std::string>> unpolled_shard;
   for (const std::string& name : shards) {
     const ShardStatus& status = fleet_status.shards.at(name);
     const bool has_all_agents = std::ranges::all_of(status.members, [&](const PlacedMemberStatus& member) {
@@ -49,7 +51,16 @@ std::optional<std::string> check_restarts(const Fleet& current, const FleetState
     const bool has_quorum = status.state == "degraded" || get_shard_health(state, name).is_serving;
     if (!has_all_agents || (has_quorum && status.state != "protected"))
       refuse_restart(next, name, "repair it first: " + status.reason);
-    if (!unpolled_shard && !find_unpolled_machines(state, name).empty()) unpolled_shard = name;
+    if (unpolled_shard) continue;
+    const config::Config& config = current.shards.at(name).config;
+    const bool needs_gateway =
+        config.datapath.port == config::PortKind::kTunnel && status.state == "protected" &&
+        config.tunnel.encrypt_frames != next.shards.at(name).config.tunnel.encrypt_frames;
+    if (const std::vector<std::string> machines = find_unpolled_machines(state, name); !machines.empty()) {
+      unpolled_shard.emplace(name, fmt::format("the agent of {}", fmt::join(machines, ", ")));
+    } else if (needs_gateway && !store.has_gateway_answered_poll(name)) {
+      unpolled_shard.emplace(name, "its gateway, which must be able to read and write etcd");
+    }
   }
   return unpolled_shard;
 }
@@ -73,7 +84,6 @@ std::int64_t choose_file_version(const DesiredState& current, const FleetState& 
 
 std::vector<std::string> describe_pending_shards(FleetStore& store, const Fleet& next, std::int64_t version,
                                                  const std::set<std::string>& shards) {
-  store.refresh();
   const std::int64_t stored_version = store.get_desired_state().file_version;
   if (stored_version >= version && store.get_fleet().text != next.text) {
     throw std::runtime_error(
@@ -137,17 +147,34 @@ std::set<std::string> describe_unplaced_groups(const FleetState& state, const Pl
   return descriptions;
 }
 
+// A shard that etcd has not placed may run all the same, if etcd has lost data. The agents then write its
+// placement back, and it moves from unplaced_shards to `shards`. A new one is placed to await its bootstrap.
+void classify_placed_shards(const DesiredState& desired, std::set<std::string>& unplaced_shards,
+                            std::set<std::string>& shards) {
+  for (const auto& [name, shard] : desired.placement.shards) {
+    if (unplaced_shards.erase(name) != 0 && !shard.awaits_bootstrap) shards.insert(name);
+  }
+}
+
 void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t version,
-                         const std::set<std::string>& shards, const Placement& removed,
-                         std::uint32_t timeout_s) {
+                         std::set<std::string> shards, const Placement& removed, std::uint32_t timeout_s) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
+  const MonotonicNs placement_deadline_ns =
+      get_monotonic_ns() + convert_s_to_ns(std::min(timeout_s / 2, next.local.machine_timeout_s));
   if (timeout_s == 0) return;
+  std::set<std::string> unplaced_shards;
+  for (const auto& [name, shard] : next.shards) {
+    if (!shards.contains(name)) unplaced_shards.insert(name);
+  }
   for (;; std::this_thread::sleep_for(kApplyPollInterval)) {
+    store.refresh();
+    classify_placed_shards(store.get_desired_state(), unplaced_shards, shards);
     std::vector<std::string> pending_shards = describe_pending_shards(store, next, version, shards);
     const FleetState state = store.read_state();
     std::ranges::copy(describe_running_groups(state, removed), std::back_inserter(pending_shards));
     std::ranges::copy(describe_unplaced_groups(state, removed), std::back_inserter(pending_shards));
-    if (pending_shards.empty()) return;
+    if (pending_shards.empty() && (unplaced_shards.empty() || get_monotonic_ns() >= placement_deadline_ns))
+      return;
     if (get_monotonic_ns() >= deadline_ns) {
       throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",
                                            timeout_s, fmt::join(pending_shards, ", ")));
@@ -167,8 +194,7 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     check_size_limits(next, current.ledger);
     if (const std::vector<std::string> restarted = find_restarted_shards(current, next); !restarted.empty()) {
       if (!may_restart) refuse_restart(next, restarted.front(), "add --restart");
-      const std::optional<std::string> unpolled_shard =
-          check_restarts(*current.fleet, state, next, restarted);
+      const auto unpolled_shard = check_restarts(store, state, next, restarted);
       // A machine's last report outlives it by machine_timeout_s, so only a new one permits a restart.
       if (!poll_deadline_ns) {
         if (request_reports(store, restarted))
@@ -176,9 +202,8 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
         continue;
       }
       if (unpolled_shard && get_monotonic_ns() >= *poll_deadline_ns) {
-        refuse_restart(next, *unpolled_shard,
-                       fmt::format("repair it first: no answer from the agent of {}",
-                                   fmt::join(find_unpolled_machines(state, *unpolled_shard), ", ")));
+        refuse_restart(next, unpolled_shard->first,
+                       "repair it first: no answer from " + unpolled_shard->second);
       }
       if (unpolled_shard) {
         std::this_thread::sleep_for(kApplyPollInterval);

@@ -64,6 +64,7 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
   timers.may_place_without_lost_machines = now - unplaced_since >= fleet.local.machine_timeout_s * kSecondNs;
 
   std::map<MemberId, MonotonicNs> behind_since;
+  std::map<MemberId, MonotonicNs> blocked_since;
   auto empty_since = std::exchange(empty_since_, {});
   std::vector<std::pair<Epoch, MemberId>> versions;
   for (const auto& [name, shard] : state.placement.shards) {
@@ -79,16 +80,31 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
       if (health.is_caught_up[index]) continue;
       const MemberId id = shard.members[index].id;
       behind_since[id] = behind_since_.try_emplace(id, now).first->second;
+      const bool is_start_blocked = health.reports[index] && health.reports[index]->is_start_blocked;
+      if (is_start_blocked) blocked_since[id] = blocked_since_.try_emplace(id, now).first->second;
+      if (is_start_blocked && now - blocked_since[id] >= convert_s_to_ns(fleet.local.machine_timeout_s)) {
+        timers.stalled_members.insert(id);
+        avoid_machine(fleet, shard.members[index].machine, now);
+      }
       if (now - behind_since[id] >= fleet.controller.member_timeout_s * kSecondNs) {
         timers.stalled_members.insert(id);
       }
     }
   }
   behind_since_ = std::move(behind_since);
+  blocked_since_ = std::move(blocked_since);
   if (std::exchange(versions_, versions) != versions) unchanged_since_ = now;
   timers.may_rebalance = now - unchanged_since_ >= fleet.controller.rebalance_delay_s * kSecondNs;
   update_moves(fleet, state, now, timers);
   return timers;
+}
+
+void ControllerTimers::avoid_machine(const Fleet& fleet, const std::string& machine, MonotonicNs now) {
+  Backoff& backoff = target_backoffs_[machine];
+  if (now < backoff.end_ns) return;
+  const MonotonicNs min_duration_ns = 4 * convert_s_to_ns(fleet.controller.member_timeout_s);
+  backoff.duration_ns = std::min(std::max(2 * backoff.duration_ns, min_duration_ns), kMaxTargetBackoffNs);
+  backoff.end_ns = now + backoff.duration_ns;
 }
 
 void ControllerTimers::update_moves(const Fleet& fleet, const FleetState& state, MonotonicNs now,
@@ -113,11 +129,7 @@ void ControllerTimers::update_moves(const Fleet& fleet, const FleetState& state,
     const bool has_target_confirmed = !shard.move.has_started() && report &&
                                       report->poll_id == shard.poll_id &&
                                       explain_unfit_target(state, name).empty();
-    Backoff& backoff = target_backoffs_[member.machine];
-    if (has_target_confirmed || now < backoff.end_ns) continue;
-    backoff.duration_ns =
-        std::min(std::max(2 * backoff.duration_ns, 4 * member_timeout_ns), kMaxTargetBackoffNs);
-    backoff.end_ns = now + backoff.duration_ns;
+    if (!has_target_confirmed) avoid_machine(fleet, member.machine, now);
   }
   // A drain is how the operator services a machine.
   std::erase_if(target_backoffs_, [&](const auto& entry) { return state.drains.contains(entry.first); });

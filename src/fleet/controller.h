@@ -19,6 +19,7 @@ class ControllerTimers {
     MonotonicNs end_ns = 0;
   };
 
+  void avoid_machine(const Fleet& fleet, const std::string& machine, MonotonicNs now);
   void update_moves(const Fleet& fleet, const FleetState& state, MonotonicNs now, ExpiredTimers& timers);
 
   // By the new member's id, the phase, and whether the timer also runs while that member starts or catches
@@ -27,6 +28,7 @@ class ControllerTimers {
   std::map<std::string, Backoff> target_backoffs_;  // By machine name.
   std::optional<MonotonicNs> unplaced_since_;
   std::map<MemberId, MonotonicNs> behind_since_;
+  std::map<MemberId, MonotonicNs> blocked_since_;
   std::map<MemberId, MonotonicNs> empty_since_;       // By generation.
   std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's switchover and generation.
   MonotonicNs unchanged_since_ = 0;

@@ -89,7 +89,7 @@ void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   end_process(0);
 }
 
-RouteHook MemberRunner::retire() {
+const RouteHook& MemberRunner::retire() {
   stop_node(kRetireTimeoutMs);
   if (config_.nodes.empty()) return route_hook_;
   file_step_.run([&] {
@@ -142,6 +142,7 @@ std::uint32_t MemberRunner::run_step() {
   report_.file_version = is_in_force ? config_source_.file_version : 0;
   report_.error = file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() +
                   reload_step_.get_error() + termination_step_.get_error();
+  report_.is_start_blocked = !process_ && !is_file_current;
   report_.is_hook_failing = route_hook_.is_failing();
   report_.hook_error = route_hook_.get_error();
   shared_report_.set(report_);
@@ -214,6 +215,11 @@ json MemberRunner::send_config(const char* command) const {
        {"file_version", config_source_.pool.version.file_version},
        {"granted_address_count", config_source_.pool.version.granted_address_count}},
       kOperationTimeoutMs);
+}
+
+// As after a recovery from a backup. The agent's stored file and ledger are then newer, even without etcd.
+bool MemberRunner::is_policy_outdated(const MemberAssignment& assignment) const {
+  return report_.policy_file_version < assignment.file_version;
 }
 
 // With a new max_connections the peers refuse the node, so it waits until their agents have the file too.
@@ -294,7 +300,7 @@ void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch
   // An agent without etcd may not know every address of its group.
   AddressSet unknown =
       epoch != 0 && epoch == last_pool_epoch_ ? last_pool_ - assignment.pool.routed : AddressSet();
-  if (reloaded_epoch_ == epoch && !unknown.is_empty())
+  if ((reloaded_epoch_ == epoch || is_policy_outdated(assignment)) && !unknown.is_empty())
     unknown = unknown - find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, unknown);
   const AddressSet routed = assignment.pool.routed | unknown;
   // Without addresses there is nothing to announce, but a crashed agent's routes must be withdrawn.
@@ -342,16 +348,20 @@ void MemberRunner::read_synced_policy(const MemberAssignment& assignment) {
     reply.at("policy_batch").get_to(report_.synced_policy_batch);
 }
 
-// Only a recovery from a backup brings back an address that another shard has by now. After the reload it
-// drains, so it gets no new mapping. That reload also shows that this agent's file is not outdated.
+// Only a recovery from a backup brings back an address that another shard has by now. After a reload it
+// drains, so it gets no new mapping. The agent acts only if its file is not older than the shard's.
 void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
-  if (reloaded_epoch_ == 0 || reloaded_epoch_ != pool_epoch_ || !assignment.is_current ||
+  if (pool_epoch_ == 0 || (reloaded_epoch_ != pool_epoch_ && !is_policy_outdated(assignment)) ||
       assignment.pool.routed.contains(report_.pool))
     return;
   next_termination_ns_ = get_monotonic_ns() + kRetryIntervalNs;
   const AddressSet addresses =
       find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, report_.pool);
   if (addresses.is_empty()) return;
+  // The whole file waits for etcd, and may be refused. So may this, until a static mapping's connections end.
+  if (reloaded_epoch_ != pool_epoch_ && assignment.pool.may_reload(report_.pool))
+    pool_step_.run([&] { send_config("reload_pool"); });
+  next_pool_read_ns_ = 0;
   for (const Ipv4Prefix& prefix : addresses.get_prefixes()) {
     admin::send_admin_request(agent_socket_,
                               {{"command", "connections"}, {"external", to_string(prefix)}, {"end", true}},

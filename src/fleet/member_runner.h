@@ -37,7 +37,7 @@ class MemberRunner {
   // Sends SIGTERM without waiting. No process is started afterwards.
   void request_stop();
   // Stops the node for good, and moves its data directory to retired/. The result's last run may have failed.
-  RouteHook retire();
+  const RouteHook& retire();
 
  private:
   [[nodiscard]] std::filesystem::path find_admin_socket() const;  // Empty without a process.
@@ -47,6 +47,7 @@ class MemberRunner {
   void write_config();
   // The request carries the configuration, so that a full disk delays no change.
   nlohmann::json send_config(const char* command) const;
+  [[nodiscard]] bool is_policy_outdated(const MemberAssignment& assignment) const;
   void start_node(const MemberAssignment& assignment);
   [[nodiscard]] bool may_restart(const MemberAssignment& assignment) const;
   std::optional<metrics::NodeStatus> read_status();

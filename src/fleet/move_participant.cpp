@@ -31,8 +31,9 @@ ShardPlacement MoveParticipant::choose_placement(ShardPlacement placement,
                                                  const std::filesystem::path& admin_socket,
                                                  const MemberReport& report) {
   const MemberMove& move = placement.move;
-  if (!is_staying(move, report.id) || reached_member_id_ == move.new_member.id || admin_socket.empty())
-    return placement;
+  // A process that starts during the move needs an answer from the member that its peer talks to.
+  if (is_staying(move, report.id) && admin_socket.empty()) reached_member_id_ = move.new_member.id;
+  if (!is_staying(move, report.id) || reached_member_id_ == move.new_member.id) return placement;
   const std::optional<metrics::NodeStatus> status = admin::try_get_node_status(admin_socket);
   if (!status) return placement;
   const auto is_moved_peer_reachable = [&](const metrics::PeerStatus& peer) {

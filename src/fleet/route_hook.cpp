@@ -29,23 +29,24 @@ RouteHook::RouteHook(std::vector<std::string> command, const std::string& shard_
 void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>& external_prefixes,
                               Epoch epoch) {
   if (command_.empty()) return;
-  std::vector<std::string> arguments = command_;
-  arguments.insert(arguments.end(),
-                   {epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch.get_value()),
-                    std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
-                    join_prefixes(external_prefixes)});
-  if (arguments == last_arguments_) return repeat_failed_run();
-  last_arguments_ = std::move(arguments);
-  run_program();
+  run_with_arguments({epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch.get_value()),
+                      std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
+                      join_prefixes(external_prefixes)});
 }
 
-void RouteHook::repeat_failed_run() {
-  if (!step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kHookRetryIntervalNs) run_program();
+void RouteHook::run_with_arguments(const std::vector<std::string>& arguments) {
+  const bool is_retry_due =
+      !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kHookRetryIntervalNs;
+  if (command_.empty() || (arguments == last_arguments_ && !is_retry_due)) return;
+  last_arguments_ = arguments;
+  run_program();
 }
 
 void RouteHook::run_program() {
   step_.run([&] {
-    ChildProcess process(last_arguments_);
+    std::vector<std::string> command = command_;
+    command.insert(command.end(), last_arguments_.begin(), last_arguments_.end());
+    ChildProcess process(command);
     const std::optional<int> exit_code = process.wait_for_exit(kHookTimeoutMs);
     if (!exit_code) {
       kill(-process.get_pid(), SIGKILL);  // A child of the hook could undo a later run.
@@ -55,7 +56,7 @@ void RouteHook::run_program() {
     if (*exit_code != 0) throw std::runtime_error(fmt::format("exit code {}", *exit_code));
   });
   last_run_ns_ = get_monotonic_ns();
-  const bool is_announce = last_arguments_[command_.size()] == "announce";
+  const bool is_announce = last_arguments_.at(0) == "announce";
   const bool has_failed = !step_.get_error().empty();
   if (is_announce && !has_failed) backoff_ns_ = backoff_end_ns_ = 0;
   if (std::exchange(has_announce_failed_, is_announce && has_failed) && has_announce_failed_) {

@@ -19,8 +19,9 @@ class RouteHook {
   // Runs the program unless its last run succeeded with the same arguments. `epoch` is 0 to withdraw. The
   // first call always runs it, which removes the routes of an agent that crashed.
   void update_routes(const Shard& shard, const std::vector<Ipv4Prefix>& external_prefixes, Epoch epoch);
-  // Repeats the last run if it failed at least a second ago.
-  void repeat_failed_run();
+  // The same with the arguments that follow `command`. A run that has failed is repeated after a second.
+  void run_with_arguments(const std::vector<std::string>& arguments);
+  [[nodiscard]] const std::vector<std::string>& get_last_arguments() const { return last_arguments_; }
   // Of the last run. Empty if it succeeded.
   [[nodiscard]] const std::string& get_error() const { return step_.get_error(); }
 

@@ -17,8 +17,11 @@ constexpr std::uint32_t kCatalogIntervalMs = 1000;
 std::string format_catalog(const ShardCatalog& catalog) {
   nlohmann::json shards = nlohmann::json::object();
   for (const auto& [name, time_ms] : catalog.removal_times_ms) shards[name] = time_ms.get_value();
+  nlohmann::json additions = nlohmann::json::object();
+  for (const auto& [name, time_ms] : catalog.addition_times_ms) additions[name] = time_ms.get_value();
   return nlohmann::json{{"version", kCatalogFormatVersion},
                         {"removal_times_ms", shards},
+                        {"addition_times_ms", additions},
                         {"complete_from_ms", catalog.complete_from_ms.get_value()},
                         {"complete_until_ms", catalog.complete_until_ms.get_value()}}
       .dump();
@@ -31,6 +34,9 @@ ShardCatalog parse_catalog(const std::string& text) try {
                        .complete_until_ms = WallTimeMs{value.at("complete_until_ms").get<std::int64_t>()}};
   for (const auto& [name, time_ms] : value.at("removal_times_ms").items())
     catalog.removal_times_ms[name] = WallTimeMs{time_ms.get<std::int64_t>()};
+  const nlohmann::json additions = value.value("addition_times_ms", nlohmann::json::object());
+  for (const auto& [name, time_ms] : additions.items())
+    catalog.addition_times_ms[name] = WallTimeMs{time_ms.get<std::int64_t>()};
   return catalog;
 } catch (const nlohmann::json::exception&) {
   return {};
@@ -45,7 +51,8 @@ class CatalogUpdater {
         client_(local_fleet.local),
         copy_(load_shard_catalog(path_)) {}
 
-  void update_catalog() {
+  void update_catalog(bool was_in_other_fleet) {
+    if (!std::exchange(has_checked_copy_, true) && was_in_other_fleet) copy_ = {};
     const WallTimeMs start_ms = get_wall_time_ms();
     const EtcdEntry entry = client_.get_entries(key_)[""];
     store_.refresh();
@@ -53,8 +60,9 @@ class CatalogUpdater {
     const ShardCatalog stored = parse_catalog(entry.value);
     ShardCatalog catalog = stored;
     catalog.add_older_catalog(copy_);
-    catalog.record_shards(store_.get_desired_state(), get_wall_time_ms());
+    catalog.record_shards(store_.get_desired_state(), get_wall_time_ms(), copy_.complete_until_ms);
     copy_ = catalog;
+    copy_.complete_until_ms = start_ms;
     if (catalog != stored && !client_.commit({.expected_revisions = {{key_, entry.revision}},
                                               .puts = {{key_, format_catalog(catalog)}}}))
       return;
@@ -68,6 +76,7 @@ class CatalogUpdater {
   FleetStore store_;
   EtcdClient client_;
   ShardCatalog copy_;
+  bool has_checked_copy_ = false;
   DiskTask save_task_;
   std::uint64_t save_count_ = 0;
 };
@@ -76,14 +85,21 @@ class CatalogUpdater {
 
 void ShardCatalog::add_older_catalog(const ShardCatalog& older) {
   for (const auto& [name, time_ms] : older.removal_times_ms) {
-    WallTimeMs& removal_ms = removal_times_ms.try_emplace(name, time_ms).first->second;
+    const auto [removal, is_new] = removal_times_ms.try_emplace(name, time_ms);
     // A restored etcd may have an earlier removal of the same name.
-    if (time_ms != kNotRemovedMs) removal_ms = std::max(removal_ms, time_ms);
+    removal->second = std::max(removal->second, time_ms != kNotRemovedMs ? time_ms : older.complete_until_ms);
+    const auto addition = older.addition_times_ms.find(name);
+    if (addition == older.addition_times_ms.end()) {
+      addition_times_ms.erase(name);
+    } else if (is_new || addition_times_ms.contains(name)) {
+      WallTimeMs& addition_ms = addition_times_ms.insert(*addition).first->second;
+      addition_ms = std::min(addition_ms, addition->second);
+    }
   }
   complete_from_ms = std::min(complete_from_ms, older.complete_from_ms);
 }
 
-void ShardCatalog::record_shards(const DesiredState& desired, WallTimeMs now_ms) {
+void ShardCatalog::record_shards(const DesiredState& desired, WallTimeMs now_ms, WallTimeMs previous_ms) {
   if (complete_from_ms == INT64_MAX) {
     // The removal of a shard closes its claims, unless the fleet had no ledger yet.
     const auto precedes_ledger = [](const auto& entry) { return entry.second.group_id == 0; };
@@ -94,10 +110,15 @@ void ShardCatalog::record_shards(const DesiredState& desired, WallTimeMs now_ms)
   for (auto& [name, time_ms] : removal_times_ms) {
     if (time_ms == kNotRemovedMs) time_ms = now_ms;
   }
+  const auto record_shard = [&](const std::string& name) {
+    if (removal_times_ms.insert_or_assign(name, kNotRemovedMs).second && previous_ms != INT64_MIN)
+      addition_times_ms[name] = previous_ms;
+  };
   // A shard that has left the file may serve until the ledger frees its addresses.
-  for (const auto& [name, shard] : desired.fleet->shards) removal_times_ms[name] = kNotRemovedMs;
-  for (const auto& [name, shard] : desired.placement.shards) removal_times_ms[name] = kNotRemovedMs;
-  for (const auto& [id, claim] : desired.ledger.claims) removal_times_ms[claim.shard] = kNotRemovedMs;
+  for (const auto& [name, shard] : desired.fleet->shards) record_shard(name);
+  for (const auto& [name, shard] : desired.placement.shards) record_shard(name);
+  for (const auto& [id, claim] : desired.ledger.claims) record_shard(claim.shard);
+  for (auto& [name, time_ms] : addition_times_ms) time_ms = std::min(time_ms, now_ms);
 }
 
 void save_shard_catalog(const std::filesystem::path& path, const ShardCatalog& catalog) {
@@ -111,13 +132,14 @@ ShardCatalog load_shard_catalog(const std::filesystem::path& path) try {
 }
 
 std::jthread start_shard_catalog(const Fleet& local_fleet, const std::filesystem::path& agent_directory,
-                                 std::function<bool()> is_agent_current) {
+                                 std::function<bool()> is_agent_current,
+                                 std::function<bool()> was_in_other_fleet) {
   return start_background_loop(
       kCatalogIntervalMs,
       [updater = std::make_shared<CatalogUpdater>(local_fleet, agent_directory / kShardCatalogName),
-       step = RetriedStep("update of the shard catalog"),
-       is_agent_current = std::move(is_agent_current)]() mutable {
-        if (is_agent_current()) step.run([&] { updater->update_catalog(); });
+       step = RetriedStep("update of the shard catalog"), is_agent_current = std::move(is_agent_current),
+       was_in_other_fleet = std::move(was_in_other_fleet)]() mutable {
+        if (is_agent_current()) step.run([&] { updater->update_catalog(was_in_other_fleet()); });
       });
 }
 

@@ -19,11 +19,16 @@ struct ShardCatalog {
   // It has every shard that served between these two times. Only an agent's copy has the second.
   WallTimeMs complete_from_ms{INT64_MAX};
   WallTimeMs complete_until_ms{INT64_MIN};
+  std::map<std::string, WallTimeMs>
+      addition_times_ms;  // If known, a time until which the shard did not exist.
 
-  // Adds the shards that it lacks, from a catalog that is not newer.
+  // Adds the shards that it lacks, from a catalog that is not newer. Each shard's lifetime grows to include
+  // the one by that catalog's clock, so that no single wrong clock shortens it.
   void add_older_catalog(const ShardCatalog& older);
-  // `desired` was read from etcd after this catalog, and before now_ms.
-  void record_shards(const DesiredState& desired, WallTimeMs now_ms);
+  // `desired` was read from etcd after this catalog, and before now_ms. A shard that the catalog lacks did
+  // not exist until previous_ms.
+  void record_shards(const DesiredState& desired, WallTimeMs now_ms,
+                     WallTimeMs previous_ms = WallTimeMs{INT64_MIN});
   bool operator==(const ShardCatalog&) const = default;
 };
 
@@ -32,8 +37,10 @@ void save_shard_catalog(const std::filesystem::path& path, const ShardCatalog& c
 ShardCatalog load_shard_catalog(const std::filesystem::path& path);
 
 // Keeps the catalog current in etcd and in agent_directory, while is_agent_current(), that is, while the
-// agent agrees with etcd's desired state. local_fleet must outlive the thread.
+// agent agrees with etcd's desired state. It discards the copy if was_in_other_fleet() by then. local_fleet
+// must outlive the thread.
 std::jthread start_shard_catalog(const Fleet& local_fleet, const std::filesystem::path& agent_directory,
-                                 std::function<bool()> is_agent_current);
+                                 std::function<bool()> is_agent_current,
+                                 std::function<bool()> was_in_other_fleet);
 
 }  // namespace ftnat::fleet

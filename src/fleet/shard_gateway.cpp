@@ -29,7 +29,10 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   const port::GatewayOptions options =
       gateway::make_gateway_options(config, key, gateway::find_gateway_index(config, address));
   threads_ = gateway_.emplace(options, create_port(config, options)).start_threads(config.gateway.cpus);
-  threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] { follow_placement(store_); }));
+  threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] {
+    follow_placement(store_);
+    poll_step_.run([this] { answer_poll(); });
+  }));
 }
 
 // The gateway forwards while a request to etcd ends.
@@ -41,6 +44,13 @@ config::Config ShardGateway::make_config() const {
   // address from the group.
   if (placement.move.has_started()) placement.members[placement.move.index] = placement.move.old_member;
   return make_group_config(local_, *desired_.fleet, shard_, placement);
+}
+
+void ShardGateway::answer_poll() {
+  const DesiredState& stored = store_.get_desired_state();
+  if (!stored.is_placed(shard_) || stored.placement.shards.at(shard_).poll_id == answered_poll_id_) return;
+  store_.answer_gateway_poll(shard_);
+  answered_poll_id_ = stored.placement.shards.at(shard_).poll_id;
 }
 
 void ShardGateway::follow_placement(FleetStore& store) {

@@ -25,12 +25,16 @@ class ShardGateway {
  private:
   [[nodiscard]] config::Config make_config() const;
   void follow_placement(FleetStore& store);
+  // Shows `apply --restart` that this gateway would learn of a new file.
+  void answer_poll();
 
   const LocalSettings local_;
   const std::string shard_;
   const std::filesystem::path copy_path_;
   FleetStore store_;
   RetriedStep step_;
+  RetriedStep poll_step_{"answer to a poll"};
+  std::uint64_t answered_poll_id_ = 0;
   DesiredState desired_;
   bool has_joined_ = false;      // desired_ has been compared with etcd.
   bool encrypt_frames_ = false;  // Of gateway_.

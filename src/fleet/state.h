@@ -96,7 +96,8 @@ struct MemberReport {
   bool is_serving = false;
   bool is_protected = false;  // On a replica: it could take over.
   bool is_disk_failing = false;
-  bool is_withdrawn = false;  // The node answers, and does not forward.
+  bool is_start_blocked = false;  // No node runs, and the agent cannot write its files.
+  bool is_withdrawn = false;      // The node answers, and does not forward.
   // Only while a move is proposed: what the node's state needs on a disk, and what the new member's has.
   std::uint64_t required_disk_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
@@ -190,6 +191,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, gene
                                                 written_file_version, needs_restart, failed_move_id,
                                                 may_have_voted, is_abandoned, abandoned_incarnation,
                                                 is_hook_failing, hook_error, error, is_withdrawn,
-                                                required_disk_bytes, free_disk_bytes)
+                                                required_disk_bytes, free_disk_bytes, is_start_blocked)
 
 }  // namespace ftnat::fleet

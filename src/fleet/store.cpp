@@ -20,6 +20,7 @@ constexpr const char* kPlacementKey = "placement";
 constexpr const char* kLedgerKey = "ledger";
 constexpr const char* kWriteKeyPrefix = "write-";
 
+constexpr const char* kGatewayPrefix = "live/gateways/";
 constexpr const char* kControllerKey = "live/controller";
 
 std::string make_random_token() {
@@ -162,6 +163,16 @@ bool FleetStore::restore_desired_state(const DesiredState& desired) {
     if (drain == Drain::kForced) set_drain(machine, Drain::kSafe);
   }
   return commit_desired_state(std::move(transaction));
+}
+
+void FleetStore::answer_gateway_poll(const std::string& shard) {
+  client_.commit({.puts = {{prefix_ + kGatewayPrefix + shard,
+                            std::to_string(desired_.placement.shards.at(shard).poll_id)}}});
+}
+
+bool FleetStore::has_gateway_answered_poll(const std::string& shard) {
+  return read_entry(kGatewayPrefix + shard).value ==
+         std::to_string(desired_.placement.shards.at(shard).poll_id);
 }
 
 void FleetStore::set_drain(const std::string& machine, std::optional<Drain> drain) {

@@ -7,6 +7,7 @@
 //   desired/write-<random>  Empty. Replaced by each write above, since a restored etcd reuses revisions.
 //   live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease.
 //   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
+//   live/gateways/<shard>   The last ShardPlacement::poll_id that one of the shard's gateways has read.
 //   live/drains/<name>      "safe" or "forced".
 //   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
 #pragma once
@@ -56,6 +57,9 @@ class FleetStore {
   bool write_placement(const Placement& placement);
   // Also makes each forced drain a safe one, since its machine may have returned after etcd's backup.
   bool restore_desired_state(const DesiredState& desired);
+
+  void answer_gateway_poll(const std::string& shard);
+  bool has_gateway_answered_poll(const std::string& shard);
 
   void set_drain(const std::string& machine, std::optional<Drain> drain);
 

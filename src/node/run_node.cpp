@@ -85,9 +85,13 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   Node node(config, self, options);
   std::weak_ptr<const nat::Policy> last_policy;
   std::jthread pool_thread;  // Runs during the stop too.
+  // It outlives the handover, which must not wait for the disk of its socket file.
+  std::optional<admin::AdminServer> admin;
   try {
-    admin::AdminCommands commands(node);
-    std::optional<admin::AdminServer> admin;
+    admin::AdminCommands commands(node, /*is_fleet_member=*/!options.agent_socket.empty());
+    const std::shared_ptr<void> admin_guard(nullptr, [&](void* /*unused*/) {
+      if (admin) admin->stop_serving();
+    });
     std::optional<admin::AdminServer> agent_server;
     std::optional<metrics::MetricsServer> metrics;
     // The node joins only once its sockets are open, so that a failure to open one leaves its clean stop

@@ -46,6 +46,12 @@ TEST_F(AdminServerTest, ListensAgainAfterItsDirectoryIsRemoved) {
   EXPECT_TRUE(wait_until([&] { return try_get_node_status(path_).has_value(); }));
 }
 
+TEST_F(AdminServerTest, StopsServingWithoutAWriteToTheDisk) {
+  server_.stop_serving();
+  EXPECT_FALSE(try_get_node_status(path_));
+  EXPECT_TRUE(std::filesystem::exists(path_));
+}
+
 TEST_F(AdminServerTest, RejectsInvalidRequests) {
   expect_error({{"command", "other"}}, "unknown command");
   expect_error({{"command", 1}}, "no string \"command\"");

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "audit/event_exporter.h"
+#include "audit/syslog_encoder.h"
 #include "audit/trail_export.h"
 #include "base/files.h"
 #include "tests/audit/audit_fixture.h"
@@ -89,6 +90,39 @@ TEST(ExportQueue, ShortConnectionsRepeatABatchUntilTheyAddUpToTenMinutes) {
     queue.reset_connection();
   }
   EXPECT_EQ(connection_count, 14);
+}
+
+TEST(CollectorSender, NothingIsSettledBeforeTheCollectorHasReadIt) {
+  const Endpoint address = resolve_endpoint(find_free_address()).value();
+  const FileDescriptor listener = create_bound_socket(SOCK_STREAM, address);
+  listen(listener.get(), 4);
+  ExportStatistics statistics;
+  ExportQueue queue(statistics, false, ExportQueue::kDefaultCapacity, /*repetition_ns=*/0);
+  queue.append_batch({1, 1}, make_allocations(1), {});
+  const auto create_encoder = [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kTcp); };
+  CollectorSender sender(to_string(address), {"syslog", config::ExportTransport::kTcp, create_encoder}, queue,
+                         statistics);
+  sender.set_primary(true);
+  FileDescriptor connection;
+  ASSERT_TRUE(wait_until(
+      [&] { return (connection = FileDescriptor(accept(listener.get(), nullptr, nullptr))).is_open(); }));
+  const auto is_settled = [&] { return queue.get_progress().settled.contains({1, 1}); };
+  pollfd descriptor{.fd = connection.get(), .events = POLLRDHUP};
+  ASSERT_TRUE(wait_until([&] { return is_settled() || poll(&descriptor, 1, 0) == 1; }));
+  ASSERT_FALSE(is_settled());
+  std::string data(1 << 16, '\0');
+  EXPECT_GT(recv(connection.get(), data.data(), data.size(), MSG_WAITALL), 0);
+  connection = {};
+  EXPECT_TRUE(wait_until(is_settled));
+  EXPECT_EQ(statistics.sent_event_count, 1U);
+  EXPECT_EQ(statistics.error_count, 0U);
+}
+
+TEST(ExportQueue, WithoutATrailItCopiesAsManyEventsAsItHolds) {
+  ExportStatistics statistics;
+  ExportQueue queue(statistics, false, 10);
+  queue.append_batch({1, 1}, make_allocations(6), {});
+  EXPECT_EQ(queue.get_free_event_count(), 4U);
 }
 
 TEST(ExportQueue, CountsWhatItDropsUnlessItIsAcknowledgedOrInTheTrail) {

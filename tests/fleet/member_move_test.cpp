@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "admin/admin_server.h"
 #include "fleet/controller.h"
+#include "fleet/move_participant.h"
 #include "fleet/status.h"
+#include "tests/base/test_support.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -141,6 +144,31 @@ TEST_F(FleetReportsTest, AShardOfWhichNoMemberForwardsIsNotServing) {
   EXPECT_EQ(get_status().state, "protected") << "cold replicas";
   get_report("m0").is_withdrawn = true;
   EXPECT_EQ(get_status().state, "not_serving");
+}
+
+TEST_F(FleetReportsTest, AMemberWhoseFilesCannotBeWrittenIsReplacedAfterTheMachineTimeout) {
+  get_report("m0").is_peer_caught_up[2] = false;
+  get_report("m2") = {.id = 3, .is_start_blocked = true};
+  ControllerTimers timers;
+  run_planner(timers.update(fleet_, state_, 100 * kSecondNs));
+  EXPECT_EQ(get_placement().members, first_members_);
+  const ExpiredTimers expired = timers.update(fleet_, state_, 110 * kSecondNs);
+  run_planner(expired);
+  EXPECT_EQ(get_placement().members[2].machine, "m3");
+  EXPECT_TRUE(expired.avoided_machines.contains("m2"));
+}
+
+TEST_F(FleetReportsTest, AMemberThatStartsDuringAMoveKeepsTheNewPeer) {
+  start_move();
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "admin.sock";
+  const admin::AdminServer waiting_node(path,
+                                        [](const auto&...) { return nlohmann::json(metrics::NodeStatus()); });
+  EXPECT_EQ(MoveParticipant().choose_placement(get_placement(), path, get_report("m1")).members,
+            first_members_);
+  MoveParticipant restarted;
+  restarted.choose_placement(get_placement(), "", get_report("m1"));
+  EXPECT_EQ(restarted.choose_placement(get_placement(), path, get_report("m1")).members[2].machine, "m3");
 }
 
 TEST_F(FleetReportsTest, ACopyHasTheMemberTimeoutAndAnUnreachableTargetTheMachineTimeout) {

@@ -30,5 +30,23 @@ TEST(ShardCatalog, AShardIsRemovedOnceItsAddressesAreFree) {
   EXPECT_EQ(after_upgrade.complete_from_ms, 6000);
 }
 
+TEST(ShardCatalog, OneWrongClockShortensNoShardsLifetime) {
+  const DesiredState without_shard{.fleet = std::make_shared<Fleet>()};
+  DesiredState with_shard = without_shard;
+  with_shard.placement.shards["north"].group_id = 7;
+  ShardCatalog catalog;
+  catalog.record_shards(with_shard, 91'000, 90'000);
+  EXPECT_EQ(catalog.addition_times_ms.at("north"), 90'000);
+  catalog.record_shards(with_shard, 11'000, 10'000);
+  EXPECT_EQ(catalog.addition_times_ms.at("north"), 11'000);
+  ShardCatalog copy = catalog;
+  copy.complete_until_ms = 50'000;
+  catalog.record_shards(without_shard, 1000, 0);
+  catalog.add_older_catalog(copy);
+  EXPECT_EQ(catalog.removal_times_ms.at("north"), 50'000);
+  catalog.add_older_catalog({.removal_times_ms = {{"north", WallTimeMs{5}}}});
+  EXPECT_FALSE(catalog.addition_times_ms.contains("north"));
+}
+
 }  // namespace
 }  // namespace ftnat::fleet

@@ -116,6 +116,32 @@ TEST_F(LookupCommand, ARemovedShardMattersOnlyUntilItsRemoval) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000035"}), "0 south:100.64.1.0");
 }
 
+TEST_F(LookupCommand, AnAddedShardMattersOnlyFromItsAddition) {
+  catalog_.removal_times_ms["north"] = catalog_.removal_times_ms["added"] =
+      fleet::ShardCatalog::kNotRemovedMs;
+  catalog_.addition_times_ms["added"] = WallTimeMs{1'700'000'040'000};
+  write_catalog();
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000055"}), "3");
+}
+
+TEST_F(LookupCommand, TheListOfAnotherFleetsShardsProvesNothing) {
+  catalog_.removal_times_ms["other"] = fleet::ShardCatalog::kNotRemovedMs;
+  write_trail("m3/other/member-1", 0x64400200, 50, 60);
+  write_catalog();
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "3");
+}
+
+TEST_F(LookupCommand, AnUnwritableStandardErrorChangesNoExitCode) {
+  for (const auto& [arguments, exit_code] :
+       {std::pair("--version", 1), std::pair(R"(lookup --fleet "$1" 203.0.113.0:1 --at @1700000015)", 4)}) {
+    EXPECT_EQ(run_program({"sh", "-c", fmt::format(R"("$0" {} >/dev/full 2>&1)", arguments), FTNAT_PROGRAM,
+                           directory_.get_path() / "fleet.toml"})
+                  .exit_code,
+              exit_code);
+  }
+}
+
 TEST_F(LookupCommand, OnlyAHolderIsCertainWhereTheListOfShardsMayBeIncomplete) {
   const WallTimeMs query_ms{1'700'000'025'000};
   for (const fleet::ShardCatalog& catalog : std::vector<fleet::ShardCatalog>{

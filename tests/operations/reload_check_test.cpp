@@ -56,6 +56,18 @@ TEST_F(OperationsReloadCheck, ReloadFailsUntilTheFileOfEveryHostIsInForce) {
   EXPECT_THAT(result.output, testing::HasSubstr("other-host.toml on node " + config_.nodes[2].name));
   replace_file(own_path_, "# A comment\n" + config::format_config(config_));
   EXPECT_EQ(reload_first_node().exit_code, 0);
+  config::Config other = config_;
+  ++other.layout.max_connections;
+  replace_file(own_path_, config::format_config(other));
+  EXPECT_EQ(reload_first_node().exit_code, 1);
+}
+
+TEST_F(OperationsReloadCheck, AnotherKeyAtTheSamePathIsRefusedAndReported) {
+  start_group();
+  std::filesystem::remove(config_.replication.key_file);
+  peer::create_shared_key_file(config_.replication.key_file);
+  EXPECT_EQ(reload_first_node().exit_code, 2);
+  EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("replication.key_file")));
 }
 
 TEST_F(OperationsReloadCheck, ReloadRefusesAPolicyThatExceedsTheLogOfAPeer) {
@@ -69,6 +81,9 @@ TEST_F(OperationsReloadCheck, ReloadRefusesAPolicyThatExceedsTheLogOfAPeer) {
   const CommandResult result = reload_first_node();
   EXPECT_EQ(result.exit_code, 2);
   EXPECT_THAT(result.output, testing::HasSubstr("node " + config_.nodes[2].name + ": these settings need"));
+  const nlohmann::json agent_request = {
+      {"command", "reload"}, {"text", config::format_config(config_)}, {"file_version", 1}};
+  EXPECT_THROW(admin::send_admin_request(config_.nodes[0].admin_socket, agent_request, 120'000), InputError);
 }
 
 TEST_F(OperationsReloadCheck, AKeyThatNeedsAStopIsRefusedAndReported) {

@@ -112,18 +112,28 @@ def test_an_agent_without_etcd_and_free_space_announces_its_groups_new_address(f
                            for call in list_hook_calls(fleet, agent.pid)))
 
 
-def test_a_failed_withdrawal_is_repeated_and_a_stop_is_reported(fleet):
+@pytest.mark.parametrize("restarts_agent", [False, True])
+def test_a_failed_withdrawal_is_repeated_and_a_stop_is_reported(fleet, restarts_agent):
     status = fleet.get_status()
-    agent_pid = fleet.read_pid("agent-" + status["shards"]["s0"]["primary"])
+    machine = status["shards"]["s0"]["primary"]
+    agent_pid = fleet.read_pid(f"agent-{machine}")
     (fleet.directory / "routes.fail").touch()
     text = (fleet.directory / "fleet.toml").read_text()
     edit_file(fleet, text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')], "")
     fleet.run_command("apply")
     wait_until(lambda: not fleet.find_node_pids(status["machines"], ["s0"]))
+    agent_pids = [fleet.read_pid(f"agent-{name}") for name in status["machines"] if name != machine]
+    if restarts_agent:
+        wait_until(lambda: "route_hook of shard s0: exit code" in (
+            fleet.data_directory / f"agent-{machine}.log").read_text())
+        os.kill(agent_pid, signal.SIGTERM)
+        wait_until(lambda: has_exited(agent_pid))
+        agent_pid = fleet.start_agent(machine).pid
+    agent_pids.append(agent_pid)
     (fleet.directory / "routes.fail").unlink()
-    wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "withdraw")
+    wait_until(lambda: [call[0] for call in list_hook_calls(fleet, agent_pid)[-1:]] == ["withdraw"])
 
-    agent_pids = [fleet.read_pid(f"agent-{machine}") for machine in status["machines"]]
+    fleet.wait_for_balance()
     for pid in agent_pids:
         os.kill(pid, signal.SIGTERM)
     wait_until(lambda: all(map(has_exited, agent_pids)))

@@ -3,6 +3,7 @@
 import http.server
 import json
 import shutil
+import subprocess
 import threading
 import time
 
@@ -53,7 +54,12 @@ def test_a_machine_from_another_fleet_changes_nothing():
         assert (moved_directory / ".desired.json").read_text() == copy_with_members
 
         shutil.copy(staging.data_directory / "m4/.desired.json", moved_directory)
+        catalog_path = moved_directory / ".shards.json"
+        catalog_path.write_text(json.dumps({"version": 1, "removal_times_ms": {"staging": 2**63 - 1},
+                                            "complete_from_ms": 0, "complete_until_ms": 1}))
         production.start_agent("m4")
+        wait_until(lambda: '"s0"' in subprocess.getoutput(f"cat {catalog_path}"))
+        assert "staging" not in catalog_path.read_text()
         wait_until(lambda: production.network + "." in (moved_directory / ".desired.json").read_text())
         assert read_stored_file(production) == (production.directory / "fleet.toml").read_text()
         after = production.wait_for_balance()
@@ -130,10 +136,23 @@ def test_a_shard_and_its_gateway_turn_encryption_on():
         edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ndatapath.ring_file = "s0.ring"\n')
         create_ring(fleet)
         fleet.start_all()
-        fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config", "fleet.toml", "--shard", "s0")
+        gateway = fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config=fleet.toml", "--shard=s0")
         fleet.start_generator("s1")
-        before = fleet.wait_for_balance()
+        fleet.wait_for_balance()
         edit_file(fleet, "tunnel.encrypt_frames = false\n", "")
+        gateway.terminate()
+        gateway.wait(60)
+        wait_until(lambda: not fleet.get_status()["is_protected"])
+        (fleet.directory / "isolated.toml").write_text((fleet.directory / "fleet.toml").read_text().replace(
+            ':23790"]', ':23799"]\nkey_file = "fleet.key"\ndata_directory = "fleet-data"'))
+        gateway = fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config=isolated.toml", "--shard=s0")
+        fleet.wait_for_balance()
+        assert "repair it first" in run_failing_command(fleet, "apply", "--restart")
+        gateway.terminate()
+        gateway.wait(60)
+        wait_until(lambda: not fleet.get_status()["is_protected"])
+        fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config=fleet.toml", "--shard=s0")
+        before = fleet.wait_for_balance()
         fleet.run_command("apply", "--restart", "--wait", "60")
         # A shard serves only once its gateway has accepted the primary.
         shard = fleet.wait_for_balance()["shards"]["s0"]

@@ -14,8 +14,8 @@ import time
 import pytest
 
 from bench_process import FTNAT, wait_until
-from local_fleet import (SHARDS, create_fleet, edit_file, find_primary, get_machines, kill_process,
-                         read_stored_file, run_failing_command)
+from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
+                         kill_process, read_stored_file, run_failing_command)
 
 
 @pytest.fixture
@@ -60,6 +60,8 @@ def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
     machine = wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[1]["is_serving"]
                          and primary[0])
     assert "enforces a newer fleet file" in str(send_request(fleet, machine, old_request))
+    del old_request["file_version"]
+    assert "only `ftnat fleet apply`" in str(send_request(fleet, machine, old_request))
 
 
 def test_apply_trusts_neither_an_old_report_nor_the_version_of_another_file(fleet):
@@ -124,6 +126,7 @@ def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_addr
     assert run_connections("--end").returncode == 0
     fleet.run_command("apply")
 
+    os.kill(fleet.read_pid("etcd-0"), signal.SIGSTOP)
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     for directory in state_directories:
@@ -136,3 +139,19 @@ def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_addr
     wait_until(lambda: any(f"another shard holds {prefix}" in path.read_text()
                            for path in fleet.data_directory.glob("agent-*.log")))
     wait_until(lambda: (result := run_connections()).returncode == 0 and not result.stdout)
+    wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[1]["pool"]["addresses"] == 3)
+
+
+def test_apply_to_an_emptied_etcd_waits_for_the_running_shards(fleet):
+    fleet.run_command("apply")
+    agent_pids = [fleet.read_pid(f"agent-{machine}") for machine in fleet.get_status()["machines"]]
+    for pid in agent_pids:
+        os.kill(pid, signal.SIGSTOP)
+    call_etcd(fleet, "deleterange", key=KEY_PREFIX, range_end=KEY_PREFIX[:-1] + "0")
+    edit_file(fleet, "vlan = 1\n", "vlan = 9\n")
+    edit_file(fleet, "machine_timeout_s = 2", "machine_timeout_s = 15")
+    command = fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml")
+    wait_until(lambda: read_stored_file(fleet))
+    for pid in agent_pids:
+        os.kill(pid, signal.SIGCONT)
+    assert command.wait(60) == 1
