@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::uint32_t kFileCheckIntervalMs = 1000;
 
+thread_local const AdminConnection* served_connection = nullptr;
+
 void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   try {
     connection.write_line(format_admin_line(line));
@@ -22,6 +24,8 @@ void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
 }
 
 }  // namespace
+
+bool has_client_disconnected() { return served_connection != nullptr && served_connection->is_closed(); }
 
 AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::uint32_t client_timeout_ms)
     : path_(std::move(path)),
@@ -84,6 +88,7 @@ void AdminServer::accept_clients(const std::stop_token& stop_token) {
 }
 
 void AdminServer::serve_client(AdminConnection& connection) const {
+  served_connection = &connection;
   const auto read_request = [&] { return parse_admin_line(connection.read_line(kMaxAdminRequestBytes)); };
   const auto write_line = [&](std::string_view line) { connection.write_line(line); };
   send_last_line(connection, answer_admin_request(read_request, handler_, write_line));

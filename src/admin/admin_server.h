@@ -22,6 +22,9 @@ using AdminHandler =
 nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_request,
                                     const AdminHandler& handler, const AdminLineSink& write_line);
 
+// For a handler. False on a thread that serves no AdminServer's client.
+bool has_client_disconnected();
+
 // Serves each client on its own thread, which inherits the constructing thread's CPU affinity. Creates the
 // socket file again if it disappears, as with a replaced disk.
 class AdminServer {

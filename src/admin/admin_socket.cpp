@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -132,6 +133,11 @@ std::string_view AdminConnection::read_line(std::size_t max_bytes) {
   const std::string_view text(input_.data() + input_offset_, input_.data() + end);
   input_offset_ = end + 1;
   return text;
+}
+
+bool AdminConnection::is_closed() const {
+  pollfd descriptor{.fd = socket_.get()};
+  return poll(&descriptor, 1, 0) > 0;
 }
 
 void AdminConnection::shut_down() const { shutdown(socket_.get(), SHUT_RDWR); }

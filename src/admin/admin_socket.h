@@ -32,6 +32,8 @@ class AdminConnection {
   std::string_view read_line(std::size_t max_bytes);
   // Makes blocked and future calls fail. Any thread may call it.
   void shut_down() const;
+  // Whether the other end has closed it, or shut_down() was called.
+  [[nodiscard]] bool is_closed() const;
 
  private:
   FileDescriptor socket_;

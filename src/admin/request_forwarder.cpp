@@ -76,6 +76,7 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       request["limit"] = limit - line_count;
       return run_on_target(request);
     } catch (const NotPrimaryError& error) {
+      if (has_client_disconnected()) throw std::runtime_error("the client is gone, or the node stops");
       if (is_read_only && line_count > 0)
         throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
       const Epoch epoch = node_.get_member_status().epoch;

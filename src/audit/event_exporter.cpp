@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kExportMessageBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxReplyEventCount = std::size_t{1} << 18;  // For each collector.
 constexpr std::size_t kMaxExportStateBytes = std::size_t{1} << 31;
+constexpr WallTimeMs kMigrationRepetitionMs = 3'600'000;
 // With a trail, an old file costs only duplicates.
 constexpr int kSaveIntervalCountWithTrail = 10;
 // Each so many bytes of the file delay the next save by one interval.
@@ -97,7 +98,13 @@ bool EventExporter::lacks_recovered_allocations(Epoch branch_id) const {
 }
 
 void EventExporter::load_from_trail(const std::vector<GroupFiles>& groups) {
-  for (auto& [name, queue] : queues_) fill_queue_from_trail(queue, groups);
+  ExportProgress progress;
+  if (const WallTimeMs time_ms = migrated_time_ms_.get(); time_ms != 0)
+    progress.first = find_first_position_since(groups.front(), time_ms - kMigrationRepetitionMs);
+  for (auto& [name, queue] : queues_) {
+    queue.merge_progress(progress);
+    fill_queue_from_trail(queue, groups);
+  }
 }
 
 void EventExporter::load_expiring_file(const AuditFile& file) {

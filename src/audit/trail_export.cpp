@@ -32,6 +32,17 @@ bool load_unknown_batches(ExportQueue& queue, const AuditFile& listed, LogPositi
 
 }  // namespace
 
+LogPosition find_first_position_since(const GroupFiles& group, WallTimeMs time_ms) {
+  LogPosition first = ExportProgress::kNoPosition;
+  for (const AuditFile& file : group.files) {
+    for (const AuditSpan& span : file.spans) {
+      if (!span.has_flag(AuditSpan::kBaseline) && span.last_time.wall_ms >= time_ms)
+        first = std::min(first, span.get_first());
+    }
+  }
+  return first;
+}
+
 void fill_queue_from_trail(ExportQueue& queue, const std::vector<GroupFiles>& groups) {
   const LogPosition first = queue.get_progress().first;
   const BatchSet known_batches = queue.get_known_batches();

@@ -6,6 +6,8 @@
 
 namespace ftnat::audit {
 
+// The start of the first span that reaches time_ms, or ExportProgress::kNoPosition.
+LogPosition find_first_position_since(const GroupFiles& group, WallTimeMs time_ms);
 // Reads the oldest files first, while the queue has room. `groups` is from AuditStore::run_on_groups().
 void fill_queue_from_trail(ExportQueue& queue, const std::vector<GroupFiles>& groups);
 // `file` need not have its records. The queue counts the events for which it has no room as dropped.

@@ -77,7 +77,8 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
         timers.stalled_bootstraps.insert(name);
     }
     for (NodeIndex index = 0; health.primary && index < kGroupSize; ++index) {
-      if (health.is_caught_up[index]) continue;
+      // What keeps both replicas behind, such as a missing gateway, is no fault of either.
+      if (health.is_caught_up[index] || std::ranges::count(health.is_caught_up, false) > 1) continue;
       const MemberId id = shard.members[index].id;
       behind_since[id] = behind_since_.try_emplace(id, now).first->second;
       const bool is_start_blocked = health.reports[index] && health.reports[index]->is_start_blocked;

@@ -70,6 +70,8 @@ class LogWriter {
   // Any thread calls the rest.
   // Throws NotPrimaryError unless an epoch is open and committed.
   [[nodiscard]] Epoch get_committed_epoch() const;
+  // 0 outside a term.
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] bool is_epoch_open(Epoch epoch) const { return epoch != 0 && open_epoch_ == epoch; }
   // Whether position.epoch is open and its log is committed up to position.batch.
   [[nodiscard]] bool is_committed(LogPosition position) const;

@@ -21,7 +21,8 @@ void wait_until_written(audit::AuditTrail& trail) {
 }  // namespace
 
 WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
-                              std::size_t thread_count, audit::AuditTrail* audit_trail) try {
+                              std::size_t thread_count, audit::AuditTrail* audit_trail,
+                              const std::function<void()>& on_migration) try {
   WallTimeMs wall_time_ms = 0;
   LogPosition position;
   const auto append_events = [&](LogPosition predecessor, const log::BatchHeader& header,
@@ -47,6 +48,7 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
     return end;
   };
   const auto flush_events = [&] {
+    on_migration();
     if (audit_trail != nullptr) wait_until_written(*audit_trail);
     if (!audit_cursor.empty()) recovery::DiskStore(files).save_audit_cursor(audit_cursor);
   };

@@ -52,6 +52,22 @@ TEST_F(AdminServerTest, StopsServingWithoutAWriteToTheDisk) {
   EXPECT_TRUE(std::filesystem::exists(path_));
 }
 
+TEST_F(AdminServerTest, AHandlerLearnsThatItsClientIsGone) {
+  std::atomic<int> phase = 0;
+  const AdminServer server(directory_.get_path() / "other.sock", [&](const auto&...) {
+    if (!has_client_disconnected()) phase = 1;
+    if (wait_until(has_client_disconnected)) phase = 2;
+    return json();
+  });
+  {
+    AdminConnection client = AdminConnection::connect(directory_.get_path() / "other.sock", 30'000);
+    client.write_line(R"({"command": "reload"})");
+    client.flush();
+    ASSERT_TRUE(wait_until([&] { return phase == 1; }));
+  }
+  EXPECT_TRUE(wait_until([&] { return phase == 2; }));
+}
+
 TEST_F(AdminServerTest, RejectsInvalidRequests) {
   expect_error({{"command", "other"}}, "unknown command");
   expect_error({{"command", 1}}, "no string \"command\"");

@@ -189,6 +189,19 @@ TEST_F(ExportFromTrail, AFullQueueLosesNothing) {
   EXPECT_EQ(statistics_.dropped_event_count, 0U);
 }
 
+TEST_F(ExportFromTrail, AMigrationMakesTheLastHourDueAgain) {
+  const Endpoint address = resolve_endpoint(find_free_address()).value();
+  const FileDescriptor collector = create_bound_socket(SOCK_DGRAM, address);
+  EventExporter exporter(
+      {.syslog_collectors = {to_string(address)}, .syslog_transport = config::ExportTransport::kUdp},
+      {.has_trail = true});
+  exporter.repeat_migrated_events(log_[21].header.wall_time_ms + 3'600'000);
+  exporter.load_from_trail(store_.list_groups());
+  exporter.set_primary(true);
+  EXPECT_TRUE(wait_until(
+      [&] { return exporter.get_syslog_statistics()->sent_event_count == expected_positions_.size(); }));
+}
+
 TEST_F(ExportFromTrail, WhatRetentionRemovesIsCounted) {
   for (int pass = 0; pass < 10; ++pass)
     apply_audit_retention(store_.list_groups(), epoch_, 150'000, kStartMs + kDayMs,

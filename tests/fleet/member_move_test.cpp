@@ -171,6 +171,15 @@ TEST_F(FleetReportsTest, AMemberThatStartsDuringAMoveKeepsTheNewPeer) {
   EXPECT_EQ(restarted.choose_placement(get_placement(), path, get_report("m1")).members[2].machine, "m3");
 }
 
+TEST_F(FleetReportsTest, TimeInWhichBothReplicasAreBehindStallsNeither) {
+  get_report("m1").is_protected = get_report("m2").is_protected = false;
+  ControllerTimers timers;
+  timers.update(fleet_, state_, 100 * kSecondNs);
+  get_report("m1").is_protected = true;
+  EXPECT_TRUE(timers.update(fleet_, state_, 1000 * kSecondNs).stalled_members.empty());
+  EXPECT_TRUE(timers.update(fleet_, state_, 1300 * kSecondNs).stalled_members.contains(3));
+}
+
 TEST_F(FleetReportsTest, ACopyHasTheMemberTimeoutAndAnUnreachableTargetTheMachineTimeout) {
   start_move();
   ControllerTimers timers;

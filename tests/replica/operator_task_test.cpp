@@ -60,6 +60,15 @@ TEST(OperatorTaskTest, ReplicaRefusesChanges) {
   EXPECT_EQ(node.run_request(node.operator_task.terminate_connections({})), "this node is not the primary");
 }
 
+TEST(OperatorTaskTest, ARequestOfAnEarlierTermIsRefused) {
+  Primary node;
+  std::future<void> result = node.operator_task.change_settings(create_settings_with_rules());
+  ASSERT_TRUE(node.writer.stop());
+  node.open_epoch(4);
+  EXPECT_EQ(node.run_request(std::move(result)), "the primary changed; nothing was applied");
+  EXPECT_EQ(node.get_settings(), LogNode::get_initial_settings());
+}
+
 TEST(OperatorTaskTest, ReloadWithNewRulesReachesAReplicaInSmallBatches) {
   Primary node;
   ASSERT_EQ(node.run_request(node.operator_task.change_settings(create_settings_with_rules())), "");
