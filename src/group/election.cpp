@@ -14,7 +14,7 @@ constexpr MonotonicNs kMaxCommitMarginNs = 50 * kMillisecondNs;
 // grace period of twice the last one, until the log has not lagged for kCommitBackoffResetNs.
 constexpr MonotonicNs kMaxCommitGraceNs = 4 * kSecondNs;
 constexpr MonotonicNs kCommitBackoffResetNs = 250 * kMillisecondNs;
-// A new primary makes a fetch start again, so a fetching node waits longer for one that may only be late.
+// A new primary can restart a fetch, so a fetching node waits longer for one that may only be late.
 constexpr MonotonicNs kFetchingVoteDelayNs = 500 * kMillisecondNs;
 
 // Among equal logs, a trusted one has the traffic counts, and the node that wrote the last batch has nothing

@@ -57,10 +57,10 @@ bool LogReceiver::needs_snapshot() const {
   // Two histories may have used the same positions.
   const bool has_other_history =
       primary_ && membership_.get_heartbeat(*primary_).state.history_id != context_.history.get_id();
-  // A snapshot from an earlier primary may hold batches that this one does not have.
+  // A fetch from an earlier primary continues: its snapshot is adopted only at a position of the log, and a
+  // truncation below that makes the state missing.
   return is_log_unusable_ || !membership_.is_log_trusted() || has_other_history ||
-         context_.host.get_state_status() == StateStatus::kMissing ||
-         (fetch_epoch_ != epoch_ && is_fetching());
+         context_.host.get_state_status() == StateStatus::kMissing;
 }
 
 SessionState LogReceiver::get_session_state() const {
@@ -124,7 +124,6 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   context_.history = primary_state->history;
   context_.base_committed_position = primary_state->committed_position;
   context_.fetched_commit_time_ms = primary_state->commit_time_ms;
-  fetch_epoch_ = epoch_;
   next_fetch_ns_ = context_.now_ns + kMinFetchIntervalNs;
   is_log_unusable_ = false;
   context_.committed_batch = 0;

@@ -64,7 +64,6 @@ class LogReceiver {
   std::optional<LogPosition> catch_up_position_;  // A joining node is a voter once it has stored this.
   std::optional<LogPosition> discarded_position_;
   std::uint64_t received_bytes_ = 0;
-  Epoch fetch_epoch_ = 0;
   MonotonicNs next_fetch_ns_ = 0;
 };
 

@@ -123,8 +123,26 @@ bool Member::Protocol::awaits_second_voter() const {
   return (primary_ || is_joining) && voter_count == 1 && admitted_count > 1;
 }
 
+// Whether this node and one peer have the state, and the third node fetches it. Without this node, nothing
+// would commit until that fetch ends.
+bool Member::Protocol::awaits_third_voter() const {
+  if (membership_.get_admission_state() != AdmissionState::kVoter || !receiver_.is_ready()) return false;
+  int fetching_count = 0;
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    if (!membership_.is_accepted(peer) || !membership_.has_echo(peer) ||
+        !is_admitted(heartbeat.state.admission_state) ||
+        context_.polled_ns - heartbeat.echo_sent_ns >= context_.options.limits.read_lease_ns)
+      return false;
+    if (heartbeat.state.admission_state != AdmissionState::kVoter ||
+        !heartbeat.has_flag(Heartbeat::kHasState))
+      ++fetching_count;
+  }
+  return fetching_count == 1;
+}
+
 void Member::Protocol::advance_drain() {
-  if (awaits_second_voter() && context_.now_ns < fetch_wait_end_ns_) {
+  if ((awaits_second_voter() || awaits_third_voter()) && context_.now_ns < fetch_wait_end_ns_) {
     stop_request_ns_ = context_.now_ns;
     return;
   }

@@ -270,6 +270,10 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
                                    context_.host.get_backlog().has_replay_lag,
                                    context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
   }
+  if (receiver_.is_fetching() && context_.host.get_backlog().has_fetch_outlasted_log) {
+    return fmt::format("fetching a snapshot from {}, for longer than replication.log_buffer_mb lasts",
+                       context_.options.node_names[primary]);
+  }
   return fmt::format("{} from {}", receiver_.is_fetching() ? "fetching a snapshot" : "catching up",
                      context_.options.node_names[primary]);
 }

@@ -136,7 +136,7 @@ bool Primary::should_hand_over(NodeIndex peer) const {
   if (!context_.condition.path.impairment.empty() &&
       !membership_.get_heartbeat(peer).has_flag(Heartbeat::kHasImpairedPath))
     return true;
-  // Each new primary makes a joining node start its fetch again, which a delay alone does not justify.
+  // A new primary can make a joining node start its fetch again, which a delay alone does not justify.
   const NodeIndex third_node = kGroupSize - context_.self - peer;
   if (membership_.has_recent_echo(third_node) &&
       !membership_.get_heartbeat(third_node).has_flag(Heartbeat::kHasState))

@@ -15,12 +15,14 @@ enum class StateStatus : std::uint8_t {
   kReady,    // The node can reach the state at the end of its log by replay.
 };
 
-// Work that a node with a complete state has not finished. It decides nothing: only the status reads it.
+// Work that a node has not finished. It decides nothing: only the status reads it.
 struct HostBacklog {
   // True if replaying the pending log would take longer than the 1 s takeover limit.
   bool has_replay_lag = false;
   // True until the audit records of the batches that a snapshot skipped are copied from a peer.
   bool lacks_audit_records = false;
+  // True if the log has been reset during the running fetch.
+  bool has_fetch_outlasted_log = false;
 };
 
 // The host's part of the answer to "could this node forward now?".

@@ -39,6 +39,8 @@ class UndoLog {
     return writers_[writer].newer.size() >= kMaxEntryCount;
   }
 
+  [[nodiscard]] bool is_recording() const { return is_recording_; }
+
   // No writer may run during the rest.
   void set_recording(bool is_recording) { is_recording_ = is_recording; }
   // Removes the entries of the batches after last_batch. Returns one for each row that those changed, with

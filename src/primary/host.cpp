@@ -73,7 +73,7 @@ bool Host::fetch_state(NodeIndex primary, LogPosition position) {
   if (!log_id) return false;
   emit_controller_.revoke_all();
   relay_.skip_to_log_end();
-  fetcher_.request_state(primary, *log_id);
+  fetcher_.request_state(primary, position.epoch, *log_id);
   return true;
 }
 

@@ -120,8 +120,10 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
   } else {
+    nat::PolicyUndo::Entry undo{rows_.share_policy(), policy_batch_->policy, rows_.rule_stage.get_rules()};
     if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body))
       return false;
+    rows_.policy_undo.save_entry(std::move(undo));
     policy_batch_.reset();
   }
   open_batch_time_.finish_batch();

@@ -54,6 +54,12 @@ class AdditionBuffer {
   std::array<Addition, kAdditionsPerPass + nat::kMaxTrafficEntryCount> additions_;
 };
 
+bool resets_rule_counters(log::BatchView batch) {
+  if (batch.get_header().kind != log::BatchKind::kPolicy) return false;
+  const auto policy = nat::decode_policy_differences(batch.get_body());
+  return policy && policy->resets_rule_counters;
+}
+
 }  // namespace
 
 void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches) {
@@ -64,10 +70,9 @@ void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> 
       buffer.apply_additions();
       counters.copy_cuts_before(header.position.batch);
     }
-    if (header.kind == log::BatchKind::kPolicy) {
+    if (resets_rule_counters(batch)) {
       buffer.apply_additions();
-      const auto policy = nat::decode_policy_differences(batch.get_body());
-      if (policy && policy->resets_rule_counters) counters.reset_rule_counters();
+      counters.reset_rule_counters();
     }
     buffer.collect_batch(batch);
   }
@@ -76,7 +81,12 @@ void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> 
 
 void unfold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches) {
   AdditionBuffer<-1> buffer(counters);
-  for (const log::BatchView batch : batches) buffer.collect_batch(batch);
+  for (std::size_t index = batches.size(); index-- > 0;) {
+    buffer.collect_batch(batches[index]);
+    if (!resets_rule_counters(batches[index])) continue;
+    buffer.apply_additions();
+    counters.undo_rule_reset();
+  }
   buffer.apply_additions();
 }
 

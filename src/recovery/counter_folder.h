@@ -9,7 +9,7 @@ namespace ftnat::recovery {
 
 // `batches` are consecutive and follow the last ones folded. Skips entries that are out of range.
 void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches);
-// Takes back the last fold of `batches`, none of which has a policy.
+// Takes back the last fold of `batches`, at most one of which has a policy.
 void unfold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches);
 
 }  // namespace ftnat::recovery

@@ -76,6 +76,8 @@ void LogApplier::compile_policy(log::BatchView batch) {
 bool LogApplier::apply_policy_batch(log::BatchView batch) {
   compile_policy(batch);
   const std::shared_ptr<nat::Policy> policy = std::move(compiled_policy_);
+  if (state_.captures.undo_log.is_recording())
+    state_.policy_undo.save_entry({state_.share_policy(), policy, state_.rule_stage.get_rules()});
   state_.rule_stage.set_rules({});
   if (!policy) return false;
   try {

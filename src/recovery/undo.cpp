@@ -21,6 +21,17 @@ void visit_pre_images(nat::NatState& state, std::span<const log::UndoLog::Entry>
   });
 }
 
+void restore_replaced_policy(nat::NatState& state) {
+  nat::PolicyUndo::Entry entry = state.policy_undo.take_entry();
+  FTNAT_ASSERT(entry.replaced && entry.installed == state.share_policy());
+  state.install_policy(entry.replaced);
+  // A later primary may have the policy batch after all. The copy outlives the SettingsChange, which removes
+  // its own buffer from the stage.
+  nat::StagedRules& rules = entry.staged_rules;
+  if (rules.buffer) rules.buffer = std::make_shared<std::vector<std::uint8_t>>(*rules.buffer);
+  state.rule_stage.set_rules(std::move(rules));
+}
+
 }  // namespace
 
 bool undo_batches_after(nat::NatState& state, BatchIndex last_batch) {
@@ -44,8 +55,12 @@ bool undo_batches_after(nat::NatState& state, BatchIndex last_batch) {
   };
   for (std::size_t index = nat::kLinkOrder.size(); index-- > 0;)
     visit_pre_images(state, pre_images, nat::kLinkOrder[index], unlink_row);
+  const auto policy = state.share_policy();
+  const bool has_lost_policy = policy && policy->get_batch() > last_batch;
+  if (has_lost_policy) restore_replaced_policy(state);
   for (const nat::TableIndex table_index : nat::kLinkOrder)
     visit_pre_images(state, pre_images, table_index, restore_row);
+  if (has_lost_policy) state.pool.remove_added_addresses();
   state.slots.allocate_slots(refilled_slots);
   return is_valid;
 }

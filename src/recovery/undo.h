@@ -5,8 +5,8 @@
 namespace ftnat::recovery {
 
 // Returns the rows, and what is derived from them, to last_batch. The undo log has recorded every later
-// batch, none of which has a policy, and no other thread uses the rows. Returns false if the restored rows
-// contradict each other; the state is then unusable.
+// batch, PolicyUndo::can_undo() any policy among them, and no other thread uses the rows. Returns false if
+// the restored rows contradict each other; the state is then unusable.
 bool undo_batches_after(nat::NatState& state, BatchIndex last_batch);
 
 }  // namespace ftnat::recovery

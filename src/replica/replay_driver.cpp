@@ -54,6 +54,9 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   measures_lag_.set(!state_.is_writing() && is_hot(now_ns) &&
                     state_.get_status() == group::StateStatus::kReady);
   if (!measures_lag_.get()) lag_meter_.discard_samples();
+  // The commit index is read first: without a lost tail, it is of the log that the rows have.
+  if (const BatchIndex batch = dispatcher_.get_committed_batch(); !state_.has_lost_tail())
+    rows_.policy_undo.take_entry(batch);
   if (state_.is_writing()) return now_ns + kPrimaryStepIntervalNs;
   const std::lock_guard guard(state_.get_step_mutex());
   const BatchIndex committed_batch = dispatcher_.get_committed_batch();
@@ -104,6 +107,14 @@ void ReplayDriver::report_commit() {
   if (measures_lag_.get() && previous_batch < reported_batch_)
     lag_meter_.record_commit(previous_batch + 1, clock_.get_monotonic_ns());
   if (is_idle_ && is_idle_.exchange(false)) wake();
+  // A small log can fill up within the task's idle interval.
+  if (options_.standby == config::Standby::kCold && state_.is_following() && state_.has_valid_rows() &&
+      is_log_nearly_full())
+    wake();
+}
+
+bool ReplayDriver::is_log_nearly_full() const {
+  return log_.is_full() || log_.compute_fill_after(state_.get_applied_batch()) > kMaxColdLogFill;
 }
 
 bool ReplayDriver::is_late(MonotonicNs now_ns) const {
@@ -185,8 +196,7 @@ bool ReplayDriver::replay_cold() {
     cold_end_batch_ = 0;
     policy_backlog_ = {};
   }
-  if ((has_failed_update_.exchange(false) && has_excessive_lag()) || log_.is_full() ||
-      log_.compute_fill_after(state_.get_applied_batch()) > kMaxColdLogFill) {
+  if ((has_failed_update_.exchange(false) && has_excessive_lag()) || is_log_nearly_full()) {
     cold_end_batch_ = dispatcher_.get_committed_batch();
   }
   return replay_batches(cold_end_batch_, kColdStepBytes, options_.takeover_replay) ||

@@ -88,6 +88,7 @@ class ReplayDriver final : public Task {
   }
 
  private:
+  [[nodiscard]] bool is_log_nearly_full() const;
   // Pauses the workers until pause_ is reset. Returns whether they have all left their bursts.
   bool poll_worker_pause();
   // Each of these two must be repeated until it returns true.

@@ -9,6 +9,7 @@ namespace {
 constexpr MonotonicNs kIdleIntervalNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kRetryDelayNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kCutTimeoutNs = 2 * kSecondNs;  // For the log to reach a downloaded snapshot's cut.
+constexpr MonotonicNs kDeposedSourceSilenceNs = 500 * kMillisecondNs;
 // An increment is fetched early at these shares, since the lag keeps growing during the fetch.
 constexpr double kIncrementLogFill = 0.25;
 constexpr double kIncrementLagRatio = 0.5;
@@ -37,10 +38,11 @@ SnapshotFetcher::SnapshotFetcher(const config::ReplicationConfig& config, nat::N
     staging_.prefault(estimate_snapshot_bytes(rows));
 }
 
-void SnapshotFetcher::request_state(NodeIndex primary, std::uint64_t log_id) {
+void SnapshotFetcher::request_state(NodeIndex primary, Epoch epoch, std::uint64_t log_id) {
   FTNAT_ASSERT(primary != options_.self);
   const std::lock_guard guard(mutex_);
-  requested_job_ = Job{primary, log_id};
+  has_outlasted_log_ = std::exchange(unfinished_epoch_, epoch) == epoch;
+  requested_job_ = Job{.primary = primary, .log_id = log_id, .epoch = epoch};
   wake();
 }
 
@@ -55,13 +57,15 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   }
   if (phase_ == Phase::kPausing) {
     if (!job_.is_increment && !poll_worker_pause()) return now_ns + kTransferPollIntervalNs;
-    start_download();
+    start_download(now_ns);
     return now_ns;
   }
   if (phase_ == Phase::kBackingOff) return now_ns < deadline_ns_ ? deadline_ns_ : end_job();
 
-  if (follower_.state.get_identity().log_id != job_.log_id || !follower_.state.is_following())
-    throw recovery::SnapshotError("it is no longer needed");
+  if (!follower_.state.is_following()) throw recovery::SnapshotError("it is no longer needed");
+  if (follower_.state.get_identity().log_id != job_.log_id)
+    return continue_in_new_log() ? now_ns : now_ns + kTransferPollIntervalNs;
+  if (phase_ == Phase::kAwaitingReset) return now_ns + kIdleIntervalNs;
   // A deposed primary sends keepalives for seconds, while this node's replay lag grows.
   if (job_.is_increment && job_.primary != primary_.get())
     throw recovery::SnapshotError("the primary has changed");
@@ -69,6 +73,8 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
     throw recovery::SnapshotError("the node replays its log for a switchover");
   if (phase_ == Phase::kReceiving) {
     const std::optional<Bytes> chunk = download_->poll_chunk(now_ns);
+    if (chunk) last_chunk_ns_ = now_ns;
+    if (!job_.is_increment) check_deposed_source(now_ns);
     if (chunk && store_chunk(*chunk)) finish_download();
     return chunk ? now_ns : now_ns + kTransferPollIntervalNs;
   }
@@ -90,9 +96,33 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   pause_.reset();  // A switchover or a takeover may need the workers now.
   phase_ = Phase::kBackingOff;
   // The log of a newer fetch is filling already.
-  const bool is_superseded = follower_.state.get_identity().log_id != job_.log_id;
+  const bool is_superseded = follower_.state.get_identity().log_id != job_.log_id ||
+                             (!job_.is_increment && job_.primary != primary_.get());
   deadline_ns_ = clock_.get_monotonic_ns() + (is_superseded ? 0 : kRetryDelayNs);
   return deadline_ns_;
+}
+
+bool SnapshotFetcher::continue_in_new_log() {
+  if (job_.is_increment || phase_ > Phase::kAwaitingReset)
+    throw recovery::SnapshotError("it is no longer needed");
+  const std::lock_guard guard(mutex_);
+  if (!requested_job_) return false;
+  if (requested_job_->primary != job_.primary || requested_job_->epoch != job_.epoch)
+    throw recovery::SnapshotError("the primary has changed");
+  job_ = *requested_job_;
+  requested_job_.reset();
+  if (phase_ == Phase::kAwaitingReset) phase_ = Phase::kPausing;
+  return true;
+}
+
+// The fault that deposed the source may also have slowed it down, or ended it.
+void SnapshotFetcher::check_deposed_source(MonotonicNs now_ns) {
+  if (job_.primary == primary_.get()) return handover_ns_.reset();
+  if (!handover_ns_) handover_ns_ = now_ns;
+  const bool has_timed_out = now_ns - *handover_ns_ >= handover_timeout_ns_;
+  if (has_timed_out) handover_timeout_ns_ = 2 * handover_timeout_ns_;
+  if (has_timed_out || !last_chunk_ns_ || now_ns - *last_chunk_ns_ >= kDeposedSourceSilenceNs)
+    throw recovery::SnapshotError("the primary has changed");
 }
 
 bool SnapshotFetcher::poll_worker_pause() {
@@ -112,33 +142,42 @@ std::optional<SnapshotFetcher::Job> SnapshotFetcher::take_job(MonotonicNs now_ns
   return Job{primary, follower_.state.get_identity().log_id, /*is_increment=*/true};
 }
 
+bool SnapshotFetcher::is_log_filling() const {
+  return log_.compute_fill_after(follower_.state.get_applied_batch()) > kIncrementLogFill;
+}
+
 bool SnapshotFetcher::is_increment_due(MonotonicNs now_ns) const {
   if (follower_.replay.is_hot(now_ns) || !follower_.state.is_following() ||
       follower_.state.get_status() != group::StateStatus::kReady || follower_.replay.get_lag_bytes() == 0) {
     return false;
   }
-  const BatchIndex applied_batch = follower_.state.get_applied_batch();
-  return log_.compute_fill_after(applied_batch) > kIncrementLogFill ||
-         follower_.replay.compute_lag_ratio() > kIncrementLagRatio || follower_.replay.has_pending_policy() ||
-         applied_batch < options_.get_required_batch() ||
+  return is_log_filling() || follower_.replay.compute_lag_ratio() > kIncrementLagRatio ||
+         follower_.replay.has_pending_policy() ||
+         follower_.state.get_applied_batch() < options_.get_required_batch() ||
          now_ns - last_fetch_ns_ >= convert_ms_to_ns(config_.cold_snapshot_interval_ms);
 }
 
 void SnapshotFetcher::write_rows(const std::function<void()>& function) {
-  if (!follower_.state.write_rows(job_.log_id, function))
-    throw recovery::SnapshotError("it is no longer needed");
+  // The rows stay invalid through further resets, since only this task validates them.
+  while (!follower_.state.write_rows(follower_.state.get_identity().log_id, function)) {
+  }
 }
 
-void SnapshotFetcher::start_download() {
+void SnapshotFetcher::start_download(MonotonicNs now_ns) {
   SnapshotRequest request{.receiver = options_.self};
   if (!job_.is_increment) {
-    write_rows([this] { rows_.clear(); });  // Before the primary starts to queue pre-images.
+    // Before the primary starts to queue pre-images.
+    if (!loaded_base_) write_rows([this] { rows_.clear(); });
     loader_ = std::make_unique<recovery::SnapshotLoader>(rows_);
-  } else if (const auto base = follower_.installer.get_held_snapshot()) {
+  }
+  if (const auto base = job_.is_increment ? follower_.installer.get_held_snapshot() : loaded_base_) {
     request.slot_layout_id = base->slot_layout_id;
     request.base_batch = base->position.batch;
   }
   staged_bytes_ = 0;
+  download_start_ns_ = now_ns;
+  last_chunk_ns_.reset();
+  handover_ns_.reset();
   download_ = std::make_unique<SnapshotDownload>(network_, job_.primary, request);
   phase_ = Phase::kReceiving;
 }
@@ -166,6 +205,7 @@ void SnapshotFetcher::finish_download() {
     info_ = *info;
   } else {
     info_ = std::exchange(loader_, nullptr)->get_info();
+    if (request_increment()) return;
     write_rows([this] {
       rows_.pool.prefault(rows_.get_policy());
       if (!rows_.rebuild_derived_state(options_.rebuild_thread_count))
@@ -174,6 +214,27 @@ void SnapshotFetcher::finish_download() {
   }
   phase_ = Phase::kAwaitingCut;
   deadline_ns_ = clock_.get_monotonic_ns() + kCutTimeoutNs;
+}
+
+bool SnapshotFetcher::request_increment() {
+  // A source that has stayed in its epoch has undone nothing of the base.
+  if (const BatchIndex base_batch = std::exchange(info_.base_batch, {});
+      base_batch != 0 && (!loaded_base_ || loaded_base_->slot_layout_id != info_.slot_layout_id ||
+                          loaded_base_->position != LogPosition{info_.position.epoch, base_batch})) {
+    throw recovery::SnapshotError("an increment does not fit the loaded rows");
+  }
+  // A full log has refused batches, which the primary may evict before this node asks again.
+  const MonotonicNs duration_ns = download_end_ns_ - download_start_ns_;
+  const MonotonicNs previous_duration_ns = std::exchange(base_duration_ns_, duration_ns);
+  const bool is_converging = !loaded_base_ || duration_ns < previous_duration_ns / 10 * 9;
+  if (info_.position.batch > follower_.state.get_applied_batch() && !(log_.is_full() && is_converging))
+    return false;
+  // The log must have room for the batches that arrive during the increment.
+  phase_ = log_.is_full() || is_log_filling() ? Phase::kAwaitingReset : Phase::kPausing;
+  if (phase_ == Phase::kAwaitingReset) follower_.installer.report_failed_fetch(job_.log_id);
+  log_warning("a fetch has outlasted replication.log_buffer_mb, and continues with the changes since");
+  loaded_base_ = info_;
+  return true;
 }
 
 void SnapshotFetcher::install_snapshot() {
@@ -189,6 +250,7 @@ void SnapshotFetcher::install_snapshot() {
   } else {
     if (!follower_.installer.adopt_state(job_.log_id, info_))
       throw recovery::SnapshotError("its cut is not in this node's log");
+    handover_timeout_ns_ = kFirstHandoverTimeoutNs;
     log_info("fetched the state at batch {} in {} ms and rebuilt its indexes in {} ms", info_.position.batch,
              download_ms, measure_install_ms());
   }
@@ -199,9 +261,11 @@ void SnapshotFetcher::install_snapshot() {
 MonotonicNs SnapshotFetcher::end_job() {
   const bool has_failed = std::exchange(phase_, Phase::kIdle) == Phase::kBackingOff;
   pause_.reset();
+  loaded_base_.reset();
   if (has_failed && job_.is_increment) follower_.replay.report_failed_update();
   if (has_failed && !job_.is_increment) follower_.installer.report_failed_fetch(job_.log_id);
   const std::lock_guard guard(mutex_);
+  if (!requested_job_) unfinished_epoch_.reset();
   return clock_.get_monotonic_ns() + (requested_job_ ? 0 : kIdleIntervalNs);
 }
 

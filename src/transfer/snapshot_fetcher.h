@@ -3,6 +3,9 @@
 //
 //   idle --> kPausing --> kReceiving --> kAwaitingCut --> kInstalling --> idle
 //   After any error: kBackingOff --> idle
+//
+// If the log is reset during the download of a whole state, that continues, and increments follow it until
+// the cut of one is in the log: kReceiving (--> kAwaitingReset) --> kPausing
 #pragma once
 
 #include "recovery/snapshot_loader.h"
@@ -33,29 +36,49 @@ class SnapshotFetcher final : public Task {
   // For the link task. Increments come from `primary`, until forget_primary().
   void set_primary(NodeIndex primary) { primary_.set(primary); }
   void forget_primary() { set_primary(options_.self); }
-  // For the link task. Fetches the state for the log that was reset to log_id.
-  void request_state(NodeIndex primary, std::uint64_t log_id);
+  // For the link task. Fetches the state for the log that was reset to log_id, at a position in `epoch`.
+  void request_state(NodeIndex primary, Epoch epoch, std::uint64_t log_id);
+  // For the link task. Whether the log was reset during the running fetch of a whole state.
+  [[nodiscard]] bool has_outlasted_log() const { return has_outlasted_log_; }
 
  private:
-  enum class Phase : std::uint8_t { kIdle, kPausing, kReceiving, kAwaitingCut, kInstalling, kBackingOff };
+  static constexpr MonotonicNs kFirstHandoverTimeoutNs = 2 * kSecondNs;
+
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kPausing,
+    kReceiving,
+    kAwaitingReset,
+    kAwaitingCut,
+    kInstalling,
+    kBackingOff
+  };
   struct Job {
     NodeIndex primary = 0;
     std::uint64_t log_id = 0;
     bool is_increment = false;
+    Epoch epoch = 0;
   };
 
   std::optional<Job> take_job(MonotonicNs now_ns);
+  [[nodiscard]] bool is_log_filling() const;
   [[nodiscard]] bool is_increment_due(MonotonicNs now_ns) const;
+  // The log was reset. Returns false until the request for the new one arrives, and then makes that job_.
+  // Throws SnapshotError if the download is of no use to it.
+  bool continue_in_new_log();
+  // Throws SnapshotError if a whole state comes from an earlier primary, and too slowly.
+  void check_deposed_source(MonotonicNs now_ns);
   // Pauses the workers until the job ends. Returns whether they have all left their bursts.
   bool poll_worker_pause();
-  void start_download();
+  void start_download(MonotonicNs now_ns);
   // Returns whether `chunk` is the last one.
   bool store_chunk(Bytes chunk);
   void finish_download();
+  // Returns whether the loaded rows need an increment, and then enters the phase that leads to it.
+  bool request_increment();
   void install_snapshot();
   // Returns the time of the next step.
   MonotonicNs end_job();
-  // Throws SnapshotError if the log of job_ was replaced.
   void write_rows(const std::function<void()>& function);
 
   const config::ReplicationConfig& config_;
@@ -67,16 +90,25 @@ class SnapshotFetcher final : public Task {
   const Options options_;
 
   Relaxed<NodeIndex> primary_;
+  bool has_outlasted_log_ = false;  // Of the link task.
   WatchedMutex mutex_;
   std::optional<Job> requested_job_ GUARDED_BY(mutex_);
+  std::optional<Epoch> unfinished_epoch_ GUARDED_BY(mutex_);  // Of the last request, until its job ends.
 
   Phase phase_ = Phase::kIdle;
   Job job_;
   std::optional<log::WorkerPause> pause_;  // While a job writes rows. The node does not forward then.
   MonotonicNs job_start_ns_ = 0;
+  MonotonicNs download_start_ns_ = 0;
   MonotonicNs download_end_ns_ = 0;
-  MonotonicNs deadline_ns_ = 0;    // Of kAwaitingCut and kBackingOff.
-  MonotonicNs last_fetch_ns_ = 0;  // When the last successful job began.
+  MonotonicNs deadline_ns_ = 0;               // Of kAwaitingCut and kBackingOff.
+  MonotonicNs last_fetch_ns_ = 0;             // When the last successful job began.
+  std::optional<MonotonicNs> last_chunk_ns_;  // Of download_.
+  // How long a download continues after its source was deposed. It doubles whenever that was too short.
+  MonotonicNs handover_timeout_ns_ = kFirstHandoverTimeoutNs;
+  std::optional<MonotonicNs> handover_ns_;
+  std::optional<recovery::SnapshotInfo> loaded_base_;  // What this job has loaded before download_.
+  MonotonicNs base_duration_ns_ = 0;                   // Of the download of loaded_base_.
   std::unique_ptr<SnapshotDownload> download_;
   std::unique_ptr<recovery::SnapshotLoader> loader_;  // Of a whole state.
   recovery::SnapshotInfo info_;                       // Of the downloaded snapshot.

@@ -13,7 +13,8 @@ bool SnapshotInstaller::try_truncate(BatchIndex last_batch) {
   const std::unique_lock lock(state_.get_step_mutex(), std::try_to_lock);
   if (!lock) return false;
   const auto policy = rows_.share_policy();
-  if (last_batch < state_.get_undo_limit() || (policy && last_batch < policy->get_batch())) {
+  if (last_batch < state_.get_undo_limit() ||
+      (policy && last_batch < policy->get_batch() && !rows_.policy_undo.can_undo(*policy, last_batch))) {
     state_.mark_missing();
     return true;
   }

@@ -309,5 +309,28 @@ TEST(OperatorTaskTest, RulesThatAColdTakeoverWouldCompileCountAsReplayLag) {
   EXPECT_FALSE(replica.follower.replay.has_excessive_lag());
 }
 
+TEST(OperatorTaskTest, ALostPolicyBatchIsUndoneWithItsRuleCountersAndCanReturn) {
+  Primary node;
+  node.rows.counters.add(0, 100);
+  const auto result = node.operator_task.change_settings(create_settings_with_rules());
+  node.is_committing = false;
+  while (node.get_settings() == LogNode::get_initial_settings()) {
+    node.commit_log();
+    node.run_steps(1);
+  }
+  ASSERT_EQ(node.rows.counters.load(0).packet_count, 0);
+  LogNode peer;
+  peer.follow_log(node);
+  ASSERT_TRUE(node.writer.stop());
+  node.run_steps(2);
+  ASSERT_TRUE(node.follower.installer.try_truncate(node.log.get_last_batch() - 1));
+  node.step_follower();
+  ASSERT_EQ(node.get_settings(), LogNode::get_initial_settings());
+  EXPECT_EQ(node.rows.counters.load(0).packet_count, 1);
+  node.follow_log(peer);
+  EXPECT_EQ(node.follower.state.get_status(), group::StateStatus::kReady);
+  EXPECT_EQ(node.rows.compute_digest(), peer.rows.compute_digest());
+}
+
 }  // namespace
 }  // namespace ftnat::replica

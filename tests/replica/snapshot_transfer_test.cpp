@@ -46,7 +46,8 @@ class SnapshotTransferTest : public testing::Test {
     replica_.store_batches(history_);
   }
   void request_state() {
-    fetcher_.request_state(0, replica_.follower.installer.try_reset(primary_.log.get_position()).value());
+    fetcher_.request_state(0, primary_.log.get_position().epoch,
+                           replica_.follower.installer.try_reset(primary_.log.get_position()).value());
     run_batch();
   }
 
@@ -289,6 +290,37 @@ TEST_F(SnapshotTransferTest, FetchesAnIncrementAtOnceAfterAReload) {
   for (int count = 0; count < 2; ++count) run_batch();
   check_replica_catches_up();
   EXPECT_FALSE(replica_.follower.replay.has_pending_policy());
+}
+
+TEST_F(SnapshotTransferTest, AFetchThatOutlastsTheLogContinuesWithIncrements) {
+  request_state();
+  std::vector<BatchIndex> expected_bases{0};
+  for (int round = 0; round < 2; ++round) {
+    expected_bases.push_back(primary_.log.get_last_batch());
+    ASSERT_TRUE(runner_.run_until([&] { return std::ssize(base_batches_) > round; }, kTransferMs));
+    for (int count = 0; count < 5; ++count) run_primary_batch();
+    request_state();
+  }
+  check_replica_catches_up();
+  EXPECT_EQ(base_batches_, expected_bases);
+}
+
+TEST_F(SnapshotTransferTest, AFetchThatFillsTheLogEndsWithAnIncrementInANewOne) {
+  request_state();
+  const BatchIndex cut = primary_.log.get_last_batch();
+  ASSERT_TRUE(replica_.log.reserve(replica_.log.get_capacity_bytes()).empty());
+  ASSERT_TRUE(run_until_status(StateStatus::kMissing));
+  fetch_state();
+  EXPECT_EQ(base_batches_, (std::vector<BatchIndex>{0, cut}));
+}
+
+TEST_F(SnapshotTransferTest, AFetchGivesUpOnADeposedSourceThatIsSilent) {
+  request_state();
+  run_into_transfer();
+  network_.is_partitioned = true;
+  fetcher_.set_primary(2);
+  EXPECT_FALSE(run_until_status(StateStatus::kMissing, 490));
+  EXPECT_TRUE(run_until_status(StateStatus::kMissing, 20));
 }
 
 }  // namespace

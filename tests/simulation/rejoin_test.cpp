@@ -29,10 +29,11 @@ TEST_F(RejoinTest, AShortSilenceDoesNotEndAStopsWaitForAFetch) {
   wait_for_protection(world_);
 }
 
-// Node 0 loses a reload, which it cannot undo. The winner's first batch reaches nobody.
+// Node 0 loses two reloads, which it cannot undo. The winner's first batch reaches nobody.
 TEST_F(RejoinTest, AFetchingNodeDoesNotVoteByTheBatchesThatItHasLost) {
   start_group({.log_bytes = 1 << 20});
-  get_process(0).change_settings(create_nat_settings(1), [](const Process::Refusal&) {});
+  for (int count = 0; count < 2; ++count)
+    get_process(0).change_settings(create_nat_settings(1), [](const Process::Refusal&) {});
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
   set_links(1, 2, {.is_stream_stalled = true});
   const auto is_primary = [&](NodeIndex node) { return get_status(node).role == group::Role::kPrimary; };

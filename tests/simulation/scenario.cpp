@@ -32,7 +32,7 @@ WorldSettings draw_settings(Scheduler& scheduler, Schedule schedule) {
     settings.limits = {read_lease_ns, read_lease_ns * 3 / 2};
   }
   if (schedule == Schedule::kSingleFaults) {
-    settings.log_bytes += 1 << 20;  // A real log has many seconds of batches.
+    settings.log_bytes += 512 << 10;  // A real log has many seconds of batches.
     if (settings.is_cold()) settings.stray_percent = settings.election_timeout_ms = 0;
   }
   return settings;

@@ -69,6 +69,12 @@ void PortPool::install_policy(const Policy& policy, const Policy* previous) {
   allocated_block_count_.store(block_count, std::memory_order_relaxed);
 }
 
+void PortPool::remove_added_addresses() {
+  max_removed_end_index_ = std::max(max_removed_end_index_, get_address_count());
+  address_count_.set(policy_->get_address_count());
+  if (get_quarantined_group_count() != 0) quarantined_group_count_.set(get_block_count() * groups_per_block_);
+}
+
 void PortPool::vacate_generation(const Policy& policy) {
   const RecoveryQuarantine& recovery = policy.get_recovery();
   if (!recovery.reuses_generation || policy_ == nullptr) return;
@@ -113,6 +119,7 @@ void PortPool::prefault_addresses(std::size_t begin, std::size_t end, bool has_q
 }
 
 void PortPool::clear() {
+  address_count_.set(std::max(get_address_count(), std::exchange(max_removed_end_index_, 0)));
   addresses.clear(get_address_count());
   blocks.clear(get_block_count());
   quarantined_ports.clear(get_quarantined_group_count());

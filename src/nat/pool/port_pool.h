@@ -43,6 +43,8 @@ class PortPool {
 
   // Adopts the addresses and static mappings of `policy` in place of those of `previous`, which may be null.
   void install_policy(const Policy& policy, const Policy* previous);
+  // After the undo of a policy and of its rows: forgets the addresses that the restored policy lacks.
+  void remove_added_addresses();
   // Precedes install_policy() for a policy batch, with no writer running. If that starts a recovery
   // quarantine in a generation that blocks still have, it gives them another, so that every block is stale.
   void vacate_generation(const Policy& policy);
@@ -171,6 +173,7 @@ class PortPool {
   std::uint32_t count_step_;  // A power of two, and 1 or under 1% of blocks_per_address_.
   Relaxed<std::uint32_t> address_count_;
   Relaxed<std::uint32_t> quarantined_group_count_;
+  std::uint32_t max_removed_end_index_ = 0;  // clear() covers the addresses before it too.
   const Policy* policy_ = nullptr;
   LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;
   LargeArray<BlockBits> block_bits_;

@@ -13,9 +13,16 @@ bool is_cut_before(BatchIndex cut, BatchIndex batch) { return cut - 1 < batch - 
 }  // namespace
 
 void CounterTable::reset_rule_counters() {
+  cleared_rule_counters_.clear();
   for (std::uint32_t rule = 0; rule < kMaxFirewallRuleCount; ++rule) {
-    if (load(rule).packet_count != 0) restore(rule, {});
+    if (load(rule).packet_count == 0) continue;
+    cleared_rule_counters_.emplace_back(rule, load(rule));
+    restore(rule, {});
   }
+}
+
+void CounterTable::undo_rule_reset() {
+  for (const auto& [rule, row] : cleared_rule_counters_) restore(rule, row);
 }
 
 void CounterTable::request_copy(std::size_t capture_index, BatchIndex cut) {

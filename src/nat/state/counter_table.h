@@ -35,6 +35,8 @@ class CounterTable {
     slots_[index].byte_count.set(row.byte_count);
   }
   void reset_rule_counters();
+  // Restores the rule counters that the last reset_rule_counters() cleared.
+  void undo_rule_reset();
 
   // Nothing after `cut` has been added yet. A cut of 0 cancels the request.
   void request_copy(std::size_t capture_index, BatchIndex cut);
@@ -67,6 +69,7 @@ class CounterTable {
 
   LargeArray<Slot> slots_;
   std::array<Copy, kGroupSize> copies_;
+  std::vector<std::pair<std::uint32_t, CounterRow>> cleared_rule_counters_;
 };
 
 }  // namespace ftnat::nat

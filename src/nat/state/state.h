@@ -6,6 +6,7 @@
 
 #include "base/thread_pool.h"
 #include "log/worker_gate.h"
+#include "nat/policy/policy_undo.h"
 #include "nat/policy/rule_compiler.h"
 #include "nat/pool/port_pool.h"
 #include "nat/pool/port_reservations.h"
@@ -114,6 +115,7 @@ class NatState {
   MappingTable mappings;
   SlotAllocator slots;
   ExpirySchedule expiries;  // By connection slot.
+  PolicyUndo policy_undo;
   RuleStage rule_stage;
   RuleCompiler rule_compiler;
 

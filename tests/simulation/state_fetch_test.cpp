@@ -1,0 +1,71 @@
+// Elections neither cause a fetch nor restart one.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+class StateFetchTest : public MemberTest {
+ protected:
+  // Node 2 restarts, and its fetch stalls after the first chunk.
+  void start_slow_fetch(MonotonicNs stall_ns) {
+    restart_node(2);
+    const auto has_first_chunk = [&, loaded = get_policy(2)] {
+      return get_policy(2) && get_policy(2) != loaded;
+    };
+    ASSERT_TRUE(world_.run_until(has_first_chunk, kSecondNs, kMicrosecondNs));
+    get_process(2).stall_tasks("fetch", stall_ns);
+    ASSERT_EQ(get_status(2).role, group::Role::kJoining);
+  }
+  std::shared_ptr<const nat::Policy> get_policy(NodeIndex node) {
+    return get_process(node).get_components().state.share_policy();
+  }
+};
+
+TEST_F(StateFetchTest, ItContinuesThroughSwitchovers) {
+  start_group({.log_bytes = 1 << 20});
+  start_slow_fetch(kSecondNs);
+  const auto fetch_counts = world_.fetch_counts;
+  for (const NodeIndex target : {1, 0, 1}) {
+    ASSERT_EQ(get_process(1 - target).request_switchover(target), std::nullopt);
+    run_rounds(4);
+  }
+  wait_for_protection(world_);
+  EXPECT_EQ(world_.fetch_counts, fetch_counts);
+  check_traffic_counts(world_);
+}
+
+TEST_F(StateFetchTest, OneThatOutlastsTheLogSaysSoAndEnds) {
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 32 << 10});
+  start_slow_fetch(1800 * kMillisecondNs);
+  world_.scheduler.run_for(1800 * kMillisecondNs);
+  EXPECT_THAT(get_status(2).reason, testing::HasSubstr("log_buffer_mb"));
+  wait_for_protection(world_);
+  check_traffic_counts(world_);
+}
+
+TEST_F(StateFetchTest, AStoppingPrimaryWaitsForIt) {
+  start_group({.log_bytes = 1 << 20});
+  start_slow_fetch(1500 * kMillisecondNs);
+  get_process(0).stop_cleanly();
+  EXPECT_LT(measure_commit_delay(world_, 2 * kSecondNs), 4 * kRoundNs);
+  wait_for_exit(world_, 0);
+}
+
+TEST_F(StateFetchTest, ADeposedPrimaryUndoesItsReloadInstead) {
+  start_group({.log_bytes = 1 << 20});
+  const auto fetch_counts = world_.fetch_counts;
+  nat::NatSettings settings = create_nat_settings(1);
+  settings.external_prefixes.push_back({{0xC6120A00}, 31});
+  get_process(0).change_settings(settings, [](const Process::Refusal& refusal) { EXPECT_TRUE(refusal); });
+  world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+  run_rounds(4);
+  ASSERT_EQ(get_policy(0)->get_settings(), settings);
+  world_.links = {};
+  wait_for_protection(world_);
+  EXPECT_EQ(world_.fetch_counts, fetch_counts);
+  EXPECT_EQ(get_policy(0)->get_settings(), create_nat_settings(0));
+  check_traffic_counts(world_);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
