@@ -6,6 +6,7 @@
 #include "admin/admin_server.h"
 #include "base/logging.h"
 #include "base/logging/service_logger.h"
+#include "base/program_pages.h"
 #include "base/stop_signal.h"
 #include "config/host_check.h"
 #include "metrics/metrics.h"
@@ -80,6 +81,7 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   block_stop_signals();
   block_hangup_signal();
   install_service_logger(config.nodes[self].name);
+  lock_program_pages();
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
   Node node(config, self, options);

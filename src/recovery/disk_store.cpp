@@ -70,10 +70,11 @@ std::uint64_t DiskStore::choose_log_id(const RandomSource& random) const {
   return chain_log_id_ != 0 ? chain_log_id_.load() : random();
 }
 
+DiskStore::StoredFile& DiskStore::get_last_log() {
+  return *std::find_if(stored_files_.rbegin(), stored_files_.rend(), std::mem_fn(&StoredFile::is_log));
+}
+
 void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_batch) {
-  const auto find_last_log = [this] {
-    return std::find_if(stored_files_.rbegin(), stored_files_.rend(), std::mem_fn(&StoredFile::is_log));
-  };
   const auto lock = acquire_lock();
   // Owned here until the write has succeeded, so that nothing is appended behind a torn batch.
   std::unique_ptr<OutputFile> file = std::move(log_file_);
@@ -81,14 +82,14 @@ void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_
   const BatchIndex base_batch = log::BatchView(batches.data()).get_header().position.batch - 1;
   FTNAT_ASSERT(base_batch < last_batch);
   if (range.log_id != log_id || range.last_batch != base_batch) range = {log_id, base_batch};
-  if (!file || log_bytes_ >= kMaxLogFileBytes || find_last_log()->log_id != log_id) {
+  if (!file || log_bytes_ >= kMaxLogFileBytes || get_last_log().log_id != log_id) {
     if (file) file->sync();
     const StoredFile stored = create_name(log_id, true);
     file = files_.create_file(stored.name);
     stored_files_.push_back(stored);
     log_bytes_ = 0;
   }
-  find_last_log()->last_batch = last_batch;
+  get_last_log().last_batch = last_batch;
   file->append(batches);
   log_bytes_ += batches.size();
   log_file_ = std::move(file);
@@ -112,6 +113,8 @@ void DiskStore::sync_log_file() {
     log_range_ = {};
     throw;
   }
+  // At once, since packets may wait for this sync. forget_missing_files() does the rest.
+  if (files_.is_file_replaced(get_last_log().name)) chain_log_id_ = 0;
   log_range_.synced_batch = log_range_.last_batch;
   update_synced_batch();
 }
@@ -145,17 +148,26 @@ BatchIndex DiskStore::get_snapshot_base(std::uint64_t log_id, std::uint64_t slot
   return extends_chain ? chain_end_.position.batch : 0;
 }
 
-// A disk that was replaced comes back empty.
+// A disk that was replaced comes back empty, or with a copy of any age.
 void DiskStore::forget_missing_files() {
   auto lock = acquire_lock();
-  const std::uint64_t end_sequence = next_sequence_;
+  const std::vector<StoredFile> expected_files = stored_files_;
   lock.unlock();
   const std::vector<std::string> names = files_.list_files();
-  lock = acquire_lock();
-  const auto is_missing = [&](const StoredFile& file) {
-    return file.sequence < end_sequence && std::ranges::count(names, file.name) == 0;
+  const auto is_lost = [&](const StoredFile& file) {
+    return !file.is_abandoned &&
+           (std::ranges::count(names, file.name) == 0 || files_.is_file_replaced(file.name));
   };
-  if (std::erase_if(stored_files_, is_missing) == 0) return;
+  if (std::ranges::none_of(expected_files, is_lost)) return;
+  lock = acquire_lock();
+  std::vector<StateFile> present_files = list_state_files(files_);
+  const std::vector<StoredFile> known_files = std::exchange(stored_files_, {});
+  for (StateFile& file : present_files) {
+    next_sequence_ = std::max(next_sequence_, file.sequence + 1);
+    const auto known = std::ranges::find(known_files, file.name, &StoredFile::name);
+    const BatchIndex last_batch = known == known_files.end() ? 0 : known->last_batch;
+    stored_files_.push_back({std::move(file), last_batch, /*is_abandoned=*/true});
+  }
   chain_log_id_ = 0;
   log_file_.reset();
   log_range_ = {};

@@ -34,8 +34,8 @@ class DiskStore {
   void sync_log();
 
   // These queries take no lock, so they do not wait for the disk.
-  // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only with
-  // forget_missing_files().
+  // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only when a
+  // file is lost: see forget_missing_files().
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const;
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
   [[nodiscard]] bool has_log_gap() const { return get_gap_end_batch() != 0; }
@@ -44,7 +44,8 @@ class DiskStore {
 
   // See FileSystem::reserve_space.
   ReserveStatus reserve_space(std::uint64_t size_bytes) { return files_.reserve_space(size_bytes); }
-  // If a snapshot or a log has disappeared, nothing counts as synced until the next full snapshot.
+  // If a snapshot or a log has disappeared or was replaced, nothing counts as synced until the next full
+  // snapshot.
   void forget_missing_files();
   // Throws unless a file can be written and synced. Abandons any unfinished snapshot.
   void probe_disk();
@@ -79,6 +80,7 @@ class DiskStore {
  private:
   struct StoredFile : StateFile {
     BatchIndex last_batch = 0;  // Of a log that this process wrote.
+    bool is_abandoned = false;  // It only waits for its removal.
   };
 
   // The last batches that were written without a gap or an error. Empty if last_batch is 0.
@@ -94,6 +96,8 @@ class DiskStore {
   [[nodiscard]] std::vector<std::string> list_retention_markers() const;
   void update_synced_batch();
   void sync_log_file();
+  // That of log_file_.
+  StoredFile& get_last_log();
   StoredFile create_name(std::uint64_t log_id, bool is_log);
   // Releases `lock` during the I/O.
   void remove_files_if(std::unique_lock<std::mutex>& lock,

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "recovery/file_identity.h"
 #include "recovery/space_reserve.h"
 
 namespace ftnat::recovery {
@@ -50,15 +51,27 @@ FileDescriptor open_for_removal(const std::filesystem::path& path) {
   return FileDescriptor(open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
+struct stat read_file_status(const FileDescriptor& file) {
+  struct stat status {};
+  check_system_call(fstat(file.get(), &status), "fstat of a state file");
+  return status;
+}
+
 // Writes back as it goes, with at most two ranges in flight, since a sync of the log queues behind whatever a
 // snapshot has submitted (journal/disk-writers.md). Written pages are dropped from the page cache.
 class PosixFile : public OutputFile {
  public:
-  PosixFile(std::filesystem::path path, SpaceReserve& reserve) : path_(std::move(path)), reserve_(reserve) {
+  PosixFile(std::filesystem::path path, SpaceReserve& reserve, FileIdentities& identities)
+      : path_(std::move(path)), reserve_(reserve), identities_(identities) {
     reserve_.run_allocation(0, [this] { file_ = open_file(path_, O_WRONLY | O_CREAT | O_TRUNC, 0600); });
+    identities_.record_file(path_, read_file_status(file_));
   }
 
   void append(Bytes bytes) override {
+    struct stat status = read_file_status(file_);
+    // After a truncation, this write would restore the size, with a hole.
+    is_damaged_ = is_damaged_ || status.st_size != size_bytes_;
+    if (is_damaged_) identities_.invalidate_file(path_);
     bool is_retry = false;
     reserve_.run_allocation(bytes.size(), [&] {
       // The attempt that failed may have written a part.
@@ -67,6 +80,8 @@ class PosixFile : public OutputFile {
       write_all(file_, bytes, path_);
     });
     size_bytes_ += static_cast<off_t>(bytes.size());
+    status.st_size = size_bytes_;
+    if (!is_damaged_) identities_.record_file(path_, status);
     if (size_bytes_ - submitted_bytes_ < kWritebackBytes) return;
     const off_t earlier_bytes = std::exchange(submitted_bytes_, size_bytes_);
     write_back(earlier_bytes, size_bytes_ - earlier_bytes, SYNC_FILE_RANGE_WRITE);
@@ -86,7 +101,9 @@ class PosixFile : public OutputFile {
 
   std::filesystem::path path_;
   SpaceReserve& reserve_;
+  FileIdentities& identities_;
   FileDescriptor file_;
+  bool is_damaged_ = false;
   off_t size_bytes_ = 0;
   off_t submitted_bytes_ = 0;
 };
@@ -106,6 +123,7 @@ class PosixFileSystem : public FileSystem {
     const std::size_t size_bytes = std::filesystem::file_size(directory_ / name);
     if (size_bytes == 0) return consume({});
     const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
+    identities_.record_file(directory_ / name, read_file_status(file));
     check_system_call(fdatasync(file.get()), "fdatasync of " + name);
     sync_directory(directory_);
     // Populated, so that a read error is reported here and not by SIGBUS.
@@ -117,29 +135,35 @@ class PosixFileSystem : public FileSystem {
   }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
     create_private_directory(directory_);  // The disk may have been replaced.
-    auto file = std::make_unique<PosixFile>(directory_ / name, reserve_);
+    auto file = std::make_unique<PosixFile>(directory_ / name, reserve_, identities_);
     sync_directory(directory_);
     return file;
   }
   void rename_file(const std::string& name, const std::string& new_name) override {
     FileDescriptor replaced_file = open_for_removal(directory_ / new_name);
     reserve_.run_allocation(0, [&] { std::filesystem::rename(directory_ / name, directory_ / new_name); });
+    identities_.rename_file(directory_ / name, directory_ / new_name);
     free_unlinked_file(std::move(replaced_file), directory_, reserve_);
     sync_directory(directory_);
   }
   void remove_files(std::span<const std::string> names) override {
     for (const std::string& name : names) {
+      identities_.forget_file(directory_ / name);
       FileDescriptor file = open_for_removal(directory_ / name);
       std::filesystem::remove(directory_ / name);
       free_unlinked_file(std::move(file), directory_, reserve_);
     }
     sync_directory(directory_);
   }
+  bool is_file_replaced(const std::string& name) override {
+    return identities_.is_replaced(directory_ / name);
+  }
   ReserveStatus reserve_space(std::uint64_t size_bytes) override { return reserve_.update_size(size_bytes); }
 
  private:
   std::filesystem::path directory_;
   SpaceReserve reserve_{directory_};
+  FileIdentities identities_;
 };
 
 }  // namespace

@@ -33,6 +33,8 @@ class FileSystem {
   virtual std::unique_ptr<OutputFile> create_file(const std::string& name) = 0;
   virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
   virtual void remove_files(std::span<const std::string> names) = 0;
+  // Whether another program has removed, replaced or truncated the file since this object wrote or read it.
+  virtual bool is_file_replaced(const std::string& /*name*/) { return false; }
   // Keeps up to size_bytes of the disk allocated, less if it is nearly full. On a full disk, writes take
   // their space from this reserve, and removed files return theirs. A disk that cannot fill up needs none. It
   // reports no error.

@@ -153,5 +153,31 @@ TEST_F(DiskStoreTest, ReturnsTheCleanStopOnlyOnce) {
   EXPECT_TRUE(DiskStore(*files_).take_clean_stop().empty());
 }
 
+TEST_F(DiskStoreTest, NothingIsSyncedOnceACopyHasReplacedItsFiles) {
+  namespace fs = std::filesystem;
+  for (const bool is_in_place : {false, true}) {
+    write_batches(2);
+    write_snapshot();
+    write_batches(2);
+    const std::uint64_t log_id = store_.choose_log_id();
+    const TemporaryDirectory copy;
+    fs::copy(directory_.get_path(), copy.get_path());
+    write_batches(2);
+    store_.forget_missing_files();
+    ASSERT_EQ(store_.get_synced_batch(log_id), get_last_batch());
+    if (!is_in_place) fs::remove_all(directory_.get_path());
+    fs::copy(copy.get_path(), directory_.get_path(),
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+    write_batches(2);
+    EXPECT_EQ(store_.get_synced_batch(log_id), 0) << is_in_place;
+    write_snapshot();
+    write_batches(2);
+    store_.forget_missing_files();
+    EXPECT_EQ(store_.get_synced_batch(log_id), get_last_batch());
+    EXPECT_EQ(load_and_check(), get_last_batch());
+    EXPECT_EQ(files_->list_files().size(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace ftnat::recovery
