@@ -30,5 +30,4 @@ process after 200 ms.
 
 The last two were not in the report. Each peer now has a resolver thread, and the others use its last result.
 
-Not removed: a page fault on the program's own code reads the disk if the kernel has evicted that page, and a ring file
-that is not on a tmpfs is subject to writeback.
+Not removed: a ring file that is not on a tmpfs is subject to writeback.

@@ -22,7 +22,8 @@ void lock_program_pages() {
     return 0;
   };
   if (dl_iterate_phdr(lock_object, nullptr) == 0) return;
-  log_info("part of the program is not locked in memory, which needs CAP_IPC_LOCK: {}", std::generic_category().message(errno));
+  log_info("part of the program is not locked in memory, which needs CAP_IPC_LOCK: {}",
+           std::generic_category().message(errno));
 }
 
 }  // namespace ftnat

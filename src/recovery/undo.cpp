@@ -1,5 +1,6 @@
 #include "recovery/undo.h"
 
+#include "base/errors.h"
 #include "nat/state/row_links.h"
 
 namespace ftnat::recovery {

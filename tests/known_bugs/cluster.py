@@ -413,10 +413,6 @@ class Cluster:
         self.set_load(10**7, 0, 0)
         time.sleep(0.1)
 
-    def write_deny_rule(self, address):
-        self.extra_config = f'[[firewall.rule]]\naction = "deny"\ndestinations = "{address}"\n'
-        self.write_config()
-
     def copy_state(self, name, label="backup"):
         shutil.copytree(self.get_disk(name) / "state", self.directory / f"{name}.{label}")
 

@@ -10,7 +10,8 @@ using OperationsProgramPages = RunningGroup;
 TEST_F(OperationsProgramPages, TheKernelCannotEvictANodesCode) {
   if (geteuid() != 0) GTEST_SKIP() << "needs CAP_IPC_LOCK";
   start_group();
-  std::ifstream mappings(fmt::format("/proc/{}/smaps", admin::get_node_status(config_.nodes[0].admin_socket).pid));
+  std::ifstream mappings(
+      fmt::format("/proc/{}/smaps", admin::get_node_status(config_.nodes[0].admin_socket).pid));
   std::string mapping;
   int mapping_count = 0;
   for (std::string line; std::getline(mappings, line);) {
