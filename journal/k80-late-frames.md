@@ -31,4 +31,4 @@ The port's own check would hide a missing fence from `pausing_node` and `FilterD
 ## Cost and limits
 
 Three to four clock reads for each burst, and one store for each frame, on Linux interfaces. Without a filter, a pause between the last check and its system call can still release 32 frames.
-A suspension goes unnoticed if the gateway restarts during it, or on a segment if it is shorter than about 40 ms.
+A suspension goes unnoticed on a segment if it is shorter than about 40 ms.

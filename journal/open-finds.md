@@ -5,11 +5,6 @@ The scripts are in `tests/known_bugs`. The README lists all known issues.
 
 ## Area: connectors
 
-### Rank 3. Two groups on different segments of one switch depose each other's primaries
-- Promise: docs/deployment.md says that `group_id` must be "unique among the groups on a segment", and to name every port in one `attach`. Script: `switch_filter_couples_groups`.
-- Observed: with the default `group_id`, each switchover of one group causes up to 37 epochs of elections in the other, until both happen to have the same epoch. No packet was lost. Control (`group_id = 2`): none.
-- Cause: the filter has one `EpochRecord`, and `Primary::has_newer_epoch` steps down for it. Fix: document "on a switch".
-
 ### Rank 3. `fleet drain` with `steering = "spread"` loses first packets
 - Promises: G15, F3 (a planned move). Script: `fleet_drain_loses_packets` (a race).
 - Observed on a segment: 4 of 19 drains lost 6-9 first packets, which is that member's share for 20 ms. Control (the agent is stopped and started): 0 in 12. `steering = "primary"`, hot and cold: 0 in 8.

@@ -124,6 +124,8 @@ metrics::NodeStatus AdminCommands::get_status() {
   const NodeStatistics statistics = node_.get_statistics();
   metrics::NodeStatus status{describe_node(node_, member, statistics), statistics.snapshot_age_s};
   static_cast<group::RoleStatus&>(status) = describe_role(member);
+  if (node_.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
+    status.reason = metrics::kMissingGatewayReason;
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
   if (member.has_primary() && !is_isolated) {

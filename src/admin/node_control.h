@@ -6,6 +6,7 @@
 #include "config/config.h"
 #include "datapath/worker_pool.h"
 #include "group/member.h"
+#include "port/traffic_port.h"
 #include "primary/operator_task.h"
 #include "transfer/bulk_server.h"
 
@@ -36,6 +37,7 @@ class NodeControl {
 
   [[nodiscard]] virtual const config::Config& get_config() const = 0;
   [[nodiscard]] virtual NodeIndex get_index() const = 0;
+  [[nodiscard]] virtual const port::TrafficPort& get_port() const = 0;
   [[nodiscard]] virtual group::MemberStatus get_member_status() = 0;
   [[nodiscard]] virtual NodeStatistics get_statistics() const = 0;
   // The group clock. Meaningful on the primary, and on a node with a read lease.

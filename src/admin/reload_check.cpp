@@ -101,8 +101,14 @@ void ReloadCheck::check_requirements(const nlohmann::json& request) const {
   const nat::NatSettings& current = policy ? policy->get_settings() : running.nat;
   for (const auto& [side, current_mtu] :
        {std::pair(Side::kInside, current.inside_mtu), std::pair(Side::kOutside, current.outside_mtu)}) {
-    if (const std::uint32_t mtu = request.at("mtus").at(to_index(side)); mtu > current_mtu)
-      config::check_interface_mtu(running, node_.get_index(), side, mtu);
+    const std::uint32_t mtu = request.at("mtus").at(to_index(side));
+    if (mtu <= current_mtu) continue;
+    config::check_interface_mtu(running, node_.get_index(), side, mtu);
+    if (const std::uint16_t max_mtu = node_.get_port().get_max_mtus()[to_index(side)];
+        running.datapath.port == config::PortKind::kTunnel && max_mtu < mtu) {
+      throw InputError(fmt::format("a gateway's {0} interface has MTU {1}, and nat.{0}_mtu needs {2} or more",
+                                   side == Side::kInside ? "inside" : "outside", max_mtu, mtu));
+    }
   }
 }
 

@@ -273,7 +273,8 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   report_.role = reply ? group::get_role_name(status.role) : process_ ? "unresponsive" : "stopped";
   report_.epoch = status.epoch;
   report_.is_serving = status.is_serving;
-  report_.is_protected = status.is_protected || status.can_take_over;
+  report_.is_protected =
+      status.is_protected || status.can_take_over || status.reason == metrics::kMissingGatewayReason;
   report_.is_disk_failing = status.is_disk_failing();
   report_.is_withdrawn = reply && !status.is_forwarding();
   report_.is_peer_caught_up = {};

@@ -11,6 +11,10 @@
 
 namespace ftnat::metrics {
 
+// The only reason for a lack of protection that leaves every node replaceable.
+constexpr std::string_view kMissingGatewayReason =
+    "a gateway does not answer, or its interface is faulty; the logs name it";
+
 using NamedCounts = std::map<std::string, std::uint64_t>;
 
 struct PeerStatus {

@@ -9,13 +9,13 @@ namespace ftnat::node {
 //
 // The nodes apply a policy at different times, and a longer prefix outranks any MED, so the configured
 // prefixes are not merged. Packets for an exempt destination keep their source, which needs a return route
-// and must pass the fence.
+// and must pass the fence. Their connections outlive the exemption.
 inline std::vector<Ipv4Prefix> list_announced_prefixes(const nat::NatLayout& layout,
                                                        const nat::NatSettings& settings,
-                                                       const AddressSet& pool) {
+                                                       const AddressSet& pool, bool has_exemptions) {
   std::vector<Ipv4Prefix> prefixes = (pool - AddressSet(settings.external_prefixes)).get_prefixes();
   prefixes.insert(prefixes.end(), settings.external_prefixes.begin(), settings.external_prefixes.end());
-  if (!settings.exempt_destinations.empty())
+  if (has_exemptions)
     prefixes.insert(prefixes.end(), layout.inside_prefixes.begin(), layout.inside_prefixes.end());
   return prefixes;
 }

@@ -24,7 +24,7 @@ class Node final : public admin::NodeControl {
 
   // Only for what any thread may call. read_state() gives the rows.
   [[nodiscard]] const nat::NatState& get_state() const { return components_.state; }
-  [[nodiscard]] const port::TrafficPort& get_port() const { return port_; }
+  [[nodiscard]] const port::TrafficPort& get_port() const override { return port_; }
   MonotonicNs take_longest_link_iteration_ns() { return components_.link_task->take_longest_iteration_ns(); }
 
   [[nodiscard]] const config::Config& get_config() const override { return components_.config; }

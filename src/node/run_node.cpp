@@ -41,15 +41,25 @@ AddressSet collect_pool_addresses(const nat::Policy& policy) {
   return pool;
 }
 
-// last_policy is the one that the port already has.
-void refresh_traffic_port(Node& node, std::weak_ptr<const nat::Policy>& last_policy) {
+// What the traffic port already has.
+struct PortPolicy {
+  std::weak_ptr<const nat::Policy> policy;
+  bool has_exemptions = false;
+};
+
+void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
   const port::TrafficPort& port = node.get_port();
   const std::shared_ptr<const nat::Policy> policy = node.get_state().share_policy();
-  if (!policy || std::exchange(last_policy, policy).lock() == policy) return;
-  const AddressSet pool = collect_pool_addresses(*policy);
+  if (!policy) return;
   const nat::NatSettings& settings = policy->get_data().settings;
+  const bool has_exemptions =
+      !settings.exempt_destinations.empty() || node.get_state().has_exempt_connections();
+  if (last_policy.policy.lock() == policy && last_policy.has_exemptions == has_exemptions) return;
+  last_policy = {policy, has_exemptions};
+  const AddressSet pool = collect_pool_addresses(*policy);
   port.set_mtus({settings.inside_mtu, settings.outside_mtu});
-  port.set_announced_prefixes(list_announced_prefixes(node.get_state().layout, settings, pool));
+  port.set_announced_prefixes(
+      list_announced_prefixes(node.get_state().layout, settings, pool, has_exemptions));
   if (!pool.is_empty()) port.set_pool(pool);
 }
 
@@ -85,7 +95,7 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
   Node node(config, self, options);
-  std::weak_ptr<const nat::Policy> last_policy;
+  PortPolicy last_policy;
   std::jthread pool_thread;  // Runs during the stop too.
   // It outlives the handover, which must not wait for the disk of its socket file.
   std::optional<admin::AdminServer> admin;

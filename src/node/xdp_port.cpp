@@ -124,6 +124,11 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
       {.queues = xdp_port,
        .steering = {xdp_port, &xdp_port->get_steering()},
        .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port),
+       .get_max_mtus =
+           [interfaces] {
+             return port::SideMtus{static_cast<std::uint16_t>(interfaces[0].mtu),
+                                   static_cast<std::uint16_t>(interfaces[1].mtu)};
+           },
        .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
        .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
        .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)});

@@ -199,7 +199,8 @@ void PathMonitor::set_impairment(Impairment impairment) {
 }
 
 void HoldDownTimer::update_impairment(std::string_view measured_impairment, MonotonicNs now_ns) {
-  if (measured_impairment.empty()) {
+  is_measured_ = !measured_impairment.empty();
+  if (!is_measured_) {
     if (now_ns >= end_ns_) impairment_ = {};
     return;
   }

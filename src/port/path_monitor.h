@@ -174,9 +174,12 @@ class HoldDownTimer {
   void update_impairment(std::string_view measured_impairment, MonotonicNs now_ns);
   [[nodiscard]] std::string_view get_impairment() const { return impairment_; }
   // Congestion looks like any impairment, and fewer than two other nodes could not carry the load either.
-  [[nodiscard]] PathQuality create_quality(const SteeringHeartbeat& heartbeat) const {
-    return {.impairment = impairment_,
-            .should_keep_traffic = heartbeat.unimpaired_peer_count < kGroupSize - 1};
+  // A node that has kept its traffic gives it up only on current evidence. Otherwise the last one whose
+  // hold-down runs would congest the others again.
+  [[nodiscard]] PathQuality create_quality(const SteeringHeartbeat& heartbeat) {
+    should_keep_traffic_ =
+        heartbeat.unimpaired_peer_count < kGroupSize - 1 || (should_keep_traffic_ && !is_measured_);
+    return {.impairment = impairment_, .should_keep_traffic = should_keep_traffic_};
   }
 
  private:
@@ -184,6 +187,8 @@ class HoldDownTimer {
   MonotonicNs next_text_change_ns_ = 0;
   MonotonicNs duration_ns_ = 0;
   MonotonicNs end_ns_ = 0;
+  bool is_measured_ = false;
+  bool should_keep_traffic_ = false;
 };
 
 }  // namespace ftnat::port

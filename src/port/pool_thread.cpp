@@ -38,20 +38,23 @@ class PoolWatchingSteering final : public Steering {
 TrafficPort watch_pool_thread(TrafficPort port) {
   const auto steering = std::make_shared<PoolWatchingSteering>(std::move(port.steering));
   port.steering = steering;
-  port.record_pool_progress = std::bind_front(&PoolWatchingSteering::record_progress, steering);
+  port.poll_pool = [steering, poll_pool = std::move(port.poll_pool)] {
+    steering->record_progress();
+    if (poll_pool) poll_pool();
+  };
   return port;
 }
 
 std::jthread start_pool_thread(const TrafficPort& port, std::function<void()> update_port) {
-  if (!port.record_pool_progress) return {};
-  return std::jthread([record_progress = port.record_pool_progress,
-                       update_port = std::move(update_port)](const std::stop_token& stop) {
-    configure_thread("pool", {});
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
-      record_progress();
-      update_port();
-    }
-  });
+  if (!port.poll_pool) return {};
+  return std::jthread(
+      [poll_pool = port.poll_pool, update_port = std::move(update_port)](const std::stop_token& stop) {
+        configure_thread("pool", {});
+        for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+          update_port();
+          poll_pool();
+        }
+      });
 }
 
 }  // namespace ftnat::port

@@ -8,7 +8,7 @@
 
 namespace ftnat::port {
 
-// Sets record_pool_progress, from whose first call on the port's steering reports that stall.
+// Extends poll_pool, from whose first call on the port's steering reports that stall.
 TrafficPort watch_pool_thread(TrafficPort port);
 // Calls update_port every 10 ms, if the port is watched.
 [[nodiscard]] std::jthread start_pool_thread(const TrafficPort& port, std::function<void()> update_port);

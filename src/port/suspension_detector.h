@@ -16,14 +16,19 @@ constexpr std::string_view kSuspensionFault = "its machine was suspended with it
 
 class SuspensionDetector {
  public:
+  static constexpr MonotonicNs kDistrustNs =
+      std::max(ForwardingLimits().read_lease_ns, ForwardingLimits().hold_limit_ns);
+
   // The fence's clock had reached fence_ns by local_ns. Call it before add_upper_bound() for the same
   // message.
   void check_lower_bound(MonotonicNs fence_ns, MonotonicNs local_ns) {
-    if (!upper_bound_) return;
+    if (is_fence_ahead(fence_ns, local_ns)) distrust_end_ns_ = local_ns + kDistrustNs;
+  }
+  [[nodiscard]] bool is_fence_ahead(MonotonicNs fence_ns, MonotonicNs local_ns) const {
+    if (!upper_bound_) return false;
     const MonotonicNs max_elapsed_ns =
         (local_ns - upper_bound_->local_ns) / ForwardingLimits::kUsablePercent * 100;
-    if (fence_ns > upper_bound_->fence_ns + max_elapsed_ns + kToleranceNs)
-      distrust_end_ns_ = local_ns + kDistrustNs;
+    return fence_ns > upper_bound_->fence_ns + max_elapsed_ns + kToleranceNs;
   }
   // The fence's clock was at most fence_ns at local_ns, as an answer shows for the time at which its request
   // was sent.
@@ -36,8 +41,6 @@ class SuspensionDetector {
  private:
   // The part of the lease's margin that drift does not need.
   static constexpr MonotonicNs kToleranceNs = ForwardingLimits().read_lease_ns / 100;
-  static constexpr MonotonicNs kDistrustNs =
-      std::max(ForwardingLimits().read_lease_ns, ForwardingLimits().hold_limit_ns);
 
   struct Bound {
     MonotonicNs fence_ns;

@@ -31,6 +31,7 @@ class Steering {
 
 // nat.inside_mtu and nat.outside_mtu, indexed by Side.
 using SideMtus = std::array<std::uint16_t, 2>;
+constexpr SideMtus kUnlimitedMtus = {UINT16_MAX, UINT16_MAX};
 
 // The pointers are shared because one object may implement both parts. A decorator replaces one part.
 struct TrafficPort {
@@ -39,8 +40,12 @@ struct TrafficPort {
   // The owner calls it about every 100 ms, on one thread that may block. Throws std::runtime_error if the
   // process must restart, because an interface has changed.
   std::function<void()> refresh_port = [] {};
+  // Any thread calls these two. The MTUs of the port's interfaces, or the least of its gateways'.
+  std::function<SideMtus()> get_max_mtus = [] { return kUnlimitedMtus; };
+  // Whether fewer than two gateways could forward although there are several, or the only one cannot.
+  std::function<bool()> lacks_gateway = [] { return false; };
   // The pool thread (pool_thread.h) calls it in each iteration. Empty if the port needs no such thread.
-  std::function<void()> record_pool_progress;
+  std::function<void()> poll_pool;
   // That thread calls it with the external addresses that are in use.
   std::function<void(const AddressSet& pool)> set_pool = [](const AddressSet&) {};
   // The same thread calls it with the policy's MTUs, which are the size of the port's largest probes.

@@ -589,6 +589,15 @@ TEST_F(XdpPortTest, NewPortLearnsTheHighestEpochFromTheFilter) {
   EXPECT_EQ(open_port("a")->get_fence_epoch(), 9);
 }
 
+TEST_F(XdpPortTest, AGroupWithOtherAddressesHasItsOwnEpochInTheFilter) {
+  open_primary("a", 9);
+  ASSERT_EQ(open_primary("b", 9)->get_fence_epoch(), 9);
+  ++settings.segments[0].addresses[0].value;
+  const auto port = open_port("c");
+  ASSERT_TRUE(port->wait_for_working_path());
+  EXPECT_EQ(port->get_fence_epoch(), 0);
+}
+
 TEST_F(XdpPortTest, AMissingFilterIsAPathFaultUnlessItIsOptional) {
   auto port = open_port("a");
   EXPECT_TRUE(port->wait_for_working_path());

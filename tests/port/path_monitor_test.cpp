@@ -142,6 +142,19 @@ TEST_F(PathMonitorTest, IgnoresReplayedAndUnsolicitedAnswers) {
   EXPECT_FALSE(monitor_.is_working());
 }
 
+TEST(HoldDownTimer, AfterCongestionOfAllLinksOnlyCurrentEvidenceMovesTheTraffic) {
+  HoldDownTimer timer;
+  timer.update_impairment("loss", 0);
+  EXPECT_TRUE(timer.create_quality({.unimpaired_peer_count = 2}).is_degraded());
+  EXPECT_FALSE(timer.create_quality({.unimpaired_peer_count = 0}).is_degraded());
+  timer.update_impairment({}, 1);
+  EXPECT_FALSE(timer.create_quality({.unimpaired_peer_count = 2}).is_degraded());
+  timer.update_impairment("loss", 2);
+  EXPECT_TRUE(timer.create_quality({.unimpaired_peer_count = 2}).is_degraded());
+  timer.update_impairment({}, 3);
+  EXPECT_TRUE(timer.create_quality({.unimpaired_peer_count = 2}).is_degraded());
+}
+
 TEST(HoldDownTimer, DoublesWhileTheImpairmentKeepsReturning) {
   HoldDownTimer timer;
   MonotonicNs now_ns = 0;

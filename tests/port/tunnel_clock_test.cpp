@@ -10,7 +10,9 @@ namespace {
 
 class TunnelClockTest : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { start_session(); }
+
+  void start_session() {
     queue_.get_connection(0).set_path({.destination = {{INADDR_LOOPBACK}, gateway_.get_port()}, .mtu = 1500});
     exchange_probe();
   }
@@ -64,6 +66,21 @@ TEST_F(TunnelClockTest, ANodeWhoseClockStoppedSendsNothingUntilItsLeaseAndHeldFr
     return can_transmit();
   }));
   EXPECT_GE(get_monotonic_ns() - resume_ns, ForwardingLimits().hold_limit_ns);
+}
+
+TEST_F(TunnelClockTest, ANewSessionHidesNoSuspension) {
+  start_session();
+  EXPECT_TRUE(can_transmit()) << "a restart on the same machine costs nothing";
+  for (const MonotonicNs jump_ns : {30 * kSecondNs, -60 * kSecondNs}) {
+    const MonotonicNs resume_ns = get_monotonic_ns();
+    gateway_offset_ns_ += jump_ns;
+    start_session();
+    EXPECT_TRUE(poll_until([&] {
+      exchange_probe();
+      return can_transmit();
+    }));
+    EXPECT_GE(get_monotonic_ns() - resume_ns, ForwardingLimits().hold_limit_ns);
+  }
 }
 
 TEST_F(TunnelClockTest, FramesPassAfterTheGatewaysClockHasStopped) {

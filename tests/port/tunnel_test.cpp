@@ -1,9 +1,11 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <netdb.h>
 
 #include <numeric>
 
+#include "port/socket_drops.h"
 #include "port/tunnel/gateway.h"
 #include "port/tunnel/tunnel_port.h"
 #include "tests/base/free_port.h"
@@ -161,6 +163,34 @@ TEST(DataSocket, SendsATrainWhereTheKernelRefusesSegmentation) {
       poll_until([&] { return (count += receiver.receive_frames(std::span(frames).subspan(count))) == 3; }));
   for (const Frame& frame : frames)
     EXPECT_EQ(std::vector(frame.data, frame.data + frame.length), expected.bytes);
+}
+
+TEST(DataSocket, OnlyAnOverflowExcusesLostProbes) {
+  MemoryQueue buffers;
+  DataSocket receiver({"127.0.0.1", 1}, buffers, [](const DataHeader&, MutableBytes) { return false; });
+  const FileDescriptor socket(dup(receiver.get_descriptor()));
+  const FileDescriptor sender = create_socket(SOCK_DGRAM);
+  const std::vector<std::uint8_t> datagram(1400);
+  const auto send_until_dropped = [&](std::uint32_t drop_count) {
+    return poll_until([&] {
+      send_datagram_to(sender, datagram, {{INADDR_LOOPBACK}, receiver.get_port()});
+      return count_socket_drops(socket) > drop_count;
+    });
+  };
+  set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, 100'000);
+  // A filter's drop has the same counter as a wrong checksum.
+  sock_filter instruction = BPF_STMT(BPF_RET, 0);
+  const sock_fprog program{1, &instruction};
+  ASSERT_EQ(setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  ASSERT_TRUE(send_until_dropped(0));
+  set_socket_option(socket, SOL_SOCKET, SO_DETACH_FILTER, 0);
+  send_datagram_to(sender, datagram, {{INADDR_LOOPBACK}, receiver.get_port()});
+  std::array<Frame, 1> frames;
+  receiver.receive_frames(frames);
+  EXPECT_EQ(receiver.count_drops(), 0U);
+  ASSERT_TRUE(send_until_dropped(count_socket_drops(socket) + 10));
+  receiver.receive_frames(frames);
+  EXPECT_GT(receiver.count_drops(), 10U);
 }
 
 class TunnelMtuTest : public TunnelTest, public testing::WithParamInterface<std::tuple<int, bool>> {};

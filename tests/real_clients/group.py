@@ -158,8 +158,11 @@ class Group:
     def reload_pool(self, prefix: str, old_prefix: str = EXTERNAL_PREFIX) -> None:
         self.reload_config(old_prefix, prefix)
 
-    def reload_config(self, old_text: str, new_text: str) -> None:
+    def edit_config(self, old_text: str, new_text: str) -> None:
         self._config_path.write_text(self._config_path.read_text().replace(old_text, new_text))
+
+    def reload_config(self, old_text: str, new_text: str) -> None:
+        self.edit_config(old_text, new_text)
         self.run_command("reload")
 
     def _count_messages(self, name: str, text: str) -> int:

@@ -19,6 +19,18 @@ def test_an_exempt_destination_is_reached_through_the_fence(routed_network: Rout
     inbound.deliver_payload(b"reply")
 
 
+def test_an_exempt_connection_outlives_the_last_exemption(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    exemption = f'exempt_destinations = ["{SERVER_ADDRESS}"]'
+    group.reload_config("[nat]", f"[nat]\n{exemption}")
+    flows = open_connection(routed_network)
+    group.reload_config(exemption, "")
+    for flow in flows:
+        flow.deliver_payload(b"after the reload")
+    group.run_command("connections --end --all")
+    wait_until(lambda: "100.64." not in routed_network.run("a", "ip route show table 102"), "withdrawal")
+
+
 def test_a_growing_pool_keeps_its_prefix(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions())
 

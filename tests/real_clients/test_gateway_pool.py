@@ -1,7 +1,9 @@
-"""A gateway on Linux interfaces, with a pool in the outside subnet."""
+"""What gateways on Linux interfaces and the nodes tell each other."""
+import pytest
+
 from flows import open_connection
 from group import Group, GroupOptions
-from network import EXTERNAL_PREFIX, Network
+from network import EXTERNAL_PREFIX, NODE_NAMES, Network
 
 ON_LINK_ADDRESS = "198.51.100.64"
 
@@ -18,3 +20,35 @@ def test_the_gateway_answers_arp_for_added_and_draining_addresses(network: Netwo
     group.start_gateway("gateway")
     network.configure("border", "neighbour flush dev outside")
     inbound.deliver_payload(b"draining")
+
+
+def test_a_gateway_that_restarts_with_a_wider_subnet_gets_its_pool(network: Network) -> None:
+    address = "198.51.101.64"
+    group = Group(network, GroupOptions(gateway_count=1))
+    group.reload_pool(address)
+    network.configure("border", f"route add {address} dev outside")
+    group.crash_gateway("gateway")
+    group.edit_config("198.51.100.1/24", "198.51.100.1/23")
+    group.start_gateway("gateway")
+    open_connection(network)[1].deliver_payload(b"reply")
+
+
+def test_a_reload_refuses_an_mtu_that_a_gateway_could_not_start_with(network: Network) -> None:
+    network.configure("gateway", "link set inside mtu 1600")
+    group = Group(network, GroupOptions(gateway_count=1))
+    group.reload_config("[nat]", "[nat]\ninside_mtu = 1600")
+    with pytest.raises(RuntimeError, match="a gateway's inside interface has MTU 1600"):
+        group.reload_config("1600", "1601")
+
+
+def test_a_group_is_not_protected_while_its_standby_gateway_could_not_forward(network: Network) -> None:
+    group = Group(network, GroupOptions(gateway_count=2))
+    network.configure("switch", "link set spare-inside down")
+    for name in NODE_NAMES:
+        group.wait_for_reason(name, "a gateway")
+    network.configure("switch", "link set spare-inside up")
+    primary = group.wait_for_protection()
+    group.crash_gateway("spare")
+    group.wait_for_reason(primary, "a gateway")
+    assert not group.get_status(primary)["is_protected"]
+    group.run_command("switchover")

@@ -63,6 +63,23 @@ def test_a_node_whose_port_lacks_a_vlan_hands_over(network: Network) -> None:
     group.wait_for_protection()
 
 
+def test_a_node_whose_port_loses_only_ipv4_packets_hands_over(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    name = group.wait_for_protection()
+    network.run("switch", "nft --file -", f"""table bridge fault {{ chain forward {{
+        type filter hook forward priority 0; oifname {name}-inside ip length > 1000 drop; }}; }}""")
+    group.wait_for_reason(name, "MTU")
+    group.wait_for_primary(excluded_name=name)
+
+
+def test_a_switch_that_drops_the_ipv4_probes_impairs_no_node(network: Network) -> None:
+    network.run("switch", "nft --file -", """table bridge acl { chain forward {
+        type filter hook forward priority 0; ip protocol 253 drop; }; }""")
+    group = Group(network, GroupOptions())
+    time.sleep(1)
+    group.wait_for_protection()
+
+
 def test_of_two_gateways_the_one_that_receives_no_large_frame_yields(network: Network) -> None:
     group = Group(network, GroupOptions(gateway_count=2))
     traffic = FullSizeTraffic(network)

@@ -2,7 +2,9 @@
 
 import contextlib
 import random
+import os
 import re
+import signal
 import subprocess
 
 from bench_process import FTNAT, SMALL_SCALE, BenchRun
@@ -51,9 +53,11 @@ def test_a_separately_started_group_shows_its_outage_in_the_report(tmp_path):
         run = stack.enter_context(BenchRun(workload_path, "--group", config_path, "--headers-only"))
         run.wait_for_output("the measured period starts")
         primary = "abc"[int(re.findall(r"steering to node (\d)", run.read_output())[-1])]
+        gateway_id = subprocess.check_output(["pgrep", "--parent", str(run.process.pid), "--full",
+                                              " gateway --config"])
+        # At once: a later crash of the gateway would lose first packets that are held between two outages.
         processes[primary].kill()
-        subprocess.run(["pkill", "-KILL", "--parent", str(run.process.pid), "--full", " gateway --config"],
-                       check=True)
+        os.kill(int(gateway_id), signal.SIGKILL)
         report = run.wait_for_report()
     assert report["setup"]["is_headers_only"] and report["setup"]["port"] == "tunnel"
     assert report["gateway_restarts"] == 1

@@ -141,10 +141,15 @@ std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std:
   return parse_probe_or_answer<VlanProbe>(frame, kVlanProbe, kVlanAnswer, group_id, key);
 }
 
-ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,
+ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id,
+                                 const std::array<Ipv4Address, 2>& group_addresses, Epoch primary_epoch,
                                  std::uint64_t nonce, MonotonicNs now_ns) {
-  const FenceMessage probe{
-      {{kProbeVersion, kFenceRequest, group_id}, 0, htobe64(primary_epoch.get_value())}, nonce, now_ns};
+  const FenceMessage probe{{{kProbeVersion, kFenceRequest, group_id},
+                            0,
+                            htobe64(primary_epoch.get_value()),
+                            {htonl(group_addresses[0].value), htonl(group_addresses[1].value)}},
+                           nonce,
+                           now_ns};
   return build_control_frame({port::kNearestBridgeMac, source, {}, kEtherTypeProbe}, get_object_bytes(probe));
 }
 

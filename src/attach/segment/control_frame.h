@@ -97,7 +97,8 @@ struct FenceReply {
 };
 
 // Only the switch sees a request, so no other host can forge a reply with its nonce.
-ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id, Epoch primary_epoch,
+ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id,
+                                 const std::array<Ipv4Address, 2>& group_addresses, Epoch primary_epoch,
                                  std::uint64_t nonce, MonotonicNs now_ns);
 std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, std::uint8_t group_id,
                                             std::uint64_t nonce);

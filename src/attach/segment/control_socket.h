@@ -7,7 +7,7 @@
 
 namespace ftnat::attach {
 
-// kProbes are the frames with kEtherTypeProbe.
+// kProbes are the frames with kEtherTypeProbe or kIpProtocolProbe.
 enum class FrameClass { kProbes, kOther };
 
 class ControlSocket {

@@ -18,6 +18,9 @@ class PaddedFrameSender {
   [[nodiscard]] port::EthernetHeader create_header(const port::MacAddress& destination) const {
     return {destination, mac_, tags_};
   }
+  [[nodiscard]] std::size_t get_max_payload_bytes() const {
+    return buffer_.size() - count_header_bytes(tags_);
+  }
   void send_frame(const ControlFrame& frame, std::size_t payload_bytes) {
     std::ranges::copy(frame, buffer_.begin());
     socket_.send(Bytes(buffer_).first(

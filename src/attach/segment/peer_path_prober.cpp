@@ -1,5 +1,6 @@
 #include "attach/segment/peer_path_prober.h"
 
+#include "attach/segment/ip_probe_frame.h"
 #include "base/clock.h"
 
 namespace ftnat::attach {
@@ -8,13 +9,15 @@ namespace {
 // ARP does not show every impairment. So a working gateway path only delays the verdict, until the other
 // nodes have tested theirs.
 constexpr MonotonicNs kConfirmationTimeoutNs = 300 * kMillisecondNs;
+constexpr std::uint64_t kIpTrialInterval = 10;  // In probes.
 
 }  // namespace
 
-PeerPathProber::PeerPathProber(const port::Interface& interface, const port::XdpSettings& settings,
+PeerPathProber::PeerPathProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
                                NodeIndex self, const peer::SharedKey& key, const ControlSocket& socket)
     : group_id_(settings.group_id),
       self_(self),
+      group_address_(settings.segments[to_index(side)].addresses.at(0)),
       key_(key),
       socket_(socket),
       sender_(interface, settings.vlans.at(0), socket) {}
@@ -31,16 +34,18 @@ void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port:
 }
 
 void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
-  const std::optional<PathProbe> probe = parse_path_probe(frame, group_id_, key_);
+  const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
   if (!probe || probe->header.node == self_) return;
   Peer& peer = peers_[probe->header.node];
   if (probe->loss_test_count > std::exchange(peer.loss_test_count, probe->loss_test_count))
     start_loss_tests();
   const std::uint32_t host_fault_count = probe->host_fault_count + socket_.count_drops();
+  const bool is_ip = frame.header.ether_type == ETHERTYPE_IP;
   if (probe->header.operation == kPathProbe) {
     peer.inbound_monitor.handle_far_probe(probe->sequence, host_fault_count);
-    send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size());
+    send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
   } else {
+    peer.passes_ip_probes |= is_ip;
     peer.monitor.handle_answer(probe->sequence, host_fault_count);
   }
 }
@@ -55,7 +60,9 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
     if (peer.monitor.start_probe(now_ns) && now_ns < peer.expiry_ns) {
       peer.monitor.send_probes([&](std::uint64_t sequence) {
         send_probe(peer, peer.mac, kPathProbe, sequence,
-                   port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0);
+                   port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, peer.passes_ip_probes);
+        if (!peer.passes_ip_probes && sequence % kIpTrialInterval == 0)
+          send_probe(peer, peer.mac, kPathProbe, sequence, 0, true);
       });
     }
     loss_test_count += peer.monitor.get_loss_test_count();
@@ -103,7 +110,7 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
 }
 
 void PeerPathProber::send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,
-                                std::uint64_t sequence, std::size_t payload_bytes) {
+                                std::uint64_t sequence, std::size_t payload_bytes, bool is_ip) {
   const std::uint32_t host_fault_count =
       socket_.count_drops() + pause_counter_.count_pauses(get_monotonic_ns());
   const ControlFrame frame = build_path_probe(sender_.create_header(destination),
@@ -112,7 +119,8 @@ void PeerPathProber::send_probe(const Peer& peer, const port::MacAddress& destin
                                                sequence,
                                                peer.monitor.get_loss_test_count()},
                                               key_);
-  sender_.send_frame(frame, payload_bytes);
+  payload_bytes = std::min(payload_bytes, sender_.get_max_payload_bytes());
+  sender_.send_frame(is_ip ? encapsulate_probe(frame, group_address_, payload_bytes) : frame, payload_bytes);
 }
 
 }  // namespace ftnat::attach

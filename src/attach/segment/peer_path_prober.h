@@ -9,6 +9,8 @@
 //
 // ARP replies are small, so they do not test what a node receives. But if another node's probes are lost on
 // their way here while its own gateway path loses none, that counts as a second impaired path.
+//
+// The probes are IPv4 packets, unless the network has never passed one of those.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
@@ -21,8 +23,8 @@ namespace ftnat::attach {
 class PeerPathProber {
  public:
   // `socket` outlives the prober.
-  PeerPathProber(const port::Interface& interface, const port::XdpSettings& settings, NodeIndex self,
-                 const peer::SharedKey& key, const ControlSocket& socket);
+  PeerPathProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
+                 NodeIndex self, const peer::SharedKey& key, const ControlSocket& socket);
 
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
   [[nodiscard]] std::uint16_t get_mtu() const { return mtu_.get(); }
@@ -42,6 +44,7 @@ class PeerPathProber {
     port::MacAddress mac{};
     MonotonicNs expiry_ns = 0;
     std::uint64_t session_id = 0;
+    bool passes_ip_probes = false;  // One has been answered.
     GatewayPath gateway_path = GatewayPath::kUnknown;
     std::uint64_t loss_test_count = 0;  // In its last probe or answer.
   };
@@ -49,10 +52,11 @@ class PeerPathProber {
   void start_loss_tests();
   void update_impairment(MonotonicNs now_ns);
   void send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,
-                  std::uint64_t sequence, std::size_t payload_bytes);
+                  std::uint64_t sequence, std::size_t payload_bytes, bool is_ip);
 
   const std::uint8_t group_id_;
   const std::uint8_t self_;
+  const Ipv4Address group_address_;
   const peer::SharedKey key_;
   const ControlSocket& socket_;
   PaddedFrameSender sender_;

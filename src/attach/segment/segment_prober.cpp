@@ -27,6 +27,7 @@ SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSe
     : interface_(interface),
       tags_(settings.vlans.at(0)),
       group_id_(settings.group_id),
+      group_addresses_{settings.segments[0].addresses.at(0), settings.segments[1].addresses.at(0)},
       requires_filter_(settings.requires_switch_filter),
       is_filter_optional_(settings.is_switch_filter_optional),
       side_(side),
@@ -34,7 +35,7 @@ SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSe
       key_(key),
       segment_(segment),
       socket_(interface, FrameClass::kProbes),
-      path_prober_(interface, settings, self, key, socket_),
+      path_prober_(interface, settings, side, self, key, socket_),
       vlan_sender_(interface, VlanProber::find_longest_tags(settings), socket_),
       vlan_prober_(settings, side, self, interface.mac, key, segment.get_gateway_reply_counts(),
                    [this](const ControlFrame& frame, bool is_full_size) {
@@ -126,7 +127,8 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   next_port_probe_ns_ = now_ns + kPortProbeIntervalNs;
   has_carrier_ = socket_.has_carrier();
   if (requires_filter_ || is_filter_optional_)
-    socket_.send(build_fence_request(interface_.mac, group_id_, probed_epoch_, fence_nonce_, now_ns));
+    socket_.send(build_fence_request(interface_.mac, group_id_, group_addresses_, probed_epoch_, fence_nonce_,
+                                     now_ns));
 }
 
 void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns,

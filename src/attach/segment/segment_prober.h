@@ -69,6 +69,7 @@ class SegmentProber {
   const port::Interface interface_;
   const port::VlanTags tags_;
   const std::uint8_t group_id_;
+  const std::array<Ipv4Address, 2> group_addresses_;
   const bool requires_filter_;
   const bool is_filter_optional_;
   const Side side_;

@@ -16,11 +16,11 @@ struct EpochRecord {
   __u64 highest_epoch;
 };
 
-// One record for all the ports that this instance is attached to.
+// By FenceProbe::group_addresses, for all the ports that this instance is attached to.
 struct {
-  __uint(type, BPF_MAP_TYPE_ARRAY);
-  __uint(max_entries, 1);
-  __type(key, __u32);
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, 4096);
+  __type(key, __u64);
   __type(value, struct EpochRecord);
 } epochs SEC(".maps");
 
@@ -35,8 +35,13 @@ static __always_inline int answer_probe(struct __sk_buff* frame, struct ethhdr* 
       probe.header.group_id != group_id) {
     return TC_ACT_UNSPEC;
   }
-  const __u32 key = 0;
-  struct EpochRecord* record = bpf_map_lookup_elem(&epochs, &key);
+  struct EpochRecord* record = bpf_map_lookup_elem(&epochs, probe.group_addresses);
+  if (!record) {
+    struct EpochRecord new_record;
+    __builtin_memset(&new_record, 0, sizeof new_record);  // The verifier checks the padding too.
+    bpf_map_update_elem(&epochs, probe.group_addresses, &new_record, BPF_NOEXIST);
+    record = bpf_map_lookup_elem(&epochs, probe.group_addresses);
+  }
   if (!record) return TC_ACT_SHOT;
   __u64 epoch = bpf_be64_to_cpu(probe.epoch);
   bpf_spin_lock(&record->lock);

@@ -132,6 +132,7 @@ void NatState::link_connection(std::uint32_t slot, const Connection& connection)
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   usage.connection_count.add();
+  if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_add(1, std::memory_order_relaxed);
   if (!connection.has_flag(Connection::kExempt) &&
       mappings.add_reference(get_mapping_key(connection), external) &&
       !connection.has_flag(Connection::kStatic)) {
@@ -151,6 +152,7 @@ void NatState::unlink_connection(std::uint32_t slot, const Connection& connectio
   update_flag_state(connection, {});
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   usage.connection_count.subtract();
+  if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_sub(1, std::memory_order_relaxed);
   if (connection.has_flag(Connection::kExempt) || !mappings.remove_reference(get_mapping_key(connection)) ||
       connection.has_flag(Connection::kStatic)) {
     return;
@@ -192,6 +194,7 @@ void NatState::clear() {
   captures.undo_log.set_recording(false);
   if (policy_ == nullptr) return;  // Nothing is stored before a policy.
   counters.clear();
+  exempt_count_ = 0;
   subscribers.clear(subscribers.get_slot_count());
   reservations.clear(reservations.get_slot_count());
   connections.clear(get_connection_end_slot());

@@ -48,6 +48,10 @@ class NatState {
   // sender may time out while they compile.
   [[nodiscard]] std::shared_ptr<const Policy> share_last_policy() const;
   void install_policy(std::shared_ptr<const Policy> policy);
+  // For any thread.
+  [[nodiscard]] bool has_exempt_connections() const {
+    return exempt_count_.load(std::memory_order_relaxed) != 0;
+  }
 
   // Takes no lock. A miss is final only under the lock of the key's subscriber.
   [[nodiscard]] FoundConnection find_connection(const packet::FlowKey& key) const;
@@ -127,6 +131,7 @@ class NatState {
   std::shared_ptr<const Policy> policy_;
   alignas(kCacheLineBytes) mutable WatchedMutex policy_mutex_;
   std::shared_ptr<const Policy> cleared_policy_ GUARDED_BY(policy_mutex_);
+  alignas(kCacheLineBytes) std::atomic<std::uint32_t> exempt_count_{0};  // Relaxed: it orders nothing.
 };
 
 inline MappingKey get_mapping_key(const Connection& connection) {

@@ -127,11 +127,21 @@ void DataSocket::fill_slots() {
   }
   slot_count_ = std::max(recvmmsg(socket_.get(), messages_.data(), kSlotCount, 0, nullptr), 0);
   slot_index_ = 0;
+  backlog_ = 0;
+  std::size_t read_bytes = 0;
+  for (const mmsghdr& message : std::span(messages_).first(slot_count_)) read_bytes += message.msg_len;
+  const bool has_backlog = slot_count_ == kSlotCount;
+  // The kernel charges a datagram several times its length.
+  const auto may_have_been_full = [&](std::size_t bytes) { return bytes > receive_buffer_bytes_ / 8; };
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
   socklen_t size = sizeof memory;
-  const bool has_backlog = slot_count_ == kSlotCount &&
-                           getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) == 0;
-  backlog_ = has_backlog ? static_cast<double>(memory[SK_MEMINFO_RMEM_ALLOC]) / memory[SK_MEMINFO_RCVBUF] : 0;
+  if ((!has_backlog && !may_have_been_full(read_bytes)) ||
+      getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size) != 0)
+    return;
+  receive_buffer_bytes_ = memory[SK_MEMINFO_RCVBUF];
+  if (has_backlog) backlog_ = static_cast<double>(memory[SK_MEMINFO_RMEM_ALLOC]) / memory[SK_MEMINFO_RCVBUF];
+  if (may_have_been_full(read_bytes + memory[SK_MEMINFO_RMEM_ALLOC]))
+    drop_count_.set(memory[SK_MEMINFO_DROPS]);
 }
 
 void DataSocket::start_next_datagram() {

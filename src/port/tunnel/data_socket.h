@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/memory.h"
-#include "port/socket_drops.h"
+#include "base/threads.h"
 #include "port/tunnel/frame_codec.h"
 
 namespace ftnat::port {
@@ -48,7 +48,9 @@ class DataSocket {
   // Sends a probe or its answer, at the size that PathMonitor gives its sequence number. Adds the socket's
   // drops to host_fault_count.
   void send_probe(DataChannel& channel, DataHeader header, DataProbe probe) const;
-  [[nodiscard]] std::uint32_t count_drops() const { return count_socket_drops(socket_); }
+  // Any thread. The kernel's count of dropped datagrams includes those with a wrong checksum, which are a
+  // fault of the path. So this is its value when the socket was last found with a backlog.
+  [[nodiscard]] std::uint32_t count_drops() const { return drop_count_.get(); }
 
   // Makes at most one system call.
   std::size_t receive_frames(std::span<Frame> frames);
@@ -83,6 +85,8 @@ class DataSocket {
   std::size_t slot_index_ = 0;
   std::size_t slot_offset_ = 0;
   double backlog_ = 0;
+  std::size_t receive_buffer_bytes_ = 0;  // 0 until it has been read.
+  Relaxed<std::uint32_t> drop_count_;
 };
 
 // Empty unless the opened `datagram` is a probe or its answer.

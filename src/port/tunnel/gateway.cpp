@@ -246,9 +246,12 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   if (report->health != Health::kWithdrawn) forwarding_end_ns_[*node] = end_ns;
   if (report->health != Health::kWithdrawn || report->is_member != 0) membership_end_ns_[*node] = end_ns;
   if (report->health != Health::kWithdrawn) pool.expiry_ns = now_ns + ForwardingLimits().read_lease_ns;
+  const Ipv4Prefix subnet = options_.outside_subnet.value_or(Ipv4Prefix{{}, 32});
   const GatewayStatus status{report->counter,
                              std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch()),
-                             pool.assembler.get_version()};
+                             pool.assembler.get_version(),
+                             {subnet.address, subnet.length, network_.get_max_mtus()},
+                             !network_.steering->get_path_fault(now_ns).empty()};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
 }
 

@@ -1,6 +1,7 @@
 #include "port/tunnel/gateway_client.h"
 
 #include "base/logging.h"
+#include "port/tunnel/pool_transfer.h"
 
 namespace ftnat::port {
 namespace {
@@ -34,7 +35,10 @@ GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_i
       silence_timeout_ns_(convert_ms_to_ns(options.silence_timeout_ms)),
       connections_(std::move(connections)),
       socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(address_).address, 0})),
-      dialer_(options, self, address_, create_parameters()) {}
+      dialer_(options, self, address_, create_parameters()) {
+  outside_subnet_.set({{}, 32});
+  max_mtus_.set(kUnlimitedMtus);
+}
 
 void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   update_session(now_ns);
@@ -52,6 +56,7 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, Monotonic
   if (session_) session_->send_message(socket_, self_, get_object_bytes(report));
   dialer_.set_gateway_silent(!session_ || std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs,
                              get_member_epoch(heartbeat));
+  can_gateway_forward_.set(get_path_fault().empty() && !has_gateway_fault_);
   log_lasting_fault(now_ns);
 }
 
@@ -62,6 +67,8 @@ std::string_view GatewayClient::get_path_fault() const {
     return "the gateway does not answer";
   if (get_data_silence_ns() >= silence_timeout_ns_)
     return "a data socket exchanges no datagram with the gateway";
+  if (std::ranges::any_of(connections_, &QueueConnection::has_new_clock))
+    return "the gateway has restarted with another clock";
   return {};
 }
 
@@ -92,14 +99,23 @@ void GatewayClient::receive_statuses() {
     if (!status) continue;
     was_answered_ = true;
     acknowledged_pool_version_ = status->pool_version;
+    const GatewayInterfaces& interfaces = status->interfaces;
+    outside_subnet_.set({interfaces.outside_subnet_address,
+                         static_cast<std::uint8_t>(std::min(interfaces.outside_subnet_length, 32U))});
+    max_mtus_.set(interfaces.mtus);
+    has_gateway_fault_ = status->has_path_fault != 0;
     is_report_pending_ = false;
     fence_epoch_ = std::max(fence_epoch_, status->fence_epoch);
   }
 }
 
-void GatewayClient::set_pool(const std::vector<PoolChunk>& chunks) {
-  pool_chunks_.set(chunks);
-  pool_version_.set(chunks.front().version);
+void GatewayClient::update_pool(const AddressSet& pool, std::uint64_t policy_count) {
+  const Ipv4Prefix subnet = outside_subnet_.get();
+  if (subnet.length == 32 || (policy_count == policy_count_ && subnet == pool_subnet_)) return;
+  policy_count_ = policy_count;
+  pool_subnet_ = subnet;
+  pool_chunks_.set(split_pool(pool & AddressSet({subnet}), pool_version_.get() + 1));
+  pool_version_.add();
 }
 
 void GatewayClient::send_pool_if_due(MonotonicNs now_ns) {

@@ -1,5 +1,5 @@
 // A node's session with one gateway: its heartbeats, and what their answers and the queues' probes show. Only
-// the link thread uses it, but for set_pool().
+// the link thread uses it, except where a method says otherwise.
 #pragma once
 
 #include "base/background_loop.h"
@@ -16,8 +16,11 @@ class GatewayClient {
 
   // Reports a lower health than `heartbeat` has if the path to this gateway is late, impaired or faulty.
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
-  // Any one thread may call it, with the result of split_pool().
-  void set_pool(const std::vector<PoolChunk>& chunks);
+  // The pool thread calls it in each iteration. policy_count changes with `pool`.
+  void update_pool(const AddressSet& pool, std::uint64_t policy_count);
+  // Any thread calls these two. The first is from the gateway's last answer.
+  [[nodiscard]] SideMtus get_max_mtus() const { return max_mtus_.get(); }
+  [[nodiscard]] bool can_gateway_forward() const { return can_gateway_forward_.get(); }
   // These have the contracts of Steering.
   [[nodiscard]] std::string_view get_path_fault() const;
   [[nodiscard]] PathQuality get_path_quality() const { return quality_; }
@@ -48,6 +51,13 @@ class GatewayClient {
   PathQuality quality_;
   SharedValue<std::vector<PoolChunk>> pool_chunks_;
   Counter pool_version_;  // Follows pool_chunks_, whose lock orders its contents.
+  Relaxed<Ipv4Prefix> outside_subnet_;
+  Relaxed<SideMtus> max_mtus_;
+  bool has_gateway_fault_ = false;
+  Relaxed<bool> can_gateway_forward_;
+  // Only the pool thread uses these two: what pool_chunks_ were made from.
+  std::uint64_t policy_count_ = 0;
+  Ipv4Prefix pool_subnet_;
   std::uint64_t acknowledged_pool_version_ = 0;
   MonotonicNs next_pool_send_ns_ = 0;
   Epoch fence_epoch_ = 0;

@@ -10,6 +10,7 @@
 #include "base/forwarding.h"
 #include "base/socket.h"
 #include "peer/datagram_codec.h"
+#include "port/traffic_port.h"
 
 namespace ftnat::port {
 
@@ -29,8 +30,8 @@ struct TunnelOptions {
   // Hides the frames from the path, and protects them from changes. A hop then takes 1.4 to 3.6 times as long
   // (journal/tunnel.md, "Encrypting the frames"). The gateway refuses a node with the other value.
   bool encrypt_frames = true;
-  // Of a gateway on Linux interfaces. The nodes tell it the pool's addresses in there, for which it answers
-  // ARP.
+  // Of a gateway on Linux interfaces. It tells the nodes, and they tell it the pool's addresses in there, for
+  // which it answers ARP.
   std::optional<Ipv4Prefix> outside_subnet;
 };
 
@@ -43,10 +44,19 @@ struct NodeReport {
   std::array<std::uint8_t, 6> reserved{};
 };
 
+struct GatewayInterfaces {
+  // TunnelOptions::outside_subnet, or one that has no address of a pool.
+  Ipv4Address outside_subnet_address;
+  std::uint32_t outside_subnet_length = 32;
+  SideMtus mtus = kUnlimitedMtus;
+};
+
 struct GatewayStatus {
   std::uint64_t counter = 0;       // Of the report that it answers.
   Epoch fence_epoch = 0;           // See Steering::get_fence_epoch.
   std::uint64_t pool_version = 0;  // The last of which all PoolChunks have arrived in this session.
+  GatewayInterfaces interfaces;
+  std::uint32_t has_path_fault = 0;  // Not 0: its own network port passes nothing.
 };
 static_assert(std::has_unique_object_representations_v<NodeReport> &&
               std::has_unique_object_representations_v<GatewayStatus>);

@@ -9,8 +9,7 @@ namespace {
 
 class TunnelPort final : public QueueSet, public Steering {
  public:
-  TunnelPort(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes)
-      : outside_subnet_(options.outside_subnet) {
+  TunnelPort(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes) {
     for (std::size_t index = 0; index < options.queue_count; ++index)
       queues_.emplace_back(options, self, max_frame_bytes);
     for (std::size_t gateway_index = 0; gateway_index < options.gateways.size(); ++gateway_index) {
@@ -58,18 +57,32 @@ class TunnelPort final : public QueueSet, public Steering {
   }
 
   void set_pool(const AddressSet& pool) {
-    if (!outside_subnet_) return;
-    const AddressSet on_link_pool = pool & AddressSet({*outside_subnet_});
-    if (std::exchange(on_link_pool_, on_link_pool) == on_link_pool) return;
-    const std::vector<PoolChunk> chunks = split_pool(on_link_pool, ++pool_version_);
-    for (GatewayClient& client : clients_) client.set_pool(chunks);
+    pool_ = pool;
+    ++policy_count_;
+  }
+  void poll_pool() {
+    if (policy_count_ == 0) return;
+    for (GatewayClient& client : clients_) client.update_pool(pool_, policy_count_);
+  }
+
+  [[nodiscard]] SideMtus get_max_mtus() const {
+    SideMtus mtus = kUnlimitedMtus;
+    for (const GatewayClient& client : clients_) {
+      for (std::size_t side = 0; side < mtus.size(); ++side)
+        mtus[side] = std::min(mtus[side], client.get_max_mtus()[side]);
+    }
+    return mtus;
+  }
+
+  [[nodiscard]] bool lacks_gateway() const {
+    return std::ranges::count_if(clients_, &GatewayClient::can_gateway_forward) <
+           (clients_.size() == 1 ? 1 : 2);
   }
 
  private:
-  // Only set_pool() uses these three.
-  const std::optional<Ipv4Prefix> outside_subnet_;
-  std::optional<AddressSet> on_link_pool_;
-  std::uint64_t pool_version_ = 0;
+  // Only the pool thread uses these two.
+  AddressSet pool_;
+  std::uint64_t policy_count_ = 0;
   std::deque<TunnelQueue> queues_;
   std::deque<GatewayClient> clients_;
 };
@@ -78,9 +91,12 @@ class TunnelPort final : public QueueSet, public Steering {
 
 TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes) {
   const auto port = std::make_shared<TunnelPort>(options, self, max_frame_bytes);
-  const TrafficPort result{
-      .queues = port, .steering = port, .set_pool = std::bind_front(&TunnelPort::set_pool, port)};
-  return options.outside_subnet ? watch_pool_thread(result) : result;
+  return watch_pool_thread({.queues = port,
+                            .steering = port,
+                            .get_max_mtus = std::bind_front(&TunnelPort::get_max_mtus, port),
+                            .lacks_gateway = std::bind_front(&TunnelPort::lacks_gateway, port),
+                            .poll_pool = std::bind_front(&TunnelPort::poll_pool, port),
+                            .set_pool = std::bind_front(&TunnelPort::set_pool, port)});
 }
 
 }  // namespace ftnat::port

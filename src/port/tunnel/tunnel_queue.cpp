@@ -47,6 +47,7 @@ void QueueConnection::run_probe(MonotonicNs now_ns) {
   silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * PathMonitor::kProbeIntervalNs)
                                 : kNeverAnsweredNs);
   was_suspended_.set(suspension_.was_suspended(now_ns));
+  has_new_clock_.set(now_ns < new_clock_end_ns_);
   impairment_.set(monitor_.get_impairment());
   if (socket_.get_incomplete_frame_count() != logged_incomplete_count_ && now_ns >= next_log_ns_) {
     logged_incomplete_count_ = socket_.get_incomplete_frame_count();
@@ -73,16 +74,27 @@ void QueueConnection::update_channel() {
   const std::lock_guard lock(mutex_);
   has_next_channel_ = false;
   channel_ = std::move(next_channel_);
-  clock_ = {};  // The gateway's machine may have restarted.
-  suspension_.discard_upper_bound();
+  if (clock_.has_sample()) previous_clock_ = std::exchange(clock_, {});
   acknowledged_sequence_ = 0;
   monitor_ = PathMonitor();
+}
+
+// A gateway's new or rebooted machine looks like this node's suspension. Every node sees it, so it must not
+// withdraw them from the other gateways.
+void QueueConnection::compare_clocks(MonotonicNs gateway_ns, MonotonicNs now_ns) {
+  const bool is_behind =
+      std::exchange(previous_clock_, {}).convert_time(now_ns) - gateway_ns > kMaxFrameAgeNs;
+  if (!is_behind && !suspension_.is_fence_ahead(gateway_ns, now_ns)) return;
+  suspension_.discard_upper_bound();
+  new_clock_end_ns_ = now_ns + SuspensionDetector::kDistrustNs;
+  has_new_clock_.set(true);
 }
 
 bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes datagram) {
   update_channel();
   if (!channel_ || !channel_->cipher.open_datagram(datagram)) return false;
   const MonotonicNs now_ns = get_monotonic_ns();  // After the arrival, or the sample would be no lower bound.
+  if (previous_clock_.has_sample()) compare_clocks(header.time_ns, now_ns);
   suspension_.check_lower_bound(header.time_ns, now_ns);
   if (suspension_.was_suspended(now_ns)) was_suspended_.set(true);
   const std::optional<DataProbe> answer = parse_data_probe(header, datagram);

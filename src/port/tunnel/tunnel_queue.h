@@ -44,6 +44,8 @@ class QueueConnection {
   [[nodiscard]] MonotonicNs get_silence_ns() const { return silence_ns_.get(); }
   [[nodiscard]] Impairment get_impairment() const { return impairment_.get(); }
   [[nodiscard]] bool was_suspended() const { return was_suspended_.get(); }
+  // Whether a new session has just begun with a jump of the gateway's clock, which may hide a suspension.
+  [[nodiscard]] bool has_new_clock() const { return has_new_clock_.get(); }
   // Any thread. Those that found the socket full, or waited there too long.
   [[nodiscard]] std::uint64_t count_overflow_datagrams() const {
     return socket_.count_drops() + expired_datagram_count_.get();
@@ -54,11 +56,12 @@ class QueueConnection {
   void run_probe(MonotonicNs now_ns);
   // Returns how many of `frames`, from the first on, were sent. token_ns is a local time.
   std::size_t send_frames(std::span<const Frame> frames, MonotonicNs token_ns);
-  [[nodiscard]] bool can_send() const { return clock_.has_sample() && !was_suspended(); }
+  [[nodiscard]] bool can_send() const { return clock_.has_sample() && !was_suspended() && !has_new_clock(); }
   [[nodiscard]] const DataSocket& get_socket() const { return socket_; }
 
  private:
   void update_channel();
+  void compare_clocks(MonotonicNs gateway_ns, MonotonicNs now_ns);
   bool accept_datagram(const DataHeader& header, MutableBytes datagram);
 
   const std::uint16_t self_;
@@ -66,6 +69,9 @@ class QueueConnection {
   DataSocket socket_;
   std::unique_ptr<DataChannel> channel_;
   GatewayClock clock_;
+  GatewayClock previous_clock_;  // Of the last session, until this one's first datagram.
+  MonotonicNs new_clock_end_ns_ = 0;
+  Relaxed<bool> has_new_clock_;
   SuspensionDetector suspension_;
   Relaxed<bool> was_suspended_;
   std::uint32_t acknowledged_sequence_ = 0;

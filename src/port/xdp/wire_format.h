@@ -17,6 +17,8 @@ enum {
   kTickShift = 24,           // A tick has 2^24 ns.
   kTokenLifetimeTicks = 29,  // The read lease, rounded down.
   kEtherTypeProbe = 0x88B5,  // IEEE 802 local experimental EtherType 1.
+  kIpProtocolProbe = 253,    // Experimental (RFC 3692). With kProbeTtl, the packet has a path probe.
+  kProbeTtl = 255,
   kProbeVersion = 2,
   // The operations of a probe.
   kFenceRequest = 1,
@@ -48,4 +50,5 @@ struct FenceProbe {
   struct ProbeHeader header;
   __be32 token;
   __be64 epoch;
+  __be32 group_addresses[2];  // The first of each side. Groups on other segments may have the same ID.
 };
