@@ -10,7 +10,7 @@ primary's answer, of a translated frame that waited for its count or for a new l
 **Fix.** A verdict is valid until the end of the lease under which its frame arrived. The worker keeps the earliest such time of its `OutputQueue`, and transmits nothing after it.
 `renew_verdicts` then parses the translated frames, and drops those whose connection is terminated. Making the command wait 1.25 s would have been simpler, but it promises 500 ms.
 
-ICMP errors and later fragments name no connection of their own, and are not checked. A later fragment can only complete a datagram whose first fragment left before the end.
+ICMP errors are not checked. Later fragments [have a check of their own](connectors8-fragments-after-end.md).
 
 **Test.** `WorkerTest.AFrameThatOutlastsItsLeaseDoesNotLeaveAfterATermination` fails without the fix in both output commit modes. The tester's script and its control pass.
 

@@ -36,24 +36,6 @@ Cause: `advance_operation` succeeds only if this node follows the winner; it cou
 
 ## Area: fixes of packets
 
-### Rank 3, REGRESSION (c551507; the journal admits it, the manual does not): an ACK that left before a RST was sent undoes that RST
-- Script: `earlier_segment_undoes_reset --inbound`. Promise: N7. No fault, `"spread"`.
-- Observed: the server's RST is sent only after the subscriber's ACK was emitted, as when the RST answers that ACK (a keepalive to a restarted server). 4, 1 and 2 of 100 such connections
-  go back to `tcp_established`, so they hold their ports for 7,440 s. 9639e88 and the control (50 ms apart): 0. It is K12's kind, at a higher share.
-- Cause: the report carries an upper bound of the group clock, whose error exceeds the time between the two segments.
-- `record/load/check-record --steering spread --seed 9` hit it once in 140 s too (ACK at c, RST at a 2 ms later), so that checker can now fail on N7.
-
-### Rank 2 (a rare trigger of K110; 9639e88 has it too): with cold standbys, a challenge ACK at a deposed primary never undoes the RST
-- Script: `cut_off_node_keeps_reset --primary --cold`. Promises: N7; guarantees.md ("does so once that node has caught up").
-- Trigger: the primary is cut off for 2 s. A stray RST passes its successor, and the challenge ACK the old primary, within its lease (the script addresses that node, as while only one side has moved).
-- Observed: 20 of 20 established connections end after `tcp_transitory`, 2 of 2 runs. Control, and hot standbys (cut replica, cut primary, switchover, clean restart): 0.
-- Cause (from reading): `verify_segments` needs a lease and a later barrier, which a cold replica never gets.
-- Fix to try: a node that turns cold sends its unverified segments, one for each connection and side, to the primary, or stays hot until it has verified them.
-
-### Rank 3, REGRESSION (7b9050c): a fragmented UDP datagram with bytes after its UDP length (UDP options) loses its last fragment, in both directions
-- Script: `udp_surplus_fragments_are_lost`. Promise: N15. 2 of 4 fragments are emitted; 9639e88 and the control: 4. The manual's "contradicts the datagram's length" may be meant to cover it.
-- Cause: `add_fragment` takes the UDP length as the exact IP payload length. Outbound datagrams need no such check.
-
 ## Leads
 
 Suspected from reading, or seen once. None has a script.
@@ -63,7 +45,7 @@ Suspected from reading, or seen once. None has a script.
 | History | Interrupted starts once left a cleanly stopped group waiting for `recover`. Power losses alone can make `recover` demand `--from`. For 500 ms after its primary's crash, a fetching node makes `recover` say "nothing to recover". Wrong wall clocks are untested. The history rules have no mutant. Simulator seed 5000935 failed on an intermediate commit |
 | Disks | Each restart on a full disk gives away part of the reserve. A hanging disk blocks SIGTERM. A recovery with over 4 million blocks drops its export |
 | Stalls | A stalled idle `operator` thread stays `protected`. A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
-| Packets | `ResetTimeTable` wraps, so a RST in the same slot 36 to 71 minutes earlier may suppress a report. `output_commit = "all"` counts packets that never leave. A reopening from outside with a nearby ISN may keep the old FIN |
+| Packets | `output_commit = "all"` counts packets that never leave. A reopening from outside with a nearby ISN may keep the old FIN |
 | Connectors | A routed run lost 25% while other processes kept creating network namespaces. FRR's `coalesce-time` may widen K86. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
 | Fleet | A repair does not test its target's disk or traffic interface. A gateway ignores a rebuilt fleet with a lower file version. An agent's clean stop once took 1.84 s of outage. A node that is down for 25 s of every 35 fires no alert |
 | Tests | `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` failed 4 of 60 runs on starved CPUs (18 of 120 at 9639e88). These changed tests still need an independent reader: `DurableBatchTest`, the `draining_blocks` bound of `test_upgrade.py`, `--from` in `scenario.cpp`, `store_test.cpp`, `test_fleet.py`, and the two fence tests that renew the local expiry |

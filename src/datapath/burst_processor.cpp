@@ -14,17 +14,7 @@ bool is_connection_terminated(const nat::NatState& state, Frame frame, BatchInde
     return false;
   packet::FlowKey key = packet.flow.key;
   key.side = egress;
-  const auto is_terminated = [&](const nat::FoundConnection& found) {
-    return found.slot != nat::kNoSlot && found.version.batch <= readable_batch &&
-           found.version.row.has_flag(nat::Connection::kTerminated);
-  };
-  const nat::FoundConnection found = state.find_connection(key);
-  if (is_terminated(found)) return true;
-  // A hairpin also has its sender's connection.
-  return egress == Side::kInside && state.get_policy().is_external(key.remote_address) &&
-         is_terminated(state.find_connection(packet::make_flow_key(
-             {key.remote_address, key.remote_port}, found.version.row.get_local_endpoint(Side::kOutside),
-             key.protocol, Side::kOutside)));
+  return nat::find_connection_status(state, key, readable_batch) == nat::ConnectionStatus::kTerminated;
 }
 
 }  // namespace
@@ -166,14 +156,16 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   if (verdict.needs_hint &&
       std::exchange(hint_times_ms_[item.hash % hint_times_ms_.size()], now_ms_) != now_ms_)
     client_.add_hint(packet.flow, verdict.subscriber);
-  if (packet.kind == packet::PacketKind::kFirstFragment) get_datagram_flow_hash(frame, packet) = item.hash;
-  const std::uint64_t flow_hash = is_later_fragment ? get_datagram_flow_hash(frame, packet) : item.hash;
+  const bool is_fragment = is_later_fragment || packet.kind == packet::PacketKind::kFirstFragment;
+  const std::uint64_t flow_hash = is_fragment ? match_datagram_flow(frame, item) : item.hash;
   if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash)) {
     if (verdict.drop_reason == packet::DropReason::kNone && !is_later_fragment)
       verifier_.add_packet(packet.flow, item.slot);
     nat::Route route;
     verdict.fill_route(frame.side, route);
-    return release_frame(frame, packet, route);
+    if (release_frame(frame, packet, route)) return;
+    if (HeldFrame* const placeholder = held_frames_.add_frame(flow_hash)) wait_for_copies(*placeholder);
+    return;
   }
 
   HeldFrame* const held = hold_frame(frame, packet, flow_hash, verdict);
@@ -224,9 +216,11 @@ HeldFrame* BurstProcessor::hold_frame(Frame frame, const packet::Packet& packet,
 }
 
 // A collision only sends a later fragment to the FragmentCache before the first one.
-std::uint64_t& BurstProcessor::get_datagram_flow_hash(const Frame& frame, const packet::Packet& packet) {
-  const packet::FlowKey key = packet::get_datagram_key(frame, packet);
-  return datagram_flow_hashes_[state_.flow_index.compute_hash(key) % datagram_flow_hashes_.size()];
+std::uint64_t BurstProcessor::match_datagram_flow(const Frame& frame, const Item& item) {
+  const std::uint64_t hash = state_.flow_index.compute_hash(packet::get_datagram_key(frame, item.packet));
+  DatagramFlow& entry = datagram_flows_[hash % datagram_flows_.size()];
+  if (item.packet.kind == packet::PacketKind::kFirstFragment) entry = {hash, item.hash};
+  return entry.datagram_hash == hash ? entry.flow_hash : hash;
 }
 
 void BurstProcessor::judge_barrier_waits() {
@@ -269,14 +263,17 @@ void BurstProcessor::judge_barrier_waits() {
 bool BurstProcessor::confirm_verdict(HeldFrame& held) {
   const nat::LocalVerdict verdict =
       nat::judge_locally(state_, held.request.route_request, now_ms_, permission_.get_readable_batch());
-  if (verdict.kind == VerdictKind::kNeedsPrimary ||
+  // A replica has its answers before it has replayed their batches.
+  const bool follows_reset =
+      held.packet.flow.key.protocol == packet::Protocol::kTcp &&
+      emitted_resets_.has_reset_after(state_.find_connection(held.packet.flow.key).slot, held.arrival_ns);
+  if (verdict.kind == VerdictKind::kNeedsPrimary || follows_reset ||
       (verdict.kind == VerdictKind::kRefusedUnlessStale && held.arrival_ns > barrier_ns_)) {
     held_frames_.revoke_releasable([this](HeldFrame& revoked) { client_.add_request(revoked); });
     return false;
   }
   held.route = {};
   verdict.fill_route(held.frame.side, held.route);
-  // A replica has its answers before it has replayed their batches.
   if (verdict.drop_reason == packet::DropReason::kNone) {
     begin_segments();
     verifier_.add_packet(held.packet.flow, nat::kNoSlot);
@@ -307,8 +304,11 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
       output_.record_arrival(held.arrival_ns);
       const packet::FlowInput& input = held.packet.flow;
       if ((input.tcp.flags & packet::kTcpRst) != 0 && held.route.drop_reason == packet::DropReason::kNone)
-        emitted_resets_.record_reset(state_.find_connection(input.key).slot, convert_to_wrapping_us(now_ns_));
-      release_frame(held.frame, held.packet, held.route);
+        emitted_resets_.record_reset(state_.find_connection(input.key).slot, input, now_ns_);
+      if (!release_frame(held.frame, held.packet, held.route)) {
+        wait_for_copies(held_frames_.take_releasable());
+        continue;
+      }
     }
     held_frames_.pop_releasable();
   }
@@ -316,17 +316,25 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
 }
 
 // The Translator's state is not logged, so it takes this node's clock, which never steps back.
-void BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
+bool BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
   if (is_plain_packet(packet, frame.side) && route.drop_reason == packet::DropReason::kNone &&
-      !route.identification && route.outbound.has_value() != route.inbound.has_value())
-    return emit_plain_packet(frame, packet, route.outbound ? *route.outbound : *route.inbound);
+      !route.identification && route.outbound.has_value() != route.inbound.has_value()) {
+    emit_plain_packet(frame, packet, route.outbound ? *route.outbound : *route.inbound);
+    return true;
+  }
+  const std::uint64_t added_count = translator_.get_added_copy_count();
   translator_.apply_route(frame, packet, route, GroupTimeMs{convert_to_whole_ms(now_ns_)});
+  return !translator_.has_copies() || translator_.get_added_copy_count() == added_count;
 }
 
 bool BurstProcessor::release_fragments() {
   translator_.emit_copies(GroupTimeMs{convert_to_whole_ms(now_ns_)});
+  for (; !buffer_waits_.empty() && buffer_waits_.front().copy_count <= translator_.get_finished_copy_count();
+       buffer_waits_.pop_front())
+    held_frames_.remove_frame(*buffer_waits_.front().placeholder);
   output_.record_arrival(now_ns_);
-  return exchange_.exchange_reports(translator_, now_ns_, now_ms_);
+  return exchange_.exchange_reports(translator_, now_ns_, now_ms_, barrier_ns_) ||
+         held_frames_.get_releasable() != nullptr;
 }
 
 void BurstProcessor::renew_verdicts() {
@@ -343,6 +351,8 @@ void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {
   for (; !barrier_waits_.empty() && barrier_waits_.front()->arrival_ns < min_arrival_ns;
        barrier_waits_.pop_front())
     held_frames_.refuse_frame(*barrier_waits_.front(), packet::DropReason::kHoldTimeout);
+  for (; !buffer_waits_.empty() && buffer_waits_.front().start_ns < min_arrival_ns; buffer_waits_.pop_front())
+    held_frames_.remove_frame(*buffer_waits_.front().placeholder);
   while (const HeldFrame* const held = held_frames_.get_releasable()) {
     if (held->arrival_ns >= min_arrival_ns) break;
     drop_held_frame(*held, packet::DropReason::kHoldTimeout);

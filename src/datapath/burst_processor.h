@@ -51,6 +51,7 @@ class BurstProcessor {
   // Whether release_fragments() has work, now or soon.
   [[nodiscard]] bool has_fragment_work() const { return exchange_.has_reports() || translator_.has_copies(); }
   [[nodiscard]] bool has_segment_work() const { return verifier_.has_work(permission_.get_barrier_ns()); }
+  void report_unverified_segments(MonotonicNs now_ns) { verifier_.report_unverified_segments(now_ns); }
   [[nodiscard]] bool has_unreported_segments() const { return verifier_.has_unreported_segments(); }
 
   // Drops the held frames that arrived before min_arrival_ns. It does not use the state.
@@ -65,6 +66,16 @@ class BurstProcessor {
     const void* bucket;
     std::uint32_t slot;
     packet::DropReason parse_error;
+  };
+
+  struct DatagramFlow {
+    std::uint64_t datagram_hash;
+    std::uint64_t flow_hash;
+  };
+  struct BufferWait {
+    HeldFrame* placeholder;
+    std::uint64_t copy_count;
+    MonotonicNs start_ns;
   };
 
   // Precedes up to kMaxBurstSize calls of SegmentVerifier::add_packet().
@@ -87,11 +98,16 @@ class BurstProcessor {
   // Judges the provisional get_releasable() again. Returns false if it now waits for the primary.
   bool confirm_verdict(HeldFrame& held);
   void drop_held_frame(const HeldFrame& held, packet::DropReason reason);
-  void release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route);
+  // Returns false if some of its output waits for buffers in the Translator.
+  bool release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route);
+  // `placeholder` is the first of its flow, and keeps the others behind the Translator's present copies.
+  void wait_for_copies(HeldFrame& placeholder) {
+    buffer_waits_.push_back({&placeholder, translator_.get_added_copy_count(), now_ns_});
+  }
   // Judges the frames again that were refused by rows older than themselves.
   void judge_barrier_waits();
-  // A later fragment follows the flow of its datagram's first one.
-  std::uint64_t& get_datagram_flow_hash(const Frame& frame, const packet::Packet& packet);
+  // Returns a fragment's flow hash. A later one follows the flow of its datagram's first one.
+  std::uint64_t match_datagram_flow(const Frame& frame, const Item& item);
 
   const nat::NatState& state_;
   const EmitPermission& permission_;
@@ -117,11 +133,12 @@ class BurstProcessor {
   // The earliest end of a verdict in the OutputQueue, and among the Translator's copies.
   MonotonicNs verdict_end_ns_ = 0;
   MonotonicNs copy_verdict_end_ns_ = std::numeric_limits<MonotonicNs>::max();
+  std::deque<BufferWait> buffer_waits_;
   std::deque<HeldFrame*> barrier_waits_;  // Oldest first.
   MonotonicNs last_restoration_ns_ = 0;   // Of a held copy.
   std::array<GroupTimeMs, 256>
       hint_times_ms_{};  // By flow hash. A flow sends one hint a millisecond at most.
-  std::array<std::uint64_t, 8192> datagram_flow_hashes_{};
+  std::array<DatagramFlow, 8192> datagram_flows_{};
   std::array<Item, kMaxGroupSize> items_{};
 };
 

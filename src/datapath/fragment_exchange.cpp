@@ -10,16 +10,37 @@ void FragmentExchange::add_received_reports(NodeIndex peer, Bytes reports) {
   });
 }
 
-bool FragmentExchange::exchange_reports(nat::Translator& translator, MonotonicNs now_ns, GroupTimeMs now_ms) {
+bool FragmentExchange::exchange_reports(nat::Translator& translator, MonotonicNs now_ns, GroupTimeMs now_ms,
+                                        MonotonicNs barrier_ns) {
   constexpr std::size_t kMaxReportsPerStep = 256;
+  const GroupTimeMs local_ms{convert_to_whole_ms(now_ns)};
   std::size_t count = 0;
   for (; count < kMaxReportsPerStep && !received_.empty(); ++count, received_.pop_front()) {
     const auto& [peer, report] = received_.front();
-    if (now_ms < std::min(report.sent_ms, now_ms) + nat::FragmentCache::kReportTimeoutMs)
-      translator.apply_report(peer, report, GroupTimeMs{convert_to_whole_ms(now_ns)});
+    if (now_ms < std::min(report.sent_ms, now_ms) + nat::FragmentCache::kReportTimeoutMs) {
+      translator.apply_report(peer, report, local_ms);
+    } else {
+      // After an outage now_ms is far ahead of the group clock, until the next barrier.
+      if (late_count_ == 0) {
+        late_count_ = received_.size();
+        late_since_ns_ = now_ns;
+      }
+      if (barrier_ns < late_since_ns_) break;
+    }
+    if (late_count_ > 0) --late_count_;
+  }
+  for (; count < kMaxReportsPerStep && !idle_reports_.empty(); ++count, idle_reports_.pop_front()) {
+    const auto& [due_ns, peer, report] = idle_reports_.front();
+    if (now_ns < due_ns) break;
+    translator.apply_report(peer, report, local_ms);
   }
 
-  auto& [incomplete_keys, reports] = translator.get_unsent_reports();
+  auto& [incomplete_keys, reports, idle_reports] = translator.get_unsent_reports();
+  for (const auto& [peer, report] : idle_reports) {
+    idle_reports_.emplace_back(now_ns + convert_ms_to_ns(nat::FragmentCache::kReportTimeoutMs.get_value()),
+                               peer, report);
+  }
+  idle_reports.clear();
   for (const nat::FragmentReport& report : reports) send_report(report, now_ns, now_ms);
   for (const packet::FlowKey& key : incomplete_keys) incomplete_.emplace_back(now_ns + kReportDelayNs, key);
   reports.clear();

@@ -23,9 +23,12 @@ class FragmentExchange {
   // Queues the body of a kFragments message.
   void add_received_reports(NodeIndex peer, Bytes reports);
   // Applies the received reports, and sends those that are due. The node has a lease, and now_ms is its group
-  // time. Returns whether there was work.
-  bool exchange_reports(nat::Translator& translator, MonotonicNs now_ns, GroupTimeMs now_ms);
-  [[nodiscard]] bool has_reports() const { return !received_.empty() || !incomplete_.empty(); }
+  // time by a read barrier at or after barrier_ns. Returns whether there was work.
+  bool exchange_reports(nat::Translator& translator, MonotonicNs now_ns, GroupTimeMs now_ms,
+                        MonotonicNs barrier_ns);
+  [[nodiscard]] bool has_reports() const {
+    return !received_.empty() || !incomplete_.empty() || !idle_reports_.empty();
+  }
 
  private:
   void send_report(nat::FragmentReport report, MonotonicNs now_ns, GroupTimeMs now_ms);
@@ -34,6 +37,10 @@ class FragmentExchange {
   MessageQueue& outbox_;
   std::deque<std::pair<NodeIndex, nat::FragmentReport>> received_;
   std::deque<std::pair<MonotonicNs, packet::FlowKey>> incomplete_;  // By the time at which a report is due.
+  std::deque<std::tuple<MonotonicNs, NodeIndex, nat::FragmentReport>> idle_reports_;  // Likewise.
+  // The first late_count_ of received_ were there at late_since_ns_, when the first seemed to be late.
+  std::size_t late_count_ = 0;
+  MonotonicNs late_since_ns_ = 0;
   MonotonicNs interval_end_ns_ = 0;
   std::size_t sent_count_ = 0;  // In this interval.
 };

@@ -65,10 +65,15 @@ void HoldQueue::prefetch_releasable(std::size_t max_count) const {
   list.issue();
 }
 
-void HoldQueue::pop_releasable() {
+HeldFrame& HoldQueue::take_releasable() {
   HeldFrame* const held = releasable_.front();
   FTNAT_ASSERT(held->is_decided_ && held->is_first_of_flow_);
   releasable_.pop_front();
+  return *held;
+}
+
+void HoldQueue::remove_frame(HeldFrame& first_of_flow) {
+  HeldFrame* const held = &first_of_flow;
   free_frames_.push_back(held);
   if (held->is_copy()) {
     held->copy_ = std::vector<std::uint8_t>();  // Frees its memory.

@@ -88,7 +88,10 @@ class HoldQueue {
   [[nodiscard]] HeldFrame* get_releasable() const {
     return releasable_.empty() ? nullptr : releasable_.front();
   }
-  void pop_releasable();
+  void pop_releasable() { remove_frame(take_releasable()); }
+  // The result is no longer releasable, and blocks its flow until remove_frame().
+  HeldFrame& take_releasable();
+  void remove_frame(HeldFrame& first_of_flow);
   // These two revoke provisional verdicts, and call visit(frame) for each, oldest first.
   // Those between `held`, its flow's last frame, and the previous one that has a request.
   template <class Visitor>
@@ -100,9 +103,7 @@ class HoldQueue {
   // That of get_releasable(), and those up to the next frame of its flow that has a request.
   template <class Visitor>
   void revoke_releasable(Visitor visit) {
-    HeldFrame* const held = releasable_.front();
-    releasable_.pop_front();
-    revoke_verdicts(held, visit);
+    revoke_verdicts(&take_releasable(), visit);
   }
   // Prefetches what the release of the next max_count frames needs, which a round trip's work has evicted.
   void prefetch_releasable(std::size_t max_count) const;

@@ -35,7 +35,7 @@ void RequestClient::send_packets() {
 }
 
 RequestSequence RequestClient::send_counts(MonotonicNs now_ns) {
-  const RequestSequence sequence = first_count_sequence_ + count_times_ns_.size();
+  const RequestSequence sequence = get_next_count_sequence();
   if (!has_too_many_counts()) {
     sent_counts_.push_message({.sequence = sequence}, open_counts_.get_entries());
     count_times_ns_.push_back(now_ns);
@@ -96,7 +96,7 @@ void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice&
   if (notice.has_skipped_batches != 0 && header_.epoch != 0 && !count_times_ns_.empty()) {
     skipped_epoch_ = skipped_message_count_ == 0 || skipped_epoch_ == header_.epoch ? header_.epoch : 0;
     // A RequestServer ignores what it has answered already. Its answer to this message covers those too.
-    const RequestSequence sequence = first_count_sequence_ + count_times_ns_.size();
+    const RequestSequence sequence = get_next_count_sequence();
     sent_counts_.push_message({.sequence = sequence}, {});
     count_times_ns_.push_back(count_times_ns_.back());
     skipped_message_count_ = count_times_ns_.size();

@@ -39,9 +39,14 @@ class RequestClient {
   // Refuses the unanswered frames that arrived before min_arrival_ns.
   void expire_requests(MonotonicNs min_arrival_ns);
 
+  [[nodiscard]] RequestSequence get_next_count_sequence() const {
+    return first_count_sequence_ + count_times_ns_.size();
+  }
   [[nodiscard]] bool are_counts_answered(RequestSequence sequence) const {
     return is_after(first_count_sequence_, sequence);
   }
+  // Changes whenever sent hints may have been lost.
+  [[nodiscard]] std::uint32_t get_generation() const { return header_.generation; }
   [[nodiscard]] bool has_counts() const { return !open_counts_.is_empty() || !count_times_ns_.empty(); }
   [[nodiscard]] bool has_request_before(MonotonicNs arrival_ns) const {
     return !requests_.empty() && requests_.front()->arrival_ns < arrival_ns;

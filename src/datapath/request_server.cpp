@@ -32,14 +32,14 @@ bool accept_sequence(RequestSequence sequence, std::optional<RequestSequence>& l
 }  // namespace
 
 RequestServer::RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
-                             ResetTimeTable& judged_resets, std::size_t worker_index)
+                             ResetTimes& reset_times, std::size_t worker_index)
     : self_(environment.self),
       max_disk_wait_count_(environment.queues.get_queue(worker_index).get_buffer_count() / 4),
       waits_for_disk_(environment.config.replication.wait_for_disk),
       permission_(environment.permission),
       group_clock_(environment.group_clock),
       identifications_(identifications),
-      judged_resets_(judged_resets),
+      reset_times_(reset_times),
       executor_(environment.state, environment.sequencer.get_stream(worker_index), worker_index),
       sweeper_(executor_, worker_index, environment.config.datapath.worker_count,
                GroupTimeMs{convert_to_whole_ms(environment.limits.get_max_emit_delay_ns())}, true),
@@ -56,7 +56,8 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
     return false;
   }
   const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
-  step_time_us_ = convert_to_wrapping_us(group_clock_.get_time_ns(now_ns));
+  step_ns_ = now_ns;
+  step_group_time_ns_ = group_clock_.get_time_ns(now_ns);
   executor_.set_durable_batch(permission_.get_durable_batch());
   // Every answer would have to be kept for as long as the disks fail. The backlog has a limit instead.
   awaits_release_ = waits_for_disk_ && group_clock_.is_stopped(now_ns);
@@ -147,9 +148,14 @@ void RequestServer::prefetch_requests(std::span<const Request> requests) {
 }
 
 bool RequestServer::may_follow_reset(const Request& request) const {
-  const auto [slot, version] = executor_.get_state().find_connection(request.route_request.input.key);
+  const packet::FlowInput& input = request.route_request.input;
+  const auto [slot, version] = executor_.get_state().find_connection(input.key);
+  const MonotonicNs group_time_ns = unwrap_time(request.sequence, step_group_time_ns_);
+  // If the group clock has stood still since, the segment passed even earlier than this.
+  const MonotonicNs time_ns = step_ns_ - (step_group_time_ns_ - group_time_ns);
   return slot != nat::kNoSlot && version.row.tcp.is_reset() &&
-         !judged_resets_.has_reset_after(slot, request.sequence);
+         !reset_times_.judged.has_reset_after(slot, input, group_time_ns) &&
+         !reset_times_.emitted.has_reset_after(slot, input, time_ns);
 }
 
 void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
@@ -167,8 +173,8 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
     if (is_hint(request)) continue;
     const packet::FlowInput& input = request.route_request.input;
     if ((input.tcp.flags & packet::kTcpRst) != 0 && route.drop_reason == packet::DropReason::kNone)
-      judged_resets_.record_reset(executor_.get_state().find_connection(input.key, predicted_slot).slot,
-                                  step_time_us_);
+      reset_times_.judged.record_reset(executor_.get_state().find_connection(input.key, predicted_slot).slot,
+                                       input, step_group_time_ns_);
     if (route.drop_reason == packet::DropReason::kDiskWait &&
         disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
       ++disk_wait_counts_.at(holder.node);

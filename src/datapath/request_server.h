@@ -24,7 +24,7 @@ class RequestClient;
 class RequestServer {
  public:
   RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
-                ResetTimeTable& judged_resets, std::size_t worker_index);
+                ResetTimes& reset_times, std::size_t worker_index);
 
   // The kPackets and kCounts messages that have not run yet.
   [[nodiscard]] MessageQueue& get_backlog() { return backlog_; }
@@ -86,7 +86,7 @@ class RequestServer {
   const EmitPermission& permission_;
   const GroupClock& group_clock_;
   nat::IdentificationTable& identifications_;
-  ResetTimeTable& judged_resets_;
+  ResetTimes& reset_times_;
   nat::Executor executor_;
   nat::Sweeper sweeper_;
   nat::IdleReserver reserver_;
@@ -94,9 +94,10 @@ class RequestServer {
   Counter remote_request_count_;
 
   Epoch epoch_ = 0;
-  bool is_writing_ = false;          // As of the last run_step().
-  WrappingTimeUs step_time_us_ = 0;  // On the group clock.
-  bool awaits_release_ = false;      // Likewise. No batch has been released for a read lease.
+  bool is_writing_ = false;             // As of the last run_step().
+  MonotonicNs step_ns_ = 0;             // Likewise.
+  MonotonicNs step_group_time_ns_ = 0;  // Likewise.
+  bool awaits_release_ = false;         // Likewise. No batch has been released for a read lease.
   GroupTimeMs trimmed_ms_ = 0;
   MessageQueue backlog_;
   OverloadDetector detector_;

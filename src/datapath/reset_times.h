@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "packet/flow.h"
 
 namespace ftnat::datapath {
 
@@ -15,19 +16,53 @@ inline WrappingTimeUs convert_to_wrapping_us(MonotonicNs time_ns) {
   return static_cast<WrappingTimeUs>(time_ns / kMicrosecondNs);
 }
 
+// The time with those low bits that is nearest to now_ns.
+inline MonotonicNs unwrap_time(WrappingTimeUs time_us, MonotonicNs now_ns) {
+  return now_ns + static_cast<std::int32_t>(time_us - convert_to_wrapping_us(now_ns)) * kMicrosecondNs;
+}
+
 class ResetTimeTable {
  public:
-  void record_reset(std::uint32_t slot, WrappingTimeUs time_us) {
-    entries_[slot % entries_.size()] = std::uint64_t{slot} << 32 | time_us;
+  // A RST with the very number that a segment announced is taken to follow it, within this error of the
+  // clocks. A challenge ACK never has that number, since its sender would have accepted the RST.
+  static constexpr MonotonicNs kMaxClockErrorNs = 50 * kMillisecondNs;
+
+  void record_reset(std::uint32_t slot, const packet::FlowInput& reset, MonotonicNs time_ns) {
+    Entry& entry = entries_[slot % entries_.size()];
+    entry.sequence = reset.tcp.sequence;
+    entry.side = reset.key.side;
+    entry.time_and_slot = encode_entry(slot, time_ns);
+  }
+  // Whether a RST followed `segment`, which passed another node no later than time_ns. False if that is
+  // unknown.
+  [[nodiscard]] bool has_reset_after(std::uint32_t slot, const packet::FlowInput& segment,
+                                     MonotonicNs time_ns) const {
+    const Entry& entry = entries_[slot % entries_.size()];
+    const std::uint32_t next_sequence = segment.key.side == entry.side
+                                            ? segment.tcp.sequence + segment.tcp.payload_length
+                                            : segment.tcp.acknowledgment;
+    return has_reset_after(slot, next_sequence == entry.sequence ? time_ns - kMaxClockErrorNs : time_ns);
   }
   // False if that is unknown.
-  [[nodiscard]] bool has_reset_after(std::uint32_t slot, WrappingTimeUs time_us) const {
-    const std::uint64_t entry = entries_[slot % entries_.size()];
-    return entry >> 32 == slot && static_cast<std::int32_t>(entry - time_us) > 0;
+  [[nodiscard]] bool has_reset_after(std::uint32_t slot, MonotonicNs time_ns) const {
+    const std::uint64_t time_and_slot = entries_[slot % entries_.size()].time_and_slot;
+    const auto difference = static_cast<std::int64_t>(time_and_slot - encode_entry(slot, time_ns));
+    return time_and_slot != 0 && difference % (1 << 16) == 0 && difference > 0;
   }
 
  private:
-  std::vector<std::atomic<std::uint64_t>> entries_ = std::vector<std::atomic<std::uint64_t>>(1U << 16);
+  struct Entry {
+    std::atomic<std::uint64_t> time_and_slot;
+    std::atomic<std::uint32_t> sequence;
+    std::atomic<Side> side;
+  };
+
+  // 48 bits of microseconds, and the bits of the slot that the entry's index lacks.
+  static std::uint64_t encode_entry(std::uint32_t slot, MonotonicNs time_ns) {
+    return static_cast<std::uint64_t>(time_ns / kMicrosecondNs) << 16 | slot >> 16;
+  }
+
+  std::vector<Entry> entries_ = std::vector<Entry>(1U << 16);
 };
 
 // One for each node.

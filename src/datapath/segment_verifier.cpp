@@ -37,11 +37,12 @@ void SegmentVerifier::begin_burst(std::size_t max_packet_count, MonotonicNs now_
 std::uint32_t SegmentVerifier::find_reset_slot(const Segment& segment, const Burst& burst) const {
   const auto [slot, version] = state_.find_connection(segment.key, segment.predicted_slot);
   const bool is_reset = slot != nat::kNoSlot && version.row.tcp.is_reset() &&
-                        !emitted_resets_.has_reset_after(slot, convert_to_wrapping_us(burst.time_ns));
+                        !emitted_resets_.has_reset_after(slot, burst.time_ns);
   return is_reset ? slot : nat::kNoSlot;
 }
 
 bool SegmentVerifier::verify_segments(MonotonicNs barrier_ns, Epoch writable_epoch, MonotonicNs now_ns) {
+  sent_chunk_.reset();
   if (!reports_.empty() && now_ns >= next_scan_ns_) send_reports(now_ns);
   std::size_t verified_count = 0;
   for (; !bursts_.empty() && bursts_.front().time_ns <= barrier_ns; bursts_.pop_front()) {
@@ -63,18 +64,57 @@ bool SegmentVerifier::verify_segments(MonotonicNs barrier_ns, Epoch writable_epo
   return false;
 }
 
+void SegmentVerifier::report_unverified_segments(MonotonicNs now_ns) {
+  if (client_.has_counts()) return;
+  if (const auto chunk = std::exchange(sent_chunk_, {});
+      chunk && chunk->generation == client_.get_generation()) {
+    reports_.clear();
+    begin_index_ = chunk->end_index;
+    while (!bursts_.empty() && bursts_.front().begin_index < begin_index_) bursts_.pop_front();
+  }
+  if (begin_index_ == end_index_ && reports_.empty()) return;
+  for (const auto& [key, report] : reports_) send_segment(report.segment, report.burst);
+  std::uint64_t index = begin_index_;
+  for (std::size_t position = 0;
+       position < bursts_.size() && index - begin_index_ < kMaxVerifiedSegmentsPerStep; ++position) {
+    const std::uint64_t end_index =
+        position + 1 < bursts_.size() ? bursts_[position + 1].begin_index : end_index_;
+    for (; index < end_index; ++index) send_segment(segments_[index & index_mask_], bursts_[position]);
+  }
+  request_acknowledgment(now_ns);
+  sent_chunk_ = {client_.get_generation(), index};
+}
+
+void SegmentVerifier::request_acknowledgment(MonotonicNs now_ns) {
+  client_.send_requests(now_ns);
+  client_.send_counts(now_ns);
+}
+
+void SegmentVerifier::send_segment(const Segment& segment, const Burst& burst) {
+  client_.add_emitted_segment({segment.key, segment.tcp}, convert_to_wrapping_us(burst.group_time_ns));
+}
+
 void SegmentVerifier::send_reports(MonotonicNs now_ns) {
   next_scan_ns_ = now_ns + kMillisecondNs;
+  bool has_sent = false;
   for (auto& [key, report] : reports_) {
+    if (report.generation == client_.get_generation() && client_.are_counts_answered(report.count_sequence)) {
+      report.send_count = kMaxReportSendCount;
+      continue;
+    }
     if (now_ns < report.next_send_ns) continue;
+    const bool is_repetition =
+        std::exchange(report.generation, client_.get_generation()) == client_.get_generation();
     if (find_reset_slot(report.segment, report.burst) == nat::kNoSlot) {
       report.send_count = kMaxReportSendCount;
       continue;
     }
-    client_.add_emitted_segment({report.segment.key, report.segment.tcp},
-                                convert_to_wrapping_us(report.burst.group_time_ns));
+    send_segment(report.segment, report.burst);
+    has_sent = true;
+    if (!is_repetition) report.count_sequence = client_.get_next_count_sequence();
     report.next_send_ns = now_ns + (1 << ++report.send_count) * kFirstReportDelayNs;
   }
+  if (has_sent) request_acknowledgment(now_ns);
   std::erase_if(reports_, [](const auto& entry) { return entry.second.send_count == kMaxReportSendCount; });
 }
 

@@ -5,7 +5,12 @@
 // segment, and the primary runs it like any other. A segment that is known to precede the RST is ignored
 // (reset_times.h).
 //
-// A report has no answer, so it is repeated for about 3 s of read leases while the connection stays reset.
+// A report has no answer, but the primary runs a holder's messages in order, so the answer to later counts
+// acknowledges it. Until then it is repeated, for about 3 s of read leases. It must not be after that, since
+// the next primary does not know when the RST passed.
+//
+// A node without a lease may never get another. It reports all of its segments, and the primary verifies
+// them.
 #pragma once
 
 #include <map>
@@ -40,6 +45,8 @@ class SegmentVerifier {
   // Needs a lease. The rows have every change that was committed before barrier_ns, and writable_epoch was
   // read after barrier_ns. Returns whether more segments are due at once.
   bool verify_segments(MonotonicNs barrier_ns, Epoch writable_epoch, MonotonicNs now_ns);
+  // Does not use the state.
+  void report_unverified_segments(MonotonicNs now_ns);
 
  private:
   struct Segment {
@@ -59,12 +66,21 @@ class SegmentVerifier {
     // The first one waits for this node to emit a RST that came right after the segment.
     MonotonicNs next_send_ns;
     unsigned send_count = 0;
+    // Of its first send in the latest generation.
+    std::optional<std::uint32_t> generation;
+    RequestSequence count_sequence = 0;
+  };
+  struct UnverifiedChunk {
+    std::uint32_t generation;
+    std::uint64_t end_index;
   };
   // The slot, the side, and whether there is a payload. Segments that agree in these undo the same RSTs.
   using ReportKey = std::tuple<std::uint32_t, Side, bool>;
 
   // The slot of the segment's connection if a RST that may precede the segment has reset it, or kNoSlot.
   [[nodiscard]] std::uint32_t find_reset_slot(const Segment& segment, const Burst& burst) const;
+  void send_segment(const Segment& segment, const Burst& burst);
+  void request_acknowledgment(MonotonicNs now_ns);
   void send_reports(MonotonicNs now_ns);
 
   const nat::NatState& state_;
@@ -79,6 +95,7 @@ class SegmentVerifier {
   std::optional<Burst> clock_sample_;  // The recent burst with the tightest bound on the group clock.
   std::map<ReportKey, Report> reports_;
   MonotonicNs next_scan_ns_ = 0;
+  std::optional<UnverifiedChunk> sent_chunk_;  // It includes reports_.
 };
 
 }  // namespace ftnat::datapath

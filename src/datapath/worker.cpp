@@ -35,7 +35,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       hold_limit_ns_(environment.limits.get_usable_hold_ns()),
       read_lease_ns_(environment.limits.read_lease_ns),
       held_frames_(port_.get_buffer_count() / 2),
-      server_(environment, fragments.get_identifications(), reset_times.judged, index),
+      server_(environment, fragments.get_identifications(), reset_times, index),
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
               held_frames_, server_.get_backlog(), outbox_.get_unpublished()),
       output_(port_, counters_, client_, waits_for_counts_),
@@ -57,7 +57,9 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   if (permission_.has_lease(now_ns) || server_.is_active()) {
     if (!gate_.run_burst(index_, [&] { has_worked |= run_burst(now_ns); })) last_pause_ns_ = now_ns;
   } else {
-    client_.send_requests(now_ns);  // A cold node may never get another lease.
+    // A cold node may never get another lease.
+    processor_.report_unverified_segments(now_ns);
+    client_.send_requests(now_ns);
   }
   if (last_pause_ns_ != now_ns) unpaused_step_count_.add();
   notify_link_task();

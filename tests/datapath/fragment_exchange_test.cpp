@@ -217,6 +217,68 @@ TEST_F(FragmentExchangeTest, AReportTimesOutInTransitAndInTheCache) {
   }
 }
 
+TEST_F(FragmentExchangeTest, SlowFragmentsPassOnAnyNodes) {
+  for (NodeIndex placement = 0; placement < 9; ++placement) {
+    const test::PacketSpec spec = create_inbound(0, placement, placement % 2 == 0);
+    const std::array<NodeIndex, kFragmentCount> nodes = {0, placement % 3, placement / 3};
+    for (std::size_t index = 0; index < kFragmentCount; ++index) {
+      add_fragment(nodes[index], spec, index);
+      run_nodes(3 * kReportTimeoutNs);
+    }
+    EXPECT_EQ(take_output(), build_output(spec, 0)) << "placement " << placement;
+  }
+}
+
+TEST_F(FragmentExchangeTest, AReportIsNotLateByAGroupTimeFromBeforeAnOutage) {
+  const test::PacketSpec spec = create_inbound(0);
+  delivers_reports_ = false;
+  add_datagram(spec, {0, 1, 1});
+  run_nodes();
+  nodes_[1].controller.set_read_barrier(group::ReadBarrier{clock_.now_ns - 300 * kMillisecondNs,
+                                                           nodes_[1].group_clock.get_time_ns(clock_.now_ns)});
+  nodes_[1].relay.handle_fragment_reports(0,
+                                          std::exchange(nodes_[0].network.fragment_reports, {}).at(0).second);
+  nodes_[1].run_until_idle();
+  run_nodes();
+  EXPECT_EQ(take_output(), build_output(spec, 0));
+}
+
+TEST_F(FragmentExchangeTest, ATerminationEndsTheCachedRoutesOfItsConnection) {
+  const std::array specs = {create_inbound(0, 1), create_inbound(0, 2), create_inbound(1, 3)};
+  for (const test::PacketSpec& spec : specs) add_fragment(0, spec, 0);
+  run_nodes();
+  EXPECT_EQ(take_output().size(), specs.size());
+  nodes_[0].worker.get_server().get_executor().execute(
+      {.type = nat::RecordType::kTermination,
+       .subscriber = 0,
+       .input = {packet::make_flow_key(get_inside(0), kServer, packet::Protocol::kUdp, Side::kInside)},
+       .time_ms = nodes_[0].group_clock.get_time(clock_.now_ns)});
+  run_nodes(2 * kReportTimeoutNs);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    for (const std::size_t index : {1, 2}) add_fragment(node, specs[node], index);
+  }
+  run_nodes(2 * kReportTimeoutNs);
+  EXPECT_EQ(get_queue(2).take_output().size(), 2U);
+  EXPECT_TRUE(take_output().empty());
+}
+
+TEST_F(FragmentExchangeTest, NoPacketOvertakesOneThatWaitsForBuffers) {
+  get_queue(1).max_allocation_count = 1;
+  const test::PacketSpec inbound = create_inbound(0);
+  add_datagram(inbound, {1, 1, 1});
+  get_queue(1).add_input({test::build_frame(inbound), Side::kOutside});
+  for (const Side side : {Side::kOutside, Side::kInside}) {
+    run_nodes();
+    const std::vector<TestFrame> frames = get_queue(1).take_output();
+    ASSERT_EQ(frames.size(), side == Side::kOutside ? 4U : 3U);
+    EXPECT_FALSE(packet::is_ip_fragment(&frames.back().bytes[packet::kEthernetHeaderBytes]));
+    for (const std::size_t payload_bytes : {1600, 8}) {
+      get_queue(1).add_input({test::build_frame(
+          {.source = get_inside(0), .destination = kServer, .payload = test::make_payload(payload_bytes)})});
+    }
+  }
+}
+
 TEST_F(FragmentExchangeTest, CachedFragmentsAndOversizedPacketsWaitForBuffers) {
   constexpr std::uint16_t kDatagramCount = 500;
   get_queue(1).max_allocation_count = 127;

@@ -81,6 +81,44 @@ TEST(FragmentIdentity, NoLossOrOrderMisdeliversAFragmentWithAChecksum) {
   }
 }
 
+TEST(FragmentIdentity, NoInterleavingMisdeliversAFragmentWithAChecksum) {
+  for (std::uint32_t seed = 1; seed <= 1000; ++seed) {
+    std::minstd_rand random(seed);
+    CacheGroup group;
+    const std::size_t first_count = 3 + random() % 2;
+    for (const std::size_t index : draw_order(first_count + 3, random)) {
+      const NodeIndex node = random() % (2 + seed % 2);
+      if (index < first_count) {
+        group.add_fragment(node, make_datagram(packet::Protocol::kUdp, 1, first_count), index);
+      } else {
+        group.add_fragment(node, make_datagram(packet::Protocol::kUdp, 16, 3), index - first_count);
+      }
+    }
+    ASSERT_EQ(group.misdelivered_count, 0U) << "seed " << seed;
+  }
+}
+
+TEST(FragmentIdentity, APeersVerdictDoesNotCoverAReplacedFragment) {
+  CacheGroup group;
+  const PacketSpec datagram = make_datagram(packet::Protocol::kUdp, 1, 4);
+  group.add_fragment(0, datagram, 0);
+  group.add_fragment(1, datagram, 1);
+  group.add_fragment(1, make_datagram(packet::Protocol::kUdp, 16, 3), 1);
+  for (const std::size_t index : {2, 3}) group.add_fragment(0, datagram, index);
+  EXPECT_EQ(group.misdelivered_count, 0U);
+}
+
+// As with UDP options, the surplus keeps the checksum right over the whole IP payload too.
+TEST(FragmentIdentity, BytesAfterTheUdpLengthPass) {
+  CacheGroup group;
+  const PacketSpec datagram = make_datagram(packet::Protocol::kUdp, 1, 2);
+  PacketSpec extended = datagram;
+  for (const std::uint8_t byte : {0xFF, 0xFA, 0, 1}) extended.payload.push_back(byte);
+  group.add_fragment(0, datagram, 0);
+  group.add_fragment(0, extended, 1);
+  EXPECT_EQ(group.delivered_count, 2U);
+}
+
 TEST(FragmentIdentity, EveryOrderPassesOnAnyNodes) {
   std::minstd_rand random(1);
   CacheGroup group;

@@ -50,18 +50,22 @@ class StaleRowTest : public MemberTest {
     run_rounds(1);
   }
 
-  bool is_established_after_idling() {
-    world_.scheduler.run_for(convert_ms_to_ns(2 * kFlowTimeoutMs));
-    return send_segment(Side::kInside, kTcpAck, 1001, 2001, 2);
+  bool is_established_after_idling(NodeIndex node = 2) {
+    world_.scheduler.run_for(convert_ms_to_ns(2 * transitory_timeout_ms_));
+    return send_segment(Side::kInside, kTcpAck, 1001, 2001, node);
   }
 
   static constexpr Flow kFlow{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
 
+  WorldSettings world_settings_;
+  std::uint32_t transitory_timeout_ms_ = kFlowTimeoutMs;
+
   void start_idle_group() {
-    start_group();
+    start_group(world_settings_);
     world_.is_traffic_paused = true;
     nat::NatSettings settings = create_nat_settings(0);
     settings.timeouts.tcp_established_ms = 100 * kFlowTimeoutMs;
+    settings.timeouts.tcp_transitory_ms = transitory_timeout_ms_;
     get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
     run_rounds(4);
   }
@@ -130,6 +134,19 @@ TEST_F(StaleRowTest, ASegmentAtAStaleReplicaUndoesTheSubscribersReset) {
   EXPECT_TRUE(is_established_after_idling());
 }
 
+TEST_F(StaleRowTest, AChallengeAckAtADeposedPrimaryUndoesTheResetWithColdStandbys) {
+  world_settings_.max_replay_ns = kMillisecondNs;
+  transitory_timeout_ms_ = 3000;
+  establish_connection();
+  world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+  ASSERT_TRUE(world_.run_until([&] { return get_status(1).is_serving; }, kSecondNs));
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0, 1));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001));
+  world_.scheduler.run_for(3 * world_.settings.limits.read_lease_ns);
+  world_.links = {};
+  EXPECT_TRUE(is_established_after_idling(1));
+}
+
 // An expected failure: a known issue.
 TEST_F(StaleRowTest, ACrashOfTheStaleReplicaLosesTheChallengeAck) {
   establish_connection();
@@ -139,6 +156,37 @@ TEST_F(StaleRowTest, ACrashOfTheStaleReplicaLosesTheChallengeAck) {
   get_process(1).crash();
   const bool is_established = is_established_after_idling();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_established), "is_established");
+}
+
+TEST_F(StaleRowTest, AResetThatAnswersASegmentStandsDespiteTheClockError) {
+  establish_connection();
+  world_.links[1][0].extra_delay_ns = 5 * kMillisecondNs;
+  run_rounds(8);
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  EXPECT_FALSE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, ATakeoverDoesNotLetAnEarlierSegmentUndoTheReset) {
+  establish_connection();
+  world_.links[0][1].drops_datagrams = true;  // Delays the replica's barriers.
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  world_.links = {};
+  run_rounds(2);
+  get_process(0).crash();
+  EXPECT_FALSE(is_established_after_idling());
+}
+
+// An expected failure: a known issue.
+TEST_F(StaleRowTest, ATakeoverBeforeTheReportLetsAnEarlierSegmentUndoTheReset) {
+  establish_connection();
+  world_.links[0][1].drops_datagrams = true;
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  get_process(0).crash();
+  const bool is_established = is_established_after_idling();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_established), "is_established");
 }
 
 TEST_F(StaleRowTest, ASegmentBeforeTheResetDoesNotUndoIt) {

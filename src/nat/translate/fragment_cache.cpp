@@ -56,7 +56,7 @@ std::uint32_t FragmentCache::Datagram::count_bytes() const {
 }
 
 bool FragmentCache::Datagram::is_intact() const {
-  return count_bytes() == total_bytes &&
+  return count_bytes() == total_bytes && total_bytes >= first.min_total_bytes &&
          (!sum || packet::fold_sum(std::accumulate(peer_sums.begin(), peer_sums.end(), *sum)) == 0xFFFF);
 }
 
@@ -140,13 +140,25 @@ std::size_t FragmentCache::find_slot(Shard& shard, const packet::FlowKey& key, G
                                      Result& result) {
   while (shard.used_count > 0 && shard.slots[0].first_arrival.time_ms + kTimeoutMs <= now_ms)
     result.expired_count += remove_slot(shard, 0);
-  const std::size_t position = shard.find_position(key);
-  if (position == shard.used_count) return position;
+  return shard.find_position(key);
+}
+
+void FragmentCache::extract_idle_route(Shard& shard, std::size_t position, const Route& route,
+                                       GroupTimeMs now_ms, Result& result) {
+  const Slot& slot = shard.slots[position];
   const Datagram& datagram = shard.get_datagram(position);
-  if (!datagram.peer_route_end_ms || now_ms < *datagram.peer_route_end_ms || !datagram.held.empty())
-    return position;
+  const Arrival arrival{now_ms, get_host_pair_count(slot.key).load(std::memory_order_relaxed)};
+  if (arrival.is_close_to({datagram.route_time_ms, slot.first_arrival.host_pair_count})) {
+    FragmentReport report = create_report(shard, position, route);
+    report.flags |= FragmentReport::kIsIdleRoute;
+    report.sent_ms = datagram.route_time_ms;
+    for (const NodeIndex peer : {(node_index_ + 1) % kGroupSize, (node_index_ + 2) % kGroupSize}) {
+      report.later_bytes = datagram.peer_bytes.at(peer);
+      report.later_sum = datagram.peer_sums.at(peer);
+      result.idle_reports.emplace_back(peer, report);
+    }
+  }
   remove_slot(shard, position);
-  return shard.used_count;
 }
 
 std::size_t FragmentCache::insert_fragment(Shard& shard, std::size_t position, const packet::FlowKey& key,
@@ -174,15 +186,22 @@ std::size_t FragmentCache::insert_fragment(Shard& shard, std::size_t position, c
   return position;
 }
 
-void FragmentCache::set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route) {
+void FragmentCache::set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route,
+                              GroupTimeMs time_ms) {
   Datagram& datagram = shard.get_datagram(position);
   datagram.route = route;
   datagram.first = first;
+  datagram.route_time_ms = time_ms;
   shard.slots[position].is_admitted = route.drop_reason == packet::DropReason::kNone;
 }
 
-void FragmentCache::release_fragments(Shard& shard, std::size_t position, Result& result) {
+void FragmentCache::release_fragments(Shard& shard, std::size_t position, GroupTimeMs now_ms,
+                                      Result& result) {
   Datagram& datagram = shard.get_datagram(position);
+  result.flow_key = shard.slots[position].key;
+  result.flow_key.local_port = datagram.first.local_port;
+  result.flow_key.remote_port = datagram.first.remote_port;
+  result.route_age_ms = now_ms - std::min(now_ms, datagram.route_time_ms);
   if (datagram.may_release_fragments()) {
     result.released.swap(datagram.held);
     set_held_bytes(shard, position, 0);
@@ -201,12 +220,18 @@ FragmentReport FragmentCache::create_report(Shard& shard, std::size_t position, 
                         .first_sum = first.sum.value_or(0),
                         .later_bytes = static_cast<std::uint16_t>(datagram.received_bytes - first.range.end),
                         .later_sum = packet::fold_sum(datagram.later_sum),
-                        .total_bytes = static_cast<std::uint16_t>(datagram.total_bytes)};
+                        .total_bytes = static_cast<std::uint16_t>(datagram.total_bytes),
+                        .local_port = first.local_port,
+                        .remote_port = first.remote_port,
+                        .min_total_bytes = first.min_total_bytes};
   report.set_route(route);
   if (first.sum) report.flags |= FragmentReport::kHasSum;
   if (datagram.is_complete()) {
     report.flags |= FragmentReport::kIsComplete;
-    if (datagram.is_intact()) report.verified_bytes = datagram.peer_bytes;
+    if (datagram.is_intact()) {
+      report.verified_bytes = datagram.peer_bytes;
+      report.verified_sums = datagram.peer_sums;
+    }
   } else if (usage_->is_heavy_sender(slot.account)) {
     report.flags |= FragmentReport::kHasHeavySender;
   }
@@ -225,8 +250,12 @@ std::optional<FragmentReport> FragmentCache::share_route(const packet::FlowKey& 
 
 FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentReport& report,
                                                 GroupTimeMs now_ms) {
-  Fragment first{
-      .range = {.end = report.first_bytes}, .digest = report.first_digest, .total_bytes = report.total_bytes};
+  Fragment first{.range = {.end = report.first_bytes},
+                 .digest = report.first_digest,
+                 .total_bytes = report.total_bytes,
+                 .min_total_bytes = report.min_total_bytes,
+                 .local_port = report.local_port,
+                 .remote_port = report.remote_port};
   if (report.has_flag(FragmentReport::kHasSum)) first.sum = report.first_sum;
   const Route route = report.get_route();
   Shard& shard = shards_[hash_key(report.key) % shards_.size()];
@@ -234,7 +263,16 @@ FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentRe
 
   const std::scoped_lock lock(shard.mutex);
   std::size_t position = find_slot(shard, report.key, now_ms, result);
-  const Datagram* const cached = position < shard.used_count ? &shard.get_datagram(position) : nullptr;
+  const Datagram* cached = position < shard.used_count ? &shard.get_datagram(position) : nullptr;
+  const bool is_idle_route = report.has_flag(FragmentReport::kIsIdleRoute);
+  if (is_idle_route && (cached == nullptr || (cached->route ? cached->first.digest != first.digest
+                                                            : !Datagram(*cached).add_fragment(first))))
+    return result;
+  if (cached != nullptr && cached->has_idle_route(now_ms) && cached->first.digest != first.digest) {
+    remove_slot(shard, position);
+    position = shard.used_count;
+    cached = nullptr;
+  }
   const bool has_route = cached != nullptr && cached->route;
   const bool has_same_route = has_route && cached->first.digest == first.digest;
   if (report.has_flag(FragmentReport::kIsComplete)) {
@@ -255,7 +293,7 @@ FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentRe
   if (!has_route) {
     if (cached != nullptr && cached->is_ambiguous && !cached->is_verified_by(first)) return result;
     position = insert_fragment(shard, position, report.key, first, now_ms, result);
-    set_route(shard, position, first, route);
+    set_route(shard, position, first, route, is_idle_route ? report.sent_ms : now_ms);
   }
 
   Datagram& datagram = shard.get_datagram(position);
@@ -267,12 +305,14 @@ FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentRe
   }
   if (datagram.total_bytes == 0) datagram.total_bytes = report.total_bytes;
   const std::uint32_t later_bytes = datagram.received_bytes - datagram.first.range.end;
-  datagram.is_verified_by_peer = later_bytes != 0 && later_bytes == report.verified_bytes.at(node_index_);
+  // The fragments that this node reported may have been replaced since, by as many bytes of another datagram.
+  datagram.is_verified_by_peer = later_bytes != 0 && later_bytes == report.verified_bytes.at(node_index_) &&
+                                 packet::fold_sum(datagram.later_sum) == report.verified_sums.at(node_index_);
   const bool is_awaited_by_both_peers =
       route.inbound && datagram.is_intact() && std::ranges::count(datagram.peer_bytes, 0) == 1;
   if ((!has_route && !datagram.held.empty()) || is_awaited_by_both_peers)
     result.report = create_report(shard, position, route);
-  release_fragments(shard, position, result);
+  release_fragments(shard, position, now_ms, result);
   return result;
 }
 
@@ -282,13 +322,17 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   const packet::FlowKey key = packet::get_datagram_key(frame, packet);
   const std::uint64_t key_hash = hash_key(key);
   Fragment fragment{.range = packet::get_fragment_range(frame, packet),
-                    .sum = packet::sum_fragment(frame, packet)};
+                    .sum = packet::sum_fragment(frame, packet),
+                    .local_port = packet.flow.key.local_port,
+                    .remote_port = packet.flow.key.remote_port};
   if (fragment.range.is_last) {
     fragment.total_bytes = fragment.range.end;
   } else if (first_route && key.protocol == packet::Protocol::kUdp) {
-    fragment.total_bytes =
+    fragment.min_total_bytes =
         std::max(fragment.range.end,
                  packet::load_be16(frame.data + packet.transport_offset + packet::kUdpLengthOffset));
+    // UDP options may follow. But without a checksum, only the length tells two subscribers' datagrams apart.
+    if (!fragment.sum && first_route->inbound) fragment.total_bytes = fragment.min_total_bytes;
   }
   fragment.digest = XXH3_64bits_withSeed(frame.data + packet.transport_offset, packet.get_transport_length(),
                                          key_hash + fragment.range.begin + fragment.range.is_last);
@@ -296,8 +340,16 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   Result result;
 
   const std::scoped_lock lock(shard.mutex);
-  const std::size_t position =
-      insert_fragment(shard, find_slot(shard, key, now_ms, result), key, fragment, now_ms, result);
+  std::size_t position = find_slot(shard, key, now_ms, result);
+  if (position < shard.used_count && shard.get_datagram(position).has_idle_route(now_ms)) {
+    if (const auto& route = shard.get_datagram(position).route; route && !first_route) {
+      extract_idle_route(shard, position, *route, now_ms, result);
+    } else {
+      remove_slot(shard, position);
+    }
+    position = shard.used_count;
+  }
+  position = insert_fragment(shard, position, key, fragment, now_ms, result);
   Datagram& datagram = shard.get_datagram(position);
   if (first_route && datagram.route && datagram.route->drop_reason == packet::DropReason::kNone) {
     // A duplicate has its own verdict, but all fragments of a datagram leave with one identification.
@@ -305,7 +357,7 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
     result.route->identification = datagram.route->identification;
     return result;
   }
-  if (first_route) set_route(shard, position, fragment, *first_route);
+  if (first_route) set_route(shard, position, fragment, *first_route, now_ms);
   if (first_route || datagram.may_release_fragments()) {
     result.route = datagram.route;
   } else {
@@ -317,7 +369,7 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   if (datagram.is_shared && datagram.route) result.report = create_report(shard, position, *datagram.route);
   if (first_route && shard.slots[position].is_admitted && !datagram.is_complete())
     result.incomplete_key = key;
-  release_fragments(shard, position, result);
+  release_fragments(shard, position, now_ms, result);
   while (shard.held_bytes > kHeldBytesPerShard && held_bytes_ > kUnpartitionedHeldBytes)
     result.evicted_count += evict_datagram(shard, true);
   return result;

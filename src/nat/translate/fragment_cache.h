@@ -5,7 +5,8 @@
 //
 // A sender reuses identifications, also toward another subscriber, while a loss or a duplicate may have left
 // part of the earlier datagram here. So a fragment deletes the cached datagram and starts a new one if
-//   - it overlaps other bytes, or contradicts the length that a UDP header or the last fragment gives;
+//   - it overlaps other bytes, or contradicts the length that the last fragment gives, or the header of
+//     an inbound UDP datagram without a checksum;
 //   - it would complete the datagram with a wrong transport checksum;
 //   - it is no duplicate, the datagram consists of duplicates of a forgotten one, and no checksum shows that
 //     they belong together;
@@ -18,6 +19,9 @@
 // FragmentReport, which a peer's cache takes as that fragment. From then on each node reports the length and
 // the sum of the fragments that it receives, so that all three can verify the datagram and then forget it.
 // One that has verified it says so, for a node that cannot hear the third.
+//
+// A later fragment usually precedes its datagram's report. So one that meets a peer's *idle* route takes it
+// only if no other report has come after kReportTimeoutMs.
 //
 // The cache is the only unlogged state: losing it drops fragments and misdelivers none. It is bounded, and a
 // full shard evicts a datagram of whoever uses most of the cache, the oldest among equals. So real datagrams
@@ -42,7 +46,7 @@ namespace ftnat::nat {
 class FragmentCache {
  public:
   static constexpr GroupTimeMs kTimeoutMs = 5000;  // From a datagram's first arrival.
-  // A report is void after this long in transit, and a peer's route after this long without a fragment.
+  // A report is void after this long in transit, and a peer's route idle after this long without a fragment.
   static constexpr GroupTimeMs kReportTimeoutMs = 250;
   static constexpr std::size_t kShardCount = 512;
   static constexpr std::size_t kDatagramsPerShard = 32;
@@ -63,6 +67,11 @@ class FragmentCache {
     // A first fragment has passed. Call share_route() with this key once the others should have arrived.
     std::optional<packet::FlowKey> incomplete_key;
     std::optional<FragmentReport> report;  // For both peers.
+    // Pass these to add_report() after kReportTimeoutMs.
+    std::vector<std::pair<NodeIndex, FragmentReport>> idle_reports;
+    // With a cached `route`: the key of its first fragment's flow, and its age.
+    packet::FlowKey flow_key;
+    GroupTimeMs route_age_ms = 0;
   };
 
   // `seed` keys the hash and the identifications. Each shard takes about 40 KB at once.
@@ -108,7 +117,11 @@ class FragmentCache {
     std::uint32_t digest = 0;          // Of the datagram's key, the range and its bytes.
     std::optional<std::uint16_t> sum;  // See packet::sum_fragment().
     std::uint16_t total_bytes = 0;     // Of its datagram, or 0 if it does not tell.
-    bool is_duplicate = false;         // Of a fragment of any datagram.
+    // These three are set for a first fragment.
+    std::uint16_t min_total_bytes = 0;
+    std::uint16_t local_port = 0;
+    std::uint16_t remote_port = 0;
+    bool is_duplicate = false;  // Of a fragment of any datagram.
   };
 
   struct Datagram {
@@ -119,6 +132,9 @@ class FragmentCache {
     bool add_fragment(const Fragment& fragment);
     // Whether `fragment` is all that is missing, and the transport checksum proves that it belongs here.
     [[nodiscard]] bool is_verified_by(const Fragment& fragment) const;
+    [[nodiscard]] bool has_idle_route(GroupTimeMs now_ms) const {
+      return peer_route_end_ms && now_ms >= *peer_route_end_ms && held.empty();
+    }
     // These two include the peers' fragments.
     [[nodiscard]] std::uint32_t count_bytes() const;
     [[nodiscard]] bool is_intact() const;  // It has exactly its length, and its checksum if there is one.
@@ -130,6 +146,7 @@ class FragmentCache {
 
     std::optional<Route> route;
     Fragment first;  // With a route.
+    GroupTimeMs route_time_ms = 0;
     bool is_shared = false;
     bool is_verified_by_peer = false;
     // It has replaced a datagram whose report may still arrive.
@@ -185,9 +202,13 @@ class FragmentCache {
   // Adds `fragment` to the datagram at find_slot()'s `position`, or to a new one. Returns its position.
   std::size_t insert_fragment(Shard& shard, std::size_t position, const packet::FlowKey& key,
                               Fragment fragment, GroupTimeMs now_ms, Result& result);
-  static void set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route);
+  static void set_route(Shard& shard, std::size_t position, const Fragment& first, const Route& route,
+                        GroupTimeMs time_ms);
+  // Moves an idle route to Result::idle_reports, and deletes its datagram.
+  void extract_idle_route(Shard& shard, std::size_t position, const Route& route, GroupTimeMs now_ms,
+                          Result& result);
   // Moves the held fragments that may leave to `result`, and forgets a complete datagram.
-  void release_fragments(Shard& shard, std::size_t position, Result& result);
+  void release_fragments(Shard& shard, std::size_t position, GroupTimeMs now_ms, Result& result);
   FragmentReport create_report(Shard& shard, std::size_t position, const Route& route) const;
   // These two return the number of held fragments deleted.
   std::size_t remove_slot(Shard& shard, std::size_t position);

@@ -16,6 +16,8 @@ struct FragmentReport {
   static constexpr std::uint16_t kHasSum = 8;
   static constexpr std::uint16_t kIsComplete = 16;      // Every fragment has reached some node.
   static constexpr std::uint16_t kHasHeavySender = 32;  // See FragmentUsage::is_heavy_sender().
+  // From FragmentCache::Result::idle_reports, and never sent. sent_ms is when this node learned the route.
+  static constexpr std::uint16_t kIsIdleRoute = 64;
 
   // A later fragment has no port to replace.
   struct Leg {
@@ -56,9 +58,15 @@ struct FragmentReport {
   std::uint16_t later_sum = 0;    // Of the same fragments.
   std::uint16_t total_bytes = 0;  // 0 if the reporting node does not know.
   std::uint16_t flags = 0;
-  // If the reporting node has verified the whole datagram: the later_bytes of each peer that it included.
+  // If the reporting node has verified the whole datagram: each peer's later_bytes and later_sum in it.
   std::array<std::uint16_t, kGroupSize> verified_bytes{};
+  std::array<std::uint16_t, kGroupSize> verified_sums{};
+  // These three are from the first fragment's transport header.
+  std::uint16_t local_port = 0;
+  std::uint16_t remote_port = 0;
+  std::uint16_t min_total_bytes = 0;
+  std::uint32_t reserved = 0;
 };
-static_assert(sizeof(FragmentReport) == 64);
+static_assert(sizeof(FragmentReport) == 80);
 
 }  // namespace ftnat::nat

@@ -39,6 +39,22 @@ bool is_own_destination(const NatState& state, const packet::FlowKey& key) {
          !state.get_policy().is_external(key.remote_address);
 }
 
+ConnectionStatus find_connection_status(const NatState& state, const packet::FlowKey& key,
+                                        BatchIndex readable_batch) {
+  const auto get_status = [&](const FoundConnection& found) {
+    if (found.slot == kNoSlot) return ConnectionStatus::kMissing;
+    const bool is_terminated =
+        found.version.batch <= readable_batch && found.version.row.has_flag(Connection::kTerminated);
+    return is_terminated ? ConnectionStatus::kTerminated : ConnectionStatus::kPresent;
+  };
+  const FoundConnection found = state.find_connection(key);
+  if (found.slot == kNoSlot || !state.get_policy().is_external(key.remote_address)) return get_status(found);
+  const packet::FlowKey other_key = packet::make_flow_key(
+      {key.remote_address, key.remote_port}, found.version.row.get_local_endpoint(Side::kOutside),
+      key.protocol, Side::kOutside);
+  return std::max(get_status(found), get_status(state.find_connection(other_key)));
+}
+
 // An ICMP error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a
 // router on either side may have any address.
 Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,

@@ -35,6 +35,11 @@ struct RouteRequest {
 // Whether the outbound `key` leads to the group, a node or a gateway. No connection is opened to those.
 bool is_own_destination(const NatState& state, const packet::FlowKey& key);
 
+enum class ConnectionStatus : std::uint8_t { kPresent, kMissing, kTerminated };
+// For a hairpin, the greater status of its two connections. A termination after readable_batch is ignored.
+ConnectionStatus find_connection_status(const NatState& state, const packet::FlowKey& key,
+                                        BatchIndex readable_batch = kMaxBatchIndex);
+
 // On the primary. After DropReason::kDiskWait, it can be repeated once the route's required_batch is durable.
 Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
                    GroupTimeMs now_ms, std::uint32_t predicted_slot = kNoSlot);

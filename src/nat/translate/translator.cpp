@@ -147,6 +147,7 @@ Side Translator::get_egress(const packet::FlowKey& key) const {
 void Translator::translate_fragment(Frame frame, const packet::Packet& packet,
                                     const std::optional<Route>& first_route, GroupTimeMs now) {
   FragmentCache::Result result = fragments_.add_fragment(frame, packet, first_route, now);
+  check_cached_route(result);
   // The first fragment leaves first, and the others in the order of their arrival.
   if (!first_route) apply_cache_result(result, now);
   if (result.route) {
@@ -160,7 +161,22 @@ void Translator::translate_fragment(Frame frame, const packet::Packet& packet,
 void Translator::apply_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms) {
   if (!report.is_valid(state_.numbering.get_count())) return;
   FragmentCache::Result result = fragments_.add_report(peer, report, now_ms);
+  check_cached_route(result);
   apply_cache_result(result, now_ms);
+}
+
+void Translator::check_cached_route(FragmentCache::Result& result) const {
+  // A replica has a route before it has replayed the row, normally by less than the first of these. The
+  // second is above the read lease, and below the time for which a terminated row stays.
+  constexpr GroupTimeMs kMinAgeForTerminatedRowMs = 10;
+  constexpr GroupTimeMs kMinAgeForMissingRowMs = 600;
+  if (!result.route || result.route->drop_reason != packet::DropReason::kNone ||
+      result.route_age_ms < kMinAgeForTerminatedRowMs)
+    return;
+  const ConnectionStatus status = find_connection_status(state_, result.flow_key);
+  if (status == ConnectionStatus::kTerminated ||
+      (status == ConnectionStatus::kMissing && result.route_age_ms >= kMinAgeForMissingRowMs))
+    result.route->drop_reason = packet::DropReason::kFragmentTimeout;
 }
 
 void Translator::apply_cache_result(FragmentCache::Result& result, GroupTimeMs now_ms) {
@@ -170,6 +186,7 @@ void Translator::apply_cache_result(FragmentCache::Result& result, GroupTimeMs n
   }
   if (result.incomplete_key) unsent_reports_.incomplete_keys.push_back(*result.incomplete_key);
   if (result.report) unsent_reports_.reports.push_back(*result.report);
+  std::ranges::copy(result.idle_reports, std::back_inserter(unsent_reports_.idle_reports));
   if (!result.route) return;
   const Route& route = *result.route;
   for (FragmentCache::HeldFragment& held : result.released) {
@@ -227,6 +244,7 @@ void Translator::count_traffic(const packet::Packet& packet, const Route& route)
 void Translator::add_copy(FragmentCache::HeldFragment translated, const Route& route, GroupTimeMs now_ms) {
   if (copies_.size() == kMaxCopyCount) return sink_.count_drop(packet::DropReason::kNoBuffer);
   copies_.push_back({std::move(translated), route, now_ms + kCopyTimeoutMs, sink_.get_arrival_ns()});
+  ++added_copy_count_;
   if (copies_.size() == 1) emit_copies(now_ms);
 }
 

@@ -43,10 +43,11 @@ class Translator {
   static constexpr std::size_t kMaxCopyCount = 4096;
   static constexpr GroupTimeMs kCopyTimeoutMs = 100;
 
-  // What the FragmentCache's results had for the peers. The caller clears both.
+  // What the FragmentCache's results had for the peers. The caller clears them.
   struct UnsentReports {
     std::vector<packet::FlowKey> incomplete_keys;
     std::vector<FragmentReport> reports;
+    std::vector<std::pair<NodeIndex, FragmentReport>> idle_reports;
   };
 
   Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed);
@@ -64,6 +65,9 @@ class Translator {
 
   // Whether packets wait for FrameSink::allocate(): fragments from the cache, or packets to be fragmented.
   [[nodiscard]] bool has_copies() const { return !copies_.empty(); }
+  // They are finished in the order in which they were added.
+  [[nodiscard]] std::uint64_t get_added_copy_count() const { return added_copy_count_; }
+  [[nodiscard]] std::uint64_t get_finished_copy_count() const { return added_copy_count_ - copies_.size(); }
   // Emits as many of them as there are buffers for.
   void emit_copies(GroupTimeMs now_ms);
 
@@ -82,6 +86,8 @@ class Translator {
   [[nodiscard]] Side get_egress(const packet::FlowKey& key) const;
   void translate_fragment(Frame frame, const packet::Packet& packet, const std::optional<Route>& first_route,
                           GroupTimeMs now);
+  // Turns a cached route into a refusal if its connection has been ended since.
+  void check_cached_route(FragmentCache::Result& result) const;
   void apply_cache_result(FragmentCache::Result& result, GroupTimeMs now_ms);
   // Translates `frame` in place, or returns why it is dropped.
   [[nodiscard]] packet::DropReason rewrite_frame(Frame frame, const packet::Packet& packet,
@@ -102,6 +108,7 @@ class Translator {
   UnsentReports unsent_reports_;
   GroupTimeMs last_copy_ms_ = 0;  // When one last left. None times out while they keep leaving.
   std::deque<Copy> copies_;
+  std::uint64_t added_copy_count_ = 0;
 };
 
 }  // namespace ftnat::nat
