@@ -7,4 +7,6 @@
   socket and tries it again every 100 ms; a wrong path or permission still ends the start.
 - **Tests.** `OperationsReadOnlyDisk.ACleanlyStoppedGroupResumesWithAllThreeNodes`, `DiskWriterTest.ACleanStopThatCannotBeRemovedIsIgnored` and
   `UnwritableDiskTest.AReadOnlyDiskWithoutTheDirectoryIsEmptyUntilItIsWritable`.
-- **Cost.** That node fetches the state. Files of an older format on a read-only disk still end the start, since they cannot be migrated.
+- **Cost.** That node fetches the state.
+- **Older formats.** Their migration writes a snapshot, so they still ended the start. On a read-only disk it now goes to memory (`MemoryOverlay`) until it is loaded. Starting as an empty node was
+  rejected, since a recovery would then ignore that state. `test_a_read_only_disk_is_migrated_in_memory` in `tests/migration/test_upgrade.py` recovers from such a disk of each release.

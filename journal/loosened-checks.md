@@ -85,8 +85,8 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
 | 10 epochs for 2 on a slow network (1c425eb) | As strict | A grace period that doubles from 10 ms gives about that many in 3 s. The next 3 s may add only one | None |
-| That test needs 10 commits, not 100 (9233224) | Restore | Found in this reading. The commit gives no reason for a tenth of the progress. No known bug covers it | Restore 100, and trace a failure |
-| 5 epochs for 1 after full logs (1c425eb) | Restore | The primary is healthy and its links carry the load, yet four elections pass. Nothing derives the five. No known bug covers it, but K26 and K42 show what elections cost | Restore 1. Do not count a backlog that is draining as commit lag |
+| That test needs 10 commits, not 100 (9233224) | Restore | Found in this reading. The commit gives no reason for a tenth of the progress. No known bug covers it | Done: [l6](l6-slow-links.md) |
+| 5 epochs for 1 after full logs (1c425eb) | Restore | The primary is healthy and its links carry the load, yet four elections pass. Nothing derives the five. No known bug covers it, but K26 and K42 show what elections cost | Done until the backlog has drained. One election is still allowed after that: [l6](l6-slow-links.md) |
 | `LinkStall` stalls for 0.5 timeouts, not 1.6 (6428254) | As strict | An election after one timeout is the design. A second test requires no loss at 1.6 | None |
 | One more heartbeat in `NoNodeIsProtectedWhileAReplicaIsDown` (0d84a30) | As strict | It read the status exactly at the timeout. The addition is the status's maximum age | None |
 | The full-disk test expects no takeover (a7c523b) | As strict | Stricter: no loss and no refusal for twice the hold limit | None |

@@ -109,13 +109,15 @@ nlohmann::json AdminCommands::recover_group(const nlohmann::json& request) {
   const std::string name = request.value("source", "");
   const group::MemberStatus before =
       node_.recover(name.empty() ? std::nullopt : std::optional(config::find_node(node_.get_config(), name)));
-  nlohmann::json reply = wait_for_new_primary(before.epoch);
+  const NodeIndex primary = before.operation.primary;
+  nlohmann::json reply = {{"primary", node_.get_config().nodes[primary].name},
+                          {"epoch", before.operation.epoch}};
   reply["absent_nodes"] = nlohmann::json::array();
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
-    if (peer != node_.get_index() && !before.peers[peer].is_reachable)
+    if (peer != node_.get_index() && peer != primary && !before.peers[peer].is_reachable)
       reply["absent_nodes"].push_back(node_.get_config().nodes[peer].name);
   }
-  const NodeIndex primary = config::find_node(node_.get_config(), reply["primary"].get<std::string>());
+  if (primary != node_.get_index() && !before.peers[primary].is_reachable) return reply;
   const LogPosition position =
       primary == node_.get_index() ? before.position : before.peers[primary].position;
   reply["resumed_from"] = {{"epoch", position.epoch}, {"batch", position.batch}};
@@ -191,6 +193,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
   const config::Config next = parse_file(text);
   const std::vector<std::string> restart_keys = reload_check_.check_own_file(next);
   if (!request.contains("text")) reload_check_.check_running_key_file();
+  if (!parse_settings_version(request)) check_peer_addresses(next.nodes);  // A fleet orders its own moves.
   config::check_memory(next);
   nlohmann::json requirements = reload_check_.describe_requirements(next, text);
   reload_check_.check_requirements(requirements);

@@ -24,6 +24,12 @@ class AdminCommands {
   nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
   metrics::NodeStatus get_status();
 
+  // With the peer addresses of the last reload.
+  [[nodiscard]] std::vector<config::NodeConfig> get_nodes() {
+    const std::scoped_lock lock(nodes_mutex_);
+    return nodes_;
+  }
+
  private:
   struct ParsedFile {
     config::Config config;
@@ -51,6 +57,8 @@ class AdminCommands {
   nlohmann::json reload_pool(const nlohmann::json& request);
   // Calls the function of group::Member that the request's command names.
   nlohmann::json run_move_step(const nlohmann::json& request);
+  // Throws InputError if the addresses in `nodes` would leave the running nodes without a quorum.
+  void check_peer_addresses(const std::vector<config::NodeConfig>& nodes);
   void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
   // The external addresses of the primary's policy, once that is committed. Elsewhere the epoch is 0.
   nlohmann::json list_addresses();

@@ -6,6 +6,30 @@
 
 namespace ftnat::admin {
 
+// A node listens on its old address until it restarts, and a peer with its new address refuses it until then.
+void AdminCommands::check_peer_addresses(const std::vector<config::NodeConfig>& nodes) {
+  if (!node_.get_config().replication.enabled) return;
+  const group::MemberStatus status = node_.get_member_status();
+  const std::scoped_lock lock(nodes_mutex_);
+  std::optional<NodeIndex> moved_peer;
+  int unchanged_count = 0;
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    const bool is_self = index == node_.get_index();
+    if (!is_self && !status.peers[index].is_reachable) continue;
+    if (nodes.at(index).host == nodes_[index].host && nodes.at(index).port == nodes_[index].port) {
+      ++unchanged_count;
+    } else if (!is_self) {
+      moved_peer = index;
+    }
+  }
+  if (!moved_peer || unchanged_count >= 2) return;
+  throw InputError(
+      fmt::format("node[{}].address: {} still runs at its old address, and the group would have no quorum "
+                  "without it; change "
+                  "one address at a time while all three nodes run, or stop the group; nothing was applied",
+                  *moved_peer, nodes_[*moved_peer].name));
+}
+
 void AdminCommands::set_peer_addresses(const std::vector<config::NodeConfig>& nodes) {
   for (NodeIndex index = 0; node_.get_config().replication.enabled && index < kGroupSize; ++index) {
     if (index == node_.get_index()) continue;

@@ -75,7 +75,8 @@ class NodeControl {
 
   // These two return once the operation has ended, and throw std::runtime_error if it failed.
   virtual void switch_over(std::optional<NodeIndex> target) = 0;
-  // See group::Member::request_recover(). Returns the status just before the recovery.
+  // See group::Member::request_recover(). Returns the status just before the recovery, with its outcome in
+  // `operation`. Throws NotPrimaryError if this node must first start again, to load its disk.
   virtual group::MemberStatus recover(std::optional<NodeIndex> source) = 0;
 
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;

@@ -1,6 +1,10 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "admin/admin_client.h"
+#include "base/clock.h"
+#include "base/errors.h"
 #include "cli/operator_options.h"
 
 namespace ftnat::cli {
@@ -10,13 +14,36 @@ struct RecoverOptions : OperatorOptions {
   std::string source_name;
 };
 
+// A node that must load its disk first asks for a repetition, and has no admin socket during the load.
+nlohmann::json request_recovery(const std::filesystem::path& socket_path, const std::string& source_name) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(kOperationTimeoutMs);
+  while (true) {
+    try {
+      return admin::send_admin_request(socket_path, {{"command", "recover"}, {"source", source_name}},
+                                       kOperationTimeoutMs);
+    } catch (const NotPrimaryError&) {
+      for (bool has_loaded = false; !has_loaded;) {
+        if (get_monotonic_ns() >= deadline_ns) throw;
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+        const auto status = admin::try_get_node_status(socket_path);
+        has_loaded = status && status->reason != group::kMustLoadDiskReason &&
+                     std::ranges::any_of(status->peers, [](const auto& peer) { return peer.is_reachable; });
+      }
+    }
+  }
+}
+
 void recover_group(const RecoverOptions& options) {
-  const nlohmann::json reply = admin::send_admin_request(
-      find_newest_node(query_nodes(options)).node.admin_socket,
-      {{"command", "recover"}, {"source", options.source_name}}, kOperationTimeoutMs);
+  const nlohmann::json reply =
+      request_recovery(find_newest_node(query_nodes(options)).node.admin_socket, options.source_name);
   if (options.is_json) return print_json(reply);
   fmt::print("Recovered: node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));
+  if (!reply.contains("resumed_from")) {
+    return fmt::print(
+        "This node does not reach that primary; see `ftnat status` there.\n"
+        "The last changes may be lost: connections break, and reloads must be repeated.\n");
+  }
   const nlohmann::json& position = reply.at("resumed_from");
   if (position["batch"] == 0) return fmt::print("No node had a state, so every connection is lost.\n");
   fmt::print(

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "group/member_options.h"
+#include "group/pause_detector.h"
 #include "group/peer_network.h"
 #include "group/state_host.h"
 #include "log/batch_log.h"
@@ -41,6 +42,7 @@ struct GroupContext {
   // Read after the poll: not before any receipt of this step, and not after any send.
   MonotonicNs now_ns = 0;
   MonotonicNs running_ns = 0;  // The time since the start, without this thread's pauses.
+  PauseDetector pause_detector;
 
   MonotonicNs control_timer_ns = 0;      // When leases and elections must be looked at again.
   MonotonicNs log_timer_ns = 0;          // When a batch is due to be sealed or sent.
@@ -71,9 +73,14 @@ struct GroupContext {
   static MonotonicNs compute_delay_limit_ns(MonotonicNs timeout_ns) {
     return std::max(20 * kMillisecondNs, 2 * timeout_ns);
   }
+  // For each step of a switchover, whose target may be the distant peer.
+  [[nodiscard]] MonotonicNs get_handover_timeout_ns() const {
+    return get_delay_limit_ns() + 2 * distant_round_trip_ns;
+  }
   // Whether another node would be a better primary. A late worker delays the requests of every node.
   [[nodiscard]] bool has_fault() const {
-    return !condition.fault.empty() || condition.stall_ns > get_delay_limit_ns();
+    return !condition.fault.empty() || condition.stall_ns > get_delay_limit_ns() ||
+           pause_detector.is_mostly_paused();
   }
   // A peer whose answers take longer counts as unreachable, for the status and for admission.
   [[nodiscard]] MonotonicNs get_peer_timeout_ns() const {

@@ -90,7 +90,8 @@ bool Election::is_primary_alive() const {
   // A successor that cannot commit either would grant no read lease, and so stop the steady packets too.
   const bool is_replaceable = has_probe_since_lag_ || !state.is_serving;
   return state.claimed_epoch == epoch && !state.is_resigning &&
-         !(commit_lag_.is_lagging() && is_replaceable && detector_.get_listening_ns() >= grace_end_ns_);
+         !(commit_lag_.is_lagging() && !backlog_.is_draining() && is_replaceable &&
+           detector_.get_listening_ns() >= grace_end_ns_);
 }
 
 // A node that would not store a batch itself cannot blame the primary for a log that does not commit.
@@ -113,6 +114,10 @@ void Election::update_commit_lag() {
                                  std::min(2 * context_.election_timeout_ns, kMaxCommitMarginNs);
   // Only the primary's own commit index shows that messages reach it.
   commit_lag_.update_lag(heartbeat.committed_batch, expects_commit ? expected_batch : 0, now_ns, timeout_ns);
+  if (receiver_.get_primary() == owner && !receiver_.awaits_log(owner)) backlog_.restart();
+  backlog_.update_backlog(
+      is_new_epoch ? 0 : expected_batch - std::min(expected_batch, heartbeat.committed_batch), now_ns,
+      timeout_ns);
   has_probe_since_lag_ = commit_lag_.is_lagging() && (has_probe_since_lag_ || context_.has_recent_probe);
 }
 
@@ -148,7 +153,8 @@ void Election::name_successor(NodeIndex successor) {
   if (context_.health <= Health::kDegraded)
     backoff_end_ns_ = detector_.get_listening_ns() + kCommitBackoffResetNs;
   successor_ = successor;
-  successor_end_ns_ = context_.now_ns + context_.get_delay_limit_ns();
+  successor_end_ns_ = context_.now_ns + (successor == kNoNode ? context_.get_delay_limit_ns()
+                                                              : context_.get_handover_timeout_ns());
 }
 
 bool Election::has_other_successor() {

@@ -33,6 +33,11 @@ class Election {
   [[nodiscard]] bool suspects_primary() const {
     return commit_lag_.is_lagging() || election_state_ == ElectionState::kPreVoting;
   }
+  // Whether the running recovery needs the state that this node has only on its disk.
+  [[nodiscard]] bool needs_own_disk() const {
+    return (sources_.disk_node_mask >> context_.self & 1) != 0 &&
+           election_state_ != ElectionState::kFollowing;
+  }
   [[nodiscard]] ElectionState get_election_state() const { return election_state_; }
 
  private:
@@ -63,6 +68,7 @@ class Election {
   ElectionState election_state_ = ElectionState::kIdle;
   Vote vote_;
   LagDetector commit_lag_;  // Of the primary's commit index behind its log.
+  DrainDetector backlog_;   // Of the batches that waited while this node could not store them.
   Epoch commit_lag_epoch_ = 0;
   bool has_probe_since_lag_ = false;
   MonotonicNs grace_ns_ = 0;  // From the start of that epoch, for which its log may lag.

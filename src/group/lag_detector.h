@@ -21,4 +21,23 @@ class LagDetector {
   BatchIndex overdue_batch_ = 0;
 };
 
+// Detects that a backlog keeps shrinking, from restart() until it first fails to for a whole timeout.
+class DrainDetector {
+ public:
+  void restart() { min_backlog_ = kMaxBatchIndex; }
+  void update_backlog(BatchIndex backlog, MonotonicNs now_ns, MonotonicNs timeout_ns) {
+    if (backlog < min_backlog_) {
+      min_backlog_ = backlog;
+      progress_ns_ = now_ns;
+    } else if (now_ns - progress_ns_ > timeout_ns) {
+      min_backlog_ = 0;
+    }
+  }
+  [[nodiscard]] bool is_draining() const { return min_backlog_ != 0; }
+
+ private:
+  BatchIndex min_backlog_ = 0;
+  MonotonicNs progress_ns_ = 0;
+};
+
 }  // namespace ftnat::group

@@ -56,7 +56,7 @@ void LogReceiver::repeat_request() {
 bool LogReceiver::needs_snapshot() const {
   // Two histories may have used the same positions.
   const bool has_other_history =
-      primary_ && membership_.get_heartbeat(*primary_).state.history_id != context_.history.get_id();
+      primary_ && membership_.get_heartbeat(*primary_).state.history_id != context_.history.get_lineage_id();
   // A fetch from an earlier primary continues: its snapshot is adopted only at a position of the log, and a
   // truncation below that makes the state missing.
   return is_log_unusable_ || !membership_.is_log_trusted() || has_other_history ||

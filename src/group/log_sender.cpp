@@ -14,8 +14,11 @@ constexpr MonotonicNs kAnswerWaitNs = 10 * kMicrosecondNs;
 // While a message to the slower replica is in flight, its next batches are collected for this long.
 constexpr MonotonicNs kCoalesceIntervalNs = 100 * kMicrosecondNs;
 constexpr MonotonicNs kBlockedRetryNs = kMillisecondNs;
-// Bounds the time that a lagging replica takes from one step. A larger batch is sent by itself.
-constexpr std::size_t kMaxCoalescedBytes = std::size_t{256} << 10;
+// Bounds the time that a lagging replica takes from one step.
+constexpr std::size_t kMaxBytesPerStep = std::size_t{256} << 10;
+// A replica acknowledges only whole messages, so on a slow link a long one would look like a stall. A larger
+// batch is sent by itself.
+constexpr std::size_t kMaxCoalescedBytes = 4096;
 // A policy batch can have tens of megabytes. It gets the time that it takes at 200 Mbit/s.
 constexpr MonotonicNs kPolicyByteNs = 40;
 constexpr MonotonicNs kConnectionStallTimeoutNs = 500 * kMillisecondNs;
@@ -114,19 +117,23 @@ bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
     context_.set_log_timer(replica.next_send_ns);
     return false;
   }
-  BatchIndex last_batch = replica.sent_batch + 1;
-  const Bytes batches = get_adjacent_batches(last_batch);
   const BatchesHeader header{.session = replica.session, .committed_batch = context_.committed_batch};
-  replica.is_blocked = !context_.network.send_message(peer, get_object_bytes(header), batches);
-  if (replica.is_blocked) {
-    replica.next_send_ns = context_.now_ns + kBlockedRetryNs;
-  } else {
+  std::size_t sent_bytes = 0;
+  while (replica.sent_batch != end_batch && sent_bytes < kMaxBytesPerStep) {
+    BatchIndex last_batch = replica.sent_batch + 1;
+    const Bytes batches = get_adjacent_batches(last_batch);
+    replica.is_blocked = !context_.network.send_message(peer, get_object_bytes(header), batches);
+    if (replica.is_blocked) {
+      replica.next_send_ns = context_.now_ns + kBlockedRetryNs;
+      break;
+    }
+    sent_bytes += batches.size();
     replica.sent_batch = last_batch;
     if (batches.size() >= sizeof(Padding)) replica.long_message_ns = context_.now_ns;
     replica.next_send_ns = context_.now_ns + (last_batch == end_batch ? kCoalesceIntervalNs : 0);
   }
   if (replica.sent_batch != end_batch) context_.set_log_timer(replica.next_send_ns);
-  return !replica.is_blocked;
+  return sent_bytes != 0;
 }
 
 // The batch `last_batch` and those that follow it in memory. Advances last_batch to the last of them.
@@ -169,7 +176,8 @@ void LogSender::check_replicas() {
 
 void LogSender::send_padding_if_due(NodeIndex peer) {
   ReplicaProgress& replica = replicas_[peer];
-  if (replica.state != SessionState::kStreaming ||
+  // A link that is behind needs its bandwidth for the log.
+  if (replica.state != SessionState::kStreaming || replica.received_batch < overdue_batch_ ||
       context_.now_ns - replica.long_message_ns < kPaddingIntervalNs)
     return;
   context_.network.send_message(peer, get_object_bytes(kPadding), {});

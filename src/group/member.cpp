@@ -63,6 +63,7 @@ bool Member::Protocol::step(std::uint32_t max_wait_us) {
       *this, std::clamp<std::int64_t>(convert_to_whole_us(wait_ns + kMicrosecondNs - 1), 0, max_wait_us));
   context_.now_ns = context_.options.read_clock();
   context_.running_ns += std::min(context_.now_ns - previous_ns, kMaxStepIntervalNs);
+  context_.pause_detector.add_step(context_.now_ns - previous_ns, context_.election_timeout_ns);
   if (context_.options.waits_for_disk) {
     const BatchIndex synced_batch = context_.host.get_synced_batch();
     if (std::exchange(synced_batch_, synced_batch) != synced_batch) context_.request_control_step();
@@ -162,8 +163,8 @@ void Member::Protocol::advance_drain() {
 }
 
 void Member::Protocol::advance_lease() {
-  const bool has_committed_epoch = primary_ && primary_->get_sender().is_epoch_committed();
-  lease_.renew_lease(has_committed_epoch ? context_.self : receiver_.get_primary());
+  const bool has_current_rows = primary_ && primary_->has_current_rows();
+  lease_.renew_lease(has_current_rows ? context_.self : receiver_.get_primary());
   health_monitor_.update_health();
 }
 
@@ -227,6 +228,7 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   std::optional<Epoch> epoch;
   if (context_.options.is_replicated) {
     epoch = election_.advance(is_recovering, get_recovery_source());
+    must_load_disk_ |= election_.needs_own_disk();
   } else if (receiver_.is_ready()) {
     epoch = start_epoch_alone();
   }
@@ -343,7 +345,8 @@ void Member::Protocol::send_heartbeats() {
     if (heartbeat.state != sent.state || owes_echo || context_.now_ns >= sent.due_ns) {
       heartbeat.sequence = ++heartbeat_sequences_[peer];
       link_monitor_.fill_heartbeat(peer, heartbeat);
-      heartbeat.state_flags |= get_state_flags(peer);
+      heartbeat.state_flags |= get_state_flags(peer) | (reaches_primary() ? Heartbeat::kReachesPrimary : 0) |
+                               (must_load_disk_ ? Heartbeat::kMustLoadDisk : 0);
       send_heartbeat(peer, heartbeat);
       if (should_probe_link(peer)) context_.network.send_message(peer, get_object_bytes(kPadding), {});
       sent = {heartbeat.state, heartbeat.echo_sent_ns,

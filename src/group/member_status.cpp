@@ -12,6 +12,8 @@ namespace {
 constexpr MonotonicNs kOperationTimeoutNs = kSecondNs;
 constexpr std::string_view kNoLease = "it has no read lease";
 constexpr std::string_view kCauseInOwnStatus = "its status has the cause";
+constexpr const char* kNothingToRecover =
+    "the group has a primary with a quorum, so there is nothing to recover";
 constexpr std::string_view kNoDiskState = "no snapshot on disk yet";
 
 // Why the caught-up replica `name` could not take over within a second. Empty if it could.
@@ -47,32 +49,30 @@ std::optional<std::string> Member::Protocol::request_switchover(std::optional<No
 
 std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeIndex> source) {
   if (!context_.options.is_replicated) return "replication is disabled";
-  const auto gives_quorum = [](ElectionState election_state, AdmissionState admission_state) {
-    return election_state == ElectionState::kFollowing && is_admitted(admission_state);
-  };
-  bool has_primary = primary_
-                         ? primary_->has_quorum()
-                         : gives_quorum(election_.get_election_state(), membership_.get_admission_state());
+  bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
+  Epoch max_log_epoch = receiver_.get_vote_position().epoch;
   bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
   bool has_peer = false;
   for (const NodeIndex peer : context_.peers) {
     if (!membership_.has_recent_echo(peer)) continue;
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     has_peer = true;
-    has_primary |= gives_quorum(heartbeat.state.election_state, heartbeat.state.admission_state) ||
+    max_log_epoch = std::max(max_log_epoch, heartbeat.position.epoch);
+    has_primary |= heartbeat.has_flag(Heartbeat::kReachesPrimary) ||
                    (heartbeat.state.is_serving && peer == receiver_.get_primary());
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
-  if (has_primary) return "the group has a primary with a quorum, so there is nothing to recover";
-  const std::string refusal =
-      find_recovery_sources(context_, membership_, receiver_, source.value_or(kNoNode)).refusal;
-  if (!refusal.empty()) return refusal;
+  if (has_primary) return kNothingToRecover;
+  const RecoverySources sources =
+      find_recovery_sources(context_, membership_, receiver_, source.value_or(kNoNode));
+  if (!sources.refusal.empty()) return sources.refusal;
   if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";
-  if (!has_state && !is_group_empty()) {
+  if (!has_state && sources.disk_node_mask == 0 && !is_group_empty()) {
     return "no reachable node has a complete state in memory; start all three nodes, and restart those that "
            "were fetching a snapshot, so that they load their disks";
   }
   recovery_source_ = source.value_or(kNoNode);
+  max_log_epoch_ = max_log_epoch;
   start_operation(std::nullopt);
   return std::nullopt;
 }
@@ -90,15 +90,8 @@ void Member::Protocol::advance_operation() {
   const bool is_overdue = context_.check_deadline(operation_deadline_ns_);
   const auto followed_primary =
       election_.get_election_state() == ElectionState::kFollowing ? receiver_.get_primary() : std::nullopt;
-  const auto finish_operation = [&](bool has_succeeded, const std::string& error) {
-    operation_.state = has_succeeded ? OperationStatus::State::kSucceeded : OperationStatus::State::kFailed;
-    if (!has_succeeded) operation_.error = error;
-  };
   if (!operation_.switchover_target) {
-    const bool has_primary = followed_primary || (primary_ && primary_->has_quorum());
-    if (has_primary || is_overdue) {
-      finish_operation(has_primary, explain_failed_recovery());
-    }
+    advance_recovery(is_overdue);
   } else if (primary_) {
     if (!primary_->get_successor())
       finish_operation(false, "the switchover was abandoned before the handover");
@@ -106,6 +99,50 @@ void Member::Protocol::advance_operation() {
     finish_operation(followed_primary == operation_.switchover_target,
                      "the primary stepped down, but the target was not elected");
   }
+}
+
+void Member::Protocol::finish_operation(bool has_succeeded, const std::string& error) {
+  operation_.state = has_succeeded ? OperationStatus::State::kSucceeded : OperationStatus::State::kFailed;
+  if (!has_succeeded) operation_.error = error;
+}
+
+void Member::Protocol::advance_recovery(bool is_overdue) {
+  const bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
+  const Epoch epoch = has_primary ? membership_.get_adopted_epoch() : find_unreachable_primary_epoch();
+  if (epoch != 0) {
+    operation_.epoch = epoch;
+    operation_.primary = get_epoch_owner(epoch);
+    // A request can overlap an ordinary election. A group without any state records no recovery.
+    return finish_operation(max_log_epoch_ == 0 || membership_.get_recovery_epoch() > max_log_epoch_,
+                            kNothingToRecover);
+  }
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (node == context_.self ? must_load_disk_
+                              : membership_.has_recent_echo(node) && membership_.is_loading(node)) {
+      operation_.awaits_disk_load = true;
+      return finish_operation(false,
+                              fmt::format("{} is loading the newest state from its disk; repeat the command",
+                                          context_.options.node_names[node]));
+    }
+  }
+  if (is_overdue) finish_operation(false, explain_failed_recovery());
+}
+
+bool Member::Protocol::reaches_primary() const {
+  const std::optional<NodeIndex> primary = receiver_.get_primary();
+  return primary && election_.get_election_state() == ElectionState::kFollowing &&
+         membership_.has_recent_echo(*primary);
+}
+
+Epoch Member::Protocol::find_unreachable_primary_epoch() const {
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    const NodeIndex primary = get_epoch_owner(heartbeat.state.adopted_epoch);
+    if (membership_.has_recent_echo(peer) && heartbeat.has_flag(Heartbeat::kReachesPrimary) &&
+        primary != context_.self && !membership_.has_recent_echo(primary))
+      return heartbeat.state.adopted_epoch;
+  }
+  return 0;
 }
 
 bool Member::Protocol::has_following_peer() const {
@@ -117,8 +154,6 @@ bool Member::Protocol::has_following_peer() const {
 }
 
 std::string Member::Protocol::explain_failed_recovery() const {
-  if (has_following_peer())
-    return "a peer follows the recovered primary, but this node does not reach it; see `ftnat status` there";
   const std::string refusal =
       find_recovery_sources(context_, membership_, receiver_, recovery_source_).refusal;
   return refusal.empty() ? "no reachable node with a usable state was elected in time" : refusal;
@@ -146,7 +181,8 @@ MemberStatus Member::Protocol::get_status() const {
                       .position = context_.log.get_position(),
                       .committed_batch = context_.committed_batch,
                       .election_timeout_ns = context_.election_timeout_ns,
-                      .operation = operation_};
+                      .operation = operation_,
+                      .must_load_disk = must_load_disk_};
   static_cast<RoleStatus&>(status) = {.role = get_role(),
                                       .epoch = epoch,
                                       .is_serving = primary_ && primary_->is_serving(),
@@ -170,6 +206,8 @@ MemberStatus Member::Protocol::get_status() const {
     status.reason = "the peers have accepted a later incarnation of this node, and refuse this one";
   } else if (status.role == Role::kStopped) {
     status.reason = "the node has stopped";
+  } else if (must_load_disk_) {
+    status.reason = kMustLoadDiskReason;
   } else if (!context_.options.is_replicated) {
     status.reason = "replication is disabled";
   } else if (primary_) {

@@ -31,6 +31,11 @@ struct OperationStatus {
   State state = State::kNone;
   std::string error;                           // With kFailed.
   std::optional<NodeIndex> switchover_target;  // Empty for a recovery, which may replace a running operation.
+  // These two are of a recovery that has succeeded. This node may not reach that primary.
+  Epoch epoch = 0;
+  NodeIndex primary = 0;
+  // With kFailed: a node has begun to load its disk, after which the recovery must be requested again.
+  bool awaits_disk_load = false;
 };
 
 struct PeerStatus {
@@ -53,6 +58,9 @@ struct RoleStatus {
   std::uint64_t takeover_count = 0;  // The epochs that this process started as the primary.
 };
 
+// RoleStatus::reason with MemberStatus::must_load_disk.
+constexpr std::string_view kMustLoadDiskReason = "the node starts again, to load its disk for a recovery";
+
 struct MemberStatus : RoleStatus {
   NodeIndex primary = 0;  // The node that is or was the primary of `epoch`, unless that is 0.
   Epoch adopted_epoch = 0;
@@ -62,6 +70,9 @@ struct MemberStatus : RoleStatus {
   MonotonicNs election_timeout_ns = 0;
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   OperationStatus operation;
+  // A recovery needs the state that a fetch has left only on this node's disk. The host must start the node
+  // again, as after a crash. The peers wait for that.
+  bool must_load_disk = false;
 
   [[nodiscard]] bool has_primary() const {
     return role == Role::kPrimary || role == Role::kReplica || role == Role::kJoining;

@@ -14,6 +14,8 @@ constexpr std::uint64_t kRetiredNonce = 0;
 constexpr MonotonicNs kSecondAnswerTimeoutNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kRetirementTimeoutNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kLoadingNoticeTimeoutNs = kSecondNs;
+// A node that loads its disk for a recovery sends no notice while it frees its tables.
+constexpr MonotonicNs kTeardownTimeoutNs = 10 * kSecondNs;
 // How long a group that starts from its disks waits for a fence, such as a gateway, to report its epoch.
 constexpr MonotonicNs kFenceAnswerTimeoutNs = 100 * kMillisecondNs;
 
@@ -69,6 +71,10 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
   }
   last = heartbeat;
   summaries_[peer] = summary;
+  loading_end_ns_[peer] =
+      heartbeat.has_flag(Heartbeat::kMustLoadDisk)
+          ? context_.running_ns + kTeardownTimeoutNs
+          : std::min(loading_end_ns_[peer], context_.running_ns + kLoadingNoticeTimeoutNs);
   record_recovery(heartbeat.state.recovery_epoch);
   refused_retirements_[peer].reset();
   max_received_epoch_ =
@@ -316,7 +322,7 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
   state.admission_state = admission_state_;
   state.adopted_epoch = adopted_epoch_;
   state.recovery_epoch = recovery_epoch_;
-  state.history_id = context_.history.get_id();
+  state.history_id = context_.history.get_lineage_id();
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
   if (has_seen_log_) heartbeat.state_flags |= Heartbeat::kHasSeenLog;
   if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;

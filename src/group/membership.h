@@ -61,7 +61,8 @@ class Membership {
   }
   // Whether `peer` runs, and has not yet loaded its state.
   [[nodiscard]] bool is_loading(NodeIndex peer) const {
-    return context_.running_ns < loading_end_ns_[peer] && !has_recent_echo(peer);
+    return context_.running_ns < loading_end_ns_[peer] &&
+           (!has_recent_echo(peer) || get_heartbeat(peer).has_flag(Heartbeat::kMustLoadDisk));
   }
   // The one that came with get_heartbeat(peer), if any.
   [[nodiscard]] const std::optional<StateSummary>& get_summary(NodeIndex peer) const {
@@ -86,6 +87,7 @@ class Membership {
   void adopt_epoch(Epoch epoch);
   // This node has voted in or won a recovery into `epoch`.
   void record_recovery(Epoch epoch) { recovery_epoch_ = std::max(recovery_epoch_, epoch); }
+  [[nodiscard]] Epoch get_recovery_epoch() const { return recovery_epoch_; }
   // Whether committed batches may be missing after the end of the log, because it has no batch since the last
   // recovery that this node has heard of. The winner of a recovery can be replaced before its first batch
   // commits. Its successor then wins an ordinary election with the same incomplete log.

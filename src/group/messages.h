@@ -109,6 +109,9 @@ struct Heartbeat {
   static constexpr std::uint32_t kHasTrustedLog = 32768;
   // The sender's link to the third node is slower than the log. See group/rate_probe.h.
   static constexpr std::uint32_t kLacksBandwidth = 65536;
+  // The owner of the sender's adopted epoch has won it, and answers the sender.
+  static constexpr std::uint32_t kReachesPrimary = 131072;
+  static constexpr std::uint32_t kMustLoadDisk = 262144;  // See MemberStatus::must_load_disk.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 

@@ -87,6 +87,13 @@ bool Primary::has_quorum() const {
   });
 }
 
+// A recovery may be abandoned for another state until one of its batches is committed.
+bool Primary::has_current_rows() const {
+  return sender_.is_epoch_committed() ||
+         (has_first_batch() && context_.committed_batch != 0 &&
+          context_.log.find_position(context_.committed_batch).epoch >= membership_.get_recovery_epoch());
+}
+
 // A reachable peer that has adopted a higher epoch refuses this epoch's batches, so it can rejoin only after
 // another election.
 bool Primary::has_newer_epoch() const {
@@ -180,7 +187,8 @@ void Primary::advance_switchover(NodeIndex target) {
 
 void Primary::begin_stop() {
   phase_ = Phase::kStopping;
-  phase_deadline_ns_ = context_.now_ns + context_.get_delay_limit_ns();
+  phase_deadline_ns_ =
+      context_.now_ns + (successor_ ? context_.get_handover_timeout_ns() : context_.get_delay_limit_ns());
 }
 
 void Primary::advance_stop() {

@@ -36,6 +36,8 @@ class Primary {
   // Whether a peer in this epoch answers.
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] bool is_serving() const { return is_writable_ && has_quorum(); }
+  // Whether the rows contain every committed batch. That needs the promotion, but no commit in this epoch.
+  [[nodiscard]] bool has_current_rows() const;
   // Whether the term ends because replay stopped before the epoch's first batch.
   [[nodiscard]] bool has_stalled_promotion() const { return has_stalled_promotion_; }
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }

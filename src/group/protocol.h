@@ -36,6 +36,8 @@ class Member::Protocol final : public PeerListener {
   void advance_primary(Primary& primary, bool is_recovering);
   void advance_replica(bool is_recovering);
   void advance_operation();
+  void advance_recovery(bool is_overdue);
+  void finish_operation(bool has_succeeded, const std::string& error);
   [[nodiscard]] bool should_probe_link(NodeIndex peer) const;
   void send_heartbeats();
   void send_steering_heartbeat();
@@ -67,6 +69,9 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] std::string explain_peer(const Primary& primary, NodeIndex peer) const;
   [[nodiscard]] std::string explain_replica(NodeIndex primary) const;
   [[nodiscard]] std::string explain_group(NodeIndex primary) const;
+  [[nodiscard]] bool reaches_primary() const;
+  // The epoch of a primary that a peer follows and that this node does not reach, or 0.
+  [[nodiscard]] Epoch find_unreachable_primary_epoch() const;
   [[nodiscard]] bool has_following_peer() const;
   [[nodiscard]] std::string explain_failed_recovery() const;
   [[nodiscard]] std::string explain_waiting() const;
@@ -99,6 +104,8 @@ class Member::Protocol final : public PeerListener {
   OperationStatus operation_;
   MonotonicNs operation_deadline_ns_ = 0;
   NodeIndex recovery_source_ = kNoNode;  // Of the last request_recover().
+  Epoch max_log_epoch_ = 0;              // Among the reachable nodes at that request.
+  bool must_load_disk_ = false;
 };
 
 }  // namespace ftnat::group

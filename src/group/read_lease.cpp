@@ -10,6 +10,12 @@ void ReadLease::renew_lease(std::optional<NodeIndex> primary) {
       has_state && membership_.is_log_trusted() && primary && context_.condition.can_renew_lease;
   const Epoch epoch = membership_.get_adopted_epoch();
   if (std::exchange(pending_epoch_, epoch) != epoch || !may_renew) pending_barriers_.clear();
+  if (primary && primary != context_.self && membership_.has_echo(*primary)) {
+    const Heartbeat& echo = membership_.get_heartbeat(*primary);
+    // A batch can overtake the heartbeats, so this one may be from before the primary had a clock.
+    if (echo.position.epoch == epoch || !is_epoch_committed())
+      update_clock_bound(echo.echo_sent_ns, echo.group_clock_ns);
+  }
   if (!may_renew) return;
   if (primary == context_.self) return collect_grants();
   collect_echo(*primary);
@@ -24,9 +30,28 @@ void ReadLease::renew_lease(std::optional<NodeIndex> primary) {
   }
 }
 
+bool ReadLease::is_epoch_committed() const {
+  return context_.committed_batch != 0 &&
+         context_.log.find_position(context_.committed_batch) ==
+             LogPosition{membership_.get_adopted_epoch(), context_.committed_batch};
+}
+
+void ReadLease::update_clock_bound(MonotonicNs time_ns, MonotonicNs clock_ns) {
+  if (is_epoch_committed()) {
+    clock_bound_ = {time_ns, clock_ns};
+    return;
+  }
+  if (!clock_bound_ || time_ns <= clock_bound_->start_ns) return;
+  const MonotonicNs elapsed_ns = time_ns - clock_bound_->start_ns;
+  if (elapsed_ns > context_.options.limits.read_lease_ns) return clock_bound_.reset();
+  // Each of two clocks may drift by 1%.
+  clock_bound_ = {time_ns, std::max(clock_ns, clock_bound_->group_clock_ns + elapsed_ns + elapsed_ns / 32)};
+}
+
 void ReadLease::collect_grants() {
   const auto complete_own_barrier = [this](MonotonicNs start_ns) {
-    complete_barrier({start_ns, context_.host.read_group_clock_ns(start_ns)});
+    update_clock_bound(start_ns, context_.host.read_group_clock_ns(start_ns));
+    if (clock_bound_ && clock_bound_->start_ns == start_ns) complete_barrier(*clock_bound_);
   };
   if (!context_.options.is_replicated) return complete_own_barrier(context_.now_ns);
   for (const NodeIndex peer : context_.peers) {

@@ -6,6 +6,10 @@
 //   On a replica:    the primary's echo names its last sealed batch, which must be committed and applied
 //   here. On the primary:  an echo from a peer that is still in its epoch shows that no later epoch had begun
 //   at t.
+//
+// Until its epoch is committed, a primary can be replaced by one with a longer log, and so a later group
+// clock. Its barriers then extrapolate the clock of the last committed epoch instead, which no successor's
+// exceeds.
 #pragma once
 
 #include <deque>
@@ -20,7 +24,7 @@ class ReadLease {
       : context_(context), membership_(membership) {}
 
   // Completes the barriers that the heartbeats and the rows allow, and tells the host. `primary` is the node
-  // that this one follows, or this one if its epoch is committed.
+  // that this one follows, or this one if Primary::has_current_rows().
   void renew_lease(std::optional<NodeIndex> primary);
   // The latest complete barrier. Empty while the state is not ready.
   [[nodiscard]] const std::optional<ReadBarrier>& get_barrier() const { return barrier_; }
@@ -32,12 +36,18 @@ class ReadLease {
   };
 
   void collect_grants();
+  [[nodiscard]] bool is_epoch_committed() const;
+  // The clock of the adopted epoch's primary was at most clock_ns at time_ns.
+  void update_clock_bound(MonotonicNs time_ns, MonotonicNs clock_ns);
   void collect_echo(NodeIndex primary);
   void complete_barrier(ReadBarrier barrier);
 
   GroupContext& context_;
   const Membership& membership_;
   std::optional<ReadBarrier> barrier_;
+  // Holds for every primary that may follow. Empty after a read lease without contact, or it would count an
+  // outage.
+  std::optional<ReadBarrier> clock_bound_;
   std::deque<PendingBarrier> pending_barriers_;
   Epoch pending_epoch_ = 0;
 };

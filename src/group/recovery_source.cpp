@@ -47,9 +47,11 @@ RecoverySources find_recovery_sources(const GroupContext& context, const Members
   }
   if (chosen_node != kNoNode) {
     const std::optional<StateSummary>& state = summaries[chosen_node];
-    if (state && !state->is_empty() && is_in_memory(chosen_node)) return {1U << chosen_node};
-    return {0, fmt::format("{} {}", names[chosen_node],
-                           state ? "has no complete state in memory" : "is not reachable")};
+    if (!state || state->is_empty())
+      return {0,
+              fmt::format("{} {}", names[chosen_node], state ? "has no complete state" : "is not reachable")};
+    if (is_in_memory(chosen_node)) return {1U << chosen_node};
+    return {.disk_node_mask = 1U << chosen_node};
   }
   std::uint32_t voter_mask = 0;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
@@ -63,14 +65,11 @@ RecoverySources find_recovery_sources(const GroupContext& context, const Members
     if (is_in_memory(node)) {
       sources.node_mask |= 1U << node;
     } else {
-      sources.refusal = fmt::format(
-          "the newest state is only on the disk of {}; restart the nodes that were fetching a snapshot, so "
-          "that they load their disks",
-          names[node]);
+      sources.disk_node_mask |= 1U << node;
     }
   }
   if (sources.node_mask != 0) return {sources.node_mask};
-  if (sources.refusal.empty()) sources.refusal = explain_unordered_states(context, summaries);
+  if (sources.disk_node_mask == 0) sources.refusal = explain_unordered_states(context, summaries);
   return sources;
 }
 

@@ -10,6 +10,8 @@ struct RecoverySources {
   std::uint32_t node_mask = 0;  // The nodes whose state in memory covers that of every reachable node.
   // Why there is none, and what the operator can do. Empty while a peer's summary has not arrived.
   std::string refusal;
+  // If node_mask is 0: the nodes that would be in it once they have loaded their disks. That is no refusal.
+  std::uint32_t disk_node_mask = 0;
 
   [[nodiscard]] bool has_node(NodeIndex node) const { return (node_mask >> node & 1) != 0; }
 };

@@ -31,6 +31,11 @@ bool has_changed_before(const StateSummary& state, const StateSummary& other) {
   return state.get_change_time_ms() != 0 && state.get_change_time_ms() <= other.get_change_time_ms();
 }
 
+// Of two migrated states, the one whose branch began earlier cannot contain the other.
+bool has_earlier_branch(const log::History& history, const log::History& other) {
+  return history.bootstrap_time_ms != 0 && history.bootstrap_time_ms < other.bootstrap_time_ms;
+}
+
 bool was_compared(NodeIndex node, const log::History& history) {
   return (history.compared_mask >> node & 1) != 0;
 }
@@ -63,7 +68,8 @@ bool descends_from(const StateSummary& state, const StateSummary& other) {
   if (state.is_empty() || state.history.group_id != other.history.group_id) return false;
   const StateSummary newer = state.omit_uncommitted_recoveries();
   const StateSummary older = other.omit_uncommitted_recoveries();
-  if (newer.history.get_id() == older.history.get_id()) return newer.position >= older.position;
+  if (newer.history.get_id() == older.history.get_id())
+    return newer.position >= older.position && !has_earlier_branch(newer.history, older.history);
   const std::optional<LogPosition> origin = find_origin(newer.history, older.history);
   // An ancestor that went on for longer than its descendant was not given up for it.
   return origin && (older.position <= *origin || has_changed_before(older, newer));

@@ -21,15 +21,21 @@ struct RecoveryRecord {
 struct History {
   static constexpr std::size_t kMaxRecordCount = 8;
 
-  std::uint64_t group_id = 0;        // Random. 0: there is no state.
-  WallTimeMs bootstrap_time_ms = 0;  // 0 for a group that was migrated from format version 3 or earlier.
-  WallTimeMs recovery_time_ms = 0;   // Of the last recovery.
+  std::uint64_t group_id = 0;  // Random. 0: there is no state.
+  // A migrated state has the start of its last branch instead, or 0. Those formats record no recovery, so it
+  // is the only sign that two states with one ID may have diverged.
+  WallTimeMs bootstrap_time_ms = 0;
+  WallTimeMs recovery_time_ms = 0;  // Of the last recovery.
   std::uint32_t recovery_count = 0;
   // One bit for each node whose state the last recovery compared, and found to precede or equal its origin.
   std::uint32_t compared_mask = 0;
   std::array<RecoveryRecord, kMaxRecordCount> recoveries{};  // The last one is first.
 
   [[nodiscard]] std::uint64_t get_id() const { return recovery_count == 0 ? group_id : recoveries[0].id; }
+  // Two logs with the same value have the same batch at each position.
+  [[nodiscard]] std::uint64_t get_lineage_id() const {
+    return get_id() ^ static_cast<std::uint64_t>(bootstrap_time_ms.get_value());
+  }
 
   void add_recovery(const RecoveryRecord& record, WallTimeMs time_ms, std::uint32_t compared_node_mask) {
     std::shift_right(recoveries.begin(), recoveries.end(), 1);

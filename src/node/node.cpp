@@ -56,10 +56,10 @@ recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
   return {std::min(kMaxBackgroundThreadCount, cpu_count), node.replay_cpus};
 }
 
-std::unique_ptr<recovery::FileSystem> open_state_directory(const std::filesystem::path& data_directory) {
+std::unique_ptr<recovery::MemoryOverlay> open_state_directory(const std::filesystem::path& data_directory) {
   auto files = recovery::open_directory(data_directory / "state");
   recovery::check_format_versions(*files);
-  return files;
+  return std::make_unique<recovery::MemoryOverlay>(std::move(files));
 }
 
 // Runs function(member) in a step of `link`, and returns its result.
@@ -84,7 +84,9 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       event_exporter_(create_event_exporter(config, self, *network_)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
-      components_(config, self, prepare_environment(config, self)) {}
+      components_(config, self, prepare_environment(config, self)) {
+  files_->discard_overlay();
+}
 
 void Node::join_group(bool bootstrap) {
   components_.join_group(components_.host, bootstrap);  // It may wait for the disk.
@@ -107,7 +109,8 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
           *files_, config.layout, get_background_replay(config.nodes[self]).thread_count, audit_trail_.get(),
           [this] {
             if (event_exporter_) event_exporter_->repeat_migrated_events(get_wall_time_ms());
-          }),
+          },
+          storage::begin_overlay_if_needed(*files_)),
       .takeover_replay = get_takeover_replay(config, config.nodes[self]),
       .background_replay = get_background_replay(config.nodes[self]),
       .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
@@ -197,10 +200,20 @@ void Node::switch_over(std::optional<NodeIndex> target) {
 
 group::MemberStatus Node::recover(std::optional<NodeIndex> source) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + kPeerLoadTimeoutNs;
+  while (true) {
+    group::MemberStatus status = wait_for_loading_peers(source, deadline_ns);
+    status.operation =
+        run_operation([source](group::Member& member) { return member.request_recover(source); });
+    if (!status.operation.awaits_disk_load) return status;
+    if (get_member_status().must_load_disk) throw NotPrimaryError(status.operation.error);
+  }
+}
+
+group::MemberStatus Node::wait_for_loading_peers(std::optional<NodeIndex> source, MonotonicNs deadline_ns) {
   group::MemberStatus status = get_member_status();
-  while (!source && !status.is_serving && status.role != group::Role::kReplica &&
-         get_monotonic_ns() < deadline_ns &&
-         std::ranges::any_of(status.peers, &group::PeerStatus::is_loading)) {
+  while (!status.is_serving && status.role != group::Role::kReplica && get_monotonic_ns() < deadline_ns &&
+         (source ? status.peers[*source].is_loading
+                 : std::ranges::any_of(status.peers, &group::PeerStatus::is_loading))) {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
     const auto earlier_peers = std::exchange(status, get_member_status()).peers;
     for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
@@ -211,7 +224,6 @@ group::MemberStatus Node::recover(std::optional<NodeIndex> source) {
             get_config().nodes[peer].name));
     }
   }
-  run_operation([source](group::Member& member) { return member.request_recover(source); });
   return status;
 }
 
@@ -223,7 +235,8 @@ group::OperationStatus Node::run_operation(
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
     operation = get_member_status().operation;
   } while (operation.state == group::OperationStatus::State::kRunning);
-  if (operation.state == group::OperationStatus::State::kFailed) throw std::runtime_error(operation.error);
+  if (operation.state == group::OperationStatus::State::kFailed && !operation.awaits_disk_load)
+    throw std::runtime_error(operation.error);
   return operation;
 }
 
@@ -243,7 +256,7 @@ void Node::wait_for_read_barrier() const {
   const MonotonicNs start_ns = get_monotonic_ns();
   for (MonotonicNs now_ns = start_ns; !permission.has_lease(now_ns) || permission.get_barrier_ns() < start_ns;
        now_ns = get_monotonic_ns()) {
-    // A new primary gets its first lease once its epoch is committed.
+    // A new primary gets its first lease after its promotion.
     const bool expects_lease =
         components_.follower.state.is_writing() && now_ns - start_ns < ForwardingLimits().read_lease_ns;
     if (!permission.has_lease(now_ns) && !expects_lease)

@@ -9,6 +9,7 @@
 #include "group/loading_announcer.h"
 #include "node/node_threads.h"
 #include "node/run_node.h"
+#include "recovery/memory_overlay.h"
 
 namespace ftnat::node {
 
@@ -58,6 +59,7 @@ class Node final : public admin::NodeControl {
  private:
   NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self);
   void dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, Bytes request);
+  group::MemberStatus wait_for_loading_peers(std::optional<NodeIndex> source, MonotonicNs deadline_ns);
   group::OperationStatus run_operation(
       const std::function<std::optional<std::string>(group::Member&)>& request);
 
@@ -65,7 +67,7 @@ class Node final : public admin::NodeControl {
   const std::unique_ptr<peer::ClockExchange> network_;
   group::LoadingAnnouncer loading_announcer_;
   std::jthread loading_thread_;  // Runs loading_announcer_ until join_group().
-  const std::unique_ptr<recovery::FileSystem> files_;
+  const std::unique_ptr<recovery::MemoryOverlay> files_;
   const port::TrafficPort port_;
   const std::unique_ptr<audit::EventExporter> event_exporter_;  // The trail calls it.
   const std::unique_ptr<audit::AuditTrail> audit_trail_;

@@ -63,8 +63,9 @@ void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
   if (!pool.is_empty()) port.set_pool(pool);
 }
 
-// Logs changes of role and protection until a stop signal, and repeats open_admin_socket().
-void supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
+// Logs changes of role and protection until a stop signal, and repeats open_admin_socket(). Returns true if
+// it ends earlier, because the node must load its disk.
+bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
   std::string last_description;
   std::weak_ptr<const nat::Policy> prefaulted_policy;
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
@@ -74,6 +75,8 @@ void supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
         fmt::format("{} in epoch {}, {}", group::get_role_name(status.role), status.epoch,
                     status.is_protected ? "protected" : "not protected: " + status.reason);
     if (std::exchange(last_description, description) != description) log_info("{}", description);
+    // Meanwhile its heartbeats tell the peers, and the command gets its reply.
+    if (status.must_load_disk) return !wait_for_stop_signal(kSupervisionIntervalMs);
     const std::int64_t delay_ms = convert_to_whole_ms(node.take_longest_link_iteration_ns());
     if (delay_ms > kMinLoggedLinkDelayMs) {
       log_warning("the link thread was delayed for {} ms; give it a CPU of its own", delay_ms);
@@ -82,18 +85,11 @@ void supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
     prefault_added_addresses(node, prefaulted_policy);
     open_admin_socket();
   }
+  return false;
 }
 
-}  // namespace
-
-void run_node(const config::Config& config, NodeIndex self, const NodeOptions& options) {
-  config::check_node_may_run(config, self);
-  block_stop_signals();
-  block_hangup_signal();
-  install_service_logger(config.nodes[self].name);
-  lock_program_pages();
-  pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
-  configure_thread("ftnat", config.nodes[self].service_cpus);
+// Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses.
+bool run_incarnation(config::Config& config, NodeIndex self, const NodeOptions& options) {
   Node node(config, self, options);
   PortPolicy last_policy;
   std::jthread pool_thread;  // Runs during the stop too.
@@ -137,12 +133,31 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
     join_group();
     join_result.get();
     pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
-    supervise_node(node, open_admin_socket);
+    if (supervise_node(node, open_admin_socket)) {
+      config.nodes = commands.get_nodes();
+      return true;
+    }
   } catch (const std::runtime_error&) {
     node.stop();
     throw;
   }
   node.stop();
+  return false;
+}
+
+}  // namespace
+
+void run_node(const config::Config& config, NodeIndex self, const NodeOptions& options) {
+  config::check_node_may_run(config, self);
+  block_stop_signals();
+  block_hangup_signal();
+  install_service_logger(config.nodes[self].name);
+  lock_program_pages();
+  pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
+  configure_thread("ftnat", config.nodes[self].service_cpus);
+  config::Config running = config;
+  while (run_incarnation(running, self, options)) {
+  }
 }
 
 }  // namespace ftnat::node

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/logging.h"
 #include "recovery/migration/migration.h"
 #include "storage/saved_state.h"
 
@@ -18,11 +19,25 @@ void wait_until_written(audit::AuditTrail& trail) {
   }
 }
 
+bool is_disk_read_only(recovery::FileSystem& files) try {
+  recovery::DiskStore(files).probe_disk();
+  return false;
+} catch (const std::system_error& error) {
+  return error.code() == std::errc::read_only_file_system;
+}
+
 }  // namespace
+
+bool begin_overlay_if_needed(recovery::MemoryOverlay& files) {
+  if (!recovery::has_older_format(files) || !is_disk_read_only(files)) return false;
+  log_warning("the disk is read-only, so the saved state is migrated only in memory");
+  files.begin_overlay();
+  return true;
+}
 
 WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
                               std::size_t thread_count, audit::AuditTrail* audit_trail,
-                              const std::function<void()>& on_migration) try {
+                              const std::function<void()>& on_migration, bool is_in_memory) try {
   WallTimeMs wall_time_ms = 0;
   LogPosition position;
   const auto append_events = [&](LogPosition predecessor, const log::BatchHeader& header,
@@ -49,13 +64,13 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
   };
   const auto flush_events = [&] {
     on_migration();
-    if (audit_trail != nullptr) wait_until_written(*audit_trail);
+    if (audit_trail != nullptr && !is_in_memory) wait_until_written(*audit_trail);
     if (!audit_cursor.empty()) recovery::DiskStore(files).save_audit_cursor(audit_cursor);
   };
   const auto estimate_commit_time = [&] { return std::max(wall_time_ms, branch_start_ms); };
-  recovery::migrate_state_directory(
-      files, layout,
-      {thread_count, append_events, flush_events, estimate_commit_time, load_with_audit_cursor});
+  recovery::migrate_state_directory(files, layout,
+                                    {thread_count, append_events, flush_events, estimate_commit_time,
+                                     load_with_audit_cursor, [&] { return branch_start_ms; }});
   return wall_time_ms;
 } catch (const std::system_error& error) {
   throw std::runtime_error(

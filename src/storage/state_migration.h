@@ -2,14 +2,20 @@
 
 #include "audit/audit_trail.h"
 #include "config/config.h"
-#include "recovery/file_system.h"
+#include "recovery/memory_overlay.h"
 
 namespace ftnat::storage {
 
 // Runs migrate_state_directory() and writes the old log's events to audit_trail, which may be null. Returns
 // the wall time of the last batch of that log, or 0. Calls on_migration() if there is an old state.
+// With is_in_memory no old file is removed, so it does not wait for the audit trail.
 WallTimeMs migrate_node_state(
     recovery::FileSystem& files, const nat::NatLayout& layout, std::size_t thread_count,
-    audit::AuditTrail* audit_trail, const std::function<void()>& on_migration = [] {});
+    audit::AuditTrail* audit_trail, const std::function<void()>& on_migration = [] {},
+    bool is_in_memory = false);
+
+// Returns whether it has begun one, because the disk is read-only and has files to migrate. The caller
+// discards it once it has loaded the state.
+bool begin_overlay_if_needed(recovery::MemoryOverlay& files);
 
 }  // namespace ftnat::storage

@@ -109,12 +109,12 @@ class LocalGroup:
     def write_config(self, policy):
         self.config_path.write_text(format_config(policy, self._host))
 
-    def start_nodes(self, *arguments, names=NODE_NAMES):
+    def start_nodes(self, *arguments, names=NODE_NAMES, launcher=()):
         for name in names:
             with open(self.directory / f"{name}.log", "a") as log:
                 self.nodes[name] = subprocess.Popen(
-                    [self.program, "run", "--config", self.config_path, "--node", name, *arguments],
-                    stdout=log, stderr=log)
+                    [*launcher, self.program, "run", "--config", self.config_path, "--node", name,
+                     *arguments], stdout=log, stderr=log)
 
     def stop_nodes(self, signal_number):
         for process in self.nodes.values():

@@ -1,6 +1,7 @@
 """Real nodes open the data directories that each release wrote, and answer as that release did."""
 import json
 import os
+import shutil
 import signal
 import struct
 from datetime import datetime, timezone
@@ -131,6 +132,25 @@ def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(versio
         wait_until(lambda: group.get_status("b"), "status")
         group.stop_nodes(signal.SIGKILL)
         assert group.look_up("b", endpoint, wall_time)[1] == answer[1] != []
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_a_read_only_disk_is_migrated_in_memory(version, tmp_path):
+    fixture = f"{version}/clean-stop"
+    with create_group(fixture, tmp_path) as group:
+        for name in "ab":
+            shutil.rmtree(tmp_path / name / "state")
+        group.start_nodes(names="ab")
+        group.start_nodes(names="c", launcher=[
+            "unshare", "--map-root-user", "--mount", "sh", "-c",
+            'for path in "$0"/state "$0"/audit; do mount --bind -o ro "$path" "$path"; done && exec "$@"',
+            tmp_path / "c"])
+        group.recover_group()
+        wait_until(lambda: group.get_status("a").get("can_take_over"), "replica")
+        assert "migrated only in memory" in (tmp_path / "c.log").read_text()
+        for side, packet, translation in read_expected(fixture)["packets"][:20]:
+            timeout_s = WAIT_TIMEOUT_S if translation else DROP_TIMEOUT_S
+            assert group.translate_packet(side, packet, timeout_s) == translation, packet
 
 
 def test_a_node_that_ran_alone_has_its_own_history(tmp_path):

@@ -16,6 +16,11 @@ target_link_libraries(skewed_node PRIVATE ftnat_node)
 add_dependencies(operations_tests skewed_node)
 target_compile_definitions(operations_tests PRIVATE FTNAT_SKEWED_NODE="$<TARGET_FILE:skewed_node>")
 
+add_executable(bulkless_node bulkless_node.cpp)
+target_link_libraries(bulkless_node PRIVATE ftnat_node)
+add_dependencies(operations_tests bulkless_node)
+target_compile_definitions(operations_tests PRIVATE FTNAT_BULKLESS_NODE="$<TARGET_FILE:bulkless_node>")
+
 # Not a test, and not built by default.
 add_executable(reload_benchmark EXCLUDE_FROM_ALL reload_benchmark.cpp running_group.cpp)
 add_dependencies(reload_benchmark ftnat)

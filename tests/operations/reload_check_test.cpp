@@ -70,6 +70,20 @@ TEST_F(OperationsReloadCheck, AnotherKeyAtTheSamePathIsRefusedAndReported) {
   EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("replication.key_file")));
 }
 
+TEST_F(OperationsReloadCheck, ReloadRefusesPeerAddressesThatLeaveNoQuorum) {
+  start_group();
+  const std::vector<config::NodeConfig> nodes = config_.nodes;
+  for (const NodeIndex node : {0, 1}) {
+    config_.nodes[node].host = config_.nodes[2].host = "127.0.0.2";
+    const CommandResult result = reload_first_node();
+    EXPECT_EQ(result.exit_code, 2);
+    ASSERT_THAT(result.output, testing::HasSubstr("node[2].address: c still runs at its old address"));
+    config_.nodes = nodes;
+  }
+  config_.nodes[2].host = "127.0.0.2";
+  EXPECT_EQ(reload_first_node().exit_code, 0);
+}
+
 TEST_F(OperationsReloadCheck, ReloadRefusesAPolicyThatExceedsTheLogOfAPeer) {
   config_.replication.log_buffer_mb = 64;
   start_group();

@@ -178,7 +178,7 @@ TEST_F(CommitLagTest, ElectionsBackOffOnANetworkThatIsTooSlowEverywhere) {
   EXPECT_LE(epoch_count, 10);
   world_.scheduler.run_for(3 * kSecondNs);
   EXPECT_LE(world_.log_checker.get_epoch_count(), epoch_count + 1);
-  EXPECT_GT(world_.log_checker.get_committed_position().batch, committed_batch + 10);
+  EXPECT_GT(world_.log_checker.get_committed_position().batch, committed_batch + 100);
 }
 
 TEST_F(CommitLagTest, TheBackoffEndsWhenTheNetworkIsFastAgain) {
@@ -233,8 +233,12 @@ TEST_F(CommitLagTest, ServiceResumesAfterBothReplicasLogsWereFull) {
   set_outgoing_links(0, {.byte_ns = 2 * kMicrosecondNs});
   for (const NodeIndex node : {1, 2}) get_process(node).stall_tasks("replay", 2 * kSecondNs);
   EXPECT_GT(measure_commit_delay(world_, 2 * kSecondNs), 500 * kMillisecondNs);
+  EXPECT_TRUE(world_.run_until(
+      [&, end = get_status(0).position] { return get_status(0).committed_batch >= end.batch; }, kSecondNs));
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
   wait_for_protection(world_);
-  EXPECT_LE(world_.log_checker.get_epoch_count(), 5);
+  // The requests that waited are answered in one batch, which these links do not pass within the timeout.
+  EXPECT_LE(world_.log_checker.get_epoch_count(), 2);
 }
 
 TEST_F(CommitLagTest, LargeBarrierGetsTheTimeThatItNeeds) {

@@ -187,7 +187,7 @@ TEST_F(HistoryTest, RunningAloneIsARecoveryUnlessTheNodeStoppedAlone) {
   EXPECT_EQ(recover_on(1), 0);
 }
 
-TEST_F(HistoryTest, ARecoveryWaitsForTheNewerDiskOfAFetchingNode) {
+TEST_F(HistoryTest, ARecoveryLoadsTheNewerDiskOfAFetchingNode) {
   start_group({.log_bytes = 1 << 20});
   stop_nodes({2});
   run_rounds(8);
@@ -196,10 +196,11 @@ TEST_F(HistoryTest, ARecoveryWaitsForTheNewerDiskOfAFetchingNode) {
   run_rounds(2);
   crash_nodes({0});
   start_nodes({2});
+  // Node 1 still delays its vote, in case its primary is only late.
+  EXPECT_EQ(get_process(2).request_recover(), std::nullopt);
   run_rounds(20);
-  EXPECT_THAT(get_process(2).request_recover(), testing::Optional(testing::HasSubstr("disk of node 1")));
-  crash_nodes({1});
-  start_nodes({1});
+  EXPECT_TRUE(get_status(2).operation.awaits_disk_load);
+  EXPECT_EQ(world_.disk_load_count, 1);
   EXPECT_EQ(recover_on(2), 1);
 }
 
@@ -214,10 +215,25 @@ TEST_F(HistoryTest, ARecoveryWithOneLinkCutElectsTheNewestState) {
     start_nodes({1, 2});
     EXPECT_EQ(recover_on(node), 0);
     run_rounds(44);
-    EXPECT_THAT(get_status(node).operation.error, testing::Not(testing::HasSubstr("elected in time")));
+    const group::OperationStatus operation = get_status(node).operation;
+    EXPECT_EQ(operation.state, group::OperationStatus::State::kSucceeded) << operation.error;
+    EXPECT_EQ(operation.epoch, get_status(0).epoch);
     world_.links = {};
     wait_for_protection(world_);
   }
+}
+
+TEST_F(HistoryTest, ARequestDuringAnOrdinaryElectionReportsNoRecovery) {
+  start_group({.delay_ns = kMillisecondNs});
+  ASSERT_EQ(get_process(0).request_switchover(2), std::nullopt);
+  while (get_process(1).request_recover()) {
+    ASSERT_FALSE(get_status(2).is_serving);
+    world_.scheduler.run_for(100 * kMicrosecondNs);
+  }
+  run_rounds(4);
+  ASSERT_NE(world_.find_primary(), nullptr);
+  EXPECT_EQ(get_history(1).recovery_count, 0);
+  EXPECT_THAT(get_status(1).operation.error, testing::HasSubstr("nothing to recover"));
 }
 
 TEST_F(HistoryTest, ARecoveryWaitsForANodeThatLoadsItsState) {

@@ -88,9 +88,14 @@ void ObservedHost::check_lease(MonotonicNs time_ns) {
 void ObservedHost::set_read_barrier(std::optional<group::ReadBarrier> barrier) {
   if (barrier && !process_.has_exited()) {
     caught_up_ns_ = std::max(caught_up_ns_, find_staleness_start_ns());
-    if (caught_up_ns_ < process_.get_clock().convert_to_world_time(barrier->start_ns))
+    if (caught_up_ns_ < process_.get_clock().convert_to_world_time(barrier->start_ns)) {
+      const LogPosition committed = world_.log_checker.get_committed_position();
+      if (epoch_ > committed.epoch &&
+          !world_.log_checker.is_prefix(committed, process_.get_components().log.get_position()))
+        throw Violation(fmt::format("P2: node {} is elected without a committed batch", process_.get_node()));
       throw Violation(
           fmt::format("P6: node {} renews its lease without having caught up", process_.get_node()));
+    }
   }
   host_.set_read_barrier(barrier);
 }

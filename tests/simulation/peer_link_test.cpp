@@ -65,6 +65,32 @@ TEST_F(PeerLinkTest, LeasesContinueWhileNoLinkCarriesTheLog) {
   wait_for_protection(world_);
 }
 
+TEST_F(PeerLinkTest, APrimaryThatIsElectedWhileNoLinkCarriesTheLogHasALease) {
+  start_group({.log_bytes = 1 << 20});
+  const Epoch epoch = get_status(0).epoch;
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    world_.change_links(node, true, true, [](Link& link) { link.is_stream_stalled = true; });
+  run_rounds(8);
+  get_process(0).pause(5 * kRoundNs);
+  const auto has_no_lease = [&] {
+    return std::ranges::none_of(
+        world_.machines, [](const Machine& machine) { return machine.process->get_host().has_lease(); });
+  };
+  // Node 0 may be elected again, and continue the clock from its uncommitted batches.
+  run_rounds(4);
+  const log::BatchLog& log = get_process(0).get_components().log;
+  for (const NodeIndex node : {1, 2}) {
+    Process& process = get_process(node);
+    EXPECT_GE(process.get_components().emit_controller.get_permission().estimate_group_time(
+                  process.get_clock().peek_ns()),
+              log.get_batch(log.get_last_batch()).get_header().group_time_ms);
+  }
+  EXPECT_FALSE(world_.run_until(has_no_lease, 3 * kSecondNs)) << world_.describe_nodes();
+  EXPECT_GT(get_status(0).adopted_epoch, epoch);
+  world_.links = {};
+  wait_for_protection(world_);
+}
+
 TEST_F(PeerLinkTest, AGroupWithOneDistantNodeStartsAndSurvivesACrash) {
   world_.change_links(2, true, true, [](Link& link) { link.extra_delay_ns = 30 * kMillisecondNs; });
   start_group({.log_bytes = 1 << 20});
@@ -73,6 +99,16 @@ TEST_F(PeerLinkTest, AGroupWithOneDistantNodeStartsAndSurvivesACrash) {
   get_process(0).crash();
   EXPECT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 500 * kMillisecondNs));
   EXPECT_LT(measure_commit_delay(world_, kSecondNs), 500 * kMillisecondNs);
+}
+
+TEST_F(PeerLinkTest, ASwitchoverElectsADistantTarget) {
+  world_.change_links(2, true, true, [](Link& link) { link.extra_delay_ns = 30 * kMillisecondNs; });
+  start_group({.log_bytes = 1 << 20});
+  ASSERT_EQ(get_process(0).request_switchover(2), std::nullopt);
+  run_rounds(40);
+  EXPECT_EQ(get_status(0).operation.state, group::OperationStatus::State::kSucceeded)
+      << get_status(0).operation.error;
+  wait_for_protection(world_);
 }
 
 }  // namespace

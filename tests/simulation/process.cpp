@@ -234,6 +234,16 @@ void Process::run_periodic_work() {
   while (!has_exited()) {
     network_->connect_peers();
     if (world_.scheduler.draw_percent(5) && world_.settings.are_hosts_observed) host_->check_replayed_state();
+    if (host_->get_state_status() != group::StateStatus::kReady && components_->member &&
+        get_status().must_load_disk) {
+      // As run_node() does.
+      world_.scheduler.schedule(0, [&world = world_, node = self_, process = weak_from_this()] {
+        if (process.expired() || world.machines[node].process != process.lock()) return;
+        ++world.disk_load_count;
+        world.machines[node].process->crash();
+        world.start_process(node);
+      });
+    }
     runner_.sleep_for(world_.scheduler.draw_between(kMillisecondNs, kMaxReconnectNs));
   }
 }

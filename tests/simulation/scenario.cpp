@@ -226,6 +226,7 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
       throw Violation("P5: service has stopped, and no status says why:" + world.describe_nodes());
     }
     const std::shared_ptr<Process>& process = world.machines[world.scheduler.draw_below(kGroupSize)].process;
+    const std::uint64_t disk_load_count = world.disk_load_count;
     if (process && request_recovery(world, *process, result).value_or("").find("load their disks") !=
                        std::string::npos) {
       for (NodeIndex node = 0; node < kGroupSize; ++node) {
@@ -233,6 +234,10 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
         world.start_process(node);
       }
       world.scheduler.run_for(2 * kRoundNs);
+      request_recovery(world, *process, result);
+    }
+    // The command repeats its request once a node has loaded its disk.
+    if (!wait_for_primary() && process && world.disk_load_count != disk_load_count) {
       request_recovery(world, *process, result);
     }
   }

@@ -106,7 +106,7 @@ std::vector<Mutant> list_mutants() {
       {"renew_lease_at_commit_index", get_script_seeds("truncate_beside_unknown_commits"), "P6"},
       {"renew_lease_before_replay", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"renew_lease_without_peer", get_script_seeds("restart_beside_old_primary"), "P6"},
-      {"emit_before_epoch_commit", get_script_seeds("stall_promotion"), "P6"},
+      {"emit_before_promotion", get_script_seeds("stall_promotion"), "P6"},
       {"ignore_clock_drift", get_script_seeds("outlast_read_lease"), "P6"},
       {"stop_clock_at_barrier", get_script_seeds("outlast_read_lease"), "P1"},
       {"emit_without_lease_check", get_script_seeds("outlast_read_lease"), "P6"},

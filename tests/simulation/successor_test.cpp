@@ -31,5 +31,18 @@ TEST_F(SuccessorTest, AColdReplicaTakesOverWhileASnapshotCutBlocksTheLog) {
   wait_for_protection(world_);
 }
 
+TEST_F(SuccessorTest, AColdReplicaTakesOverFromAPrimaryThatIsMostlyPaused) {
+  start_group({.min_replay_ns = kMillisecondNs, .max_replay_ns = 2 * kMillisecondNs, .log_bytes = 4 << 20});
+  wait_for_protection(world_);
+  for (const MonotonicNs period_ns : {40 * kMillisecondNs, 17 * kMillisecondNs}) {
+    EXPECT_TRUE(get_status(0).is_serving);
+    for (int count = 0; count < 15; ++count) {
+      get_process(0).pause(15 * kMillisecondNs);
+      world_.scheduler.run_for(period_ns);
+    }
+  }
+  EXPECT_TRUE(get_status(1).is_serving || get_status(2).is_serving) << world_.describe_nodes();
+}
+
 }  // namespace
 }  // namespace ftnat::simulation

@@ -61,6 +61,8 @@ std::vector<VersionedFile> list_versioned_files(FileSystem& files) {
   return state_files;
 }
 
+bool is_old(std::uint16_t version) { return version != 0 && version < kSnapshotFormatVersion; }
+
 bool has_clean_stop(FileSystem& files) { return std::ranges::count(files.list_files(), kCleanStopName) != 0; }
 
 std::optional<CleanStopPayload> read_clean_stop(FileSystem& files) {
@@ -80,9 +82,10 @@ std::optional<CleanStopPayload> read_clean_stop(FileSystem& files) {
 
 // Every node of a group derives the same group ID, since the bootstrap chose the hash key at random. A run
 // without replication has left the peers' history, at an unknown position.
-void assign_history(nat::NatState& state, bool has_stopped_alone) {
+void assign_history(nat::NatState& state, bool has_stopped_alone, WallTimeMs branch_start_ms) {
   const auto previous = state.share_policy();
-  log::History history{.group_id = previous->compute_keyed_hash(UINT64_MAX, UINT64_MAX) | 1};
+  log::History history{.group_id = previous->compute_keyed_hash(UINT64_MAX, UINT64_MAX) | 1,
+                       .bootstrap_time_ms = branch_start_ms};
   if (has_stopped_alone) history.add_recovery({.id = generate_random_word() | 1}, 0, 0);
   const auto policy = previous->replace_history(state.layout, history);
   policy->set_batch(previous->get_batch());
@@ -96,7 +99,7 @@ void write_migrated_snapshot(FileSystem& files, nat::NatState& state, StatePosit
   const std::optional<CleanStopPayload> stop = read_clean_stop(files);
   // Such a node is the first one, and has no incarnation number.
   const bool has_stopped_alone = stop && stop->incarnations[0] == 0 && stop->incarnations[1] != 0;
-  assign_history(state, has_stopped_alone);
+  assign_history(state, has_stopped_alone, options.get_branch_start_ms());
   DiskStore store(files);
   // Only a clean stop saves uncommitted batches, and the old formats do not say how many.
   SnapshotScanner scanner(
@@ -279,10 +282,14 @@ void check_format_versions(FileSystem& files) {
   if (has_clean_stop(files)) read_version(files, kCleanStopName);
 }
 
+bool has_older_format(FileSystem& files) {
+  return std::ranges::any_of(list_versioned_files(files), is_old, &VersionedFile::version) ||
+         (has_clean_stop(files) && is_old(read_version(files, kCleanStopName)));
+}
+
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                              const MigrationOptions& options) {
   const std::uint16_t clean_stop_version = has_clean_stop(files) ? read_version(files, kCleanStopName) : 0;
-  const auto is_old = [](std::uint16_t version) { return version != 0 && version < kSnapshotFormatVersion; };
   std::vector<VersionedFile> state_files = list_versioned_files(files);
   std::vector<std::string> old_names;
   std::uint16_t snapshot_version = 0;  // Of the newest one that is readable.

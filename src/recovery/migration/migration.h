@@ -25,10 +25,14 @@ struct MigrationOptions {
   // If set, it replaces load_state() and append_events for version 3 and later, whose audit records are
   // numbered by the branches in the audit cursor.
   std::function<StatePosition(nat::NatState& state, std::uint16_t version)> load_with_audit_cursor;
+  // After the load: when the branch of the last batch began, or 0 if the format does not say.
+  std::function<WallTimeMs()> get_branch_start_ms = [] { return WallTimeMs{0}; };
 };
 
 // Throws InputError if a file is of a later version. A node calls it before it opens its audit trail.
 void check_format_versions(FileSystem& files);
+// Whether migrate_state_directory() has a file to convert or to remove.
+bool has_older_format(FileSystem& files);
 
 // Corrupt files are skipped, as DiskStore::load() skips them. Throws InputError, with nothing changed, if a
 // file is of a later version or the state does not fit `layout`; and std::system_error if a write fails.

@@ -1,0 +1,36 @@
+// A directory whose changes can be kept in memory for a while, so that the files of an older format can be
+// migrated and loaded although their disk is read-only.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "recovery/file_system.h"
+
+namespace ftnat::recovery {
+
+// Only one thread may use it from begin_overlay() until discard_overlay().
+class MemoryOverlay final : public FileSystem {
+ public:
+  explicit MemoryOverlay(std::unique_ptr<FileSystem> disk) : disk_(std::move(disk)) {}
+
+  void begin_overlay() { files_.emplace(); }
+  void discard_overlay() { files_.reset(); }
+
+  std::vector<std::string> list_files() override;
+  void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override;
+  std::unique_ptr<OutputFile> create_file(const std::string& name) override;
+  // In an overlay, `name` must have been created in it.
+  void rename_file(const std::string& name, const std::string& new_name) override;
+  void remove_files(std::span<const std::string> names) override;
+  ReserveStatus reserve_space(std::uint64_t size_bytes) override {
+    return files_ ? ReserveStatus() : disk_->reserve_space(size_bytes);
+  }
+
+ private:
+  const std::unique_ptr<FileSystem> disk_;
+  // By name. Null for a removed file.
+  std::optional<std::map<std::string, std::shared_ptr<std::vector<std::uint8_t>>>> files_;
+};
+
+}  // namespace ftnat::recovery
