@@ -15,5 +15,8 @@ since it doubles each replica's peer traffic.
 **Test:** `PeerLinkTest.ALinkBetweenTheReplicasThatIsSlowerThanTheLogIsNoProtection`. The tester's script gave `degraded` at 2, 4, 7 and 10 Mbit/s.
 At 20 Mbit/s and 1 Gbit/s it gave `protected`, and a gap of 0.01 s after the crash.
 
-**Cost:** 5/4 of a slow log's bytes in each direction between the replicas, and a quarter of a fast one's. A link that only just carries the
-log, as 10 Mbit/s does there, is reported too.
+**Cost:** 5/4 of a slow log's bytes in each direction between the replicas, and a quarter of a fast one's.
+
+**A regression of the first version:** A replica's port of 24 Mbit/s carried a log of 11 Mbit/s, but not the probes beside it, so the group was `degraded`. A train now
+ends without a verdict once its receiver reports that the log is late (`PeerLinkTest.AReplicaWhoseLogIsLateGetsNoTrain`). And a link counts as slow only if fewer
+bytes passed than the log has, so the script's 10 Mbit/s is `protected` again, with a gap of 0.07 s.

@@ -195,6 +195,9 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
   }
 
   void flush_messages() override { network_->flush_messages(); }
+  [[nodiscard]] group::SegmentCounts get_segment_counts(NodeIndex peer) const override {
+    return network_->get_segment_counts(peer);
+  }
 
   void reset_connection(NodeIndex peer) override {
     discard_messages(peer);

@@ -28,7 +28,8 @@ struct GroupContext {
   MonotonicNs election_timeout_ns = 0;
   MonotonicNs median_timeout_ns = 0;  // Of the three nodes' election timeouts.
   MonotonicNs heartbeat_interval_ns = 0;
-  MonotonicNs distant_round_trip_ns = 0;  // To the more distant peer. 0 with a fixed election timeout.
+  MonotonicNs near_round_trip_ns = 0;     // To the nearer peer.
+  MonotonicNs distant_round_trip_ns = 0;  // To the more distant one.
   // As of the latest control step.
   HostCondition condition;
   Health health = Health::kWithdrawn;

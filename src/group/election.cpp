@@ -14,6 +14,7 @@ constexpr MonotonicNs kMaxCommitMarginNs = 50 * kMillisecondNs;
 // grace period of twice the last one, until the log has not lagged for kCommitBackoffResetNs.
 constexpr MonotonicNs kMaxCommitGraceNs = 4 * kSecondNs;
 constexpr MonotonicNs kCommitBackoffResetNs = 250 * kMillisecondNs;
+constexpr int kFirstCommitsRoundTripCount = 6;
 // A new primary can restart a fetch, so a fetching node waits longer for one that may only be late.
 constexpr MonotonicNs kFetchingVoteDelayNs = 500 * kMillisecondNs;
 
@@ -112,6 +113,9 @@ void Election::update_commit_lag() {
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
   const MonotonicNs timeout_ns = kCommitTimeoutNs + context_.election_timeout_ns +
                                  std::min(2 * context_.election_timeout_ns, kMaxCommitMarginNs);
+  // A distant node sees a new primary's first commits only after several round trips.
+  if (is_new_epoch) first_commits_ns_ = now_ns + kFirstCommitsRoundTripCount * context_.near_round_trip_ns;
+  grace_end_ns_ = std::max(grace_end_ns_, first_commits_ns_);
   // Only the primary's own commit index shows that messages reach it.
   commit_lag_.update_lag(heartbeat.committed_batch, expects_commit ? expected_batch : 0, now_ns, timeout_ns);
   if (receiver_.get_primary() == owner && !receiver_.awaits_log(owner)) backlog_.restart();

@@ -73,6 +73,7 @@ class Election {
   bool has_probe_since_lag_ = false;
   MonotonicNs grace_ns_ = 0;  // From the start of that epoch, for which its log may lag.
   MonotonicNs grace_end_ns_ = 0;
+  MonotonicNs first_commits_ns_ = 0;  // The epoch's log may lag until then too.
   MonotonicNs backoff_end_ns_ = 0;
   std::optional<MonotonicNs> primary_alive_ns_;  // When a primary was last alive.
   bool is_eligible_ = false;

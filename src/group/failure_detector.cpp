@@ -55,10 +55,9 @@ void FailureDetector::update_timeout() {
       context_.options.election_timeout_ms != 0
           ? convert_ms_to_ns(context_.options.election_timeout_ms)
           : gap_timeout_ns_ + std::min(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
-  if (context_.options.election_timeout_ms == 0) {
-    context_.distant_round_trip_ns =
-        std::min(std::max(peers_[first].round_trip_ns, peers_[second].round_trip_ns), kMaxDistantRoundTripNs);
-  }
+  const auto [near_ns, distant_ns] = std::minmax(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
+  context_.near_round_trip_ns = std::min(near_ns, kMaxDistantRoundTripNs);
+  context_.distant_round_trip_ns = std::min(distant_ns, kMaxDistantRoundTripNs);
   std::array timeouts_ns = {context_.election_timeout_ns,
                             membership_.get_heartbeat(first).election_timeout_ns,
                             membership_.get_heartbeat(second).election_timeout_ns};

@@ -115,9 +115,13 @@ bool Member::Protocol::awaits_second_voter() const {
         !is_admitted(heartbeat.state.admission_state) ||
         context_.polled_ns - heartbeat.echo_sent_ns >= kFetchSilenceTimeoutNs)
       continue;
-    ++admitted_count;
-    if (heartbeat.state.admission_state == AdmissionState::kVoter && heartbeat.has_flag(Heartbeat::kHasState))
+    // A voter that is silent may have crashed.
+    if (heartbeat.state.admission_state == AdmissionState::kVoter &&
+        heartbeat.has_flag(Heartbeat::kHasState)) {
+      if (!membership_.has_recent_echo(peer) && peer != receiver_.get_primary()) continue;
       ++voter_count;
+    }
+    ++admitted_count;
   }
   const bool is_joining =
       receiver_.get_primary() && !(own_state == AdmissionState::kVoter && receiver_.is_ready());
@@ -297,6 +301,8 @@ std::uint32_t Member::Protocol::get_state_flags(NodeIndex peer) const {
          (link_monitor_.can_carry_log(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (link_monitor_.lacks_bandwidth(kGroupSize - context_.self - peer) ? Heartbeat::kLacksBandwidth : 0) |
          (link_monitor_.has_lossy_link() ? Heartbeat::kHasLossyLink : 0) |
+         (link_monitor_.is_log_late() ? Heartbeat::kIsLogLate : 0) |
+         (link_monitor_.has_lossy_connection() ? Heartbeat::kHasLossyConnection : 0) |
          (membership_.is_log_trusted() ? Heartbeat::kHasTrustedLog : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
          (context_.condition.path.impairment.empty() ? 0 : Heartbeat::kHasImpairedPath) |

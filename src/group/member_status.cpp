@@ -52,11 +52,11 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
   bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
   Epoch max_log_epoch = receiver_.get_vote_position().epoch;
   bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
-  bool has_peer = false;
+  std::uint32_t reachable_mask = 0;
   for (const NodeIndex peer : context_.peers) {
     if (!membership_.has_recent_echo(peer)) continue;
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    has_peer = true;
+    reachable_mask |= 1U << peer;
     max_log_epoch = std::max(max_log_epoch, heartbeat.position.epoch);
     has_primary |= heartbeat.has_flag(Heartbeat::kReachesPrimary) ||
                    (heartbeat.state.is_serving && peer == receiver_.get_primary());
@@ -66,13 +66,14 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
   const RecoverySources sources =
       find_recovery_sources(context_, membership_, receiver_, source.value_or(kNoNode));
   if (!sources.refusal.empty()) return sources.refusal;
-  if (!has_peer) return "no peer is reachable; a recovery needs two running nodes";
+  if (reachable_mask == 0) return "no peer is reachable; a recovery needs two running nodes";
   if (!has_state && sources.disk_node_mask == 0 && !is_group_empty()) {
     return "no reachable node has a complete state in memory; start all three nodes, and restart those that "
            "were fetching a snapshot, so that they load their disks";
   }
   recovery_source_ = source.value_or(kNoNode);
   max_log_epoch_ = max_log_epoch;
+  reachable_mask_ = reachable_mask;
   start_operation(std::nullopt);
   return std::nullopt;
 }
@@ -81,7 +82,7 @@ void Member::Protocol::start_operation(std::optional<NodeIndex> switchover_targe
   operation_ = {.state = OperationStatus::State::kRunning, .switchover_target = switchover_target};
   operation_deadline_ns_ = context_.now_ns +
                            std::max(kOperationTimeoutNs, 4 * context_.get_peer_timeout_ns()) +
-                           (switchover_target ? Primary::kPreparationTimeoutNs : 0);
+                           (switchover_target ? Primary::kPreparationTimeoutNs : kAbsenceTimeoutNs);
   context_.request_control_step();
 }
 
@@ -123,6 +124,15 @@ void Member::Protocol::advance_recovery(bool is_overdue) {
       return finish_operation(false,
                               fmt::format("{} is loading the newest state from its disk; repeat the command",
                                           context_.options.node_names[node]));
+    }
+  }
+  // Early, so that no other node starts the recovery without that peer. After a vote it is too late.
+  for (const NodeIndex peer : context_.peers) {
+    if ((reachable_mask_ >> peer & 1) != 0 && membership_.get_recovery_epoch() <= max_log_epoch_ &&
+        membership_.get_silence_ns(peer) > context_.get_peer_timeout_ns() + kAbsenceTimeoutNs / 2) {
+      return finish_operation(false,
+                              fmt::format("{} no longer answers; repeat the command to recover without it",
+                                          context_.options.node_names[peer]));
     }
   }
   if (is_overdue) finish_operation(false, explain_failed_recovery());
@@ -266,6 +276,12 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     if (node == context_.self ? link_monitor_.has_lossy_link()
                               : membership_.get_heartbeat(node).has_flag(Heartbeat::kHasLossyLink))
       reasons.push_back(fmt::format("a peer's link to {} loses packets", context_.options.node_names[node]));
+  }
+  for (NodeIndex node = 0; reasons.empty() && node < kGroupSize; ++node) {
+    if (node == context_.self ? link_monitor_.has_lossy_connection()
+                              : membership_.get_heartbeat(node).has_flag(Heartbeat::kHasLossyConnection))
+      reasons.push_back(
+          fmt::format("the link from {} to a peer loses packets", context_.options.node_names[node]));
   }
   for (const NodeIndex peer : context_.peers) {
     if (reasons.empty() && membership_.get_heartbeat(peer).has_flag(Heartbeat::kLacksBandwidth)) {

@@ -347,8 +347,7 @@ bool Membership::is_in_same_epoch(NodeIndex peer) const {
 }
 
 bool Membership::has_recent_echo(NodeIndex peer) const {
-  return has_echo(peer) &&
-         context_.polled_ns - get_heartbeat(peer).echo_sent_ns < context_.get_peer_timeout_ns();
+  return get_silence_ns(peer) < context_.get_peer_timeout_ns();
 }
 
 Epoch Membership::get_highest_epoch() const {

@@ -50,6 +50,10 @@ class Membership {
   [[nodiscard]] bool is_in_same_epoch(NodeIndex peer) const;
   // Whether it answers one that this node sent within the peer timeout.
   [[nodiscard]] bool has_recent_echo(NodeIndex peer) const;
+  // The age of the last heartbeat that `peer` has answered, or kNeverNs unless has_echo().
+  [[nodiscard]] MonotonicNs get_silence_ns(NodeIndex peer) const {
+    return has_echo(peer) ? context_.polled_ns - get_heartbeat(peer).echo_sent_ns : kNeverNs;
+  }
   [[nodiscard]] bool is_live_member(NodeIndex peer) const {
     return is_accepted(peer) && has_recent_echo(peer);
   }

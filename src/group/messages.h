@@ -112,6 +112,9 @@ struct Heartbeat {
   // The owner of the sender's adopted epoch has won it, and answers the sender.
   static constexpr std::uint32_t kReachesPrimary = 131072;
   static constexpr std::uint32_t kMustLoadDisk = 262144;  // See MemberStatus::must_load_disk.
+  // See PeerLinkMonitor for these two.
+  static constexpr std::uint32_t kIsLogLate = 524288;
+  static constexpr std::uint32_t kHasLossyConnection = 1048576;
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 

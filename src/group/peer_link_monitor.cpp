@@ -38,7 +38,25 @@ void PeerLinkMonitor::handle_connection_reset(NodeIndex peer) {
   links_[peer].rate_probe.cancel_train();
 }
 
+// A short queue drops the log's packets, and a long one delays the primary's heartbeats with them.
+void PeerLinkMonitor::update_log_delay() {
+  const std::optional<NodeIndex> primary = receiver_.get_primary();
+  if (!primary) return;
+  const Heartbeat& heartbeat = membership_.get_heartbeat(*primary);
+  const MonotonicNs limit_ns = context_.get_peer_timeout_ns() / 8 + context_.distant_round_trip_ns;
+  log_lag_.update_lag(context_.log.get_position().batch, heartbeat.position.batch, context_.running_ns,
+                      limit_ns);
+  is_log_late_ = log_lag_.is_lagging() ||
+                 context_.polled_ns - heartbeat.echo_sent_ns > limit_ns + 2 * context_.heartbeat_interval_ns;
+}
+
 void PeerLinkMonitor::advance(bool is_suspected) {
+  if (context_.running_ns >= next_sample_ns_) {
+    next_sample_ns_ = context_.running_ns + RetransmissionMonitor::kSampleIntervalNs;
+    for (const NodeIndex peer : context_.peers)
+      links_[peer].retransmissions.add_sample(context_.network.get_segment_counts(peer));
+  }
+  update_log_delay();
   const std::optional<NodeIndex> primary = receiver_.get_primary();
   for (const NodeIndex peer : context_.peers) {
     update_reception(peer);
@@ -66,6 +84,7 @@ void PeerLinkMonitor::advance_rate_probe(NodeIndex peer, bool may_send) {
     probe.cancel_train();
     return;
   }
+  if (heartbeat.has_flag(Heartbeat::kIsLogLate)) return probe.suspend_trains(context_.running_ns, timeout_ns);
   probe.judge_echo(heartbeat.echo_probe_number, link.reception.echo_ns, timeout_ns);
   // A probe that the send queue refuses stays due, and so counts as delayed.
   const std::uint64_t due_number = probe.schedule_probes(link.sent_number, context_.running_ns, timeout_ns);

@@ -6,8 +6,10 @@
 // loss. Further probes test the bandwidth (group/rate_probe.h).
 #pragma once
 
+#include "group/lag_detector.h"
 #include "group/log_receiver.h"
 #include "group/rate_probe.h"
+#include "group/retransmission_monitor.h"
 
 namespace ftnat::group {
 
@@ -34,6 +36,12 @@ class PeerLinkMonitor {
   [[nodiscard]] bool lacks_bandwidth(NodeIndex peer) const {
     return links_[peer].rate_probe.is_link_slow(context_.running_ns);
   }
+  // Whether the log reaches this node late, so that the other replica must send it no train.
+  [[nodiscard]] bool is_log_late() const { return is_log_late_; }
+  // Whether a connection from this node keeps losing over 5% of its segments.
+  [[nodiscard]] bool has_lossy_connection() const {
+    return std::ranges::any_of(links_, [](const Link& link) { return link.retransmissions.is_lossy(); });
+  }
   // Whether about 5% or more of a peer's heartbeats have recently been lost, each in a gap of its own.
   [[nodiscard]] bool has_lossy_link() const { return context_.running_ns < lossy_end_ns_; }
 
@@ -59,11 +67,13 @@ class PeerLinkMonitor {
     bool was_queued = false;  // The network has accepted the last probe.
     Reception reception;
     RateProbe rate_probe;
+    RetransmissionMonitor retransmissions;
   };
 
   void send_probe_if_due(NodeIndex peer, MonotonicNs interval_ns);
   bool send_probe(NodeIndex peer, std::uint64_t number);
   void advance_rate_probe(NodeIndex peer, bool may_send);
+  void update_log_delay();
   void update_reception(NodeIndex peer);
 
   GroupContext& context_;
@@ -71,6 +81,9 @@ class PeerLinkMonitor {
   const LogReceiver& receiver_;
   std::array<Link, kGroupSize> links_;
   MonotonicNs lossy_end_ns_ = 0;
+  MonotonicNs next_sample_ns_ = 0;
+  LagDetector log_lag_;
+  bool is_log_late_ = false;
 };
 
 }  // namespace ftnat::group

@@ -15,6 +15,12 @@ namespace ftnat::group {
 constexpr std::size_t kMaxDatagramBytes = 576;
 constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
 
+// Of one message connection. Both wrap around.
+struct SegmentCounts {
+  std::uint32_t sent_count = 0;
+  std::uint32_t lost_count = 0;
+};
+
 // Receives what PeerNetwork::poll() finds. A payload is valid only during the call.
 class PeerListener {
  public:
@@ -32,13 +38,15 @@ class PeerNetwork {
  public:
   virtual ~PeerNetwork() = default;
 
-  // Only the link thread calls these four. Only poll() blocks.
+  // Only the link thread calls these five. Only poll() blocks.
   // Sends the concatenation of `header` and `body` as one message. Returns false, having sent nothing, if
   // there is no connection or its bounded send queue is full. The message may wait for flush_messages() or
   // poll().
   virtual bool send_message(NodeIndex peer, Bytes header, Bytes body) = 0;
   // Transmits each peer's waiting messages together. A decorator must forward it.
   virtual void flush_messages() {}
+  // Of the connection with `peer`. A decorator must forward it.
+  [[nodiscard]] virtual SegmentCounts get_segment_counts(NodeIndex /*peer*/) const { return {}; }
   // Drops the message connection with `peer`; the network reconnects by itself.
   virtual void reset_connection(NodeIndex peer) = 0;
   // Delivers what has arrived, waiting up to timeout_us for it or for wake(). Returns whether it delivered.

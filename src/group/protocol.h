@@ -105,6 +105,7 @@ class Member::Protocol final : public PeerListener {
   MonotonicNs operation_deadline_ns_ = 0;
   NodeIndex recovery_source_ = kNoNode;  // Of the last request_recover().
   Epoch max_log_epoch_ = 0;              // Among the reachable nodes at that request.
+  std::uint32_t reachable_mask_ = 0;     // The peers that were reachable then.
   bool must_load_disk_ = false;
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kRateSamplesPerSecond = 4;
 constexpr MonotonicNs kTrainIntervalNs = kSecondNs;
+constexpr MonotonicNs kSharedBottleneckIntervalNs = 5 * kSecondNs;
 constexpr std::uint64_t kMinTrainBytes = std::uint64_t{4} << 20;
 // The queue grows by a quarter of the train's duration on a link that has exactly the log's rate.
 constexpr int kMinTrainTimeoutCount = 4;
@@ -32,7 +33,7 @@ std::uint64_t RateProbe::get_log_bytes_per_second() const {
 
 std::uint64_t RateProbe::schedule_probes(std::uint64_t sent_number, MonotonicNs now_ns,
                                          MonotonicNs timeout_ns) {
-  if (!train_ && echoed_number_ != sent_number) return sent_number;
+  if (!train_ && (echoed_number_ != sent_number || now_ns < next_train_ns_)) return sent_number;
   if (!train_ || now_ns - train_->start_ns >= kTrainIntervalNs)
     train_ = Train{.start_ns = now_ns, .bytes_per_second = get_log_bytes_per_second() * 5 / 4};
   const std::uint64_t last_number = std::max(sent_number, pending_.empty() ? 0 : pending_.back().number);
@@ -42,7 +43,7 @@ std::uint64_t RateProbe::schedule_probes(std::uint64_t sent_number, MonotonicNs 
   const std::uint64_t due_bytes = train_->bytes_per_second * convert_to_whole_us(duration_ns) / 1'000'000;
   const std::uint64_t count = (due_bytes - train_->due_bytes) / sizeof(Padding);
   train_->due_bytes += count * sizeof(Padding);
-  if (count != 0) pending_.push_back({last_number + count, now_ns});
+  if (count != 0) pending_.push_back({last_number + count, now_ns, echoed_number_});
   return last_number + count;
 }
 
@@ -50,8 +51,21 @@ void RateProbe::judge_echo(std::uint64_t echoed_number, MonotonicNs answer_ns, M
   echoed_number_ = echoed_number;
   while (!pending_.empty() && pending_.front().number <= echoed_number) pending_.pop_front();
   if (pending_.empty() || answer_ns - pending_.front().due_ns <= timeout_ns) return;
+  const PendingProbe overdue = pending_.front();
   cancel_train();
-  slow_end_ns_ = answer_ns + kSlowRateHoldNs;
+  const std::uint64_t passed_bytes = (echoed_number - overdue.echoed_number) * sizeof(Padding);
+  if (passed_bytes * 1'000'000 / convert_to_whole_us(answer_ns - overdue.due_ns) <
+      get_log_bytes_per_second()) {
+    slow_end_ns_ = answer_ns + kSlowRateHoldNs;
+  } else {
+    next_train_ns_ = answer_ns + kTrainIntervalNs;
+  }
+}
+
+void RateProbe::suspend_trains(MonotonicNs now_ns, MonotonicNs timeout_ns) {
+  if (!pending_.empty() && now_ns - pending_.front().due_ns > timeout_ns / 8 && !is_link_slow(now_ns))
+    next_train_ns_ = now_ns + kSharedBottleneckIntervalNs;
+  cancel_train();
 }
 
 void RateProbe::cancel_train() {

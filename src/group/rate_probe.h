@@ -6,6 +6,9 @@
 // also empties a deep token bucket. A fast one is matched in one train a second, which is long enough to make
 // a probe overdue on a link that is any slower than the log.
 //
+// Probes that delay the log to their receiver share a bottleneck with it, such as that node's port. A
+// takeover frees the log's part of it, so such a train ends without a verdict.
+//
 // All times are in GroupContext::running_ns.
 #pragma once
 
@@ -26,6 +29,9 @@ class RateProbe {
   void judge_echo(std::uint64_t echoed_number, MonotonicNs answer_ns, MonotonicNs timeout_ns);
   // Ends the train without a verdict on the probes in flight. The next one starts once they have arrived.
   void cancel_train();
+  // The same, because the log reaches the peer late. If the probes were late too, the next train waits
+  // longer.
+  void suspend_trains(MonotonicNs now_ns, MonotonicNs timeout_ns);
 
   [[nodiscard]] bool is_link_slow(MonotonicNs now_ns) const { return now_ns < slow_end_ns_; }
 
@@ -33,6 +39,7 @@ class RateProbe {
   struct PendingProbe {
     std::uint64_t number;
     MonotonicNs due_ns;
+    std::uint64_t echoed_number;  // At due_ns.
   };
   struct Train {
     MonotonicNs start_ns = 0;
@@ -48,6 +55,7 @@ class RateProbe {
   std::optional<Train> train_;
   std::deque<PendingProbe> pending_;
   std::uint64_t echoed_number_ = 0;
+  MonotonicNs next_train_ns_ = 0;
   MonotonicNs slow_end_ns_ = 0;
 };
 

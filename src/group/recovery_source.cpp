@@ -44,6 +44,9 @@ RecoverySources find_recovery_sources(const GroupContext& context, const Members
     if (membership.is_loading(peer) && (chosen_node == kNoNode || chosen_node == peer))
       return {0, fmt::format("{} is still loading its state, which may be the newest", names[peer])};
     if (membership.has_recent_echo(peer) && !summaries[peer]) return {};
+    if (!membership.has_recent_echo(peer) && (chosen_node == kNoNode || chosen_node == peer) &&
+        membership.get_silence_ns(peer) < context.get_peer_timeout_ns() + kAbsenceTimeoutNs)
+      return {};
   }
   if (chosen_node != kNoNode) {
     const std::optional<StateSummary>& state = summaries[chosen_node];

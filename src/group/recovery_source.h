@@ -6,9 +6,13 @@
 
 namespace ftnat::group {
 
+// A recovery discards an absent node's state, so it waits this much longer than the peer timeout for its
+// answer.
+constexpr MonotonicNs kAbsenceTimeoutNs = 600 * kMillisecondNs;
+
 struct RecoverySources {
   std::uint32_t node_mask = 0;  // The nodes whose state in memory covers that of every reachable node.
-  // Why there is none, and what the operator can do. Empty while a peer's summary has not arrived.
+  // Why there is none, and what the operator can do. Empty while a peer's answer or summary is awaited.
   std::string refusal;
   // If node_mask is 0: the nodes that would be in it once they have loaded their disks. That is no refusal.
   std::uint32_t disk_node_mask = 0;

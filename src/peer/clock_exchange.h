@@ -29,6 +29,9 @@ class ClockExchange final : public group::PeerNetwork, private group::PeerListen
     return network_->send_message(peer, header, body);
   }
   void flush_messages() override { network_->flush_messages(); }
+  [[nodiscard]] group::SegmentCounts get_segment_counts(NodeIndex peer) const override {
+    return network_->get_segment_counts(peer);
+  }
   void reset_connection(NodeIndex peer) override { network_->reset_connection(peer); }
   void send_datagram(NodeIndex peer, Bytes payload) override { network_->send_datagram(peer, payload); }
   void wake() override { network_->wake(); }

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/poll_waker.h"
+#include "peer/segment_counts.h"
 #include "peer/socket_bulk_channel.h"
 
 namespace ftnat::peer {
@@ -87,6 +88,10 @@ class SocketNetwork final : public group::PeerNetwork {
 
   void flush_messages() override {
     for (const NodeIndex peer : peers_) links_[peer].stream.flush_unless_full();
+  }
+
+  [[nodiscard]] group::SegmentCounts get_segment_counts(NodeIndex peer) const override {
+    return read_segment_counts(links_[peer].stream.get_descriptor());
   }
 
   void reset_connection(NodeIndex peer) override { links_[peer].stream.close(); }

@@ -236,6 +236,35 @@ TEST_F(HistoryTest, ARequestDuringAnOrdinaryElectionReportsNoRecovery) {
   EXPECT_THAT(get_status(1).operation.error, testing::HasSubstr("nothing to recover"));
 }
 
+TEST_F(HistoryTest, ARecoveryDoesNotLeaveOutANodeThatPausesAsItStarts) {
+  start_group();
+  crash_nodes({1});
+  run_rounds(8);
+  crash_nodes({0});
+  world_.machines[0].disk.clear();
+  start_nodes({0, 1});
+  get_process(2).pause(kSecondNs);
+  EXPECT_EQ(get_process(1).request_recover(), std::nullopt);
+  run_rounds(44);
+  EXPECT_THAT(get_status(1).operation.error, testing::HasSubstr("node 2 no longer answers"));
+  get_process(2).pause(8 * kRoundNs);
+  EXPECT_EQ(recover_on(1), 2);
+}
+
+TEST_F(HistoryTest, AStopWaitsForAFetchAlthoughTheThirdNodeHasOnlyJustCrashed) {
+  start_group({.log_bytes = 1 << 20});
+  get_process(0).stall_tasks("bulk", kSecondNs);
+  get_process(1).get_host().lose_state();
+  run_rounds(2);
+  crash_nodes({2});
+  get_process(0).stop_cleanly();
+  run_rounds(30);
+  ASSERT_NE(world_.machines[0].process, nullptr);
+  wait_for_exit(world_, 0);
+  start_nodes({0, 2});
+  wait_for_protection(world_);
+}
+
 TEST_F(HistoryTest, ARecoveryWaitsForANodeThatLoadsItsState) {
   start_group();
   crash_nodes({0, 1, 2});

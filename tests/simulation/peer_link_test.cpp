@@ -55,6 +55,31 @@ TEST_F(PeerLinkTest, ALossyLinkIsNoProtection) {
   }
 }
 
+TEST_F(PeerLinkTest, ALinkThatLosesOnlyFullPacketsIsNoProtection) {
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 1 << 20});
+  world_.links[1][2].long_loss_percent = 15;
+  run_rounds(40);
+  EXPECT_FALSE(becomes_protected(2 * kSecondNs));
+  EXPECT_EQ(get_status(0).reason, "the link from node 1 to a peer loses packets");
+  world_.links = {};
+  EXPECT_TRUE(becomes_protected(2 * kSecondNs));
+}
+
+// The probes and the log may share that node's port.
+TEST_F(PeerLinkTest, AReplicaWhoseLogIsLateGetsNoTrain) {
+  start_group({.packet_interval_ns = 400 * kMicrosecondNs, .log_bytes = 4 << 20});
+  const auto count_probes = [&] {
+    const std::uint32_t sent_count = get_process(1).get_network().get_segment_counts(2).sent_count;
+    run_rounds(20);
+    return get_process(1).get_network().get_segment_counts(2).sent_count - sent_count;
+  };
+  run_rounds(40);
+  EXPECT_GT(count_probes(), 50);
+  world_.links[0][2].byte_ns = 5 * kMicrosecondNs;
+  run_rounds(4);
+  EXPECT_LE(count_probes(), 5);
+}
+
 TEST_F(PeerLinkTest, LeasesContinueWhileNoLinkCarriesTheLog) {
   start_group({.log_bytes = 1 << 20});
   for (NodeIndex node = 0; node < kGroupSize; ++node)
@@ -99,6 +124,20 @@ TEST_F(PeerLinkTest, AGroupWithOneDistantNodeStartsAndSurvivesACrash) {
   get_process(0).crash();
   EXPECT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, 500 * kMillisecondNs));
   EXPECT_LT(measure_commit_delay(world_, kSecondNs), 500 * kMillisecondNs);
+}
+
+TEST_F(PeerLinkTest, AColdGroupWithOneDistantNodeStarts) {
+  world_.change_links(2, true, true, [](Link& link) { link.extra_delay_ns = 30 * kMillisecondNs; });
+  start_group({.max_replay_ns = kMillisecondNs, .log_bytes = 4 << 20});
+}
+
+TEST_F(PeerLinkTest, AWinnerThatCommitsThroughADistantNodeKeepsItsRole) {
+  world_.change_links(2, true, true, [](Link& link) { link.extra_delay_ns = 39 * kMillisecondNs; });
+  start_group({.packet_interval_ns = 8 * kMillisecondNs, .log_bytes = 1 << 20});
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  world_.change_links(0, true, true, [](Link& link) { link.is_stream_stalled = true; });
+  EXPECT_LT(measure_commit_delay(world_, 2 * kSecondNs), 700 * kMillisecondNs);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count + 1);
 }
 
 TEST_F(PeerLinkTest, ASwitchoverElectsADistantTarget) {

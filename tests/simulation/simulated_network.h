@@ -20,6 +20,10 @@ class SimulatedNetwork final : public group::PeerNetwork {
 
   void send_datagram(NodeIndex peer, Bytes payload) override;
   bool send_message(NodeIndex peer, Bytes header, Bytes body) override;
+  [[nodiscard]] group::SegmentCounts get_segment_counts(NodeIndex peer) const override {
+    return connections_[peer].outgoing ? connections_[peer].outgoing->get_segment_counts()
+                                       : group::SegmentCounts();
+  }
   void reset_connection(NodeIndex peer) override { replace_connection(peer, {}); }
   bool poll(group::PeerListener& listener, std::uint32_t timeout_us) override;
   void wake() override;

@@ -9,7 +9,13 @@ constexpr MonotonicNs kMaxRetryNs = 30 * kMillisecondNs;  // A stream resumes th
 }  // namespace
 
 void SimulatedStream::send(Message message) {
-  const MonotonicNs delay_ns = link_.draw_delay_ns(scheduler_, base_delay_ns_);
+  MonotonicNs delay_ns = link_.draw_delay_ns(scheduler_, base_delay_ns_);
+  ++segment_counts_.sent_count;
+  if (link_.long_loss_percent != 0 && message.size() > 1000 &&
+      scheduler_.draw_percent(link_.long_loss_percent)) {
+    ++segment_counts_.lost_count;
+    delay_ns += kMillisecondNs;
+  }
   unread_bytes_ += message.size();
   in_flight_.push_back({std::move(message), scheduler_.get_time_ns() + delay_ns});
   if (in_flight_.size() == 1) schedule_delivery(delay_ns);

@@ -14,6 +14,8 @@ struct Link {
   bool is_stream_stalled = false;  // Datagrams pass, but messages wait, as when TCP backs off.
   bool drops_datagrams = false;    // Messages pass, but heartbeats do not.
   std::uint32_t loss_percent = 0;
+  std::uint32_t long_loss_percent =
+      0;  // Of the messages over 1,000 bytes, which a fast retransmission repairs.
   std::uint32_t duplicate_percent = 0;  // A duplicate may be very late.
   MonotonicNs extra_delay_ns = 0;
   MonotonicNs jitter_ns = 0;
@@ -37,6 +39,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   // For the sender.
   [[nodiscard]] bool is_full() const { return unread_bytes_ > kWindowBytes; }
   void send(Message message);
+  [[nodiscard]] group::SegmentCounts get_segment_counts() const { return segment_counts_; }
 
   // For the receiver. on_arrival() is called for each message that receive() can then return.
   void set_listener(std::function<void()> on_arrival) { on_arrival_ = std::move(on_arrival); }
@@ -66,6 +69,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   std::function<void()> on_arrival_ = [] {};
   std::deque<SentMessage> in_flight_;
   std::deque<Message> arrived_;
+  group::SegmentCounts segment_counts_;
   std::size_t unread_bytes_ = 0;
   // Set once the first message is in transit or awaits a retransmission.
   std::optional<MonotonicNs> transit_end_ns_;
