@@ -16,8 +16,20 @@
 ## What remains: the early end of a full address's quarantine
 
 An address that would refuse a connection still ends its quarantine after 338 s, so a lost TCP connection's port can be bound before `tcp_established` has passed.
-The recovered state cannot tell which of its reserved ports the lost tail used, since only the tail recorded that. On an address whose other ports are all bound, any rule must
-therefore either refuse for 8,370 s or take such a port. `wait_for_disk` removes the lost connections, and a larger pool the need.
+
+No rule avoids both that and two hours of refusals. Take a recovered state in which port p is reserved, and two runs that lead to it. In the first, the lost tail
+opened a TCP connection from p, whose endpoints then stay idle. In the second, the tail was empty. The disks and all later packets are the same, so any rule acts
+alike in both. Once the address's other ports are bound, a SYN needs p. Taking it binds p twice in the first run. Not taking it refuses the SYN in both, and the
+runs stay alike until the lost connection would have timed out. `slow_disks_bind_port_twice --full-address` is that case.
+
+| Way around it | Why not |
+| --- | --- |
+| Spill to another address | It breaks pairing, and the whole pool can be full |
+| Give such ports only to UDP and ICMP, whose lost flows have expired by then | TCP is still refused for 8,370 s. With blocks of up to 16 ports, spare blocks make 90% of an idle address unusable for it |
+| Learn the lost connections from their later packets | An idle one sends none, and the port's remote end is in the lost tail, so it cannot be probed |
+| Sync before the first packet | That is `wait_for_disk`, which removes the lost connections |
+
+A larger pool removes the need.
 
 `System.faults` required no loss while every write on all three disks fails, which only the old rule could give. It failed once, with one first packet lost. For faults of all disks it now requires
 that no established connection loses a packet, and that at most four packets, the attempts of one opening, are lost for each counted wait for the disks. An independent reviewer (a model) gave that bound. The bench's strict verdict, which `scripts/fault-suite` uses, still has the old rule.

@@ -47,7 +47,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
   now_ms_ = permission_.estimate_group_time(now_ns);
   timeouts_ = policy.get_timeouts();
   egress_mtus_ = {policy.get_settings().outside_mtu, policy.get_settings().inside_mtu};
-  return policy.get_batch() <= readable_batch_;
+  return policy.get_batch() <= readable_batch_ || policy.get_batch() <= permission_.get_enforced_batch();
 }
 
 [[gnu::always_inline]] inline void BurstProcessor::emit_plain_packet(Frame frame,

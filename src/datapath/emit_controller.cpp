@@ -40,6 +40,7 @@ void EmitController::release_batches(BatchIndex applied_batch) {
   EmitPermission::store(permission_.released_batch_, waits ? batch : kMaxBatchIndex);
   // The rows of a lost tail keep their batch indexes until the undo, and applied_batch stays below those.
   EmitPermission::store(permission_.readable_batch_, waits ? std::min(batch, applied_batch) : kMaxBatchIndex);
+  EmitPermission::store(permission_.enforced_batch_, std::min(committed_batch_, applied_batch));
 }
 
 // One read lease after a batch's commit, every node that still has a lease has applied it. That holds across
@@ -58,6 +59,7 @@ void EmitController::revoke_all() {
   delayed_commit_ = {};
   EmitPermission::store(permission_.released_batch_, 0);
   EmitPermission::store(permission_.readable_batch_, 0);
+  EmitPermission::store(permission_.enforced_batch_, 0);
   EmitPermission::store(permission_.reclaimable_batch_, 0);
 }
 

@@ -24,6 +24,7 @@ class EmitController {
   [[nodiscard]] BatchIndex get_released_batch() const {
     return waits_for_disk_ ? std::min(committed_batch_, durable_batch_) : committed_batch_;
   }
+  [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
 
   // See group::StateHost for these six.
   void set_read_barrier(std::optional<group::ReadBarrier> barrier);

@@ -27,6 +27,9 @@ class EmitPermission {
   }
   // A row or a policy of no later batch is released, and may decide a packet without the primary.
   [[nodiscard]] BatchIndex get_readable_batch() const { return load(readable_batch_); }
+  // A policy of no later batch is committed, and so in force. With wait_for_disk it need not be released: it
+  // changes neither the translation nor the verdict of a released row.
+  [[nodiscard]] BatchIndex get_enforced_batch() const { return load(enforced_batch_); }
   // The last batch of `epoch` that is released. 0 once a batch of another epoch is.
   [[nodiscard]] BatchIndex get_released_batch(Epoch epoch) const {
     const BatchIndex batch = load(released_batch_);  // First: the controller stores the epoch first.
@@ -77,6 +80,7 @@ class EmitPermission {
   alignas(2 * kCacheLineBytes) std::atomic<Epoch> released_epoch_{0};
   std::atomic<BatchIndex> released_batch_{0};
   std::atomic<BatchIndex> readable_batch_{0};
+  std::atomic<BatchIndex> enforced_batch_{0};
 };
 
 }  // namespace ftnat::datapath

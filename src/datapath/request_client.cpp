@@ -5,8 +5,12 @@
 namespace ftnat::datapath {
 
 RequestClient::RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server,
-                             MessageQueue& outbox)
-    : held_frames_(held_frames), own_server_(own_server), outbox_(outbox), header_{.holder = holder} {
+                             MessageQueue& outbox, bool waits_for_counts)
+    : held_frames_(held_frames),
+      own_server_(own_server),
+      outbox_(outbox),
+      waits_for_counts_(waits_for_counts),
+      header_{.holder = holder} {
   unsent_requests_.reserve(kMaxRequestsPerMessage);
 }
 
@@ -24,8 +28,21 @@ void RequestClient::queue_request(const Request& request) {
 
 void RequestClient::send_requests(MonotonicNs now_ns) {
   send_packets();
+  if (excess_counts_ && now_ns >= next_excess_ns_) send_excess_counts(now_ns);
   const bool needs_probe = !requests_.empty() && count_times_ns_.empty();
   if (now_ns >= next_counts_ns_ && (!open_counts_.is_empty() || needs_probe)) send_counts(now_ns);
+}
+
+// Up to 8 MB/s, and only while the primary keeps up, so that they delay no request.
+void RequestClient::send_excess_counts(MonotonicNs now_ns) {
+  constexpr int kMessagesPerMs = 4;
+  next_excess_ns_ = now_ns + kMillisecondNs;
+  if (get_unanswered_count_bytes() > kMaxCountBytes / 8) return;
+  for (int count = 0; count < kMessagesPerMs && excess_counts_; ++count) {
+    excess_counts_->fill_record(open_counts_);
+    if (excess_counts_->is_empty()) excess_counts_.reset();
+    send_counts(now_ns);
+  }
 }
 
 void RequestClient::send_packets() {
@@ -40,6 +57,9 @@ RequestSequence RequestClient::send_counts(MonotonicNs now_ns) {
     sent_counts_.push_message({.sequence = sequence}, open_counts_.get_entries());
     count_times_ns_.push_back(now_ns);
     send_message(MessageKind::kCounts, sequence, open_counts_.get_entries());
+  } else if (!waits_for_counts_ && !open_counts_.is_empty()) {
+    if (!excess_counts_) excess_counts_.emplace();
+    excess_counts_->add_record(open_counts_);
   }
   open_counts_.clear();
   next_counts_ns_ = now_ns + kMillisecondNs;

@@ -2,6 +2,7 @@
 // released, and repeats them to each new primary.
 #pragma once
 
+#include "datapath/count_totals.h"
 #include "datapath/hold_queue.h"
 
 namespace ftnat::datapath {
@@ -9,7 +10,9 @@ namespace ftnat::datapath {
 class RequestClient {
  public:
   // Requests go to own_server while this node is the primary, and to `outbox` otherwise.
-  RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server, MessageQueue& outbox);
+  // With waits_for_counts, the caller drops the packets that it counts while has_too_many_counts().
+  RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server, MessageQueue& outbox,
+                bool waits_for_counts = false);
 
   // `held` is decided when held.request has been answered, or has expired.
   void add_request(HeldFrame& held);
@@ -47,7 +50,9 @@ class RequestClient {
   }
   // Changes whenever sent hints may have been lost.
   [[nodiscard]] std::uint32_t get_generation() const { return header_.generation; }
-  [[nodiscard]] bool has_counts() const { return !open_counts_.is_empty() || !count_times_ns_.empty(); }
+  [[nodiscard]] bool has_counts() const {
+    return !open_counts_.is_empty() || !count_times_ns_.empty() || excess_counts_;
+  }
   [[nodiscard]] bool has_request_before(MonotonicNs arrival_ns) const {
     return !requests_.empty() && requests_.front()->arrival_ns < arrival_ns;
   }
@@ -55,8 +60,8 @@ class RequestClient {
   [[nodiscard]] bool is_primary_overloaded(MonotonicNs now_ns) const {
     return now_ns < primary_overload_end_ns_;
   }
-  // Further counts are lost, since the primary has answered none for seconds.
-  [[nodiscard]] bool has_too_many_counts() const { return sent_counts_.get_bytes().size() > kMaxCountBytes; }
+  // Further counts are not sent for now, since the primary has answered none for seconds.
+  [[nodiscard]] bool has_too_many_counts() const { return get_unanswered_count_bytes() > kMaxCountBytes; }
   // How long the primary has left a request unanswered. Only counts tell that, since a packet's request may
   // wait for the disks. While packets wait, counts are sent even if there are none.
   [[nodiscard]] MonotonicNs get_delay_ns(MonotonicNs now_ns) const {
@@ -68,14 +73,17 @@ class RequestClient {
  private:
   static constexpr std::size_t kMaxCountBytes = std::size_t{32} << 20;
 
+  [[nodiscard]] std::size_t get_unanswered_count_bytes() const { return sent_counts_.get_bytes().size(); }
   void queue_request(const Request& request);
   void send_packets();
+  void send_excess_counts(MonotonicNs now_ns);
   void send_message(MessageKind kind, RequestSequence sequence, Bytes body);
   void pop_answered_requests();
 
   HoldQueue& held_frames_;
   MessageQueue& own_server_;
   MessageQueue& outbox_;
+  const bool waits_for_counts_;
   MessageHeader header_;  // Of the next message. Its epoch is 0 until the node has read a released batch.
 
   std::vector<Request> unsent_requests_;
@@ -83,6 +91,8 @@ class RequestClient {
   RequestSequence first_request_sequence_ = 0;
 
   nat::TrafficRecord open_counts_;
+  std::optional<CountTotals> excess_counts_;  // Never empty.
+  MonotonicNs next_excess_ns_ = 0;
   MonotonicNs next_counts_ns_ = 0;
   MonotonicNs primary_overload_end_ns_ = 0;
   MessageQueue sent_counts_;                // From first_count_sequence_ on. They are answered in order.

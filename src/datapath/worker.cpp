@@ -37,7 +37,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       held_frames_(port_.get_buffer_count() / 2),
       server_(environment, fragments.get_identifications(), reset_times, index),
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
-              held_frames_, server_.get_backlog(), outbox_.get_unpublished()),
+              held_frames_, server_.get_backlog(), outbox_.get_unpublished(), waits_for_counts_),
       output_(port_, counters_, client_, waits_for_counts_),
       shedder_(port_, environment.state, held_frames_, output_, permission_, environment.random),
       processor_(environment.state, permission_, fragments, reset_times.emitted, held_frames_, client_,

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kRequiredDiskCount = 2;
 constexpr MonotonicNs kDiskTimeoutNs = 500 * kMillisecondNs;
+// With wait_for_disk, a connection without a reserved port waits for a disk twice within the hold limit.
+constexpr MonotonicNs kAwaitedDiskTimeoutNs = 350 * kMillisecondNs;
 
 }  // namespace
 
@@ -29,8 +31,11 @@ void DurabilityTracker::advance() {
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     synced_batches[node] = get_synced_batch(node);
     // A disk that lags is current again only well within the timeout.
-    const MonotonicNs timeout_ns = convert_ms_to_ns(context_.options.disk_sync_interval_ms) +
-                                   kDiskTimeoutNs / (disk_lags_[node].is_lagging() ? 2 : 1);
+    const int divisor = disk_lags_[node].is_lagging() ? 2 : 1;
+    const MonotonicNs timeout_ns =
+        context_.options.waits_for_disk
+            ? kAwaitedDiskTimeoutNs / divisor
+            : convert_ms_to_ns(context_.options.disk_sync_interval_ms) + kDiskTimeoutNs / divisor;
     disk_lags_[node].update_lag(synced_batches[node], committed_batch, context_.running_ns, timeout_ns);
   }
   std::ranges::sort(synced_batches, std::greater());

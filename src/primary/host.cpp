@@ -29,8 +29,31 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
 bool Host::relay_messages() {
   emit_controller_.release_batches(get_applied_batch());
   const BatchIndex released_batch = emit_controller_.get_released_batch();
-  if (std::exchange(released_batch_, released_batch) < released_batch) writer_.record_release();
+  if (std::exchange(released_batch_, released_batch) < released_batch && !is_traffic_cut_off())
+    writer_.record_release();
   return relay_.relay_messages(released_batch);
+}
+
+// A primary with a path fault hands over to any peer that could forward, so the group has an outage, which
+// must not count as idle time. Packets prove the probes wrong, as when only a segment's gateway is dead.
+bool Host::is_traffic_cut_off() {
+  if (epoch_ == 0 || !has_path_fault_) return false;
+  const datapath::PacketStatistics statistics = workers_.get_statistics();
+  const std::uint64_t count =
+      peer_request_count_ + statistics.emitted_count +
+      statistics.drop_counts[static_cast<std::size_t>(packet::DropReason::kHoldTimeout)];
+  return std::exchange(traffic_count_, count) == count;
+}
+
+bool Host::has_unreadable_state(MonotonicNs now_ns) {
+  const BatchIndex loaded_batch = follower_.state.get_loaded_batch();
+  // A fault would delay the admission after a start from disk. A later commit shows that the group runs.
+  const bool is_committed = emit_controller_.get_committed_batch() >= loaded_batch + (has_fetched_ ? 0 : 1);
+  // After a restart of the group every node waits for the first syncs, which is no reason for a handover.
+  if (is_committed && emit_controller_.get_released_batch() < loaded_batch)
+    return epoch_ == 0 || now_ns - readable_state_ns_ >= read_lease_ns_ / 2;
+  readable_state_ns_ = now_ns;
+  return false;
 }
 
 std::string_view Host::find_latent_stall(MonotonicNs now_ns) {
@@ -49,6 +72,8 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   emit_controller_.age_commits(now_ns);
   const auto [stall_ns, request_ns] = workers_.measure_delays(now_ns);
   std::string_view fault = steering_.get_path_fault(now_ns);
+  has_path_fault_ = !fault.empty();
+  if (has_unreadable_state(now_ns)) fault = "its state is not yet on two disks";
   if (const std::string_view stall = find_latent_stall(now_ns); !stall.empty()) fault = stall;
   // The dispatcher frees the log's space.
   if (dispatcher_detector_.measure_stall_ns(now_ns) >= stall_timeout_ns_ + replica::kIdlePollDelayNs)
@@ -71,6 +96,7 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
 bool Host::fetch_state(NodeIndex primary, LogPosition position) {
   const auto log_id = follower_.installer.try_reset(position);
   if (!log_id) return false;
+  has_fetched_ = true;
   emit_controller_.revoke_all();
   relay_.skip_to_log_end();
   fetcher_.request_state(primary, position.epoch, *log_id);

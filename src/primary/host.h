@@ -61,7 +61,10 @@ class Host final : public group::StateHost {
   void set_writable(bool is_writable) override;
   void set_reserver_paused(bool is_paused) override { emit_controller_.set_reserver_paused(is_paused); }
   void set_log_overloaded(bool is_overloaded) override { emit_controller_.set_log_overloaded(is_overloaded); }
-  void handle_requests(NodeIndex peer, Bytes body) override { relay_.handle_requests(peer, body); }
+  void handle_requests(NodeIndex peer, Bytes body) override {
+    ++peer_request_count_;
+    relay_.handle_requests(peer, body);
+  }
   void handle_fragment_reports(NodeIndex peer, Bytes body) override {
     relay_.handle_fragment_reports(peer, body);
   }
@@ -71,6 +74,10 @@ class Host final : public group::StateHost {
  private:
   // A stall that has no effect until a takeover needs that thread, or its lock. Empty if there is none.
   std::string_view find_latent_stall(MonotonicNs now_ns);
+  // With wait_for_disk: whether no packet can be steady here, since the loaded rows are not released.
+  bool has_unreadable_state(MonotonicNs now_ns);
+  // Whether this node has no traffic path, and no node has shown traffic since the last call without one.
+  bool is_traffic_cut_off();
 
   const Clock& clock_;
   const datapath::GroupClock& group_clock_;
@@ -89,8 +96,13 @@ class Host final : public group::StateHost {
   StallDetector dispatcher_detector_;
   Counter replay_progress_;
   StallDetector replay_detector_{replay_progress_};
-  BatchIndex released_batch_ = 0;  // As of the last relay_messages().
-  Epoch epoch_ = 0;                // 0 unless this node is the primary.
+  MonotonicNs readable_state_ns_ = 0;  // When the loaded rows were last released, or not yet committed.
+  bool has_fetched_ = false;
+  bool has_path_fault_ = false;
+  std::uint64_t peer_request_count_ = 0;  // Messages, of packets or of traffic counts.
+  std::uint64_t traffic_count_ = 0;       // As of the last is_traffic_cut_off().
+  BatchIndex released_batch_ = 0;         // As of the last relay_messages().
+  Epoch epoch_ = 0;                       // 0 unless this node is the primary.
 };
 
 }  // namespace ftnat::primary

@@ -12,6 +12,8 @@ constexpr MonotonicNs kMaxBatchIntervalNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kProbeBatchIntervalNs = 2 * kMillisecondNs;
 // A longer time between two calls of seal_batch() is a pause of the link task.
 constexpr MonotonicNs kMaxSealAttemptIntervalNs = 10 * kMillisecondNs;
+// The routers' filter drops the packets of an added address until the nodes have announced it.
+constexpr GroupTimeMs kAnnouncementDelayMs = 1000;
 
 }  // namespace
 
@@ -24,6 +26,8 @@ LogWriter::LogWriter(const datapath::WorkerEnvironment& environment, log::BatchL
       clock_(environment.clock),
       permission_(environment.permission),
       read_lease_ns_(environment.limits.read_lease_ns),
+      is_routed_(environment.config.datapath.port == config::PortKind::kXdp &&
+                 environment.config.datapath.xdp.attachment == port::AttachmentKind::kRouted),
       log_(log),
       follower_(follower),
       group_clock_(group_clock),
@@ -120,10 +124,14 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
   } else {
-    nat::PolicyUndo::Entry undo{rows_.share_policy(), policy_batch_->policy, rows_.rule_stage.get_rules()};
+    const auto previous = rows_.share_policy();
+    nat::PolicyUndo::Entry undo{previous, policy_batch_->policy, rows_.rule_stage.get_rules()};
     if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body))
       return false;
     rows_.policy_undo.save_entry(std::move(undo));
+    if (is_routed_ && previous)
+      rows_.pool.defer_added_addresses(*previous, header.group_time_ms,
+                                       header.group_time_ms + kAnnouncementDelayMs);
     policy_batch_.reset();
   }
   open_batch_time_.finish_batch();

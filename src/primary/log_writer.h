@@ -91,6 +91,7 @@ class LogWriter {
   const Clock& clock_;
   const datapath::EmitPermission& permission_;
   const MonotonicNs read_lease_ns_;
+  const bool is_routed_;
   log::BatchLog& log_;
   transfer::LogFollower& follower_;
   datapath::GroupClock& group_clock_;

@@ -10,6 +10,7 @@ ReplicaState::ReplicaState(const log::BatchLog& log, recovery::StatePosition sta
       random_(std::move(random)),
       position_(start),
       position_batch_(start.position.batch),
+      loaded_batch_(start.position.batch),
       undo_limit_(start.position.batch),
       log_id_(log_id),
       slot_layout_id_(random_()) {}
@@ -127,6 +128,7 @@ void ReplicaState::adopt_rows(recovery::StatePosition position) {
   FTNAT_ASSERT(!has_valid_rows_);
   slot_layout_id_ = random_();
   jump_to(position);
+  loaded_batch_ = position.position.batch;
   has_valid_rows_ = true;
 }
 

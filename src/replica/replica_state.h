@@ -63,6 +63,8 @@ class ReplicaState {
   }
   // The last batch of the log that the rows contain.
   [[nodiscard]] BatchIndex get_applied_batch() const;
+  // The batch at which the rows were last loaded whole. Until it is released, none of them may be readable.
+  [[nodiscard]] BatchIndex get_loaded_batch() const { return loaded_batch_; }
   // How often discard() and reset() were called.
   [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
@@ -125,6 +127,7 @@ class ReplicaState {
   StepMutex step_mutex_;
   recovery::StatePosition position_ GUARDED_BY(step_mutex_);
   std::atomic<BatchIndex> position_batch_;  // Of position_, for other threads.
+  std::atomic<BatchIndex> loaded_batch_;
   BatchIndex undo_limit_ GUARDED_BY(step_mutex_);
   // By capture index: the lowest end of the log at a demotion or truncation since watch_cut().
   std::array<std::atomic<BatchIndex>, kGroupSize> kept_batches_{};

@@ -22,6 +22,7 @@ class ReloadProperty : public Stateful {
     blocks_.clear();
     settings = draw_settings();
     start_nat(seed);
+    if (seed % 2 == 0) advance_seconds(4'294'800);  // The run passes 2^32 ms.
     for (round_ = 0; round_ < 30 && !HasFailure(); ++round_) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", round " << round_);
       takeover = GetParam().takeover;

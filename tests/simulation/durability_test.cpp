@@ -97,6 +97,42 @@ TEST_F(DurabilityTest, AReloadWithOneWorkingDiskTakesEffectAndFails) {
     EXPECT_EQ(get_process(node).get_components().state.get_policy().get_settings(), create_nat_settings(1));
 }
 
+TEST_F(DurabilityTest, WaitForDiskPassesSteadyPacketsAfterAReloadThatIsNotDurable) {
+  start_group({.packet_interval_ns = 200 * kMicrosecondNs, .log_bytes = 1 << 20, .waits_for_disk = true});
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_disk(kSecondNs);
+  get_process(0).change_settings(create_nat_settings(1), [](const Process::Refusal&) {});
+  const auto has_reloaded = [&](const Machine& machine) {
+    return machine.process->get_components().state.get_policy().get_settings() == create_nat_settings(1);
+  };
+  ASSERT_TRUE(world_.run_until([&] { return std::ranges::all_of(world_.machines, has_reloaded); }, kSecondNs,
+                               kMillisecondNs));
+  run_ms(2);
+  const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
+  run_ms(30);
+  EXPECT_GT(world_.packet_checker.get_emitted_count(), emitted_count);
+}
+
+TEST_F(DurabilityTest, WaitForDiskWithdrawsANodeUntilItsFetchedStateIsDurable) {
+  start_group({.log_bytes = 1 << 20, .waits_for_disk = true});
+  for (const NodeIndex node : {0, 1}) get_process(node).stall_disk(3 * kSecondNs);
+  run_ms(100);
+  restart_node(2);
+  ASSERT_TRUE(world_.run_until([&] { return get_status(2).role == group::Role::kReplica; }, kSecondNs));
+  for (int step = 0; step < 100; ++step) {
+    run_ms(10);
+    ASSERT_EQ(get_status(2).health, Health::kWithdrawn);
+    ASSERT_NE(get_status(2).role, group::Role::kPrimary);
+  }
+  EXPECT_TRUE(world_.run_until([&] { return get_status(2).is_protected; }, 5 * kSecondNs));
+}
+
+TEST_F(DurabilityTest, WaitForDiskReportsADiskWhoseLagDoesNotFitTheHoldLimitTwice) {
+  start_group({.log_bytes = 1 << 20, .waits_for_disk = true});
+  get_process(1).stall_disk(kSecondNs);
+  run_ms(375);
+  EXPECT_EQ(get_status(0).reason, "the log is not being synced on the disk of node 1");
+}
+
 // The LogChecker throws if the recovery loses a batch on which an emitted packet depends.
 TEST_F(DurabilityTest, WaitForDiskSurvivesARecoveryWithoutTheFastestDisk) {
   start_group({.log_bytes = 1 << 20, .waits_for_disk = true});

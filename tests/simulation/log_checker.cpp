@@ -131,7 +131,7 @@ MonotonicNs LogChecker::find_staleness_start_ns(LogPosition end) const {
       ->time_ns;
 }
 
-void LogChecker::record_emission(BatchIndex required_batch) {
+LogPosition LogChecker::check_commit_before_emission(BatchIndex required_batch) const {
   const LogPosition required = find_position(committed_position_, required_batch);
   const auto has_batch = [&](const std::map<Epoch, BatchIndex>& ends) {
     return std::any_of(ends.rbegin(), ends.rend(), [&](const auto& end) {
@@ -141,7 +141,11 @@ void LogChecker::record_emission(BatchIndex required_batch) {
   if (required_batch > committed_position_.batch || std::ranges::count_if(stored_batches_, has_batch) < 2)
     throw Violation(
         fmt::format("P1: a packet left before {} was on two machines", format_position(required)));
-  emitted_position_ = std::max(emitted_position_, required);
+  return required;
+}
+
+void LogChecker::record_emission(BatchIndex required_batch) {
+  emitted_position_ = std::max(emitted_position_, check_commit_before_emission(required_batch));
 }
 
 }  // namespace ftnat::simulation

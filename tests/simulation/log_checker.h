@@ -48,6 +48,8 @@ class LogChecker {
   void record_clean_stop(LogPosition position) { mark_savable(position); }
   // `node` has loaded `position` from its disk, or gives it to its audit trail.
   void check_saved(NodeIndex node, LogPosition position) const;
+  // P1 alone, for a frame that has left. Returns the position of required_batch.
+  LogPosition check_commit_before_emission(BatchIndex required_batch) const;
   // A frame that depends on required_batch of the committed log has left.
   void record_emission(BatchIndex required_batch);
 

@@ -42,6 +42,12 @@ TEST_F(OutageTest, AllNodesArePaused) {
   check_clock_after_outage();
 }
 
+TEST_F(OutageTest, NoNodeHasATrafficPath) {
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).get_port().drop_carrier(kOutageNs);
+  world_.scheduler.run_for(kOutageNs);
+  check_clock_after_outage();
+}
+
 TEST_F(OutageTest, OneReplicaIsDownAndTheOtherIsStopped) {
   get_process(1).crash();
   run_rounds(8);

@@ -107,8 +107,11 @@ void SimulatedQueue::emit_frame(Frame frame, PacketId id, MonotonicNs checked_ns
     // Unless it is still the node's policy, it may have been lost.
     if (const auto policy = buffer.policy.lock();
         policy && process_.get_host().has_lease() &&
-        policy.get() == &process_.get_components().state.get_policy())
-      world_.log_checker.record_emission(policy->get_batch());
+        policy.get() == &process_.get_components().state.get_policy()) {
+      world_.log_checker.check_commit_before_emission(policy->get_batch());
+      // A policy decides only the records after it, so a frame that needs it on disk has a later batch above.
+      if (!world_.settings.waits_for_disk) world_.log_checker.record_emission(policy->get_batch());
+    }
   }
   world_.traffic.deliver_packet(world_.packet_checker.get_packet(id),
                                 uses.empty() ? Endpoint() : uses.front().external);

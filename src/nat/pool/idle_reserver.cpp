@@ -57,7 +57,7 @@ bool IdleReserver::visit_next(GroupTimeMs now) {
     if (!needs_blocks || !release_spare_block(executor_, addresses_.next, now)) ++addresses_.next;
     return true;
   }
-  if (subscribers_.next == subscribers_.end) return false;
+  if (subscribers_.next == subscribers_.end || state_.pool.has_deferred_addresses(now)) return false;
   release_reported_spare_blocks(subscribers_.next, now);
   if (may_gain_ports(subscribers_.next, now)) executor_.reserve_ports(subscribers_.next, now);
   ++subscribers_.next;
@@ -79,7 +79,7 @@ bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) con
   const ReservationRow row = state_.reservations.load(subscriber).row;
   if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).block_count.get() == 0) {
     // It leaves 2% below the spare limit, so that active subscribers seldom have to displace it.
-    const std::uint32_t address_index = pool.choose_address(subscriber * 0x9E3779B97F4A7C15ULL);
+    const std::uint32_t address_index = pool.choose_address(subscriber * 0x9E3779B97F4A7C15ULL, now);
     return address_index != kNoIndex &&
            pool.count_blocks_to_spare_limit(address_index) > pool.get_blocks_per_address() / 50;
   }

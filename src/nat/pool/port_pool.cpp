@@ -75,6 +75,17 @@ void PortPool::remove_added_addresses() {
   if (get_quarantined_group_count() != 0) quarantined_group_count_.set(get_block_count() * groups_per_block_);
 }
 
+void PortPool::defer_added_addresses(const Policy& previous, GroupTimeMs now, GroupTimeMs end_ms) {
+  const auto is_added = [&](std::uint32_t index) {
+    return index >= previous.get_address_count() ||
+           previous.get_address_state(index) != AddressState::kActive;
+  };
+  if (std::ranges::none_of(active_addresses_, is_added)) return;
+  if (!has_deferred_addresses(now)) preferred_addresses_ = active_addresses_;
+  std::erase_if(preferred_addresses_, is_added);
+  deferral_end_ms_ = end_ms;
+}
+
 void PortPool::vacate_generation(const Policy& policy) {
   const RecoveryQuarantine& recovery = policy.get_recovery();
   if (!recovery.reuses_generation || policy_ == nullptr) return;
@@ -130,6 +141,7 @@ void PortPool::clear() {
   available_addresses_.clear(count_words(get_address_count()));
   address_count_.set(0);
   active_addresses_.clear();
+  deferral_end_ms_ = 0;
   policy_ = nullptr;
 }
 
@@ -172,7 +184,13 @@ std::uint32_t PortPool::choose_active_address(std::uint64_t hash) const {
 }
 
 // Each available address is as likely as any other, unless nearly all active ones are full.
-std::uint32_t PortPool::choose_candidate(std::uint64_t hash) const {
+std::uint32_t PortPool::choose_candidate(std::uint64_t hash, GroupTimeMs now) const {
+  if (has_deferred_addresses(now) && !preferred_addresses_.empty()) {
+    for (int probe = 0; probe < kProbeCount; ++probe, hash = hash * kHashMultiplier + 1) {
+      const std::uint32_t index = preferred_addresses_[reduce_hash(hash, preferred_addresses_.size())];
+      if (is_available(index)) return index;
+    }
+  }
   std::uint32_t index = kNoIndex;
   for (int probe = 0; probe < kProbeCount; ++probe, hash = hash * kHashMultiplier + 1) {
     index = choose_active_address(hash);
@@ -185,10 +203,10 @@ std::uint32_t PortPool::choose_candidate(std::uint64_t hash) const {
 
 // The emptier of two candidates, which keeps the addresses evenly loaded and leaves each room to grow.
 // A spare block counts half as much as an allocated one.
-std::uint32_t PortPool::choose_address(std::uint64_t hash) const {
+std::uint32_t PortPool::choose_address(std::uint64_t hash, GroupTimeMs now) const {
   if (active_addresses_.empty()) return kNoIndex;
-  const std::uint32_t first = choose_candidate(hash);
-  const std::uint32_t second = first == kNoIndex ? kNoIndex : choose_candidate(std::rotl(hash, 32));
+  const std::uint32_t first = choose_candidate(hash, now);
+  const std::uint32_t second = first == kNoIndex ? kNoIndex : choose_candidate(std::rotl(hash, 32), now);
   if (second == kNoIndex) return first;
   const auto count_blocks = [this](std::uint32_t index) {
     return addresses.get_derived(index).owned_block_count.get() + count_allocated_blocks(index);

@@ -48,6 +48,10 @@ class PortPool {
   // Precedes install_policy() for a policy batch, with no writer running. If that starts a recovery
   // quarantine in a generation that blocks still have, it gives them another, so that every block is stale.
   void vacate_generation(const Policy& policy);
+  // Follows install_policy(), with no writer running. Until end_ms, choose_address() prefers the addresses
+  // that were already active in `previous`, and not deferred at `now`. It is local to the primary.
+  void defer_added_addresses(const Policy& previous, GroupTimeMs now, GroupTimeMs end_ms);
+  [[nodiscard]] bool has_deferred_addresses(GroupTimeMs now) const { return now < deferral_end_ms_; }
   void prefault(const Policy& policy) const;  // Leaves out the retired addresses.
   void clear();
   [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
@@ -86,7 +90,7 @@ class PortPool {
 
   // These nine take no lock, so what depends on them is logged as an input.
   // An active address with a free block, or kNoIndex.
-  [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash) const;
+  [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, GroupTimeMs now) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
   // How many more blocks the address may have in use before its spare limit. Negative beyond the limit.
   [[nodiscard]] std::int64_t count_blocks_to_spare_limit(std::uint32_t address_index) const {
@@ -162,7 +166,7 @@ class PortPool {
   [[nodiscard]] unsigned compute_allocated_flags(std::uint32_t block) const;
   void set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags);
   void set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port, bool is_bound);
-  [[nodiscard]] std::uint32_t choose_candidate(std::uint64_t hash) const;
+  [[nodiscard]] std::uint32_t choose_candidate(std::uint64_t hash, GroupTimeMs now) const;
   void reserve_static_blocks(const Policy& policy, bool is_reserved);
   void update_availability(std::uint32_t address_index);
 
@@ -178,6 +182,8 @@ class PortPool {
   LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;
   LargeArray<BlockBits> block_bits_;
   std::vector<std::uint32_t> active_addresses_;
+  std::vector<std::uint32_t> preferred_addresses_;  // Until deferral_end_ms_.
+  GroupTimeMs deferral_end_ms_ = 0;
   LargeArray<std::atomic<std::uint64_t>>
       available_addresses_;  // A bit for each active address with a free block.
   // The sum of the active addresses' allocated blocks, each rounded down to a multiple of count_step_, so

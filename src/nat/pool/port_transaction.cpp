@@ -221,7 +221,7 @@ std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay
   }
   const auto static_index = find_static_address();
   if (static_index && pool_.is_available(*static_index)) return *static_index;
-  return pool_.choose_address(advance_hash(hash));
+  return pool_.choose_address(advance_hash(hash), record_.time_ms);
 }
 
 std::optional<std::uint32_t> PortTransaction::find_static_address() const {
@@ -243,7 +243,7 @@ std::uint32_t PortTransaction::choose_better_address(std::uint64_t hash) const {
   const auto static_index = find_static_address();
   if (static_index && (*static_index == old_index || pool_.is_available(*static_index))) return *static_index;
   if (!pool_.is_overloaded(old_index) || !may_abandon_blocks()) return kNoIndex;
-  const std::uint32_t new_index = pool_.choose_address(advance_hash(hash));
+  const std::uint32_t new_index = pool_.choose_address(advance_hash(hash), record_.time_ms);
   const bool is_emptier = new_index != kNoIndex && pool_.count_allocated_blocks(new_index) + 1 <
                                                        pool_.count_allocated_blocks(old_index);
   return is_emptier ? new_index : kNoIndex;

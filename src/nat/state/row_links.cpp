@@ -78,11 +78,14 @@ bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, c
   if (before.protocol == packet::Protocol::kNone || is_same_flow(before, after)) return true;
   const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);
   state.unlink_connection(slot, before);
-  if (!before.has_flag(Connection::kStatic | Connection::kExempt)) {  // Its block may be spare again.
-    state.pool.update_block(
-        state.subscribers.get_derived(before.subscriber),
-        state.pool.find_block(state.get_policy(), before.get_local_endpoint(Side::kOutside)));
-  }
+  if (before.has_flag(Connection::kStatic | Connection::kExempt)) return true;
+  const std::uint32_t block =
+      state.pool.find_block(state.get_policy(), before.get_local_endpoint(Side::kOutside));
+  state.pool.update_block(state.subscribers.get_derived(before.subscriber), block);  // It may be spare again.
+  // The sweeper forgets a block while it is in use.
+  if (const Tick end_tick = state.pool.blocks.load(block).row.quarantine_end_tick;
+      end_tick != kNoTick && state.pool.count_bound_ports(block) == 0)
+    state.pool.quarantines.schedule(block, end_tick);
   return true;
 }
 

@@ -8,9 +8,10 @@ namespace ftnat::nat {
 
 IdentificationTable::IdentificationTable(std::uint64_t seed, NodeIndex node_index, std::size_t original_count)
     : seed_(seed), node_index_(node_index), originals_(original_count) {
-  // Random starts make it unlikely that a restarted node repeats its latest identifications.
+  // Random starts make it unlikely that a restarted node repeats its latest identifications. They are
+  // just below 2^32, so that a counter that is too narrow fails at once, and not after days.
   std::mt19937_64 random(seed);
-  for (auto& counter : counters_) counter = random() % kValuesPerNode;
+  for (auto& counter : counters_) counter = UINT32_MAX - random() % kValuesPerNode;
 }
 
 std::uint64_t IdentificationTable::hash_datagram(Endpoint source, Ipv4Address destination,

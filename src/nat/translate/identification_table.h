@@ -40,7 +40,8 @@ class IdentificationTable {
   std::uint64_t seed_;
   NodeIndex node_index_;
   // All accesses are relaxed: each word stands alone.
-  std::array<std::atomic<std::uint32_t>, 4096> counters_;
+  // kValuesPerNode divides no power of two, so a counter that wrapped would repeat a value early.
+  std::array<std::atomic<std::uint64_t>, 4096> counters_;
   // Direct-mapped. A word has the upper 48 bits of hash_datagram(), and the original identification.
   std::vector<std::atomic<std::uint64_t>> originals_;
 };
