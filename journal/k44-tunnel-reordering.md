@@ -20,6 +20,10 @@ Most large frames cross the end of a datagram, and the decoder dropped a frame u
 
 `FrameCodecTest.ReorderingWithinTheReplayWindowLosesNoFrame` and `TunnelTest.CountsTheFramesThatWaitedTooLongForANode` fail without the fix.
 
+Ten minutes without a fault, at 04e8214, lost none of 1,175,116 packets through the tunnel, none of 1,178,601 on a segment and none of 1,151,756 routed. The packets had the full size, and the tunnel
+no segmentation offload. All three ran at once in namespaces, on four CPUs of a busy host, and ended in epochs 49, 14 and 42. An earlier run had lost 4 of 180,000 through the tunnel. That did not repeat
+in two runs of five minutes before this fix either, so reordering is only its likely cause.
+
 ## Cost and limits
 
 A reordered frame is copied once more. A datagram that is overtaken by 64 others is still dropped as a replay. The runs on separate machines were not repeated, so their cause is not established.

@@ -18,6 +18,8 @@ While a session's reports arrive, the gateway gives it to a process at another a
 A peer keeps a link that comes from the name's current address. Keeping the first link would have locked the right machine out. A refusal makes it resolve the name again.
 
 The acceptor's hello has the verdict, so both ends log it. The first version let the refused member reach `learn_node_address`, which ended a cold replica's session; the new test found that.
+It also told peers apart by their addresses, which refused every bulk connection of a node that dials from a secondary address. An independent tester (a model) found that. A hello now has a random
+ID of its process, and `SocketNetworkNamespaceTest.ALinkedPeerMayDialFromAnotherAddress` fails without it.
 
 ## Tests
 

@@ -12,12 +12,36 @@ constexpr std::chrono::nanoseconds kResolveInterval(kHandshakeTimeoutNs.get_valu
 constexpr std::chrono::milliseconds kResolveRetryInterval(200);
 constexpr std::size_t kMaxQueuedBulkCount = 16;
 
+struct PeerParameters {
+  std::uint64_t process_id = 0;
+  std::uint32_t node = 0;
+  // From an acceptor. If linked_process_id is not 0, it refuses every other process.
+  Ipv4Address link_address;
+  std::uint64_t linked_process_id = 0;
+};
+static_assert(std::has_unique_object_representations_v<PeerParameters>);
+
+std::vector<std::uint8_t> encode_peer_parameters(const PeerParameters& parameters) {
+  const Bytes bytes = get_object_bytes(parameters);
+  return {bytes.begin(), bytes.end()};
+}
+
+PeerParameters parse_peer_parameters(const Hello& hello) {
+  return hello.parameters.size() == sizeof(PeerParameters)
+             ? load_unaligned<PeerParameters>(hello.parameters.data())
+             : PeerParameters();
+}
+
 std::optional<std::string> find_refusal(const Handshake& handshake,
                                         const std::vector<CompatibilityItem>& items) {
   if (handshake.get_state() == Handshake::State::kRefused) return handshake.get_refusal();
   if (auto refusal = find_incompatibility(items, handshake.get_peer_hello().items)) return refusal;
-  for (const Hello* hello : {&handshake.get_local_hello(), &handshake.get_peer_hello()}) {
-    if (!hello->parameters.empty()) return std::string(hello->parameters.begin(), hello->parameters.end());
+  const PeerParameters local = parse_peer_parameters(handshake.get_local_hello());
+  const PeerParameters remote = parse_peer_parameters(handshake.get_peer_hello());
+  for (const auto& [acceptor, dialer] : {std::pair(local, remote), std::pair(remote, local)}) {
+    if (acceptor.linked_process_id != 0 && acceptor.linked_process_id != dialer.process_id)
+      return fmt::format("another machine, at {}, is connected as node {}", to_string(acceptor.link_address),
+                         dialer.node);
   }
   return std::nullopt;
 }
@@ -53,7 +77,7 @@ Connector::~Connector() {
 Handshake Connector::create_dialing_handshake(NodeIndex peer, Purpose purpose) const {
   const auto create_hello = [this, purpose](NodeIndex index) {
     const std::lock_guard lock(mutex_);
-    return Hello{purpose, list_items(index)};
+    return Hello{purpose, list_items(index), encode_peer_parameters({process_id_, tls_options_.self})};
   };
   return {tls_options_, create_hello, peer};
 }
@@ -62,16 +86,15 @@ Handshake Connector::create_dialing_handshake(NodeIndex peer, Purpose purpose) c
 Hello Connector::create_accepting_hello(NodeIndex peer, const Endpoint& remote) {
   const std::lock_guard lock(mutex_);
   Peer& state = peers_[peer];
-  Hello hello{.items = list_items(peer)};
+  PeerParameters parameters{process_id_, tls_options_.self};
   if (state.has_link && state.endpoint && state.endpoint->address == state.link_address &&
       remote.address != state.link_address) {
-    const std::string refusal =
-        fmt::format("another machine, at {}, is connected as node {}", to_string(state.link_address), peer);
-    hello.parameters.assign(refusal.begin(), refusal.end());
+    parameters.linked_process_id = state.link_process_id;
+    parameters.link_address = state.link_address;
     state.has_other_dialer = true;
     changed_.notify_all();
   }
-  return hello;
+  return {.items = list_items(peer), .parameters = encode_peer_parameters(parameters)};
 }
 
 // Each end states both addresses. So a replaced machine that returns with the old one is refused, and knows.
@@ -220,6 +243,7 @@ void Connector::deliver_connection(PendingConnection& connection) {
   peer.update.session = std::move(session);
   peer.has_link = true;
   peer.link_address = connection.remote.address;
+  peer.link_process_id = parse_peer_parameters(connection.handshake.get_peer_hello()).process_id;
   changed_.notify_all();
   notify_link_();
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/futex_condition.h"
+#include "base/hash.h"
 #include "base/threads.h"
 #include "base/watched_mutex.h"
 #include "peer/acceptor.h"
@@ -46,15 +47,15 @@ class Connector {
     HostPort address;
     std::optional<Endpoint> endpoint;  // What `address` last resolved to.
     bool has_link = false;
-    Ipv4Address link_address;       // The other end of the last link.
-    bool has_other_dialer = false;  // One was refused since the last resolution began.
+    Ipv4Address link_address;           // The other end of the last link.
+    std::uint64_t link_process_id = 0;  // That process may dial from another address.
+    bool has_other_dialer = false;      // One was refused since the last resolution began.
     PeerUpdate update;
     std::optional<std::string> refusal;
     MonotonicNs next_log_ns = 0;
   };
 
   [[nodiscard]] Handshake create_dialing_handshake(NodeIndex peer, Purpose purpose) const;
-  // Its parameters are empty, or the reason why another machine keeps the link.
   [[nodiscard]] Hello create_accepting_hello(NodeIndex peer, const Endpoint& remote);
   // Resolves the peer's name while it has no link, or connects from another address. Nothing else waits for
   // DNS, so while that is slow or down, links and bulk channels go to the last known endpoint.
@@ -69,6 +70,7 @@ class Connector {
   void deliver_connection(PendingConnection& connection);
 
   const TlsOptions tls_options_;
+  const std::uint64_t process_id_ = generate_random_word() | 1;
   const std::vector<CompatibilityItem> group_items_;
   const Endpoint listen_endpoint_;
   const std::function<void()> notify_link_;

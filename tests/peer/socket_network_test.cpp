@@ -317,6 +317,12 @@ TEST_F(SocketNetworkNamespaceTest, DatagramsThatWaitForADeadPeersArpReplyDoNotBl
   EXPECT_TRUE(poll_until([&] { return !acceptor_.datagrams.empty(); }));
 }
 
+TEST_F(SocketNetworkNamespaceTest, ALinkedPeerMayDialFromAnotherAddress) {
+  ASSERT_EQ(std::system("ip route replace local 198.18.0.1 dev lo src 198.18.0.3 table local"), 0);
+  start_pair();
+  EXPECT_NO_THROW(BlockingBulkChannel(acceptor_.network->open_bulk_channel(0)));
+}
+
 TEST_F(SocketNetworkTest, CarriesBulkMessagesUntilTheChannelCloses) {
   start_node(dialer_, 0);
   EXPECT_THROW(BlockingBulkChannel(dialer_.network->open_bulk_channel(1)), std::runtime_error);
