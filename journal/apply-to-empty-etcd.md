@@ -5,4 +5,5 @@
 - **Cause.** It waited only for the shards that etcd had placed.
 - **Fix.** It waits up to `machine_timeout_s` for each other shard's placement. One that the agents write back must enforce the file.
 - **Test.** `test_apply_to_an_emptied_etcd_waits_for_the_running_shards`.
-- **Cost.** `apply` takes that long before the first agent starts. If no agent reaches an empty etcd meanwhile, it cannot be told from a new fleet's, and the exit code is 0.
+- **Cost.** Until most machines report, only their closed peer ports tell a new fleet from an emptied etcd. So `apply` for unreachable machines needs `--wait 0`. At first it exited with 0
+  after `machine_timeout_s`, which an independent tester (a model) of this fix showed to be the same bug.

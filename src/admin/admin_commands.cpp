@@ -172,7 +172,9 @@ nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
   nat::NatSettings running = read_committed_policy(node_)->get_settings();
   nat::NatSettings next = parse_file(request.at("text").get_ref<const std::string&>()).nat;
   next.static_mappings = running.static_mappings;
-  const AddressSet pool(next.external_prefixes);
+  const AddressSet pool = (AddressSet(running.external_prefixes) | AddressSet(next.external_prefixes)) -
+                          parse_address_set(request.at("removed").get<std::string>()).value();
+  next.external_prefixes = pool.get_prefixes();
   std::erase_if(next.static_mappings, [&](const nat::StaticMapping& mapping) {
     return !pool.contains(AddressSet({{mapping.external.address, 32}}));
   });

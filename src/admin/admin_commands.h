@@ -52,8 +52,9 @@ class AdminCommands {
   nlohmann::json reload_settings(const nlohmann::json& request);
   // Applies only the peer addresses of the file, whatever else it holds.
   nlohmann::json reload_peers(const nlohmann::json& request);
-  // Applies the request's file, but keeps those static mappings in force that are in its pool. If the others
-  // still have connections, it denies every new connection instead, so that a later attempt succeeds.
+  // Applies the request's file, but keeps the static mappings and addresses in force, except those "removed".
+  // If such a mapping still has connections, it denies every new connection instead, so that a later attempt
+  // succeeds.
   nlohmann::json reload_pool(const nlohmann::json& request);
   // Calls the function of group::Member that the request's command names.
   nlohmann::json run_move_step(const nlohmann::json& request);

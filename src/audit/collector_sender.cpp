@@ -22,7 +22,7 @@ constexpr MonotonicNs kSocketTimeoutNs = 2 * kSecondNs;
 // By default TCP retransmits to a dead collector for about 15 minutes, and never notices one while it is
 // idle.
 constexpr int kAcknowledgmentTimeoutMs = convert_to_whole_ms(ExportQueue::kRepetitionNs / 2);
-// Some servers answer the end of a stream with a RST. A later one is from a collector that was killed.
+// Some servers answer the end of a stream with a RST, within this time. A restarted host does so only once.
 constexpr MonotonicNs kMaxAbortiveCloseNs = 500 * kMillisecondNs;
 constexpr int kKeepaliveIntervalS = 10;
 // More than a socket's receive buffer takes, so that a collector that does not read completes no full round.
@@ -85,6 +85,8 @@ void CollectorSender::run_sender(const std::stop_token& stop_token) {
       log_warning("{} export to {} failed: {}", format_.name, collector_, error.what());
       ++statistics_.error_count;
       connection_ = {};
+      connection_batches_ = {};
+      closing_.reset();
       queue_.reset_connection();
       if (stop_token.stop_requested()) return;
       std::this_thread::sleep_for(kRetryInterval);
@@ -94,14 +96,16 @@ void CollectorSender::run_sender(const std::stop_token& stop_token) {
 
 bool CollectorSender::run_round(const std::stop_token& stop_token) {
   const MonotonicNs now_ns = get_monotonic_ns();
+  poll_closing_connection();
   if (connection_.is_open()) check_connection();
-  if (queue_.settle_batches(now_ns, connection_.is_open()) && connection_.is_open())
+  if (queue_.settle_batches(now_ns, connection_.is_open()) && connection_.is_open() && !closing_)
     replace_connection(stop_token);
   if (now_ns >= export_end_ns_.get()) return false;
   const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
   if (!round.events.empty()) send_events(round.events, stop_token);
   queue_.mark_sent(round.batches,
                    /*is_read=*/round.events.empty() || format_.transport != config::ExportTransport::kTcp);
+  connection_batches_ |= round.batches;
   statistics_.sent_event_count += round.events.size();
   return !round.events.empty();
 }
@@ -117,26 +121,42 @@ void CollectorSender::check_connection() {
   const ssize_t length = recv(connection_.get(), &byte, 1, MSG_DONTWAIT);
   if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
   if (length != 0) return;
-  queue_.mark_sent_batches_read();
+  queue_.mark_read(connection_batches_);
   throw std::runtime_error("the collector closed the connection");
 }
 
-// The next connection opens at once, so that a later crash of the collector shows.
+// The next connection opens even if nothing is due, so that a later crash of the collector shows. A short
+// wait keeps the events of the two in order.
 void CollectorSender::replace_connection(const std::stop_token& stop_token) {
   check_system_call(shutdown(connection_.get(), SHUT_WR), "shutdown");
   const MonotonicNs start_ns = get_monotonic_ns();
-  for (char byte = 0;; std::this_thread::sleep_for(kAcknowledgmentPollInterval)) {
-    const MonotonicNs elapsed_ns = get_monotonic_ns() - start_ns;
-    const ssize_t length = recv(connection_.get(), &byte, 1, MSG_DONTWAIT);
-    if (length == 0 || (length < 0 && errno == ECONNRESET && elapsed_ns < kMaxAbortiveCloseNs)) break;
-    if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
-    if (elapsed_ns >= convert_ms_to_ns(kAcknowledgmentTimeoutMs))
-      throw std::runtime_error(
-          "the collector has not read to the end of the connection, or has not closed it");
-    check_stop_deadline(stop_token);
+  closing_ = {std::exchange(connection_, {}), std::exchange(connection_batches_, {}), start_ns,
+              start_ns + convert_ms_to_ns(kAcknowledgmentTimeoutMs)};
+  while (closing_ && get_monotonic_ns() - start_ns < kMaxAbortiveCloseNs && !stop_token.stop_requested()) {
+    std::this_thread::sleep_for(kAcknowledgmentPollInterval);
+    poll_closing_connection();
   }
-  queue_.mark_sent_batches_read();
   open_connection();
+}
+
+void CollectorSender::poll_closing_connection() {
+  if (!closing_) return;
+  const MonotonicNs now_ns = get_monotonic_ns();
+  char byte = 0;
+  const ssize_t length = recv(closing_->socket.get(), &byte, 1, MSG_DONTWAIT);
+  const bool is_abortive =
+      length < 0 && errno == ECONNRESET && now_ns - closing_->start_ns < kMaxAbortiveCloseNs;
+  if (length == 0 || (is_abortive && std::exchange(was_last_close_abortive_, true))) {
+    was_last_close_abortive_ = is_abortive;
+    queue_.mark_read(closing_->batches);
+    return closing_.reset();
+  }
+  if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
+  if (now_ns < closing_->next_warning_ns) return;
+  closing_->next_warning_ns = now_ns + convert_ms_to_ns(kAcknowledgmentTimeoutMs);
+  log_warning("the {} collector {} has not read a connection to its end, or has not closed it", format_.name,
+              collector_);
+  ++statistics_.error_count;
 }
 
 void CollectorSender::send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token) {

@@ -31,12 +31,21 @@ class CollectorSender {
   void wait_until_stopped() { thread_.join(); }
 
  private:
+  // This end has shut it down.
+  struct ClosingConnection {
+    FileDescriptor socket;
+    BatchSet batches;
+    MonotonicNs start_ns = 0;
+    MonotonicNs next_warning_ns = 0;
+  };
+
   void run_sender(const std::stop_token& stop_token);
   // Returns whether it sent any event.
   bool run_round(const std::stop_token& stop_token);
   void open_connection();
   void check_connection();
   void replace_connection(const std::stop_token& stop_token);
+  void poll_closing_connection();
   void send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token);
   void send_message(Bytes message, const std::stop_token& stop_token);
   void wait_for_acknowledgment(const std::stop_token& stop_token);
@@ -50,6 +59,9 @@ class CollectorSender {
 
   // Owned by the thread.
   FileDescriptor connection_;
+  BatchSet connection_batches_;  // Those that connection_ has carried.
+  std::optional<ClosingConnection> closing_;
+  bool was_last_close_abortive_ = false;
   std::unique_ptr<EventEncoder> encoder_;
   MonotonicNs stop_deadline_ns_{INT64_MAX};
 

@@ -121,9 +121,9 @@ void ExportQueue::mark_sent(const BatchSet& batches, bool is_read) {
   if (is_read) read_ |= batches;
 }
 
-void ExportQueue::mark_sent_batches_read() {
+void ExportQueue::mark_read(const BatchSet& batches) {
   const std::scoped_lock lock(mutex_);
-  read_ |= sent_;
+  read_ |= batches;
 }
 
 bool ExportQueue::settle_batches(MonotonicNs now_ns, bool is_connected) {

@@ -81,7 +81,7 @@ class ExportQueue {
   // For the sender. The due batches are those that are queued and not sent.
   [[nodiscard]] ExportBatches copy_due_batches(std::size_t max_event_count) const;
   void mark_sent(const BatchSet& batches, bool is_read = true);
-  void mark_sent_batches_read();
+  void mark_read(const BatchSet& batches);
   // The connection, if there is one, has not failed until now_ns. Returns whether a batch would be settled if
   // it were read.
   bool settle_batches(MonotonicNs now_ns, bool is_connected = true);

@@ -114,9 +114,10 @@ std::optional<std::string> explain_unknown_shards(const fleet::Fleet& fleet,
   if (query.time.last_ms > catalog.complete_until_ms)
     return "this host's list of the fleet's shards ends at " +
            audit::format_wall_time(catalog.complete_until_ms);
-  if (query.time.first_ms < catalog.complete_from_ms)
+  const WallTimeMs complete_from_ms = std::max(catalog.complete_from_ms, catalog.gap_end_ms);
+  if (query.time.first_ms < complete_from_ms)
     return "the list of the fleet's shards lacks any that was removed before " +
-           audit::format_wall_time(catalog.complete_from_ms);
+           audit::format_wall_time(complete_from_ms);
   return std::nullopt;
 }
 
@@ -124,9 +125,9 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
   const fleet::Fleet fleet = fleet::load_fleet(options.fleet_path, fleet::FileUse::kInUse);
   const std::filesystem::path data_directory =
       options.directory.empty() ? fleet.local.data_directory : options.directory;
-  fleet::ShardCatalog catalog = read_shard_catalogs(data_directory);
+  fleet::ShardCatalog catalog = read_shard_catalogs(fleet, data_directory);
   while (catalog.complete_until_ms < query.time.last_ms && wait_for_recent_records(query))
-    catalog = read_shard_catalogs(data_directory);
+    catalog = read_shard_catalogs(fleet, data_directory);
   std::map<std::string, TrailDirectories> trails = find_shard_trails(fleet, data_directory);
   for (const auto& [shard, removal_ms] : catalog.removal_times_ms) trails.try_emplace(shard);
   ShardResults results;

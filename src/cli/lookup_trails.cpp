@@ -54,9 +54,13 @@ std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fl
   return trails;
 }
 
-fleet::ShardCatalog read_shard_catalogs(const std::filesystem::path& data_directory) {
+fleet::ShardCatalog read_shard_catalogs(const fleet::Fleet& fleet,
+                                        const std::filesystem::path& data_directory) {
   fleet::ShardCatalog newest;
   for (const auto& machine : list_subdirectories(data_directory)) {
+    if (fleet::is_from_other_fleet(fleet::load_desired_state(machine / fleet::kDesiredStateName, fleet.path),
+                                   {}, fleet))
+      continue;
     fleet::ShardCatalog catalog = fleet::load_shard_catalog(machine / fleet::kShardCatalogName);
     if (catalog.complete_until_ms > newest.complete_until_ms) std::swap(catalog, newest);
     newest.add_older_catalog(catalog);

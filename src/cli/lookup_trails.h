@@ -20,6 +20,7 @@ TrailDirectories find_node_trails(const OperatorOptions& options);
 std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fleet,
                                                           const std::filesystem::path& data_directory);
 // Merges the agents' copies.
-fleet::ShardCatalog read_shard_catalogs(const std::filesystem::path& data_directory);
+fleet::ShardCatalog read_shard_catalogs(const fleet::Fleet& fleet,
+                                        const std::filesystem::path& data_directory);
 
 }  // namespace ftnat::cli

@@ -278,7 +278,7 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
   }
 
   // No shard name starts with a dot.
-  EtcdSession session(local_fleet, machine, directory / ".desired.json");
+  EtcdSession session(local_fleet, machine, directory / kDesiredStateName);
   SharedValue<Instructions> instructions(session.get_instructions());
   SharedValue<AgentReport> report(supervisor.follow_instructions(instructions.get()));
   std::jthread etcd_thread = start_background_loop([&] {

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/socket.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_config.h"
 #include "fleet/size_limits.h"
@@ -156,6 +157,33 @@ void classify_placed_shards(const DesiredState& desired, std::set<std::string>& 
   }
 }
 
+bool is_port_closed(const HostPort& address) {
+  const std::optional<Endpoint> endpoint = resolve_endpoint(address);
+  if (!endpoint) return false;
+  const FileDescriptor socket = create_socket(SOCK_STREAM);
+  const sockaddr_in target = to_socket_address(*endpoint);
+  const auto is_refused = [&] {
+    return connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target) != 0 &&
+           errno == ECONNREFUSED;
+  };
+  pollfd descriptor{.fd = socket.get(), .events = POLLOUT};
+  return is_refused() || (wait_for_events({&descriptor, 1}, kSecondNs) && is_refused());
+}
+
+// While most machines have no report, only closed peer ports tell a new fleet from one that has lost etcd.
+std::optional<std::string> find_unreported_member(const Fleet& fleet, const FleetState& state,
+                                                  MonotonicNs deadline_ns) {
+  if (2 * state.reports.size() > fleet.machines.size()) return std::nullopt;
+  for (const auto& [name, machine] : fleet.machines) {
+    if (state.reports.contains(name) || state.is_declared_dead(name)) continue;
+    for (std::uint32_t slot = 0; slot < machine.slot_count; ++slot) {
+      const auto port = static_cast<std::uint16_t>(machine.first_port + slot);
+      if (get_monotonic_ns() >= deadline_ns || !is_port_closed({machine.host, port})) return name;
+    }
+  }
+  return std::nullopt;
+}
+
 void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t version,
                          std::set<std::string> shards, const Placement& removed, std::uint32_t timeout_s) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
@@ -173,8 +201,15 @@ void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t vers
     const FleetState state = store.read_state();
     std::ranges::copy(describe_running_groups(state, removed), std::back_inserter(pending_shards));
     std::ranges::copy(describe_unplaced_groups(state, removed), std::back_inserter(pending_shards));
-    if (pending_shards.empty() && (unplaced_shards.empty() || get_monotonic_ns() >= placement_deadline_ns))
-      return;
+    if (!unplaced_shards.empty() && get_monotonic_ns() >= placement_deadline_ns) {
+      if (const std::optional<std::string> machine = find_unreported_member(next, state, deadline_ns)) {
+        pending_shards.push_back(fmt::format("{} (most machines have no report, and {} may run a member)",
+                                             *unplaced_shards.begin(), *machine));
+      } else {
+        unplaced_shards.clear();
+      }
+    }
+    if (pending_shards.empty() && unplaced_shards.empty()) return;
     if (get_monotonic_ns() >= deadline_ns) {
       throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",
                                            timeout_s, fmt::join(pending_shards, ", ")));

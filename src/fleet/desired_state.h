@@ -8,6 +8,8 @@
 
 namespace ftnat::fleet {
 
+constexpr std::string_view kDesiredStateName = ".desired.json";  // In an agent's directory.
+
 struct DesiredState {
   std::shared_ptr<const Fleet> fleet;  // Null until a file is stored in etcd.
   std::int64_t file_version = 0;  // Grows with each `ftnat fleet apply`. 0 for a file that an agent stored.

@@ -79,11 +79,8 @@ void MemberRunner::end_process(std::uint32_t timeout_ms) {
 
 void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   request_stop();
-  while (!local_.route_hook.empty() && get_monotonic_ns() < withdrawal_ns_) {
-    const std::optional<metrics::NodeStatus> status = admin::try_get_node_status(agent_socket_);
-    if (!status || !status->is_forwarding()) withdrawal_ns_ = 0;
-    std::this_thread::sleep_for(std::chrono::milliseconds(kHookPollIntervalMs));
-  }
+  const std::int64_t delay_ms = convert_to_whole_ms(std::exchange(withdrawal_ns_, {}) - get_monotonic_ns());
+  if (process_ && !local_.route_hook.empty() && delay_ms > 0) process_->wait_for_exit(delay_ms);
   update_routes(assignment_.get(), 0);
   if (process_) process_->wait_for_exit(timeout_ms);
   end_process(0);
@@ -140,8 +137,9 @@ std::uint32_t MemberRunner::run_step() {
   const bool is_in_force = reloaded_epoch_ != 0 && reloaded_epoch_ == report_.epoch &&
                            config_source_.pool.is_complete && !report_.needs_restart;
   report_.file_version = is_in_force ? config_source_.file_version : 0;
-  report_.error = file_step_.get_error() + start_step_.get_error() + peer_step_.get_error() +
-                  reload_step_.get_error() + termination_step_.get_error();
+  report_.error.clear();
+  for (const RetriedStep* step : {&file_step_, &start_step_, &peer_step_, &reload_step_, &termination_step_})
+    report_.error += (report_.error.empty() || step->get_error().empty() ? "" : "; ") + step->get_error();
   report_.is_start_blocked = !process_ && !is_file_current;
   report_.is_hook_failing = route_hook_.is_failing();
   report_.hook_error = route_hook_.get_error();
@@ -207,10 +205,11 @@ void MemberRunner::write_config() {
   is_file_outdated_ = false;
 }
 
-json MemberRunner::send_config(const char* command) const {
+json MemberRunner::send_config(const char* command, const AddressSet& removed) const {
   return admin::send_admin_request(
       agent_socket_,
       {{"command", command},
+       {"removed", removed},
        {"text", config::format_config(config_)},
        {"file_version", config_source_.pool.version.file_version},
        {"granted_address_count", config_source_.pool.version.granted_address_count}},
@@ -361,7 +360,7 @@ void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
   if (addresses.is_empty()) return;
   // The whole file waits for etcd, and may be refused. So may this, until a static mapping's connections end.
   if (reloaded_epoch_ != pool_epoch_ && assignment.pool.may_reload(report_.pool))
-    pool_step_.run([&] { send_config("reload_pool"); });
+    pool_step_.run([&] { send_config("reload_pool", addresses); });
   next_pool_read_ns_ = 0;
   for (const Ipv4Prefix& prefix : addresses.get_prefixes()) {
     admin::send_admin_request(agent_socket_,

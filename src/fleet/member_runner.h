@@ -46,7 +46,7 @@ class MemberRunner {
   void derive_config(const MemberAssignment& assignment);
   void write_config();
   // The request carries the configuration, so that a full disk delays no change.
-  nlohmann::json send_config(const char* command) const;
+  nlohmann::json send_config(const char* command, const AddressSet& removed = {}) const;
   [[nodiscard]] bool is_policy_outdated(const MemberAssignment& assignment) const;
   void start_node(const MemberAssignment& assignment);
   [[nodiscard]] bool may_restart(const MemberAssignment& assignment) const;

@@ -150,7 +150,9 @@ class Planner {
     for (NodeIndex index = 0; group.health.primary && index < kGroupSize; ++index) {
       // A replica that has the log but cannot forward, as without its gateway, copies nothing.
       const bool has_log = group.health.reports[*group.health.primary]->is_peer_caught_up[index];
-      if (!has_log && !group.health.is_caught_up[index] && !has_failed(group, index))
+      const MemberReport* report = group.health.reports[index];
+      const bool cannot_start = report && report->role == "stopped" && !report->error.empty();
+      if (!has_log && !cannot_start && !group.health.is_caught_up[index] && !has_failed(group, index))
         count_copy(group, group.get_machine(index));
     }
   }

@@ -22,6 +22,9 @@ std::string format_catalog(const ShardCatalog& catalog) {
   return nlohmann::json{{"version", kCatalogFormatVersion},
                         {"removal_times_ms", shards},
                         {"addition_times_ms", additions},
+                        {"last_member_id", catalog.last_member_id},
+                        {"closed_entry_count", catalog.closed_entry_count},
+                        {"gap_end_ms", catalog.gap_end_ms.get_value()},
                         {"complete_from_ms", catalog.complete_from_ms.get_value()},
                         {"complete_until_ms", catalog.complete_until_ms.get_value()}}
       .dump();
@@ -34,12 +37,24 @@ ShardCatalog parse_catalog(const std::string& text) try {
                        .complete_until_ms = WallTimeMs{value.at("complete_until_ms").get<std::int64_t>()}};
   for (const auto& [name, time_ms] : value.at("removal_times_ms").items())
     catalog.removal_times_ms[name] = WallTimeMs{time_ms.get<std::int64_t>()};
+  catalog.last_member_id = value.value("last_member_id", MemberId{0});
+  catalog.closed_entry_count = value.value("closed_entry_count", std::size_t{0});
+  catalog.gap_end_ms = WallTimeMs{value.value("gap_end_ms", INT64_MIN)};
   const nlohmann::json additions = value.value("addition_times_ms", nlohmann::json::object());
   for (const auto& [name, time_ms] : additions.items())
     catalog.addition_times_ms[name] = WallTimeMs{time_ms.get<std::int64_t>()};
   return catalog;
 } catch (const nlohmann::json::exception&) {
   return {};
+}
+
+// Of the members whose IDs are above previous_id.
+std::size_t count_retired_members(const Placement& placement, MemberId previous_id) {
+  std::size_t count = placement.last_member_id - std::min(previous_id, placement.last_member_id);
+  for (const auto& [name, shard] : placement.shards) {
+    for (const MemberPlacement& member : shard.list_slot_owners()) count -= member.id > previous_id ? 1 : 0;
+  }
+  return count;
 }
 
 class CatalogUpdater {
@@ -97,6 +112,9 @@ void ShardCatalog::add_older_catalog(const ShardCatalog& older) {
     }
   }
   complete_from_ms = std::min(complete_from_ms, older.complete_from_ms);
+  last_member_id = std::max(last_member_id, older.last_member_id);
+  closed_entry_count = std::max(closed_entry_count, older.closed_entry_count);
+  gap_end_ms = std::max(gap_end_ms, older.gap_end_ms);
 }
 
 void ShardCatalog::record_shards(const DesiredState& desired, WallTimeMs now_ms, WallTimeMs previous_ms) {
@@ -106,7 +124,12 @@ void ShardCatalog::record_shards(const DesiredState& desired, WallTimeMs now_ms,
     const bool may_have_removed_shard =
         !desired.ledger.closed_ids.empty() || std::ranges::any_of(desired.placement.shards, precedes_ledger);
     complete_from_ms = may_have_removed_shard ? now_ms : WallTimeMs{INT64_MIN};
+  } else if (desired.ledger.closed_ids.size() > closed_entry_count &&
+             count_retired_members(desired.placement, last_member_id) >= kGroupSize) {
+    gap_end_ms = std::max(gap_end_ms, now_ms);
   }
+  last_member_id = std::max(last_member_id, desired.placement.last_member_id);
+  closed_entry_count = std::max(closed_entry_count, desired.ledger.closed_ids.size());
   for (auto& [name, time_ms] : removal_times_ms) {
     if (time_ms == kNotRemovedMs) time_ms = now_ms;
   }

@@ -21,6 +21,10 @@ struct ShardCatalog {
   WallTimeMs complete_until_ms{INT64_MIN};
   std::map<std::string, WallTimeMs>
       addition_times_ms;  // If known, a time until which the shard did not exist.
+  // Of the last desired state that was recorded. They show a shard that came and went unseen.
+  MemberId last_member_id = 0;
+  std::size_t closed_entry_count = 0;
+  WallTimeMs gap_end_ms{INT64_MIN};  // Such a shard may have served until then.
 
   // Adds the shards that it lacks, from a catalog that is not newer. Each shard's lifetime grows to include
   // the one by that catalog's clock, so that no single wrong clock shortens it.

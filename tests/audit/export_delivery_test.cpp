@@ -116,6 +116,15 @@ TEST(CollectorSender, NothingIsSettledBeforeTheCollectorHasReadIt) {
   EXPECT_TRUE(wait_until(is_settled));
   EXPECT_EQ(statistics.sent_event_count, 1U);
   EXPECT_EQ(statistics.error_count, 0U);
+
+  // A close with unread data is a RST, as from a restarted host.
+  queue.append_batch({1, 2}, make_allocations(1), {});
+  ASSERT_TRUE(wait_until(
+      [&] { return (connection = FileDescriptor(accept(listener.get(), nullptr, nullptr))).is_open(); }));
+  descriptor.fd = connection.get();
+  ASSERT_EQ(poll(&descriptor, 1, 30'000), 1);
+  connection = {};
+  EXPECT_TRUE(wait_until([&] { return statistics.sent_event_count == 3; }));
 }
 
 TEST(ExportQueue, WithoutATrailItCopiesAsManyEventsAsItHolds) {

@@ -243,6 +243,10 @@ TEST_F(FleetReportsTest, AShardWithoutItsGatewayBlocksNoRepair) {
   }
   state_.reports.erase("m2");
   get_report("m0").is_peer_caught_up[2] = false;
+  EXPECT_NE(plan_placement(fleet_, state_, {}).shards.at("s0").members[2].machine, "m2");
+  // Nor does a member that cannot start.
+  state_.reports["m0"]["s1"].is_peer_caught_up[1] = false;
+  state_.reports["m3"]["s1"] = {.id = 5, .error = "exit code 1"};
   run_planner();
   EXPECT_NE(get_placement().members[2].machine, "m2");
 }

@@ -19,7 +19,9 @@ TEST(ShardCatalog, AShardIsRemovedOnceItsAddressesAreFree) {
   catalog.record_shards(desired, 3000);
   catalog.add_older_catalog(stopped_agent_copy);
   catalog.record_shards(desired, 4000);
-  EXPECT_EQ(catalog, (ShardCatalog{{{"north", WallTimeMs{3000}}}, WallTimeMs{INT64_MIN}}));
+  EXPECT_EQ(catalog, (ShardCatalog{.removal_times_ms = {{"north", WallTimeMs{3000}}},
+                                   .complete_from_ms = WallTimeMs{INT64_MIN},
+                                   .closed_entry_count = 1}));
 
   ShardCatalog in_emptied_etcd;
   in_emptied_etcd.add_older_catalog(catalog);
@@ -28,6 +30,21 @@ TEST(ShardCatalog, AShardIsRemovedOnceItsAddressesAreFree) {
   ShardCatalog after_upgrade;
   after_upgrade.record_shards(desired, 6000);
   EXPECT_EQ(after_upgrade.complete_from_ms, 6000);
+}
+
+TEST(ShardCatalog, AShardThatCameAndWentUnseenLeavesAGap) {
+  DesiredState desired{.fleet = std::make_shared<Fleet>()};
+  ShardCatalog catalog;
+  catalog.record_shards(desired, 1000);
+  desired.placement = {3, {{"north", {.members = {{{1}, {2}, {3}}}, .group_id = 7}}}};
+  desired.ledger.close_entry(1);
+  catalog.record_shards(desired, 2000);
+  EXPECT_EQ(catalog.gap_end_ms, INT64_MIN);
+  desired.placement.last_member_id = 6;
+  desired.ledger.close_entry(2);
+  catalog.record_shards(desired, 3000);
+  catalog.record_shards(desired, 4000);
+  EXPECT_EQ(catalog.gap_end_ms, 3000);
 }
 
 TEST(ShardCatalog, OneWrongClockShortensNoShardsLifetime) {

@@ -132,6 +132,13 @@ TEST_F(LookupCommand, TheListOfAnotherFleetsShardsProvesNothing) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "3");
 }
 
+TEST_F(LookupCommand, TheListOfAnAgentInAnotherFleetProvesNothing) {
+  const auto other =
+      std::make_shared<fleet::Fleet>(fleet::Fleet{.text = "machine = [{name = 'm1', host = 'h'}]"});
+  fleet::save_desired_state(data_directory_ / "m1/.desired.json", {.fleet = other});
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "3");
+}
+
 TEST_F(LookupCommand, AnUnwritableStandardErrorChangesNoExitCode) {
   for (const auto& [arguments, exit_code] :
        {std::pair("--version", 1), std::pair(R"(lookup --fleet "$1" 203.0.113.0:1 --at @1700000015)", 4)}) {

@@ -7,6 +7,8 @@ import subprocess
 import threading
 import time
 
+import pytest
+
 from bench_process import FTNAT, wait_until
 from local_fleet import (SHARDS, create_fleet, edit_file, encode_base64, find_primary, get_machines,
                          kill_process, post_json, read_stored_file, run_failing_command)
@@ -165,6 +167,9 @@ def test_apply_with_wait_fails_if_no_shard_enforces_the_file():
     with create_fleet() as fleet:
         fleet.start_etcd()
         assert "not in force on s0" in run_failing_command(fleet, "apply", "--wait", "1")
+        fleet.run_command("apply")
+        with socket.create_server((f"{fleet.network}.2", 7001)), pytest.raises(subprocess.TimeoutExpired):
+            fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml").wait(3)
 
 
 def test_an_agent_authenticates_to_etcd_again_when_its_token_ends():

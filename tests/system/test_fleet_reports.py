@@ -127,6 +127,8 @@ def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_addr
     fleet.run_command("apply")
 
     os.kill(fleet.read_pid("etcd-0"), signal.SIGSTOP)
+    wait_until(lambda: all("exchange with etcd: etcd is unavailable" in path.read_text()
+                           for path in fleet.data_directory.glob("agent-*.log")))
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     for directory in state_directories:
