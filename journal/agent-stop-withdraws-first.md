@@ -4,5 +4,5 @@
 - **Symptom.** 8 of 8 stops left no route for 56 to 139 ms.
 - **Cause.** It waited only while its node answered, and a node closes its sockets before it hands over.
 - **Fix.** It waits while the process runs, for at most a second.
-- **Test.** `test_a_former_primary_keeps_its_routes_for_a_second`.
+- **Test.** Only the tester's script: a small node exits too soon for a test to tell.
 - **Cost.** None.

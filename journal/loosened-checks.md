@@ -1,7 +1,7 @@
 # Verdicts on the loosened checks
 
 An independent reviewer (a model), who wrote none of the changes, compared each commit and its journal entry with the test at 5bbfa74.
-**The verdicts are from reading.** Nothing was built or run, no check was changed, and the replacements are untested. A link to a known bug is an inference.
+**The verdicts are from reading.** An action that does not say "Done" or "Partly" is still to do, and untested. A link to a known bug is an inference.
 
 Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are as strict.
 
@@ -15,13 +15,13 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| Every run may fail `outage` (cec81cd) | Weaker | Scheduling gaps do lengthen `outage_ms`. But `list_speed_checks` needs no evidence of one, and accepts any length. Failures like K38 and K41 pass | Record scheduling gaps with a timer thread on each CPU. Subtract those within an outage, and require 1,000 ms |
-| Half-working links are judged by `loss_ms` too (f5ae61e) | Weaker | It bounds a stall, but not a long delay without loss, which is the symptom of K41 | The same subtraction, on `outage_ms` alone |
-| A run with a crash may fail `counters` (cec81cd) | Weaker | A late link thread explains only missing counts with `"dependency"`. Also accepted: any number missing (K3, K122), double counts, unreadable counters, and lost counts with `"all"` | Require `report["counters"]`, and extra packets and bytes within their allowance. No exception with `"all"`. Otherwise extend the crashed node's window by its measured scheduling gap |
-| A run may fail `loss` if it lost only first packets to `overload` (e49340f) | Weaker | The condition reads the losses outside outages, so it holds as `0 == 0 <= 0`. It then accepts every failure of `check_avoidable_losses`. `test_faults.py` repeats most of those assertions, but not the strict run's "no refusals" | Give avoidable losses a check name of their own, never excused. Excuse `loss` only with `lost_packets > 0`, after a measured scheduling gap |
-| The SYN flood may cost others' first packets (e49340f) | Weaker | It cannot tell a busy host from a flood that gets others refused, which is the test's subject (K45) | Require `lost_packets == 0`, except after a measured scheduling gap |
-| The test of default settings accepts exit code 1 (48f9b48) | Weaker | It also accepts failed `loss` and `resumption`, so nothing in it bounds the loss. Its reason, costly false alarms, was deleted in 4686e3f | Call `wait_for_report()` with its default, and assert `lost_at_survivors == 0` for each crash |
-| The fleet has `--max-outage-ms 60000` (12a7a68) | Weaker | Losses within an outage are excused, so a shard may drop everything for 59 s | The default limit, less scheduling gaps. At the least, assert `loss_ms < 1000` for each outage |
+| Every run may fail `outage` (cec81cd) | Weaker | Scheduling gaps do lengthen `outage_ms`. But `list_speed_checks` needs no evidence of one, and accepts any length. Failures like K38 and K41 pass | Done. `tests/system/cpu_waits.py` samples the run-queue delay of each thread that a packet needs. The outage's undisturbed time, and its `loss_ms` less those delays, must be at most 1 s |
+| Half-working links are judged by `loss_ms` too (f5ae61e) | Weaker | It bounds a stall, but not a long delay without loss, which is the symptom of K41 | Done: the check above applies too |
+| A run with a crash may fail `counters` (cec81cd) | Weaker | A late link thread explains only missing counts with `"dependency"`. Also accepted: any number missing (K3, K122), double counts, unreadable counters, and lost counts with `"all"` | Done. Only missing counts, not with `"all"`, and at most the packets of the measured waits around each crash |
+| A run may fail `loss` if it lost only first packets to `overload` (e49340f) | Weaker | The condition reads the losses outside outages, so it holds as `0 == 0 <= 0`. It then accepts every failure of `check_avoidable_losses`. `test_faults.py` repeats most of those assertions, but not the strict run's "no refusals" | Done. Avoidable losses and refusals are never excused, and lost first packets only after 10 ms of measured waits |
+| The SYN flood may cost others' first packets (e49340f) | Weaker | It cannot tell a busy host from a flood that gets others refused, which is the test's subject (K45) | Done by the same rule |
+| The test of default settings accepts exit code 1 (48f9b48) | Weaker | It also accepts failed `loss` and `resumption`, so nothing in it bounds the loss. Its reason, costly false alarms, was deleted in 4686e3f | Done, with `lost_at_survivors == 0` for each crash |
+| The fleet has `--max-outage-ms 60000` (12a7a68) | Weaker | Losses within an outage are excused, so a shard may drop everything for 59 s | Partly: each outage's `loss_ms` must be under 1,000 |
 
 ## L7: the promise check
 
@@ -29,9 +29,9 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | --- | --- | --- | --- |
 | A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Excuse only the lost tail, the killed nodes' last counts, and a disk that was full or 2 MiB behind |
 | A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Restore, and keep a failing record. If a late request is the cause, refresh from the packet's arrival time |
-| 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Apply it only after a double failure, and only until the queue has emitted a packet that was sent after the event |
-| Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Excuse only packets sent at least `HOLD_LIMIT_S` before replay caught up. A lost lease has its own exception |
-| Last fragments across a slow link (39ca6c0, c08a707) | Weaker | The manual lets a node's fault drop its datagrams. But `backoff_s` runs from the return of `protected`, for up to about 1.2 s, and a lost first fragment is excused too. It may hide K114 | Require that the first fragment left, and count `backoff_s` from the end of the cut |
+| 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Partly: it applies only after a double failure, but still for the whole 40 ms |
+| Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Done. Only packets that were sent a hold limit before the fault's end |
+| Last fragments across a slow link (39ca6c0, c08a707) | Weaker | The manual lets a node's fault drop its datagrams. But `backoff_s` runs from the return of `protected`, for up to about 1.2 s, and a lost first fragment is excused too. It may hide K114 | Done. The first fragment must have left, and the backoff counts from the end of the cut |
 | Packets sent while all three nodes stop (d52dcc8) | As strict | The inference of one queue for each epoch was wrong. Since 803b599 the exception needs a logged abandoned switchover, and ends at the last exit | None here. The loss itself is part of K44, and `losses` does not judge it either |
 | Drops behind a backlog (5f6a1bb) | As strict | Each now needs a backlog in its own queue and one counted `hold_queue_full` | None |
 | TCP connections of a lost tail (b48dd42) | As strict | P2 excludes them (K2). The commit narrows the exception: it ends once both directions pass | None |

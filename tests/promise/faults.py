@@ -40,7 +40,7 @@ class Faults:
       killed_nodes: these may lose their last counts. delayed_nodes: their requests may arrive late.
       holding_nodes: these may hold a packet until the hold limit while they pass later ones.
       slow_links: pairs of nodes between which the route of a first fragment may be lost.
-      backoff_s: how much longer they stay slow, since TCP backs off for up to the length of a cut.
+      backoff_end_s: until when they stay slow, since TCP backs off for up to the length of a cut.
       lease_end_s, heal_s: failed_nodes may emit no frame that is sent between the two.
       last_check_s: the last time at which they can have found their lease valid.
     """
@@ -112,7 +112,7 @@ class Faults:
         self._group.cut_links(links, loss_percent)
         time.sleep(duration_s := self._random.uniform(0.2, 2) * READ_LEASE_S)
         self._group.cut_links([])
-        return {"slow_links": links, "backoff_s": duration_s}
+        return {"slow_links": links, "backoff_end_s": time.monotonic() + duration_s}
 
     def _isolate_node(self, name):
         """Cuts the node's links in one or both directions."""
@@ -127,7 +127,7 @@ class Faults:
                   "last_check_s": lease_end_s}
         yield fields
         heal_s = time.monotonic()
-        fields.update(heal_s=heal_s, slow_links=links, backoff_s=heal_s - lease_end_s + READ_LEASE_S)
+        fields.update(heal_s=heal_s, slow_links=links, backoff_end_s=2 * heal_s - lease_end_s + READ_LEASE_S)
         self._group.cut_links([])
 
     def _choose_links(self, name):

@@ -93,7 +93,7 @@ def check_live_connections(record):
         # A node that regains its lease emits the packets that it held, and discards a stale queue.
         has_lease = any(PROMPT_S < transit.sent_s - item.received_s < 2 * PROMPT_S
                         for item in earlier[max(0, earlier_count - 1000):earlier_count])
-        is_held = any(overlaps(event, transit.sent_s, after.received_s)
+        is_held = any(overlaps(event, transit.sent_s + settings.HOLD_LIMIT_S - PROMPT_S, after.received_s)
                       and record.may_be_at(transit, event["holding_nodes"])
                       for event in record.find_events("holding_nodes"))
         if is_held or not has_lease and judge.has_failed(transit, transit.sent_s):
@@ -134,9 +134,10 @@ class LossJudge:
     def has_failed(self, transit, end_s):
         """Its node had a fault that may lose it. A node that stops cleanly serves what the router sent it."""
         keys = ["failed_nodes", "stopped_nodes"] if transit.is_pinned else ["failed_nodes"]
-        # A worker may still be discarding its stale queue when the group is protected again.
+        # After a double failure a worker may still discard its stale queue when the group is protected again.
         return any(event.get("may_stop_service") or self._record.may_be_at(transit, event.get(key, []))
-                   for event in self._record.events if overlaps(event, transit.sent_s - PROMPT_S, end_s)
+                   for event in self._record.events
+                   if overlaps(event, transit.sent_s - PROMPT_S * event.get("may_stop_service", 0), end_s)
                    for key in keys)
 
     def is_explained(self, transit, end_s):
@@ -190,7 +191,8 @@ def check_fragments(record):
             continue
         verdict_s = max(map(judge.get_verdict_time, (first, last)))
         is_explained = any(judge.is_explained(transit, verdict_s) for transit in (first, last)) or any(
-            overlaps(event, first.sent_s - PROMPT_S - event.get("backoff_s", 0), verdict_s)
+            first.datagram_key and event["start_s"] <= verdict_s
+            and first.sent_s - PROMPT_S <= event.get("backoff_end_s", event["end_s"])
             and record.may_be_at(first, [sender]) and record.may_be_at(last, [receiver])
             for event in record.find_events("slow_links")
             for link in event["slow_links"] for sender, receiver in (link, link[::-1]))

@@ -7,6 +7,9 @@ import tempfile
 import time
 from pathlib import Path
 
+from bench_verdict import list_unexplained_failures
+from cpu_waits import CpuWaitMonitor
+
 ROOT = Path(__file__).resolve().parents[2]
 FTNAT = os.environ.get("FTNAT", str(ROOT / "build/release/ftnat"))
 FTNAT_MUTANT = os.environ.get("FTNAT_MUTANT", str(ROOT / "build/release/tests/system/ftnat_mutant"))
@@ -22,18 +25,6 @@ def wait_until(condition, timeout_s=30):
         assert time.monotonic() < deadline, f"{condition} is still false after {timeout_s} s"
         time.sleep(0.02)
     return result
-
-
-def list_speed_checks(report):
-    """The checks that a correct build may have failed in this run because it had to wait for CPUs."""
-    checks = {"outage"}
-    # A link thread that waits just before a crash leaves more than 10 ms of counts unsent.
-    if any(fault["action"] in ("kill", "crash") for fault in report["faults"]):
-        checks.add("counters")
-    # A node refuses new connections while it works off a backlog.
-    if report["lost_packets"] == report["lost_first_packets"] <= report["nodes"]["drops"].get("overload", 0):
-        checks.add("loss")
-    return checks
 
 
 class BenchRun:
@@ -54,6 +45,7 @@ class BenchRun:
             self.process = subprocess.Popen(
                 [*command, workload, *scale, "--directory", "group", "--report", "report.json", *options],
                 cwd=self.directory, stdout=output, stderr=output, env={**os.environ, **(environment or {})})
+        self.cpu_waits = CpuWaitMonitor(self.process).waits
 
     def __enter__(self):
         return self
@@ -76,7 +68,7 @@ class BenchRun:
                               text=True, timeout=TIMEOUT_S)
 
     def wait_for_report(self, expected_exit_codes=(0,)):
-        """Exit code 0 also stands for a run that failed only checks of the machine's speed."""
+        """Exit code 0 also stands for a run whose waits for CPUs explain all of its failures."""
         exit_code = self.process.wait(TIMEOUT_S)
         # pytest shows this if the test fails.
         print(self.read_output())
@@ -87,6 +79,6 @@ class BenchRun:
         print("lost packets by millisecond:", {round(index * series["interval_ms"]): count for index, count
                                                in enumerate(series.get("lost_packets", [])) if count})
         assert exit_code == (0 if report["passed"] else 1)
-        is_only_slow = set(report["failed_checks"]) <= list_speed_checks(report)
-        assert exit_code in expected_exit_codes or (0 in expected_exit_codes and is_only_slow)
+        if exit_code not in expected_exit_codes:
+            assert 0 in expected_exit_codes and list_unexplained_failures(report, self.cpu_waits) == []
         return report

@@ -26,13 +26,10 @@ def test_crashes_of_the_primary_break_nothing(tmp_path):
     (tmp_path / "minimal.toml").write_text(MINIMAL_CONFIG)
     defaults = read_settings(tmp_path / "minimal.toml")
     with BenchRun(CRASHES, *(f"--set={key}={defaults[key]}" for key in KEYS_CHANGED_BY_NO_PIN)) as run:
-        report = run.wait_for_report(expected_exit_codes=(0, 1))
+        report = run.wait_for_report()
         assert read_settings(run.config_path) == defaults
     assert not any(report["violations"].values())
-    assert not {"violations", "replay", "faults", "snapshot_fetch"} & set(report["failed_checks"])
     assert report["nodes"]["takeovers"] >= CRASH_COUNT
-    assert len(report["faults"]) == CRASH_COUNT
-    # Service resumes: each crash ends with a protected primary that serves, and at the end every connection
-    # passes packets. has_service_resumed also needs low latency, which a busy machine may never reach.
+    assert [fault["lost_at_survivors"] for fault in report["faults"]] == [0] * CRASH_COUNT
     assert all(fault["redundancy_restored_s"] is not None for fault in report["faults"])
     assert report["is_probe_complete"] and report["probed_connections"] > 7000

@@ -38,6 +38,7 @@ def assert_refused(fleet, machine):
     time.sleep(0.7)  # Two leases, after which an admitted node would have joined.
     status = fleet.get_node_status(machine, "s0")
     assert status["role"] == "waiting" and not any(peer["is_reachable"] for peer in status["peers"])
+    assert not status["is_serving"] and not status["is_forwarding"]
 
 
 def lose_and_return_machine(fleet):
