@@ -27,7 +27,7 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Excuse only the lost tail, the killed nodes' last counts, and a disk that was full or 2 MiB behind |
+| A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Done: it excuses only the lost tail and the killed nodes' last counts |
 | A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Restore, and keep a failing record. If a late request is the cause, refresh from the packet's arrival time |
 | 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Partly: it applies only after a double failure, but still for the whole 40 ms |
 | Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Done. Only packets that were sent a hold limit before the fault's end |
@@ -63,10 +63,10 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| 12 ports a rule under TSan (b337448) | Weaker | Release and ASan keep 80, so the timing is tested. TSan no longer sees the full reload under load, and the stall of K47 has no confirmed cause | Also run 80 under TSan, without the assertions on loss and epoch |
-| `quarantine_size_mb=16` (cbb3ce8) | Weaker | One test stalled, but every test now detects a use after free within 16 MB of frees, not 256 | Set it only for `OperationsLargePolicy` |
+| 12 ports a rule under TSan (b337448) | Weaker | Release and ASan keep 80, so the timing is tested. TSan no longer sees the full reload under load, and the stall of K47 has no confirmed cause | Done: the test of a repeated reload has 80 ports, and now a load. The stall is still open |
+| `quarantine_size_mb=16` (cbb3ce8) | Weaker | One test stalled, but every test now detects a use after free within 16 MB of frees, not 256 | Done: it is set only for `OperationsLargePolicy` |
 | ASan returns no memory (dceab4d) | As strict | The effect was measured, and no detection is lost | None |
-| 120 s to become protected (8ececf1) | Weaker | Only TSan needed it, and every build has it | Keep 30 s unless `FTNAT_HAS_TSAN` is defined |
+| 120 s to become protected (8ececf1) | Weaker | Only TSan needed it, and every build has it | Done: 30 s unless `FTNAT_HAS_TSAN` is defined |
 | No metrics server in the rolling restart (9b2285f) | Restore | It avoided a race at each SIGTERM (K48) | Done in cd15873 |
 
 ## L5: the simulator

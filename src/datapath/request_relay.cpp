@@ -14,6 +14,12 @@ constexpr std::size_t kMaxSendBytes = std::size_t{128} << 10;
 // Each restart of a peer adds its holders.
 constexpr std::size_t kMaxHolderCount = 4096;
 
+void raise_sequence(auto& sequences, std::pair<std::uint64_t, std::uint16_t> holder,
+                    RequestSequence sequence) {
+  RequestSequence& last_sequence = sequences.try_emplace(holder, sequence).first->second;
+  if (is_after(sequence, last_sequence)) last_sequence = sequence;
+}
+
 bool is_valid_request(NodeIndex peer, const MessageHeader& header) {
   const std::size_t max_bytes = header.kind == MessageKind::kPackets
                                     ? kMaxRequestsPerMessage * sizeof(Request)
@@ -30,7 +36,8 @@ RequestRelay::RequestRelay(const WorkerEnvironment& environment, WorkerPool& wor
       workers_(workers),
       log_(log),
       read_batch_(log.get_position().batch),
-      released_position_(log.get_position()) {}
+      released_position_(log.get_position()),
+      last_unread_epoch_(log.get_position().epoch) {}
 
 bool RequestRelay::relay_messages(BatchIndex released_batch) {
   release_answers(released_batch);
@@ -46,7 +53,7 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
         for (auto& [peer, reports] : unsent_reports_)
           reports.insert(reports.end(), message.body.begin(), message.body.end());
       } else if (message.header.generation == generation_) {
-        unsent_requests_.push_request(message.header, message.body);
+        unsent_requests_.push_request(add_epoch_distance(message.header), message.body);
       }
     });
   }
@@ -89,9 +96,14 @@ void RequestRelay::read_answers(BatchIndex committed_batch) {
   while (read_batch_ < committed_batch) {
     const log::BatchView batch = log_.get_batch(++read_batch_);
     const LogPosition position = batch.get_header().position;
-    if (position.epoch != read_epoch_ &&
-        (group::get_epoch_owner(read_epoch_) == self_ || count_sequences_.size() > kMaxHolderCount))
-      count_sequences_.clear();
+    if (position.epoch != read_epoch_) {
+      for (const auto& [holder, sequence] : std::exchange(received_sequences_, {}))
+        raise_sequence(count_sequences_, holder, sequence);
+      if (count_sequences_.size() > kMaxHolderCount) {
+        count_sequences_.clear();
+        last_unread_epoch_ = read_epoch_;
+      }
+    }
     read_epoch_ = position.epoch;
     // Within an epoch, a batch without answers needs no entry once it has a successor.
     if (unreleased_batches_.size() >= 2 && unreleased_batches_.back().message_count == 0 &&
@@ -114,7 +126,7 @@ void RequestRelay::read_answer_record(Bytes record, CommittedBatch& committed) {
   if (record.size() == sizeof header + sizeof(Answer)) {
     if (const auto answer = load_unaligned<Answer>(&record[sizeof header]);
         answer.part == Answer::Part::kCounts)
-      count_sequences_[{header.node_id, header.worker}] = answer.sequence;
+      raise_sequence(count_sequences_, {header.node_id, header.worker}, answer.sequence);
   }
   if (header.node_id != workers_.get_node_id() || header.worker >= workers_.get_worker_count()) return;
   unreleased_answers_.push_message({.kind = MessageKind::kAnswers, .holder = {.worker = header.worker}},
@@ -149,7 +161,15 @@ void RequestRelay::restart_requests(Epoch epoch) {
 bool RequestRelay::are_counts_new(const MessageHeader& header) const {
   if (header.epoch != read_epoch_) return false;
   const auto entry = count_sequences_.find({header.holder.node_id, header.holder.worker});
-  return entry != count_sequences_.end() && is_after(header.sequence, entry->second);
+  if (entry != count_sequences_.end()) return is_after(header.sequence, entry->second);
+  return header.may_be_duplicate != UINT16_MAX && header.epoch > last_unread_epoch_ + header.may_be_duplicate;
+}
+
+MessageHeader RequestRelay::add_epoch_distance(MessageHeader header) const {
+  if (header.may_be_duplicate == 0) return header;
+  const std::uint64_t distance = header.epoch.get_value() - first_skipped_epoch_.get_value();
+  header.may_be_duplicate = std::clamp<std::uint64_t>(distance, 1, UINT16_MAX);
+  return header;
 }
 
 void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
@@ -159,6 +179,8 @@ void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
         get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
     if (message && is_valid_request(peer, message->header) && inbox.get_bytes().size() < kMaxInboxBytes) {
       const bool has_new_body = message->header.may_be_duplicate == 0 || are_counts_new(message->header);
+      if (const MessageHeader& header = message->header; header.kind == MessageKind::kCounts && has_new_body)
+        raise_sequence(received_sequences_, {header.holder.node_id, header.holder.worker}, header.sequence);
       inbox.push_message(message->header, has_new_body ? message->body : Bytes());
     } else {
       discards_requests_[peer] = true;
@@ -174,8 +196,11 @@ void RequestRelay::handle_connection_reset(NodeIndex peer) {
 
 // The workers send nothing in epoch 0, and keep their counts for the next.
 void RequestRelay::skip_to_log_end() {
+  if (first_skipped_epoch_ == 0) first_skipped_epoch_ = epoch_;
   restart_requests(0);
   count_sequences_.clear();
+  received_sequences_.clear();
+  last_unread_epoch_ = log_.get_position().epoch;
   unreleased_batches_.clear();
   unreleased_answers_.clear();
   released_position_ = log_.get_position();

@@ -27,6 +27,9 @@ class RequestRelay {
   void skip_to_log_end();
 
  private:
+  // By node ID and worker.
+  using CountSequences = std::map<std::pair<std::uint64_t, std::uint16_t>, RequestSequence>;
+
   struct CommittedBatch {
     LogPosition position;
     std::size_t message_count = 0;  // In unreleased_answers_.
@@ -35,6 +38,9 @@ class RequestRelay {
   void read_answer_record(Bytes record, CommittedBatch& committed);
   // For counts that may be a duplicate: whether the log proves that they are none.
   [[nodiscard]] bool are_counts_new(const MessageHeader& header) const;
+  // For counts that may be a duplicate: sets may_be_duplicate to the distance to the earliest epoch that may
+  // have logged them, or to UINT16_MAX if that does not fit.
+  [[nodiscard]] MessageHeader add_epoch_distance(MessageHeader header) const;
   void release_answers(BatchIndex released_batch);
   // Makes the workers repeat their requests in `epoch`, and discards what they have sent so far.
   void restart_requests(Epoch epoch);
@@ -52,10 +58,13 @@ class RequestRelay {
   LogPosition released_position_;  // The workers have been sent the answers up to here.
   std::deque<CommittedBatch> unreleased_batches_;
   MessageQueue unreleased_answers_;
-  // The last committed counts of each holder, by node ID and worker. It is empty after batches that were not
-  // read for it: skipped ones, and from the next epoch on, this node's own.
-  std::map<std::pair<std::uint64_t, std::uint16_t>, RequestSequence> count_sequences_;
-  Epoch read_epoch_ = 0;  // Of read_batch_.
+  // No committed batch has later counts of these holders. The batches of this node's own epochs are not read,
+  // so received_sequences_ stands in for them at their end.
+  CountSequences count_sequences_;
+  CountSequences received_sequences_;
+  Epoch last_unread_epoch_;        // A holder without an entry has no counts in any later epoch.
+  Epoch first_skipped_epoch_ = 0;  // To which this node sent its requests before it first skipped batches.
+  Epoch read_epoch_ = 0;           // Of read_batch_.
   Epoch epoch_ = 0;
   std::uint32_t generation_ = 0;
   MessageQueue unsent_requests_;

@@ -19,7 +19,13 @@ class OperationsLargePolicy : public RunningGroup, public testing::WithParamInte
  protected:
   OperationsLargePolicy() {
     config_.replication.standby = GetParam();
-    protection_timeout_s_ = 120;  // Under TSan, parsing and compiling the rules alone take 20 s.
+#ifdef FTNAT_HAS_TSAN
+    protection_timeout_s_ = 120;  // Parsing and compiling the rules alone take 20 s.
+#endif
+    // For the nodes. The thread that fills ASan's quarantine empties it, which after so large a file takes
+    // longer than the election timeout.
+    if (const char* options = std::getenv("ASAN_OPTIONS"))
+      setenv("ASAN_OPTIONS", fmt::format("{} quarantine_size_mb=16", options).c_str(), 1);
   }
 
   [[nodiscard]] Datagram get_denied_request(std::uint32_t subscriber) const {
@@ -72,7 +78,12 @@ TEST_P(OperationsLargePolicy, ACrashWhileTheRulesTravelAppliesNothingAndTheReloa
   EXPECT_THROW(reload.get(), std::runtime_error);
   EXPECT_TRUE(
       wait_until([&] { return send_datagrams({get_denied_request(1)}, Side::kInside, 100).size() == 1; }));
-  reload_node((primary + 1) % kGroupSize);
+  auto repeated_reload = std::async(std::launch::async, [&] { reload_node((primary + 1) % kGroupSize); });
+  // So that TSan sees the full reload under load too.
+  for (std::uint32_t round = 0;
+       repeated_reload.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready; ++round)
+    send_datagrams(make_requests(round, 10), Side::kInside, 100);
+  repeated_reload.get();
   expect_last_rule_in_force();
 }
 

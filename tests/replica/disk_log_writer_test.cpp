@@ -180,5 +180,18 @@ TEST_F(DiskLogWriterTest, ASnapshotOfTheOldHistoryKeepsTheLogOfTheNewOne) {
   EXPECT_EQ(writer_.get_synced_batch(kHistory + 1), 0);
 }
 
+// An expected failure: it asserts today's wrong result. The manual promises one sync.
+TEST_F(DiskLogWriterTest, ExpectedFailureABatchThatArrivesDuringASyncWaitsForTwo) {
+  int sync_count = 0;
+  files_.before_sync = [&](const std::string& /*name*/) {
+    if (++sync_count == 1) writer_.queue_batches(std::array{history_.run_batch()}, kHistory);
+    clock_.now_ns += 100 * kMillisecondNs;
+  };
+  const MonotonicNs arrival_ns = clock_.now_ns;
+  writer_.queue_batches(std::array{history_.run_batch()}, kHistory);
+  while (writer_.get_wakeup().take_signal()) writer_.step(clock_.now_ns);
+  EXPECT_EQ(clock_.now_ns - arrival_ns, 200 * kMillisecondNs);
+}
+
 }  // namespace
 }  // namespace ftnat::replica

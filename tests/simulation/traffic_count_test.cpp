@@ -30,6 +30,35 @@ TEST_F(TrafficCountTest, AReplicaKeepsThemThroughAFetch) { check_fetch_after_cut
 
 TEST_F(TrafficCountTest, ThoseThatThePrimaryLoggedAreNotRepeated) { check_fetch_after_cut(1, false); }
 
+TEST_F(TrafficCountTest, APrimaryThatReturnsToItsRoleAcceptsThem) {
+  world_.change_links(2, true, true, [](Link& link) { link.is_cut = true; });
+  for (const NodeIndex target : {1, 0}) {
+    run_rounds(4);
+    ASSERT_EQ(get_process(1 - target).request_switchover(target), std::nullopt);
+  }
+  check_fetch_after_cut(2, true);
+}
+
+using FirstTrafficCountTest = MemberTest;
+
+TEST_F(FirstTrafficCountTest, ItSurvivesAFetchInALaterEpoch) {
+  world_.stray_node = 0;
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs});
+  check_traffic_counts(world_);
+  run_rounds(4);
+  world_.change_links(2, true, true, [](Link& link) { link.is_cut = true; });
+  world_.stray_node = 2;
+  run_rounds(4);
+  world_.stray_node = 0;
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
+  world_.scheduler.run_for(3 * kSecondNs);
+  world_.links = {};
+  wait_for_protection(world_);
+  ASSERT_GT(world_.fetch_counts[2], 0);
+  world_.count_checker.forbid_loss();
+  check_traffic_counts(world_);
+}
+
 TEST_F(TrafficCountTest, ARecoveryFromTheDisksHasThoseSinceTheLastSnapshot) {
   const auto count_packets = [&] {
     std::uint64_t count = 0;
