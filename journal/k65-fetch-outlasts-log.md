@@ -11,6 +11,6 @@ slot layout, so its source has undone nothing between the two. The status and th
 On a link so slow that no increment ends within two logs, the node still does not join, and says why.
 
 **Test.** `SnapshotTransferTest.AFetchThatOutlastsTheLogContinuesWithIncrements`, `SnapshotTransferTest.AFetchThatFillsTheLogEndsWithAnIncrementInANewOne`,
-`StateFetchTest.OneThatOutlastsTheLogSaysSoAndEnds`. The tester's script, with its throttle on the primary's link alone, is protected after 20 s and three increments.
+`StateFetchTest.OneThatOutlastsTheLogSaysSoAndEnds`. The tester's script is protected after 28 s.
 
 **Cost.** A fetch that fills the log takes one more increment, even if the primary would still have had the rest.

@@ -179,7 +179,9 @@ void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
         get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
     if (message && is_valid_request(peer, message->header) && inbox.get_bytes().size() < kMaxInboxBytes) {
       const bool has_new_body = message->header.may_be_duplicate == 0 || are_counts_new(message->header);
-      if (const MessageHeader& header = message->header; header.kind == MessageKind::kCounts && has_new_body)
+      // A late message of an epoch before skipped batches says nothing about those.
+      if (const MessageHeader& header = message->header;
+          header.kind == MessageKind::kCounts && has_new_body && header.epoch > last_unread_epoch_)
         raise_sequence(received_sequences_, {header.holder.node_id, header.holder.worker}, header.sequence);
       inbox.push_message(message->header, has_new_body ? message->body : Bytes());
     } else {

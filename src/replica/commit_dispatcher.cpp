@@ -67,7 +67,10 @@ bool CommitDispatcher::try_truncate_log(BatchIndex last_batch, const std::functi
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
   FTNAT_ASSERT(last_batch >= committed_batch_ && last_batch >= delivered_batch_);
-  recovery::unfold_counters(counters_, read_batches(log_, last_batch, folded_batch_, SIZE_MAX).batches);
+  std::vector<log::BatchView> lost_batches;  // Not from read_batches(), which stops at a policy batch.
+  for (BatchIndex batch = last_batch + 1; batch <= get_folded_batch(); ++batch)
+    lost_batches.push_back(log_.get_batch(batch));
+  recovery::unfold_counters(counters_, lost_batches);
   folded_batch_ = std::min(get_folded_batch(), last_batch);
   log_.truncate_after(last_batch);
   retreat_rows();

@@ -321,10 +321,13 @@ TEST(OperatorTaskTest, ALostPolicyBatchIsUndoneWithItsRuleCountersAndCanReturn) 
   ASSERT_EQ(node.rows.counters.load(0).packet_count, 0);
   LogNode peer;
   peer.follow_log(node);
+  node.send_packet(1000);
   ASSERT_TRUE(node.writer.stop());
   node.run_steps(2);
-  ASSERT_TRUE(node.follower.installer.try_truncate(node.log.get_last_batch() - 1));
+  ASSERT_EQ(node.get_packet_count(), 1);
+  ASSERT_TRUE(node.follower.installer.try_truncate(peer.log.get_last_batch() - 1));
   node.step_follower();
+  EXPECT_EQ(node.get_packet_count(), 0);
   ASSERT_EQ(node.get_settings(), LogNode::get_initial_settings());
   EXPECT_EQ(node.rows.counters.load(0).packet_count, 1);
   node.follow_log(peer);
