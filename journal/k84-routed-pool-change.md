@@ -22,5 +22,6 @@ The configured prefixes are announced as they are. One that a shorter prefix rep
 
 ## Cost and limits
 
-This is a partial fix. By reading, a prefix that is widened, narrowed or partly drained still changes up to 100 ms apart on the nodes, and the fence can drop its packets for that long.
+This is a partial fix. A prefix that is widened, narrowed or partly drained still changes at different times on the nodes, and the fence can drop its packets for that long.
+Polling the policy every 10 ms instead of 100 narrowed that, but BGP adds its own delay: `routed_narrowed_prefix_is_fenced` lost 20 packets in 47 ms.
 Avoiding that needs every address's prefix to stay the same for its whole life, which would keep retired addresses announced.

@@ -70,5 +70,25 @@ TEST(NeighbourTable, SilentNeighboursDoNotKeepOthersFromBeingResolved) {
   EXPECT_LE(request_count, 4000 + 20 * 1280);
 }
 
+TEST(NeighbourTable, SharesOnlyUsedEntriesAndAsksAgainAfterAConflict) {
+  const port::NextHop hop{{1}};
+  const port::MacAddress old_mac = {2, 1};
+  const port::MacAddress new_mac = {2, 2};
+  NeighbourTable table;
+  const MonotonicNs now = 1000 * kSecondNs;
+  table.add_shared_entry({hop, old_mac}, now);
+  table.add_shared_entry({hop, new_mac}, now);
+  EXPECT_TRUE(table.take_entries_to_share(now).empty() && table.run_timers(now).empty());
+  EXPECT_EQ(table.look_up(hop, now).mac, new_mac);
+  EXPECT_EQ(table.take_entries_to_share(now).size(), 1U);
+  EXPECT_TRUE(table.take_entries_to_share(now).empty());
+  table.learn(hop, new_mac, false, now);
+  table.add_shared_entry({hop, old_mac}, now);
+  EXPECT_EQ(table.look_up(hop, now).mac, new_mac);
+  EXPECT_EQ(table.run_timers(now), std::vector{hop});
+  table.run_timers(now + 2 * NeighbourTable::kIdleTimeoutNs);
+  EXPECT_FALSE(table.look_up(hop, now + 2 * NeighbourTable::kIdleTimeoutNs).mac);
+}
+
 }  // namespace
 }  // namespace ftnat::attach

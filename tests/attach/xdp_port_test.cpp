@@ -383,6 +383,20 @@ TEST_F(XdpPortTest, FramesWaitInOrderForAnOnLinkNeighbour) {
   }
 }
 
+TEST_F(XdpPortTest, ANodeNeedsNoArpReplyFromANeighbourThatAnotherUses) {
+  const auto owner = open_primary("a", 1);
+  server->send_arp(true, kOnLinkServer, kOutsideAddress);
+  const auto can_deliver = [&](const TestNode& node, const std::string& name) {
+    while (server->receive_ip(kSilenceMs)) continue;
+    return poll_until([&] {
+      transmit_frames(node.get_queue(), inject_frames(node.get_queue(), name, kOnLinkServer));
+      return server->receive_ip(kSilenceMs).has_value();
+    });
+  };
+  ASSERT_TRUE(can_deliver(*owner, "a"));
+  EXPECT_TRUE(can_deliver(*open_replica("b"), "b"));
+}
+
 TEST_F(XdpPortTest, FrameForASilentNeighbourIsCountedAsUnresolved) {
   const auto port = open_primary("a", 1);
   port::PortQueue& queue = port->get_queue();
@@ -673,7 +687,7 @@ TEST_F(XdpPortTest, ANeighbourDecidesWhichOfTwoNodesHasTheFaultyPort) {
 TEST_F(XdpPortTest, AnArpReplyFromBeforeAFaultDoesNotDelayItsDetection) {
   settings.requires_switch_filter = false;
   const port::Interface interface = read_interface("a-out");
-  Segment segment(interface, settings, Side::kOutside, 0, kSystemClock);
+  Segment segment(interface, settings, Side::kOutside, 0, key, kSystemClock);
   SegmentProber prober(interface, settings, Side::kOutside, 0, 1, key, segment);
   ASSERT_TRUE(poll_until([&] {
     segment.step(get_monotonic_ns());
@@ -733,7 +747,7 @@ TEST_F(XdpPortTest, ThePrimaryTakesACrashedOwnersAddressesWhileTheGatewayIsDeadF
 TEST_F(XdpPortTest, AStalledArpThreadIsAPathFault) {
   settings.requires_switch_filter = false;
   const port::Interface interface = read_interface("a-in");
-  Segment segment(interface, settings, Side::kInside, 0, kSystemClock);
+  Segment segment(interface, settings, Side::kInside, 0, key, kSystemClock);
   SegmentProber prober(interface, settings, Side::kInside, 0, 1, key, segment);
   for (int time_ms = 0; time_ms < 2000; ++time_ms) {
     if (time_ms <= 1000 || time_ms >= 1800) segment.step(convert_ms_to_ns(time_ms));

@@ -141,6 +141,19 @@ std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std:
   return parse_probe_or_answer<VlanProbe>(frame, kVlanProbe, kVlanAnswer, group_id, key);
 }
 
+ControlFrame build_neighbour_list(port::EthernetHeader header, const NeighbourList& list,
+                                  const peer::SharedKey& key) {
+  return build_tagged_frame(header, list, key);
+}
+
+std::optional<NeighbourList> parse_neighbour_list(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                                  const peer::SharedKey& key) {
+  const auto list = parse_probe<NeighbourList>(frame, kNeighbourList, group_id);
+  const bool is_valid = list && list->count <= list->hops.size() &&
+                        list->tag == compute_message_tag(frame.header.source, *list, key);
+  return is_valid ? list : std::nullopt;
+}
+
 ControlFrame build_fence_request(const port::MacAddress& source, std::uint8_t group_id,
                                  const std::array<Ipv4Address, 2>& group_addresses, Epoch primary_epoch,
                                  std::uint64_t nonce, MonotonicNs now_ns) {

@@ -1,5 +1,5 @@
-// The frames that a node itself exchanges on a segment: ARP packets, heartbeats, and path, VLAN and
-// fence probes.
+// The frames that a node itself exchanges on a segment: ARP packets, heartbeats, neighbour lists, and path,
+// VLAN and fence probes.
 #pragma once
 
 #include <bitset>
@@ -8,6 +8,7 @@
 #include "base/forwarding.h"
 #include "peer/shared_key.h"
 #include "port/xdp/ethernet.h"
+#include "port/xdp/next_hop.h"
 #include "port/xdp/wire_format.h"
 
 namespace ftnat::attach {
@@ -89,6 +90,22 @@ ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, cons
 // Empty unless `frame` is an authentic kVlanProbe or kVlanAnswer of this group.
 std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
                                           const peer::SharedKey& key);
+
+// See NeighbourSharer.
+struct NeighbourList {
+  ProbeHeader header{};
+  std::uint32_t count = 0;
+  std::array<port::NextHop, 4> hops{};
+  std::array<port::MacAddress, 4> macs{};
+  std::uint64_t tag = 0;  // As in a SegmentHeartbeat.
+};
+static_assert(std::has_unique_object_representations_v<NeighbourList>);
+
+ControlFrame build_neighbour_list(port::EthernetHeader header, const NeighbourList& list,
+                                  const peer::SharedKey& key);
+// Empty unless `frame` is an authentic list of this group.
+std::optional<NeighbourList> parse_neighbour_list(const port::EthernetFrame& frame, std::uint8_t group_id,
+                                                  const peer::SharedKey& key);
 
 struct FenceReply {
   std::uint32_t token = 0;

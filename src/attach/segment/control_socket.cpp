@@ -17,14 +17,16 @@ namespace {
 // The kernel has removed the outer VLAN tag, so the EtherType is at offset 12, or at 16 behind an inner tag.
 void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
   const std::uint32_t probe_bytes = frame_class == FrameClass::kProbes ? UINT32_MAX : 0;
-  std::array<sock_filter, 12> instructions = {{
+  std::array<sock_filter, 14> instructions = {{
       BPF_STMT(BPF_LDX | BPF_IMM, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
       BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_8021AD, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_8021Q, 0, 1),
       BPF_STMT(BPF_LDX | BPF_IMM, port::kVlanTagBytes),
       BPF_STMT(BPF_LD | BPF_H | BPF_IND, 12),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypeProbe, 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypeProbe, 0, 2),
+      BPF_STMT(BPF_LD | BPF_B | BPF_IND, ETH_HLEN + offsetof(ProbeHeader, operation)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kNeighbourList, 4, 3),
       BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_IP, 0, 3),
       BPF_STMT(BPF_LD | BPF_H | BPF_IND, 22),  // The TTL and the protocol.
       BPF_JUMP(BPF_JMP | BPF_JEQ, kProbeTtl << 8 | kIpProtocolProbe, 0, 1),

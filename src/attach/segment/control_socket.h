@@ -7,7 +7,7 @@
 
 namespace ftnat::attach {
 
-// kProbes are the frames with kEtherTypeProbe or kIpProtocolProbe.
+// kProbes are the frames with kEtherTypeProbe or kIpProtocolProbe, but for neighbour lists.
 enum class FrameClass { kProbes, kOther };
 
 class ControlSocket {

@@ -40,21 +40,51 @@ void NeighbourTable::learn(const port::NextHop& hop, const port::MacAddress& mac
                            MonotonicNs now) {
   if (const auto entry = entries_.find(hop); entry != entries_.end()) {
     entry->second.answer_time = now;
-    if (std::exchange(entry->second.mac, mac) != mac) ++version_;
+    if (std::exchange(entry->second.mac, mac) == mac) return;
+    entry->second.next_share_time = 0;
+    ++version_;
     return;
   }
   // Unrequested entries leave room for requested ones.
   const bool is_requested = unresolved_.erase(hop) + silent_.erase(hop) != 0;
   if (entries_.size() >= (is_requested ? kMaxEntryCount : may_create ? kMaxEntryCount / 2 : 0)) return;
-  entries_.emplace(hop, Entry{mac, now, now, now});
+  entries_.emplace(hop, Entry{mac, now, is_requested ? now : 0, now, now + kIdleTimeoutNs});
   ++version_;
+}
+
+std::vector<NeighbourTable::SharedEntry> NeighbourTable::take_entries_to_share(MonotonicNs now) {
+  constexpr std::size_t kMaxSharedCount = 4096;
+  std::vector<SharedEntry> shared_entries;
+  for (auto& [hop, entry] : entries_) {
+    if (now < entry.next_share_time || !entry.is_in_use(now)) continue;
+    entry.next_share_time = now + kRefreshIntervalNs;
+    shared_entries.emplace_back(hop, entry.mac);
+    if (shared_entries.size() == kMaxSharedCount) break;
+  }
+  return shared_entries;
+}
+
+void NeighbourTable::repeat_shared_entries() {
+  for (auto& [hop, entry] : entries_) entry.next_share_time = 0;
+}
+
+void NeighbourTable::add_shared_entry(const SharedEntry& shared, MonotonicNs now) {
+  const auto& [hop, mac] = shared;
+  const auto entry = entries_.find(hop);
+  if (entry == entries_.end()) return learn(hop, mac, true, now);
+  entry->second.expiry_time = now + kIdleTimeoutNs;
+  // Either node may have the outdated address. So the entry is requested again as soon as it is used.
+  if (entry->second.mac == mac) return;
+  if (!entry->second.is_in_use(now)) learn(hop, mac, false, now);
+  entry->second.answer_time = entry->second.request_time = now - 2 * kRefreshIntervalNs;
 }
 
 std::vector<port::NextHop> NeighbourTable::run_timers(MonotonicNs now) {
   expire_first_requests(now);
   repeated_request_count_ = 0;
-  std::size_t expired_count = std::erase_if(
-      entries_, [now](const auto& item) { return now - item.second.use_time > kIdleTimeoutNs; });
+  std::size_t expired_count = std::erase_if(entries_, [now](const auto& item) {
+    return now > std::max(item.second.use_time + kIdleTimeoutNs, item.second.expiry_time);
+  });
   std::erase_if(silent_, [now](const auto& item) {
     return item.second.resolve_end_time == 0 && now - item.second.request_time > kRefreshIntervalNs;
   });

@@ -28,6 +28,8 @@ class NeighbourTable {
     bool needs_request = false;
   };
 
+  using SharedEntry = std::pair<port::NextHop, port::MacAddress>;
+
   // Marks the entry as used, and creates it if there is room.
   Lookup look_up(const port::NextHop& hop, MonotonicNs now);
   // Records the sender of an ARP packet. Without `may_create`, only updates an entry that exists (RFC 826).
@@ -36,6 +38,12 @@ class NeighbourTable {
   void expire_first_requests(MonotonicNs now);
   // Expires entries, and returns those to request again. Call it every kRetryIntervalNs.
   std::vector<port::NextHop> run_timers(MonotonicNs now);
+
+  // Returns each entry once in kRefreshIntervalNs, from its first look_up() until it is idle.
+  std::vector<SharedEntry> take_entries_to_share(MonotonicNs now);
+  void repeat_shared_entries();
+  // From another node. It does not change the address of an entry that this node uses and refreshes.
+  void add_shared_entry(const SharedEntry& shared, MonotonicNs now);
 
   // A result of look_up() may be cached while this is unchanged. It is never 0, and it changes at least every
   // kRefreshIntervalNs, so that cached entries are marked as used. Relaxed: look_up() takes the caller's
@@ -46,8 +54,15 @@ class NeighbourTable {
   struct Entry {
     port::MacAddress mac;
     MonotonicNs answer_time;
-    MonotonicNs use_time;
+    MonotonicNs use_time;  // 0: never.
     MonotonicNs request_time;
+    MonotonicNs expiry_time;  // Unless it is in use.
+    MonotonicNs next_share_time = 0;
+
+    // A worker's cache hides the uses of one kRefreshIntervalNs.
+    [[nodiscard]] bool is_in_use(MonotonicNs now) const {
+      return use_time != 0 && now - use_time <= 2 * kRefreshIntervalNs;
+    }
   };
 
   std::map<port::NextHop, Entry> entries_;

@@ -49,13 +49,14 @@ void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& poo
 }
 
 Segment::Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                 NodeIndex self, const Clock& clock)
+                 NodeIndex self, const peer::SharedKey& key, const Clock& clock)
     : clock_(clock),
       interface_(interface),
       settings_(settings),
       link_(settings_.segments.at(static_cast<std::size_t>(side))),
       routes_(std::make_shared<port::RouteTable>(list_static_routes(link_))),
       socket_(interface, FrameClass::kOther),
+      sharer_(interface, settings, side, self, key, socket_),
       source_mac_(interface.mac, settings, self),
       gateway_tags_(settings.vlans.at(0)) {
   if (settings.vlans != std::vector{port::VlanTags{}}) socket_.enable_promiscuous_mode();
@@ -118,6 +119,7 @@ MonotonicNs Segment::step(MonotonicNs now_ns) {
   const MonotonicNs announcement_ns = send_due_announcements(now_ns);
   if (frame) {
     if (const std::optional<ArpPacket> packet = parse_arp(*frame)) handle_arp(frame->header, *packet, now_ns);
+    sharer_.handle_frame(*frame, neighbours_, now_ns);
   }
   if (should_probe_.exchange(false)) send_neighbour_probes();
   if (now_ns >= next_timer_ns_) {
@@ -126,8 +128,9 @@ MonotonicNs Segment::step(MonotonicNs now_ns) {
   }
   neighbours_.expire_first_requests(now_ns);
   const MonotonicNs request_ns = send_queued_requests(now_ns);
+  const MonotonicNs share_ns = sharer_.send_queued_entries(now_ns);
   progress_count_.add();
-  return frame ? now_ns : std::min(announcement_ns, request_ns);
+  return frame ? now_ns : std::min({announcement_ns, request_ns, share_ns});
 }
 
 void Segment::wait_for_work(MonotonicNs timeout_ns) {
@@ -180,6 +183,7 @@ void Segment::run_timers(MonotonicNs now_ns) {
     if (link_.gateway) neighbours_.look_up({*link_.gateway, tags}, now_ns);
   }
   if (queued_requests_.empty()) queued_requests_ = neighbours_.run_timers(now_ns);
+  sharer_.queue_entries(neighbours_, now_ns);
   if (link_.gateway && now_ns >= next_gateway_probe_ns_) {
     next_gateway_probe_ns_ = now_ns + kGatewayProbeIntervalNs;
     unanswered_gateway_probe_count_.add();

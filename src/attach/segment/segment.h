@@ -11,7 +11,7 @@
 #include "attach/segment/arp_path_prober.h"
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
-#include "attach/segment/neighbour_table.h"
+#include "attach/segment/neighbour_sharer.h"
 #include "base/address_set.h"
 #include "base/clock.h"
 #include "base/poll_waker.h"
@@ -30,7 +30,7 @@ void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& poo
 class Segment final : public Task, public port::NextHopResolver {
  public:
   Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side, NodeIndex self,
-          const Clock& clock);
+          const peer::SharedKey& key, const Clock& clock);
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
@@ -53,6 +53,7 @@ class Segment final : public Task, public port::NextHopResolver {
   // Sends an ARP request to the gateway, or else to the RecentNeighbours.
   void probe_neighbour();
   [[nodiscard]] RecentNeighbours& get_recent_neighbours() { return recent_neighbours_; }
+  [[nodiscard]] NeighbourSharer& get_neighbour_sharer() { return sharer_; }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
   // Counts the ARP packets that this node has sent under one claim.
   [[nodiscard]] std::uint32_t get_steering_packet_count(std::size_t claim_index) const {
@@ -90,6 +91,7 @@ class Segment final : public Task, public port::NextHopResolver {
   const port::SegmentSettings& link_;
   const std::shared_ptr<const port::RouteTable> routes_;
   ControlSocket socket_;
+  NeighbourSharer sharer_;
   PollWaker waker_;
   port::SourceMac source_mac_;
   // The link thread's requests. Sequentially consistent: the task sees the claim that it is asked to

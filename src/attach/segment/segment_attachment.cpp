@@ -24,8 +24,8 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
       mode_(settings.segments[0].addresses.size() + settings.segments[1].addresses.size() > 2
                 ? mode
                 : SteeringMode::kPrimary),
-      segments_{Segment(interfaces[0], settings, Side::kInside, self, clock),
-                Segment(interfaces[1], settings, Side::kOutside, self, clock)},
+      segments_{Segment(interfaces[0], settings, Side::kInside, self, key, clock),
+                Segment(interfaces[1], settings, Side::kOutside, self, key, clock)},
       probers_{SegmentProber(interfaces[0], settings, Side::kInside, self, session_id_, key, segments_[0]),
                SegmentProber(interfaces[1], settings, Side::kOutside, self, session_id_, key, segments_[1])} {
   MonotonicNs now_ns = clock_.get_monotonic_ns();

@@ -93,6 +93,9 @@ bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
   }
   if (heartbeat.claim_mask != 0) segment_.get_recent_neighbours().add_peer_entry(heartbeat.neighbour);
   path_prober_.refresh_peer(heartbeat, source, now_ns + kPeerLifetimeNs);
+  segment_.get_neighbour_sharer().set_peer(
+      node, source, now_ns + kPeerLifetimeNs,
+      now_ns >= peer.expiry_ns || heartbeat.session_id != peer.heartbeat.session_id);
   peer = {heartbeat, source, now_ns + kPeerLifetimeNs};
   return true;
 }

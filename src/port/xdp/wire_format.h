@@ -28,6 +28,7 @@ enum {
   kPathAnswer = 6,
   kVlanProbe = 7,
   kVlanAnswer = 8,
+  kNeighbourList = 9,
 };
 
 struct __attribute__((packed)) TokenMac {
