@@ -153,8 +153,7 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
                                   ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
                                   : nat::judge_locally(state_, request, now_ms_, readable_batch_, item.slot);
-  if (verdict.needs_hint &&
-      std::exchange(hint_times_ms_[item.hash % hint_times_ms_.size()], now_ms_) != now_ms_)
+  if (verdict.needs_hint && hint_limiter_.try_acquire(item.hash, now_ms_))
     client_.add_hint(packet.flow, verdict.subscriber);
   const bool is_fragment = is_later_fragment || packet.kind == packet::PacketKind::kFirstFragment;
   const std::uint64_t flow_hash = is_fragment ? match_datagram_flow(frame, item) : item.hash;

@@ -12,6 +12,7 @@
 
 #include "datapath/emit_permission.h"
 #include "datapath/fragment_exchange.h"
+#include "datapath/hint_limiter.h"
 #include "datapath/output_queue.h"
 #include "datapath/segment_verifier.h"
 
@@ -136,8 +137,7 @@ class BurstProcessor {
   std::deque<BufferWait> buffer_waits_;
   std::deque<HeldFrame*> barrier_waits_;  // Oldest first.
   MonotonicNs last_restoration_ns_ = 0;   // Of a held copy.
-  std::array<GroupTimeMs, 256>
-      hint_times_ms_{};  // By flow hash. A flow sends one hint a millisecond at most.
+  HintLimiter hint_limiter_;
   std::array<DatagramFlow, 8192> datagram_flows_{};
   std::array<Item, kMaxGroupSize> items_{};
 };

@@ -75,6 +75,32 @@ TEST_P(PoolReload, ALoweredTimeoutAppliesAtTheNextRefresh) {
   EXPECT_EQ(send(unrefreshed_reply), "pass");
 }
 
+TEST_P(PoolReload, ALoweredTimeoutAppliesToEveryFlowOfOneMillisecond) {
+  std::vector<TestFrame> frames(60);
+  for (std::uint16_t port = 1; port <= 60; ++port)
+    frames[port - 1] = {build_frame(make_udp({kSubscriberA.address, port}, kServer)), Side::kInside};
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    settings.timeouts = {};
+    start_nat(seed);
+    send_burst(frames);
+    advance_seconds(1);
+    settings.timeouts.udp_ms = 2000;
+    reload_settings();
+    send_burst(frames);
+    advance_seconds(3);
+    get_nat().advance_time(get_time());
+    EXPECT_EQ(get_state().slots.get_used_count(), 0);
+  }
+}
+
+TEST_P(PoolReload, EndingAMappingOnARemovedAddressLeavesTheSubscribersOthersOpen) {
+  deliver(make_udp(kSubscriberA, kServer));
+  const Ipv4Address address = find_external_address(1);
+  reload_pool({make_prefix("203.0.113.8/32")});
+  end_connection(packet::make_flow_key(kSubscriberA, kServer, packet::Protocol::kUdp, Side::kInside));
+  EXPECT_EQ(deliver(make_udp({kSubscriberA.address, 1}, kOtherServer)).source.address, address);
+}
+
 TEST_P(PoolReload, AnEndedMappingLeavesARemovedAddressDespiteItsTraffic) {
   layout.filtering = nat::Filtering::kEndpointIndependent;
   const PacketSpec datagram = make_udp(kSubscriberA, kServer);

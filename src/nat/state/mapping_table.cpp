@@ -34,6 +34,16 @@ std::uint32_t MappingTable::count_references(const MappingKey& key) const {
   return buckets_[element->bucket].words[element->index].load(std::memory_order_relaxed) / kOneReference;
 }
 
+std::uint32_t MappingTable::count_terminated(const MappingKey& key) const {
+  const auto element = find_element(key);
+  return element ? terminated_counts_[element->bucket][element->index] : 0;
+}
+
+void MappingTable::add_terminated(const MappingKey& key, int change) {
+  const Element element = find_element(key).value();
+  terminated_counts_[element.bucket][element.index] += change;
+}
+
 bool MappingTable::add_reference(const MappingKey& key, Endpoint value) {
   if (const auto element = find_element(key)) {
     auto& word = buckets_[element->bucket].words[element->index];

@@ -59,6 +59,9 @@ class MappingTable {
   bool add_reference(const MappingKey& key, Endpoint value);
   // Returns whether this was the key's last reference. The key must be present.
   bool remove_reference(const MappingKey& key);
+  // How many of the key's references are terminated connections. For the second, the key must be present.
+  [[nodiscard]] std::uint32_t count_terminated(const MappingKey& key) const;
+  void add_terminated(const MappingKey& key, int change);
 
   void add_prefetches(const MappingKey& key, PrefetchList& list) const {
     const std::size_t home = get_home(key);
@@ -66,7 +69,10 @@ class MappingTable {
     list.add_read(&buckets_[get_next(home)]);  // About one bucket in six has spilled.
   }
   void prefault() const { buckets_.prefault(); }
-  void clear() const { buckets_.clear(); }
+  void clear() const {
+    buckets_.clear();
+    terminated_counts_.clear();
+  }
   [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }
 
  private:
@@ -94,6 +100,8 @@ class MappingTable {
 
   TableHash hash_;
   LargeArray<Bucket> buckets_;
+  // By bucket. Only a termination commits its page.
+  LargeArray<std::array<std::uint32_t, kBucketSize>> terminated_counts_{buckets_.size()};
 };
 
 }  // namespace ftnat::nat

@@ -115,10 +115,13 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
     subscribers.get_derived(before.subscriber).unverified_count.subtract();
   if (after.has_flag(Connection::kUnverified))
     subscribers.get_derived(after.subscriber).unverified_count.add();
-  if (before.has_flag(Connection::kTerminated))
-    subscribers.get_derived(before.subscriber).terminated_count.subtract();
-  if (after.has_flag(Connection::kTerminated))
-    subscribers.get_derived(after.subscriber).terminated_count.add();
+  const auto count_termination = [this](const Connection& connection, int change) {
+    subscribers.get_derived(connection.subscriber).terminated_count.add(change);
+    if (!connection.has_flag(Connection::kExempt))
+      mappings.add_terminated(get_mapping_key(connection), change);
+  };
+  if (before.has_flag(Connection::kTerminated)) count_termination(before, -1);
+  if (after.has_flag(Connection::kTerminated)) count_termination(after, 1);
   if (has_permission(before) == has_permission(after)) return;
   if (has_permission(before)) {
     mappings.remove_reference(get_permission_key(before.get_key(Side::kOutside)));

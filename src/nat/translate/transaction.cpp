@@ -130,12 +130,14 @@ packet::DropReason Transaction::plan_opening() {
   return judge_first_packet();
 }
 
-// Terminated rows keep their mapping until they are removed. Meanwhile no mapping of their subscriber on a
-// removed address gets a new connection, so that the mapping ends with those rows.
+// Terminated rows keep their mapping until they are removed. On a removed address it gets no new connection
+// meanwhile, so that it ends with those rows.
 bool Transaction::would_keep_address_from_draining() const {
   if (usage_.terminated_count.get() == 0 || changes_.connection.has_flag(Connection::kExempt)) return false;
-  const auto external = state_.mappings.find(get_mapping_key(changes_.connection));
-  return external && !state_.pool.is_active(policy_.find_address_index(external->address).value_or(kNoIndex));
+  const MappingKey key = get_mapping_key(changes_.connection);
+  const auto external = state_.mappings.find(key);
+  return external && state_.mappings.count_terminated(key) != 0 &&
+         !state_.pool.is_active(policy_.find_address_index(external->address).value_or(kNoIndex));
 }
 
 packet::DropReason Transaction::judge_first_packet() {
