@@ -6,10 +6,14 @@
 
 **Cause.** The `LoadShedder` took a packet with a steady row as not held. So the stream that filled the hold queue had no weight, and the full queue refused every opening.
 
-**Fix.** Hairpins, outbound packets that leave as fragments, and any packet behind a held frame of its flow count as held. That left 2 of 1,000 refused, since one
-burst can fill the eighth of the queue between the two thresholds. The threshold for heavy sources now includes the burst.
+**Fix.** Hairpins, outbound packets that leave as fragments, and any packet behind a held frame of its flow count as held.
+
+**Regressions of that fix,** found by an independent tester (a model), area `packets`. Such a stream was dropped as soon as the queue was 5/8 full, so it lost packets in a burst, a switchover or a false alarm,
+and a subscriber with many of them lost steady packets too. Now a heavy connection loses only packets that would be held, and only once the congestion has outlasted the port's buffers without draining, or the queue
+would overflow. Meanwhile it causes no refusal of openings. Dropping only at the overflow failed five tests, since the port then overflows first. `ABurstThatFillsTheHoldQueueLosesNothing` and
+`ASubscriberWithManyHeldStreamsKeepsItsSteadyPackets` cover this.
 
 **Tests.** `LoadShedding.AHairpinStreamThatFillsTheHoldQueue`, `AStreamThatTheNatFragmentsFillsTheHoldQueue` and `SteadyPacketsBehindAFewOversizedOnesFillTheHoldQueue` fail without the fix.
 The tester's script, its variant with fragments and its control lost nothing of the other subscribers.
 
-**Cost.** The stream loses its own packets instead: 43% in that script.
+**Cost.** The stream loses its own packets instead: about half in that script.

@@ -11,6 +11,7 @@ HeldFrame** HoldQueue::find_last(std::uint64_t flow_hash) {
 }
 
 HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
+  ++added_count_;
   return get_frame_count() < capacity_ ? append_frame(flow_hash) : nullptr;
 }
 

@@ -60,6 +60,7 @@ class HoldQueue {
     return frames_.size() - free_frames_.size() - copy_count_;
   }
   [[nodiscard]] std::size_t get_copy_count() const { return copy_count_; }
+  [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
   [[nodiscard]] bool is_empty() const { return frames_.size() == free_frames_.size(); }
   // A flow's keyed 64-bit hash identifies it. A collision would only order two flows with each other.
   // False only if no frame of the flow is held. It reads one bit.
@@ -127,6 +128,7 @@ class HoldQueue {
 
   const std::size_t capacity_;
   std::size_t copy_count_ = 0;
+  std::uint64_t added_count_ = 0;                            // Calls of add_frame().
   std::array<std::uint8_t, kBucketCount> bucket_filters_{};  // The filter bits of each bucket's flows.
   std::deque<HeldFrame> frames_;                             // Grows to the most that were held at once.
   std::vector<HeldFrame*> free_frames_;  // A stack: the one freed last is still in the cache.

@@ -29,6 +29,12 @@ void prefetch_connections(const nat::NatState& state, std::span<const packet::Fl
     prefetch_for_read(state.connections.locate(index.predict_slot(index.compute_hash(key))));
 }
 
+bool always_needs_primary(const nat::Policy& policy, const packet::Packet& packet) {
+  return packet.flow.key.side == Side::kInside &&
+         (packet.kind != packet::PacketKind::kFlow || packet.ip_length > policy.get_settings().outside_mtu ||
+          policy.is_external(packet.flow.key.remote_address));
+}
+
 }  // namespace
 
 LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state,
@@ -44,12 +50,12 @@ LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state
       detector_(double{kMaxBurstSize} / static_cast<double>(port.get_buffer_count())),
       random_(static_cast<std::uint32_t>(random())) {}
 
-bool LoadShedder::is_held_above(std::size_t eighth_count, std::size_t added_count) const {
-  return held_frames_.get_frame_count() + added_count >= held_frames_.get_capacity() * eighth_count / 8;
+bool LoadShedder::is_held_above(std::size_t eighth_count) const {
+  return held_frames_.get_frame_count() >= held_frames_.get_capacity() * eighth_count / 8;
 }
 
 LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, MonotonicNs now_ns,
-                                                bool is_primary_overloaded) {
+                                                bool is_primary_overloaded, bool has_overdue_answers) {
   const auto measure_backlog = [this] { return port_.measure_backlog(); };
   const bool is_shedding =
       detector_.update(now_ns, frames.size() == kMaxBurstSize || measure_backlog() > 0, measure_backlog);
@@ -59,14 +65,37 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
   if (!detector_.is_growing() && !detector_.is_overloaded(now_ns) && !samples_held) [[likely]]
     return {frames};
   decay_samples(GroupTimeMs{convert_to_whole_ms(now_ns)});
-  sample_burst(frames, permission_.estimate_group_time(now_ns), samples_held);
-  if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_));
-  // One burst can fill an eighth.
-  if (is_primary_overloaded || is_held_above(5, frames.size()))
-    frames = frames.first(drop_heavy_frames(frames, held_sources_));
-  if (is_held_above(6)) return {frames, 0};
+  now_ms_ = permission_.estimate_group_time(now_ns);
+  sample_burst(frames, samples_held);
+  if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_, ConnectionPackets::kAll));
+  // Until answers are overdue, a full hold queue leaves the frames in the port, which loses none.
+  const bool lacks_room = has_overdue_answers && held_frames_.get_frame_count() + frames.size() >
+                                                     held_frames_.get_capacity() * 31 / 32;
+  if (detect_lasting_congestion(now_ns) || is_primary_overloaded || lacks_room) {
+    frames = frames.first(drop_heavy_frames(frames, held_sources_, ConnectionPackets::kHeld));
+  } else if (is_held_above(5)) {
+    frames = frames.first(drop_heavy_frames(frames, held_sources_, ConnectionPackets::kNone));
+  }
+  if (is_held_above(6) && held_sources_.get_heavy_share(LoadClass::kConnection) < 0.5) return {frames, 0};
   if (!detector_.is_overloaded(now_ns) || is_congestion_from_heavy_sources(now_ns)) return {frames};
   return {frames, is_shedding ? 0 : kMaxOverloadOpeningCount};
+}
+
+bool LoadShedder::detect_lasting_congestion(MonotonicNs now_ns) {
+  constexpr MonotonicNs kCongestionTimeoutNs =
+      100 * kMillisecondNs;  // The fill oscillates with the round trip.
+  const double backlog = port_.measure_backlog();
+  max_backlog_ = backlog == 0 && !is_held_above(3) ? 0 : std::max(max_backlog_, backlog);
+  if (!is_held_above(5)) return false;
+  if (now_ns >= std::exchange(congestion_end_ns_, now_ns + kCongestionTimeoutNs)) {
+    congestion_start_count_ = held_frames_.get_added_count() - held_frames_.get_frame_count();
+    max_backlog_ = backlog;
+    is_congestion_lasting_ = false;
+  }
+  const bool is_draining = backlog < max_backlog_ * 3 / 4;
+  is_congestion_lasting_ |=
+      !is_draining && held_frames_.get_added_count() - congestion_start_count_ > port_.get_buffer_count();
+  return is_congestion_lasting_;
 }
 
 // Heavy sources with less than half of the load explain it only while dropping them empties the queue.
@@ -85,7 +114,7 @@ void LoadShedder::decay_samples(GroupTimeMs now) {
   }
 }
 
-void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms, bool samples_held) {
+void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held) {
   const nat::Policy& policy = state_.get_policy();
   const std::uint32_t interval =
       (samples_held ? held_sources_ : work_sources_).get_total_weight() / kWeightPerSampleGap;
@@ -96,16 +125,13 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms
   const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   std::size_t count = 0;
-  std::bitset<kMaxBurstSize> needs_primary;  // Whatever its row says.
+  std::bitset<kMaxBurstSize> needs_primary;
   for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
     packet::Packet packet;
     const bool is_valid =
         packet::parse_packet(frames[next_sample_index_], packet) == packet::DropReason::kNone &&
         (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address));
-    needs_primary[count] =
-        packet.flow.key.side == Side::kInside &&
-        (packet.kind != packet::PacketKind::kFlow || packet.ip_length > policy.get_settings().outside_mtu ||
-         policy.is_external(packet.flow.key.remote_address));
+    needs_primary[count] = always_needs_primary(policy, packet);
     keys_[count] = packet.flow.key;
     segments_[count] = packet.flow.tcp;
     samples_[count] = is_valid ? LoadSample{packet.flow.key, classify_unconnected(packet), 0, kSlowWeight}
@@ -122,17 +148,22 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms
     const auto [slot, version] = state_.find_connection(sample.key);
     if (slot == nat::kNoSlot) continue;
     const bool is_steady = !needs_primary[index] && version.row.is_steady({sample.key, segments_[index]},
-                                                                          now_ms, policy.get_timeouts());
+                                                                          now_ms_, policy.get_timeouts());
     sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
     is_held[index] =
-        !is_steady || (samples_held && (version.batch > permission_.get_readable_batch() ||
-                                        held_frames_.has_flow(state_.flow_index.compute_hash(sample.key))));
+        !is_steady || (samples_held && would_be_held({sample.key, segments_[index]}, {slot, version}));
   }
   work_sources_.add_samples(samples);
   if (!samples_held) return;
   for (std::size_t index = 0; index < count; ++index)
     samples[index].weight = is_held[index] ? kSlowWeight : 0;
   held_sources_.add_samples(samples);
+}
+
+bool LoadShedder::would_be_held(const packet::FlowInput& input, const nat::FoundConnection& found) const {
+  return found.slot == nat::kNoSlot || found.version.batch > permission_.get_readable_batch() ||
+         !found.version.row.is_steady(input, now_ms_, state_.get_policy().get_timeouts()) ||
+         held_frames_.has_flow(state_.flow_index.compute_hash(input.key));
 }
 
 void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
@@ -149,18 +180,27 @@ void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
 }
 
 // Dropping a frame must cost less than forwarding it, so no loop over the burst branches on the verdict.
-std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources) {
-  const auto get_share = [&](LoadClass load_class) { return sources.get_heavy_share(load_class); };
+std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
+                                           ConnectionPackets dropped_packets) {
+  const auto get_share = [&](LoadClass load_class) {
+    const bool is_spared =
+        load_class == LoadClass::kConnection && dropped_packets == ConnectionPackets::kNone;
+    return is_spared ? 0 : sources.get_heavy_share(load_class);
+  };
   constexpr std::array kClasses{LoadClass::kConnection, LoadClass::kOpening, LoadClass::kOther};
   if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)
     return frames.size();
   std::array<LoadClass, kMaxBurstSize> classes;
+  std::bitset<kMaxBurstSize> needs_primary;
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   for (std::size_t index = 0; index < frames.size(); ++index) {
     packet::Packet packet;
     const bool is_valid = packet::parse_packet(frames[index], packet) == packet::DropReason::kNone;
     classes[index] = is_valid ? classify_unconnected(packet) : LoadClass::kInvalid;
     keys_[index] = packet.flow.key;
+    if (dropped_packets != ConnectionPackets::kHeld) continue;
+    segments_[index] = packet.flow.tcp;
+    needs_primary[index] = always_needs_primary(state_.get_policy(), packet);
   }
   std::array<bool, kMaxBurstSize> is_dropped{};
   for (const LoadClass load_class : kClasses) {
@@ -172,6 +212,14 @@ std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSo
     for (std::size_t index = 0; index < frames.size(); ++index)
       is_heavy[index] &= classes[index] == parsed_class;
     if (load_class == LoadClass::kOpening) unmark_connections(std::span(is_heavy).first(frames.size()));
+    if (load_class == LoadClass::kConnection && dropped_packets == ConnectionPackets::kHeld) {
+      prefetch_connections(state_, std::span(keys_).first(frames.size()));
+      for (std::size_t index = 0; index < frames.size(); ++index) {
+        if (is_heavy[index] && !needs_primary[index])
+          is_heavy[index] =
+              would_be_held({keys_[index], segments_[index]}, state_.find_connection(keys_[index]));
+      }
+    }
     std::ranges::transform(is_dropped, is_heavy, is_dropped.begin(), std::bit_or());
   }
   std::array<Frame, kMaxBurstSize> dropped_frames;

@@ -4,7 +4,8 @@
 //   Sign                                    Heavy sources lose         New connections are refused
 //   The receive backlog keeps growing       all packets                unless heavy sources explain the load
 //   The primary reports its own overload    the packets that it needs  by the primary
-//   The hold queue is 5/8 full              the same                   from 3/4
+//   The hold queue is 5/8 full              those without a connection from 3/4, unless heavy flows fill it
+//   It stays so, or is about to overflow    all that it would hold
 //
 // Until there is a sign, it reads no packet.
 #pragma once
@@ -29,15 +30,24 @@ class LoadShedder {
               OutputQueue& output, const EmitPermission& permission, const RandomSource& random);
 
   // Drops some of at most kMaxBurstSize frames that were just received, and moves the rest to the front.
-  Admission admit_burst(std::span<Frame> frames, MonotonicNs now_ns, bool is_primary_overloaded);
+  Admission admit_burst(std::span<Frame> frames, MonotonicNs now_ns, bool is_primary_overloaded,
+                        bool has_overdue_answers);
 
  private:
-  [[nodiscard]] bool is_held_above(std::size_t eighth_count, std::size_t added_count = 0) const;
+  // Which packets of their connections the heavy sources lose.
+  enum class ConnectionPackets : std::uint8_t { kNone, kHeld, kAll };
+
+  [[nodiscard]] bool is_held_above(std::size_t eighth_count) const;
+  // Whether more frames have been held since the hold queue filled than a burst or a pause can leave in the
+  // port.
+  bool detect_lasting_congestion(MonotonicNs now_ns);
   void decay_samples(GroupTimeMs now);
-  void sample_burst(std::span<const Frame> frames, GroupTimeMs now_ms, bool samples_held);
+  void sample_burst(std::span<const Frame> frames, bool samples_held);
   [[nodiscard]] bool is_congestion_from_heavy_sources(MonotonicNs now_ns) const;
   // Returns the number of frames that remain.
-  std::size_t drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources);
+  std::size_t drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
+                                ConnectionPackets dropped_packets);
+  [[nodiscard]] bool would_be_held(const packet::FlowInput& input, const nat::FoundConnection& found) const;
   // `is_heavy` has the packets of keys_ that are of a heavy source unless they have a connection.
   void unmark_connections(std::span<bool> is_heavy) const;
 
@@ -49,9 +59,14 @@ class LoadShedder {
 
   LoadSources work_sources_;  // Of the worker's time.
   LoadSources held_sources_;  // Of the frames that wait for output commit.
+  GroupTimeMs now_ms_ = 0;
   GroupTimeMs decay_time_ms_ = 0;
   OverloadDetector detector_;
   MonotonicNs shedding_start_ns_ = 0;  // Since when every burst has been shed from.
+  MonotonicNs congestion_end_ns_ = 0;
+  std::uint64_t congestion_start_count_ = 0;  // Of HoldQueue::get_added_count().
+  double max_backlog_ = 0;                    // Of the port, since the hold queue began to fill.
+  bool is_congestion_lasting_ = false;
   std::minstd_rand random_;
   std::size_t next_sample_index_ = 0;
   std::array<packet::FlowKey, kMaxBurstSize> keys_{};

@@ -156,7 +156,8 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
       if (!waits_for_counts_) report_backlog(frame_count, now_ns);
       const auto [frames, max_opening_count] = shedder_.admit_burst(
-          std::span(frames_).first(frame_count), now_ns, client_.is_primary_overloaded(now_ns));
+          std::span(frames_).first(frame_count), now_ns, client_.is_primary_overloaded(now_ns),
+          client_.has_request_before(now_ns - kMaxHoldWaitNs));
       processor_.judge_frames(
           frames, permission_.is_log_overloaded() || server_.refuses_connections() ? 0 : max_opening_count);
       has_worked = true;

@@ -359,6 +359,26 @@ TEST_F(LoadShedding, SteadyPacketsBehindAFewOversizedOnesFillTheHoldQueue) {
   });
 }
 
+TEST_F(LoadShedding, ABurstThatFillsTheHoldQueueLosesNothing) {
+  const Arrival oversized = make_heavy(
+      {.source = {kHeavyEndpoint.address, 0}, .destination = kServer, .payload = make_payload(1600)});
+  for (std::size_t index = 0; index < kQueueCapacity; ++index) port_.add_arrival(oversized);
+  run_worker({.commit_delay = 12'000}, 0, {});
+  EXPECT_EQ(port_.emitted_counts[kGenerated], 2 * kQueueCapacity);
+}
+
+TEST_F(LoadShedding, ASubscriberWithManyHeldStreamsKeepsItsSteadyPackets) {
+  const Load load{.heavy_rate = 0.2, .commit_delay = 40'000};
+  const auto make_arrival = [&] {
+    if (random_() % 50 == 0) return Arrival{make_data(Side::kInside).bytes, Side::kInside, kEstablished};
+    return make_heavy({.source = {kHeavyEndpoint.address, static_cast<std::uint16_t>(1 + random_() % 100)},
+                       .destination = kServer,
+                       .payload = make_payload(1600)});
+  };
+  run_worker(load, 2 * load.commit_delay, make_arrival);
+  check_quiet_traffic_passes(load, make_arrival);
+}
+
 TEST_F(LoadShedding, CountsThatFillHalfOfTheStreamCostNobodyAPacket) {
   run_worker({.quiet_rate = 0.1, .heavy_rate = 0.85, .seal_interval = 50'000}, 120'000,
              [&] { return make_data(Side::kInside); });
