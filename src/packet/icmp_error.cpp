@@ -84,7 +84,7 @@ bool may_cause_icmp_error(const Frame& frame, const Packet& packet) {
 void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage message, Ipv4Address source,
                       Frame& reply) {
   constexpr std::size_t kHeaderBytes = kIpHeaderBytes + kIcmpHeaderBytes;
-  constexpr std::uint8_t kInternetworkControl = 0xC0;  // RFC 1812, section 4.3.2.5.
+  constexpr std::uint8_t kDiffservMask = 0xFC;
   constexpr std::uint8_t kInitialTtl = 64;
   const std::uint8_t* quoted_ip = frame.data + packet.ip_offset;
   const std::size_t ip_length = std::min(
@@ -98,7 +98,7 @@ void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage mess
   const MutableBytes ip(reply.data + packet.ip_offset, ip_length);
   std::fill_n(ip.data(), kHeaderBytes, 0);
   ip[0] = 0x45;
-  ip[1] = kInternetworkControl;
+  ip[1] = quoted_ip[1] & kDiffservMask;  // RFC 5508 section 7.7.
   store_be16(&ip[kIpLengthOffset], ip_length);
   store_be16(&ip[kIpFragmentOffset], kIpDontFragment);  // So the identification may be 0 (RFC 6864).
   ip[kIpTtlOffset] = kInitialTtl;

@@ -214,7 +214,7 @@ testing::AssertionResult Conformance::has_sent_error(Ipv4Address reporter, packe
                                                      const PacketSpec& quoted) {
   PacketSpec error = make_icmp_error(reporter, message.type, message.code, quoted);
   error.icmp_sequence_or_mtu = message.next_hop_mtu;
-  error.type_of_service = 0xC0;
+  error.type_of_service = quoted.type_of_service & 0xFC;
   error.identification = 0;
   error.dont_fragment = true;
   ByteVector expected = build_frame(error);

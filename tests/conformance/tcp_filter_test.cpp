@@ -158,6 +158,68 @@ TEST_P(Tcp, ScaledWindowPassesAndASegmentFarOutsideItIsDropped) {
   });
 }
 
+TEST_P(Tcp, AReusedTupleHasTheSequenceCheck) {
+  run_each_way([&](Side client, Side server) {
+    for (const Exchange& ending : {Exchange{{client, kFinAck, 101, 501}, {server, kFinAck, 501, 102}},
+                                   Exchange{{client, packet::kTcpRst, 101, 0}}, Exchange{}}) {
+      run_after_handshake(ending, client);
+      run_exchange({{client, packet::kTcpSyn, kFar, 0},
+                    {server, kTcpSynAck, kFar, kFar + 1},
+                    {client, packet::kTcpAck, kFar + 1, kFar + 1},
+                    {Side::kOutside, packet::kTcpAck, 3 * kFar, kFar + 1, "tcp_out_of_window"},
+                    {Side::kOutside, packet::kTcpRst, 3 * kFar, 0, "tcp_out_of_window"},
+                    {Side::kOutside, packet::kTcpAck, kFar + 1, kFar + 1}});
+    }
+  });
+}
+
+TEST_P(Tcp, TheSequenceCheckResumesAnEighthOfATimeoutAfterAReanchoring) {
+  run_after_handshake({{kClientSide, packet::kTcpAck, kFar, kFar, "pass", 920},
+                       {kClientSide, packet::kTcpAck, kFar, kFar, "pass", 20},
+                       {kServerSide, packet::kTcpAck, 3 * kFar, kFar},
+                       {kClientSide, packet::kTcpAck, kFar, kFar, "pass", 920},
+                       {kServerSide, packet::kTcpAck, 3 * kFar, kFar, "tcp_out_of_window"}});
+}
+
+TEST_P(Tcp, ADuplicateSynDoesNotEndAHalfClosedConnection) {
+  run_after_handshake({{kClientSide, kFinAck, 101, 501},
+                       {kClientSide, packet::kTcpSyn, 100, 0},
+                       {kServerSide, packet::kTcpAck, 501, 102},
+                       {kServerSide, packet::kTcpAck, 501, 102, "pass", 300}});
+}
+
+TEST_P(Tcp, ANewConnectionWithANearbyIsnDoesNotInheritTheRemoteFin) {
+  run_after_handshake({{kClientSide, kFinAck, 101, 501},
+                       {kServerSide, kFinAck, 501, 102},
+                       {Side::kOutside, packet::kTcpSyn, 6000, 0},
+                       {Side::kInside, kTcpSynAck, kFar, 6001},
+                       {Side::kOutside, packet::kTcpAck, 6001, kFar + 1},
+                       {Side::kInside, kFinAck, kFar + 1, 6001},
+                       {Side::kOutside, packet::kTcpAck, 6001, kFar + 2, "pass", 300}});
+}
+
+TEST_P(Tcp, ASynToAStaticMappingKeepsItsClosedRowForTheAnswer) {
+  settings.static_mappings = {{packet::Protocol::kTcp, kSubscriberA, {kFirstExternal, 80}}};
+  restart();
+  run_exchange({{Side::kOutside, packet::kTcpSyn, 1, 0},
+                {Side::kInside, kRstAck, 0, 2},
+                {Side::kOutside, packet::kTcpSyn, kFar, 0, "pass", 134.9},
+                {Side::kInside, kTcpSynAck, 5, kFar + 1, "pass", 0.2}});
+}
+
+TEST_P(Tcp, HandshakesAtTheWrapOfTheBudgetsPeriodDoNotAddUp) {
+  restart();
+  for (std::uint32_t index = 0; index < 70; ++index)
+    run_exchange({{kClientSide, packet::kTcpSyn, index << 24, 0, "pass", 32.768}});
+}
+
+TEST_P(Tcp, NoExemptionAdmitsAReservedDestination) {
+  settings.exempt_destinations = {{{0}, 0}};
+  for (const std::uint32_t address : {0xE00000FBU, 0xFFFFFFFFU, 0x7F000009U, 0xA9FE0A14U})
+    EXPECT_EQ(send(make_request(packet::Protocol::kTcp, kSubscriberA, {{address}, 9})),
+              "invalid_destination");
+}
+
 TEST_P(Tcp, SequenceNumbersWrapInBothDirections) {
   std::uint32_t sequence = UINT32_MAX - 20'000'000;
   run_exchange(

@@ -118,12 +118,11 @@ TEST_P(Tcp, ClientsAckSelectsAmongSynAcks) {
       SCOPED_TRACE(testing::Message() << "handshake " << &handshake - handshakes);
       restart();
       run_exchange(handshake);
-      // A second SYN-ACK of the subscriber, or its SYN after its ACK, marks the row as reused.
-      const bool is_reused = server == Side::kInside || &handshake == &handshakes[1];
-      run_exchange({{server, packet::kTcpAck, 501, 101, "pass", 7440},
-                    // With another SYN-ACK's window scale, this segment would mark it too.
-                    {client, packet::kTcpAck, 101 + (65535 << 10), 501},
-                    {server, packet::kTcpAck, kFar + 1, 101, is_reused ? "pass" : "tcp_out_of_window"}});
+      run_exchange(
+          {{server, packet::kTcpAck, 501, 101, "pass", 7440},
+           // With another SYN-ACK's window scale, this segment would end the check.
+           {client, packet::kTcpAck, 101 + (65535 << 10), 501},
+           {server, packet::kTcpAck, kFar + 1, 101, server == Side::kInside ? "pass" : "tcp_out_of_window"}});
     }
   });
 }

@@ -1,6 +1,6 @@
 // The endpoint model against one connection row, with no packet path, so that it runs many seeds.
 // FTNAT_TCP_FIRST_SEED and FTNAT_TCP_SEED_COUNT choose them.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <random>
@@ -108,18 +108,24 @@ TEST(TcpRow, DropsNoAcceptableSegment) { check_seeds(0); }
 
 TEST(TcpRow, DropsNoAcceptableSegmentWithStaleReadersAndHints) { EXPECT_GT(check_seeds(500), 0U); }
 
-// A FIN is still missed if it acknowledges one of three or more SYN cookies before the subscriber uses it.
-TEST(TcpRow, FewClosedConnectionsKeepTheEstablishedTimeout) {
+TEST(TcpRow, NoClosedConnectionKeepsTheEstablishedTimeout) {
   std::size_t closed_count = 0;
-  std::size_t live_count = 0;
   for (std::uint32_t seed = 0; seed < 20'000; ++seed) {
     ReplicatedRow row(0, seed);
     if (!run_closing_connection(row.create_middlebox(), seed)) continue;
     ++closed_count;
     row.advance_time(300'000);
-    live_count += row.is_live() ? 1 : 0;
+    EXPECT_FALSE(row.is_live()) << "seed " << seed;
   }
-  EXPECT_LT(live_count, closed_count / 200);
+  EXPECT_GT(closed_count, 2000U);
+}
+
+// An expected failure: a known issue. Retransmissions from over two windows back keep re-anchoring the row.
+TEST(TcpRow, AReanchoringCanHideAFin) {
+  ReplicatedRow row(0, 1);
+  ASSERT_TRUE(run_closing_connection(row.create_middlebox(), 30'244));
+  row.advance_time(300'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(row.is_live()), "is_live");
 }
 
 TEST(TcpRow, ALateSynCookieDoesNotUndoTheRemoteHostsFin) {

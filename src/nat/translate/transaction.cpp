@@ -1,5 +1,7 @@
 #include "nat/translate/transaction.h"
 
+#include "nat/translate/destination.h"
+
 namespace ftnat::nat {
 namespace {
 
@@ -149,7 +151,7 @@ packet::DropReason Transaction::judge_first_packet() {
 packet::DropReason Transaction::admit_outbound() {
   Connection& after = changes_.connection;
   const bool is_exempt = policy_.is_exempt(after.remote_address);  // RFC 6888 REQ-6.
-  if (!is_exempt && (!is_unicast(after.remote_address) || policy_.is_inside(after.remote_address))) {
+  if (!is_valid_destination(policy_, after.remote_address)) {
     return packet::DropReason::kInvalidDestination;
   }
   // A reload changed the exemption: the old translation must not be revived.

@@ -1,5 +1,6 @@
 #include "nat/translate/translator.h"
 
+#include "nat/translate/destination.h"
 #include "packet/rewrite.h"
 
 namespace ftnat::nat {
@@ -27,10 +28,9 @@ packet::DropReason check_addresses(const Policy& policy, const packet::FlowKey& 
   if (const packet::DropReason reason = check_source(policy, key); reason != packet::DropReason::kNone)
     return reason;
   const bool is_valid = key.side == Side::kInside
-                            ? is_unicast(key.remote_address) && !policy.is_inside(key.remote_address)
-                            : policy.is_external(key.local_address);
-  return is_valid || policy.is_exempt(key.remote_address) ? packet::DropReason::kNone
-                                                          : packet::DropReason::kInvalidDestination;
+                            ? is_valid_destination(policy, key.remote_address)
+                            : policy.is_external(key.local_address) || policy.is_exempt(key.remote_address);
+  return is_valid ? packet::DropReason::kNone : packet::DropReason::kInvalidDestination;
 }
 
 // Whether `key` came from the outside and would pass for the inbound leg of a hairpin.
