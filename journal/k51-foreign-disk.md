@@ -19,3 +19,6 @@ started after the last change of the other two. `ftnat recover` then refuses unt
 each further attempt, which a running fence now exposes. It was rerun with a new fence for each attempt.
 
 **Cost:** 224 bytes in each policy batch and snapshot. With one foreign disk and only two nodes running, the operator must choose.
+
+**Rerun:** The script with one disk of an earlier group repeats its start from restored copies of the other two, which the fence now exposes, so it
+ends in a wait. A copy that restarts the fence before each of its five starts loses 0 of 500 connections, and keeps the reload.

@@ -13,3 +13,7 @@ ends before that one. The gap remains only as a margin for forgotten epochs.
 **Test:** `RecoveryEpochTest.ATakeoverAfterManyUnusedEpochsIsNoRecovery`.
 
 **Cost:** 8 bytes in a heartbeat.
+
+**Rerun:** On a busy machine one of the script's 760 pauses causes an election, which it treats as a failure of its harness. A copy judges that
+election instead: after 494 pauses it went from epoch 3 to 745, with no quarantine. That is below the 1,000 epochs of the bug, so only the unit test
+shows the fix.

@@ -14,3 +14,7 @@ neither win nor vote.
 so it gives no verdict.
 
 **Cost:** None.
+
+**Rerun:** The tester's script no longer caused a fetch. A copy that pauses the load, and blocks the primary's TCP before the reload and its
+heartbeats 80 ms later, does at 99a5114, and 10,763 of 10,763 packets then pass. Since one lost reload can be undone, that copy causes no fetch
+either, and 10,832 of 10,832 pass.

@@ -253,12 +253,13 @@ TEST_F(HistoryTest, ARecoveryDoesNotLeaveOutANodeThatPausesAsItStarts) {
 
 TEST_F(HistoryTest, AStopWaitsForAFetchAlthoughTheThirdNodeHasOnlyJustCrashed) {
   start_group({.log_bytes = 1 << 20});
-  get_process(0).stall_tasks("bulk", kSecondNs);
+  get_process(0).stall_tasks("bulk", 2 * kSecondNs);
   get_process(1).get_host().lose_state();
   run_rounds(2);
   crash_nodes({2});
+  run_rounds(24);
   get_process(0).stop_cleanly();
-  run_rounds(30);
+  run_rounds(40);
   ASSERT_NE(world_.machines[0].process, nullptr);
   wait_for_exit(world_, 0);
   start_nodes({0, 2});

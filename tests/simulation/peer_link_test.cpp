@@ -136,7 +136,10 @@ TEST_F(PeerLinkTest, AWinnerThatCommitsThroughADistantNodeKeepsItsRole) {
   start_group({.packet_interval_ns = 8 * kMillisecondNs, .log_bytes = 1 << 20});
   const std::size_t epoch_count = world_.log_checker.get_epoch_count();
   world_.change_links(0, true, true, [](Link& link) { link.is_stream_stalled = true; });
-  EXPECT_LT(measure_commit_delay(world_, 2 * kSecondNs), 700 * kMillisecondNs);
+  EXPECT_FALSE(
+      world_.run_until([&] { return get_status(2).role == group::Role::kCandidate; }, 700 * kMillisecondNs));
+  EXPECT_TRUE(get_status(1).is_serving);
+  EXPECT_LT(measure_commit_delay(world_, kSecondNs), 300 * kMillisecondNs);
   EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count + 1);
 }
 
