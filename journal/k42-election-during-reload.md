@@ -9,6 +9,8 @@
 **Fix.** `PolicyUndo` keeps the replaced policy and the staged rules until the batch commits. The undo installs them between unlinking and linking the rows, and restores the rule
 counters. A stopping voter also waits for the third node's fetch.
 
+The first version subtracted the lost counts only up to the policy batch, so the rest were counted twice. The simulator found that.
+
 Two policy batches in one lost tail, or a recovery's, still need a fetch. A crash during a fetch is a second failure: one node has the state, and nothing can commit until two do.
 
 **Test.** `StateFetchTest.ADeposedPrimaryUndoesItsReloadInstead`, `StateFetchTest.AStoppingPrimaryWaitsForIt`,
