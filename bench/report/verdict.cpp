@@ -44,6 +44,8 @@ void check_losses(Failures& failures, const Report& figures, const ServiceRules&
                                     rules.has_external_faults ? "" : "the faults' ", kMaxLossShare * 100));
 }
 
+constexpr std::uint64_t kMaxLossesPerDiskWait = 4;  // The generator's attempts to open a connection.
+
 // A new connection must then wait if it has no reserved port.
 bool stops_all_disks(const Fault& fault) {
   return fault.target == FaultTarget::kAll &&
@@ -93,6 +95,9 @@ void check_avoidable_losses(Report& report, const Measurement& measurement, cons
       if (is_lossless && period.lost_established_packets == 0)
         check_count(fault["lost_established_packets"], subject, kEstablishedPackets);
     } else if (is_lossless && stops_all_disks(measurement.faults[index].fault)) {
+      const std::uint64_t lost_count = fault["lost_packets"];
+      check_count(lost_count - std::min(lost_count, kMaxLossesPerDiskWait * measurement.usage.disk_waits),
+                  subject, "packets that waited for no disk");
       check_count(fault["lost_established_packets"], subject, kEstablishedPackets);
     } else if (is_lossless) {
       check_count(fault["lost_packets"], subject, "packets");

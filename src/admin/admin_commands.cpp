@@ -218,10 +218,13 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     return reply;
   }
   const group::MemberStatus status = wait_for_settled_status();
+  // A member's file may be older than what its agent has sent.
+  const bool sets_peers = !is_fleet_member_ || request.contains("file_version");
   bool is_applied = true;
   if (request.value("should_forward", false)) {
     // Without the new addresses there may be no quorum.
-    if (!status.is_serving && status.role != group::Role::kReplica) set_peer_addresses(next.nodes);
+    if (sets_peers && !status.is_serving && status.role != group::Role::kReplica)
+      set_peer_addresses(next.nodes);
     reload_lock.unlock();
     add_changes();
     forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {});
@@ -235,7 +238,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     is_in_force = policy && policy->get_settings() == next.nat;
   }
   if (is_in_force) pending_file_.reset();
-  set_peer_addresses(next.nodes);
+  if (sets_peers) set_peer_addresses(next.nodes);
   log_info("reloaded {}", running.path.string());
   reply.update({{"is_applied", is_applied}, {"is_pending", !is_in_force}});
   return reply;

@@ -43,11 +43,14 @@ std::vector<nat::Connection> find_ended_connections(const NodeControl& node,
 
 void announce_connections(const std::vector<nat::Connection>& connections, GroupTimeMs now_ms,
                           const AdminLineSink& write_line) {
+  constexpr std::size_t kAnnouncementBytes = std::size_t{64} << 10;
+  std::string text;
   for (const nat::Connection& connection : connections) {
     const auto key =
         std::bit_cast<std::array<char, sizeof(packet::FlowKey)>>(connection.get_key(Side::kInside));
-    write_line(std::string(kAnnouncementPrefix).append(key.data(), key.size()) +
-               format_connection(connection, now_ms));
+    text.append(key.data(), key.size()).append(format_connection(connection, now_ms)).push_back('\n');
+    if (text.size() >= kAnnouncementBytes || &connection == &connections.back())
+      write_line(std::exchange(text, {}).insert(0, kAnnouncementPrefix));
   }
   write_line(kAnnouncementPrefix);
 }

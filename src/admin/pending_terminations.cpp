@@ -16,7 +16,9 @@ std::string get_endpoint_text(std::string_view line) {
 }  // namespace
 
 void PendingTerminations::add_announcement(std::string_view announcement) {
-  announcements_[get_endpoint_text(announcement.substr(kFlowKeyBytes))] = announcement;
+  for (std::size_t end = 0; (end = announcement.find('\n', kFlowKeyBytes)) != std::string_view::npos;
+       announcement.remove_prefix(end + 1))
+    announcements_[get_endpoint_text(announcement.substr(kFlowKeyBytes))] = announcement.substr(0, end);
 }
 
 void PendingTerminations::remove_connection(std::string_view line) {

@@ -10,8 +10,8 @@
 
 namespace ftnat::admin {
 
-// An announcement is this, a connection's packet::FlowKey, and its line. Alone, it ends a series, which the
-// forwarding node acknowledges with an empty message.
+// An announcement is this, then for each connection its packet::FlowKey, its line and a newline. Alone, it
+// ends a series, which the forwarding node acknowledges with an empty message.
 constexpr std::string_view kAnnouncementPrefix = "?";
 
 class PendingTerminations {

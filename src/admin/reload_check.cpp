@@ -65,7 +65,7 @@ std::vector<std::string> ReloadCheck::check_own_file(const config::Config& next)
 void ReloadCheck::check_running_key_file() const {
   const config::ReplicationConfig& replication = node_.get_config().replication;
   if (!replication.enabled || std::filesystem::is_fifo(replication.key_file)) return;
-  if (const auto key = try_load_key(replication.key_file); key && key != running_key_) {
+  if (running_key_ && peer::load_shared_key(replication.key_file) != running_key_) {
     throw InputError(
         fmt::format("replication.key_file: {} has another key, which cannot change while the group runs",
                     replication.key_file.string()));

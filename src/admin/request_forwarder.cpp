@@ -21,6 +21,11 @@ std::string_view receive_line(peer::BlockingChannel& channel) {
   return {reinterpret_cast<const char*>(message.data()), message.size()};
 }
 
+// An abandoned command must not undo a later one.
+void check_client() {
+  if (has_client_disconnected()) throw std::runtime_error("the client is gone, or the node stops");
+}
+
 NodeIndex find_primary(const group::MemberStatus& status) {
   if (!status.has_primary()) throw NotPrimaryError("no primary is known: " + status.reason);
   return status.primary;
@@ -60,6 +65,7 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
   std::optional<Epoch> refusing_epoch;
   MonotonicNs refusal_deadline_ns = 0;
   for (;; std::this_thread::sleep_for(kAttemptInterval)) {
+    check_client();
     try {
       const group::MemberStatus status = node_.get_member_status();
       const NodeIndex target =
@@ -76,7 +82,6 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       request["limit"] = limit - line_count;
       return run_on_target(request);
     } catch (const NotPrimaryError& error) {
-      if (has_client_disconnected()) throw std::runtime_error("the client is gone, or the node stops");
       if (is_read_only && line_count > 0)
         throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
       const Epoch epoch = node_.get_member_status().epoch;
@@ -111,6 +116,7 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
     channel->send(get_line_bytes(format_admin_line(request)));
     for (std::size_t offset = 0; offset < text.size(); offset += kTextPartBytes)
       channel->send(get_line_bytes(std::string_view(text).substr(offset, kTextPartBytes)));
+    check_client();
     channel->send({});
   } catch (const std::runtime_error& error) {
     throw NotPrimaryError(fmt::format("cannot reach node {}: {}", name, error.what()));

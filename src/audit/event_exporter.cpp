@@ -18,6 +18,10 @@ constexpr int kSaveIntervalCountWithTrail = 10;
 // Each so many bytes of the file delay the next save by one interval.
 constexpr std::size_t kSavedBytesPerInterval = std::size_t{1} << 20;
 
+std::filesystem::path get_migration_path(const ExportOptions& options) {
+  return options.state_path.string() + ".migrated";
+}
+
 }  // namespace
 
 EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOptions options)
@@ -97,14 +101,21 @@ bool EventExporter::lacks_recovered_allocations(Epoch branch_id) const {
   });
 }
 
+void EventExporter::repeat_migrated_events(WallTimeMs now_ms) {
+  migrated_time_ms_.set(now_ms);
+  if (!options_.state_path.empty())
+    replace_file(get_migration_path(options_), std::to_string(now_ms.get_value()));
+}
+
 void EventExporter::load_from_trail(const std::vector<GroupFiles>& groups) {
   ExportProgress progress;
   if (const WallTimeMs time_ms = migrated_time_ms_.get(); time_ms != 0)
-    progress.first = find_first_position_since(groups.front(), time_ms - kMigrationRepetitionMs);
+    progress.first = find_recent_position(groups.front(), time_ms, kMigrationRepetitionMs);
   for (auto& [name, queue] : queues_) {
     queue.merge_progress(progress);
     fill_queue_from_trail(queue, groups);
   }
+  if (progress.first != ExportProgress::kNoPosition) has_found_migrated_events_ = true;
 }
 
 void EventExporter::load_expiring_file(const AuditFile& file) {
@@ -160,6 +171,9 @@ void EventExporter::serve_peer(peer::BlockingChannel& channel, Bytes request) {
 }
 
 void EventExporter::load_state() try {
+  if (const std::filesystem::path path = get_migration_path(options_); std::filesystem::exists(path))
+    migrated_time_ms_.set(
+        WallTimeMs{std::strtoll(read_input_file(path, kMaxExportStateBytes).c_str(), nullptr, 10)});
   if (!std::filesystem::exists(options_.state_path)) return;
   const std::string contents = read_input_file(options_.state_path, kMaxExportStateBytes);
   const ExportState state =
@@ -187,6 +201,7 @@ void EventExporter::save_state_if_due() {
 std::size_t EventExporter::save_state(bool is_final) {
   // A stop saves every event, since the trail has neither the refusals nor the allocations of a recovery.
   const std::size_t max_event_count = options_.has_trail && !is_final ? 0 : SIZE_MAX;
+  const bool has_migrated_events = has_found_migrated_events_;
   ExportState state;
   for (const auto& [name, queue] : queues_) {
     CollectorState& collector = state[name];
@@ -202,6 +217,7 @@ std::size_t EventExporter::save_state(bool is_final) {
     std::filesystem::remove(options_.state_path.string() + ".tmp", error);  // A full disk needs its space.
     throw;
   }
+  if (has_migrated_events) std::filesystem::remove(get_migration_path(options_));
   return bytes.size();
 }
 

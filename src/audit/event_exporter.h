@@ -53,8 +53,9 @@ class EventExporter {
   void serve_peer(peer::BlockingChannel& channel, Bytes request);
   // Queues the oldest batches of the trail that are due, as far as there is room.
   void load_from_trail(const std::vector<GroupFiles>& groups);
-  // An earlier release kept no delivery state. So the trail's last hour before last_time_ms is due again.
-  void repeat_migrated_events(WallTimeMs last_time_ms) { migrated_time_ms_.set(last_time_ms); }
+  // An earlier release kept no delivery state. So the last hour of the trail that it wrote until now_ms is
+  // due again. A file carries that to the next process.
+  void repeat_migrated_events(WallTimeMs now_ms);
   // Queues the due batches of a file that retention is about to remove.
   void load_expiring_file(const AuditFile& file);
   // Sums over the collectors of one format. Null if it has none.
@@ -76,7 +77,8 @@ class EventExporter {
   std::unique_ptr<ExportStatistics> syslog_statistics_;
   std::map<std::string, ExportQueue> queues_;  // With the keys of ExportState.
   std::list<CollectorSender> senders_;
-  Relaxed<WallTimeMs> migrated_time_ms_;  // 0 if this process has migrated no state.
+  Relaxed<WallTimeMs> migrated_time_ms_;  // 0 if no migration is pending.
+  std::atomic<bool> has_found_migrated_events_ = false;
 
   // Owned by the thread that saves the state.
   MonotonicNs next_save_ns_ = 0;

@@ -32,7 +32,14 @@ bool load_unknown_batches(ExportQueue& queue, const AuditFile& listed, LogPositi
 
 }  // namespace
 
-LogPosition find_first_position_since(const GroupFiles& group, WallTimeMs time_ms) {
+LogPosition find_recent_position(const GroupFiles& group, WallTimeMs end_ms, WallTimeMs duration_ms) {
+  WallTimeMs time_ms = 0;
+  for (const AuditFile& file : group.files) {
+    for (const AuditSpan& span : file.spans) {
+      if (span.first_time.wall_ms <= end_ms)
+        time_ms = std::max(time_ms, std::min(span.last_time.wall_ms, end_ms) - duration_ms);
+    }
+  }
   LogPosition first = ExportProgress::kNoPosition;
   for (const AuditFile& file : group.files) {
     for (const AuditSpan& span : file.spans) {

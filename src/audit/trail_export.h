@@ -6,8 +6,8 @@
 
 namespace ftnat::audit {
 
-// The start of the first span that reaches time_ms, or ExportProgress::kNoPosition.
-LogPosition find_first_position_since(const GroupFiles& group, WallTimeMs time_ms);
+// Where the last duration_ms begin of the spans that start until end_ms, or ExportProgress::kNoPosition.
+LogPosition find_recent_position(const GroupFiles& group, WallTimeMs end_ms, WallTimeMs duration_ms);
 // Reads the oldest files first, while the queue has room. `groups` is from AuditStore::run_on_groups().
 void fill_queue_from_trail(ExportQueue& queue, const std::vector<GroupFiles>& groups);
 // `file` need not have its records. The queue counts the events for which it has no room as dropped.

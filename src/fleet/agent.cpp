@@ -249,6 +249,7 @@ class Supervisor {
           runners_.try_emplace(shard, local_, key_, shard, index, assignment).first->second;
       runner.set_assignment(assignment);
       report.members[shard] = runner.get_report();
+      report.members[shard].silence_timeout_s = get_silence_timeout_s(local_);
     }
     return report;
   }

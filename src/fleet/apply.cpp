@@ -187,9 +187,12 @@ std::optional<std::string> find_unreported_member(const Fleet& fleet, const Flee
 void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t version,
                          std::set<std::string> shards, const Placement& removed, std::uint32_t timeout_s) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
-  const MonotonicNs placement_deadline_ns =
-      get_monotonic_ns() + convert_s_to_ns(std::min(timeout_s / 2, next.local.machine_timeout_s));
+  const MonotonicNs placement_timeout_ns =
+      convert_s_to_ns(std::min(timeout_s / 2, next.local.machine_timeout_s));
+  MonotonicNs placement_deadline_ns = get_monotonic_ns() + placement_timeout_ns;
+  std::string unplaced_reason = "not placed";
   if (timeout_s == 0) return;
+  std::size_t report_count = 0;
   std::set<std::string> unplaced_shards;
   for (const auto& [name, shard] : next.shards) {
     if (!shards.contains(name)) unplaced_shards.insert(name);
@@ -201,15 +204,20 @@ void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t vers
     const FleetState state = store.read_state();
     std::ranges::copy(describe_running_groups(state, removed), std::back_inserter(pending_shards));
     std::ranges::copy(describe_unplaced_groups(state, removed), std::back_inserter(pending_shards));
+    // An agent reports just before it writes its placement back.
+    if (std::exchange(report_count, state.reports.size()) < state.reports.size())
+      placement_deadline_ns = std::max(placement_deadline_ns, get_monotonic_ns() + placement_timeout_ns / 2);
     if (!unplaced_shards.empty() && get_monotonic_ns() >= placement_deadline_ns) {
       if (const std::optional<std::string> machine = find_unreported_member(next, state, deadline_ns)) {
-        pending_shards.push_back(fmt::format("{} (most machines have no report, and {} may run a member)",
-                                             *unplaced_shards.begin(), *machine));
+        unplaced_reason = fmt::format("{} had no report, and may run a member", *machine);
+        placement_deadline_ns = get_monotonic_ns() + placement_timeout_ns;
       } else {
         unplaced_shards.clear();
       }
     }
-    if (pending_shards.empty() && unplaced_shards.empty()) return;
+    for (const std::string& name : unplaced_shards)
+      pending_shards.push_back(fmt::format("{} ({})", name, unplaced_reason));
+    if (pending_shards.empty()) return;
     if (get_monotonic_ns() >= deadline_ns) {
       throw std::runtime_error(fmt::format("the file is stored, but after {} s it is not in force on {}",
                                            timeout_s, fmt::join(pending_shards, ", ")));

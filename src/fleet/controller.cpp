@@ -57,6 +57,7 @@ void log_changes(const AddressLedger& before, const AddressLedger& after) {
 
 ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& state, MonotonicNs now) {
   ExpiredTimers timers;
+  const MonotonicNs elapsed_ns = now - std::exchange(last_update_ns_, now);
   const bool is_shard_unplaced = std::ranges::any_of(
       fleet.shards, [&](const auto& entry) { return !state.placement.shards.contains(entry.first); });
   const MonotonicNs unplaced_since = unplaced_since_.value_or(now);
@@ -77,10 +78,12 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
         timers.stalled_bootstraps.insert(name);
     }
     for (NodeIndex index = 0; health.primary && index < kGroupSize; ++index) {
-      // What keeps both replicas behind, such as a missing gateway, is no fault of either.
-      if (health.is_caught_up[index] || std::ranges::count(health.is_caught_up, false) > 1) continue;
+      if (health.is_caught_up[index]) continue;
       const MemberId id = shard.members[index].id;
       behind_since[id] = behind_since_.try_emplace(id, now).first->second;
+      // What keeps both replicas behind, such as a missing gateway, is no fault of either.
+      if (std::ranges::count(health.is_caught_up, false) > 1)
+        behind_since[id] = std::min(now, behind_since[id] + elapsed_ns);
       const bool is_start_blocked = health.reports[index] && health.reports[index]->is_start_blocked;
       if (is_start_blocked) blocked_since[id] = blocked_since_.try_emplace(id, now).first->second;
       if (is_start_blocked && now - blocked_since[id] >= convert_s_to_ns(fleet.local.machine_timeout_s)) {

@@ -32,6 +32,7 @@ class ControllerTimers {
   std::map<MemberId, MonotonicNs> empty_since_;       // By generation.
   std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's switchover and generation.
   MonotonicNs unchanged_since_ = 0;
+  MonotonicNs last_update_ns_ = 0;
 };
 
 // The next placement and ledger. generate_id returns random values.

@@ -80,7 +80,7 @@ void MemberRunner::end_process(std::uint32_t timeout_ms) {
 void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   request_stop();
   const std::int64_t delay_ms = convert_to_whole_ms(std::exchange(withdrawal_ns_, {}) - get_monotonic_ns());
-  if (process_ && !local_.route_hook.empty() && delay_ms > 0) process_->wait_for_exit(delay_ms);
+  if (!local_.route_hook.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
   update_routes(assignment_.get(), 0);
   if (process_) process_->wait_for_exit(timeout_ms);
   end_process(0);

@@ -96,8 +96,9 @@ struct MemberReport {
   bool is_serving = false;
   bool is_protected = false;  // On a replica: it could take over.
   bool is_disk_failing = false;
-  bool is_start_blocked = false;  // No node runs, and the agent cannot write its files.
-  bool is_withdrawn = false;      // The node answers, and does not forward.
+  bool is_start_blocked = false;       // No node runs, and the agent cannot write its files.
+  std::int64_t silence_timeout_s = 0;  // The agent renews its lease within this time. 0 if unknown.
+  bool is_withdrawn = false;           // The node answers, and does not forward.
   // Only while a move is proposed: what the node's state needs on a disk, and what the new member's has.
   std::uint64_t required_disk_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
@@ -184,13 +185,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardPlacement, members, switcho
 // Omits a shard's keys that have their default values, since etcd limits the size of a request.
 void to_json(nlohmann::json& value, const Placement& placement);
 void from_json(const nlohmann::json& value, Placement& placement);
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, id, group_id, generation, ledger_digest, role,
-                                                epoch, is_serving, is_protected, is_disk_failing,
-                                                file_version, is_peer_caught_up, reason, pool,
-                                                policy_file_version, synced_policy_batch, poll_id,
-                                                written_file_version, needs_restart, failed_move_id,
-                                                may_have_voted, is_abandoned, abandoned_incarnation,
-                                                is_hook_failing, hook_error, error, is_withdrawn,
-                                                required_disk_bytes, free_disk_bytes, is_start_blocked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    MemberReport, id, group_id, generation, ledger_digest, role, epoch, is_serving, is_protected,
+    is_disk_failing, file_version, is_peer_caught_up, reason, pool, policy_file_version, synced_policy_batch,
+    poll_id, written_file_version, needs_restart, failed_move_id, may_have_voted, is_abandoned,
+    abandoned_incarnation, is_hook_failing, hook_error, error, is_withdrawn, required_disk_bytes,
+    free_disk_bytes, is_start_blocked, silence_timeout_s)
 
 }  // namespace ftnat::fleet

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <random>
 
 #include "base/errors.h"
@@ -52,12 +53,15 @@ MonotonicNs get_renewal_interval_ns(const LocalSettings& local) {
                   std::max(kSecondNs, convert_ms_to_ns(5 * local.poll_interval_ms)));
 }
 
+std::int64_t get_silence_timeout_s(const LocalSettings& local) {
+  return std::llround(std::ceil(convert_to_s(get_renewal_interval_ns(local)) +
+                                std::max(1.0, local.poll_interval_ms / 500.0)));
+}
+
 FleetStore::FleetStore(const Fleet& local_fleet)
     : path_(local_fleet.path),
       prefix_(fmt::format("/ftnat/{}/v1/", local_fleet.local.name)),
       lease_timeout_s_(local_fleet.local.machine_timeout_s),
-      silence_timeout_ns_(get_renewal_interval_ns(local_fleet.local) +
-                          std::max(kSecondNs, convert_ms_to_ns(2 * local_fleet.local.poll_interval_ms))),
       client_(local_fleet.local) {}
 
 bool FleetStore::refresh() {
@@ -101,9 +105,10 @@ FleetState FleetStore::read_state() {
 
 std::set<std::string> FleetStore::find_silent_machines() {
   std::set<std::string> machines;
-  for (const auto& [machine, entry] : client_.get_entries(prefix_ + "live/machines/", false)) {
-    if (entry.lease != 0 && client_.get_min_lease_age_s(entry.lease) * kSecondNs >= silence_timeout_ns_)
-      machines.insert(machine);
+  for (const auto& [machine, entry] : client_.get_entries(prefix_ + "live/machines/")) {
+    const MachineReport members = json::parse(entry.value);
+    const std::int64_t timeout_s = members.empty() ? 0 : members.begin()->second.silence_timeout_s;
+    if (timeout_s != 0 && client_.get_min_lease_age_s(entry.lease) >= timeout_s) machines.insert(machine);
   }
   return machines;
 }

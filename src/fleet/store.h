@@ -20,6 +20,7 @@ namespace ftnat::fleet {
 
 // Of an agent's lease.
 MonotonicNs get_renewal_interval_ns(const LocalSettings& local);
+std::int64_t get_silence_timeout_s(const LocalSettings& local);
 
 struct ControllerTerm {
   std::string machine;  // Empty if there is no controller.
@@ -46,7 +47,7 @@ class FleetStore {
   [[nodiscard]] const Fleet& get_fleet() const;
   // The placement and the ledger of the last refresh(), with the current reports and drains.
   FleetState read_state();
-  // The machines that have a report, but have missed a renewal of its lease.
+  // The machines that report a member, but have missed a renewal of its lease.
   std::set<std::string> find_silent_machines();
   ControllerTerm read_controller();
 
@@ -83,7 +84,6 @@ class FleetStore {
   const std::filesystem::path path_;
   const std::string prefix_;
   const std::uint32_t lease_timeout_s_;
-  const MonotonicNs silence_timeout_ns_;
   EtcdClient client_;
   DesiredState desired_;
   std::map<std::string, EtcdRevision> revisions_;  // Of the keys under desired/ at the last refresh().

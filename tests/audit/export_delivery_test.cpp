@@ -201,14 +201,16 @@ TEST_F(ExportFromTrail, AFullQueueLosesNothing) {
 TEST_F(ExportFromTrail, AMigrationMakesTheLastHourDueAgain) {
   const Endpoint address = resolve_endpoint(find_free_address()).value();
   const FileDescriptor collector = create_bound_socket(SOCK_DGRAM, address);
-  EventExporter exporter(
-      {.syslog_collectors = {to_string(address)}, .syslog_transport = config::ExportTransport::kUdp},
-      {.has_trail = true});
-  exporter.repeat_migrated_events(log_[21].header.wall_time_ms + 3'600'000);
+  const config::TelemetryConfig config{.syslog_collectors = {to_string(address)},
+                                       .syslog_transport = config::ExportTransport::kUdp};
+  const TemporaryDirectory directory;
+  const ExportOptions options{.state_path = directory.get_path() / kExportStateName, .has_trail = true};
+  EventExporter(config, options).repeat_migrated_events(kStartMs + kDayMs);
+  EventExporter exporter(config, options);
   exporter.load_from_trail(store_.list_groups());
   exporter.set_primary(true);
   EXPECT_TRUE(wait_until(
-      [&] { return exporter.get_syslog_statistics()->sent_event_count == expected_positions_.size(); }));
+      [&] { return exporter.get_syslog_statistics()->sent_event_count > expected_positions_.size(); }));
 }
 
 TEST_F(ExportFromTrail, WhatRetentionRemovesIsCounted) {

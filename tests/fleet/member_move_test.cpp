@@ -172,12 +172,15 @@ TEST_F(FleetReportsTest, AMemberThatStartsDuringAMoveKeepsTheNewPeer) {
 }
 
 TEST_F(FleetReportsTest, TimeInWhichBothReplicasAreBehindStallsNeither) {
-  get_report("m1").is_protected = get_report("m2").is_protected = false;
   ControllerTimers timers;
+  get_report("m2").is_protected = false;
   timers.update(fleet_, state_, 100 * kSecondNs);
+  timers.update(fleet_, state_, 300 * kSecondNs);
+  get_report("m1").is_protected = false;
+  timers.update(fleet_, state_, 1000 * kSecondNs);
   get_report("m1").is_protected = true;
-  EXPECT_TRUE(timers.update(fleet_, state_, 1000 * kSecondNs).stalled_members.empty());
-  EXPECT_TRUE(timers.update(fleet_, state_, 1300 * kSecondNs).stalled_members.contains(3));
+  EXPECT_TRUE(timers.update(fleet_, state_, 1099 * kSecondNs).stalled_members.empty());
+  EXPECT_TRUE(timers.update(fleet_, state_, 1100 * kSecondNs).stalled_members.contains(3));
 }
 
 TEST_F(FleetReportsTest, ACopyHasTheMemberTimeoutAndAnUnreachableTargetTheMachineTimeout) {

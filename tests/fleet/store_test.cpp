@@ -93,7 +93,8 @@ TEST_F(FleetStoreTest, FindsAMachineThatStopsRenewingLongBeforeItsLeaseExpires) 
   fleet_.local.machine_timeout_s = 600;
   FleetStore store(fleet_);
   store.renew_lease();
-  store.write_report("m1", {});
+  store.write_report("m1",
+                     {.members = {{"north", {.silence_timeout_s = get_silence_timeout_s(fleet_.local)}}}});
   EXPECT_TRUE(wait_until([&] { return store.find_silent_machines().contains("m1"); }));
   EXPECT_TRUE(wait_until([&] { return store.renew_lease() && store.find_silent_machines().empty(); }));
 }

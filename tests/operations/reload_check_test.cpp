@@ -68,6 +68,8 @@ TEST_F(OperationsReloadCheck, AnotherKeyAtTheSamePathIsRefusedAndReported) {
   peer::create_shared_key_file(config_.replication.key_file);
   EXPECT_EQ(reload_first_node().exit_code, 2);
   EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("replication.key_file")));
+  std::filesystem::permissions(config_.replication.key_file, std::filesystem::perms(0644));
+  EXPECT_EQ(reload_first_node().exit_code, 2);
 }
 
 TEST_F(OperationsReloadCheck, ReloadRefusesPeerAddressesThatLeaveNoQuorum) {

@@ -80,6 +80,13 @@ def test_a_former_primary_keeps_its_routes_for_a_second(fleet):
     wait_until(lambda: any(call[0] == "withdraw" for call in list_hook_calls(fleet, agent_pid)[call_count:]))
     assert time.monotonic() - start_s > 0.5
 
+    agent_pid = fleet.read_pid("agent-" + fleet.wait_for_balance()["shards"]["s0"]["primary"])
+    wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "announce")
+    start_s = time.monotonic()
+    os.kill(agent_pid, signal.SIGTERM)
+    wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "withdraw")
+    assert time.monotonic() - start_s > 0.5
+
 
 def test_a_primary_keeps_its_routes_and_follows_the_file_without_a_working_disk(fleet):
     machine = fleet.get_status()["shards"]["s0"]["primary"]
