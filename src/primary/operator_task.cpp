@@ -42,7 +42,7 @@ std::future<void> OperatorTask::confirm_change(BatchIndex batch) {
 
 std::future<void> OperatorTask::submit_request(ChangeFactory create_change) {
   // Between two terms of this node, another primary may confirm a newer change.
-  auto create_in_epoch = [this, create = std::move(create_change), epoch = writer_.get_epoch()] {
+  auto create_in_epoch = [create = std::move(create_change), epoch = writer_.get_epoch()] {
     std::unique_ptr<OperatorChange> change = create();
     if (change->get_last_position().epoch != epoch)
       throw NotPrimaryError("the primary changed; nothing was applied");
