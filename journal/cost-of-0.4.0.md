@@ -28,4 +28,17 @@ A second series ran on a quieter host. All six runs passed.
 Latency and CPU time show no cost. The second crash's outage was 12 to 15 ms in two of three runs, with the same loss as the short ones; the cause was not traced.
 More first packets wait for a disk, perhaps because the log on disk now has the traffic counts. The tunnel, AF_XDP, `"spread"`, `wait_for_disk` and the highest rates were not timed.
 
-One run of `System.faults` with `"spread"` took 1,293 ms to resume after `small_mtu` with one peer cut off. That test accepts a failed `outage` check. The cause was not traced.
+One run of `System.faults` with `"spread"` took 1,293 ms to resume after `small_mtu` with one peer cut off. That test then accepted any failed `outage` check. The cause was not traced.
+
+A third series, with the later fixes of the pool, held frames, fragments, fetches and elections, ran on a quiet host. All six runs passed.
+
+| Commit | Withheld | Outages of the two crashes | Median latency; of first packets | Cores |
+| --- | --- | --- | --- | --- |
+| 9639e88 | 3 s | 3.8 and 13.9 ms | 2.8 us; 53 us | 20.3 |
+| a4c2eb6 | 2 s | 2.9 and 2.8 ms | 3.0 us; 60 us | 20.4 |
+| 9639e88 | 2 s | 2.8 and 3.8 ms | 2.7 us; 56 us | 20.2 |
+| a4c2eb6 | 0 s | 3.9 and 2.8 ms | 2.6 us; 48 us | 20.3 |
+| 9639e88 | 1 s | 3.9 and 10.8 ms | 2.6 us; 54 us | 20.3 |
+| a4c2eb6 | 0 s | 2.8 and 9.8 ms | 2.7 us; 60 us | 20.3 |
+
+It shows no cost. The second crash's longer outages occur at 9639e88 too.

@@ -15,7 +15,7 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| Every run may fail `outage` (cec81cd) | Weaker | Scheduling gaps do lengthen `outage_ms`. But `list_speed_checks` needs no evidence of one, and accepts any length. Failures like K38 and K41 pass | Done. `tests/system/cpu_waits.py` samples the run-queue delay of each thread that a packet needs. The outage's undisturbed time, and its `loss_ms` less those delays, must be at most 1 s |
+| Every run may fail `outage` (cec81cd) | Weaker | Scheduling gaps do lengthen `outage_ms`. But `list_speed_checks` needs no evidence of one, and accepts any length. Failures like K38 and K41 pass | Done. `tests/system/cpu_waits.py` samples the run-queue delay of each thread that a packet needs. The outage's undisturbed time, and its `loss_ms` less those delays, must be at most 1 s. In `System.faults`, whose runs share their CPUs, over 90% of the time is disturbed, so mainly the second bound applies |
 | Half-working links are judged by `loss_ms` too (f5ae61e) | Weaker | It bounds a stall, but not a long delay without loss, which is the symptom of K41 | Done: the check above applies too |
 | A run with a crash may fail `counters` (cec81cd) | Weaker | A late link thread explains only missing counts with `"dependency"`. Also accepted: any number missing (K3, K122), double counts, unreadable counters, and lost counts with `"all"` | Done. Only missing counts, not with `"all"`, and at most the packets of the measured waits around each crash |
 | A run may fail `loss` if it lost only first packets to `overload` (e49340f) | Weaker | The condition reads the losses outside outages, so it holds as `0 == 0 <= 0`. It then accepts every failure of `check_avoidable_losses`. `test_faults.py` repeats most of those assertions, but not the strict run's "no refusals" | Done. Avoidable losses and refusals are never excused, and lost first packets only after 10 ms of measured waits |

@@ -1,11 +1,20 @@
 #include "fleet/state.h"
 
+#include "fleet/member_config.h"
+#include "group/status_reasons.h"
+
 namespace ftnat::fleet {
 
 std::vector<MemberPlacement> ShardPlacement::list_slot_owners() const {
   std::vector<MemberPlacement> owners(members.begin(), members.end());
   if (const MemberPlacement* extra = move.find_extra_member()) owners.push_back(*extra);
   return owners;
+}
+
+bool ShardHealth::can_spare_member(NodeIndex index) const {
+  return std::ranges::count(is_confirmed, true) == kGroupSize &&
+         (is_protected() || reports[index]->is_disk_failing ||
+          reports[primary.value()]->reason == group::describe_lossy_link(get_node_name(index)));
 }
 
 void to_json(nlohmann::json& value, const Placement& placement) {

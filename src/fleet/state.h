@@ -157,11 +157,8 @@ struct ShardHealth {
   [[nodiscard]] bool is_protected() const {
     return std::ranges::count(is_confirmed, true) == kGroupSize && reports[*primary]->is_protected;
   }
-  // A failing disk ends the protection, which only a move of that member restores.
-  [[nodiscard]] bool can_spare_member(NodeIndex index) const {
-    return is_protected() ||
-           (std::ranges::count(is_confirmed, true) == kGroupSize && reports[index]->is_disk_failing);
-  }
+  // A failing disk or a lossy link ends the protection, which only a move of that member restores.
+  [[nodiscard]] bool can_spare_member(NodeIndex index) const;
   // The active and draining addresses, if a primary reports them.
   [[nodiscard]] std::optional<AddressSet> find_pool() const {
     return primary && !reports[*primary]->pool.is_empty() ? std::optional(reports[*primary]->pool)

@@ -5,6 +5,7 @@
 
 #include "group/epoch.h"
 #include "group/protocol.h"
+#include "group/status_reasons.h"
 
 namespace ftnat::group {
 namespace {
@@ -275,7 +276,7 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
   for (NodeIndex node = 0; reasons.empty() && node < kGroupSize; ++node) {
     if (node == context_.self ? link_monitor_.has_lossy_link()
                               : membership_.get_heartbeat(node).has_flag(Heartbeat::kHasLossyLink))
-      reasons.push_back(fmt::format("a peer's link to {} loses packets", context_.options.node_names[node]));
+      reasons.push_back(describe_lossy_link(context_.options.node_names[node]));
   }
   for (NodeIndex node = 0; reasons.empty() && node < kGroupSize; ++node) {
     if (node == context_.self ? link_monitor_.has_lossy_connection()

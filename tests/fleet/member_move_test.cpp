@@ -183,6 +183,15 @@ TEST_F(FleetReportsTest, TimeInWhichBothReplicasAreBehindStallsNeither) {
   EXPECT_TRUE(timers.update(fleet_, state_, 1100 * kSecondNs).stalled_members.contains(3));
 }
 
+TEST_F(FleetReportsTest, ADrainMovesOnlyTheMemberWhoseLinkIsLossy) {
+  state_.drains["m2"] = Drain::kSafe;
+  get_report("m0").is_protected = false;
+  get_report("m0").reason = "a peer's link to b loses packets";
+  EXPECT_EQ(run_planner(), MovePhase::kNone);
+  get_report("m0").reason = "a peer's link to c loses packets";
+  EXPECT_EQ(run_planner(), MovePhase::kProposed);
+}
+
 TEST_F(FleetReportsTest, ACopyHasTheMemberTimeoutAndAnUnreachableTargetTheMachineTimeout) {
   start_move();
   ControllerTimers timers;
