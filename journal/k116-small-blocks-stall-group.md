@@ -13,7 +13,8 @@ recovery quarantine, and spare. So every search skips the blocks that cannot ser
 reservations compares at most 64 open blocks. A block's slot still has 32 bytes, since its port count is now the population count of its bitmap.
 
 The flags are a function of the rows alone, so that a loaded snapshot chooses as the primary does; the state's digest checks them. In a second recovery's
-quarantine, a block is therefore skipped until its next change if the first quarantine had all of its free ports.
+quarantine, a block is therefore skipped until its next change if the first quarantine had all of its free ports. An independent tester (a model) showed that a full address then
+refused mappings, so such an address now renews those blocks first (`PortBlocks.OfferThePortsOfAnEndedQuarantineAfterTheNextRecovery`).
 
 **Rejected.** A bound on `max_ports_per_subscriber / port_block_size` would refuse files that 0.3.0 accepts. A doubly linked list loses the index order,
 without which a snapshot and the log choose different ports.

@@ -15,7 +15,8 @@ A mapping that nobody ends still serves new connections from its inside port, si
 possible: an inside endpoint has one mapping, and the ended rows must keep the old port while a stale node may use it.
 
 The first version counted ended rows by subscriber. An independent tester (a model) showed that it refused the new connections of mappings that nobody had ended;
-`PoolReload.EndingAMappingOnARemovedAddressLeavesTheSubscribersOthersOpen` covers that.
+`PoolReload.EndingAMappingOnARemovedAddressLeavesTheSubscribersOthersOpen` covers that. It also missed a row that had just expired, which the next
+packet revived. `--end` now ends those on a draining address too (`PoolReload.AnExpiredRowOnARemovedAddressCanBeEnded`).
 
 **Tests.** `PoolReload.AnEndedMappingLeavesARemovedAddressDespiteItsTraffic` and `OperationsPoolChange.OneCommandEndsAMappingThatKeepsOpeningConnectionsOnARemovedAddress`.
 `test_fleet_changes.py` drains under traffic again, with no deny rule and one command.

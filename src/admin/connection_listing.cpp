@@ -19,6 +19,21 @@ bool is_on_draining_address(const nat::Policy& policy, const nat::Connection& co
   return index && policy.get_address_state(*index) == nat::AddressState::kDraining;
 }
 
+// Expired rows are not listed, but a packet would revive them with their mappings. Appends the keys of those
+// on a draining address, in kScanSlotCount slots from first_slot.
+void append_expired_keys(const nat::NatState& state, const nat::Policy& policy,
+                         const ConnectionFilter& filter, GroupTimeMs now_ms, std::uint32_t first_slot,
+                         std::vector<packet::FlowKey>& keys) {
+  const std::uint32_t end_slot = std::min(first_slot + kScanSlotCount, state.get_connection_end_slot());
+  for (std::uint32_t slot = first_slot; slot < end_slot; ++slot) {
+    const nat::Connection row = state.connections.load(slot).row;
+    if (row.protocol != packet::Protocol::kNone && !row.is_live(now_ms) &&
+        !row.has_flag(nat::Connection::kTerminated) && filter.matches(row) &&
+        is_on_draining_address(policy, row))
+      keys.push_back(row.get_key(Side::kInside));
+  }
+}
+
 void write_connections(const std::vector<nat::Connection>& connections, GroupTimeMs now_ms,
                        const AdminLineSink& write_line) {
   for (const nat::Connection& connection : connections) write_line(format_connection(connection, now_ms));
@@ -57,9 +72,9 @@ void announce_connections(const std::vector<nat::Connection>& connections, Group
 
 // Returns whether the termination is durable.
 bool end_connections(NodeControl& node, const std::vector<nat::Connection>& connections,
-                     const AdminLineSink& write_line) {
-  std::vector<packet::FlowKey> keys;
-  keys.reserve(connections.size());
+                     const std::vector<packet::FlowKey>& expired_keys, const AdminLineSink& write_line) {
+  std::vector<packet::FlowKey> keys = expired_keys;
+  keys.reserve(keys.size() + connections.size());
   for (const nat::Connection& connection : connections) keys.push_back(connection.get_key(Side::kInside));
   try {
     primary::wait_for_change(node.get_operator_task().terminate_connections(std::move(keys)));
@@ -86,6 +101,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   std::vector<nat::Connection> connections;
   std::shared_future<void> confirmation;
   bool is_durable = true;
+  std::vector<packet::FlowKey> expired_keys;
   std::vector<packet::FlowKey> draining_keys;
   bool needs_another_scan = false;
   int scan_count = 1;
@@ -99,6 +115,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
           found = find_connections(state, filter, now_ms, slot, kScanSlotCount);
           end_slot = state.get_connection_end_slot();
           policy = state.share_policy();
+          if (should_end) append_expired_keys(state, *policy, filter, now_ms, slot, expired_keys);
           return found.batch;
         });
     if (std::exchange(first_version, version).value_or(version) != version)
@@ -116,7 +133,10 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
     // An earlier command may have ended connections that match, and failed before that was durable.
     if (should_end)
       confirmation = node.get_operator_task().confirm_change(node.get_member_status().committed_batch);
-    if (should_end && !connections.empty()) is_durable = end_connections(node, connections, write_line);
+    if (should_end && (!connections.empty() || !expired_keys.empty()))
+      is_durable = end_connections(node, connections, expired_keys, write_line);
+    needs_another_scan |= !expired_keys.empty();
+    std::ranges::copy(std::exchange(expired_keys, {}), std::back_inserter(draining_keys));
     for (const nat::Connection& connection : connections) {
       if (!should_end || !is_on_draining_address(*policy, connection)) continue;
       draining_keys.push_back(connection.get_key(Side::kInside));

@@ -26,7 +26,7 @@ enum class RecordType : std::uint8_t {
   kReportedReservation = 5,  // Only in logs of version 0.2.0, where a spare block counted as allocated.
   kReservation = 9,          // Reserves ports for the subscriber.
   kSpareRelease = 10,        // Returns the spare block in the PoolAccess.
-  kQuarantineEnd = 11,       // Ends the recovery quarantine of the block in the PoolAccess early.
+  kQuarantineEnd = 11,       // Ends an obsolete or the present quarantine of the block in the PoolAccess.
   // Unordered.
   kTraffic = 6,  // A TrafficHeader and its entries.
   kNotice = 7,   // A NoticeRecord.

@@ -123,6 +123,15 @@ TEST_P(PoolReload, AnEndedMappingLeavesARemovedAddressDespiteItsTraffic) {
   EXPECT_EQ(deliver(datagram).source.address, make_address("203.0.113.8"));
 }
 
+TEST_P(PoolReload, AnExpiredRowOnARemovedAddressCanBeEnded) {
+  settings.timeouts.udp_ms = 8;
+  deliver(make_udp(kSubscriberA, kServer));
+  reload_pool({make_prefix("203.0.113.8/32")});
+  advance_seconds(0.05);  // The sweeper runs every 125 ms.
+  end_connection(packet::make_flow_key(kSubscriberA, kServer, packet::Protocol::kUdp, Side::kInside));
+  EXPECT_EQ(send(make_udp(kSubscriberA, kServer)), "address_draining");
+}
+
 TEST_P(PoolReload, AnAddedAddressTakesTheIndexOfARetiredOne) {
   for (std::uint32_t round = 0; round < 5; ++round) {
     const Ipv4Address address{kFirstExternal.value + round % 3};

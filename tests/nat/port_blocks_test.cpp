@@ -21,6 +21,24 @@ TEST_F(PortBlocks, AreReleasedIfAnUndoRemovesTheirOnlyMapping) {
   EXPECT_FALSE(get_pool().is_allocated(get_pool().find_block(state.get_policy(), external)));
 }
 
+TEST_F(PortBlocks, OfferThePortsOfAnEndedQuarantineAfterTheNextRecovery) {
+  layout_.port_block_size = kDynamicPortCount;
+  settings_ = {.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+               .max_ports_per_subscriber = kDynamicPortCount,
+               .max_connections_per_subscriber = kDynamicPortCount,
+               .timeouts = {4000, 4000, 4000, 4000, 4000, 4000, 500}};
+  start_nat();
+  ASSERT_EQ(count_refusals(0, 1, kDynamicPortCount), 0);
+  run_idle(2000, 500);
+  start_recovery();
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_EQ(count_refusals(0, 1, 1), 0);
+    run_idle(1000, 500);
+  }
+  start_recovery();
+  EXPECT_EQ(count_refusals(0, 1, 100), 0);
+}
+
 // An expected failure: it asserts today's result, which is a known issue. Random ports would be in 8 groups.
 TEST_F(PortBlocks, GiveSuccessiveMappingsPortsOfOneGroup) {
   layout_.port_block_size = 32'256;

@@ -60,7 +60,11 @@ bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs
   const auto end_quarantine = [&](std::uint32_t block) {
     return executor.execute_for_block(RecordType::kQuarantineEnd, block, now);
   };
+  const auto clear_if_obsolete = [&](std::uint32_t block) {
+    return has_obsolete_quarantine(state, block) && end_quarantine(block);
+  };
   if (change_blocks(executor, address_index, release_if_empty) ||
+      change_blocks(executor, address_index, clear_if_obsolete) ||
       (recovery.may_end_early(now) && change_blocks(executor, address_index, end_quarantine)))
     return true;
   const Tick tick = get_tick_after(now + kScanIntervalMs);

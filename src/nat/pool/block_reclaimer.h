@@ -13,8 +13,8 @@ bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupT
 
 // Whether reclaim_blocks() may succeed. It is cheap enough for every refused packet.
 bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now);
-// For an address that is about to refuse a mapping: releases a block without mappings, or else ends the
-// address's recovery quarantine early. Returns whether it changed the state.
+// For an address that is about to refuse a mapping: releases a block without mappings, or clears the rows of
+// an ended recovery quarantine, or else ends the present one early. Returns whether it changed the state.
 bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs now);
 
 }  // namespace ftnat::nat

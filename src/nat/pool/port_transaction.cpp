@@ -338,13 +338,17 @@ bool PortTransaction::plan_quarantine_end() {
   const std::uint32_t block =
       pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
   const RecoveryQuarantine& recovery = get_policy().get_recovery();
-  if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber ||
-      !recovery.may_end_early(record_.time_ms) || !has_quarantined_ports(state_, block, record_.time_ms)) {
+  if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber) return false;
+  if (has_obsolete_quarantine(state_, block)) {
+    plan_quarantined_ports(state_, block, record_.time_ms, changes_);
+  } else if (recovery.may_end_early(record_.time_ms) &&
+             has_quarantined_ports(state_, block, record_.time_ms)) {
+    BlockChange& change = changes_.edit_block(pool_, block);
+    change.row.generation = recovery.generation;
+    change.clears_quarantine = true;
+  } else {
     return false;
   }
-  BlockChange& change = changes_.edit_block(pool_, block);
-  change.row.generation = recovery.generation;
-  change.clears_quarantine = true;
   block_ = block;
   lock_address(pool_.get_address_index(block));
   return true;

@@ -65,6 +65,17 @@ bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTime
   return false;
 }
 
+bool has_obsolete_quarantine(const NatState& state, std::uint32_t block) {
+  const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
+  const PortPool& pool = state.pool;
+  if (!recovery.has_previous_ended || pool.blocks.load(block).row.generation == recovery.generation)
+    return false;
+  for (std::uint32_t group = pool.get_first_group(block); group < pool.get_first_group(block + 1); ++group) {
+    if ((pool.quarantined_ports.load(group).row.bits & pool.get_unbound_ports(group)) != 0) return true;
+  }
+  return false;
+}
+
 // The block's quarantine rows become what get_quarantined_ports() returns now.
 void plan_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now,
                             RowChanges& changes) {

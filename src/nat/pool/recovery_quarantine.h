@@ -23,6 +23,9 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
 // The ports of `group` that no new mapping may take at `now`.
 std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now);
 bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now);
+// Whether the rows of an ended quarantine still have a free port of the stale block. That can keep the block
+// from having BlockUsage::kOpenInQuarantine.
+bool has_obsolete_quarantine(const NatState& state, std::uint32_t block);
 // Adds the recording of a stale block's ports to `changes`. Call it if its bound or reserved ports may
 // change.
 void plan_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now, RowChanges& changes);

@@ -278,10 +278,16 @@ ConnectionChange Transaction::plan_expiry() {
 
 // The connection stops at once, but keeps its port until it expires, as its last packets may still be held.
 ConnectionChange Transaction::plan_termination() {
-  if (!find_own_connection() || !changes_.old_connection.is_live(record_.time_ms))
+  if (!find_own_connection() || changes_.old_connection.has_flag(Connection::kTerminated))
     return ConnectionChange::kNone;
+  if (changes_.old_connection.is_live(record_.time_ms)) {
+    changes_.connection.deadline_ms = record_.time_ms.get_value();
+  } else if (const auto index =
+                 policy_.find_address_index(changes_.connection.get_local_endpoint(Side::kOutside).address);
+             !index || state_.pool.is_active(*index)) {
+    return ConnectionChange::kNone;  // Only on a removed address must an expired row not be revived.
+  }
   changes_.connection.flags |= Connection::kTerminated;
-  changes_.connection.deadline_ms = record_.time_ms.get_value();
   return ConnectionChange::kUpdate;
 }
 
