@@ -13,4 +13,5 @@
 **Cost.** One more division for a new connection, if the limit is set.
 
 The manual also said that ports are in the lower half of the range until an address is 40% full. That described the [recovery reserve](power-loss.md), which
-[reserved ports](port-reservations.md) replaced. Blocks are random over the whole range, and the manual now says so.
+[reserved ports](port-reservations.md) replaced. Blocks are random over the whole range, and the manual now says so. The behavior is unchanged on purpose: nothing
+needs a free upper half any more, and using only the lower one would make ports easier to guess (RFC 6888 REQ-15). So the check of that sentence was removed, not fixed.

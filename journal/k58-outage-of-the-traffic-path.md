@@ -11,6 +11,9 @@ The probes alone are not enough: with a segment's `gateway` dead, on-link traffi
 
 If only one side fails and a node goes on translating the other's packets, the clock runs. Those packets refresh their connections as usual.
 
-**Test.** `OutageTest.NoNodeHasATrafficPath`.
+The first version also stopped the work that frees rows and blocks, so a shard without a gateway never retired an unused address, and `test_keys_written_by_a_release_open`
+failed. The clock now runs while the table is empty, and for 4 s after a reload or `--end`. Otherwise a block's quarantine waits for the path's return.
+
+**Tests.** `OutageTest.NoNodeHasATrafficPath` and `AReloadWithoutATrafficPathLetsTheClockRun`.
 
 **Cost.** None while the primary has a path.

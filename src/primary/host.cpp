@@ -29,7 +29,8 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
 bool Host::relay_messages() {
   emit_controller_.release_batches(get_applied_batch());
   const BatchIndex released_batch = emit_controller_.get_released_batch();
-  if (std::exchange(released_batch_, released_batch) < released_batch && !is_traffic_cut_off())
+  if (std::exchange(released_batch_, released_batch) < released_batch &&
+      (!is_traffic_cut_off() || writer_.needs_running_clock()))
     writer_.record_release();
   return relay_.relay_messages(released_batch);
 }

@@ -14,6 +14,8 @@ constexpr MonotonicNs kProbeBatchIntervalNs = 2 * kMillisecondNs;
 constexpr MonotonicNs kMaxSealAttemptIntervalNs = 10 * kMillisecondNs;
 // The routers' filter drops the packets of an added address until the nodes have announced it.
 constexpr GroupTimeMs kAnnouncementDelayMs = 1000;
+// The sweeper removes an ended row within 3 s.
+constexpr MonotonicNs kCleanupNs = 4 * kSecondNs;
 
 }  // namespace
 
@@ -145,6 +147,11 @@ void LogWriter::record_release() {
   if (open_epoch_ != 0) group_clock_.extend_limit(clock_.get_monotonic_ns(), read_lease_ns_);
 }
 
+bool LogWriter::needs_running_clock() const {
+  return open_epoch_ != 0 &&
+         (rows_.slots.get_used_count() == 0 || clock_.get_monotonic_ns() < cleanup_end_ns_.get());
+}
+
 void LogWriter::mark_epoch_committed() {
   if (committed_epoch_ == epoch_) return;
   rows_.rule_stage.set_rules({});  // Of a reload that an earlier primary did not finish.
@@ -200,6 +207,7 @@ bool LogWriter::run_operator_inputs(Epoch epoch,
   return run_in_epoch(epoch, [&] {
     rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(),
                                          follower_.dispatcher.get_committed_batch());
+    cleanup_end_ns_.set(clock_.get_monotonic_ns() + kCleanupNs);
     function(operator_executor_, group_clock_.get_time(clock_.get_monotonic_ns()));
   });
 }

@@ -39,6 +39,9 @@ class LogWriter {
   // A batch has been released. Until the next one is, no packet that refreshes a connection can leave, so the
   // group clock runs for only about one read lease after each call.
   void record_release();
+  // Whether the group clock must run even in an outage of the traffic path: no connection could expire, or an
+  // operator's change needs some seconds to free its rows and blocks.
+  [[nodiscard]] bool needs_running_clock() const;
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
   // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated,
@@ -92,6 +95,7 @@ class LogWriter {
   const datapath::EmitPermission& permission_;
   const MonotonicNs read_lease_ns_;
   const bool is_routed_;
+  Relaxed<MonotonicNs> cleanup_end_ns_;  // Of the last operator input.
   log::BatchLog& log_;
   transfer::LogFollower& follower_;
   datapath::GroupClock& group_clock_;

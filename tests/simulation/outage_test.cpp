@@ -48,6 +48,17 @@ TEST_F(OutageTest, NoNodeHasATrafficPath) {
   check_clock_after_outage();
 }
 
+TEST_F(OutageTest, AReloadWithoutATrafficPathLetsTheClockRun) {
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).get_port().drop_carrier(kOutageNs);
+  world_.scheduler.run_for(kSecondNs);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (get_status(node).role == group::Role::kPrimary)
+      get_process(node).change_settings(create_nat_settings(1), [](const Process::Refusal&) {});
+  }
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_GT(get_committed_time_ms(), start_time_ms_ + 2500);
+}
+
 TEST_F(OutageTest, OneReplicaIsDownAndTheOtherIsStopped) {
   get_process(1).crash();
   run_rounds(8);
