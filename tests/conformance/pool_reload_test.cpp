@@ -39,6 +39,14 @@ TEST_P(PoolReload, ANewStaticMappingPairsASubscriberWithoutMappings) {
   EXPECT_EQ(find_external_address(2), static_address);
 }
 
+// An expected failure: it asserts today's result, which is a known issue.
+TEST_P(PoolReload, AnOlderMappingSplitsItsSubscriber) {
+  const Ipv4Address static_address{find_external_address(1).value ^ 1};
+  settings.static_mappings = {{packet::Protocol::kUdp, kSubscriberA, {static_address, 9}}};
+  reload_settings();
+  EXPECT_NE(find_external_address(1), find_external_address(kSubscriberA.port));
+}
+
 TEST_P(PoolReload, AMappingOnARemovedAddressPairsNoSubscriberWithAFullOne) {
   layout.port_block_size = 64512;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
