@@ -17,3 +17,6 @@ command say "nothing to recover"; only a primary that answers does now.
 script the command succeeds, and 0 of 100,291 connections are lost.
 
 **Cost:** The time of one load, during which that node has no admin socket.
+
+**A regression:** While a recovery waited for [a peer that had just fallen silent](core-recovery-omits-paused-node.md), the request saw no source, and refused if no node had
+a state in memory. CI found that. Any announced state now counts (`HistoryTest.ARecoveryLoadsAFetchingNodesDiskIfNoNodeHasAStateInMemory`).

@@ -68,7 +68,10 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
       find_recovery_sources(context_, membership_, receiver_, source.value_or(kNoNode));
   if (!sources.refusal.empty()) return sources.refusal;
   if (reachable_mask == 0) return "no peer is reachable; a recovery needs two running nodes";
-  if (!has_state && sources.disk_node_mask == 0 && !is_group_empty()) {
+  // A fetching node's summary is of its disk.
+  has_state |= std::ranges::any_of(membership_.collect_summaries(),
+                                   [](const auto& state) { return state && !state->is_empty(); });
+  if (!has_state && !is_group_empty()) {
     return "no reachable node has a complete state in memory; start all three nodes, and restart those that "
            "were fetching a snapshot, so that they load their disks";
   }

@@ -46,7 +46,9 @@ void PeerLinkMonitor::update_log_delay() {
   const MonotonicNs limit_ns = context_.get_peer_timeout_ns() / 8 + context_.distant_round_trip_ns;
   log_lag_.update_lag(context_.log.get_position().batch, heartbeat.position.batch, context_.running_ns,
                       limit_ns);
-  is_log_late_ = log_lag_.is_lagging() ||
+  QueueDetector& queue = links_[*primary].queue;
+  if (membership_.has_echo(*primary)) queue.add_echo(heartbeat.echo_sent_ns, context_.now_ns);
+  is_log_late_ = queue.has_queue() || log_lag_.is_lagging() ||
                  context_.polled_ns - heartbeat.echo_sent_ns > limit_ns + 2 * context_.heartbeat_interval_ns;
 }
 
@@ -60,7 +62,7 @@ void PeerLinkMonitor::advance(bool is_suspected) {
   const std::optional<NodeIndex> primary = receiver_.get_primary();
   for (const NodeIndex peer : context_.peers) {
     update_reception(peer);
-    advance_rate_probe(peer, primary && primary != peer && !is_suspected);
+    advance_rate_probe(peer, primary && primary != peer && !is_suspected && !is_log_late_);
   }
   context_.has_recent_probe = false;
   if (!primary) return;

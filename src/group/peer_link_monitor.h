@@ -8,6 +8,7 @@
 
 #include "group/lag_detector.h"
 #include "group/log_receiver.h"
+#include "group/queue_detector.h"
 #include "group/rate_probe.h"
 #include "group/retransmission_monitor.h"
 
@@ -67,6 +68,7 @@ class PeerLinkMonitor {
     bool was_queued = false;  // The network has accepted the last probe.
     Reception reception;
     RateProbe rate_probe;
+    QueueDetector queue;
     RetransmissionMonitor retransmissions;
   };
 

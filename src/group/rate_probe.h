@@ -43,6 +43,7 @@ class RateProbe {
   };
   struct Train {
     MonotonicNs start_ns = 0;
+    MonotonicNs ramp_ns = 0;
     std::uint64_t bytes_per_second = 0;
     std::uint64_t due_bytes = 0;
   };

@@ -236,7 +236,7 @@ bool ReplayDriver::replay_batches(BatchIndex last_batch, std::size_t max_bytes,
 
 void ReplayDriver::report_update_step(std::size_t change_count) {
   update_change_count_.set(change_count);
-  update_step_count_.add();
+  if (state_.get_step_mutex().has_waiters()) update_step_count_.add();
 }
 
 void ReplayDriver::publish_lag() {

@@ -82,8 +82,7 @@ class ReplayDriver final : public Task {
   // a stalled thread.
   [[nodiscard]] std::uint64_t get_progress() const {
     if (awaits_workers_.get()) return 0;
-    const bool awaits_update = state_.get_step_mutex().has_waiters();
-    return options_.read_cpu_time_ns().get_value() + (awaits_update ? update_step_count_.get() : 0) +
+    return options_.read_cpu_time_ns().get_value() + update_step_count_.get() +
            rows_.replay_pool.get_unfinished_count();
   }
 

@@ -85,6 +85,19 @@ TEST_P(ReplayDriverTest, ProgressFollowsCpuTimeAndNotElapsedTime) {
   EXPECT_GT(replica_.follower.replay.get_progress(), progress);
 }
 
+TEST_P(ReplayDriverTest, AThreadThatBeginsToWaitForTheStepIsNoProgress) {
+  ReplayDriver& replay = replica_.follower.replay;
+  replay.report_update_step(0);
+  std::jthread waiter;
+  const std::lock_guard guard(state_.get_step_mutex());
+  const std::uint64_t progress = replay.get_progress();
+  waiter = std::jthread([this] { const std::lock_guard waiter_guard(state_.get_step_mutex()); });
+  while (!state_.get_step_mutex().has_waiters()) std::this_thread::yield();
+  EXPECT_EQ(replay.get_progress(), progress);
+  replay.report_update_step(0);
+  EXPECT_NE(replay.get_progress(), progress);
+}
+
 INSTANTIATE_TEST_SUITE_P(Standbys, ReplayDriverTest,
                          testing::Values(config::Standby::kHot, config::Standby::kCold),
                          [](const auto& test) {

@@ -204,6 +204,24 @@ TEST_F(HistoryTest, ARecoveryLoadsTheNewerDiskOfAFetchingNode) {
   EXPECT_EQ(recover_on(2), 1);
 }
 
+TEST_F(HistoryTest, ARecoveryLoadsAFetchingNodesDiskIfNoNodeHasAStateInMemory) {
+  start_group({.log_bytes = 1 << 20});
+  stop_nodes({2});
+  run_rounds(8);
+  get_process(0).stall_tasks("bulk", kSecondNs);
+  get_process(1).get_host().lose_state();
+  run_rounds(2);
+  crash_nodes({0});
+  world_.machines[2].disk.clear();
+  start_nodes({2});
+  // Node 1 still delays its vote, in case its primary is only late.
+  EXPECT_EQ(get_process(2).request_recover(), std::nullopt);
+  run_rounds(20);
+  EXPECT_TRUE(get_status(2).operation.awaits_disk_load);
+  EXPECT_EQ(world_.disk_load_count, 1);
+  EXPECT_EQ(recover_on(2), 1);
+}
+
 // The command runs on the node that reaches both others, or on the one that is cut from the newest state.
 TEST_F(HistoryTest, ARecoveryWithOneLinkCutElectsTheNewestState) {
   start_group();

@@ -75,6 +75,13 @@ TEST_F(PeerLinkTest, AReplicaWhoseLogIsLateGetsNoTrain) {
   };
   run_rounds(40);
   EXPECT_GT(count_probes(), 50);
+  // A short queue, which delays the heartbeats too.
+  world_.links[0][2].extra_delay_ns = 2 * kMillisecondNs;
+  run_rounds(1);
+  EXPECT_LE(count_probes(), 5);
+  world_.links = {};
+  run_rounds(40);
+  EXPECT_GT(count_probes(), 50);
   world_.links[0][2].byte_ns = 5 * kMicrosecondNs;
   run_rounds(4);
   EXPECT_LE(count_probes(), 5);
