@@ -14,4 +14,6 @@ ICMP errors are not checked. Later fragments [have a check of their own](connect
 
 **Test.** `WorkerTest.AFrameThatOutlastsItsLeaseDoesNotLeaveAfterATermination` fails without the fix in both output commit modes. The tester's script and its control pass.
 
+The new check nearly implies the lease check before a transmit, so the mutant `emit_without_lease_check` removes both. `WorkerTest.DoesNotTransmitAfterItsLeaseIsRevoked` covers the case that only the latter catches.
+
 **Cost.** One comparison for each burst. With `output_commit = "all"`, one look-up for each waiting frame every 485 ms.

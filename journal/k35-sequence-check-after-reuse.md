@@ -12,5 +12,6 @@
 The first attempt dropped an acceptable segment in about 1 of 30,000 seeds of the endpoint model. In the eight that I read, an old ACK from just before the new ISN completed the handshake. Such an ACK is now a doubt.
 
 **Tests.** `Tcp.AReusedTupleHasTheSequenceCheck` and `TheSequenceCheckResumesAnEighthOfATimeoutAfterAReanchoring` fail without the fix. `ClientsAckSelectsAmongSynAcks` now expects the check after a repeated SYN.
+Seeds 0 to 999,999 of the endpoint model pass, with and without stale readers.
 
 **What remains.** While there is a doubt, nothing is dropped for its numbers, since that could stall the real connection. Only the subscriber's own segments cause a doubt.

@@ -30,6 +30,7 @@ class HealthMonitor {
       context_.health = context_.now_ns < recovery_end_ns_ ? Health::kRecovering : Health::kHealthy;
     }
   }
+  void end_recovery_period() { recovery_end_ns_ = 0; }
 
  private:
   // A lossy link or a busy CPU makes a node late again and again, so it is not trusted at once.

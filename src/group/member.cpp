@@ -238,6 +238,12 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   }
   if (!epoch) return;
   ++takeover_count_;
+  // A switchover's target takes the traffic with the role, also if it has only just started.
+  if (std::ranges::all_of(context_.peers, [this](NodeIndex peer) {
+        return membership_.has_recent_echo(peer) &&
+               membership_.get_heartbeat(peer).state.health == Health::kHealthy;
+      }))
+    health_monitor_.end_recovery_period();
   primary_.emplace(context_, membership_, *epoch).advance_term(false);
 }
 

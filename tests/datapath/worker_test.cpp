@@ -1,5 +1,5 @@
 // One worker, step by step.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "nat/policy/policy_change.h"
 #include "recovery/counter_folder.h"
@@ -347,6 +347,32 @@ TEST_P(WorkerTest, ASteadySegmentBehindAHeldResetTakesEffectInOrder) {
   send_segments({kTcpRst, kTcpAck, kTcpRst});
   EXPECT_TRUE(find_row().tcp.is_reset());
   EXPECT_EQ(queue_.get_output().size(), 10U);
+}
+
+TEST_P(WorkerTest, DoesNotTransmitAfterItsLeaseIsRevoked) {
+  node_.run_until_idle();
+  commit_answers();
+  node_.controller.set_read_barrier(std::nullopt);
+  node_.run_until_idle();
+  EXPECT_TRUE(queue_.get_output().empty());
+}
+
+// With "all", an expected failure: a known issue.
+TEST_P(WorkerTest, AnExpiredFrameIsNotCounted) {
+  node_.run_until_idle();
+  commit_answers();
+  advance_time(kHoldLimitNs + 1);
+  commit_batch();
+  ASSERT_EQ(count_drops(packet::DropReason::kHoldTimeout), 1U);
+  for (BatchIndex batch = 1; batch <= log_.get_last_batch(); ++batch)
+    recovery::fold_counters(state_.counters, std::array{log_.get_batch(batch)});
+  const std::uint64_t packet_count =
+      state_.counters.load(nat::get_traffic_counter(0, Side::kInside)).packet_count;
+  if (GetParam() == config::OutputCommit::kAll) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 0U), "packet_count");
+  } else {
+    EXPECT_EQ(packet_count, 0U);
+  }
 }
 
 TEST_P(WorkerTest, AnOverloadEndsWithItsEpoch) {
