@@ -23,8 +23,9 @@ therefore repeated on eleven VMs of 8 cores, and each failure was traced.
 | `System.group_failures`, overload | Product: with steps of 100 ms, the detector's ten samples took longer than the traffic stayed at one node | Slow steps need fewer samples |
 | `System.Fleet` | A replaced primary need not ever hear of the later epoch | The test checks that it is isolated |
 | `NameResolution` | A node with a host name listens on every address, but its port was checked on one | A range of its own |
+| `VlanProberTest`, isolated ports | Product: a round's last VLANs were probed twice, since their replies followed its end. A random first round selected them | Replies are read before each probe, and the test covers every VLAN's turn at the same limit a second |
 | `System.tunnel` | On busy CPUs the gateway's kill came 200 ms after the primary's, and lost the first packets that were held between the two outages | The test finds the gateway first |
-| `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` | A link thread that is stalled for 100 ms answers no ARP by design, and the test asked once. With random stalls of single threads, 9 of 48 runs failed | A check during which a link thread stalled is repeated: 0 of 48 |
+| `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` | A link thread that is stalled for 100 ms answers no ARP by design, and the test asked once. With random stalls of single threads, 9 of 48 runs failed | An unanswered request is repeated if a link thread has waited 50 ms for a CPU. Repeating the whole check could have excused a double claim |
 
 One test had passed only because of false alarms: it expected a takeover from a primary with a full disk, which the product no longer makes.
 

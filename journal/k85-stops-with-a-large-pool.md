@@ -14,7 +14,7 @@ The drain did not wait for that many routes. A node also read all of its own rou
 
 ## Fix
 
-The drain and the start last 0.2 ms longer for each prefix. The kernel filters the dump, events of the node's own routes are ignored, and the repair tests 1,024 routes a second instead of all.
+With over 1,024 prefixes, the drain and the start last 0.2 ms longer for each. The kernel filters the dump, events of the node's own routes are ignored, and the repair tests 1,024 routes a second instead of all.
 
 ## Tests
 

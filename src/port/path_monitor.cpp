@@ -125,6 +125,7 @@ bool PathMonitor::has_lost_full_size_probe() const {
 }
 
 void PathMonitor::judge_probe(std::uint64_t sequence, bool is_answered) {
+  total_lost_count_ += !is_answered;
   lost_count_ = is_answered ? 0 : lost_count_ + 1;
   if (is_full_size(sequence)) {
     lost_full_size_count_ = is_answered ? 0 : lost_full_size_count_ + 1;

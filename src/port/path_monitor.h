@@ -82,6 +82,7 @@ class PathMonitor {
   [[nodiscard]] bool has_recent_failure() const;
   [[nodiscard]] bool has_lost_small_probe() const;
   [[nodiscard]] bool has_lost_full_size_probe() const;
+  [[nodiscard]] std::uint64_t get_total_lost_count() const { return total_lost_count_; }
 
  private:
   // An extra probe's number is that of the next regular probe plus a multiple of this.
@@ -127,6 +128,7 @@ class PathMonitor {
   std::uint64_t answer_mask_ = 0;         // Bit i: answered_sequence_ - i is answered.
   std::uint64_t discarded_sequence_ = 0;  // The probes up to this one do not count.
   std::optional<std::uint32_t> host_fault_count_;
+  std::uint64_t total_lost_count_ = 0;
   // These three count consecutive probes.
   std::uint64_t lost_count_ = 0;
   std::uint64_t lost_full_size_count_ = 0;

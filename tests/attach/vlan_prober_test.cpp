@@ -121,8 +121,9 @@ TEST_P(VlanProberTest, IsolatedPortsAreNotImpairedAndSendFewBroadcasts) {
   has_gateway_ = are_ports_isolated_ = true;
   EXPECT_EQ(run_probers(1000), NodeSet());
   broadcast_count_ = 0;
-  EXPECT_EQ(run_probers(1000), NodeSet());
-  EXPECT_LE(broadcast_count_, 20 * kGroupSize);
+  constexpr int kDurationS = 30;  // Every VLAN has its turn, whichever the random first round selects.
+  EXPECT_EQ(run_probers(1000 * kDurationS), NodeSet());
+  EXPECT_LE(broadcast_count_, 20 * kGroupSize * kDurationS);
 }
 
 INSTANTIATE_TEST_SUITE_P(, VlanProberTest, testing::Values(2, port::kMaxVlanCount));

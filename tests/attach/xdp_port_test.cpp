@@ -7,8 +7,10 @@
 #include <gmock/gmock.h>
 #include <netinet/if_ether.h>
 #include <netinet/ip.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 
+#include <fstream>
 #include <mutex>
 
 #include "attach/routed/kernel_routes.h"
@@ -48,6 +50,14 @@ void run_shell(const std::string& script) {
   ASSERT_EQ(std::system(("set -e; " + script).c_str()), 0) << script;
 }
 
+// For how long the calling thread has waited for a CPU.
+MonotonicNs read_run_queue_wait_ns() {
+  std::int64_t run_ns = 0;
+  std::int64_t wait_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
+  return MonotonicNs{wait_ns};
+}
+
 // A port, and a link thread that sends its heartbeats. The node is cut from the peer network.
 class TestNode {
  public:
@@ -82,12 +92,12 @@ class TestNode {
   void pause() { thread_ = {}; }
   void resume() {
     thread_ = std::jthread([this](const std::stop_token& stop) {
-      for (MonotonicNs last_ns = get_monotonic_ns(); !stop.stop_requested();
-           std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+      MonotonicNs last_wait_ns = read_run_queue_wait_ns();
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+        const MonotonicNs wait_ns = read_run_queue_wait_ns();
+        stall_count += wait_ns - std::exchange(last_wait_ns, wait_ns) > convert_ms_to_ns(kSilenceMs / 2);
         const std::lock_guard lock(mutex_);
-        const MonotonicNs now_ns = get_monotonic_ns();
-        stall_count += now_ns - std::exchange(last_ns, now_ns) > convert_ms_to_ns(kSilenceMs / 2);
-        port_.steering->send_heartbeat(heartbeat_, now_ns);
+        port_.steering->send_heartbeat(heartbeat_, get_monotonic_ns());
       }
     });
   }
@@ -235,28 +245,21 @@ class XdpPortTest : public testing::Test {
     return poll_until([&] { return receive_announcement(10) == mac; }, timeout_ms);
   }
 
-  // A stall ends a node's claim by design, so only a check without one can fail.
-  testing::AssertionResult wait_for_sole_claim(const std::string& node) {
-    constexpr int kMaxAttemptCount = 5;
-    for (int attempt = 1;; ++attempt) {
-      const int stall_count = TestNode::stall_count;
-      testing::AssertionResult result = check_sole_claim(node);
-      // A stall counts when it ends.
-      if (result || attempt == kMaxAttemptCount ||
-          !poll_until([&] { return TestNode::stall_count != stall_count; }, 5 * kSilenceMs))
-        return result;
-    }
-  }
-
   // Whether `node` announces the address, is the last to do so, and alone answers for it.
-  testing::AssertionResult check_sole_claim(const std::string& node) {
+  testing::AssertionResult wait_for_sole_claim(const std::string& node) {
     if (!wait_for_announcement(node)) return testing::AssertionFailure() << "it does not announce";
     const port::MacAddress mac = read_interface(node + "-out").mac;
     port::MacAddress last_mac = mac;
     while (const auto announced_mac = receive_announcement(kSilenceMs)) last_mac = *announced_mac;
     if (last_mac != mac) return testing::AssertionFailure() << "another node announced last";
-    server->send_arp(true, kGateway, kOutsideAddress);
-    const auto reply_mac = server->receive_arp(false, kOutsideAddress, kGateway);
+    // A node that gets no CPU answers no request, by design. Only then is the request repeated.
+    std::optional<port::MacAddress> reply_mac;
+    for (int attempt = 0, stall_count = -1; attempt < 5 && !reply_mac && stall_count != TestNode::stall_count;
+         ++attempt) {
+      stall_count = TestNode::stall_count;
+      server->send_arp(true, kGateway, kOutsideAddress);
+      reply_mac = server->receive_arp(false, kOutsideAddress, kGateway);
+    }
     if (!reply_mac) return testing::AssertionFailure() << "no node answers";
     if (reply_mac != mac || server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs))
       return testing::AssertionFailure() << "another node answers";
@@ -559,6 +562,40 @@ TEST_F(XdpPortTest, ARoutedNodePrefersItsOldRouterUntilTheFenceOfANewOneIsOpen) 
     routes.step(convert_ms_to_ns(time_ms));
     EXPECT_EQ(routes.get_routes()->find_next_hop(kRemoteServer, UINT32_MAX), expected) << time_ms;
   }
+}
+
+TEST_F(XdpPortTest, ARoutersBgpHasEndedOnlyWithItsLastSession) {
+  constexpr std::uint8_t kNotification = 3;
+  constexpr std::uint8_t kKeepalive = 4;
+  run_shell("ip address add 198.51.100.1/24 dev a-out; ip address add 198.51.100.3/24 dev a-out");
+  const port::XdpDevices devices({read_interface("a-in"), read_interface("a-out")});
+  const auto has_ended = [&] { return devices.has_bgp_session_ended(kGateway); };
+  const auto send_message = [&](Ipv4Address destination, std::uint8_t type) {
+    struct {
+      iphdr ip;
+      tcphdr tcp;
+      std::array<std::uint8_t, 20> message;
+    } packet{{.ihl = 5,
+              .protocol = IPPROTO_TCP,
+              .saddr = htonl(kGateway.value),
+              .daddr = htonl(destination.value)}};
+    packet.tcp.source = htons(179);
+    packet.tcp.doff = 5;
+    packet.message.fill(0xFF);
+    packet.message[18] = type;
+    server->socket.send(
+        build_control_frame({devices.get_interfaces()[1].mac, server->interface.mac, {}, ETHERTYPE_IP},
+                            get_object_bytes(packet)));
+  };
+  ASSERT_FALSE(has_ended());
+  for (const Ipv4Address address : {kOutsideAddress, kOnLinkServer}) send_message(address, kKeepalive);
+  send_message(kOnLinkServer, kNotification);
+  poll_until([] { return false; }, kSilenceMs);
+  EXPECT_FALSE(has_ended());
+  EXPECT_TRUE(poll_until([&] {
+    for (const Ipv4Address address : {kOutsideAddress, kOnLinkServer}) send_message(address, kNotification);
+    return has_ended();
+  }));
 }
 
 TEST_F(XdpPortTest, ALargePoolProlongsARoutedNodesDrain) {

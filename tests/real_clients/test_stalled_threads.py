@@ -2,12 +2,13 @@
 import contextlib
 import ctypes
 import os
+import time
 from pathlib import Path
 from typing import Iterator
 
 from group import Group, GroupOptions
 from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
-from routed_network import RoutedNetwork
+from routed_network import RoutedNetwork, get_link_address
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
@@ -68,3 +69,15 @@ def test_a_replica_whose_daemon_answers_only_bfd_could_not_forward(routed_networ
         group.wait_for_reason(replica, "a BGP session that has ended")
         assert not group.get_status(replica)["is_protected"]
     group.wait_for_protection()
+
+
+def test_a_daemon_gets_time_to_remove_thousands_of_routes(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    router = get_link_address("a", "inside", "inside1")
+    routed_network.configure("a", *(f"route add 198.19.{index // 256}.{index % 256} via {router} table 101"
+                                    for index in range(2000)))
+    time.sleep(2)  # The node reads them, and sees a keepalive.
+    start_time = time.monotonic()
+    routed_network.kill_bird("inside1")
+    group.wait_for_reason("a", "a BGP session that has ended")
+    assert time.monotonic() - start_time > 1.5

@@ -216,6 +216,9 @@ void KernelRoutes::publish_snapshot(Neighbours gateway_macs, MonotonicNs now_ns)
   for (const auto& [prefix, gateways] : routes)
     address_count += count_common_addresses(destinations_, prefix);
   routed_address_count_.set(address_count);
+  std::int64_t next_hop_count = 0;
+  for (const auto& [prefix, gateways] : routes_) next_hop_count += std::ssize(gateways);
+  next_hop_count_.set(next_hop_count);
   has_routes_.set(!routes.empty());
 }
 

@@ -28,6 +28,8 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   [[nodiscard]] bool has_routes() const { return has_routes_.get(); }
   // Of `destinations`, summed over the routes: an aggregate does not replace a more specific route.
   [[nodiscard]] std::uint64_t get_routed_address_count() const { return routed_address_count_.get(); }
+  // Summed over the routes.
+  [[nodiscard]] std::int64_t get_next_hop_count() const { return next_hop_count_.get(); }
   // Those whose MAC address is known.
   [[nodiscard]] std::vector<Ipv4Address> list_gateways() const;
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
@@ -63,6 +65,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   Relaxed<bool> has_routes_;
   Counter progress_count_;
   Counter routed_address_count_;
+  Relaxed<std::int64_t> next_hop_count_;
 };
 
 }  // namespace ftnat::attach

@@ -19,6 +19,7 @@ constexpr MonotonicNs kStartDurationNs = 100 * kMillisecondNs;
 // Both durations grow by this for each announced prefix, which the kernel, the daemon and the routers
 // rewrite.
 constexpr MonotonicNs kPrefixUpdateNs = 200 * kMicrosecondNs;
+constexpr std::int64_t kMaxSmallPoolPrefixCount = 1024;  // Up to this many, the durations suffice.
 // When a router fails, the nodes lose its routes up to one BFD interval apart.
 constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
@@ -86,7 +87,9 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
 RouteMetric RoutedAttachment::choose_metric(Health health, bool has_healthy_peer, MonotonicNs now_ns) {
   if (health == Health::kWithdrawn || !announcer_.has_outside_prefixes())
     return now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes;
-  const MonotonicNs update_ns = kPrefixUpdateNs * announcer_.get_prefix_count();
+  const std::int64_t prefix_count = announcer_.get_prefix_count();
+  const MonotonicNs update_ns =
+      kPrefixUpdateNs * (prefix_count > kMaxSmallPoolPrefixCount ? prefix_count : 0);
   if (now_ns >= drain_end_ns_) start_end_ns_ = now_ns + kStartDurationNs + update_ns;
   if (!has_healthy_peer)
     start_end_ns_ = std::min(start_end_ns_, now_ns + kStartDurationNs);  // Traffic waits.

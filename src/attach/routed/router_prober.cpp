@@ -15,6 +15,7 @@ namespace {
 constexpr MonotonicNs kRouterPathLifetimeNs = 60 * kSecondNs;
 // From the end of a session until the daemon has removed its routes, and KernelRoutes has seen that.
 constexpr MonotonicNs kRouteRemovalTimeoutNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kRouteRewriteNs = kMillisecondNs;  // Adds to that for each next hop of a route.
 
 struct EchoMessage {
   icmphdr header;
@@ -74,12 +75,14 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
 }
 
 void RouterProber::update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
+  const std::int64_t next_hop_count = routes_.get_next_hop_count();
+  const bool is_removing_routes = next_hop_count < std::exchange(next_hop_count_, next_hop_count);
   std::size_t stale_count = 0;
   for (auto& [router, path] : paths_) {
     if (!std::ranges::binary_search(routers, router)) {
       if (std::exchange(path.session_deadline_ns, MonotonicNs{0}) != 0) devices_.forget_bgp_session(router);
-    } else if (!devices_.has_bgp_session_ended(router)) {
-      path.session_deadline_ns = now_ns + kRouteRemovalTimeoutNs;
+    } else if (!devices_.has_bgp_session_ended(router) || is_removing_routes) {
+      path.session_deadline_ns = now_ns + kRouteRemovalTimeoutNs + kRouteRewriteNs * next_hop_count;
     } else {
       stale_count += now_ns >= path.session_deadline_ns;
     }

@@ -58,6 +58,7 @@ class RouterProber final : public Task {
   ControlSocket arp_socket_;
   PaddedFrameSender arp_sender_;
   std::map<Ipv4Address, RouterPath> paths_;
+  std::int64_t next_hop_count_ = 0;
   Relaxed<std::uint16_t> mtu_;
   Counter progress_count_;
   Relaxed<port::Impairment> impairment_;

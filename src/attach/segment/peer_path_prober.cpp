@@ -42,7 +42,8 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   const std::uint32_t host_fault_count = probe->host_fault_count + socket_.count_drops();
   const bool is_ip = frame.header.ether_type == ETHERTYPE_IP;
   if (probe->header.operation == kPathProbe) {
-    peer.inbound_monitor.handle_far_probe(probe->sequence, host_fault_count);
+    peer.inbound_monitor.handle_probe(probe->sequence, host_fault_count,
+                                      peer.gateway_path == GatewayPath::kLossless);
     send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
   } else {
     peer.passes_ip_probes |= is_ip;
@@ -93,20 +94,20 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   const bool has_working_peer = std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
   const bool has_working_gateway = gateway_prober_.get_monitor().is_working();
   port::Impairment impairment = port::Impairment::kNone;
+  bool is_receiver_at_fault = false;
   std::size_t impaired_count = get_gateway_path() == GatewayPath::kImpaired;
   for (const Peer& peer : peers_) {
     if (peer.gateway_path == GatewayPath::kImpaired && (has_working_peer || has_working_gateway)) continue;
     impairment = std::max(impairment, peer.monitor.get_impairment());
     if (peer.monitor.get_impairment() == port::Impairment::kNone) continue;
-    const bool is_receiver_at_fault = !has_working_peer && peer.gateway_path == GatewayPath::kLossless &&
-                                      peer.inbound_monitor.get_impairment() != port::Impairment::kNone;
-    impaired_count += is_receiver_at_fault ? 2 : 1;
+    is_receiver_at_fault |= !has_working_peer && peer.inbound_monitor.is_receiver_at_fault();
+    ++impaired_count;
   }
   if (impaired_count < 2) confirmation_deadline_ns_ = now_ns + kConfirmationTimeoutNs;
   const bool is_confirmed =
       impaired_count >= 2 && (!has_working_gateway || now_ns >= confirmation_deadline_ns_);
   const bool is_lasting = impairment_ != port::Impairment::kNone && !has_working_peer;
-  impairment_ = is_confirmed || is_lasting ? impairment : port::Impairment::kNone;
+  impairment_ = is_confirmed || is_receiver_at_fault || is_lasting ? impairment : port::Impairment::kNone;
 }
 
 void PeerPathProber::send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,

@@ -8,12 +8,13 @@
 // from either end, starts one on each.
 //
 // ARP replies are small, so they do not test what a node receives. But if another node's probes are lost on
-// their way here while its own gateway path loses none, that counts as a second impaired path.
+// their way here while its own gateway path loses none, this node is impaired too.
 //
 // The probes are IPv4 packets, unless the network has never passed one of those.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
+#include "attach/segment/inbound_monitor.h"
 #include "base/hash.h"
 #include "base/threads.h"
 #include "port/path_monitor.h"
@@ -40,7 +41,7 @@ class PeerPathProber {
  private:
   struct Peer {
     port::PathMonitor monitor{generate_random_word()};
-    port::PathMonitor inbound_monitor;  // Of its probes.
+    InboundMonitor inbound_monitor;
     port::MacAddress mac{};
     MonotonicNs expiry_ns = 0;
     std::uint64_t session_id = 0;

@@ -66,7 +66,14 @@ void VlanProber::send_due_probes(MonotonicNs now_ns) {
   }
 }
 
+void VlanProber::record_gateway_replies(std::size_t index) {
+  Vlan& vlan = vlans_[index];
+  const std::uint64_t reply_count = gateway_reply_counts_[index].get();
+  if (std::exchange(vlan.gateway_reply_count, reply_count) != reply_count) vlan.unanswered_arp_count = 0;
+}
+
 void VlanProber::probe_vlan(std::size_t index) {
+  record_gateway_replies(index);  // That to the last round's probe may have followed the round's end.
   Vlan& vlan = vlans_[index];
   const std::uint64_t answer_age = round_ - vlan.answer_round;
   if (vlan.peer_mac && answer_age <= 1) return send_message(vlan, *vlan.peer_mac, kVlanProbe, round_);
@@ -87,8 +94,7 @@ void VlanProber::finish_round() {
   other_nodes_mask_ = std::exchange(peer_mask_, {});
   for (std::size_t index = 0; index < vlans_.size(); ++index) {
     Vlan& vlan = vlans_[index];
-    const std::uint64_t reply_count = gateway_reply_counts_[index].get();
-    if (std::exchange(vlan.gateway_reply_count, reply_count) != reply_count) vlan.unanswered_arp_count = 0;
+    record_gateway_replies(index);
     // The gateway gets no probe while a node answers, so its last reply says nothing about later times.
     if (vlan.peer_mac && vlan.answer_round == round_) vlan.unanswered_arp_count = kMaxUnansweredCount;
     working_mask_[index] = (vlan.peer_mac && round_ - vlan.answer_round < kMaxUnansweredCount) ||

@@ -44,6 +44,7 @@ class VlanProber {
     std::uint64_t gateway_reply_count = 0;
   };
 
+  void record_gateway_replies(std::size_t index);
   void probe_vlan(std::size_t index);
   void finish_round();
   void send_message(const Vlan& vlan, const port::MacAddress& destination, std::uint8_t operation,

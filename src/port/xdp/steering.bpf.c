@@ -34,16 +34,17 @@ struct {
   __uint(type, BPF_MAP_TYPE_HASH);
   __uint(max_entries, kMaxRouterCount);
   __type(key, __be32);
-  __type(value, struct BgpState);
+  __type(value, struct RouterState);
 } routers SEC(".maps");
 
 // RFC 4271. Only a segment's first message counts.
-static __always_inline void track_bgp_session(const struct iphdr* ip, const void* end) {
+static __always_inline void track_bgp_session(const struct iphdr* ip, const void* end, __u32 address_index) {
   enum { kTypeOffset = 18, kOpen = 1, kUpdate = 2, kNotification = 3, kKeepalive = 4 };
   const __be32 source = ip->saddr;
-  struct BgpState* state = bpf_map_lookup_elem(&routers, &source);
+  struct RouterState* router = bpf_map_lookup_elem(&routers, &source);
   const struct tcphdr* tcp = (const void*)(ip + 1);
-  if (!state || (const void*)(tcp + 1) > end) return;
+  if (!router || (const void*)(tcp + 1) > end) return;
+  struct BgpState* state = &router->sessions[address_index];
   const __u32 ports = (__u32)tcp->source << 16 | tcp->dest;
   const __u8* message = (const __u8*)tcp + tcp->doff * 4;
   __u8 type = 0;
@@ -57,7 +58,7 @@ static __always_inline void track_bgp_session(const struct iphdr* ip, const void
 }
 
 // The verdict for a packet to one of the interface's addresses.
-static __always_inline int filter_sessions(const struct iphdr* ip, const void* end, __u32 side) {
+static __always_inline int filter_sessions(const struct iphdr* ip, const void* end, __u32 side, __u32 address_index) {
   enum { kBgpPort = 179, kBfdPort = 3784, kSingleHopTtl = 255, kBfdStateUp = 3 };  // RFC 5881 and RFC 5880.
   const struct udphdr* ports = (const void*)(ip + 1);
   const __u8* control = (const void*)(ports + 1);
@@ -66,7 +67,7 @@ static __always_inline int filter_sessions(const struct iphdr* ip, const void* e
   const int is_bgp = ip->protocol == IPPROTO_TCP &&
                      (ports->source == bpf_htons(kBgpPort) || ports->dest == bpf_htons(kBgpPort));
   if (!is_bfd && !is_bgp) return XDP_PASS;
-  if (is_bgp) track_bgp_session(ip, end);
+  if (is_bgp) track_bgp_session(ip, end, address_index);
   const __u32 deadline_key = kSessionDeadlineKey;
   const __u64* deadline_ns = bpf_map_lookup_elem(&sessions, &deadline_key);
   if (deadline_ns && *deadline_ns != 0 && bpf_ktime_get_ns() > *deadline_ns) return XDP_DROP;
@@ -84,7 +85,7 @@ static __always_inline int steer_side(struct xdp_md* context, struct ethhdr* hea
     const struct iphdr* ip = (void*)(ether_type + 1);
     if (*ether_type != bpf_htons(ETH_P_IP) || (void*)(ip + 1) > end) return XDP_PASS;
     for (int index = 0; index < kMaxHostAddressCount; ++index) {
-      if (ip->daddr == constants.host_addresses[side][index]) return filter_sessions(ip, end, side);
+      if (ip->daddr == constants.host_addresses[side][index]) return filter_sessions(ip, end, side, index);
     }
   } else {
     for (int depth = 0; depth < 2; ++depth) {

@@ -14,12 +14,16 @@ enum {
   kSessionDeadlineKey = 2,  // In CLOCK_MONOTONIC. Later BFD and BGP packets are dropped. 0: none are.
 };
 
-// A value of the map `routers`, whose keys are the addresses that the port has added: what that router's BGP
-// packets show. All zeros: nothing yet.
+// What a router's BGP packets to one address show. All zeros: nothing yet.
 struct BgpState {
   __u32 ports;  // Of the connection with the last KEEPALIVE or UPDATE.
   __u32 has_ended;
   __u64 time_ns;  // Of that message.
+};
+
+// A value of the map `routers`, whose keys are the addresses that the port has added.
+struct RouterState {
+  struct BgpState sessions[kMaxHostAddressCount];  // By index in host_addresses.
 };
 
 // The constants of one device's program. The arrays are indexed by Side.

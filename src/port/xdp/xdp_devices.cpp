@@ -120,15 +120,19 @@ void XdpDevices::set_session_deadline(MonotonicNs end_ns) const {
 
 bool XdpDevices::has_bgp_session_ended(Ipv4Address router) const {
   const std::uint32_t key = htonl(router.value);
-  BgpState latest_state{};  // A session can move among a bond's members.
+  // The time of the last message, and has_ended. A session can move among a bond's members.
+  std::array<std::pair<std::uint64_t, bool>, kMaxHostAddressCount> sessions{};
   for (const XdpDevice& device : devices_) {
     const int map = device.program.get_map_descriptor("routers");
-    BgpState state{};
+    RouterState state{};
     if (bpf_map_lookup_elem(map, &key, &state) != 0) bpf_map_update_elem(map, &key, &state, BPF_NOEXIST);
-    if (std::pair(state.time_ns, state.has_ended) > std::pair(latest_state.time_ns, latest_state.has_ended))
-      latest_state = state;
+    for (std::size_t index = 0; index < sessions.size(); ++index)
+      sessions[index] =
+          std::max(sessions[index], {state.sessions[index].time_ns, state.sessions[index].has_ended != 0});
   }
-  return latest_state.has_ended != 0;
+  return std::ranges::any_of(sessions, [](const auto& session) { return session.second; }) &&
+         std::ranges::none_of(sessions,
+                              [](const auto& session) { return session.first != 0 && !session.second; });
 }
 
 void XdpDevices::forget_bgp_session(Ipv4Address router) const {

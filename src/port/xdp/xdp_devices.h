@@ -33,7 +33,7 @@ class XdpDevices {
   void set_session_deadline(MonotonicNs end_ns) const;
   // Counts the BFD packets in the state Up that the kernel has received.
   [[nodiscard]] std::uint64_t count_bfd_packets(Side side) const;
-  // Whether the router's last BGP session has ended, as far as its packets since the first call show.
+  // Whether all of the router's BGP sessions have ended, as far as its packets since the first call show.
   [[nodiscard]] bool has_bgp_session_ended(Ipv4Address router) const;
   void forget_bgp_session(Ipv4Address router) const;
 
