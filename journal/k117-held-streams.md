@@ -17,3 +17,6 @@ would overflow. Meanwhile it causes no refusal of openings. Dropping only at the
 The tester's script, its variant with fragments and its control lost nothing of the other subscribers.
 
 **Cost.** The stream loses its own packets instead: about half in that script.
+
+**Still open.** Once answers are 20 ms overdue, a worker receives again so that steady packets pass, and the stream overflows the hold queue. With 45,000 packets a second and 10 ms between the nodes, five switchovers
+on an overloaded host lost 0, 2,669, 278 and 0 packets. Before any of these changes they lost 287 and 1,548. `AHeldStreamOverflowsWhileAnswersAreOverdue` is the expected failure.

@@ -373,6 +373,16 @@ TEST_F(LoadShedding, ABurstThatFillsTheHoldQueueLosesNothing) {
   EXPECT_EQ(port_.emitted_counts[kGenerated], 2 * kQueueCapacity);
 }
 
+// An expected failure: a known issue. The port has room for what the hold queue lacks.
+TEST_F(LoadShedding, AHeldStreamOverflowsWhileAnswersAreOverdue) {
+  const Arrival oversized = make_heavy(
+      {.source = {kHeavyEndpoint.address, 0}, .destination = kServer, .payload = make_payload(1600)});
+  run_worker({.quiet_rate = 0, .heavy_rate = 0.1, .commit_delay = 60'000}, 50'000,
+             [&] { return Arrival(oversized); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port_.emitted_counts[kGenerated], 2 * port_.sent_counts[kHeavy]),
+                          "kGenerated");
+}
+
 TEST_F(LoadShedding, ASubscriberWithManyHeldStreamsKeepsItsSteadyPackets) {
   const Load load{.heavy_rate = 0.2, .commit_delay = 40'000};
   const auto make_arrival = [&] {
