@@ -17,6 +17,8 @@ class PauseDetector {
     const bool is_pause = interval_ns > timeout_ns * 2 / 5;
     excess_ns_ = std::clamp<MonotonicNs>(
         excess_ns_ + (is_pause ? std::min(interval_ns, timeout_ns) : -interval_ns), 0, 6 * timeout_ns);
+    running_ns_ = is_pause ? 0 : running_ns_ + interval_ns;
+    if (running_ns_ > timeout_ns) excess_ns_ = 0;
     is_mostly_paused_ = excess_ns_ > (is_mostly_paused_ ? 0 : 4 * timeout_ns);
   }
   [[nodiscard]] bool is_mostly_paused() const { return is_mostly_paused_; }
@@ -24,7 +26,8 @@ class PauseDetector {
  private:
   static constexpr MonotonicNs kMinTimeoutNs = 25 * kMillisecondNs;
 
-  MonotonicNs excess_ns_ = 0;  // Of the recent time in pauses over the time between them.
+  MonotonicNs excess_ns_ = 0;   // Of the recent time in pauses over the time between them.
+  MonotonicNs running_ns_ = 0;  // Since the last pause.
   bool is_mostly_paused_ = false;
 };
 
