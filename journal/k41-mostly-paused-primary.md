@@ -15,3 +15,6 @@ also ended the fault, but caused unplanned cold takeovers ([second-reading.md](s
 **Cost:** None.
 
 **Open:** One cold takeover with four workers took 1,074 ms at the reference load ([cold-standby.md](cold-standby.md)). That was not measured again.
+
+**A regression:** The fault at first outlasted the pauses by up to 150 ms, so a node that was elected meanwhile handed over again (1 of 1,500 seeds). It now ends after one
+timeout without a pause (`PauseDetectorTest.TheFaultEndsOneTimeoutAfterTheLastPause`).

@@ -123,6 +123,21 @@ TEST_F(PeerLinkTest, APrimaryThatIsElectedWhileNoLinkCarriesTheLogHasALease) {
   wait_for_protection(world_);
 }
 
+// A known issue, so this asserts the wrong result: the node should rank below the peers that it degraded.
+TEST_F(PeerLinkTest, AFormerPrimaryWhoseLinkWorksForAMomentRanksEqualToItsPeers) {
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs,
+               .log_bytes = 1 << 20,
+               .election_timeout_ms = 8,
+               .steering = SteeringMode::kSpread});
+  run_rounds(24);
+  world_.change_links(0, true, true, [](Link& link) { link.is_stream_stalled = true; });
+  run_rounds(6);
+  ASSERT_NE(get_status(0).role, group::Role::kPrimary);
+  world_.links = {};
+  run_rounds(4);
+  for (const NodeIndex node : {0, 1, 2}) EXPECT_EQ(get_status(node).health, Health::kRecovering);
+}
+
 TEST_F(PeerLinkTest, AGroupWithOneDistantNodeStartsAndSurvivesACrash) {
   world_.change_links(2, true, true, [](Link& link) { link.extra_delay_ns = 30 * kMillisecondNs; });
   start_group({.log_bytes = 1 << 20});

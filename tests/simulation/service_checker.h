@@ -16,12 +16,10 @@ struct Allowance {
   MonotonicNs faulty_delay_ns = 0;  // Of a packet at the faulty node, if that is more.
   // For this long at a time, the router may send packets to the faulty node that it serves later still.
   MonotonicNs steering_ns = 0;
-  bool allows_loss = false;   // Of those packets, and of the faulty node's stray ones.
-  bool allows_fetch = false;  // Of a snapshot, by the faulty node.
-  // Each node counts as the faulty one. A replica cannot tell the primary's bad link from its own while the
-  // other replica commits.
-  bool affects_all_nodes = false;
-  MonotonicNs disk_delay_ns = 0;  // Of a packet that waits for a disk.
+  bool allows_loss = false;        // Of those packets, and of the faulty node's stray ones.
+  bool allows_fetch = false;       // Of a snapshot, by the faulty node.
+  bool affects_all_nodes = false;  // Each node counts as the faulty one.
+  MonotonicNs disk_delay_ns = 0;   // Of a packet that waits for a disk.
 };
 
 // The time that a packet may take on a healthy group, or a few messages do.

@@ -158,7 +158,7 @@ class SingleFaults {
   // The commit timeout has three election timeouts.
   [[nodiscard]] Allowance allow_outage(bool is_primary) const {
     const MonotonicNs excess_ns = std::max<MonotonicNs>(election_timeout_ns_ - kDefaultElectionTimeoutNs, 0);
-    Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}) + 6 * excess_ns, is_primary);
+    Allowance allowance = allow_detection(kMaxOutageNs - get_base_delay_ns({}) + 4 * excess_ns, is_primary);
     allowance.steering_ns += get_base_delay_ns(world_.settings);
     return allowance;
   }
@@ -195,9 +195,12 @@ class SingleFaults {
     Allowance allowance = allow_lost_memory();
     allowance.steering_ns += scheduler_.get_time_ns() - start_ns;  // The packets that it held are lost too.
     // The router would prefer the dead node. The requests that waited for a takeover may be late after it.
+    std::optional<MonotonicNs> takeover_ns;
     const auto has_degraded_survivor = [&] {
+      const MonotonicNs now_ns = scheduler_.get_time_ns();
+      if (node_ == primary_ && !takeover_ns && world_.find_primary() != nullptr) takeover_ns = now_ns;
       return has_node_with(Health::kDegraded) && !world_.settings.is_cold() &&
-             (node_ != primary_ || world_.find_primary() == nullptr);
+             (!takeover_ns || now_ns - *takeover_ns > get_base_delay_ns(world_.settings));
     };
     if (world_.run_until(has_degraded_survivor, duration_ns_))
       throw Violation("P5: a surviving node is degraded");
@@ -308,11 +311,12 @@ class SingleFaults {
     change_drawn_links(create_half_working_link(static_cast<LinkFault>(fault_index)));
     duration_ns_ = std::min(3 * duration_ns_, kSecondNs);
     Allowance allowance = allow_slow_node();
-    allowance.affects_all_nodes =
-        node_ == primary_ && static_cast<LinkFault>(fault_index) == LinkFault::kLoss;
     const MonotonicNs delay_ns = measure_commit_delay(world_, duration_ns_);
     if (delay_ns > allowance.delay_ns + get_base_delay_ns(world_.settings))
       throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));
+    // A replica cannot tell the primary's lossy link from its own while the other replica commits.
+    if (node_ == primary_ && static_cast<LinkFault>(fault_index) == LinkFault::kLoss)
+      allowance.delay_ns += 10 * kMillisecondNs + 3 * election_timeout_ns_;
     return allowance;
   }
 
