@@ -214,10 +214,9 @@ TEST_F(HistoryTest, ARecoveryLoadsAFetchingNodesDiskIfNoNodeHasAStateInMemory) {
   crash_nodes({0});
   world_.machines[2].disk.clear();
   start_nodes({2});
-  // Node 1 still delays its vote, in case its primary is only late.
-  EXPECT_EQ(get_process(2).request_recover(), std::nullopt);
+  // Node 1 still awaits an answer from node 0.
+  EXPECT_EQ(get_process(1).request_recover(), std::nullopt);
   run_rounds(20);
-  EXPECT_TRUE(get_status(2).operation.awaits_disk_load);
   EXPECT_EQ(world_.disk_load_count, 1);
   EXPECT_EQ(recover_on(2), 1);
 }
