@@ -19,7 +19,7 @@ Suspected from reading, or seen once. None has a script.
 | Area | Lead |
 | --- | --- |
 | Packets | A promise check once lost a last fragment at the node that emitted its first one 100 ms later, around a change of the primary |
-| History | Interrupted starts once left a cleanly stopped group waiting for `recover`. Power losses alone can make `recover` demand `--from`. Wrong wall clocks are untested. Simulator seed 5000935 failed on an intermediate commit |
+| History | Interrupted starts once left a cleanly stopped group waiting for `recover`. Power losses alone can make `recover` demand `--from`. Wrong wall clocks are untested. On intermediate commits, simulator seed 5000935 failed, and 7005880 lost a later fragment after a pause of all nodes |
 | Disks | Each restart on a full disk gives away part of the reserve. A hanging disk blocks SIGTERM. A recovery with over 4 million blocks drops its export |
 | Stalls | A stalled idle `operator` thread stays `protected`. A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
 | Connectors | A routed run lost 25% while other processes kept creating network namespaces. FRR's `coalesce-time` may widen K86. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
