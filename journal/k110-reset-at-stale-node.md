@@ -31,8 +31,9 @@ row either, and a reopening already allows for a missed last ACK.
 | 10 to 25 of 100 after that, on a busy host | An ignored report was repeated for 3 s, and the next primary did not know the RST's time | The answer to later counts acknowledges a report | `ATakeoverDoesNotLetAnEarlierSegmentUndoTheReset` |
 | From reading: a RST in the same slot 36 to 71 minutes earlier suppressed a report | 32 bits of microseconds | 48 bits | `ResetTimeTable.AnOldResetNeverSeemsToBeLater` |
 
-The tester's script for that regression then showed 0 of 500 with `lease_ms = 200`, and 3 of 300 with the default timeout on an overloaded host. A new primary does not know when a RST passed,
-since rows have no room for that time, and so undoes it. `ATakeoverBeforeTheReportLetsAnEarlierSegmentUndoTheReset` is the expected failure.
+The tester's script for that regression then showed 0 of 500 with `lease_ms = 200`, and 3 of 300 with the default timeout on an overloaded host. A record checker then showed a segment from 667 ms before a RST undoing it, reported after a cut and a takeover.
+A new primary now takes the RST's time from the row's deadline (`ANewPrimaryTakesTheTimeOfAResetFromItsRow`). That has only milliseconds, and no sequence number, so a closer segment still undoes the RST.
+`ATakeoverBeforeTheReportLetsAnEarlierSegmentUndoTheReset` is the expected failure.
 
 **Still open: the node crashes before it reaches a primary.** Compare two runs in which a node with a lease falls silent, a RST is emitted, and that node then crashes. In one it has passed a challenge ACK, and
 in the other the RST was real. The survivors see the same in both, yet must give one connection the established timeout and the other the transitory one. So a fix must break another promise:

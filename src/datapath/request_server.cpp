@@ -153,6 +153,13 @@ bool RequestServer::may_follow_reset(const Request& request) const {
   const MonotonicNs group_time_ns = unwrap_time(request.sequence, step_group_time_ns_);
   // If the group clock has stood still since, the segment passed even earlier than this.
   const MonotonicNs time_ns = step_ns_ - (step_group_time_ns_ - group_time_ns);
+  // The tables lack the RSTs of earlier primaries, but a RST sets the deadline 1.125 timeouts ahead. A start
+  // in the future is from before a lowered timeout.
+  const std::uint64_t timeout_ms =
+      executor_.get_policy().get_timeouts().timeouts_ms[version.row.timeout_class];
+  const MonotonicNs timer_start_ns =
+      convert_ms_to_ns(version.row.deadline_ms) - convert_ms_to_ns(timeout_ms + timeout_ms / 8);
+  if (group_time_ns < timer_start_ns && timer_start_ns <= step_group_time_ns_) return false;
   return slot != nat::kNoSlot && version.row.tcp.is_reset() &&
          !reset_times_.judged.has_reset_after(slot, input, group_time_ns) &&
          !reset_times_.emitted.has_reset_after(slot, input, time_ns);

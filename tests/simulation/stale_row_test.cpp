@@ -181,12 +181,24 @@ TEST_F(StaleRowTest, ATakeoverDoesNotLetAnEarlierSegmentUndoTheReset) {
 // An expected failure: a known issue.
 TEST_F(StaleRowTest, ATakeoverBeforeTheReportLetsAnEarlierSegmentUndoTheReset) {
   establish_connection();
+  world_.links[1][0].extra_delay_ns = 5 * kMillisecondNs;  // The error of the replica's group time.
+  run_rounds(8);
   world_.links[0][1].drops_datagrams = true;
   EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
   get_process(0).crash();
   const bool is_established = is_established_after_idling();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_established), "is_established");
+}
+
+TEST_F(StaleRowTest, ANewPrimaryTakesTheTimeOfAResetFromItsRow) {
+  establish_connection();
+  world_.links[0][1].drops_datagrams = true;
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  run_rounds(1);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  get_process(0).crash();
+  EXPECT_FALSE(is_established_after_idling());
 }
 
 TEST_F(StaleRowTest, ASegmentBeforeTheResetDoesNotUndoIt) {
