@@ -206,11 +206,15 @@ TEST_F(ExportFromTrail, AMigrationMakesTheLastHourDueAgain) {
   const TemporaryDirectory directory;
   const ExportOptions options{.state_path = directory.get_path() / kExportStateName, .has_trail = true};
   EventExporter(config, options).repeat_migrated_events(kStartMs + kDayMs);
+  const std::vector<GroupFiles> groups = store_.list_groups();
+  const WallTimeMs duration_ms = log_.back().header.wall_time_ms - log_[21].header.wall_time_ms;
+  EXPECT_EQ(find_recent_position(groups.front(), kStartMs + kDayMs, duration_ms), log_[21].header.position);
+  std::size_t event_count = 0;
+  for (const Batch& batch : log_) event_count += batch.events.size();
   EventExporter exporter(config, options);
   exporter.load_from_trail(store_.list_groups());
   exporter.set_primary(true);
-  EXPECT_TRUE(wait_until(
-      [&] { return exporter.get_syslog_statistics()->sent_event_count > expected_positions_.size(); }));
+  EXPECT_TRUE(wait_until([&] { return exporter.get_syslog_statistics()->sent_event_count == event_count; }));
 }
 
 TEST_F(ExportFromTrail, WhatRetentionRemovesIsCounted) {

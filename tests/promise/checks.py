@@ -268,9 +268,8 @@ def may_lose_count(record, event, transit):
         return (event.get("may_lose_state")
                 and get_complete_time(event) < transit.received_s < event["request_s"])
     # A count reaches the log after its frame has left, and may be in the lost tail.
-    if (event.get("lacks_primary_memory")
-            and get_complete_time(event) - MAX_LOST_TAIL_S < transit.received_s < event["request_s"]):
-        return True
+    if event.get("lacks_primary_memory") and get_complete_time(event) - MAX_LOST_TAIL_S < transit.received_s:
+        return transit.received_s < event["request_s"]
     return (overlaps(event, transit.sent_s, transit.received_s + MAX_LOST_TAIL_S)
             and record.may_be_at(transit, event["killed_nodes"]))
 
