@@ -42,3 +42,16 @@ A third series, with the later fixes of the pool, held frames, fragments, fetche
 | a4c2eb6 | 0 s | 2.8 and 9.8 ms | 2.7 us; 60 us | 20.3 |
 
 It shows no cost. The second crash's longer outages occur at 9639e88 too.
+
+## Other workloads
+
+Three runs each, alternated, on a quiet host except for the first run of 9639e88.
+
+| Workload | 9639e88 | 5ef77f0 |
+| --- | --- | --- |
+| `crashes.toml`, 30 crashes | All pass; outages of 1.8 to 16.5 ms | All pass; 1.9 to 11.9 ms |
+| `connection-storm.toml`, outage | 21, 23 and 63 ms | 21, 183 and 2,003 ms; the last run fails, also for [misordered packets](restored-copy-is-misordered.md) |
+| The same, first packets refused | 0, 0 and 0 | 1,757, 201,137 and 175,024 |
+
+So the storm has become worse. The cause was not traced; candidates are the replicas' rate probes, the log's 4 KiB messages, and the counts on disk. A series of 99a5114 against
+ccf33ef, on a contended host, could not tell: all eight runs failed, with outages of 3.5 to 7.0 s and 3.9 to 6.1 s.

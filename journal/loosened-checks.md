@@ -90,3 +90,14 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | `LinkStall` stalls for 0.5 timeouts, not 1.6 (6428254) | As strict | An election after one timeout is the design. A second test requires no loss at 1.6 | None |
 | One more heartbeat in `NoNodeIsProtectedWhileAReplicaIsDown` (0d84a30) | As strict | It read the status exactly at the timeout. The addition is the status's maximum age | None |
 | The full-disk test expects no takeover (a7c523b) | As strict | Stricter: no loss and no refusal for twice the hold limit | None |
+
+## Changes of 0.4.0
+
+An independent reader (a model) found these weaker. They are still to do.
+
+| Change | Reason | Action |
+| --- | --- | --- |
+| `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Require it unless the last durable policy gives the same output |
+| `VlanProberTest` | The bound on broadcasts is an average over 30 s | Assert it for each second |
+| `test_tunnel.py` | The primary and the gateway now crash together. A later crash of the gateway loses held first packets | Keep the staggered case too |
+| The recovery from backups in `test_fleet_reports.py` | It runs only once the agents have noticed that etcd is down | Run it with etcd too |
