@@ -113,8 +113,12 @@ class Planner {
   }
 
   // A request outlasts a short loss of protection, so that a chain of switchovers is not left half done.
+  // But a target that falls behind may have crashed before the request, and may return without its agent.
   void end_obsolete_switchover(Group& group) const {
-    bool is_obsolete = group.health.primary && group.health.epoch != group.placement.switchover_epoch;
+    bool is_obsolete =
+        group.health.primary &&
+        (group.health.epoch != group.placement.switchover_epoch ||
+         !group.health.reports[*group.health.primary]->is_peer_caught_up[group.placement.switchover_target]);
     for (NodeIndex index = 0; index < kGroupSize; ++index)
       is_obsolete = is_obsolete || has_failed(group, index);
     if (is_obsolete) group.placement.switchover_epoch = 0;

@@ -192,6 +192,17 @@ TEST_F(FleetReportsTest, ADrainMovesOnlyTheMemberWhoseLinkIsLossy) {
   EXPECT_EQ(run_planner(), MovePhase::kProposed);
 }
 
+TEST_F(FleetReportsTest, ASwitchoverEndsIfItsTargetFallsBehind) {
+  get_placement().switchover_epoch = 3;
+  get_placement().switchover_target = 2;
+  get_report("m0").is_peer_caught_up = {true, false, true};
+  run_planner();
+  EXPECT_EQ(get_placement().switchover_epoch, Epoch{3});
+  get_report("m0").is_peer_caught_up = {true, true, false};
+  run_planner();
+  EXPECT_EQ(get_placement().switchover_epoch, Epoch{0});
+}
+
 TEST_F(FleetReportsTest, ACopyHasTheMemberTimeoutAndAnUnreachableTargetTheMachineTimeout) {
   start_move();
   ControllerTimers timers;
