@@ -71,7 +71,10 @@ def test_a_node_that_cannot_be_reaped_blocks_no_drain(fleet):
 
 
 def test_a_former_primary_keeps_its_routes_for_a_second(fleet):
-    machine, _ = find_primary(fleet, "s0")
+    # Otherwise the controller may switch back before the withdrawal is due.
+    edit_file(fleet, "rebalance_delay_s = 1", "rebalance_delay_s = 3600")
+    fleet.run_command("apply")
+    machine, _ = wait_until(lambda: find_primary(fleet, "s0"))
     agent_pid = fleet.read_pid(f"agent-{machine}")
     wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "announce")
     call_count = len(list_hook_calls(fleet, agent_pid))
@@ -80,7 +83,8 @@ def test_a_former_primary_keeps_its_routes_for_a_second(fleet):
     wait_until(lambda: any(call[0] == "withdraw" for call in list_hook_calls(fleet, agent_pid)[call_count:]))
     assert time.monotonic() - start_s > 0.5
 
-    agent_pid = fleet.read_pid("agent-" + fleet.wait_for_balance()["shards"]["s0"]["primary"])
+    fleet.run_command("status", "--wait", "60")
+    agent_pid = fleet.read_pid("agent-" + wait_until(lambda: find_primary(fleet, "s0"))[0])
     wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "announce")
     start_s = time.monotonic()
     os.kill(agent_pid, signal.SIGTERM)
