@@ -122,7 +122,7 @@ class LossJudge:
         # The host stalled a node to which no fault was applied.
         self._stall_times_s = sorted(transit.sent_s for transit in record.emissions
                                      if transit.received_s - transit.sent_s > MAX_DELAY_S
-                                     and not self.has_failed(transit, transit.received_s))
+                                     and not self.has_failed(transit, transit.received_s, PROMPT_S))
 
     def get_verdict_time(self, transit):
         """When its node had judged the frame: a later packet of its queue had been answered by the log."""
@@ -131,13 +131,17 @@ class LossJudge:
         return min(openers[index].received_s + PROMPT_S if index < len(openers) else math.inf,
                    transit.sent_s + MAX_DELAY_S)
 
-    def has_failed(self, transit, end_s):
-        """Its node had a fault that may lose it. A node that stops cleanly serves what the router sent it."""
+    def has_failed(self, transit, end_s, margin_s=0):
+        """Its node had a fault that may lose it, or that ended at most margin_s before it was sent.
+
+        A node that stops cleanly serves what the router sent it.
+        """
         keys = ["failed_nodes", "stopped_nodes"] if transit.is_pinned else ["failed_nodes"]
         # After a double failure a worker may still discard its stale queue when the group is protected again.
         return any(event.get("may_stop_service") or self._record.may_be_at(transit, event.get(key, []))
                    for event in self._record.events
-                   if overlaps(event, transit.sent_s - PROMPT_S * event.get("may_stop_service", 0), end_s)
+                   if overlaps(event, transit.sent_s - margin_s, end_s)
+                   or event.get("may_stop_service") and overlaps(event, transit.sent_s - PROMPT_S, end_s)
                    for key in keys)
 
     def is_explained(self, transit, end_s):

@@ -100,7 +100,8 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
     assert fleet.get_node_status(old_machine, "s0")["pid"] == old_pid
 
 
-def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_address(fleet):
+@pytest.mark.parametrize("has_etcd", [False, True])
+def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_address(fleet, has_etcd):
     prefix = "198.18.0.0/30"
 
     def run_connections(*options):
@@ -126,9 +127,10 @@ def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_addr
     assert run_connections("--end").returncode == 0
     fleet.run_command("apply")
 
-    os.kill(fleet.read_pid("etcd-0"), signal.SIGSTOP)
-    wait_until(lambda: all("exchange with etcd: etcd is unavailable" in path.read_text()
-                           for path in fleet.data_directory.glob("agent-*.log")))
+    if not has_etcd:
+        os.kill(fleet.read_pid("etcd-0"), signal.SIGSTOP)
+        wait_until(lambda: all("exchange with etcd: etcd is unavailable" in path.read_text()
+                               for path in fleet.data_directory.glob("agent-*.log")))
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     for directory in state_directories:
