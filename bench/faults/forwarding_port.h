@@ -19,6 +19,9 @@ class ForwardingQueue : public port::PortQueue {
   }
   void release(std::span<const Frame> frames) override { queue_.release(frames); }
   std::optional<Frame> allocate() override { return queue_.allocate(); }
+  void inherit_path(Frame& buffer, std::uint32_t received_handle) override {
+    queue_.inherit_path(buffer, received_handle);
+  }
   void wait_for_frames(std::uint32_t timeout_us) override { queue_.wait_for_frames(timeout_us); }
   void wake() override { queue_.wake(); }
   [[nodiscard]] double measure_backlog() const override { return queue_.measure_backlog(); }

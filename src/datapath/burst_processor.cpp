@@ -237,7 +237,7 @@ void BurstProcessor::judge_barrier_waits() {
     nat::LocalVerdict verdict =
         nat::judge_locally(state_, held.request.route_request, now_ms_, readable_batch_);
     if (held.is_copy() && verdict.drop_reason == packet::DropReason::kNone) {
-      const std::optional<Frame> buffer = output_.allocate();
+      const std::optional<Frame> buffer = output_.allocate_copy(held.frame.handle);
       if (!buffer && now_ns_ < last_restoration_ns_ + kBufferTimeoutNs) return;
       if (buffer && buffer->length >= held.frame.length) {
         last_restoration_ns_ = now_ns_;

@@ -20,7 +20,7 @@ HeldFrame* HoldQueue::add_copy(std::uint64_t flow_hash, Frame frame) {
   ++copy_count_;
   HeldFrame* const held = append_frame(flow_hash);
   held->copy_.assign(frame.data, frame.data + frame.length);
-  held->frame = {held->copy_.data(), 0, frame.length, frame.side};
+  held->frame = {held->copy_.data(), frame.handle, frame.length, frame.side};
   return held;
 }
 

@@ -25,7 +25,7 @@ class HeldFrame {
   // Of the latest frame up to this one in its flow that needed the primary when it arrived.
   std::optional<MonotonicNs> request_arrival_ns;
 
-  // Whether `frame` points to a copy of the bytes, and not to a buffer of the port.
+  // Whether `frame` points to a copy of the bytes. Its handle is then that of the freed buffer.
   [[nodiscard]] bool is_copy() const { return !copy_.empty(); }
   [[nodiscard]] bool is_first_of_flow() const { return is_first_of_flow_; }
 

@@ -38,6 +38,11 @@ class OutputQueue final : public nat::FrameSink {
     counters_.drops[static_cast<std::size_t>(reason)].add();
   }
   std::optional<Frame> allocate() override { return port_.allocate(); }
+  std::optional<Frame> allocate_copy(std::uint32_t received_handle) override {
+    std::optional<Frame> frame = port_.allocate();
+    if (frame) port_.inherit_path(*frame, received_handle);
+    return frame;
+  }
 
   // Precedes the emit() of a frame that arrived at arrival_ns.
   void record_arrival(MonotonicNs arrival_ns) override { translated_.record_arrival(arrival_ns); }

@@ -31,6 +31,9 @@ class PortQueue {
   virtual void release(std::span<const Frame> frames) = 0;
   // A buffer for a generated frame, with `length` set to its capacity. Empty if none is free.
   virtual std::optional<Frame> allocate() = 0;
+  // `buffer` is from allocate(), and replaces a frame that was received with received_handle, which may have
+  // been freed since. A queue with several paths transmits it on that frame's path.
+  virtual void inherit_path(Frame& /*buffer*/, std::uint32_t /*received_handle*/) {}
   // Blocks until a frame may be waiting, until wake(), or for timeout_us.
   virtual void wait_for_frames(std::uint32_t timeout_us) = 0;
   // Any thread. Ends the running wait_for_frames(), or else the next one.

@@ -361,7 +361,8 @@ FragmentCache::Result FragmentCache::add_fragment(const Frame& frame, const pack
   if (first_route || datagram.may_release_fragments()) {
     result.route = datagram.route;
   } else {
-    datagram.held.push_back({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}});
+    datagram.held.push_back(
+        {packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}, frame.handle});
     set_held_bytes(shard, position,
                    datagram.held_bytes + sizeof(HeldFragment) + datagram.held.back().bytes.size());
   }

@@ -57,6 +57,7 @@ class FragmentCache {
   struct HeldFragment {
     packet::Packet packet;
     std::vector<std::uint8_t> bytes;
+    std::uint32_t received_handle = 0;  // Of the frame that `bytes` were copied from.
   };
 
   struct Result {

@@ -229,7 +229,8 @@ void Translator::forward_frame(Frame frame, const packet::Packet& packet, const 
       reason != packet::DropReason::kNone)
     return sink_.drop(frame, reason);
   if (packet.ip_length > get_mtu(frame.side)) {
-    add_copy({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}}, route, now_ms);
+    add_copy({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}, frame.handle}, route,
+             now_ms);
     return sink_.discard(frame);
   }
   sink_.emit(frame);
@@ -265,7 +266,7 @@ bool Translator::emit_copy(Copy& copy) {
   const Frame source = get_frame(copy.translated, copy.route);
   const packet::Packet& packet = copy.translated.packet;
   do {
-    std::optional<Frame> frame = sink_.allocate();
+    std::optional<Frame> frame = sink_.allocate_copy(copy.translated.received_handle);
     if (!frame) return false;
     if (copy.emitted_bytes == 0 && packet.ip_length <= get_mtu(source.side) &&
         source.length <= frame->length) {

@@ -29,6 +29,8 @@ class FrameSink {
   virtual void count_drop(packet::DropReason reason) = 0;
   // A buffer with `length` set to its capacity, at least kMinFrameCapacity. Empty if none is free.
   virtual std::optional<Frame> allocate() = 0;
+  // The same, for a frame that replaces the received one with received_handle, in the order of its flow.
+  virtual std::optional<Frame> allocate_copy(std::uint32_t /*received_handle*/) { return allocate(); }
   // For a sink that limits the age of frames: a packet that waits for a buffer keeps its time of arrival.
   [[nodiscard]] virtual MonotonicNs get_arrival_ns() const { return 0; }
   virtual void record_arrival(MonotonicNs /*arrival_ns*/) {}

@@ -21,8 +21,10 @@ constexpr unsigned kLinkShift = 24;
 constexpr std::uint32_t kBufferIndexMask = (1U << kLinkShift) - 1;
 // Longer than a store stays invisible to other cores. See wait_for_frames.
 constexpr MonotonicNs kSleepAnnouncementNs = 3 * kMicrosecondNs;
-// In a node's buffer that is in use: the position of its descriptor in the completion ring.
+// In a node's buffer that is in use: the position of its descriptor in a completion ring, and that ring's
+// link.
 constexpr std::size_t kCompletionPositionOffset = kNetworkBufferBytes - 2 * sizeof(std::uint32_t);
+constexpr std::size_t kCompletionLinkOffset = kCompletionPositionOffset + sizeof(std::uint32_t);
 
 class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
  public:
@@ -85,6 +87,11 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     return std::nullopt;
   }
 
+  // Each completion ring has room for all of this queue's own buffers.
+  void inherit_path(Frame& buffer, std::uint32_t received_handle) override {
+    buffer.handle = (received_handle & ~kBufferIndexMask) | (buffer.handle & kBufferIndexMask);
+  }
+
   // A link reads the flag after its descriptor stores with no fence between them, which would stall it on
   // every burst. Polling after the announcement sees those stores; timeout_us bounds a missed wake-up.
   void wait_for_frames(std::uint32_t timeout_us) override {
@@ -133,8 +140,8 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     for (std::uint32_t index = 0; index < layout_.node_buffer_count; ++index) {
       std::uint8_t* data = buffers_ + (first_own_buffer_ + index) * kNetworkBufferBytes;
       const auto position = load_unaligned<std::uint32_t>(data + kCompletionPositionOffset);
-      if (position - channels_[index % layout_.link_count].completion_count < capacity_)
-        get_in_use_flag(data).store(0);
+      const Channel& channel = channels_[data[kCompletionLinkOffset] % layout_.link_count];
+      if (position - channel.completion_count < capacity_) get_in_use_flag(data).store(0);
     }
   }
 
@@ -213,7 +220,8 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
         if (index >= link_buffer_count) {
           is_allocated_[index - first_own_buffer_] = false;
           std::memcpy(frame->data + kCompletionPositionOffset, &count, sizeof count);
-          // Release: the position, for the lane's next process.
+          frame->data[kCompletionLinkOffset] = link;
+          // Release: the position and the link, for the lane's next process.
           get_in_use_flag(frame->data).store(1, std::memory_order_release);
         }
         ring[count++ & index_mask] = {index,
