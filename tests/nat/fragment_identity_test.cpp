@@ -1,5 +1,5 @@
 // Two datagrams for different subscribers share an identification.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <numeric>
@@ -165,6 +165,17 @@ TEST(FragmentIdentity, TheUdpLengthSeparatesDatagramsWithoutAChecksum) {
     for (int index = 1; index <= new_count; ++index) add_fragment(2, new_count, index % new_count);
     EXPECT_EQ(group.misdelivered_count, 0U);
   }
+}
+
+// An expected failure: a known issue. No field tells these from the two fragments of one datagram.
+TEST(FragmentIdentity, DatagramsOfOneLengthWithoutAChecksumMix) {
+  CacheGroup group;
+  for (const std::uint8_t index : {0, 1}) {
+    PacketSpec datagram = make_datagram(packet::Protocol::kUdp, /*subscriber=*/1 + index, 2);
+    datagram.has_udp_checksum = false;
+    group.add_fragment(0, datagram, index);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(group.misdelivered_count, 0U), "misdelivered_count");
 }
 
 }  // namespace
