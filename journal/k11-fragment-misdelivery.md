@@ -18,7 +18,7 @@ tile exactly one length, if
 - the first fragment is UDP without a checksum; or
 - the mix happens to have the right checksum: one in 65,536 for unrelated payloads.
 
-No field then differs from those of one reordered datagram, which RFC 4787 REQ-14 requires to pass.
+No field then differs from those of one reordered datagram, which RFC 4787 REQ-14 requires to pass. `FragmentIdentity.DatagramsOfOneLengthWithoutAChecksumMix` is the expected failure.
 
 **Tests.** `FragmentIdentity.NoLossOrOrderMisdeliversAFragmentWithAChecksum` and `FragmentIdentity.TheUdpLengthSeparatesDatagramsWithoutAChecksum` fail without the fix.
 `FragmentIdentity.EveryOrderPassesOnAnyNodes` guards the other side.
