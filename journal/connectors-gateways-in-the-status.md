@@ -22,4 +22,4 @@ Each answer has that fault. The status is `degraded` unless two gateways could f
 
 ## Cost and limits
 
-A gateway's impaired link shows only in its choice of the active gateway, and `fleet status` leaves the shard's state at `protected`.
+A gateway's impaired link shows only in its choice of the active gateway.

@@ -66,6 +66,21 @@ std::optional<std::pair<std::string, std::string>> check_restarts(FleetStore& st
   return unpolled_shard;
 }
 
+// The controller may start a move at any time, and its shard is degraded until shortly after the move's end.
+// The first move starts deadline_ns.
+bool should_wait_for_moves(const FleetState& state, const std::vector<std::string>& shards,
+                           std::optional<MonotonicNs>& deadline_ns) {
+  const bool is_moving = std::ranges::any_of(shards, [&](const std::string& name) {
+    return state.placement.shards.at(name).move.phase != MovePhase::kNone;
+  });
+  if (is_moving && !deadline_ns) deadline_ns = get_monotonic_ns() + convert_s_to_ns(kDefaultWaitS);
+  const auto is_protected = [&](const std::string& name) {
+    return get_shard_health(state, name).is_protected();
+  };
+  return deadline_ns && get_monotonic_ns() < *deadline_ns &&
+         (is_moving || !std::ranges::all_of(shards, is_protected));
+}
+
 bool request_reports(FleetStore& store, const std::vector<std::string>& shards) {
   Placement placement = store.get_desired_state().placement;
   ++placement.last_poll_id;
@@ -228,7 +243,8 @@ void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t vers
 }  // namespace
 
 void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::optional<std::uint32_t> wait_s) {
-  std::optional<MonotonicNs> poll_deadline_ns;
+  MonotonicNs poll_deadline_ns = 0;  // 0 until new reports have been requested.
+  std::optional<MonotonicNs> move_deadline_ns;
   while (true) {
     store.refresh();
     const DesiredState& current = store.get_desired_state();
@@ -237,14 +253,19 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     check_size_limits(next, current.ledger);
     if (const std::vector<std::string> restarted = find_restarted_shards(current, next); !restarted.empty()) {
       if (!may_restart) refuse_restart(next, restarted.front(), "add --restart");
+      if (should_wait_for_moves(state, restarted, move_deadline_ns)) {
+        poll_deadline_ns = 0;
+        std::this_thread::sleep_for(kApplyPollInterval);
+        continue;
+      }
       const auto unpolled_shard = check_restarts(store, state, next, restarted);
       // A machine's last report outlives it by machine_timeout_s, so only a new one permits a restart.
-      if (!poll_deadline_ns) {
+      if (poll_deadline_ns == 0) {
         if (request_reports(store, restarted))
           poll_deadline_ns = get_monotonic_ns() + convert_s_to_ns(next.local.machine_timeout_s);
         continue;
       }
-      if (unpolled_shard && get_monotonic_ns() >= *poll_deadline_ns) {
+      if (unpolled_shard && get_monotonic_ns() >= poll_deadline_ns) {
         refuse_restart(next, unpolled_shard->first,
                        "repair it first: no answer from " + unpolled_shard->second);
       }

@@ -6,6 +6,21 @@
 #include "gateway/gateway_options.h"
 
 namespace ftnat::fleet {
+namespace {
+
+// The shard refuses a file whose MTUs exceed those of this port, so they are no condition for its start.
+port::TrafficPort create_port_for_pending_file(const ShardGateway::CreatePort& create_port,
+                                               config::Config config, const port::GatewayOptions& options) {
+  constexpr std::uint16_t kMinIpv4Mtu = 576;
+  const port::SideMtus file_mtus{std::exchange(config.nat.inside_mtu, kMinIpv4Mtu),
+                                 std::exchange(config.nat.outside_mtu, kMinIpv4Mtu)};
+  port::TrafficPort network = create_port(config, options);
+  const port::SideMtus max_mtus = network.get_max_mtus();
+  network.set_mtus({std::min(file_mtus[0], max_mtus[0]), std::min(file_mtus[1], max_mtus[1])});
+  return network;
+}
+
+}  // namespace
 
 ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, const CreatePort& create_port,
                            const std::string& address)
@@ -28,7 +43,10 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   encrypt_frames_ = config.tunnel.encrypt_frames;
   const port::GatewayOptions options =
       gateway::make_gateway_options(config, key, gateway::find_gateway_index(config, address));
-  threads_ = gateway_.emplace(options, create_port(config, options)).start_threads(config.gateway.cpus);
+  const port::TrafficPort network = is_file_pending(first_store)
+                                        ? create_port_for_pending_file(create_port, config, options)
+                                        : create_port(config, options);
+  threads_ = gateway_.emplace(options, network).start_threads(config.gateway.cpus);
   threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] {
     follow_placement(store_);
     poll_step_.run([this] { answer_poll(); });
@@ -53,10 +71,33 @@ void ShardGateway::answer_poll() {
   answered_poll_id_ = stored.placement.shards.at(shard_).poll_id;
 }
 
+bool ShardGateway::is_file_pending(FleetStore& store) const {
+  if (!store.get_desired_state().is_placed(shard_)) return false;
+  try {
+    const FleetState state = store.read_state();
+    const ShardHealth health = get_shard_health(state, shard_);
+    return health.primary && health.reports[*health.primary]->policy_file_version < desired_.file_version;
+  } catch (const EtcdError&) {
+    return false;
+  }
+}
+
+// While a member still forwards, its agent may yet discard that file.
+bool ShardGateway::is_shard_removed(const DesiredState& stored) const {
+  return gateway_ && stored.fleet && stored.file_version > desired_.file_version &&
+         !stored.fleet->shards.contains(shard_) && !gateway_->collect_on_link_pool();
+}
+
 void ShardGateway::follow_placement(FleetStore& store) {
   step_.run([&] {
     store.refresh();
     const DesiredState& stored = store.get_desired_state();
+    // The next instance opens no port until the shard is placed, so another one can have its segment
+    // addresses.
+    if (is_shard_removed(stored)) {
+      std::filesystem::remove(copy_path_);
+      needs_restart_ = true;
+    }
     if (!stored.is_placed(shard_)) throw std::runtime_error("etcd has none");
     const bool is_other_fleet =
         !std::exchange(has_joined_, true) && is_from_other_fleet(desired_, stored, *stored.fleet);

@@ -19,11 +19,15 @@ class ShardGateway {
   ~ShardGateway();
 
   [[nodiscard]] const port::Gateway& get_gateway() const { return *gateway_; }
-  // The gateway runs with settings that the nodes refuse, such as an old tunnel.encrypt_frames.
+  // The gateway runs with settings that the nodes refuse, such as an old tunnel.encrypt_frames, or its shard
+  // has been removed.
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
  private:
   [[nodiscard]] config::Config make_config() const;
+  // Whether the shard's primary reports an older file than desired_.
+  [[nodiscard]] bool is_file_pending(FleetStore& store) const;
+  [[nodiscard]] bool is_shard_removed(const DesiredState& stored) const;
   void follow_placement(FleetStore& store);
   // Shows `apply --restart` that this gateway would learn of a new file.
   void answer_poll();

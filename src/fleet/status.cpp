@@ -42,8 +42,10 @@ std::string get_shard_state(const FleetState& state, const ShardPlacement& place
   const MemberReport* primary = health.primary ? health.reports[*health.primary] : nullptr;
   const auto is_withdrawn = [](const MemberReport* report) { return report && report->is_withdrawn; };
   if (std::ranges::all_of(health.reports, is_withdrawn)) return "not_serving";
-  if (health.is_serving)
-    return primary && health.is_protected() && !primary->is_hook_failing ? "protected" : "degraded";
+  // ShardHealth ignores a missing gateway, which must not delay a move. The primary's reason does not.
+  const bool is_protected =
+      primary && health.is_protected() && !primary->is_hook_failing && primary->reason.empty();
+  if (health.is_serving) return is_protected ? "protected" : "degraded";
   // A quorum may exist among the members without a report, and those that still follow a primary.
   std::size_t unreported_count = 0;
   std::size_t following_count = 0;

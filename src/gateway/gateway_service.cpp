@@ -10,8 +10,8 @@ bool log_counters_until_stopped(const port::Gateway& gateway, const std::functio
   constexpr std::uint32_t kPollIntervalMs = 20;
   constexpr std::uint32_t kCounterIntervalMs = 60'000;
   const std::jthread pool_thread = port::start_pool_thread(gateway.get_network(), [&] {
-    if (const std::optional<AddressSet> pool = gateway.collect_on_link_pool())
-      gateway.get_network().set_pool(*pool);
+    // An address that no node reports may belong to another group by now.
+    gateway.get_network().set_pool(gateway.collect_on_link_pool().value_or(AddressSet()));
   });
   for (std::uint64_t elapsed_ms = kPollIntervalMs;; elapsed_ms += kPollIntervalMs) {
     const bool is_stopped = wait_for_stop_signal(kPollIntervalMs);

@@ -139,6 +139,11 @@ TEST_F(FleetReportsTest, TheReportsOfSilentMachinesProveNothing) {
   EXPECT_TRUE(make_fleet_status(fleet_, state_, "", {"m3"}).is_protected);
 }
 
+TEST_F(FleetReportsTest, AShardThatLacksAGatewayIsDegraded) {
+  get_report("m0").reason = metrics::kMissingGatewayReason;
+  EXPECT_EQ(get_status().state, "degraded");
+}
+
 TEST_F(FleetReportsTest, AShardOfWhichNoMemberForwardsIsNotServing) {
   get_report("m1").is_withdrawn = get_report("m2").is_withdrawn = true;
   EXPECT_EQ(get_status().state, "protected") << "cold replicas";

@@ -1,4 +1,4 @@
-// FleetStore and EtcdClient against a real etcd.
+// FleetStore, EtcdClient and ShardGateway against a real etcd.
 #include "fleet/store.h"
 
 #include <fmt/format.h>
@@ -7,8 +7,10 @@
 #include <thread>
 
 #include "base/child_process.h"
+#include "base/files.h"
 #include "base/socket.h"
 #include "fleet/fleet_file.h"
+#include "fleet/shard_gateway.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -97,6 +99,40 @@ TEST_F(FleetStoreTest, FindsAMachineThatStopsRenewingLongBeforeItsLeaseExpires) 
                      {.members = {{"north", {.silence_timeout_s = get_silence_timeout_s(fleet_.local)}}}});
   EXPECT_TRUE(wait_until([&] { return store.find_silent_machines().contains("m1"); }));
   EXPECT_TRUE(wait_until([&] { return store.renew_lease() && store.find_silent_machines().empty(); }));
+}
+
+TEST_F(FleetStoreTest, AGatewayNeedsOnlyTheMtuOfAFileThatIsInForce) {
+  Fleet fleet = parse_fleet(R"(
+      machine = [{name = 'm1', host = 'h1'}, {name = 'm2', host = 'h2'}, {name = 'm3', host = 'h3'}]
+      [[shard]]
+      name = 'north'
+      nat = {inside_prefixes = ['100.64.0.0/24'], external_prefixes = ['198.18.0.0/32'], inside_mtu = 1600}
+      tunnel.gateway = '127.0.0.1:7500')",
+                            directory_ / "fleet.toml");
+  fleet.local.etcd_endpoints = fleet_.local.etcd_endpoints;
+  replace_file(fleet.local.key_file, peer::format_shared_key(peer::generate_shared_key()), 0600);
+  FleetStore store(fleet);
+  store.refresh();
+  ASSERT_TRUE(
+      store.restore_desired_state({std::make_shared<Fleet>(fleet),
+                                   2,
+                                   {3, {{"north", {.members = {{{1, "m1"}, {2, "m2"}, {3, "m3"}}}}}}}}));
+  const auto get_required_mtu = [&](std::int64_t policy_file_version) {
+    store.renew_lease();
+    store.write_report(
+        "m1", {{{"north", {.id = 1, .role = "primary", .policy_file_version = policy_file_version}}}});
+    int mtu = 0;
+    const auto refuse_port = [&](const config::Config& config,
+                                 const port::GatewayOptions&) -> port::TrafficPort {
+      mtu = config.nat.inside_mtu;
+      throw std::invalid_argument("no port");
+    };
+    EXPECT_THROW(ShardGateway(fleet, "north", refuse_port), std::invalid_argument);
+    return mtu;
+  };
+  // A gateway whose first request to etcd times out requires the file's MTU.
+  EXPECT_TRUE(wait_until([&] { return get_required_mtu(1) == 576; }));
+  EXPECT_EQ(get_required_mtu(2), 1600);
 }
 
 TEST_F(FleetStoreTest, AWriteBackRevokesTheBackupsDeclarationsOfDeath) {

@@ -1,9 +1,11 @@
 """What gateways on Linux interfaces and the nodes tell each other."""
+import signal
+
 import pytest
 
 from flows import open_connection
 from group import Group, GroupOptions
-from network import EXTERNAL_PREFIX, NODE_NAMES, Network
+from network import EXTERNAL_PREFIX, NODE_NAMES, Network, wait_until
 
 ON_LINK_ADDRESS = "198.51.100.64"
 
@@ -20,6 +22,22 @@ def test_the_gateway_answers_arp_for_added_and_draining_addresses(network: Netwo
     group.start_gateway("gateway")
     network.configure("border", "neighbour flush dev outside")
     inbound.deliver_payload(b"draining")
+
+
+def test_a_gateway_without_nodes_answers_arp_for_no_pool_address(network: Network) -> None:
+    def is_address_resolved() -> bool:
+        network.configure("border", "neighbour flush dev outside")
+        network.run("border", f"sh -c 'ping -c 1 -W 0.5 {ON_LINK_ADDRESS} || true'")
+        return "lladdr" in network.run("border", f"ip neighbour show {ON_LINK_ADDRESS}")
+    group = Group(network, GroupOptions(gateway_count=1))
+    group.reload_pool(ON_LINK_ADDRESS)
+    wait_until(is_address_resolved, "the gateway answers")
+    for name in NODE_NAMES:
+        group.processes[name].send_signal(signal.SIGSTOP)
+    wait_until(lambda: not is_address_resolved(), "the gateway stops answering")
+    for name in NODE_NAMES:
+        group.processes[name].send_signal(signal.SIGCONT)
+    wait_until(is_address_resolved, "the gateway answers again")
 
 
 def test_a_gateway_that_restarts_with_a_wider_subnet_gets_its_pool(network: Network) -> None:

@@ -164,6 +164,27 @@ def test_a_shard_and_its_gateway_turn_encryption_on():
         assert "encrypt_frames = true" in member_file.read_text()
 
 
+def test_a_removed_shards_gateway_closes_its_port_until_the_shard_returns():
+    with create_fleet() as fleet:
+        def is_listening():
+            with socket.socket() as connection:
+                return connection.connect_ex((f"{fleet.network}.100", 7500)) == 0
+        edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ndatapath.ring_file = "s0.ring"\n')
+        create_ring(fleet)
+        fleet.start_all()
+        fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config=fleet.toml", "--shard=s0")
+        fleet.start_generator("s1")
+        fleet.wait_for_balance()
+        assert is_listening()
+        text = (fleet.directory / "fleet.toml").read_text()
+        edit_file(fleet, text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')], "")
+        fleet.run_command("apply")
+        wait_until(lambda: not is_listening())
+        (fleet.directory / "fleet.toml").write_text(text)
+        fleet.run_command("apply", "--wait", "60")
+        fleet.wait_for_balance()
+
+
 def test_apply_with_wait_fails_if_no_shard_enforces_the_file():
     with create_fleet() as fleet:
         fleet.start_etcd()

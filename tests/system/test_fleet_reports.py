@@ -100,6 +100,22 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
     assert fleet.get_node_status(old_machine, "s0")["pid"] == old_pid
 
 
+def test_a_restart_waits_for_a_running_move(fleet):
+    status = fleet.get_status()
+    machines = get_machines(status, "s0")
+    new_machine, = set(status["machines"]) - set(machines)
+    socket_path = fleet.data_directory / new_machine / "s0/admin.sock"
+    (socket_path / "entry").mkdir(parents=True)
+    fleet.run_command("drain", next(name for name in machines if name != status["shards"]["s0"]["primary"]))
+    wait_until(lambda: new_machine in get_machines(fleet.get_status(), "s0"))
+    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
+    edit_file(fleet, "machine_timeout_s = 2", "machine_timeout_s = 15")
+    command = fleet.start_process("apply", FTNAT, "fleet", "apply", "--restart", "--config", "fleet.toml")
+    time.sleep(0.5)
+    socket_path.rename(fleet.directory / "removed")
+    assert command.wait(90) == 0
+
+
 @pytest.mark.parametrize("has_etcd", [False, True])
 def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_address(fleet, has_etcd):
     prefix = "198.18.0.0/30"
