@@ -235,7 +235,9 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
     // Retries that waited for a full queue would fill the stage, and keep the schedule from advancing.
     const MonotonicNs previous_ns = std::max(part.last_send_ns, start_ns);
     const MonotonicNs max_delay_ns = kOpenLoopMaxDelayNs + paused_ns;
-    part.last_send_ns = poll(lag_ns > kOpenLoopMaxDelayNs + max_delay_ns ? 0 : max_delay_ns);
+    const bool may_wait = lag_ns <= max_delay_ns + (previous_ns < end_ns ? kOpenLoopMaxDelayNs : 0);
+    if (!may_wait) paused_ns = 0;  // Or each pause would add to the lag for as long as the queue is full.
+    part.last_send_ns = poll(may_wait ? max_delay_ns : 0);
     for (; part.last_send_ns < next_poll_ns; part.last_send_ns = get_monotonic_ns())
       pause_for(kBlockedPauseCount / 8);
 
