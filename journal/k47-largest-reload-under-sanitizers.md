@@ -4,8 +4,15 @@
 
 **Symptom.** A reload of the largest rule set stops the primary for 400 to 700 ms under TSan, and its link thread under ASan. The release build loses no packet in the same test.
 
-**Cause.** Unconfirmed. Both sanitizers probably stop other threads while they free the parsed file.
+**Cause under TSan.** The sanitizer's runtime. From time to time it stops every thread and maps its whole shadow memory anew. `strace -f -T -e trace=mmap` on the
+test with 80 ports a rule shows a second `mmap(0x10000000000, 16492674416640, ...)` in a node, 44 to 52 s after its start. It took 306, 331 and 409 ms in three runs, and all three failed. Each time
+the link thread stalled for that long, either asleep or inside that call. The reload only makes the test last so long, and the shadow memory so large.
 
-**Fix.** None. The allowances are narrower: only `OperationsLargePolicy` has ASan's small quarantine, only TSan has the longer timeout, and TSan runs the full reload under load again.
+**Cause under ASan.** Its allocator, by the two options that remove the stall. That was not traced.
 
-**Test.** None asserts the stall, which depends on timing.
+**Fix.** None is possible in the node, for which this is a pause of the process. Under TSan the test that allows no election has 12 ports a rule, and another test runs the full reload under load.
+
+**Wrong guess.** That the link thread frees or copies the rules. A profile of the reload shows no long step in it.
+
+**Open.** That guess is right for a bootstrap: the first batch has the rules inline, and the link threads copy it in one step, for 300 to 600 ms under TSan. That causes a takeover before any
+traffic. A fix needs records before the first policy, and so a new log format.

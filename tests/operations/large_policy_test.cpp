@@ -7,8 +7,8 @@
 namespace ftnat {
 namespace {
 
-// Under TSan, a node that has parsed the full file sometimes stops for longer than the election timeout
-// (journal/flaky-tests.md).
+// TSan stops all threads while it resets its shadow memory. After the full file that takes longer than the
+// election timeout (journal/k47-largest-reload-under-sanitizers.md).
 #ifdef FTNAT_HAS_TSAN
 constexpr std::size_t kLosslessElementCount = 12;
 #else
