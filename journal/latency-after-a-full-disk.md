@@ -1,12 +1,25 @@
-# Latency stays raised after the primary's disk fills
+# The bench took the normal sync time for an outage
 
-**Open.** `.ci/run` found it at 756e27b.
+**Found** by `.ci/run` at 756e27b.
 
 **How it showed.** With `wait_for_disk`, the bench failed its `resumption` check after a `full_disk` fault of the primary. No packet was lost or refused, and the longest latency was 14 ms.
-But latency was still above the threshold, 2.8 ms, at the end of the measured period.
+But latency was still above the threshold, 2.8 ms, at the end of the measured period. Alone, one of eight runs measured 1,998 ms of raised latency.
 
-**Cause.** Not traced. A repeat beside the test file's other runs, on 14 CPUs, measured 1,878 ms of raised latency, all of it during waits for CPUs. Running it alone is no fix:
-one of eight such runs measured 1,998 ms with only 10 ms of waits, and seven measured 0. The host disk's sync times are a candidate; a regression is not excluded.
+**Cause.** The bench, not the node. The threshold was three times the median of each millisecond's highest latency. At 5,000 packets/s most milliseconds have no packet that waits for a
+sync, so the threshold could be below the normal latency of those that do. They come often enough that the disturbance never ended.
 
-**Test.** `test_wait_for_disk_loses_nothing_while_the_primarys_disk_is_full` is an expected failure if `resumption` is the only failed check and no packet was lost. Its other checks stand.
-Nobody but its author has checked that change.
+With 3 ms added to each `fdatasync`, on a busy machine, first packets took 7 to 9 ms:
+
+| Build | Fault | Runs that failed `resumption` or `outage` |
+| --- | --- | --- |
+| b039deb | `full_disk` | 2 of 3 |
+| b039deb | A clock jump of 0 s | 3 of 3 |
+| 0.3.0 | `full_disk` | 1 of 6 |
+| With the fix | `full_disk` | 0 of 12 |
+
+**Fix.** The threshold is also three times the median over the milliseconds that have a first packet and precede the first fault. A fault cannot raise that median. At the stated load
+every millisecond has a first packet. The system test keeps that run's disks in `/dev/shm`, since other tests change the host disk's sync time during the run.
+
+**Tests.** `OutageAnalysisTest.OnlyARiseInTheLatencyOfRareFirstPacketsIsAnOutage`. `test_wait_for_disk_loses_nothing_while_the_primarys_disk_is_full` is no expected failure any more.
+
+**Cost.** At low rates `slow_threshold_us` can be higher than before.

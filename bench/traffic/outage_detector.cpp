@@ -18,6 +18,17 @@ constexpr std::size_t kBaselineMs = 1000;
 constexpr std::uint64_t kMinUnmarkedLossCount = 16;
 
 std::uint64_t count_valid(const Bin& bin) { return bin.valid_counts[0] + bin.valid_counts[1]; }
+std::uint64_t count_first_packets(const Bin& bin) { return bin.valid_counts[1]; }
+
+// From the bins for which count_packets is not 0.
+double derive_slow_latency_us(std::span<const Bin> bins, std::uint64_t (*count_packets)(const Bin&)) {
+  std::vector<std::uint32_t> latencies_us;
+  for (const Bin& bin : bins) {
+    if (bin.lost_counts[0] == 0 && count_packets(bin) != 0) latencies_us.push_back(bin.max_latency_us);
+  }
+  std::ranges::sort(latencies_us);
+  return latencies_us.empty() ? 0 : kSlowLatencyFactor * latencies_us[latencies_us.size() / 2];
+}
 
 // Where the NAT refuses connections anyway, only a bin that loses far more first packets than usual counts.
 std::uint64_t count_lost(const Bin& bin, double refusal_share) {
@@ -32,16 +43,15 @@ std::uint64_t count_lost(const Bin& bin, double refusal_share) {
 OutageDetector::OutageDetector(std::span<const Bin> bins, MonotonicNs start_ns)
     : bins_(bins), start_ns_(start_ns), fault_indexes_(bins.size(), kNoFault) {
   while (!bins_.empty() && bins_.back().offered_count == 0) bins_ = bins_.first(bins_.size() - 1);
-  std::vector<std::uint32_t> latencies_us;
-  for (const Bin& bin : bins_) {
-    if (bin.lost_counts[0] == 0 && count_valid(bin) != 0) latencies_us.push_back(bin.max_latency_us);
-  }
-  std::ranges::sort(latencies_us);
-  const double median_us = latencies_us.empty() ? 0 : latencies_us[latencies_us.size() / 2];
-  slow_latency_us_ = std::max(kMinSlowLatencyUs, kSlowLatencyFactor * median_us);
+  slow_latency_us_ = std::max(kMinSlowLatencyUs, derive_slow_latency_us(bins_, count_valid));
 }
 
 std::vector<Outage> OutageDetector::measure_faults(const std::vector<MarkedFault>& faults) {
+  // At a low rate most bins have no first packet, whose normal latency includes a commit and perhaps a sync.
+  std::size_t baseline_end = bins_.size();
+  for (const MarkedFault& fault : faults) baseline_end = std::min(baseline_end, get_bin_index(fault.time_ns));
+  slow_latency_us_ =
+      std::max(slow_latency_us_, derive_slow_latency_us(bins_.first(baseline_end), count_first_packets));
   std::vector<Outage> outages;
   for (const MarkedFault& fault : faults) {
     std::size_t limit = bins_.size();

@@ -31,10 +31,12 @@ class BenchRun:
     """A context manager for one run. `workload` is a Path, or the text of a workload file.
 
     `program` is another build of ftnat-bench, to run instead of `ftnat bench`.
+    `parent_directory` selects the file system of the nodes' disks.
     """
 
-    def __init__(self, workload, *options, program=None, environment=None, scale=SMALL_SCALE):
-        self._temporary_directory = tempfile.TemporaryDirectory(prefix="ftnat-test-")
+    def __init__(self, workload, *options, program=None, environment=None, scale=SMALL_SCALE,
+                 parent_directory=None):
+        self._temporary_directory = tempfile.TemporaryDirectory(prefix="ftnat-test-", dir=parent_directory)
         self.directory = Path(self._temporary_directory.name)
         self.config_path = self.directory / "group/ftnat.toml"
         if isinstance(workload, str):

@@ -49,12 +49,15 @@ WORKLOADS = {
 }
 OPTIONS = {"unprotected": ("--set", "replication.enabled=false"),
            "wait_for_full_disk": ("--set", "replication.wait_for_disk=true")}
+# With wait_for_disk the latency includes a sync, which other tests' writes prolong on the host's disk.
+PARENT_DIRECTORIES = {"wait_for_full_disk": "/dev/shm"}
 
 
 @pytest.fixture(scope="module")
 def runs():
     with ExitStack() as stack:
-        yield {name: stack.enter_context(BenchRun(workload, *OPTIONS.get(name, ())))
+        yield {name: stack.enter_context(BenchRun(workload, *OPTIONS.get(name, ()),
+                                                  parent_directory=PARENT_DIRECTORIES.get(name)))
                for name, workload in WORKLOADS.items()}
 
 
@@ -85,14 +88,10 @@ def test_a_clean_stop_and_start_of_the_group_keeps_every_connection(runs):
 
 
 def test_wait_for_disk_loses_nothing_while_the_primarys_disk_is_full(runs):
-    run = runs["wait_for_full_disk"]
-    report = run.wait_for_report(expected_exit_codes=(0, 1))
+    report = runs["wait_for_full_disk"].wait_for_report()
     # The fault lasts twice as long as a packet may be held.
     assert report["faults"][0]["lost_packets"] == report["refused_connections"] == 0
     assert not any(report["violations"].values())
-    if report["failed_checks"] == ["resumption"] and report["lost_packets"] == 0:
-        pytest.xfail("Known issue: every packet arrives, but the latency stays above slow_threshold_us")
-    run.wait_for_report()
 
 
 def test_a_crash_with_the_pool_exhausted_breaks_nothing(runs):

@@ -228,6 +228,24 @@ TEST(OutageAnalysisTest, ASlowRunReportsItsHigherThreshold) {
   EXPECT_EQ(analyze_period({}, [](double, PacketClass) { return 2; }).slow_threshold_us, 6000);
 }
 
+// Every fifth millisecond has a first packet, which waits 4 ms for a sync before the fault.
+TEST(OutageAnalysisTest, OnlyARiseInTheLatencyOfRareFirstPacketsIsAnOutage) {
+  const auto measure_outage = [](MonotonicNs later_latency_ns) {
+    PeriodRecorder recorder(0, 3);
+    for (int index = 0; index < 15'000; ++index) {
+      const bool is_first = index % 25 == 24;
+      const PacketSummary packet{is_first ? PacketClass::kFirst : PacketClass::kOrdinary,
+                                 index * (200 * kMicrosecondNs)};
+      const MonotonicNs sync_ns = packet.scheduled_ns < kSecondNs ? 4 * kMillisecondNs : later_latency_ns;
+      recorder.record_offered(packet.packet_class, packet.scheduled_ns);
+      recorder.record_delivered(packet, packet.scheduled_ns + (is_first ? sync_ns : kMicrosecondNs), 100);
+    }
+    return recorder.analyze(3, kFault, {}).faults.at(0);
+  };
+  EXPECT_EQ(measure_outage(4 * kMillisecondNs).outage_ms, 0);
+  EXPECT_FALSE(measure_outage(13 * kMillisecondNs).has_ended);
+}
+
 TEST(OutageAnalysisTest, ReportsNoOutageAndAnUnendedOne) {
   const PeriodResult result = analyze_period({{kSecondNs}, {2 * kSecondNs}}, [](double time_ms, PacketClass) {
     return time_ms >= 2000 ? std::nullopt : std::optional(0.01);
