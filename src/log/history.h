@@ -28,7 +28,9 @@ struct History {
   WallTimeMs recovery_time_ms = 0;  // Of the last recovery.
   std::uint32_t recovery_count = 0;
   // One bit for each node whose state the last recovery compared, and found to precede or equal its origin.
-  std::uint32_t compared_mask = 0;
+  std::uint16_t compared_mask = 0;
+  // Not 0 if no second node had a state at the last recovery, which may thus lack durable batches.
+  std::uint16_t is_from_one_state = 0;
   std::array<RecoveryRecord, kMaxRecordCount> recoveries{};  // The last one is first.
 
   [[nodiscard]] std::uint64_t get_id() const { return recovery_count == 0 ? group_id : recoveries[0].id; }
@@ -37,12 +39,14 @@ struct History {
     return get_id() ^ static_cast<std::uint64_t>(bootstrap_time_ms.get_value());
   }
 
-  void add_recovery(const RecoveryRecord& record, WallTimeMs time_ms, std::uint32_t compared_node_mask) {
+  void add_recovery(const RecoveryRecord& record, WallTimeMs time_ms, std::uint32_t compared_node_mask,
+                    bool has_one_state = false) {
     std::shift_right(recoveries.begin(), recoveries.end(), 1);
     recoveries.front() = record;
     ++recovery_count;
     recovery_time_ms = time_ms;
     compared_mask = compared_node_mask;
+    is_from_one_state = has_one_state ? 1 : 0;
   }
 
   // Removes the recoveries whose first batch is after last_batch. Returns the origin of the earliest of
@@ -54,7 +58,7 @@ struct History {
       recoveries.back() = {};
       --recovery_count;
       recovery_time_ms = 0;
-      compared_mask = 0;
+      compared_mask = is_from_one_state = 0;
     }
     return end;
   }

@@ -54,13 +54,12 @@ void LogWriter::start(Epoch epoch, bool is_recovery, const log::History& history
 void LogWriter::prepare_epoch(recovery::StatePosition end) {
   const auto previous = rows_.share_policy();
   std::shared_ptr<nat::Policy> policy = previous ? nullptr : initial_policy_;
-  if (previous && is_recovery_) policy = nat::derive_recovery_policy(rows_, end.group_time_ms);
-  if (policy) {
-    std::unique_lock lock(history_mutex_);
-    const log::History history = history_;
-    lock.unlock();
-    policy = policy->replace_history(rows_.layout, history);
-  }
+  std::unique_lock lock(history_mutex_);
+  const log::History history = history_;
+  lock.unlock();
+  if (previous && is_recovery_)
+    policy = nat::derive_recovery_policy(rows_, end.group_time_ms, history.is_from_one_state != 0);
+  if (policy) policy = policy->replace_history(rows_.layout, history);
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);
   follower_.dispatcher.prepare_epoch(epoch_, is_recovery_, Epoch{previous_branch_id_.load()});

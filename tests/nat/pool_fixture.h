@@ -26,10 +26,10 @@ class PoolTest : public testing::Test {
     extract_events(nat_->get_log().get_batch(nat_->get_log().get_last_batch()), events_);
   }
 
-  void start_recovery() {
+  void start_recovery(bool has_unknown_ports = false) {
     nat_->advance_time(now_);
     seal_batch();
-    nat_->start_recovery_quarantine();
+    nat_->start_recovery_quarantine(has_unknown_ports);
   }
 
   void sync_disks() {

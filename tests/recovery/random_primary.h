@@ -39,7 +39,8 @@ class RandomPrimary {
     for (nat::Executor& executor : executors_) executor.flush_traffic();
     FTNAT_ASSERT(sequencer_.seal_batch(get_header(), log));
     visit_batch(log.get_batch(log.get_last_batch()));
-    if (may_log_policy && !policy && draw(15) == 0) policy = nat::derive_recovery_policy(state, now_);
+    if (may_log_policy && !policy && draw(15) == 0)
+      policy = nat::derive_recovery_policy(state, now_, /*has_unknown_ports=*/now_.get_value() % 3 == 0);
     if (policy && append_policy(policy)) visit_batch(log.get_batch(log.get_last_batch()));
     if (draw(3) != 0) {
       for (nat::Executor& executor : executors_) executor.set_durable_batch(log.get_last_batch());

@@ -110,7 +110,7 @@ TEST(PolicyCodec, ReadsBackEveryMemberAndRefusesEveryTruncation) {
       {1, 2, 3},
       {{{{0x0A000000}, 8}}, {{{0}, 0}}, 5, 6, 7, 1400, 1300, {8, 9, 10, 11, 12, 13, 14}, {mapping}},
       {{{15}, 16, nat::AddressState::kDraining}},
-      {17, 1, 16, 1, 18},
+      {17, 1, 16, 1, 1, 18},
       true,
       {mapping, mapping},
       {mapping}};

@@ -187,6 +187,27 @@ TEST_F(HistoryTest, RunningAloneIsARecoveryUnlessTheNodeStoppedAlone) {
   EXPECT_EQ(recover_on(1), 0);
 }
 
+TEST_F(HistoryTest, OnlyARecoveryFromOneStateHasUnknownPorts) {
+  const auto has_unknown_ports = [this](NodeIndex node) {
+    return get_process(node).get_components().state.get_policy().get_recovery().has_unknown_ports != 0;
+  };
+  start_unobserved_group();
+  crash_nodes({0, 1, 2});
+  start_nodes({0, 1});
+  EXPECT_FALSE(has_unknown_ports(recover_on(0)));
+  run_rounds(12);
+  crash_nodes({0, 1});
+  const DiskImage disk = world_.machines[0].disk;
+  world_.machines[1].disk.clear();
+  start_nodes({0, 1});
+  EXPECT_TRUE(has_unknown_ports(recover_on(0)));
+  crash_nodes({0, 1});
+  world_.machines[0].disk = disk;
+  world_.settings.is_replicated = false;
+  start_nodes({0});
+  EXPECT_TRUE(has_unknown_ports(0));
+}
+
 TEST_F(HistoryTest, ARecoveryLoadsTheNewerDiskOfAFetchingNode) {
   start_group({.log_bytes = 1 << 20});
   stop_nodes({2});

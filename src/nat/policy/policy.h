@@ -37,12 +37,15 @@ struct RecoveryQuarantine {
   std::uint32_t generation : kGenerationBitCount = 0;  // Changes at each recovery.
   std::uint32_t has_previous_ended : 1 = 0;            // The ports of earlier generations no longer count.
   // How much earlier a full address may end it.
-  std::uint32_t optional_tick_count : 30 - kGenerationBitCount = 0;
+  std::uint32_t optional_tick_count : 29 - kGenerationBitCount = 0;
+  // The lost tail may have reserved further ports, so new mappings prefer the upper half of their address.
+  std::uint32_t has_unknown_ports : 1 = 0;
   // Blocks still had `generation` at the recovery. Its policy batch gives them the previous one.
   std::uint32_t reuses_generation : 1 = 0;
   Tick end_tick = kNoTick;  // kNoTick: the group has had no recovery.
 
   [[nodiscard]] bool is_active(GroupTimeMs now) const { return get_current_tick(now) < end_tick; }
+  [[nodiscard]] bool prefers_upper_half(GroupTimeMs now) const { return has_unknown_ports && is_active(now); }
   [[nodiscard]] Tick get_early_end_tick() const { return end_tick - optional_tick_count; }
   [[nodiscard]] bool may_end_early(GroupTimeMs now) const {
     return get_current_tick(now) >= get_early_end_tick();

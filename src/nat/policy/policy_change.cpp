@@ -91,9 +91,10 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 
-std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now) {
+std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,
+                                               bool has_unknown_ports) {
   return derive_policy(state, state.share_policy()->get_settings(), {},
-                       start_recovery_quarantine(state, now));
+                       start_recovery_quarantine(state, now, has_unknown_ports));
 }
 
 bool has_drained_address(const NatState& state, const Policy& policy) {

@@ -23,7 +23,8 @@ std::size_t count_unretired_addresses(const Policy* previous, const NatSettings&
 std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other);
 
 // The policy that starts a recovery quarantine at `now`.
-std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now);
+std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,
+                                               bool has_unknown_ports = false);
 
 // Whether a draining address has no port block left, so that deriving the policy again would retire it.
 bool has_drained_address(const NatState& state, const Policy& policy);

@@ -292,13 +292,22 @@ std::uint32_t PortPool::count_used_blocks(std::uint32_t address_index) const {
 }
 
 std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64_t hash) const {
-  if (!is_available(address_index)) return kNoIndex;
-  const std::uint32_t start = reduce_hash(hash, blocks_per_address_);
+  const bool is_sparse = count_used_blocks(address_index) < blocks_per_address_ * 2 / 5;
+  return find_free_block_in(address_index, 0, is_sparse ? get_lower_block_count() : blocks_per_address_,
+                            hash);
+}
+
+std::uint32_t PortPool::find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
+                                           std::uint32_t end_offset, std::uint64_t hash) const {
+  if (!is_available(address_index) || begin_offset == end_offset) return kNoIndex;
+  const std::uint32_t start = begin_offset + reduce_hash(hash, end_offset - begin_offset);
   const std::uint32_t first_block = address_index * blocks_per_address_;
   prefetch_for_write(blocks.locate(first_block + start));  // The likely result, during the bitmap's miss.
   const BlockBits* bits = get_block_bits(address_index);
-  const std::uint32_t offset =
-      find_set_bit(start, blocks_per_address_, [bits](std::uint32_t word) { return ~bits[word].used; });
+  const std::uint32_t offset = find_set_bit(start, end_offset, [&](std::uint32_t word) -> std::uint64_t {
+    if (word < begin_offset / kWordBits) return 0;
+    return ~(bits[word].used | (word == begin_offset / kWordBits ? get_bit(begin_offset) - 1 : 0));
+  });
   return offset == kNoIndex ? kNoIndex : first_block + offset;
 }
 

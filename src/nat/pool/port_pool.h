@@ -58,6 +58,8 @@ class PortPool {
 
   [[nodiscard]] std::uint32_t get_block_size() const { return block_size_; }
   [[nodiscard]] std::uint32_t get_blocks_per_address() const { return blocks_per_address_; }
+  // The blocks of an address's lower half.
+  [[nodiscard]] std::uint32_t get_lower_block_count() const { return (blocks_per_address_ + 1) / 2; }
   [[nodiscard]] std::uint32_t get_address_count() const { return address_count_.get(); }
   [[nodiscard]] std::uint32_t get_block_count() const { return get_address_count() * blocks_per_address_; }
   [[nodiscard]] std::uint32_t get_address_index(std::uint32_t block) const {
@@ -108,8 +110,13 @@ class PortPool {
   [[nodiscard]] std::uint32_t find_spare_block(std::uint32_t address_index, std::uint64_t hash) const;
   [[nodiscard]] std::uint32_t count_spare_blocks(std::uint32_t address_index) const;
 
-  // A free block of the address, whose lock the caller holds, or kNoIndex.
+  // A free block of the address, whose lock the caller holds, or kNoIndex. It is in the lower half while the
+  // address is under 40% full.
   [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
+  // The same, but always in the upper half.
+  [[nodiscard]] std::uint32_t find_free_upper_block(std::uint32_t address_index, std::uint64_t hash) const {
+    return find_free_block_in(address_index, get_lower_block_count(), blocks_per_address_, hash);
+  }
   // Whether a block is not spare. The caller holds the lock of its owner.
   [[nodiscard]] bool is_allocated(std::uint32_t block) const { return blocks.get_derived(block).flags != 0; }
   [[nodiscard]] std::uint32_t count_bound_ports(std::uint32_t block) const {
@@ -158,6 +165,8 @@ class PortPool {
   [[nodiscard]] BlockBits* get_block_bits(std::uint32_t address_index) const {
     return &block_bits_[std::size_t{address_index} * address_word_count_];
   }
+  [[nodiscard]] std::uint32_t find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
+                                                 std::uint32_t end_offset, std::uint64_t hash) const;
   void prefault_addresses(std::size_t begin, std::size_t end, bool has_quarantine) const;
   void flip_used_bit(std::uint32_t block);
   void set_spare_bit(std::uint32_t block, bool is_spare);

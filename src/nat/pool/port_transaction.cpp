@@ -75,6 +75,7 @@ bool PortTransaction::update_pairing() {
 // Leaves out the ports that a new mapping may not take.
 void PortTransaction::load_reservations() {
   has_active_mapping_ = update_pairing();
+  uses_upper_half_ = prefers_upper_half();
   const auto [row, batch] = state_.reservations.load(record_.subscriber);
   changes_.old_reservations = changes_.reservations = row;
   for (ReservedPorts& set : changes_.reservations.sets) {
@@ -129,11 +130,12 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
   };
   if (block_ != kNoIndex) search_block(block_);
   const bool is_in_quarantine = get_policy().get_recovery().is_active(record_.time_ms);
+  const std::uint32_t first_offset = uses_upper_half_ ? pool_.get_lower_block_count() : 0;
   int block_count = 0;
   for (const unsigned flag :
        {is_in_quarantine ? BlockUsage::kOpenInQuarantine : BlockUsage::kOpen, BlockUsage::kSpare}) {
     if (best.bits != 0) break;
-    find_paired_block(flag, [&](std::uint32_t block) {
+    find_paired_block_from(first_offset, flag, [&](std::uint32_t block) {
       if (best.bits != 0 && (block > last_needed_block || ++block_count > kMaxComparedBlockCount))
         return true;
       search_block(block);
@@ -141,6 +143,33 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     });
   }
   return best;
+}
+
+PortTransaction::GroupPorts PortTransaction::choose_free_ports(std::uint64_t hash, int expected_count,
+                                                               std::uint32_t last_needed_block,
+                                                               bool is_replay) {
+  if (uses_upper_half_) {
+    const GroupPorts ports = find_free_ports(hash, expected_count);
+    if (ports.bits != 0 || block_ != kNoIndex) return ports;
+    uses_upper_half_ = plan_upper_block(hash, is_replay);
+  }
+  return find_free_ports(hash, expected_count, last_needed_block);
+}
+
+// The unlocked test of the spare limit is an input: the pool access names a free block of the paired address.
+// If the primary took that block only for lack of any port, it is the same one.
+bool PortTransaction::plan_upper_block(std::uint64_t hash, bool is_replay) {
+  const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
+  if (paired_index == kNoIndex) return false;
+  if (is_replay) {
+    if (choose_address(hash, is_replay) != paired_index) return false;
+    const std::uint32_t block =
+        pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
+    if (block == kNoIndex || pool_.get_owner(block) != kNoIndex) return false;
+  } else if (pool_.count_blocks_to_spare_limit(paired_index) <= 0) {
+    return false;
+  }
+  return try_take_block(paired_index, hash, /*needs_upper_half=*/true);
 }
 
 // The first allocated open blocks, up to the result, would hold the mappings of all of them and one more.
@@ -164,7 +193,8 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   if (!has_active_mapping_) change_address(hash, is_replay);
   drop_surplus_reservations();
   ReservedPorts& set = changes_.reservations.sets[0];
-  GroupPorts ports = set.bits != 0 ? GroupPorts{set.group, set.bits} : find_free_ports(hash, 1);
+  GroupPorts ports =
+      set.bits != 0 ? GroupPorts{set.group, set.bits} : choose_free_ports(hash, 1, kNoIndex, is_replay);
   if (ports.bits == 0) {
     if (const packet::DropReason reason = plan_block(hash, is_replay); reason != packet::DropReason::kNone)
       return reason;
@@ -202,14 +232,17 @@ bool PortTransaction::plan_reservation(bool is_replay) {
                                 quota - port_count - changes_.reservations.count_ports()}));
     if (count <= 0) break;
     const int expected_count = (count + 1) / 2;
-    GroupPorts ports = find_free_ports(hash, expected_count, last_needed_block);
-    if (ports.bits == 0 && block_ == kNoIndex && plan_spare_block(hash, is_replay))
+    // After a set in the lower half, replay would take the next set's block for the first one.
+    const bool may_take_block = uses_upper_half_ || !prefers_upper_half();
+    GroupPorts ports = choose_free_ports(hash, expected_count, last_needed_block, is_replay);
+    if (ports.bits == 0 && block_ == kNoIndex && may_take_block && plan_spare_block(hash, is_replay))
       ports = find_free_ports(hash, expected_count);
     if (ports.bits == 0) break;
     set = {choose_bits(ports.bits, count, hash), ports.group};
     hash = advance_hash(~hash);
     has_reserved = true;
   }
+  if (block_ != kNoIndex) changes_.reservations.has_reported_spare_blocks = 0;
   return has_reserved;
 }
 
@@ -287,14 +320,14 @@ bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
     full_address_ = address_index;
     return false;
   }
-  if (!try_take_block(address_index, hash)) return false;
-  changes_.reservations.has_reported_spare_blocks = 0;
-  return true;
+  return try_take_block(address_index, hash);
 }
 
-bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash) {
+bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_upper_half) {
   lock_address(address_index);
-  block_ = pool_.find_free_block(address_index, hash);
+  block_ = prefers_upper_half() ? pool_.find_free_upper_block(address_index, hash) : kNoIndex;
+  uses_upper_half_ |= block_ != kNoIndex;
+  if (block_ == kNoIndex && !needs_upper_half) block_ = pool_.find_free_block(address_index, hash);
   if (block_ == kNoIndex) {
     address_guard_.unlock();
     return false;

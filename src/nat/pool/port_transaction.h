@@ -4,6 +4,9 @@
 //
 // Reservations do not change how many blocks a subscriber needs. A spare block gets a mapping only when the
 // allocated ones have no free port, and ports are reserved in as few blocks as would hold the mappings.
+//
+// The exception is a recovery quarantine with unknown ports. A subscriber then takes a block in the upper
+// half of its address, up to the spare limit, before it uses a free port of the lower half.
 #pragma once
 
 #include "nat/records.h"
@@ -57,9 +60,18 @@ class PortTransaction {
   // BlockTree::find_block() on the paired address.
   template <class... Predicate>
   std::uint32_t find_paired_block(unsigned flag, Predicate... predicate) const {
+    return find_paired_block_from(0, flag, predicate...);
+  }
+  template <class... Predicate>
+  std::uint32_t find_paired_block_from(std::uint32_t first_offset, unsigned flag,
+                                       Predicate... predicate) const {
     const std::uint32_t end = changes_.subscriber.paired_address * pool_.get_blocks_per_address();
     if (end == 0) return kNoIndex;
-    return get_block_tree().find_block(end - pool_.get_blocks_per_address(), end, flag, predicate...);
+    return get_block_tree().find_block(end - pool_.get_blocks_per_address() + first_offset, end, flag,
+                                       predicate...);
+  }
+  [[nodiscard]] bool prefers_upper_half() const {
+    return get_policy().get_recovery().prefers_upper_half(record_.time_ms);
   }
   bool update_pairing();
   void load_reservations();
@@ -71,6 +83,10 @@ class PortTransaction {
   [[nodiscard]] std::uint64_t get_free_ports(std::uint32_t group) const;
   [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count,
                                            std::uint32_t last_needed_block = kNoIndex) const;
+  // find_free_ports(), which may take a block of the upper half, or else clear uses_upper_half_.
+  GroupPorts choose_free_ports(std::uint64_t hash, int expected_count, std::uint32_t last_needed_block,
+                               bool is_replay);
+  bool plan_upper_block(std::uint64_t hash, bool is_replay);
   [[nodiscard]] std::uint32_t find_last_needed_block() const;
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, bool is_replay) const;
   [[nodiscard]] std::optional<std::uint32_t> find_static_address() const;
@@ -79,7 +95,7 @@ class PortTransaction {
   void change_address(std::uint64_t hash, bool is_replay);
   packet::DropReason plan_block(std::uint64_t hash, bool is_replay);
   bool plan_spare_block(std::uint64_t hash, bool is_replay);
-  bool try_take_block(std::uint32_t address_index, std::uint64_t hash);
+  bool try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_upper_half = false);
   void lock_address(std::uint32_t address_index);
   void plan_stale_blocks();
 
@@ -97,6 +113,7 @@ class PortTransaction {
   BatchIndex reservation_batch_ = kMaxBatchIndex;
   std::uint32_t full_address_ = kNoIndex;
   bool needs_reservation_ = false;
+  bool uses_upper_half_ = false;     // find_free_ports() skips the subscriber's blocks in the lower half.
   bool has_active_mapping_ = false;  // A dynamic one, on an active address.
 };
 

@@ -27,7 +27,7 @@ Tick compute_end_tick(GroupTimeMs now, std::uint64_t timeout_ms) {
 
 }  // namespace
 
-RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now) {
+RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now, bool has_unknown_ports) {
   const auto policy = state.share_policy();
   const RecoveryQuarantine& previous = policy->get_recovery();
   const Timeouts& timeouts = policy->get_settings().timeouts;
@@ -41,6 +41,7 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
   return {.generation = generation,
           .has_previous_ended = !previous.is_active(now),
           .optional_tick_count = end_tick - early_end_tick,
+          .has_unknown_ports = has_unknown_ports || previous.prefers_upper_half(now),
           .reuses_generation = is_used,
           .end_tick = end_tick};
 }

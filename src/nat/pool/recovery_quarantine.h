@@ -9,6 +9,10 @@
 // The quarantine outlasts every timeout. An address that would refuse a mapping ends its own early, once it
 // has outlasted every timeout but tcp_established (block_reclaimer.h). A TCP connection of the tail has been
 // broken for minutes by then.
+//
+// A recovery from one node's state has unknown ports: those that the other two reserved without it. An
+// address that is under 40% full has them all in its lower half, which new mappings then avoid
+// (port_transaction.h).
 #pragma once
 
 #include "nat/state/row_changes.h"
@@ -16,7 +20,7 @@
 namespace ftnat::nat {
 
 // The quarantine that a recovery starts at `now`. No writer may be running.
-RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now);
+RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now, bool has_unknown_ports);
 
 // The caller of the rest holds the lock of the block's owner, or takes the result as a hint.
 

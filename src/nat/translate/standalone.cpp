@@ -42,9 +42,9 @@ void StandaloneNat::reload(const NatSettings& settings) {
   install_policy(policy);
 }
 
-void StandaloneNat::start_recovery_quarantine() {
+void StandaloneNat::start_recovery_quarantine(bool has_unknown_ports) {
   seal_batch();
-  install_policy(derive_recovery_policy(state_, header_.group_time_ms));
+  install_policy(derive_recovery_policy(state_, header_.group_time_ms, has_unknown_ports));
 }
 
 void StandaloneNat::install_policy(const std::shared_ptr<Policy>& policy) {

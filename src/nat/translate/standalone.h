@@ -22,7 +22,7 @@ class StandaloneNat {
   // Throws InputError and changes nothing if `settings` conflicts with the state.
   void reload(const NatSettings& settings);
   // Starts a recovery quarantine at the time of the last advance_time().
-  void start_recovery_quarantine();
+  void start_recovery_quarantine(bool has_unknown_ports = false);
   // Appends all records so far to the log, which retains the newest kLogBytes.
   void seal_batch();
 

@@ -1,0 +1,60 @@
+// A recovery from the state of one node, which lacks the ports that the other two reserved without it.
+#include <gtest/gtest-spi.h>
+
+#include <set>
+
+#include "tests/nat/pool_fixture.h"
+
+namespace ftnat::nat::pool_test {
+namespace {
+
+class UnknownPorts : public PoolTest {
+ protected:
+  // Each subscriber opens port_count mappings, none of which may be refused.
+  std::set<Endpoint> bind_ports(std::uint32_t subscriber_count, std::uint16_t first_port,
+                                std::uint16_t port_count) {
+    std::set<Endpoint> endpoints;
+    for (std::uint32_t index = 0; index < subscriber_count * port_count; ++index) {
+      const Decision decision =
+          send_with_sync(index % subscriber_count, first_port + index / subscriber_count);
+      if (decision.drop_reason == packet::DropReason::kNone) endpoints.insert(decision.translated);
+    }
+    EXPECT_EQ(endpoints.size(), subscriber_count * port_count);
+    return endpoints;
+  }
+
+  // How many ports of the lost tail the survivor binds again. Both runs are equal until the cut.
+  std::size_t count_double_bindings(std::uint32_t subscriber_count, std::uint16_t port_count) {
+    std::array<std::set<Endpoint>, 2> endpoints;
+    for (const bool is_survivor : {false, true}) {
+      now_ = 1;
+      start_nat();
+      run_idle(100);
+      bind_ports(subscriber_count, 0, 5);
+      if (is_survivor) {
+        start_recovery(/*has_unknown_ports=*/true);
+        start_recovery();  // It inherits them.
+        run_idle(100);
+      }
+      endpoints.at(is_survivor ? 1 : 0) = bind_ports(subscriber_count, is_survivor ? 2000 : 1000, port_count);
+    }
+    return std::ranges::count_if(endpoints[1],
+                                 [&](Endpoint endpoint) { return endpoints[0].contains(endpoint); });
+  }
+};
+
+TEST_F(UnknownPorts, AnAddressUnderTwoFifthsFullBindsNoneOfThemAgain) {
+  for (const std::uint32_t block_size : {1, 8, 64, 80}) {
+    layout_.port_block_size = block_size;
+    EXPECT_EQ(count_double_bindings(300, 150), 0U) << "port_block_size " << block_size;
+  }
+}
+
+TEST_F(UnknownPorts, ExpectedFailureAFullerAddressRefusesNothingButBindsSomeAgain) {
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
+  const std::size_t double_count = count_double_bindings(900, 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(double_count, 0U), "double_count");
+}
+
+}  // namespace
+}  // namespace ftnat::nat::pool_test
