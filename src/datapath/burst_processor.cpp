@@ -46,8 +46,41 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
   verdict_end_ns_ = std::min(output_.has_frames() ? verdict_end_ns_ : lease_end_ns, copy_verdict_end_ns_);
   now_ms_ = permission_.estimate_group_time(now_ns);
   timeouts_ = policy.get_timeouts();
-  egress_mtus_ = {policy.get_settings().outside_mtu, policy.get_settings().inside_mtu};
-  return policy.get_batch() <= readable_batch_ || policy.get_batch() <= permission_.get_enforced_batch();
+  egress_mtus_ = policy.get_egress_mtus();
+  replaced_limits_ = {};
+  if (policy.get_batch() <= readable_batch_) return true;
+  const auto replaced_limits = policy.find_limits_replaced_after(readable_batch_);
+  if (!replaced_limits || policy.get_batch() > permission_.get_enforced_batch()) return false;
+  replaced_limits_ = *replaced_limits;
+  // The fast path takes only the packets that pass under all of them.
+  const auto select_min = [](auto first, auto second) { return std::min(first, second); };
+  const auto select_max = [](auto first, auto second) { return std::max(first, second); };
+  for (const nat::ReplacedLimits& limits : replaced_limits_) {
+    std::ranges::transform(egress_mtus_, limits.egress_mtus, egress_mtus_.begin(), select_min);
+    std::ranges::transform(timeouts_.hint_margins_ms, limits.timeouts.hint_margins_ms,
+                           timeouts_.hint_margins_ms.begin(), select_max);
+  }
+  return true;
+}
+
+nat::LocalVerdict BurstProcessor::judge_packet(const packet::Packet& packet, const nat::RouteRequest& request,
+                                               BatchIndex readable_batch,
+                                               std::uint32_t predicted_slot) const {
+  const nat::LocalVerdict verdict =
+      nat::judge_locally(state_, request, now_ms_, readable_batch, predicted_slot);
+  if (replaced_limits_.empty() || verdict.kind != VerdictKind::kDecided ||
+      verdict.drop_reason != packet::DropReason::kNone)
+    return verdict;
+  const nat::Connection connection = state_.find_connection(request.input.key, predicted_slot).version.row;
+  const std::size_t side_index = to_index(request.input.key.side);
+  const std::uint16_t mtu = policy_->get_egress_mtus()[side_index];
+  for (const nat::ReplacedLimits& limits : replaced_limits_) {
+    const std::uint16_t replaced_mtu = limits.egress_mtus[side_index];
+    if ((replaced_mtu != mtu && packet.ip_length > std::min(replaced_mtu, mtu)) ||
+        !connection.is_steady(request.input, now_ms_, limits.timeouts))
+      return {.subscriber = verdict.subscriber};
+  }
+  return verdict;
 }
 
 [[gnu::always_inline]] inline void BurstProcessor::emit_plain_packet(Frame frame,
@@ -152,7 +185,7 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
     readable_batch_ = permission_.get_readable_batch();
   nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
                                   ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
-                                  : nat::judge_locally(state_, request, now_ms_, readable_batch_, item.slot);
+                                  : judge_packet(packet, request, readable_batch_, item.slot);
   if (verdict.needs_hint && hint_limiter_.try_acquire(item.hash, now_ms_))
     client_.add_hint(packet.flow, verdict.subscriber);
   const bool is_fragment = is_later_fragment || packet.kind == packet::PacketKind::kFirstFragment;
@@ -234,8 +267,7 @@ void BurstProcessor::judge_barrier_waits() {
   list.issue();
   for (; count > 0; --count) {
     HeldFrame& held = *barrier_waits_.front();
-    nat::LocalVerdict verdict =
-        nat::judge_locally(state_, held.request.route_request, now_ms_, readable_batch_);
+    nat::LocalVerdict verdict = judge_packet(held.packet, held.request.route_request, readable_batch_);
     if (held.is_copy() && verdict.drop_reason == packet::DropReason::kNone) {
       const std::optional<Frame> buffer = output_.allocate_copy(held.frame.handle);
       if (!buffer && now_ns_ < last_restoration_ns_ + kBufferTimeoutNs) return;
@@ -261,7 +293,7 @@ void BurstProcessor::judge_barrier_waits() {
 
 bool BurstProcessor::confirm_verdict(HeldFrame& held) {
   const nat::LocalVerdict verdict =
-      nat::judge_locally(state_, held.request.route_request, now_ms_, permission_.get_readable_batch());
+      judge_packet(held.packet, held.request.route_request, permission_.get_readable_batch());
   // A replica has its answers before it has replayed their batches.
   const bool follows_reset =
       held.packet.flow.key.protocol == packet::Protocol::kTcp &&

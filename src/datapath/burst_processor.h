@@ -28,7 +28,7 @@ class BurstProcessor {
                  OutputQueue& output, MessageQueue& outbox, std::uint64_t seed);
 
   // Precedes the next five in each burst of the WorkerGate. The node has a lease from now_ns, which is after
-  // the frames' arrival, until lease_end_ns. Returns false if the policy is not released yet, so that no
+  // the frames' arrival, until lease_end_ns. Returns false if the policy is not in force yet, so that no
   // frame can be judged.
   bool begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns);
   // After max_opening_count new connections, it refuses the others.
@@ -93,6 +93,10 @@ class BurstProcessor {
   // Returns false unless the packet is steady and needs nothing but a rewrite.
   bool forward_item(Frame frame, const Item& item);
   void judge_item(Frame frame, const Item& item);
+  // nat::judge_locally(), except that a packet needs the primary if it would depend on an unreleased policy.
+  [[nodiscard]] nat::LocalVerdict judge_packet(const packet::Packet& packet, const nat::RouteRequest& request,
+                                               BatchIndex readable_batch,
+                                               std::uint32_t predicted_slot = nat::kNoSlot) const;
   // Returns null, and drops `frame`, if there is no room.
   HeldFrame* hold_frame(Frame frame, const packet::Packet& packet, std::uint64_t flow_hash,
                         const nat::LocalVerdict& verdict);
@@ -129,7 +133,8 @@ class BurstProcessor {
   BatchIndex readable_batch_ = 0;  // Read after barrier_ns_, and before the rows that it is compared with.
   std::size_t remaining_opening_count_ = 0;
   nat::TimeoutTable timeouts_{};
-  std::array<std::uint16_t, 2> egress_mtus_{};  // By the side that a packet arrived on.
+  std::array<std::uint16_t, 2> egress_mtus_{};            // By the side that a packet arrived on.
+  std::span<const nat::ReplacedLimits> replaced_limits_;  // Those that unreleased policies have replaced.
 
   // The earliest end of a verdict in the OutputQueue, and among the Translator's copies.
   MonotonicNs verdict_end_ns_ = 0;

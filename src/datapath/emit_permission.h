@@ -27,8 +27,8 @@ class EmitPermission {
   }
   // A row or a policy of no later batch is released, and may decide a packet without the primary.
   [[nodiscard]] BatchIndex get_readable_batch() const { return load(readable_batch_); }
-  // A policy of no later batch is committed, and so in force. With wait_for_disk it need not be released: it
-  // changes neither the translation nor the verdict of a released row.
+  // A policy of no later batch is committed, and so in force. With wait_for_disk it need not be released: see
+  // BurstProcessor::judge_packet().
   [[nodiscard]] BatchIndex get_enforced_batch() const { return load(enforced_batch_); }
   // The last batch of `epoch` that is released. 0 once a batch of another epoch is.
   [[nodiscard]] BatchIndex get_released_batch(Epoch epoch) const {

@@ -69,7 +69,7 @@ void LogApplier::compile_policy(log::BatchView batch) {
   } catch (const InputError&) {
     return;
   }
-  compiled_policy_->set_batch(position.batch);
+  compiled_policy_->set_batch(position.batch, previous.get());
   state_.pool.prefault(*compiled_policy_);
 }
 

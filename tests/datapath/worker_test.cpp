@@ -17,17 +17,20 @@ constexpr MonotonicNs kHoldLimitNs = ForwardingLimits().get_usable_hold_ns();
 
 class WorkerTest : public testing::TestWithParam<config::OutputCommit> {
  protected:
-  WorkerTest() {
-    const auto policy = nat::derive_policy(state_, {.external_prefixes = {{{0xCB007100}, 30}}}, {});
+  explicit WorkerTest(bool waits_for_disk = false) : waits_for_disk_(waits_for_disk) {
     sequencer_.open_batch(1);
-    nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
-    node_.commit_batches(1);
-    node_.controller.set_writable_epoch(3);
     node_.controller.set_durable_batch(kMaxBatchIndex);
+    commit_settings();
+    node_.controller.set_writable_epoch(3);
     advance_time(0);
     add_packet(1000);
   }
 
+  void commit_settings() {
+    const auto policy = nat::derive_policy(state_, settings_, {});
+    nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
+    node_.commit_batches(log_.get_last_batch());
+  }
   void add_packet(std::uint16_t source_port) {
     queue_.add_input({test::build_frame(
         {.source = {kSubscriber, source_port}, .destination = {{0xC0000201}, source_port}})});
@@ -52,6 +55,8 @@ class WorkerTest : public testing::TestWithParam<config::OutputCommit> {
     return node_.workers.get_statistics().drop_counts[static_cast<std::size_t>(reason)];
   }
 
+  const bool waits_for_disk_;
+  nat::NatSettings settings_{.external_prefixes = {{{0xCB007100}, 30}}};
   const log::BatchHeader header_{.position = {3, 0}};
   nat::NatState state_{{.inside_prefixes = {{kSubscriber, 24}}, .max_connections = 1000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
@@ -59,15 +64,15 @@ class WorkerTest : public testing::TestWithParam<config::OutputCommit> {
   MemoryPort port_;
   MemoryQueue& queue_ = port_.get_queue(0);
   ManualClock clock_;
-  test::WorkerNode node_{
-      0,
-      state_,
-      sequencer_,
-      log_,
-      port_,
-      clock_,
-      std::mt19937_64(1),
-      {.replication = {.output_commit = GetParam()}, .datapath = {.worker_count = 1, .busy_poll_us = 0}}};
+  test::WorkerNode node_{0,
+                         state_,
+                         sequencer_,
+                         log_,
+                         port_,
+                         clock_,
+                         std::mt19937_64(1),
+                         {.replication = {.output_commit = GetParam(), .wait_for_disk = waits_for_disk_},
+                          .datapath = {.worker_count = 1, .busy_poll_us = 0}}};
 };
 
 TEST_P(WorkerTest, WakesTheLinkTaskAndEmitsAfterTheCommit) {
@@ -192,6 +197,71 @@ TEST_P(WorkerTest, OnlyALongPauseCountsAsAStall) {
   pause.reset();
   EXPECT_EQ(measure_stall_ns(2), 0);
 }
+
+TEST_P(WorkerTest, AWorkersOwnStallCountsAtOnceDuringAPause) {
+  const log::WorkerPause pause(state_.worker_gate);
+  advance_time(kMillisecondNs);
+  for (int elapsed_ms = 0; elapsed_ms < 30; ++elapsed_ms, clock_.now_ns += kMillisecondNs)
+    EXPECT_EQ(node_.workers.measure_delays(clock_.now_ns).stall_ns, elapsed_ms * kMillisecondNs);
+}
+
+// With wait_for_disk, one open UDP connection, and disks that sync nothing after that.
+class UnreleasedPolicyTest : public WorkerTest {
+ protected:
+  UnreleasedPolicyTest() : WorkerTest(/*waits_for_disk=*/true) {
+    settings_.outside_mtu = 1000;
+    commit_batch();
+    commit_settings();
+    finish_work();
+    node_.controller.set_durable_batch(log_.get_last_batch());
+  }
+
+  void finish_work() {
+    for (int count = 0; count < 4; ++count) {
+      advance_time(kMillisecondNs);
+      commit_batch();
+    }
+  }
+  // Returns whether it leaves.
+  bool send_packet(std::size_t payload_bytes) {
+    const std::size_t frame_count = queue_.get_output().size();
+    queue_.add_input({test::build_frame({.source = {kSubscriber, 1000},
+                                         .destination = {{0xC0000201}, 1000},
+                                         .dont_fragment = true,
+                                         .payload = test::make_payload(payload_bytes)})});
+    finish_work();
+    return queue_.get_output().size() > frame_count;
+  }
+  void expect_one_frame_after_sync() {
+    const std::size_t frame_count = queue_.get_output().size();
+    node_.controller.set_durable_batch(kMaxBatchIndex);
+    finish_work();
+    EXPECT_EQ(queue_.get_output().size(), frame_count + 1);
+  }
+};
+
+TEST_P(UnreleasedPolicyTest, OnlyAPacketThatNeedsTheRaisedMtuWaits) {
+  for (const std::uint16_t mtu : {1400, 1500}) {
+    settings_.outside_mtu = mtu;
+    commit_settings();
+  }
+  EXPECT_TRUE(send_packet(900));
+  EXPECT_FALSE(send_packet(1200));
+  expect_one_frame_after_sync();
+}
+
+TEST_P(UnreleasedPolicyTest, OnlyAPacketThatTheReplacedTimeoutWouldRefreshWaits) {
+  advance_time(2 * kSecondNs);  // The new timeout then shortens no deadline.
+  settings_.timeouts.udp_ms = 299'000;
+  commit_settings();
+  EXPECT_TRUE(send_packet(100));
+  advance_time(36 * kSecondNs);  // 299.5 s are left.
+  EXPECT_FALSE(send_packet(100));
+  expect_one_frame_after_sync();
+}
+
+INSTANTIATE_TEST_SUITE_P(Dependency, UnreleasedPolicyTest,
+                         testing::Values(config::OutputCommit::kDependency));
 
 TEST(WorkerGate, APauseWaitsForTheRunningBurst) {
   log::WorkerGate gate(2);

@@ -67,6 +67,26 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
   }
 }
 
+void Policy::set_batch(BatchIndex batch, const Policy* previous) {
+  constexpr std::size_t kMaxReplacedLimitsCount = 16;
+  batch_ = last_unknown_batch_ = batch;
+  if (previous == nullptr) return;
+  last_unknown_batch_ = previous->last_unknown_batch_;
+  replaced_limits_ = previous->replaced_limits_;
+  if (previous->get_egress_mtus() != get_egress_mtus() ||
+      previous->timeouts_.steady_margins_ms != timeouts_.steady_margins_ms)
+    replaced_limits_.push_back({batch, previous->get_egress_mtus(), previous->timeouts_});
+  if (replaced_limits_.size() <= kMaxReplacedLimitsCount) return;
+  last_unknown_batch_ = replaced_limits_.front().batch;
+  replaced_limits_.erase(replaced_limits_.begin());
+}
+
+std::optional<std::span<const ReplacedLimits>> Policy::find_limits_replaced_after(BatchIndex batch) const {
+  if (batch < last_unknown_batch_) return std::nullopt;
+  return std::span(std::ranges::upper_bound(replaced_limits_, batch, {}, &ReplacedLimits::batch),
+                   replaced_limits_.end());
+}
+
 bool Policy::is_exempt(Ipv4Address address) const {
   const auto end = std::ranges::upper_bound(exempt_prefixes_, address, {}, &Ipv4Prefix::address);
   return end != exempt_prefixes_.begin() && (end - 1)->contains(address) && !is_external(address);

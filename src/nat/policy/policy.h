@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <span>
 #include <unordered_map>
 
 #include "log/history.h"
@@ -75,6 +76,13 @@ struct PolicyData {
   log::History history;
 };
 
+// What a policy before `batch` demanded of a steady packet.
+struct ReplacedLimits {
+  BatchIndex batch;
+  std::array<std::uint16_t, 2> egress_mtus;
+  TimeoutTable timeouts;
+};
+
 class Policy;
 
 // Where the reader of an encoded policy finds its firewall rules. See rule_stage.h.
@@ -117,7 +125,15 @@ class Policy {
   [[nodiscard]] const Firewall& get_firewall() const { return *firewall_; }
   // The batch that installed this policy. Every output waits for it.
   [[nodiscard]] BatchIndex get_batch() const { return batch_; }
-  void set_batch(BatchIndex batch) { batch_ = batch; }
+  // `previous` is the policy that it replaces in the log, or null if that is unknown, as in a snapshot.
+  void set_batch(BatchIndex batch, const Policy* previous = nullptr);
+  // The limits to which a recovery can return if it keeps the log up to `batch`, unless they are unknown.
+  [[nodiscard]] std::optional<std::span<const ReplacedLimits>> find_limits_replaced_after(
+      BatchIndex batch) const;
+  // By the side that a packet arrives on.
+  [[nodiscard]] std::array<std::uint16_t, 2> get_egress_mtus() const {
+    return {data_.settings.outside_mtu, data_.settings.inside_mtu};
+  }
 
   [[nodiscard]] bool is_inside(Ipv4Address address) const {
     return subscribers_.find_index(address).has_value();
@@ -157,6 +173,8 @@ class Policy {
   AddressRanges addresses_;
   std::unordered_map<std::uint64_t, const StaticMapping*> static_mappings_;
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
+  std::vector<ReplacedLimits> replaced_limits_;  // All of those after last_unknown_batch_, in log order.
+  BatchIndex last_unknown_batch_ = 0;
 };
 
 }  // namespace ftnat::nat

@@ -111,7 +111,7 @@ bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& lo
   header.position.batch = sequencer.get_open_batch();
   if (!log.append(log::BatchView(log::build_batch(header, body).data()))) return false;
   sequencer.open_batch(header.position.batch + 1);
-  policy->set_batch(header.position.batch);
+  policy->set_batch(header.position.batch, state.share_policy().get());
   state.pool.vacate_generation(*policy);
   state.install_policy(std::move(policy));
   return true;
