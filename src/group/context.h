@@ -28,8 +28,9 @@ struct GroupContext {
   MonotonicNs election_timeout_ns = 0;
   MonotonicNs median_timeout_ns = 0;  // Of the three nodes' election timeouts.
   MonotonicNs heartbeat_interval_ns = 0;
-  MonotonicNs near_round_trip_ns = 0;     // To the nearer peer.
+  MonotonicNs near_round_trip_ns = 0;     // To the nearer peer, unless only the other one answers.
   MonotonicNs distant_round_trip_ns = 0;  // To the more distant one.
+  std::optional<NodeIndex> distant_peer;  // If its round trip is far above the other's.
   // As of the latest control step.
   HostCondition condition;
   Health health = Health::kWithdrawn;

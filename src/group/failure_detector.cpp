@@ -9,6 +9,9 @@ constexpr MonotonicNs kMaxGapTimeoutNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kTimeoutDecayNs = 4 * kSecondNs;
 // A takeover takes about five round trips. A peer counts as unreachable beyond twice this one.
 constexpr MonotonicNs kMaxDistantRoundTripNs = 80 * kMillisecondNs;
+constexpr MonotonicNs kMinDistanceNs = 10 * kMillisecondNs;
+// The round trip of a peer that is silent for longer says nothing about the group's delays.
+constexpr MonotonicNs kMaxAnswerAgeNs = kSecondNs;
 
 }  // namespace
 
@@ -48,14 +51,23 @@ void FailureDetector::handle_answer(Peer& peer, MonotonicNs echo_sent_ns) {
   peer.answer_ns = listening_ns_;
 }
 
+bool FailureDetector::is_absent(NodeIndex index) const {
+  const std::optional<MonotonicNs> answer_ns = peers_[index].answer_ns;
+  return !answer_ns || listening_ns_ - *answer_ns > kMaxAnswerAgeNs;
+}
+
 void FailureDetector::update_timeout() {
   gap_timeout_ns_ = std::clamp(gap_timeout_ns_, kMinGapTimeoutNs, kMaxGapTimeoutNs);
   const auto [first, second] = context_.peers;
-  context_.election_timeout_ns =
-      context_.options.election_timeout_ms != 0
-          ? convert_ms_to_ns(context_.options.election_timeout_ms)
-          : gap_timeout_ns_ + std::min(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
-  const auto [near_ns, distant_ns] = std::minmax(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
+  const auto [min_ns, distant_ns] = std::minmax(peers_[first].round_trip_ns, peers_[second].round_trip_ns);
+  const MonotonicNs near_ns = is_absent(first) == is_absent(second)
+                                  ? min_ns
+                                  : peers_[is_absent(first) ? second : first].round_trip_ns;
+  context_.election_timeout_ns = context_.options.election_timeout_ms != 0
+                                     ? convert_ms_to_ns(context_.options.election_timeout_ms)
+                                     : gap_timeout_ns_ + near_ns;
+  const NodeIndex distant_peer = peers_[first].round_trip_ns == distant_ns ? first : second;
+  context_.distant_peer = distant_ns - min_ns > kMinDistanceNs ? std::optional(distant_peer) : std::nullopt;
   context_.near_round_trip_ns = std::min(near_ns, kMaxDistantRoundTripNs);
   context_.distant_round_trip_ns = std::min(distant_ns, kMaxDistantRoundTripNs);
   std::array timeouts_ns = {context_.election_timeout_ns,

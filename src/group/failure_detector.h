@@ -30,6 +30,7 @@ class FailureDetector {
   };
 
   void handle_answer(Peer& peer, MonotonicNs echo_sent_ns);
+  [[nodiscard]] bool is_absent(NodeIndex index) const;
   void update_timeout();
 
   GroupContext& context_;

@@ -210,12 +210,14 @@ bool Member::Protocol::should_pause_reserver() const {
 
 void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   if (membership_.is_superseded() || membership_.is_retired()) primary.step_down();
+  if (stop_request_ns_ != kNeverNs) primary.limit_handover_attempts();
   if (is_stopping_) primary.request_stop();
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
   FTNAT_ASSERT(!primary.is_serving());
   election_.name_successor(primary.get_successor().value_or(kNoNode));
   if (primary.has_stalled_promotion()) election_.wait_for_replay_progress();
+  health_monitor_.handle_term_end();
   primary_.reset();
 }
 
@@ -232,12 +234,16 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   std::optional<Epoch> epoch;
   if (context_.options.is_replicated) {
     epoch = election_.advance(is_recovering, get_recovery_source());
-    must_load_disk_ |= election_.needs_own_disk();
+    // The peers must learn of the load before it interrupts the heartbeats.
+    if (election_.needs_own_disk() && !std::exchange(must_load_disk_, true)) {
+      for (SentHeartbeat& sent : sent_heartbeats_) sent.due_ns = 0;
+    }
   } else if (receiver_.is_ready()) {
     epoch = start_epoch_alone();
   }
   if (!epoch) return;
   ++takeover_count_;
+  health_monitor_.handle_term_start();
   // A switchover's target takes the traffic with the role, also if it has only just started.
   if (std::ranges::all_of(context_.peers, [this](NodeIndex peer) {
         return membership_.has_recent_echo(peer) &&

@@ -7,6 +7,7 @@ constexpr int kLossWindowHeartbeatCount = 256;
 constexpr int kMinLossyGapCount = 12;
 // Until then only one probe is in flight, so that probes do not fill a slow link.
 constexpr MonotonicNs kProbeRetryNs = kSecondNs;
+constexpr MonotonicNs kLossProbeIntervalNs = 4 * kMillisecondNs;
 
 }  // namespace
 
@@ -67,7 +68,10 @@ void PeerLinkMonitor::advance(bool is_suspected) {
   context_.has_recent_probe = false;
   if (!primary) return;
   const NodeIndex replica = kGroupSize - context_.self - *primary;
-  send_probe_if_due(replica, is_suspected ? context_.heartbeat_interval_ns : kPaddingIntervalNs);
+  const bool confirms_loss = links_[replica].retransmissions.needs_more_probes() && !is_log_late_ &&
+                             !membership_.get_heartbeat(replica).has_flag(Heartbeat::kIsLogLate);
+  const MonotonicNs interval_ns = confirms_loss ? kLossProbeIntervalNs : kPaddingIntervalNs;
+  send_probe_if_due(replica, is_suspected ? context_.heartbeat_interval_ns : interval_ns);
   const std::optional<MonotonicNs> received_ns = links_[replica].reception.received_ns;
   context_.has_recent_probe =
       received_ns && context_.running_ns - *received_ns < context_.election_timeout_ns;

@@ -127,7 +127,7 @@ std::array<NodeIndex, 2> Primary::sort_peers_by_health() const {
   const auto get_rank = [this](NodeIndex peer) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     return std::tuple(-preparation_timeout_counts_[peer], !heartbeat.has_flag(Heartbeat::kHasImpairedPath),
-                      heartbeat.state.health);
+                      heartbeat.state.health, peer != context_.distant_peer);
   };
   const bool is_sorted = get_rank(first) >= get_rank(second);
   return is_sorted ? context_.peers : std::array{second, first};
@@ -141,7 +141,7 @@ bool Primary::can_take_over(NodeIndex peer) const {
 }
 
 bool Primary::should_hand_over(NodeIndex peer) const {
-  if (!can_take_over(peer)) return false;
+  if (!can_take_over(peer) || is_target_excluded_[peer]) return false;
   if (!context_.condition.fault.empty()) return true;
   if (!context_.condition.path.impairment.empty() &&
       !membership_.get_heartbeat(peer).has_flag(Heartbeat::kHasImpairedPath))
@@ -181,6 +181,7 @@ void Primary::advance_switchover(NodeIndex target) {
   const bool has_timed_out = context_.check_deadline(phase_deadline_ns_);
   if (!can_take_over(target) || has_timed_out) {
     preparation_timeout_counts_[target] += has_timed_out ? 1 : 0;
+    is_target_excluded_[target] = has_timed_out && has_attempt_limit_;
     successor_.reset();
     phase_ = Phase::kServing;
   } else if (membership_.get_heartbeat(target).state.switchover_id == switchover_id_) {

@@ -26,6 +26,8 @@ class Primary {
 
   // Returns why it refuses.
   std::optional<std::string> start_switchover(std::optional<NodeIndex> target);
+  // For a stop: from now on, a peer whose preparation times out is not asked again.
+  void limit_handover_attempts() { has_attempt_limit_ = true; }
   // Ends the term once no switchover is running.
   void request_stop() { is_stop_requested_ = true; }
   // Ends the term at once.
@@ -75,6 +77,8 @@ class Primary {
   std::optional<NodeIndex> successor_;
   std::uint64_t switchover_id_ = 0;
   std::array<int, kGroupSize> preparation_timeout_counts_{};  // By target.
+  bool has_attempt_limit_ = false;
+  std::array<bool, kGroupSize> is_target_excluded_{};
 
   std::uint64_t replay_progress_ = 0;
   MonotonicNs replay_progress_ns_ = context_.running_ns;  // When replay_progress_ last changed.

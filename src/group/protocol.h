@@ -84,7 +84,7 @@ class Member::Protocol final : public PeerListener {
   PeerLinkMonitor link_monitor_{context_, membership_, receiver_};
   Election election_{context_, membership_, receiver_, detector_};
   ReadLease lease_{context_, membership_};
-  HealthMonitor health_monitor_{context_, lease_};
+  HealthMonitor health_monitor_{context_, lease_, membership_};
   DurabilityTracker durability_{context_, membership_};
   std::optional<Primary> primary_;
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;

@@ -174,6 +174,7 @@ void ObservedHost::delay_cold_replay() {
 }
 
 void ObservedHost::prepare_takeover() {
+  if (ignores_switchovers_) return;
   delay_cold_replay();
   host_.prepare_takeover();
 }

@@ -18,6 +18,8 @@ class ObservedHost final : public group::StateHost {
   void check_replayed_state();
   // Called before any other thread can change the state.
   void observe_state();
+  // Tells the checker of the rows that this primary has written since the last call.
+  void report_changed_connections();
   // The node has emitted by its lease at time_ns, in simulated time, or could have.
   void check_lease(MonotonicNs time_ns);
 
@@ -33,6 +35,7 @@ class ObservedHost final : public group::StateHost {
 
   // Faults.
   void lose_state();
+  void ignore_switchovers() { ignores_switchovers_ = true; }
   // A real lag of that size takes 48 MB of log.
   void set_replay_lag(bool has_replay_lag) { has_replay_lag_ = has_replay_lag; }
 
@@ -77,7 +80,6 @@ class ObservedHost final : public group::StateHost {
   // Makes a call that may append to the log, and reports what it appended.
   bool observe_appends(const std::function<bool()>& call);
   void report_batch(LogPosition parent, LogPosition position);
-  void report_changed_connections();
   // Charges a cold node the CPU time of replaying its log.
   void delay_cold_replay();
   // When the first batch was committed that the rows lack, or else the present time.
@@ -95,6 +97,7 @@ class ObservedHost final : public group::StateHost {
   std::uint64_t appended_bytes_ = 0;          // Of all streams, when connections_ was compared.
   bool has_unchecked_undo_ = false;
   bool has_replay_lag_ = false;
+  bool ignores_switchovers_ = false;
 };
 
 }  // namespace ftnat::simulation

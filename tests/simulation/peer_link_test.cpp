@@ -123,8 +123,7 @@ TEST_F(PeerLinkTest, APrimaryThatIsElectedWhileNoLinkCarriesTheLogHasALease) {
   wait_for_protection(world_);
 }
 
-// A known issue, so this asserts the wrong result: the node should rank below the peers that it degraded.
-TEST_F(PeerLinkTest, AFormerPrimaryWhoseLinkWorksForAMomentRanksEqualToItsPeers) {
+TEST_F(PeerLinkTest, AFormerPrimaryWhoseLinkWorksForAMomentRanksBelowItsPeers) {
   start_group({.packet_interval_ns = 500 * kMicrosecondNs,
                .log_bytes = 1 << 20,
                .election_timeout_ms = 8,
@@ -135,7 +134,12 @@ TEST_F(PeerLinkTest, AFormerPrimaryWhoseLinkWorksForAMomentRanksEqualToItsPeers)
   ASSERT_NE(get_status(0).role, group::Role::kPrimary);
   world_.links = {};
   run_rounds(4);
-  for (const NodeIndex node : {0, 1, 2}) EXPECT_EQ(get_status(node).health, Health::kRecovering);
+  EXPECT_EQ(get_status(0).health, Health::kDegraded);
+  for (const NodeIndex node : {1, 2}) EXPECT_EQ(get_status(node).health, Health::kRecovering);
+  EXPECT_FALSE(
+      world_.run_until([&] { return world_.far_end.update_forwarders().contains(0); }, 14 * kRoundNs));
+  run_rounds(6);
+  EXPECT_EQ(get_status(0).health, Health::kHealthy);
 }
 
 TEST_F(PeerLinkTest, AGroupWithOneDistantNodeStartsAndSurvivesACrash) {
@@ -163,6 +167,15 @@ TEST_F(PeerLinkTest, AWinnerThatCommitsThroughADistantNodeKeepsItsRole) {
   EXPECT_TRUE(get_status(1).is_serving);
   EXPECT_LT(measure_commit_delay(world_, kSecondNs), 300 * kMillisecondNs);
   EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count + 1);
+}
+
+TEST_F(PeerLinkTest, TheRoundTripOfAnAbsentPeerDoesNotShortenTheTimeout) {
+  for (const NodeIndex node : {0, 1})
+    world_.change_links(node, true, true, [](Link& link) { link.extra_delay_ns = 15 * kMillisecondNs; });
+  world_.start({.log_bytes = 1 << 20});
+  for (const NodeIndex node : {0, 1}) world_.start_process(node);
+  run_rounds(40);
+  EXPECT_GT(get_status(0).election_timeout_ns, 30 * kMillisecondNs);
 }
 
 TEST_F(PeerLinkTest, ASwitchoverElectsADistantTarget) {

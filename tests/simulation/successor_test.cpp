@@ -18,6 +18,37 @@ TEST_F(SuccessorTest, AStoppingPrimaryServesUntilItHasPassedOverAStalledColdRepl
   EXPECT_TRUE(get_status(2).is_serving);
 }
 
+TEST_F(SuccessorTest, AStopEndsAlthoughNoTargetAnswers) {
+  start_group({.min_replay_ns = kMillisecondNs, .max_replay_ns = 2 * kMillisecondNs, .log_bytes = 8 << 20});
+  wait_for_protection(world_);
+  for (const NodeIndex node : {1, 2}) get_process(node).get_host().ignore_switchovers();
+  get_process(0).stop_cleanly();
+  EXPECT_TRUE(world_.run_until([&] { return !world_.machines[0].process; }, 8 * kSecondNs));
+}
+
+class DistantSuccessorTest : public MemberTest, public testing::WithParamInterface<NodeIndex> {};
+
+TEST_P(DistantSuccessorTest, AColdReplicaTakesOverFromAStalledWorker) {
+  start_group({.min_replay_ns = kMillisecondNs, .max_replay_ns = 2 * kMillisecondNs, .log_bytes = 8 << 20});
+  // Gradually, since a step of over one election timeout causes an election.
+  for (int step = 0; step < 30; ++step) {
+    world_.change_links(GetParam(), true, true,
+                        [&](Link& link) { link.extra_delay_ns = step * kMillisecondNs; });
+    run_rounds(1);
+  }
+  run_rounds(60);
+  wait_for_protection(world_);
+  const NodeIndex primary = world_.find_primary()->get_node();
+  get_process(primary).stall_tasks("worker", 10 * kSecondNs);
+  const auto has_successor = [&] {
+    return world_.find_primary() != nullptr && world_.find_primary()->get_node() != primary;
+  };
+  ASSERT_TRUE(world_.run_until(has_successor, 600 * kMillisecondNs)) << world_.describe_nodes();
+  EXPECT_NE(world_.find_primary()->get_node(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(DistantNode, DistantSuccessorTest, testing::Values(0, 1, 2));
+
 TEST_F(SuccessorTest, AColdReplicaTakesOverWhileASnapshotCutBlocksTheLog) {
   start_group({.min_replay_ns = kMillisecondNs, .max_replay_ns = 2 * kMillisecondNs, .log_bytes = 4 << 20});
   wait_for_protection(world_);
