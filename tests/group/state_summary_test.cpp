@@ -1,5 +1,6 @@
 #include "group/state_summary.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ftnat::group {
@@ -18,6 +19,13 @@ TEST(StateSummaryTest, AMigratedStateDoesNotCoverOneWhoseBranchBeganLater) {
   EXPECT_NE(peer.history.get_lineage_id(), lone.history.get_lineage_id());
   for (const std::int64_t start_ms : {0, 500, 1000})
     EXPECT_TRUE(covers_state(1, peer, 0, create_migrated_state({6, 90}, WallTimeMs{start_ms})));
+}
+
+// Node 0 ran alone under 0.1.0 or 0.2.0 and crashed. Those files have no time of a branch's start.
+TEST(StateSummaryTest, ExpectedFailureAPeerCoversTheLoneRunOfAnEarlyRelease) {
+  const StateSummary peer = create_migrated_state({7, 100}, WallTimeMs{0});
+  const StateSummary lone = create_migrated_state({6, 900}, WallTimeMs{0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(covers_state(1, peer, 0, lone)), "covers_state");
 }
 
 }  // namespace

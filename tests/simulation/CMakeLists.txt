@@ -12,6 +12,9 @@ foreach(function mutex_lock mutex_unlock rwlock_rdlock rwlock_wrlock rwlock_unlo
 endforeach()
 target_link_options(simulation PUBLIC LINKER:--wrap=sched_yield)
 target_link_options(simulation PUBLIC LINKER:--wrap=_ZN5ftnat23report_failed_assertionEPKcS1_i)
+set(decide_route _ZN5ftnat3nat12decide_routeERNS0_8ExecutorERNS0_19IdentificationTableERKNS0_12RouteRequestENS_13StrongIntegerINS_14GroupTimeMsTagEmEEj)
+target_link_options(simulation PUBLIC LINKER:--wrap=${decide_route})
+target_compile_definitions(simulation PRIVATE "FTNAT_DECIDE_ROUTE_SYMBOL=\"${decide_route}\"")
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulation CLI11::CLI11)

@@ -84,9 +84,7 @@ bool ConnectionChecker::allows_use(const Version& version, const ConnectionUse& 
     return false;
   if (row.protocol != packet::Protocol::kTcp)
     return use.input.key.side == Side::kOutside || use.earliest_ms + kFlowTimeoutMs <= row.deadline_ms;
-  // A segment does not alter the version with its own change, unless another one has overwritten that change
-  // before the checker saw it.
-  if (use.has_concurrent_segment && version.written_ns >= use.arrival_ns) return true;
+  // A segment does not alter the version with its own change.
   nat::Connection advanced = row;
   return advanced.advance(use.input, use.earliest_ms, {}) == packet::DropReason::kNone &&
          advanced.tcp == row.tcp;

@@ -18,8 +18,7 @@ struct ConnectionUse {
   Endpoint external;
   packet::FlowInput input;  // Only its side and its TCP fields are used.
   MonotonicNs arrival_ns = 0;
-  GroupTimeMs earliest_ms = 0;          // Not after the group clock at the arrival.
-  bool has_concurrent_segment = false;  // Another one of its connection may have been in the NAT with it.
+  GroupTimeMs earliest_ms = 0;  // Not after the group clock at the arrival.
 };
 
 class ConnectionChecker {

@@ -14,7 +14,8 @@ class FarEnd {
     router_ = port::Router(mode, limits);
   }
 
-  void handle_heartbeat(NodeIndex node, const SteeringHeartbeat& heartbeat) {
+  void handle_heartbeat(NodeIndex node, const SteeringHeartbeat& heartbeat, MonotonicNs created_ns) {
+    has_stale_heartbeat[node] = scheduler_.get_time_ns() - created_ns > heartbeat.timeout_ns;
     update_forwarders();
     router_.handle_heartbeat(node, heartbeat.nodes[node], heartbeat.timeout_ns, scheduler_.get_time_ns());
     fence_epoch = std::max(fence_epoch, heartbeat.nodes[node].primary_epoch);
@@ -27,7 +28,13 @@ class FarEnd {
     return router_.get_forwarders();
   }
 
+  [[nodiscard]] bool is_withdrawn(NodeIndex node) const {
+    return router_.get_states()[node].health == Health::kWithdrawn;
+  }
+
   Epoch fence_epoch = 0;
+  // The node was paused between creating its last heartbeat and sending it, which no node can prevent.
+  std::array<bool, kGroupSize> has_stale_heartbeat{};
 
  private:
   static constexpr MonotonicNs kPollIntervalNs = 200 * kMicrosecondNs;

@@ -4,18 +4,19 @@
 
 namespace ftnat::simulation {
 
-test::ByteVector PacketChecker::record_arrival(Packet packet, NodeIndex node, bool is_stray) {
+test::ByteVector PacketChecker::record_arrival(Packet packet, NodeIndex node, bool is_stray,
+                                               bool is_node_withdrawn) {
   test::ByteVector frame = packet.build_frame(packet.spec);
   std::ranges::copy(get_object_bytes(get_next_packet_id()), frame.begin() + kIdOffset);
   if (packet.ends_flow) close_flow(packet.flow);
-  if (packet.flow.protocol == packet::Protocol::kTcp)
-    segments_[packet.flow.remote].push_back(get_next_packet_id());
   const GroupTimeMs flow_end_ms = get_flow_end_ms(packet);
   // An epoch's clock starts at the next millisecond, which a node learns only with its next barrier.
   const GroupTimeMs earliest_ms =
       std::max<GroupTimeMs>(log_checker_.get_committed_batch().time.earliest_ms, 1) - 1;
-  packets_.push_back(
-      {std::move(packet), {scheduler_.get_time_ns(), node, is_stray}, earliest_ms, flow_end_ms});
+  packets_.push_back({std::move(packet),
+                      {scheduler_.get_time_ns(), node, is_stray, is_node_withdrawn},
+                      earliest_ms,
+                      flow_end_ms});
   return frame;
 }
 
@@ -85,15 +86,10 @@ std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_c
   packet::Packet parsed{};
   packet::parse_packet(frame, parsed);
   const TimeRange time{record.earliest_ms, log_checker_.get_committed_batch().time.latest_ms};
-  const bool has_concurrent_segment =
-      std::ranges::any_of(segments_[packet.flow.remote], [&](PacketId other_id) {
-        return other_id != id && packets_[other_id].outcome.end_ns >= record.outcome.arrival_ns;
-      });
   std::vector<ConnectionUse> uses;
   const auto add_use = [&](Side side, const Flow& flow, Endpoint external) {
     parsed.flow.key.side = side;
-    uses.push_back(
-        {flow, external, parsed.flow, record.outcome.arrival_ns, record.earliest_ms, has_concurrent_segment});
+    uses.push_back({flow, external, parsed.flow, record.outcome.arrival_ns, record.earliest_ms});
     if (is_current) check_bindings(flow, external, time);
     if (is_current && side == Side::kInside) check_flow(flow, external, time);
   };

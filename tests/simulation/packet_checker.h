@@ -23,8 +23,9 @@ using PacketId = std::uint32_t;
 struct PacketOutcome {
   MonotonicNs arrival_ns = 0;
   NodeIndex node = 0;
-  bool is_stray = false;          // Its node was drawn at random, and not chosen by the router.
-  MonotonicNs end_ns = kNeverNs;  // When it was emitted or refused.
+  bool is_stray = false;           // Its node was drawn at random, or chosen by a stale heartbeat.
+  bool is_node_withdrawn = false;  // The router chose its node although that had withdrawn.
+  MonotonicNs end_ns = kNeverNs;   // When it was emitted or refused.
 };
 
 class PacketChecker {
@@ -36,7 +37,8 @@ class PacketChecker {
   void set_filters_ports(bool filters_ports) { filters_ports_ = filters_ports; }
 
   // Returns the frame, which carries the packet's ID in its destination MAC address.
-  test::ByteVector record_arrival(Packet packet, NodeIndex node, bool is_stray);
+  test::ByteVector record_arrival(Packet packet, NodeIndex node, bool is_stray,
+                                  bool is_node_withdrawn = false);
   static PacketId read_packet_id(Bytes frame) { return load_unaligned<PacketId>(frame.data() + kIdOffset); }
   [[nodiscard]] const Packet& get_packet(PacketId id) const { return packets_[id].packet; }
   [[nodiscard]] const PacketOutcome& get_outcome(PacketId id) const { return packets_[id].outcome; }
@@ -102,7 +104,6 @@ class PacketChecker {
   const LogChecker& log_checker_;
   std::deque<PacketRecord> packets_;  // By ID.
   std::map<Flow, FlowRecord> flows_;
-  std::map<Endpoint, std::vector<PacketId>> segments_;  // Of TCP, by remote endpoint.
   // By protocol and external port. The protocol kNone has port blocks, bound to inside addresses.
   std::map<std::pair<packet::Protocol, std::uint16_t>, Binding> bindings_;
   std::map<std::uint16_t, Datagram> datagrams_;  // By their original identification.

@@ -11,10 +11,6 @@ constexpr MonotonicNs kSyncWaitNs = 8 * kMaxDiskWriteNs;
 // A replica passes a batch to its disk within 10 ms. Its commit and its sync each wait for a heartbeat.
 constexpr MonotonicNs kReservationWaitNs =
     10 * kMillisecondNs + kSyncWaitNs + 2 * group::kMaxHeartbeatIntervalNs;
-// Late packets that are further apart belong to separate outages.
-constexpr MonotonicNs kOutageGapNs = kMaxOutageNs;
-// A faulty primary degrades every node, so it ranks equal to them when its link works for a moment.
-constexpr int kMaxOutageCount = 2;
 
 }  // namespace
 
@@ -71,17 +67,18 @@ std::optional<MonotonicNs> ServiceChecker::find_start_ns(PacketId id, NodeIndex 
 }
 
 void ServiceChecker::check_packets(NodeIndex node, NodeIndex faulty_node, const Allowance& allowance) const {
-  const bool is_faulty = node == faulty_node || allowance.affects_all_nodes;
+  const bool is_successor =
+      node != faulty_node && world_.find_primary() == world_.machines[node].process.get();
   // Otherwise the node is a replica that the router has no reason to use, and its fault must cost nothing.
   const bool is_forwarder = allowance.takeover_count > 0 ||
                             (world_.settings.steering == SteeringMode::kSpread && !world_.settings.is_cold());
   const PacketChecker& checker = world_.packet_checker;
-  int outage_count = 0;
-  MonotonicNs outage_start_ns = 0;
-  std::optional<MonotonicNs> outage_end_ns;
+  MonotonicNs outage_start_ns = kNeverNs;
   for (PacketId id = first_id_; id < checker.get_next_packet_id(); ++id) {
     const PacketOutcome outcome = checker.get_outcome(id);
     if (outcome.node != node) continue;
+    const bool is_faulty =
+        node == faulty_node || (allowance.may_use_withdrawn_nodes && outcome.is_node_withdrawn);
     const MonotonicNs limit_ns = get_delay_limit_ns(id, is_faulty, allowance);
     const std::optional<MonotonicNs> start_ns = find_start_ns(id, faulty_node);
     if (!start_ns || outcome.end_ns - *start_ns <= limit_ns) continue;
@@ -89,20 +86,15 @@ void ServiceChecker::check_packets(NodeIndex node, NodeIndex faulty_node, const 
     const bool is_at_fault =
         is_faulty && (outcome.is_stray ? allowance.steering_ns > 0 || allowance.allows_loss
                                        : allowance.steering_ns > 0 && is_forwarder);
-    if (outcome.end_ns == kNeverNs && !(is_at_fault && allowance.allows_loss))
+    if (outcome.end_ns == kNeverNs && !(is_at_fault && allowance.allows_loss && !is_successor))
       throw Violation(fmt::format("P5: packet {} was lost at node {}", id, node));
-    if (!is_at_fault) {
+    if (!is_at_fault && outcome.end_ns - *start_ns > limit_ns + allowance.peer_delay_ns) {
       throw Violation(fmt::format("P5: packet {} took {} us at node {}, which exceeds {} us", id,
                                   (outcome.end_ns - outcome.arrival_ns) / kMicrosecondNs, node,
                                   limit_ns / kMicrosecondNs));
     }
     if (outcome.is_stray) continue;
-    if (!outage_end_ns || outcome.arrival_ns - *outage_end_ns > kOutageGapNs) {
-      if (++outage_count > kMaxOutageCount)
-        throw Violation(fmt::format("P5: node {} causes {} outages", node, outage_count));
-      outage_start_ns = outcome.arrival_ns;
-    }
-    outage_end_ns = outcome.arrival_ns;
+    outage_start_ns = std::min(outage_start_ns, outcome.arrival_ns);
     if (outcome.arrival_ns - outage_start_ns > allowance.steering_ns) {
       throw Violation(fmt::format("P5: packet {} still goes to the faulty node {} after {} us", id, node,
                                   allowance.steering_ns / kMicrosecondNs));

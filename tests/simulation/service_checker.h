@@ -14,12 +14,16 @@ struct Allowance {
   MonotonicNs delay_ns = 0;  // Of any packet.
   std::uint32_t takeover_count = 0;
   MonotonicNs faulty_delay_ns = 0;  // Of a packet at the faulty node, if that is more.
-  // For this long at a time, the router may send packets to the faulty node that it serves later still.
+  // For this long, once, the router may send packets to the faulty node that it serves later still.
   MonotonicNs steering_ns = 0;
-  bool allows_loss = false;        // Of those packets, and of the faulty node's stray ones.
-  bool allows_fetch = false;       // Of a snapshot, by the faulty node.
-  bool affects_all_nodes = false;  // Each node counts as the faulty one.
-  MonotonicNs disk_delay_ns = 0;   // Of a packet that waits for a disk.
+  bool allows_loss = false;   // Of those packets, and of the faulty node's stray ones.
+  bool allows_fetch = false;  // Of a snapshot, by the faulty node.
+  // A packet that the router sends to a withdrawn node may be as late as one at the faulty node. It may be
+  // lost unless that node takes over.
+  bool may_use_withdrawn_nodes = false;
+  MonotonicNs disk_delay_ns = 0;  // Of a packet that waits for a disk.
+  // Within steering_ns, the other nodes may serve packets this much later, but lose none.
+  MonotonicNs peer_delay_ns = 0;
 };
 
 // The time that a packet may take on a healthy group, or a few messages do.

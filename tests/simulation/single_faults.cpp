@@ -146,7 +146,7 @@ class SingleFaults {
             .allows_loss = !is_false_alarm,
             .allows_fetch = !is_false_alarm,
             // After a read lease, the router tries both cold standbys instead of the silent primary.
-            .affects_all_nodes = is_primary && detection_ns + cold_ns > settings.limits.read_lease_ns};
+            .may_use_withdrawn_nodes = is_primary && detection_ns + cold_ns > settings.limits.read_lease_ns};
   }
 
   // The node's heartbeats stop. A timeout starts at the last answer, and clocks drift.
@@ -311,12 +311,13 @@ class SingleFaults {
     change_drawn_links(create_half_working_link(static_cast<LinkFault>(fault_index)));
     duration_ns_ = std::min(3 * duration_ns_, kSecondNs);
     Allowance allowance = allow_slow_node();
+    allowance.may_use_withdrawn_nodes = false;
     const MonotonicNs delay_ns = measure_commit_delay(world_, duration_ns_);
     if (delay_ns > allowance.delay_ns + get_base_delay_ns(world_.settings))
       throw Violation(fmt::format("P5: the log did not commit for {} us", delay_ns / kMicrosecondNs));
     // A replica cannot tell the primary's lossy link from its own while the other replica commits.
     if (node_ == primary_ && static_cast<LinkFault>(fault_index) == LinkFault::kLoss)
-      allowance.delay_ns += 10 * kMillisecondNs + 3 * election_timeout_ns_;
+      allowance.peer_delay_ns = 10 * kMillisecondNs + 3 * election_timeout_ns_;
     return allowance;
   }
 

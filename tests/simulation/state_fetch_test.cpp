@@ -1,4 +1,6 @@
 // Elections neither cause a fetch nor restart one.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
@@ -49,6 +51,15 @@ TEST_F(StateFetchTest, AStoppingPrimaryWaitsForIt) {
   get_process(0).stop_cleanly();
   EXPECT_LT(measure_commit_delay(world_, 2 * kSecondNs), 4 * kRoundNs);
   wait_for_exit(world_, 0);
+}
+
+TEST_F(StateFetchTest, ExpectedFailureASecondCrashStopsTheCommitsUntilItEnds) {
+  start_group({.log_bytes = 1 << 20});
+  start_slow_fetch(1500 * kMillisecondNs);
+  get_process(1).crash();
+  const MonotonicNs delay_ns = measure_commit_delay(world_, 2 * kSecondNs);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ns, kSecondNs), "delay_ns");
+  EXPECT_LT(measure_commit_delay(world_, 8 * kRoundNs), kRoundNs);
 }
 
 TEST_F(StateFetchTest, ADeposedPrimaryUndoesItsReloadInstead) {

@@ -51,7 +51,9 @@ void World::send_packet(Packet packet) {
       scheduler.draw_percent(20) ? scheduler.draw_below(kWorkerCount) : hash % kWorkerCount;
 
   count_checker.record_arrival(packet.count_legs());
-  test::ByteVector frame = packet_checker.record_arrival(std::move(packet), node, is_stray);
+  test::ByteVector frame =
+      packet_checker.record_arrival(std::move(packet), node, is_stray || far_end.has_stale_heartbeat[node],
+                                    !is_stray && far_end.is_withdrawn(node));
   trace_packet(PacketChecker::read_packet_id(frame), is_stray ? "strays" : "arrives");
   const Machine& machine = machines[node];
   const bool reaches_old_machine = is_stray && machine.replaced && scheduler.draw_percent(50);
