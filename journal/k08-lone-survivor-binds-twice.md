@@ -12,9 +12,9 @@
 
 **Cost:** The quarantine.
 
-## What remains, and why
+## Ports that the survivor never saw
 
-Ports that the other two reserve after they have lost the survivor are in no state that it has. In `tests/known_bugs/lone_survivor_binds_port_twice`,
+Ports that the other two reserve after they have lost the survivor are in no state that it has. On real processes,
 with a cut of 6 s at 10,000 connections a second, 702 of the next 30,000 connections took such a port. With a cut of 2 s, one did. It takes three faults:
 the cut, and the loss of both other machines with their disks. The same holds for `ftnat recover` on the survivor and an empty node.
 
@@ -29,5 +29,27 @@ No rule can both prevent that and let the survivor open connections:
 | Refuse every new mapping during the quarantine | Built and dropped. No port was bound twice, but 0 of 30,000 connections opened, which lasts for 8,370 s by default. By step 2 it would apply to every survivor, also when nothing was lost |
 | Quarantine whole blocks, as 0.2.0 did | Not built. The survivor then takes free blocks, of which the other two took some. That trades collisions within one subscriber for collisions between two |
 | Set blocks aside that only a lone node may take | Not built. Each active subscriber needs one, so a group would lose that share of its pool for good, against step 1 |
+
+### The second attempt: an order instead of a partition
+
+The proof allows a rule that fails only when the pool is crowded. An address now takes its blocks in its lower half until it is 40% full. A recovery that
+finds only one state sets `has_unknown_ports` for its quarantine, and subscribers then take a block in the upper half, up to the spare limit. So no port is bound twice
+on an address that stayed under 40% until the other two were lost, as long as its upper half lasts. Blocks that 0.3.0 took are in both halves, until they are returned.
+
+One run each of the same script, with 4,096 inside addresses:
+
+| Rule | 32 addresses (13% full): bound again, opened | 8 addresses (51% full) |
+| --- | --- | --- |
+| Before | 721 of 30,011 | 731 of 29,976 |
+| Prototype: lowest free block beyond one half, the survivor from the top down, and old blocks quarantined whole | 0 of 29,962 | 0 of 29,527 |
+| Chosen | 0 of 30,007 | 176 of 29,924 |
+
+The prototype was dropped. Its blocks are predictable above one half. And where spare blocks fill nine tenths of an address, it would refuse most subscribers for 338 s,
+even if nothing was lost.
+
+**Test:** `UnknownPorts.AnAddressUnderTwoFifthsFullBindsNoneOfThemAgain` binds 8,286 to 28,472 ports again without the flag.
+`HistoryTest.OnlyARecoveryFromOneStateHasUnknownPorts` checks when it is set. `UnknownPorts.ExpectedFailureAFullerAddressRefusesNothingButBindsSomeAgain` shows what remains.
+
+**Cost:** One bit of a port's entropy on an address under 40% full. After such a recovery, which includes a crash without replication, each subscriber holds one more block.
 
 `ftnat lookup` calls the time of the cut uncertain. If either of the other disks survives, `ftnat recover` with it knows those ports.

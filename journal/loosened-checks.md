@@ -73,12 +73,12 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| Every node is faulty if the primary's links lose packets (e2c228a, narrowed by 8edd9e6) | Weaker | Packets were at most 13 ms late. The flag also lets healthy nodes lose packets, once the fault exceeds 200 ms | Done: no flag, and one commit timeout more in `delay_ns` |
-| The same in a slow cold takeover (7869b18) | Weaker | Those packets would have been lost at the dead primary too (K44, seed 304095). But the flag follows `max_replay_ns`, not the actual takeover, and covers the whole fault | Excuse only packets that arrive between the read lease's end and the first commit, and allow loss only at the losing standby |
-| Two outages for one fault (06cd9b4, b91844c) | Restore | Traffic returns to a node that is still faulty: K46. Every kind of fault now gets the second outage | Open: `kMaxOutageCount = 1` fails 3 of 1,500 seeds ([k46](k46-slow-reactions.md)) |
+| Every node is faulty if the primary's links lose packets (e2c228a, narrowed by 8edd9e6) | Weaker | Packets were at most 13 ms late. The flag also lets healthy nodes lose packets, once the fault exceeds 200 ms | Done. Another node may lose nothing. Its packets may take one commit timeout more, and only within one outage. Without that, 2 of 2,400 seeds fail by 2.3 ms: the log to one replica stalls while the other commits |
+| The same in a slow cold takeover (7869b18) | Weaker | Those packets would have been lost at the dead primary too (K44, seed 304095). But the flag follows `max_replay_ns`, not the actual takeover, and covers the whole fault | Done. It covers only packets that the router sends to a withdrawn node, and loss only at the losing standby. Half-working links never get it |
+| Two outages for one fault (06cd9b4, b91844c) | Restore | Traffic returns to a node that is still faulty: K46. Every kind of fault now gets the second outage | Done: all late packets must be within one bound of the first ([k46](k46-slow-reactions.md)) |
 | Six election timeouts for four (1c425eb) | Restore | The manual promises an election after 10 ms + 3 T, and 2 T for cuts and stalls, which get the six too. Six was fitted: 1 of 800 seeds failed instead of 7. Probably K46 | Done: [k46](k46-slow-reactions.md) |
 | Survivors may be degraded after the takeover (1a13b2e) | Weaker | Requests that waited explain a short time. The check is off for the rest of the crash | Done: it resumes one base delay after the takeover |
-| P1 accepts any later version for concurrent segments (narrowed by 365f960) | Weaker | A safety check. That version need not contain the segment's change, so an early release can pass in a handshake or close. Four of five failures were not traced | Open: without the exception, 2 of 3,100 seeds fail, which were not traced. Record a version at every write of a row, and delete `has_concurrent_segment` |
+| P1 accepts any later version for concurrent segments (narrowed by 365f960) | Weaker | A safety check. That version need not contain the segment's change, so an early release can pass in a handshake or close. Four of five failures were not traced | Done. The checker reads the rows after each request, and the exception is deleted |
 
 ## L6: single tests
 
@@ -97,7 +97,7 @@ An independent reader (a model) found these weaker. They are still to do.
 
 | Change | Reason | Action |
 | --- | --- | --- |
-| `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Require it unless the last durable policy gives the same output |
+| `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Done [in the system](unsynced-mtu-and-timeouts.md), with tests of its own. The check stays: the simulator's reloads change only rules, which no steady packet reads |
 | `VlanProberTest` | The bound on broadcasts is an average over 30 s | Assert it for each second |
 | `test_tunnel.py` | The primary and the gateway now crash together. A later crash of the gateway loses held first packets | Keep the staggered case too |
 | The recovery from backups in `test_fleet_reports.py` | It runs only once the agents have noticed that etcd is down | Done: it runs with etcd too |
