@@ -123,7 +123,8 @@ std::vector<Outage> OutageDetector::find_unmarked_outages(
     const std::uint64_t affected_count =
         losses->valid_count / (is_loss_of_one_node(losses->first, losses->end) ? kGroupSize : 1);
     if (losses->lost_count < kMinUnmarkedLossCount || 2 * losses->lost_count < affected_count) continue;
-    const Disturbance outage = find_disturbance(losses->first, bins_.size(), criteria).value();
+    Disturbance outage = find_disturbance(losses->first, bins_.size(), criteria).value();
+    outage.end = skip_lost_first_packets(outage.end);
     next = outage.end;
     outages.push_back({.start_s = static_cast<double>(outage.first) / 1000,
                        .outage_ms = static_cast<double>(outage.end - outage.first),
@@ -163,6 +164,15 @@ std::optional<OutageDetector::Disturbance> OutageDetector::find_disturbance(std:
     }
   }
   return disturbance;
+}
+
+std::size_t OutageDetector::skip_lost_first_packets(std::size_t end) const {
+  for (std::size_t index = end; index < std::min(end + kInFlightMs, bins_.size()); ++index) {
+    const Bin& bin = bins_[index];
+    if (is_in_outage(index) || bin.lost_counts[1] != bin.valid_counts[1]) break;
+    if (bin.lost_counts[1] != 0) end = index + 1;
+  }
+  return end;
 }
 
 std::size_t OutageDetector::get_bin_index(MonotonicNs time_ns) const {

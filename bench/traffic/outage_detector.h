@@ -54,6 +54,9 @@ class OutageDetector {
   // The first disturbance that starts in [first, end). It may continue past `end`.
   [[nodiscard]] std::optional<Disturbance> find_disturbance(std::size_t first, std::size_t end,
                                                             const Criteria& criteria) const;
+  // Extends an unmarked outage's `end` while no new connection passes. Its criteria ignore sparse first
+  // packets, since their refusal_share includes the outage's own losses.
+  [[nodiscard]] std::size_t skip_lost_first_packets(std::size_t end) const;
   Outage measure_fault(const MarkedFault& fault, std::uint32_t number, std::size_t limit);
   [[nodiscard]] std::size_t get_bin_index(MonotonicNs time_ns) const;
 

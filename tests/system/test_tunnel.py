@@ -6,6 +6,9 @@ import os
 import re
 import signal
 import subprocess
+import time
+
+import pytest
 
 from bench_process import FTNAT, SMALL_SCALE, BenchRun
 
@@ -37,7 +40,9 @@ def test_switchover_gateway_restart_and_fence_at_mtu_1500():
     assert int(fenced_counts[-1]) > 0, "the resumed primary's frames did not reach the fence"
 
 
-def test_a_separately_started_group_shows_its_outage_in_the_report(tmp_path):
+# The second delay is the election timeout, around which the survivors hold first packets.
+@pytest.mark.parametrize("gateway_delay_s", [0, 0.2])
+def test_a_separately_started_group_shows_its_outage_in_the_report(tmp_path, gateway_delay_s):
     workload_path, config_path = tmp_path / "workload.toml", tmp_path / "group.toml"
     workload_path.write_text("duration_s = 3\n")
     gateway, *nodes = find_free_addresses(4)
@@ -55,8 +60,8 @@ def test_a_separately_started_group_shows_its_outage_in_the_report(tmp_path):
         primary = "abc"[int(re.findall(r"steering to node (\d)", run.read_output())[-1])]
         gateway_id = subprocess.check_output(["pgrep", "--parent", str(run.process.pid), "--full",
                                               " gateway --config"])
-        # At once: a later crash of the gateway would lose first packets that are held between two outages.
         processes[primary].kill()
+        time.sleep(gateway_delay_s)
         os.kill(int(gateway_id), signal.SIGKILL)
         report = run.wait_for_report()
     assert report["setup"]["is_headers_only"] and report["setup"]["port"] == "tunnel"

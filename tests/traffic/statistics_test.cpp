@@ -162,6 +162,28 @@ TEST(OutageAnalysisTest, UnmarkedLossOfOneForwardingNodeIsAnOutage) {
   EXPECT_TRUE(find_outages(4, kGroupSize).empty()) << "a quarter of every node's packets";
 }
 
+// The first packets after a crash wait for the election, and a crash of the gateway then loses them.
+TEST(OutageAnalysisTest, AnUnmarkedOutageRunsUntilASparseFirstPacketPasses) {
+  PeriodRecorder recorder(0, 3);
+  for (int index = 0; index < 15'000; ++index) {
+    const int time_ms = index / 5;
+    const MonotonicNs time_ns = index * (200 * kMicrosecondNs);
+    const bool is_first = index % 100 == 0;
+    const PacketSummary packet{is_first ? PacketClass::kFirst : PacketClass::kOrdinary, time_ns, !is_first,
+                               0};
+    recorder.record_offered(is_first ? PacketClass::kFirst : PacketClass::kOrdinary, time_ns);
+    if ((time_ms >= 1000 && time_ms < (is_first ? 1350 : 1200)) || (is_first && time_ms == 1400)) {
+      recorder.record_lost(packet, 1);
+    } else {
+      recorder.record_delivered(packet, time_ns + kMicrosecondNs, 100);
+    }
+  }
+  const PeriodResult result = recorder.analyze(3, {}, {}, 1);
+  ASSERT_EQ(result.unmarked_outages.size(), 1U);
+  EXPECT_DOUBLE_EQ(result.unmarked_outages[0].outage_ms, 341);
+  EXPECT_EQ(result.lost_packets - result.unmarked_outages[0].lost_packets, 1U);
+}
+
 TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {
   const PeriodResult result = analyze_period(kFault, [](double time_ms, PacketClass packet_class) {
     const double end_ms = packet_class == PacketClass::kFirst ? 1200 : 1030;
