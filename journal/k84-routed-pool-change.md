@@ -22,6 +22,10 @@ The configured prefixes are announced as they are. One that a shorter prefix rep
 
 ## Cost and limits
 
-This is a partial fix. A prefix that is widened, narrowed or partly drained still changes at different times on the nodes, and the fence can drop its packets for that long.
-Polling the policy every 10 ms instead of 100 narrowed that, but BGP adds its own delay: `routed_narrowed_prefix_is_fenced` lost 20 packets in 47 ms.
-Avoiding that needs every address's prefix to stay the same for its whole life, which would keep retired addresses announced.
+A prefix that is widened, narrowed or partly drained still changed at different times on the nodes, and the fence dropped its packets for that long.
+Polling the policy every 10 ms instead of 100 narrowed that, but BGP adds its own delay: a narrowed prefix lost 20 packets in 47 ms.
+The nodes could avoid that only by never changing an address's prefix, which would keep retired addresses announced.
+
+So the shipped fence now accepts any prefix that covers the source, not only the longest. Five more tables, one for each bit of the length, separate any two lengths. A table for each node would have needed
+the nodes' interfaces in `router.conf`. `test_one_nodes_longer_prefixes_do_not_fence_the_others` covers it, and the original case lost no packet in three runs. A router needs five more `ip rule` entries, without which
+it behaves as before. Another vendor's filter that uses only the longest prefix still drops those packets.

@@ -386,7 +386,8 @@ class RoutedNetwork(Network):
                     f"protocol bgp edge from ftnat_node {{ neighbor {subnet}.2 as 65000; ipv4 {{ export all;"
                     " }; }"
                 )
-                self.configure(host, "rule add fwmark 100 table 100")
+                self.configure(host, *(f"rule add fwmark {table} table {table}"
+                                       for table in (100, *range(1001, 1006))))
                 self.run(
                     host,
                     (

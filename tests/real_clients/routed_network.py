@@ -47,7 +47,8 @@ class RoutedNetwork(Network):
             self.run(name, "sysctl --quiet --ignore net.ipv4.fib_multipath_hash_policy=3"
                            f" net.ipv4.fib_multipath_hash_fields=55 net.ipv4.fib_multipath_hash_seed={seed}")
         for name in ROUTER_NAMES:
-            self.configure(name, f"rule add fwmark {FENCE_TABLE} table {FENCE_TABLE}")
+            self.configure(name, *(f"rule add fwmark {table} table {table}"
+                                   for table in (FENCE_TABLE, *range(1001, 1006))))
             self.run(name, "nft --define 'node_interfaces={ node-a, node-b, node-c }'"
                            f" --file {CONFIG_DIRECTORY}/fence.nft")
         self._write_bird_configs()

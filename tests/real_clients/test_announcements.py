@@ -2,11 +2,14 @@
 import re
 import signal
 import time
+from ipaddress import ip_network
 
-from flows import open_connection
+import pytest
+
+from flows import Flows, open_connection
 from group import Group, GroupOptions
 from network import EXTERNAL_PREFIX, FAR_ADDRESS, SERVER_ADDRESS, wait_until
-from routed_network import RoutedNetwork
+from routed_network import FENCE_TABLE, ROUTERS, RoutedNetwork
 
 DRAIN_DURATION_S = 0.75
 
@@ -46,6 +49,19 @@ def test_a_growing_pool_keeps_its_prefix(routed_network: RoutedNetwork) -> None:
     group.reload_pool("203.0.113.0/28", two_prefixes)
     wait_until(lambda: EXTERNAL_PREFIX not in wait_for_route("203.0.113.0/28"), "end of the longer prefix")
     assert time.monotonic() - start_time > 1.5
+
+
+@pytest.mark.parametrize("length", [30, 31, 32])
+def test_one_nodes_longer_prefixes_do_not_fence_the_others(
+        routed_network: RoutedNetwork, length: int) -> None:
+    Group(routed_network, GroupOptions())
+    prefixes = list(ip_network(EXTERNAL_PREFIX).subnets(new_prefix=length))
+    routed_network.configure("a", *(f"route add {prefix} dev ftnat0 table 102" for prefix in prefixes))
+    for router in ROUTERS["outside"]:
+        command = f"ip -oneline route show table {FENCE_TABLE} root {EXTERNAL_PREFIX}"
+        wait_until(lambda: len(routed_network.run(router, command).splitlines()) > len(prefixes), "routes")
+    outbound_paths = Flows(routed_network, 32).trace_paths()[::2]
+    assert any("a" not in path for path in outbound_paths)
 
 
 def test_bird_buffers_a_burst_of_routes(routed_network: RoutedNetwork) -> None:
