@@ -27,5 +27,10 @@ With three such networks on four CPUs the report still appeared. Other BFD sessi
 
 ## Cost and limits
 
-The stall shows only when the routers' hold time ends, which is 3 s with the shipped files. A switchover within that time stopped the traffic for 1.3 s in `routed_stalled_bgp_takes_hold_time`.
-BGP has no shorter hold time. A session with a route server, which is not the routes' gateway, is not followed.
+That showed the stall only when the routers' hold time ended, which is at least 3 s. A takeover before then stopped the traffic for 1.7 to 2.3 s.
+
+So a node now also checks that its daemon writes to a BGP connection within 250 ms of the start or the drain of its routes. The kernel's socket diagnostics show that for any daemon.
+After an unsent start the node hands over, and after an unsent drain it ends its sessions. Ending them after a start too could loop with FRR, which delays a new session's first update.
+`test_a_switchover_finds_a_stalled_daemon_before_the_hold_time_ends` and `DaemonMonitorTest` cover it. In two runs each, a switchover to the stalled node lost no packet, one from it lost 8, and a crash took 385 ms.
+
+An idle node with a stalled daemon still counts as protection until the hold time ends. A session with a route server, which is not the routes' gateway, is not followed.

@@ -22,4 +22,4 @@ It also publishes the oldest waiting frame's while it retries those, and flushes
 
 ## Cost and limits
 
-With no filter at all, a pause between the last check and its system call still releases frames. No check by the sender can exclude that.
+With no filter at all, a pause between the last check and its system call still releases frames. No check by the sender can exclude that, so `test_fencing.py` has it as an expected failure.

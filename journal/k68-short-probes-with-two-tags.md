@@ -10,17 +10,17 @@ With interfaces of MTU 1,504, a switch port that returned to 1,500 passed no ful
 
 ## Cause
 
-A packet socket sends at most the MTU plus 14 bytes unless the outer tag is 802.1Q, so `PaddedFrameSender` shortens the probe by up to 8 bytes.
+A packet socket sends at most the MTU plus 14 bytes unless the outer tag is 802.1Q, so `PaddedFrameSender` shortened the probe by up to 8 bytes.
 
 ## Fix
 
-None; the bug is open. Requiring 8 bytes more at start-up would stop working installations at their upgrade. Only a worker's AF_XDP socket can send the longer frame, and the link thread cannot use that.
-Neither was built. The manual now recommends the larger MTU.
+The limit does not apply to a frame with a segmentation offload header, and the kernel sends one that fits a single segment as it is. `ControlSocket` uses that for a frame that was refused as too long.
+The offload's checksum goes into the padding. Requiring a larger MTU at start-up would have stopped working installations.
 
 ## Tests
 
-`segment_qinq_probe_is_short` shows it.
+`test_a_port_without_room_for_two_vlan_tags_is_impaired`. In the original case 40 of 40 full-size packets pass.
 
 ## Cost and limits
 
-None.
+A network that never passed a full-size frame with two tags now shows as impaired. Only veth was tested.

@@ -22,5 +22,5 @@ A node that has kept its traffic gives it up only while its probes show the impa
 
 ## Cost and limits
 
-During the peak a segment still loses 34% where 0.3.0 lost 16%, since the probes take about 1.5 Mbit/s of each link; `probes_add_to_congestion` shows that. Fewer full-size probes would find an
+During the peak a segment still loses 34% where 0.3.0 lost 16%, since the probes take about 1.5 Mbit/s of each link, which was [fixed later](k69-probes-on-a-saturated-link.md). Fewer full-size probes would find an
 MTU limit or bit errors too late. The routed attachment loses 16%.

@@ -28,5 +28,5 @@ probes are lost, which shows a policer or its own load.
 
 Each lost full-size probe costs 240 kB in each direction, and four times that on a segment.
 
-This is a partial fix. The wait for the first loss is random: at 5% it averages 200 ms on a segment, and 800 ms on a single path. So some runs still exceed one second, and `segment_severe_loss_keeps_traffic` stays.
+This is a partial fix. The wait for the first loss is random: at 5% it averages 200 ms on a segment, and 800 ms on a single path. So some runs still exceeded one second, until [the next fix](k69-five-percent-within-a-second.md).
 Some threshold must remain too, or ordinary loss would move the traffic.

@@ -31,4 +31,4 @@ and none in ten crashes. `test_boot.py` runs the units' commands in a namespace:
 
 ## Cost and limits
 
-Two more netlink requests every 250 ms. The setting stays after ftnat ends. Where ftnat is not started by its unit, only the machine's own configuration applies after a boot.
+Two more netlink requests every 250 ms. The setting stays after ftnat ends. Where ftnat is not started by its unit, only the machine's own configuration applies after a boot. No code of ftnat runs then, so `test_boot.py` has that as an expected failure.

@@ -98,7 +98,7 @@ An independent reader (a model) found these weaker. They are still to do.
 | Change | Reason | Action |
 | --- | --- | --- |
 | `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Done [in the system](unsynced-mtu-and-timeouts.md), with tests of its own. The check stays: the simulator's reloads change only rules, which no steady packet reads |
-| `VlanProberTest` | The bound on broadcasts is an average over 30 s | Assert it for each second |
-| `test_tunnel.py` | The primary and the gateway now crash together. A later crash of the gateway loses held first packets | Keep the staggered case too |
+| `VlanProberTest` | The bound on broadcasts was an average over 30 s | Done: it holds for each second, with no change of the prober |
+| `test_tunnel.py` | The primary and the gateway crashed together. A later crash of the gateway loses held first packets | Done: it has [both cases](bench-held-first-packets.md) |
 | The recovery from backups in `test_fleet_reports.py` | It runs only once the agents have noticed that etcd is down | Done: it runs with etcd too |
 | `loss_checks.py` | A late frame within 40 ms after a fault counted as a stall of the host, which excuses losses | Done: that margin is back |

@@ -78,6 +78,7 @@ struct PathQuality {
   std::uint64_t routed_address_count = 0;
   bool should_keep_traffic = false;   // Despite the impairment.
   bool is_announcing_routes = false;  // A stopping node forwards until this ends, which takes a bounded time.
+  bool is_network_unreachable = false;  // With the tunnel: no gateway that answers has a working port.
 
   [[nodiscard]] bool is_degraded() const { return !impairment.empty() && !should_keep_traffic; }
 };

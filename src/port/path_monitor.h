@@ -9,8 +9,12 @@
 //   monitor.handle_answer(sequence, host_fault_count);  // As they arrive.
 //   const Impairment impairment = monitor.get_impairment();
 //
-// Bit errors mostly hit large packets, and 25 a second take seconds to show a loss of 5%. So the loss of one
-// starts a loss test: for 400 ms, four extra full-size probes precede each regular one.
+// Bit errors mostly hit large packets, and 25 a second take seconds to show a loss of 5%. So extra full-size
+// probes follow the regular one. The loss of any probe starts a loss test, with a train of eight extra ones
+// in each interval. A gap in a train is random loss, whereas a full queue or a policer drops the train's
+// tail.
+//
+// The extra probes yield to the traffic: a standing queue or dropped tails suspend them for a backoff time.
 //
 // Time is counted in probes, so a pause of the owner does not age them. Consecutive losses are one loss
 // burst, so a single outage is no impairment either.
@@ -50,15 +54,23 @@ class PathMonitor {
       : sent_sequence_(initial_sequence % (kExtraProbeStride / 2)), answered_sequence_(sent_sequence_) {}
 
   static constexpr bool is_full_size(std::uint64_t sequence) {
-    return sequence % 4 == 0 || sequence >= kExtraProbeStride;
+    return sequence < kExtraProbeStride ? sequence % kFullSizePeriod == 0 : sequence < kShortenedProbeOffset;
   }
 
   // The sequence number of the probe to send, if one is due.
   std::optional<std::uint64_t> start_probe(MonotonicNs now_ns, MonotonicNs interval_ns = kProbeIntervalNs);
-  // Calls send_probe with the sequence number of each extra probe that is due, and then with that one.
+  // Calls send_probe with the number of that probe, and then with that of each extra probe that is due.
   void send_probes(const std::function<void(std::uint64_t sequence)>& send_probe);
-  // Does nothing during a loss test, or while the path is impaired or loses small probes.
+  // Adds extra probes outside loss tests, so that monitor_count monitors of one link send 300 full-size
+  // probes a second in total.
+  void share_link(std::size_t monitor_count);
+  // For an owner that numbers its traffic, instead of share_link(). The counts are totals of both directions.
+  // Starts a loss test if 1% of the packets since the last call have followed a gap.
+  void record_traffic(std::uint32_t packet_count, std::uint32_t gap_count);
+  // Does nothing while the path is impaired, or during a backoff time.
   void start_loss_test();
+  // The same for an impaired path too.
+  void confirm_loss();
   // Counts the loss tests that this monitor's own probes have started.
   [[nodiscard]] std::uint64_t get_loss_test_count() const { return loss_test_count_; }
   // host_fault_count is the sum of both sockets' drop counters and the far end's PauseCounter. If it has
@@ -76,24 +88,35 @@ class PathMonitor {
     if (sent_sequence_ < impairment_end_sequence_) return impairment_;
     return sent_sequence_ < full_size_loss_end_sequence_ ? Impairment::kLoss : Impairment::kNone;
   }
+  // During the current impairment. A limit on the rate does not cause that.
+  [[nodiscard]] bool has_failed_loss_test() const { return has_failed_loss_test_; }
+  // Whether a loss test is the only evidence of the impairment.
+  [[nodiscard]] bool has_only_failed_loss_test() const {
+    return sent_sequence_ >= impairment_end_sequence_ && has_failed_loss_test();
+  }
   // Whether the path answers in time, and is not impaired.
   [[nodiscard]] bool is_working() const;
   // Whether any recent probe was lost or late, even if too few were for an impairment.
   [[nodiscard]] bool has_recent_failure() const;
+  // The same for the last 200 ms. A standing queue counts too.
+  [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool has_lost_small_probe() const;
   [[nodiscard]] bool has_lost_full_size_probe() const;
   [[nodiscard]] std::uint64_t get_total_lost_count() const { return total_lost_count_; }
 
  private:
-  // An extra probe's number is that of the next regular probe plus a multiple of this.
+  static constexpr std::uint64_t kFullSizePeriod = 4;
+  // An extra probe's number is that of its interval's regular probe plus a multiple of this.
   static constexpr std::uint64_t kExtraProbeStride = std::uint64_t{1} << 60;
+  // Added to the number of a regular probe that is sent small instead of at the full size.
+  static constexpr std::uint64_t kShortenedProbeOffset = 15 * kExtraProbeStride;
 
-  struct LossTest {
-    static constexpr std::size_t kIntervalCount = 40;
-
-    std::uint64_t first_sequence = 0;
-    std::array<std::uint8_t, kIntervalCount> pending_masks{};  // Each interval's unanswered extra probes.
-    int lossy_interval_count = 0;
+  // What send_probes() has sent with the regular probe `sequence`.
+  struct Train {
+    std::uint64_t sequence = 0;
+    bool is_shortened = false;
+    unsigned extra_count = 0;
+    unsigned pending_mask = 0;  // Bit i: extra probe i is unanswered.
   };
 
   // The sequence numbers at the latest events of one kind, newest first.
@@ -110,14 +133,15 @@ class PathMonitor {
     }
 
    private:
-    std::array<std::uint64_t, 4> sequences_{};
+    std::array<std::uint64_t, 6> sequences_{};
   };
 
   void judge_probe(std::uint64_t sequence, bool is_answered);
-  void judge_full_size_loss(std::uint64_t sequence);
-  // Null unless the regular probe `sequence` is in the loss test.
-  std::uint8_t* find_pending_mask(std::uint64_t sequence);
-  [[nodiscard]] bool is_losing_small_probes() const;
+  void judge_train(const Train& train);
+  void record_loss();
+  [[nodiscard]] unsigned count_due_extra_probes() const;
+  [[nodiscard]] bool has_standing_queue() const;
+  void suspend_extra_probes();
   void judge_delay(std::uint64_t sequence);
   void record_interruption(Impairment impairment);
   void set_impairment(Impairment impairment);
@@ -138,6 +162,9 @@ class PathMonitor {
   // The probe intervals with a late answer since the last timely one, and sent_sequence_ in the last of them.
   std::uint64_t late_interval_count_ = 0;
   std::uint64_t late_interval_sequence_ = 0;
+  // The same for the answers that have waited in a queue.
+  std::uint64_t queued_interval_count_ = 0;
+  std::uint64_t queued_interval_sequence_ = 0;
   // The same for the intervals with a heartbeat, since the answers became overdue.
   std::uint64_t overdue_interval_count_ = 0;
   std::uint64_t overdue_interval_sequence_ = 0;
@@ -147,8 +174,18 @@ class PathMonitor {
   EventHistory interruptions_;
   Impairment impairment_ = Impairment::kNone;
   std::uint64_t impairment_end_sequence_ = 0;
-  LossTest loss_test_;  // The latest. Its first_sequence is 0 if it was abandoned.
+  std::array<Train, 32> trains_;     // By sequence number, modulo the size.
+  unsigned period_extra_count_ = 0;  // In kFullSizePeriod intervals, outside loss tests.
+  EventHistory losses_;              // Of any probe.
+  EventHistory train_gaps_;
+  std::uint8_t tail_drop_mask_ = 0;  // Bit i: the loss test's train before the last i lost only its tail.
+  std::uint32_t traffic_packet_count_ = 0;
+  std::uint32_t traffic_gap_count_ = 0;
+  std::uint64_t backoff_length_ = 0;
+  std::uint64_t backoff_end_sequence_ = 0;
+  std::uint64_t loss_test_end_sequence_ = 0;
   std::uint64_t loss_test_count_ = 0;
+  bool has_failed_loss_test_ = false;
   std::uint64_t full_size_loss_end_sequence_ = 0;  // Of the impairment that a loss test has found.
 };
 

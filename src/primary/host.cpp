@@ -73,7 +73,8 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   emit_controller_.age_commits(now_ns);
   const auto [stall_ns, request_ns] = workers_.measure_delays(now_ns);
   std::string_view fault = steering_.get_path_fault(now_ns);
-  has_path_fault_ = !fault.empty();
+  const PathQuality path = steering_.get_path_quality();
+  has_path_fault_ = !fault.empty() || path.is_network_unreachable;
   if (has_unreadable_state(now_ns)) fault = "its state is not yet on two disks";
   if (const std::string_view stall = find_latent_stall(now_ns); !stall.empty()) fault = stall;
   // The dispatcher frees the log's space.
@@ -82,7 +83,7 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   if (writer_.get_blocked_ns() >= stall_timeout_ns_) fault = "a stalled thread blocks the log";
   if (stall_ns >= stall_timeout_ns_) fault = "a worker is stalled";
   return {.fault = fault,
-          .path = steering_.get_path_quality(),
+          .path = path,
           .stall_ns = stall_ns,
           .request_delay_ns = request_ns,
           .is_cold_replica = epoch_ == 0 && !follower_.replay.is_hot(now_ns + read_lease_ns_ * 3 / 2),

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace ftnat::attach {
 namespace {
 
@@ -21,7 +23,7 @@ class EchoMonitorTest : public testing::TestWithParam<int> {
             if (passes_full_size || !port::PathMonitor::is_full_size(sequence))
               monitor_.handle_reply(sequence, 0);
           },
-          now_ns_);
+          1, now_ns_);
       impairment = std::max(impairment, monitor_.judge_path(monitor_.has_lost_small_request(), now_ns_));
     }
     return impairment;
@@ -38,6 +40,24 @@ TEST_P(EchoMonitorTest, FindsAnMtuLimitTowardTheNodeDespiteTheRoutersLimit) {
   for (int second = 0; second < 700; ++second) ASSERT_EQ(run_monitor(1000, false), port::Impairment::kMtu);
   run_monitor(250'000 / GetParam(), true);
   EXPECT_EQ(run_monitor(10'000, true), port::Impairment::kNone);
+}
+
+TEST(EchoMonitor, RandomLossIsNoRateLimitEvenIfArpProbesPass) {
+  std::mt19937 random(1);
+  for (int run = 0; run < 300; ++run) {
+    const unsigned loss_percent = std::array{5, 15, 50}[run % 3];
+    EchoMonitor monitor;
+    for (int step = 1; step <= 300; ++step) {
+      const MonotonicNs now_ns = step * port::PathMonitor::kProbeIntervalNs;
+      monitor.send_due_requests(
+          [&](std::uint64_t sequence) {
+            if (random() % 100 >= loss_percent) monitor.handle_reply(sequence, 0);
+          },
+          1, now_ns);
+      if (monitor.judge_path(true, now_ns) != port::Impairment::kNone) break;
+      ASSERT_LT(step, 300) << loss_percent;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, EchoMonitorTest, testing::Values(10, 25, 50, 80));

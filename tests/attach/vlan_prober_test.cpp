@@ -120,10 +120,12 @@ TEST_P(VlanProberTest, NoNodeIsBlamedWithoutEvidence) {
 TEST_P(VlanProberTest, IsolatedPortsAreNotImpairedAndSendFewBroadcasts) {
   has_gateway_ = are_ports_isolated_ = true;
   EXPECT_EQ(run_probers(1000), NodeSet());
-  broadcast_count_ = 0;
   constexpr int kDurationS = 30;  // Every VLAN has its turn, whichever the random first round selects.
-  EXPECT_EQ(run_probers(1000 * kDurationS), NodeSet());
-  EXPECT_LE(broadcast_count_, 20 * kGroupSize * kDurationS);
+  for (int second = 0; second < kDurationS; ++second) {
+    broadcast_count_ = 0;
+    EXPECT_EQ(run_probers(1000), NodeSet());
+    EXPECT_LE(broadcast_count_, 20 * kGroupSize) << "second " << second;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, VlanProberTest, testing::Values(2, port::kMaxVlanCount));

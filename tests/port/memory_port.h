@@ -89,10 +89,11 @@ struct MemoryPort final : port::QueueSet, port::Steering {
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs) override {
     health = std::ranges::max(heartbeat.nodes, {}, &ForwarderState::health).health;
   }
-  std::string_view get_path_fault(MonotonicNs) override { return {}; }
+  std::string_view get_path_fault(MonotonicNs) override { return has_carrier ? "" : "no carrier"; }
   Epoch get_fence_epoch() override { return 0; }
 
   std::array<MemoryQueue, 2> queues;
+  std::atomic<bool> has_carrier{true};
   std::atomic<Health> health{Health::kWithdrawn};  // The best in the last heartbeat.
 };
 

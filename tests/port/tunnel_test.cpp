@@ -210,6 +210,20 @@ TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {
 INSTANTIATE_TEST_SUITE_P(Mtus, TunnelMtuTest,
                          testing::Combine(testing::Values(576, 1500, 9000, 65535), testing::Bool()));
 
+TEST_F(TunnelTest, TheNetworkIsUnreachableWhileNoGatewaysPortWorks) {
+  options_.gateways.push_back(find_free_address());
+  start_group();
+  const auto is_unreachable = [&] {
+    return nodes_[0].port.steering->get_path_quality().is_network_unreachable;
+  };
+  ASSERT_TRUE(run_until(std::not_fn(is_unreachable)));
+  for (TestGateway& gateway : gateways_) gateway.network->has_carrier = false;
+  ASSERT_TRUE(run_until(is_unreachable));
+  EXPECT_EQ(get_fault(0), "");
+  gateways_[1].network->has_carrier = true;
+  EXPECT_TRUE(run_until(std::not_fn(is_unreachable)));
+}
+
 TEST_F(TunnelTest, ANodeGetsTheLongestFrameThatAGatewaysInterfaceReceives) {
   start_group();
   network_.add_input(create_frame(3840));

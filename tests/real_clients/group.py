@@ -32,7 +32,7 @@ class GroupOptions:
     steering: str = "primary"
     standby: str = "hot"
     address_count: int = 1
-    vlans: tuple[int, ...] = (0,)
+    vlans: tuple[int | list[int], ...] = (0,)
     worker_stall_timeout_ms: int = 300
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
     output_commit: str = ""  # Empty: the default.

@@ -37,7 +37,11 @@ class TunnelNetwork(Network):
 
 NETWORK_TYPES = {"tunnel": TunnelNetwork, "segment": Network, "routed": RoutedNetwork}
 DEAD_LINK_REASONS = {"tunnel": "the gateway", "segment": "exchanges no frame", "routed": "no BFD session"}
-IMPAIRMENT_REASONS = {"mtu": "MTU", "throttled": "delays packets", "lossy": "loses packets"}
+IMPAIRMENT_REASONS = {"mtu": "MTU", "throttled": "delays packets", "lossy": "loses packets",
+                      "slightly_lossy": "loses packets", "bit_errors": "loses packets",
+                      "ip_throttled": "delays packets"}
+LOSS_MATCHES = {"lossy": "numgen random mod 100 < 20", "slightly_lossy": "numgen random mod 100 < 5",
+                "bit_errors": "meta length > 1000 numgen random mod 100 < 5"}
 
 
 class LinkFault(NamedTuple):
@@ -77,10 +81,15 @@ class LinkFault(NamedTuple):
             rate = "2mbit" if (self.port, self.standby) == ("routed", "hot") else "7mbit"
             commands = [f"tc qdisc add dev {device} root tbf rate {rate} burst 10k latency 1s",
                         f"tc qdisc delete dev {device} root"]
+        elif self.kind == "ip_throttled":
+            commands = [f"sh -ec 'tc qdisc add dev {device} root handle 1: htb;"
+                        f" tc class add dev {device} parent 1: classid 1:1 htb rate 2mbit;"
+                        f" tc filter add dev {device} parent 1: protocol ip u32 match u32 0 0 flowid 1:1'",
+                        f"tc qdisc delete dev {device} root"]
         else:
             hooks = {"tx": ["ingress"], "rx": ["egress"], "both": ["ingress", "egress"]}[self.direction]
             chains = "".join(f'chain {hook} {{ type filter hook {hook} device "{device}" priority 0;'
-                             " numgen random mod 100 < 20 drop; }; " for hook in hooks)
+                             f" {LOSS_MATCHES[self.kind]} drop; }}; " for hook in hooks)
             commands = [f"nft 'table netdev fault {{ {chains} }}'", "nft delete table netdev fault"]
         network.run(host, commands[0])
         yield
@@ -90,8 +99,8 @@ class LinkFault(NamedTuple):
 LINK_FAULTS = [
     LinkFault(port, link, kind, direction, standby)
     for port, link in [("tunnel", "tunnel"), *itertools.product(("segment", "routed"), SIDES)]
-    for kind, direction in [("dead", "both"), ("mtu", "both"),
-                            *itertools.product(("throttled", "lossy"), ("rx", "tx"))]
+    for kind, direction in [("dead", "both"), ("mtu", "both"), ("ip_throttled", "rx"),
+                            *itertools.product(("throttled", *LOSS_MATCHES), ("rx", "tx"))]
     for standby in ("hot", "cold")]
 
 

@@ -17,8 +17,9 @@ def read_unit_values(unit_name: str, key: str, root: Path) -> list[str]:
     return re.findall(f"^{key}=(.*)", re.sub("/var/lib/ftnat|/run", str(root), text), re.MULTILINE)
 
 
+@pytest.mark.parametrize("has_unit", [True, False])
 def test_the_kernel_forwards_nothing_between_a_boot_and_the_start(
-        network: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+        network: Network, monkeypatch: pytest.MonkeyPatch, has_unit: bool) -> None:
     root = network.log_directory
     for assignment in read_unit_values("ftnat@.service", "Environment", root):
         variable, value = assignment.split("=")
@@ -52,6 +53,8 @@ def test_the_kernel_forwards_nothing_between_a_boot_and_the_start(
 
     network.run("a", "sysctl net.ipv4.ip_forward=1")
     wait_until(lambda: is_forwarded(b"control"), "forwarded packet")
+    if not has_unit:
+        pytest.xfail("without the packaged unit, the kernel forwards until ftnat starts")
     for unit_name in " ".join(read_unit_values("ftnat@.service", "Wants", root)).split():
         if (PACKAGING_DIRECTORY / unit_name).exists():
             assert read_unit_values(unit_name, "Before", root) == ["network-pre.target"]

@@ -56,3 +56,5 @@ def test_only_the_fence_stops_a_resumed_primary(network: Network, fence: str) ->
         sender.sendto(b"last", destination)
         payloads = list(iter(lambda: receiver.recv(100), b"last"))
         assert payloads == ([PAUSE_MARKER] if fence == "none" else [])
+    if fence == "none":
+        pytest.xfail("without a switch filter, a paused worker emits late frames")

@@ -72,12 +72,54 @@ def test_a_node_whose_port_loses_only_ipv4_packets_hands_over(network: Network) 
     group.wait_for_primary(excluded_name=name)
 
 
+def test_a_port_that_has_never_passed_an_ipv4_packet_is_impaired(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    group.crash_machine("c")
+    network.run("switch", "nft --file -", """table bridge fault { chain forward {
+        type filter hook forward priority 0; oifname c-inside ether type ip drop; }; }""")
+    group.start_machine("c")
+    group.wait_for_reason("c", "the inside link loses packets")
+    network.run("switch", "nft delete table bridge fault")
+    group.wait_for_protection()
+
+
+def test_a_port_without_room_for_two_vlan_tags_is_impaired(network: Network) -> None:
+    for name, side in itertools.product(NODE_NAMES, SIDES):
+        network.configure(name, f"link set {side} mtu 1504")  # A veth allows 4 bytes more.
+        network.configure("switch", f"link set {name}-{side} mtu 1504")
+        network.run(name, f"ethtool -K {side} rxvlan off")
+        network.run("switch", f"ethtool -K {name}-{side} txvlan off tx-vlan-stag-hw-insert off")
+    group = Group(network, GroupOptions(vlans=(0, [100, 200])))
+    network.configure("switch", "link set a-inside mtu 1500")
+    group.wait_for_reason("a", "the inside link does not pass every VLAN")
+    network.configure("switch", "link set a-inside mtu 1504")
+    group.wait_for_protection()
+
+
 def test_a_switch_that_drops_the_ipv4_probes_impairs_no_node(network: Network) -> None:
     network.run("switch", "nft --file -", """table bridge acl { chain forward {
         type filter hook forward priority 0; ip protocol 253 drop; }; }""")
     group = Group(network, GroupOptions())
     time.sleep(1)
     group.wait_for_protection()
+
+
+def test_a_switch_that_begins_to_drop_the_ipv4_probes_impairs_no_node_for_long(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    network.run("switch", "nft --file -", """table bridge acl { chain forward {
+        type filter hook forward priority 0; ip protocol 253 drop; }; }""")
+    time.sleep(1)
+    group.wait_for_protection()
+
+
+def test_an_impaired_gateway_protects_nothing(network: Network) -> None:
+    group = Group(network, GroupOptions(gateway_count=2))
+    for name in group.gateways:
+        network.configure("switch", f"link set {name}-outside mtu 1400")
+        wait_until(lambda: "has an MTU below" in network.read_log(f"node-{name}"), "gateway's warning")
+        group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")
+        network.configure("switch", f"link set {name}-outside mtu 1500")
+        group.wait_for_protection()
 
 
 def test_of_two_gateways_the_one_that_receives_no_large_frame_yields(network: Network) -> None:
@@ -90,12 +132,23 @@ def test_of_two_gateways_the_one_that_receives_no_large_frame_yields(network: Ne
     wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
 
 
-def test_a_routers_limit_on_echo_replies_is_no_impairment(routed_network: RoutedNetwork) -> None:
-    routed_network.run("outside1", "nft --file -", """table ip policer { chain input {
-        type filter hook input priority 0; icmp type echo-request numgen random mod 2 0 drop; }; }""")
+@pytest.mark.parametrize("limit", ["150/second", "300/second burst 30 packets", "200 kbytes/second"])
+def test_a_routers_limit_on_echo_replies_is_no_impairment(routed_network: RoutedNetwork, limit: str) -> None:
+    routed_network.run("outside1", "nft --file -", f"""table ip policer {{ chain input {{
+        type filter hook input priority 0; icmp type echo-request limit rate over {limit} drop; }}; }}""")
     group = Group(routed_network, GroupOptions())
     time.sleep(1)
     group.wait_for_protection()
+
+
+def test_a_routed_link_that_loses_only_ipv4_packets_is_impaired(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    routed_network.run("switch", "nft --file -", """table bridge fault { chain forward {
+        type filter hook forward priority 0;
+        iifname a-inside ether type ip numgen random mod 100 < 15 drop; }; }""")
+    time.sleep(3)  # A rate limit would have slowed the requests down by now.
+    group.wait_for_reason("a", "loses packets")
+    routed_network.wait_for_next_hops({"b", "c"})
 
 
 def test_two_impaired_nodes_do_not_leave_all_traffic_to_the_third(routed_network: RoutedNetwork) -> None:

@@ -2,13 +2,17 @@
 import contextlib
 import ctypes
 import os
+import shutil
 import time
 from pathlib import Path
 from typing import Iterator
 
+import pytest
+
+from conftest import run_network
 from group import Group, GroupOptions
 from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
-from routed_network import RoutedNetwork, get_link_address
+from routed_network import CONFIG_DIRECTORY, FENCE_TABLE, RoutedNetwork, get_link_address
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
@@ -69,6 +73,29 @@ def test_a_replica_whose_daemon_answers_only_bfd_could_not_forward(routed_networ
         group.wait_for_reason(replica, "a BGP session that has ended")
         assert not group.get_status(replica)["is_protected"]
     group.wait_for_protection()
+
+
+def test_a_switchover_finds_a_stalled_daemon_before_the_hold_time_ends(
+        tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch) -> None:
+    config_directory = shutil.copytree(CONFIG_DIRECTORY, tmp_path_factory.mktemp("config") / "routed")
+    path = config_directory / "node.conf"
+    assert "hold time 3;" in path.read_text()
+    path.write_text(path.read_text().replace("hold time 3;", "hold time 240; keepalive time 1;"))
+    monkeypatch.setattr("routed_network.CONFIG_DIRECTORY", config_directory)
+    with contextlib.contextmanager(run_network)(RoutedNetwork, tmp_path_factory) as network:
+        assert isinstance(network, RoutedNetwork)
+        group = Group(network, GroupOptions(standby="cold"))
+        for is_target_stalled in (True, False):
+            primary = group.wait_for_protection()
+            target = next(name for name in NODE_NAMES if name != primary)
+            network.wait_for_next_hops({primary}, FENCE_TABLE)
+            stalled_name = target if is_target_stalled else primary
+            with stall_thread(network.get_bird_process_id(stalled_name)):
+                time.sleep(0.3)  # The routers acknowledge the daemon's last message.
+                with contextlib.suppress(RuntimeError):  # The target may already have handed over again.
+                    group.run_command(f"switchover --to {target}")
+                group.wait_for_reason(stalled_name, "the routing daemon")
+                network.wait_for_next_hops({group.wait_for_primary(excluded_name=stalled_name)})
 
 
 def test_a_daemon_gets_time_to_remove_thousands_of_routes(routed_network: RoutedNetwork) -> None:

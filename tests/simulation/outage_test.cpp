@@ -48,6 +48,13 @@ TEST_F(OutageTest, NoNodeHasATrafficPath) {
   check_clock_after_outage();
 }
 
+TEST_F(OutageTest, TheGatewaysPortIsDown) {
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    get_process(node).get_port().drop_carrier(kOutageNs, true);
+  world_.scheduler.run_for(kOutageNs);
+  check_clock_after_outage();
+}
+
 TEST_F(OutageTest, AReloadWithoutATrafficPathLetsTheClockRun) {
   for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).get_port().drop_carrier(kOutageNs);
   world_.scheduler.run_for(kSecondNs);

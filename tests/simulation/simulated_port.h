@@ -72,13 +72,20 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
       : world_(world), process_(process), queues_{{{world, process, 0}, {world, process, 1}}} {}
 
   // Neither frames nor heartbeats pass for duration_ns.
-  void drop_carrier(MonotonicNs duration_ns) { carrier_ns_ = world_.scheduler.get_time_ns() + duration_ns; }
+  // is_at_gateway: the port reports that as the tunnel does for a gateway's interface.
+  void drop_carrier(MonotonicNs duration_ns, bool is_at_gateway = false) {
+    carrier_ns_ = world_.scheduler.get_time_ns() + duration_ns;
+    is_fault_at_gateway_ = is_at_gateway;
+  }
   [[nodiscard]] bool has_carrier() const { return world_.scheduler.get_time_ns() >= carrier_ns_; }
 
   SimulatedQueue& get_queue(std::size_t worker_index) override { return queues_.at(worker_index); }
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
   std::string_view get_path_fault(MonotonicNs /*now_ns*/) override {
-    return has_carrier() ? "" : "no carrier";
+    return has_carrier() || is_fault_at_gateway_ ? "" : "no carrier";
+  }
+  PathQuality get_path_quality() override {
+    return {.is_network_unreachable = !has_carrier() && is_fault_at_gateway_};
   }
   Epoch get_fence_epoch() override {
     return world_.settings.is_fence_visible ? world_.far_end.fence_epoch : initial_fence_epoch_;
@@ -94,6 +101,7 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   std::array<SimulatedQueue, kWorkerCount> queues_;
   const Epoch initial_fence_epoch_ = world_.far_end.fence_epoch;
   MonotonicNs carrier_ns_ = 0;  // When the carrier returns.
+  bool is_fault_at_gateway_ = false;
 };
 
 }  // namespace ftnat::simulation

@@ -65,7 +65,8 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   next_repair_ns_ = now_ns + kRouteRepairIntervalNs;
   update_prefixes(now_ns);
   std::set<Route> routes;
-  if (const RouteMetric metric = metric_.get(); metric != RouteMetric::kNoRoutes) {
+  const RouteMetric metric = metric_.get();
+  if (metric != RouteMetric::kNoRoutes) {
     routes.insert({inside_table_, {}, metric});
     for (const auto& [prefix, expiry_ns] : prefix_expiries_ns_)
       routes.insert({outside_table_, prefix, metric});
@@ -78,6 +79,8 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
     for (const Route& route : std::set(installed_routes_)) {
       if (!routes.contains(route)) change_route(route, false);
     }
+    const bool is_drain = metric == RouteMetric::kDraining || metric == RouteMetric::kNoRoutes;
+    if (is_drain != transition_.get().is_drain) transition_.set({now_ns, is_drain});
     repair_routes();
   }));
   return now_ns + kAnnouncerStepIntervalNs;

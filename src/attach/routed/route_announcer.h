@@ -26,6 +26,12 @@ enum class RouteMetric : std::uint32_t {
   kStarting = 40
 };
 
+// The start of a node's routes, or of their drain. The two alternate.
+struct RouteTransition {
+  MonotonicNs time_ns = 0;  // Before the first of them was written.
+  bool is_drain = true;
+};
+
 // As a task it changes the routes, which can block. The setters never wait for it.
 class RouteAnnouncer final : public Task {
  public:
@@ -37,6 +43,8 @@ class RouteAnnouncer final : public Task {
   void set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes);
   [[nodiscard]] bool has_outside_prefixes() const { return has_outside_prefixes_; }
   [[nodiscard]] std::int64_t get_prefix_count() const { return prefix_count_.get(); }
+  // The last one that has been written completely.
+  [[nodiscard]] RouteTransition get_transition() const { return transition_.get(); }
   [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
@@ -61,6 +69,7 @@ class RouteAnnouncer final : public Task {
   RetriedStep update_step_{"writing the announced routes"};
   std::set<Route> installed_routes_;
   Relaxed<RouteMetric> metric_;
+  SharedValue<RouteTransition> transition_;
   SharedValue<std::vector<Ipv4Prefix>> outside_prefixes_;
   std::atomic<bool> has_outside_prefixes_{false};  // Sequentially consistent: it follows outside_prefixes_.
   std::map<Ipv4Prefix, MonotonicNs> prefix_expiries_ns_;  // Of the announced ones.

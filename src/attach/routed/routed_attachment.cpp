@@ -37,8 +37,8 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses),
               KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table,
                            AddressSet({Ipv4Prefix{}}))},
-      probers_{RouterProber(devices, devices.get_interfaces()[0], routes_[0]),
-               RouterProber(devices, devices.get_interfaces()[1], routes_[1])},
+      probers_{RouterProber(devices, devices.get_interfaces()[0], routes_[0], announcer_),
+               RouterProber(devices, devices.get_interfaces()[1], routes_[1], announcer_)},
       announcer_(settings.segments[0].route_table, settings.segments[1].route_table) {}
 
 void RoutedAttachment::set_mtus(port::SideMtus mtus) {
@@ -103,9 +103,10 @@ RouteMetric RoutedAttachment::choose_metric(Health health, bool has_healthy_peer
 
 void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
   next_bfd_update_ns_ = now_ns + kBfdUpdateIntervalNs;
-  // A stalled announcer cannot withdraw the routes, so the sessions must end.
+  // A stalled announcer or daemon cannot withdraw the routes, so the sessions must end.
   announcer_stall_.record_progress(announcer_.get_progress_count(), now_ns);
-  if (health != Health::kWithdrawn || !announcer_stall_.is_stalled())
+  if (health != Health::kWithdrawn ||
+      (!announcer_stall_.is_stalled() && get_unsent_change() != UnsentChange::kDrain))
     devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
   for (const Side side : {Side::kInside, Side::kOutside}) {
     BfdMonitor& monitor = bfd_monitors_[to_index(side)];
@@ -120,6 +121,12 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
                                          "no BFD session is up on the outside interface"};
   constexpr std::array kRouteFaults = {"inside.route_table has no route to a reachable router",
                                        "outside.route_table has no route to a reachable router"};
+  // First, since this node may end its BFD sessions because of it.
+  if (get_unsent_change() != UnsentChange::kNone) {
+    return std::ranges::count(probers_, StaleRoutes::kAll, &RouterProber::get_stale_routes) != 0
+               ? kStaleRoutesFault
+               : "the routing daemon does not announce this node's routes";
+  }
   for (std::size_t side = 0; side < routes_.size(); ++side) {
     const BfdMonitor& monitor = bfd_monitors_[side];
     if (monitor.packet_count == 0 || monitor.silence.get_silence_ns() > kBfdSilenceTimeoutNs)

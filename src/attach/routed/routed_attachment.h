@@ -45,6 +45,10 @@ class RoutedAttachment final : public Attachment {
 
   RouteMetric choose_metric(Health health, bool has_healthy_peer, MonotonicNs now_ns);
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  // On both sides, since the daemon may be busy with the large table of one.
+  [[nodiscard]] UnsentChange get_unsent_change() const {
+    return std::min(probers_[0].get_unsent_change(), probers_[1].get_unsent_change());
+  }
   void update_bfd(Health health, MonotonicNs now_ns);
 
   const port::XdpDevices& devices_;

@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <netinet/ip_icmp.h>
 
+#include "attach/routed/bgp_connections.h"
 #include "base/socket.h"
 #include "packet/checksum.h"
 #include "port/socket_drops.h"
@@ -16,6 +17,8 @@ constexpr MonotonicNs kRouterPathLifetimeNs = 60 * kSecondNs;
 // From the end of a session until the daemon has removed its routes, and KernelRoutes has seen that.
 constexpr MonotonicNs kRouteRemovalTimeoutNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kRouteRewriteNs = kMillisecondNs;  // Adds to that for each next hop of a route.
+// From a change of the announced routes until the daemon sends it. kRouteRewriteNs adds to that too.
+constexpr MonotonicNs kUpdateTimeoutNs = 250 * kMillisecondNs;
 
 struct EchoMessage {
   icmphdr header;
@@ -40,9 +43,10 @@ void attach_nonce_filter(const FileDescriptor& socket, std::uint32_t nonce) {
 }  // namespace
 
 RouterProber::RouterProber(const port::XdpDevices& devices, const port::Interface& interface,
-                           KernelRoutes& routes)
+                           KernelRoutes& routes, const RouteAnnouncer& announcer)
     : devices_(devices),
       routes_(routes),
+      announcer_(announcer),
       socket_(check_system_call(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
                                 "opening an ICMP socket, which needs CAP_NET_RAW")),
       arp_socket_(interface, FrameClass::kOther),
@@ -53,6 +57,8 @@ RouterProber::RouterProber(const port::XdpDevices& devices, const port::Interfac
       "binding an ICMP socket to " + interface.name);
   // Like a worker's frame, a request is not fragmented, whatever path MTU the kernel has learned.
   set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  constexpr int kReplyBufferBytes = 512 << 10;  // For the loss tests of several routers.
+  set_socket_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kReplyBufferBytes);
 }
 
 MonotonicNs RouterProber::step(MonotonicNs now_ns) {
@@ -63,12 +69,17 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   for (const Ipv4Address router : routers) {
     RouterPath& path = paths_[router];
     path.expiry_ns = now_ns + kRouterPathLifetimeNs;
-    path.echoes.send_due_requests([&](std::uint64_t sequence) { send_request(router, sequence); }, now_ns);
+    path.echoes.send_due_requests([&](std::uint64_t sequence) { send_request(router, sequence); },
+                                  routers.size(), now_ns);
     impairment =
         std::max(impairment, path.echoes.judge_path(test_for_rate_limit(router, path, now_ns), now_ns));
   }
   impairment_.set(impairment);
   update_stale_routes(routers, now_ns);
+  const std::int64_t route_count = routes_.get_next_hop_count() + announcer_.get_prefix_count();
+  unsent_change_.set(daemon_monitor_.check_daemon(
+      announcer_.get_transition(), [&] { return read_bgp_send_time(routers); },
+      kUpdateTimeoutNs + kRouteRewriteNs * route_count, now_ns));
   std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
   progress_count_.add();
   return now_ns + port::PathMonitor::kProbeIntervalNs;
@@ -93,7 +104,7 @@ void RouterProber::update_stale_routes(const std::vector<Ipv4Address>& routers, 
 }
 
 void RouterProber::receive_replies() {
-  constexpr int kMaxReplyCount = 1024;  // More than the socket holds by default.
+  constexpr int kMaxReplyCount = 2048;  // More than the socket holds.
   std::array<std::uint8_t, sizeof(iphdr) + sizeof(EchoMessage)> buffer{};
   for (int index = 0; index < kMaxReplyCount; ++index) {
     if (recv(socket_.get(), buffer.data(), buffer.size(), 0) != std::ssize(buffer)) return;
@@ -117,13 +128,13 @@ void RouterProber::receive_arp_replies() {
 
 bool RouterProber::test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns) {
   const std::optional<port::MacAddress> mac =
-      path.echoes.has_lost_small_request() ? routes_.resolve_neighbour({router}) : std::nullopt;
+      path.echoes.has_recent_failure() ? routes_.resolve_neighbour({router}) : std::nullopt;
   if (!mac) {
     path.arp_prober.reset_monitor();
     return false;
   }
   path.arp_prober.send_due_probe(arp_sender_, {router, *mac, path.arp_reply_count}, mtu_.get(), now_ns);
-  return !path.arp_prober.get_monitor().has_recent_failure();
+  return path.echoes.has_lost_small_request() && !path.arp_prober.get_monitor().has_recent_failure();
 }
 
 void RouterProber::send_request(Ipv4Address router, std::uint64_t sequence) {

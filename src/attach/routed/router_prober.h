@@ -2,12 +2,13 @@
 // packets, and detects only silence. A router that answers no request is not judged.
 //
 // A router may limit the rate of its echo replies. So the loss of small requests counts only if ARP probes
-// are lost too. If they are not, the requests slow down until the router answers all of them.
+// are lost too, or a loss test fails. Otherwise the requests slow down until the router answers all of them.
 //
 // It also finds routers whose BGP session has ended while their routes stay, as those of a stalled daemon do.
-// That daemon's BFD may go on.
+// That daemon's BFD may go on. Until then, a DaemonMonitor finds it at the next change of the routes.
 #pragma once
 
+#include "attach/routed/daemon_monitor.h"
 #include "attach/routed/echo_monitor.h"
 #include "attach/routed/kernel_routes.h"
 #include "attach/segment/arp_path_prober.h"
@@ -24,8 +25,9 @@ enum class StaleRoutes : std::uint8_t { kNone, kSome, kAll };
 // As a task it sends the requests and reads the replies. Any thread may call the other methods.
 class RouterProber final : public Task {
  public:
-  // `devices` and `routes` outlive the prober.
-  RouterProber(const port::XdpDevices& devices, const port::Interface& interface, KernelRoutes& routes);
+  // `devices`, `routes` and `announcer` outlive the prober.
+  RouterProber(const port::XdpDevices& devices, const port::Interface& interface, KernelRoutes& routes,
+               const RouteAnnouncer& announcer);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
@@ -33,6 +35,7 @@ class RouterProber final : public Task {
   // Of the worst path.
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_.get(); }
   [[nodiscard]] StaleRoutes get_stale_routes() const { return stale_routes_.get(); }
+  [[nodiscard]] UnsentChange get_unsent_change() const { return unsent_change_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
@@ -47,12 +50,13 @@ class RouterProber final : public Task {
   void receive_replies();
   void receive_arp_replies();
   void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
-  // Sends ARP probes while small requests are lost. Returns whether those pass.
+  // Sends ARP probes while requests fail. Returns whether they pass although small requests are lost.
   bool test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns);
   void send_request(Ipv4Address router, std::uint64_t sequence);
 
   const port::XdpDevices& devices_;
   KernelRoutes& routes_;
+  const RouteAnnouncer& announcer_;
   const std::uint32_t nonce_ = generate_random_word();
   const FileDescriptor socket_;
   ControlSocket arp_socket_;
@@ -63,6 +67,8 @@ class RouterProber final : public Task {
   Counter progress_count_;
   Relaxed<port::Impairment> impairment_;
   Relaxed<StaleRoutes> stale_routes_;
+  DaemonMonitor daemon_monitor_;
+  Relaxed<UnsentChange> unsent_change_;
 };
 
 }  // namespace ftnat::attach

@@ -18,6 +18,12 @@ constexpr port::MacAddress kBroadcastMac = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
 // Zero-padded to the size of a heartbeat with two VLAN tags.
 using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 88>;
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload);
+// The length to send of a frame that has `tags` and payload_bytes.
+inline std::size_t count_frame_bytes(const port::VlanTags& tags, std::size_t payload_bytes) {
+  constexpr std::size_t kMinPayloadBytes = 46;  // Ethernet's. An ARP packet and a fence probe fit.
+  return port::kMaxEthernetHeaderBytes - std::ranges::count(tags, 0U) * port::kVlanTagBytes +
+         std::max(payload_bytes, kMinPayloadBytes);
+}
 
 // RFC 826, for IPv4 over Ethernet.
 struct ArpPacket {
@@ -64,8 +70,10 @@ struct PathProbe {
   ProbeHeader header{};
   std::uint32_t host_fault_count = 0;  // The sender's part. See PathMonitor::handle_answer().
   std::uint64_t sequence = 0;
-  std::uint64_t loss_test_count = 0;  // Of the sender's monitor of this path.
-  std::uint64_t tag = 0;              // As in a SegmentHeartbeat.
+  std::uint32_t loss_test_count = 0;        // Of the sender's monitor of this path.
+  std::uint16_t are_all_paths_failing = 0;  // Not 0: those from the sender to both other nodes.
+  std::uint16_t gets_ip_answers = 0;        // Not 0: a node answers the sender's IPv4 probes.
+  std::uint64_t tag = 0;                    // As in a SegmentHeartbeat.
 };
 static_assert(std::has_unique_object_representations_v<PathProbe>);
 

@@ -38,29 +38,70 @@ void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
                     "attaching a filter to a packet socket");
 }
 
+FileDescriptor open_packet_socket() {
+  return FileDescriptor(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                                          "opening a packet socket, which needs CAP_NET_RAW"));
+}
+
+// struct virtio_net_hdr, whose header file is not valid C++.
+struct OffloadHeader {
+  std::uint8_t flags = 1;     // VIRTIO_NET_HDR_F_NEEDS_CSUM.
+  std::uint8_t gso_type = 1;  // VIRTIO_NET_HDR_GSO_TCPV4.
+  std::uint16_t header_bytes = 0;
+  std::uint16_t segment_bytes = 0;
+  std::uint16_t checksum_start = 0;
+  std::uint16_t checksum_offset = 16;  // The kernel requires TCP's.
+};
+
 }  // namespace
 
 ControlSocket::ControlSocket(const port::Interface& interface, FrameClass frame_class)
     : interface_name_(interface.name),
       interface_index_(interface.index),
-      descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                    "opening a packet socket, which needs CAP_NET_RAW")) {
+      descriptor_(open_packet_socket()),
+      long_frame_descriptor_(open_packet_socket()) {
   attach_class_filter(descriptor_, frame_class);
   const int enabled = 1;
   for (const int option : {PACKET_AUXDATA, PACKET_IGNORE_OUTGOING}) {
     check_system_call(setsockopt(descriptor_.get(), SOL_PACKET, option, &enabled, sizeof enabled),
                       "setting a packet socket option");
   }
-  constexpr int kArpBufferBytes = 4 << 20;  // For the replies to thousands of requests.
-  if (frame_class == FrameClass::kOther)
-    set_socket_option(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE, kArpBufferBytes);
+  constexpr int kArpBufferBytes = 4 << 20;      // For the replies to thousands of requests.
+  constexpr int kProbeBufferBytes = 512 << 10;  // For the loss tests of all paths.
+  set_socket_option(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE,
+                    frame_class == FrameClass::kOther ? kArpBufferBytes : kProbeBufferBytes);
   // Only a socket for all protocols sees the VLAN tag of a frame.
   const sockaddr_ll address{AF_PACKET, htons(ETH_P_ALL), interface.index};
   check_system_call(bind(descriptor_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
                     "binding a packet socket to " + interface.name);
+  check_system_call(
+      setsockopt(long_frame_descriptor_.get(), SOL_PACKET, PACKET_VNET_HDR, &enabled, sizeof enabled),
+      "setting PACKET_VNET_HDR");
 }
 
-void ControlSocket::send(Bytes frame) const { ::send(descriptor_.get(), frame.data(), frame.size(), 0); }
+void ControlSocket::send(Bytes frame) const {
+  if (::send(descriptor_.get(), frame.data(), frame.size(), 0) < 0 && errno == EMSGSIZE)
+    send_long_frame(frame);
+}
+
+// Unlike a worker's AF_XDP socket, a packet socket counts 802.1ad tags toward the MTU, except with
+// segmentation offload. A frame that fits one segment leaves as it is, but for the checksum that goes into
+// its padding.
+void ControlSocket::send_long_frame(Bytes frame) const {
+  constexpr std::size_t kTcpHeaderBytes = 20;
+  const auto frame_bytes = static_cast<std::uint16_t>(frame.size());
+  OffloadHeader header{.header_bytes = frame_bytes,
+                       .segment_bytes = frame_bytes,
+                       .checksum_start = static_cast<std::uint16_t>(frame_bytes - kTcpHeaderBytes)};
+  std::array vectors = {iovec{&header, sizeof header},
+                        iovec{const_cast<std::uint8_t*>(frame.data()), frame.size()}};
+  sockaddr_ll address{AF_PACKET, htons(ETH_P_8021AD), interface_index_};
+  const msghdr message{.msg_name = &address,
+                       .msg_namelen = sizeof address,
+                       .msg_iov = vectors.data(),
+                       .msg_iovlen = vectors.size()};
+  sendmsg(long_frame_descriptor_.get(), &message, 0);
+}
 
 std::optional<port::EthernetFrame> ControlSocket::receive() {
   iovec vector{buffer_.data(), buffer_.size()};

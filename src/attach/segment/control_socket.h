@@ -16,6 +16,7 @@ class ControlSocket {
   ControlSocket(const port::Interface& interface, FrameClass frame_class);
 
   // Never blocks. A frame that the interface refuses is lost, as on the wire. Any thread may call it.
+  // VLAN tags do not count toward the MTU. A frame that exceeds it by its tags must end with padding.
   void send(Bytes frame) const;
   [[nodiscard]] pollfd create_poll_entry() const { return {descriptor_.get(), POLLIN, 0}; }
   // The next frame; empty if none is waiting or it is malformed. Valid until the next call.
@@ -27,9 +28,12 @@ class ControlSocket {
   void enable_promiscuous_mode() const;
 
  private:
+  void send_long_frame(Bytes frame) const;
+
   std::string interface_name_;
   int interface_index_;
   FileDescriptor descriptor_;
+  FileDescriptor long_frame_descriptor_;  // Receives nothing.
   std::array<std::uint8_t, port::kMaxXdpBufferBytes> buffer_{};
 };
 

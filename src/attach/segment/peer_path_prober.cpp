@@ -10,6 +10,7 @@ namespace {
 // nodes have tested theirs.
 constexpr MonotonicNs kConfirmationTimeoutNs = 300 * kMillisecondNs;
 constexpr std::uint64_t kIpTrialInterval = 10;  // In probes.
+constexpr MonotonicNs kIpAnswerLifetimeNs = kSecondNs;
 
 }  // namespace
 
@@ -20,7 +21,9 @@ PeerPathProber::PeerPathProber(const port::Interface& interface, const port::Xdp
       group_address_(settings.segments[to_index(side)].addresses.at(0)),
       key_(key),
       socket_(socket),
-      sender_(interface, settings.vlans.at(0), socket) {}
+      sender_(interface, settings.vlans.at(0), socket) {
+  for (Peer& peer : peers_) peer.monitor.share_link(2 * (kGroupSize - 1));  // Each path has one at each end.
+}
 
 void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port::MacAddress& mac,
                                   MonotonicNs expiry_ns) {
@@ -37,6 +40,8 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
   if (!probe || probe->header.node == self_) return;
   Peer& peer = peers_[probe->header.node];
+  peer.are_all_paths_failing = probe->are_all_paths_failing != 0;
+  peer.gets_ip_answers = probe->gets_ip_answers != 0;
   if (probe->loss_test_count > std::exchange(peer.loss_test_count, probe->loss_test_count))
     start_loss_tests();
   const std::uint32_t host_fault_count = probe->host_fault_count + socket_.count_drops();
@@ -46,7 +51,7 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
                                       peer.gateway_path == GatewayPath::kLossless);
     send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
   } else {
-    peer.passes_ip_probes |= is_ip;
+    if (is_ip) ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
     peer.monitor.handle_answer(probe->sequence, host_fault_count);
   }
 }
@@ -54,6 +59,10 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
 void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>& gateway,
                                      MonotonicNs now_ns) {
   pause_counter_.count_pauses(now_ns);
+  gets_ip_answers_ = now_ns < ip_answer_expiry_ns_;
+  const bool uses_ip = gets_ip_answers_ || std::ranges::any_of(peers_, [&](const Peer& peer) {
+                         return peer.gets_ip_answers && now_ns < peer.expiry_ns;
+                       });
   bool has_failure = false;
   std::uint64_t loss_test_count = 0;
   for (Peer& peer : peers_) {
@@ -61,15 +70,20 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
     if (peer.monitor.start_probe(now_ns) && now_ns < peer.expiry_ns) {
       peer.monitor.send_probes([&](std::uint64_t sequence) {
         send_probe(peer, peer.mac, kPathProbe, sequence,
-                   port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, peer.passes_ip_probes);
-        if (!peer.passes_ip_probes && sequence % kIpTrialInterval == 0)
+                   port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, uses_ip);
+        if (sequence % kIpTrialInterval != 0) return;
+        if (!uses_ip) {
           send_probe(peer, peer.mac, kPathProbe, sequence, 0, true);
+        } else if (!peer.monitor.is_working()) {
+          send_probe(peer, peer.mac, kPathAnswer, 0, 0, false);  // It only delivers gets_ip_answers.
+        }
       });
     }
     loss_test_count += peer.monitor.get_loss_test_count();
     has_failure |= peer.monitor.has_recent_failure();
   }
   if (std::exchange(loss_test_count_, loss_test_count) != loss_test_count) start_loss_tests();
+  if (!has_failure) gateway_test_end_ns_ = now_ns + kConfirmationTimeoutNs;
   if (gateway && has_failure) {
     gateway_prober_.send_due_probe(sender_, *gateway, mtu_.get(), now_ns);
   } else {
@@ -96,8 +110,16 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   port::Impairment impairment = port::Impairment::kNone;
   bool is_receiver_at_fault = false;
   std::size_t impaired_count = get_gateway_path() == GatewayPath::kImpaired;
+  std::size_t failed_test_count = 0;
   for (const Peer& peer : peers_) {
     if (peer.gateway_path == GatewayPath::kImpaired && (has_working_peer || has_working_gateway)) continue;
+    // A loss test ends before the ARP probes have a verdict, so their first loss decides.
+    const bool has_better_gateway_path =
+        get_gateway_path() == GatewayPath::kLossless && peer.gateway_path != GatewayPath::kLossless;
+    if (has_better_gateway_path && peer.monitor.has_only_failed_loss_test() &&
+        impairment_ == port::Impairment::kNone)
+      continue;
+    failed_test_count += !has_better_gateway_path && peer.monitor.has_failed_loss_test();
     impairment = std::max(impairment, peer.monitor.get_impairment());
     if (peer.monitor.get_impairment() == port::Impairment::kNone) continue;
     is_receiver_at_fault |= !has_working_peer && peer.inbound_monitor.is_receiver_at_fault();
@@ -105,7 +127,8 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   }
   if (impaired_count < 2) confirmation_deadline_ns_ = now_ns + kConfirmationTimeoutNs;
   const bool is_confirmed =
-      impaired_count >= 2 && (!has_working_gateway || now_ns >= confirmation_deadline_ns_);
+      (impaired_count >= 2 && (!has_working_gateway || now_ns >= confirmation_deadline_ns_)) ||
+      (failed_test_count >= 2 && now_ns >= gateway_test_end_ns_);
   const bool is_lasting = impairment_ != port::Impairment::kNone && !has_working_peer;
   impairment_ = is_confirmed || is_receiver_at_fault || is_lasting ? impairment : port::Impairment::kNone;
 }
@@ -114,13 +137,18 @@ void PeerPathProber::send_probe(const Peer& peer, const port::MacAddress& destin
                                 std::uint64_t sequence, std::size_t payload_bytes, bool is_ip) {
   const std::uint32_t host_fault_count =
       socket_.count_drops() + pause_counter_.count_pauses(get_monotonic_ns());
+  const bool are_all_paths_failing =
+      std::ranges::count_if(peers_, &port::PathMonitor::is_failing, &Peer::monitor) == kGroupSize - 1;
   const ControlFrame frame = build_path_probe(sender_.create_header(destination),
                                               {{kProbeVersion, operation, group_id_, self_},
                                                host_fault_count,
                                                sequence,
-                                               peer.monitor.get_loss_test_count()},
+                                               static_cast<std::uint32_t>(peer.monitor.get_loss_test_count()),
+                                               are_all_paths_failing,
+                                               gets_ip_answers_},
                                               key_);
-  payload_bytes = std::min(payload_bytes, sender_.get_max_payload_bytes());
+  payload_bytes =
+      std::clamp(payload_bytes, sizeof(iphdr) + sizeof(PathProbe), sender_.get_max_payload_bytes());
   sender_.send_frame(is_ip ? encapsulate_probe(frame, group_address_, payload_bytes) : frame, payload_bytes);
 }
 

@@ -10,7 +10,7 @@
 // ARP replies are small, so they do not test what a node receives. But if another node's probes are lost on
 // their way here while its own gateway path loses none, this node is impaired too.
 //
-// The probes are IPv4 packets, unless the network has never passed one of those.
+// The probes are IPv4 packets while those pass between any two nodes.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
@@ -37,6 +37,10 @@ class PeerPathProber {
   void send_due_probes(const std::optional<ArpPathProber::Router>& gateway, MonotonicNs now_ns);
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_; }
   [[nodiscard]] GatewayPath get_gateway_path() const;
+  // Whether the path between the other two nodes fails too, as when all links are congested.
+  [[nodiscard]] bool are_peers_failing() const {
+    return std::ranges::any_of(peers_, &Peer::are_all_paths_failing);
+  }
 
  private:
   struct Peer {
@@ -45,9 +49,11 @@ class PeerPathProber {
     port::MacAddress mac{};
     MonotonicNs expiry_ns = 0;
     std::uint64_t session_id = 0;
-    bool passes_ip_probes = false;  // One has been answered.
     GatewayPath gateway_path = GatewayPath::kUnknown;
-    std::uint64_t loss_test_count = 0;  // In its last probe or answer.
+    // These three are from its last probe or answer.
+    std::uint32_t loss_test_count = 0;
+    bool are_all_paths_failing = false;
+    bool gets_ip_answers = false;
   };
 
   void start_loss_tests();
@@ -63,8 +69,11 @@ class PeerPathProber {
   PaddedFrameSender sender_;
   ArpPathProber gateway_prober_;
   MonotonicNs confirmation_deadline_ns_ = 0;
+  MonotonicNs gateway_test_end_ns_ = 0;  // The same for loss tests, from the first lost probe.
   Relaxed<std::uint16_t> mtu_;
   std::array<Peer, kGroupSize> peers_;
+  MonotonicNs ip_answer_expiry_ns_ = 0;
+  bool gets_ip_answers_ = false;
   port::PauseCounter pause_counter_;
   std::uint64_t loss_test_count_ = 0;  // The sum over the monitors.
   port::Impairment impairment_ = port::Impairment::kNone;

@@ -9,6 +9,7 @@ constexpr MonotonicNs kFirstReplyTimeoutNs = 300 * kMillisecondNs;
 // A node whose link thread has stalled stops answering ARP after this, while its successor still repeats its
 // announcements.
 constexpr MonotonicNs kClaimLifetimeNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kPeerVerdictTimeoutNs = 400 * kMillisecondNs;
 constexpr MonotonicNs kSelfTestDurationNs = 2 * kSecondNs;
 // By address. The first forwarder claims it, so a node's loss moves only its own addresses, and with two
 // addresses to the idle node.
@@ -51,8 +52,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   // A cold replica is withdrawn, but echoes.
   const bool is_echo_expected = heartbeat.can_peer_forward || should_expect_echo(states, now_ns);
   for (SegmentProber& prober : probers_) prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
-  hold_down_.update_impairment(find_impairment(), now_ns);
-  quality_ = hold_down_.create_quality(heartbeat);
+  update_quality(heartbeat, now_ns);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
   drop_stale_claims(heartbeat, now_ns);
   std::uint8_t claim_mask = 0;
@@ -66,6 +66,19 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
                         .timeout_ns = heartbeat.timeout_ns},
                        now_ns);
   }
+}
+
+// When all links are congested, the node with the first verdict must not add its traffic to another's.
+void SegmentAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  hold_down_.update_impairment(find_impairment(), now_ns);
+  quality_ = hold_down_.create_quality(heartbeat);
+  if (quality_.impairment.empty()) {
+    peer_verdict_deadline_ns_ = now_ns + kPeerVerdictTimeoutNs;
+  } else if (!probers_[0].get_path_prober().are_peers_failing() &&
+             !probers_[1].get_path_prober().are_peers_failing()) {
+    peer_verdict_deadline_ns_ = 0;
+  }
+  quality_.should_keep_traffic |= !quality_.impairment.empty() && now_ns < peer_verdict_deadline_ns_;
 }
 
 std::string_view SegmentAttachment::find_impairment() {

@@ -33,6 +33,7 @@ class SegmentAttachment final : public Attachment {
   [[nodiscard]] std::string_view find_impairment();
   void drop_stale_claims(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   [[nodiscard]] bool may_claim_while_withdrawn(const ForwarderState& own_state) const;
+  void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   void receive_heartbeats(MonotonicNs now_ns);
   [[nodiscard]] bool should_claim(std::size_t address_index, port::ForwarderStates states) const;
 
@@ -46,6 +47,7 @@ class SegmentAttachment final : public Attachment {
   std::array<SegmentHeartbeat, kGroupSize> newest_heartbeats_;  // Of either segment.
   port::HoldDownTimer hold_down_;
   PathQuality quality_;
+  MonotonicNs peer_verdict_deadline_ns_ = 0;
   MonotonicNs self_test_end_ns_ = 0;
   MonotonicNs last_heartbeat_ns_ = 0;
   std::uint8_t claim_mask_ = 0;

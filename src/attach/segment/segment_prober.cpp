@@ -39,14 +39,15 @@ SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSe
       vlan_sender_(interface, VlanProber::find_longest_tags(settings), socket_),
       vlan_prober_(settings, side, self, interface.mac, key, segment.get_gateway_reply_counts(),
                    [this](const ControlFrame& frame, bool is_full_size) {
-                     vlan_sender_.send_frame(frame, is_full_size ? path_prober_.get_mtu() : 0);
+                     vlan_sender_.send_frame(frame,
+                                             is_full_size ? path_prober_.get_mtu() : sizeof(VlanProbe));
                    }),
       replay_filter_(self, session_id),
       fault_(find_fault()) {}
 
 void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbeat&)>& accept_heartbeat,
                                    MonotonicNs now_ns) {
-  constexpr int kMaxFrameCount = 512;  // More than the socket holds by default.
+  constexpr int kMaxFrameCount = 2048;  // More than the socket holds.
   for (int index = 0; index < kMaxFrameCount; ++index) {
     const std::optional<port::EthernetFrame> frame = socket_.receive();
     if (!frame) return;
@@ -109,14 +110,16 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   heartbeat.side = to_index(side_);
   replay_filter_.stamp_heartbeat(heartbeat, now_ns);
   const auto send_heartbeat = [&](const port::MacAddress& destination) {
-    socket_.send(build_segment_heartbeat({destination, interface_.mac, tags_}, heartbeat, key_));
+    const ControlFrame frame = build_segment_heartbeat({destination, interface_.mac, tags_}, heartbeat, key_);
+    socket_.send(Bytes(frame).first(count_frame_bytes(tags_, sizeof heartbeat)));
   };
   if (now_ns >= next_broadcast_ns_) {
     next_broadcast_ns_ = now_ns + kBroadcastIntervalNs;
     send_heartbeat(kBroadcastMac);
   }
+  const bool is_due = schedule_heartbeat(heartbeat, now_ns);
   for (const Peer& peer : peers_) {
-    if (now_ns < peer.expiry_ns) send_heartbeat(peer.mac);
+    if (is_due && now_ns < peer.expiry_ns) send_heartbeat(peer.mac);
   }
   for (const Challenge& challenge : std::exchange(pending_challenges_, {})) {
     heartbeat.sequences[challenge.node] = challenge.sequence;
@@ -129,9 +132,23 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     return;
   next_port_probe_ns_ = now_ns + kPortProbeIntervalNs;
   has_carrier_ = socket_.has_carrier();
-  if (requires_filter_ || is_filter_optional_)
-    socket_.send(build_fence_request(interface_.mac, group_id_, group_addresses_, probed_epoch_, fence_nonce_,
-                                     now_ns));
+  if (!requires_filter_ && !is_filter_optional_) return;
+  const ControlFrame request =
+      build_fence_request(interface_.mac, group_id_, group_addresses_, probed_epoch_, fence_nonce_, now_ns);
+  socket_.send(Bytes(request).first(count_frame_bytes({}, 0)));
+}
+
+// The heartbeats share a link with the traffic, so an unchanged state is repeated only 10 times in its
+// timeout.
+bool SegmentProber::schedule_heartbeat(const SegmentHeartbeat& heartbeat, MonotonicNs now_ns) {
+  const auto get_state = [](const SegmentHeartbeat& value) {
+    return std::tie(value.health, value.claim_mask, value.steering_packet_counts, value.primary_epoch,
+                    value.timeout_ns);
+  };
+  if (now_ns < next_heartbeat_ns_ && get_state(heartbeat) == get_state(sent_heartbeat_)) return false;
+  next_heartbeat_ns_ = now_ns + std::min(heartbeat.timeout_ns / 10, port::PathMonitor::kProbeIntervalNs);
+  sent_heartbeat_ = heartbeat;
+  return true;
 }
 
 void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns,

@@ -63,6 +63,8 @@ class SegmentProber {
   // Returns whether the ReplayFilter accepts it.
   bool handle_heartbeat(const port::MacAddress& source, const SegmentHeartbeat& heartbeat,
                         MonotonicNs now_ns);
+  // Returns whether to send it to the known nodes.
+  bool schedule_heartbeat(const SegmentHeartbeat& heartbeat, MonotonicNs now_ns);
   void update_echo_timer(bool is_echo_expected, MonotonicNs timeout_ns, MonotonicNs now_ns);
   [[nodiscard]] std::string_view find_fault() const;
 
@@ -84,6 +86,8 @@ class SegmentProber {
   std::array<Peer, kGroupSize> peers_;
   ReplayFilter replay_filter_;
   std::vector<Challenge> pending_challenges_;
+  SegmentHeartbeat sent_heartbeat_;
+  MonotonicNs next_heartbeat_ns_ = 0;
   MonotonicNs next_broadcast_ns_ = 0;
   MonotonicNs next_port_probe_ns_ = 0;
   Epoch probed_epoch_ = 0;

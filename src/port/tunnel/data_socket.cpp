@@ -73,6 +73,7 @@ void DataSocket::send_probe(DataChannel& channel, DataHeader header, DataProbe p
   std::ranges::fill(datagram, 0);
   header.is_probe = 1;
   probe.host_fault_count += count_drops();
+  probe.gap_count = channel.gap_count;
   std::memcpy(datagram.data(), &header, sizeof header);
   std::memcpy(&datagram[sizeof header], &probe, sizeof probe);
   channel.cipher.seal_datagram(datagram);

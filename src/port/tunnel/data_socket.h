@@ -21,6 +21,11 @@ struct DataChannel {
     uses_min_mtu = is_minimal;
     encoder.set_mtu(is_minimal ? kMinTunnelMtu : path.mtu);
   }
+  // Call it for each authentic datagram.
+  void record_arrival(std::uint64_t sequence) {
+    gap_count += sequence > received_sequence + 1;
+    received_sequence = std::max(received_sequence, sequence);
+  }
 
   DataPath path;
   DataCipher cipher;
@@ -28,6 +33,8 @@ struct DataChannel {
   bool uses_min_mtu = false;  // For frames. Probes keep testing path.mtu.
   std::size_t pending_frame_count = 0;
   std::size_t refused_frame_count = 0;  // Since the last flush.
+  std::uint64_t received_sequence = 0;  // The highest.
+  std::uint32_t gap_count = 0;          // In the received sequence numbers.
 };
 
 class DataSocket {

@@ -251,7 +251,8 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
                              std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch()),
                              pool.assembler.get_version(),
                              {subnet.address, subnet.length, network_.get_max_mtus()},
-                             !network_.steering->get_path_fault(now_ns).empty()};
+                             !network_.steering->get_path_fault(now_ns).empty(),
+                             !network_.steering->get_path_quality().impairment.empty()};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
 }
 
@@ -275,8 +276,10 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
   for (const ForwarderState& node : router_.get_states())
     state.health =
         std::max(state.health, node.is_suspected ? std::min(node.health, Health::kDegraded) : node.health);
-  if (!network_.steering->get_path_quality().impairment.empty())
-    state.health = std::min(state.health, Health::kDegraded);
+  const std::string_view impairment = network_.steering->get_path_quality().impairment;
+  if (!impairment.empty()) state.health = std::min(state.health, Health::kDegraded);
+  if (std::exchange(logged_impairment_, impairment) != impairment && !impairment.empty())
+    log_warning("{}", impairment);
   if (!network_.steering->get_path_fault(now_ns).empty()) state.health = Health::kWithdrawn;
   if (now_ns < next_heartbeat_ns_ && state.health == reported_state_.health &&
       state.primary_epoch == reported_state_.primary_epoch)

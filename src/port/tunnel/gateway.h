@@ -78,6 +78,7 @@ class Gateway {
   Router router_;
   ForwarderState reported_state_;  // In the last heartbeat to the network port.
   MonotonicNs next_heartbeat_ns_ = 0;
+  std::string_view logged_impairment_;
   ForwarderSet logged_forwarders_;
   MonotonicNs next_steering_log_ns_ = 0;
   // The acceptor's thread only.

@@ -57,6 +57,7 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, Monotonic
   dialer_.set_gateway_silent(!session_ || std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs,
                              get_member_epoch(heartbeat));
   can_gateway_forward_.set(get_path_fault().empty() && !has_gateway_fault_);
+  is_gateway_intact_.set(can_gateway_forward() && !is_gateway_impaired_ && quality_.impairment.empty());
   log_lasting_fault(now_ns);
 }
 
@@ -104,6 +105,7 @@ void GatewayClient::receive_statuses() {
                          static_cast<std::uint8_t>(std::min(interfaces.outside_subnet_length, 32U))});
     max_mtus_.set(interfaces.mtus);
     has_gateway_fault_ = status->has_path_fault != 0;
+    is_gateway_impaired_ = status->is_impaired != 0;
     is_report_pending_ = false;
     fence_epoch_ = std::max(fence_epoch_, status->fence_epoch);
   }

@@ -18,9 +18,11 @@ class GatewayClient {
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   // The pool thread calls it in each iteration. policy_count changes with `pool`.
   void update_pool(const AddressSet& pool, std::uint64_t policy_count);
-  // Any thread calls these two. The first is from the gateway's last answer.
+  // Any thread calls these three. The first is from the gateway's last answer.
   [[nodiscard]] SideMtus get_max_mtus() const { return max_mtus_.get(); }
   [[nodiscard]] bool can_gateway_forward() const { return can_gateway_forward_.get(); }
+  // Whether it can forward, and neither its port nor the tunnel to it is impaired.
+  [[nodiscard]] bool is_gateway_intact() const { return is_gateway_intact_.get(); }
   // These have the contracts of Steering.
   [[nodiscard]] std::string_view get_path_fault() const;
   [[nodiscard]] PathQuality get_path_quality() const { return quality_; }
@@ -54,7 +56,9 @@ class GatewayClient {
   Relaxed<Ipv4Prefix> outside_subnet_;
   Relaxed<SideMtus> max_mtus_;
   bool has_gateway_fault_ = false;
+  bool is_gateway_impaired_ = false;
   Relaxed<bool> can_gateway_forward_;
+  Relaxed<bool> is_gateway_intact_;
   // Only the pool thread uses these two: what pool_chunks_ were made from.
   std::uint64_t policy_count_ = 0;
   Ipv4Prefix pool_subnet_;

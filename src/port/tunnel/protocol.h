@@ -56,7 +56,8 @@ struct GatewayStatus {
   Epoch fence_epoch = 0;           // See Steering::get_fence_epoch.
   std::uint64_t pool_version = 0;  // The last of which all PoolChunks have arrived in this session.
   GatewayInterfaces interfaces;
-  std::uint32_t has_path_fault = 0;  // Not 0: its own network port passes nothing.
+  std::uint16_t has_path_fault = 0;  // Not 0: its own network port passes nothing.
+  std::uint16_t is_impaired = 0;     // Not 0: that port fails a part of the traffic.
 };
 static_assert(std::has_unique_object_representations_v<NodeReport> &&
               std::has_unique_object_representations_v<GatewayStatus>);
@@ -97,7 +98,7 @@ struct DataProbe {
   std::uint64_t sequence = 0;
   MonotonicNs sent_ns = 0;             // Of the probe, on the node's clock.
   std::uint32_t host_fault_count = 0;  // The sender's part. See PathMonitor::handle_answer().
-  std::uint32_t reserved = 0;
+  std::uint32_t gap_count = 0;         // The sender's DataChannel::gap_count.
 };
 
 // One queue's share of a session, as one end sees it.

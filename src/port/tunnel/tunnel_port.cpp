@@ -49,6 +49,7 @@ class TunnelPort final : public QueueSet, public Steering {
       quality = client.get_path_quality();
       if (quality.impairment.empty()) break;
     }
+    quality.is_network_unreachable = std::ranges::none_of(clients_, &GatewayClient::can_gateway_forward);
     return quality;
   }
 
@@ -75,7 +76,7 @@ class TunnelPort final : public QueueSet, public Steering {
   }
 
   [[nodiscard]] bool lacks_gateway() const {
-    return std::ranges::count_if(clients_, &GatewayClient::can_gateway_forward) <
+    return std::ranges::count_if(clients_, &GatewayClient::is_gateway_intact) <
            (clients_.size() == 1 ? 1 : 2);
   }
 

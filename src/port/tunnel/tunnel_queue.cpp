@@ -93,6 +93,7 @@ void QueueConnection::compare_clocks(MonotonicNs gateway_ns, MonotonicNs now_ns)
 bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes datagram) {
   update_channel();
   if (!channel_ || !channel_->cipher.open_datagram(datagram)) return false;
+  channel_->record_arrival(header.sequence);
   const MonotonicNs now_ns = get_monotonic_ns();  // After the arrival, or the sample would be no lower bound.
   if (previous_clock_.has_sample()) compare_clocks(header.time_ns, now_ns);
   suspension_.check_lower_bound(header.time_ns, now_ns);
@@ -109,6 +110,8 @@ bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes dat
   if (answer) {
     suspension_.add_upper_bound(header.time_ns, answer->sent_ns);
     monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_drops());
+    monitor_.record_traffic(header.sequence + header.acknowledged_sequence,
+                            channel_->gap_count + answer->gap_count);
     return false;
   }
   if (clock_.convert_time(now_ns) - header.time_ns <= kMaxFrameAgeNs) return true;
