@@ -16,13 +16,15 @@ DurabilityTracker::DurabilityTracker(GroupContext& context, const Membership& me
     : context_(context), membership_(membership) {}
 
 // Each epoch has one writer, so of two trusted logs that end in the same epoch, one is a prefix of the other.
+bool DurabilityTracker::has_same_log(NodeIndex peer) const {
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  return membership_.is_accepted(peer) && heartbeat.state.admission_state == AdmissionState::kVoter &&
+         heartbeat.position.epoch == context_.log.get_position().epoch;
+}
+
 BatchIndex DurabilityTracker::get_synced_batch(NodeIndex node) const {
   if (node == context_.self) return context_.host.get_synced_batch();
-  const Heartbeat& heartbeat = membership_.get_heartbeat(node);
-  const bool is_same_log = membership_.is_accepted(node) &&
-                           heartbeat.state.admission_state == AdmissionState::kVoter &&
-                           heartbeat.position.epoch == context_.log.get_position().epoch;
-  return is_same_log ? heartbeat.synced_batch : 0;
+  return has_same_log(node) ? membership_.get_heartbeat(node).synced_batch : 0;
 }
 
 void DurabilityTracker::advance() {
@@ -39,7 +41,11 @@ void DurabilityTracker::advance() {
     disk_lags_[node].update_lag(synced_batches[node], committed_batch, context_.running_ns, timeout_ns);
   }
   std::ranges::sort(synced_batches, std::greater());
-  const BatchIndex stored_batch = synced_batches[context_.options.is_replicated ? kRequiredDiskCount - 1 : 0];
+  BatchIndex stored_batch = synced_batches[context_.options.is_replicated ? kRequiredDiskCount - 1 : 0];
+  for (const NodeIndex peer : context_.peers) {
+    if (has_same_log(peer))
+      stored_batch = std::max(stored_batch, membership_.get_heartbeat(peer).durable_batch);
+  }
   const BatchIndex batch = std::min(std::max(durable_batch_, stored_batch), committed_batch);
   if (std::exchange(durable_batch_, batch) != batch) context_.host.set_durable_batch(batch);
 }

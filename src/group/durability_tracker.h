@@ -2,7 +2,8 @@
 //
 // Any two nodes can recover, so only such a batch is certain to survive a power loss. The durable batch
 // therefore stands still while fewer than two disks work. A node without replication needs only its own disk.
-// Every node tracks it, so a takeover loses nothing.
+// Every node tracks it, so a takeover loses nothing, and tells its peers, since a failed disk reports no
+// batch.
 #pragma once
 
 #include "group/lag_detector.h"
@@ -17,10 +18,12 @@ class DurabilityTracker {
   // Reads the synced batches, and calls StateHost::set_durable_batch() if the result has changed. The result
   // falls only with the commit index, that is when a fetch has replaced the log.
   void advance();
+  [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
   // Names the disks that lag by 500 ms. Empty if none does.
   [[nodiscard]] std::string explain_lagging_disks() const;
 
  private:
+  [[nodiscard]] bool has_same_log(NodeIndex peer) const;
   // 0 if `node` has reported nothing about this log.
   [[nodiscard]] BatchIndex get_synced_batch(NodeIndex node) const;
 

@@ -339,6 +339,7 @@ void Member::Protocol::send_heartbeats() {
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,
                         .synced_batch = context_.host.get_synced_batch(),
+                        .durable_batch = durability_.get_durable_batch(),
                         .routed_address_count = context_.condition.path.routed_address_count};
     membership_.fill_heartbeat(peer, heartbeat);
     if (primary_) {

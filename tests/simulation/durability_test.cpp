@@ -112,6 +112,20 @@ TEST_F(DurabilityTest, WaitForDiskPassesSteadyPacketsAfterAReloadThatIsNotDurabl
   EXPECT_GT(world_.packet_checker.get_emitted_count(), emitted_count);
 }
 
+TEST_F(DurabilityTest, ARestartedNodeLearnsTheDurableBatchWhileTwoDisksFail) {
+  start_group({.log_bytes = 4 << 20, .waits_for_disk = true});
+  for (const NodeIndex node : {1, 2}) get_process(node).fail_disk(EIO, 100, 5 * kSecondNs);
+  run_ms(100);
+  get_process(2).crash();
+  world_.machines[2].disk.clear();
+  world_.start_process(2);
+  get_process(2).fail_disk(EIO, 100, 5 * kSecondNs);
+  ASSERT_TRUE(world_.run_until([&] { return get_status(2).role == group::Role::kReplica; }, kSecondNs));
+  run_ms(10);
+  EXPECT_GT(get_host(0).get_durable_batch(), BatchIndex{0});
+  EXPECT_EQ(get_host(2).get_durable_batch(), get_host(0).get_durable_batch());
+}
+
 TEST_F(DurabilityTest, WaitForDiskWithdrawsANodeUntilItsFetchedStateIsDurable) {
   start_group({.log_bytes = 1 << 20, .waits_for_disk = true});
   for (const NodeIndex node : {0, 1}) get_process(node).stall_disk(3 * kSecondNs);
