@@ -432,6 +432,8 @@ TEST_F(TrafficRunTest, WarmUpWithNothingToOpenSucceeds) {
 TEST_F(TrafficRunTest, TraceSendsEachFlowsPacketsAndBytes) {
   workload.packet_extras = {0, 0, 0, 0};
   workload.duration_s = 1;
+  // The keepalive sweep then reaches no slot. It would add a packet for each direction with one in flight.
+  workload.nat.timeouts.udp = workload.nat.timeouts.dns = workload.nat.timeouts.icmp = 1800;
   for (std::uint32_t index = 0; index < 90; ++index) {
     options.trace.push_back({.start_s = index * 0.002,
                              .duration_s = 0.1,
