@@ -19,6 +19,7 @@ bool OutputQueue::prepare_frames(MonotonicNs now_ns) {
 
 void OutputQueue::hold_until_counted(MonotonicNs now_ns) {
   if (!translated_.frames.empty()) {
+    const RequestSequence first_sequence = client_.get_next_count_sequence();
     submit_counts(translated_.frames.size(), now_ns);
     const bool has_lost_counts = client_.has_too_many_counts();
     const RequestSequence sequence = client_.send_counts(now_ns);
@@ -27,7 +28,7 @@ void OutputQueue::hold_until_counted(MonotonicNs now_ns) {
       if (has_lost_counts) {
         drop(frame, packet::DropReason::kLogFull);
       } else {
-        counted_frames_.push_back({frame, translated_.find_arrival_ns(index), sequence});
+        counted_frames_.push_back({frame, translated_.find_arrival_ns(index), first_sequence, sequence});
       }
     }
     translated_.frames.clear();

@@ -62,6 +62,13 @@ class OutputQueue final : public nat::FrameSink {
   }
   // The frames that wait for the answer to their count.
   [[nodiscard]] std::size_t get_counted_frame_count() const { return counted_frames_.size(); }
+  // The unanswered counts before this one are of frames that were dropped. Empty if counts follow their
+  // frames.
+  [[nodiscard]] std::optional<RequestSequence> get_first_awaited_sequence() const {
+    if (!waits_for_counts_) return std::nullopt;
+    return counted_frames_.empty() ? client_.get_next_count_sequence()
+                                   : counted_frames_.front().first_sequence;
+  }
 
  private:
   struct FrameGroup {
@@ -95,6 +102,8 @@ class OutputQueue final : public nat::FrameSink {
   struct CountedFrame {
     Frame frame;
     MonotonicNs arrival_ns;
+    // Its count is in one of the messages from first_sequence up to `sequence`.
+    RequestSequence first_sequence;
     RequestSequence sequence;
   };
 

@@ -112,7 +112,8 @@ void RequestClient::pop_answered_requests() {
   for (; !requests_.empty() && requests_.front() == nullptr; ++first_request_sequence_) requests_.pop_front();
 }
 
-void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice& notice) {
+void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice& notice,
+                                 std::optional<RequestSequence> first_valid_sequence) {
   if (notice.has_skipped_batches != 0 && header_.epoch != 0 && !count_times_ns_.empty()) {
     skipped_epoch_ = skipped_message_count_ == 0 || skipped_epoch_ == header_.epoch ? header_.epoch : 0;
     // A RequestServer ignores what it has answered already. Its answer to this message covers those too.
@@ -129,8 +130,11 @@ void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice&
   }
   send_packets();
   Bytes counts = sent_counts_.get_bytes();
-  while (const auto message = MessageQueue::parse_message(counts))
-    send_message(MessageKind::kCounts, message->header.sequence, message->body);
+  while (const auto message = MessageQueue::parse_message(counts)) {
+    const RequestSequence sequence = message->header.sequence;
+    const bool is_valid = !is_after(first_valid_sequence.value_or(sequence), sequence);
+    send_message(MessageKind::kCounts, sequence, is_valid ? message->body : Bytes());
+  }
 }
 
 void RequestClient::expire_requests(MonotonicNs min_arrival_ns) {

@@ -38,7 +38,10 @@ class RequestClient {
 
   // `answer` is released.
   void handle_answer(const Answer& answer);
-  void handle_epoch(const MessageHeader& header, const EpochNotice& notice);
+  // The counts before first_valid_sequence, if it is set, are of dropped frames. They are repeated without
+  // their entries, so they stay only if the log has them already.
+  void handle_epoch(const MessageHeader& header, const EpochNotice& notice,
+                    std::optional<RequestSequence> first_valid_sequence = std::nullopt);
   // Refuses the unanswered frames that arrived before min_arrival_ns.
   void expire_requests(MonotonicNs min_arrival_ns);
 

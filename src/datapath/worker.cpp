@@ -87,10 +87,11 @@ bool Worker::read_inbox() {
       visit_array<Answer>(body, [this](const Answer& answer) { client_.handle_answer(answer); });
     } else if (header.kind == MessageKind::kEpoch) {
       const auto notice = load_unaligned<EpochNotice>(body.data());
-      // The counts that these frames wait for may be lost.
-      if (notice.has_skipped_batches != 0) output_.expire_frames(std::numeric_limits<MonotonicNs>::max());
+      // After skipped batches, the counts that frames wait for may be lost.
+      output_.expire_frames(notice.has_skipped_batches != 0 ? std::numeric_limits<MonotonicNs>::max()
+                                                            : clock_.get_monotonic_ns() - hold_limit_ns_);
       server_.handle_epoch(header.epoch, notice, client_);
-      client_.handle_epoch(header, notice);
+      client_.handle_epoch(header, notice, output_.get_first_awaited_sequence());
     } else if (header.kind == MessageKind::kFragments) {
       processor_.add_fragment_reports(header.holder.node, body);
     } else {

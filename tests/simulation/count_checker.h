@@ -33,6 +33,8 @@ class CountChecker {
   [[nodiscard]] bool has_all_counts() const {
     return allows_any_loss_ || committed_count_ + allowed_loss_count_ >= transmitted_count_;
   }
+  // Call it while has_all_counts().
+  [[nodiscard]] std::uint64_t get_excess_count() const { return committed_count_ - transmitted_count_; }
   // No count is on its way any more. Later checks start from the present difference.
   void settle_counts() {
     if (!has_all_counts()) report_mismatch();

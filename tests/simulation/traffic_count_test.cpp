@@ -39,6 +39,35 @@ TEST_F(TrafficCountTest, APrimaryThatReturnsToItsRoleAcceptsThem) {
   check_fetch_after_cut(2, true);
 }
 
+// With output_commit = "all", a count precedes its frame.
+class EarlyTrafficCountTest : public MemberTest {
+ protected:
+  void check_cut_of_primary(MonotonicNs traffic_duration_ns, bool expects_fetch) {
+    start_group(
+        {.packet_interval_ns = 500 * kMicrosecondNs, .stray_percent = 100, .holds_all_packets = true});
+    check_traffic_counts(world_);  // No count is in flight at the cut.
+    const std::uint64_t fetch_count = world_.fetch_counts[0];
+    world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+    world_.scheduler.run_for(traffic_duration_ns);
+    world_.is_traffic_paused = true;
+    world_.scheduler.run_for(kSecondNs);
+    world_.is_traffic_paused = false;
+    world_.links = {};
+    wait_for_protection(world_);
+    ASSERT_EQ(world_.fetch_counts[0] > fetch_count, expects_fetch);
+    check_traffic_counts(world_);
+    EXPECT_EQ(world_.count_checker.get_excess_count(), 0U);
+  }
+};
+
+TEST_F(EarlyTrafficCountTest, ThoseOfExpiredFramesAreNotRepeated) {
+  check_cut_of_primary(100 * kMillisecondNs, false);
+}
+
+TEST_F(EarlyTrafficCountTest, ThoseOfFramesBeforeAFetchAreNotRepeated) {
+  check_cut_of_primary(3 * kSecondNs, true);
+}
+
 using FirstTrafficCountTest = MemberTest;
 
 TEST_F(FirstTrafficCountTest, ItSurvivesAFetchInALaterEpoch) {
