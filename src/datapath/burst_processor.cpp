@@ -17,6 +17,12 @@ bool is_connection_terminated(const nat::NatState& state, Frame frame, BatchInde
   return nat::find_connection_status(state, key, readable_batch) == nat::ConnectionStatus::kTerminated;
 }
 
+// Its drop causes no ICMP error and concerns no other fragment, so it needs no buffer.
+bool is_refused_copy(const HeldFrame& held) {
+  return held.is_copy() && held.route.drop_reason == packet::DropReason::kOverload &&
+         held.packet.kind == packet::PacketKind::kFlow;
+}
+
 }  // namespace
 
 using VerdictKind = nat::LocalVerdict::Kind;
@@ -230,21 +236,25 @@ HeldFrame* BurstProcessor::hold_frame(Frame frame, const packet::Packet& packet,
   // In the port's buffers, the refusals of an overload would prolong it.
   if (awaits_barrier && verdict.drop_reason == packet::DropReason::kOverload &&
       packet.kind == packet::PacketKind::kFlow) {
-    HeldFrame* const held = held_frames_.add_copy(flow_hash, frame);
+    HeldFrame* const held = held_frames_.add_refusal(flow_hash, frame);
     if (held == nullptr) output_.count_drop(packet::DropReason::kOverload);
     output_.discard(frame);
     return held;
   }
   // A scan must leave room for the requests.
-  const bool has_room = !awaits_barrier || barrier_waits_.size() < held_frames_.get_capacity() / 2 +
-                                                                       held_frames_.get_copy_count();
-  HeldFrame* const held = has_room ? held_frames_.add_frame(flow_hash) : nullptr;
-  if (held == nullptr) {
-    output_.drop(frame, packet::DropReason::kHoldQueueFull);
-  } else {
-    held->frame = frame;
+  if (!awaits_barrier ||
+      barrier_waits_.size() < held_frames_.get_capacity() / 2 + held_frames_.get_refusal_count()) {
+    if (HeldFrame* const held = held_frames_.add_frame(flow_hash)) {
+      held->frame = frame;
+      return held;
+    }
+    if (HeldFrame* const held = held_frames_.add_overflow(flow_hash, frame)) {
+      output_.discard(frame);
+      return held;
+    }
   }
-  return held;
+  output_.drop(frame, packet::DropReason::kHoldQueueFull);
+  return nullptr;
 }
 
 // A collision only sends a later fragment to the FragmentCache before the first one.
@@ -256,7 +266,6 @@ std::uint64_t BurstProcessor::match_datagram_flow(const Frame& frame, const Item
 }
 
 void BurstProcessor::judge_barrier_waits() {
-  constexpr MonotonicNs kBufferTimeoutNs = 20 * kMillisecondNs;  // The port returns transmitted ones sooner.
   PrefetchList list;
   std::size_t count = 0;
   for (; count < std::min(2 * kMaxBurstSize, barrier_waits_.size()) &&
@@ -267,25 +276,14 @@ void BurstProcessor::judge_barrier_waits() {
   list.issue();
   for (; count > 0; --count) {
     HeldFrame& held = *barrier_waits_.front();
-    nat::LocalVerdict verdict = judge_packet(held.packet, held.request.route_request, readable_batch_);
-    if (held.is_copy() && verdict.drop_reason == packet::DropReason::kNone) {
-      const std::optional<Frame> buffer = output_.allocate_copy(held.frame.handle);
-      if (!buffer && now_ns_ < last_restoration_ns_ + kBufferTimeoutNs) return;
-      if (buffer && buffer->length >= held.frame.length) {
-        last_restoration_ns_ = now_ns_;
-        held_frames_.restore_copy(held, *buffer);
-      } else {
-        if (buffer) output_.discard(*buffer);
-        verdict = {.kind = VerdictKind::kDecided, .drop_reason = packet::DropReason::kNoBuffer};
-      }
-    }
+    const nat::LocalVerdict verdict = judge_packet(held.packet, held.request.route_request, readable_batch_);
     barrier_waits_.pop_front();
     verdict.fill_route(held.frame.side, held.route);
     held.request.subscriber = verdict.subscriber;
     if (verdict.kind == VerdictKind::kNeedsPrimary) {
       client_.add_request(held);
     } else {
-      held.is_provisional = !held.is_first_of_flow() && !held.is_copy();
+      held.is_provisional = !held.is_first_of_flow() && !is_refused_copy(held);
       held_frames_.mark_decided(held);
     }
   }
@@ -317,18 +315,38 @@ void BurstProcessor::drop_held_frame(const HeldFrame& held, packet::DropReason r
   if (!held.is_copy()) output_.discard(held.frame);
 }
 
+bool BurstProcessor::restore_copy(HeldFrame& held) {
+  constexpr MonotonicNs kBufferTimeoutNs = 100 * kMillisecondNs;  // The port returns transmitted ones sooner.
+  const std::optional<Frame> buffer = output_.allocate_copy(held.frame.handle);
+  if (!buffer) {
+    if (restoration_deadline_ns_ == 0) restoration_deadline_ns_ = now_ns_ + kBufferTimeoutNs;
+    return false;
+  }
+  restoration_deadline_ns_ = 0;
+  if (buffer->length < held.frame.length) {
+    output_.discard(*buffer);
+    return false;
+  }
+  held_frames_.restore_copy(held, *buffer);
+  return true;
+}
+
 bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   constexpr std::size_t kReleaseGroupSize = 64;  // Prefetched together.
   judge_barrier_waits();
+  if (held_frames_.get_releasable() == nullptr) restoration_deadline_ns_ = 0;
   std::size_t count = 0;
   // More than a burst can add, so that a backlog shrinks.
   for (; count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr; ++count) {
     if (count % kReleaseGroupSize == 0) held_frames_.prefetch_releasable(kReleaseGroupSize);
     HeldFrame& held = *held_frames_.get_releasable();
-    if (held.is_copy()) {
+    if (is_refused_copy(held)) {
       drop_held_frame(held, held.route.drop_reason);
     } else if (held.arrival_ns < min_arrival_ns) {
       drop_held_frame(held, packet::DropReason::kHoldTimeout);
+    } else if (held.is_copy() && !restore_copy(held)) {
+      if (now_ns_ < restoration_deadline_ns_) break;
+      drop_held_frame(held, packet::DropReason::kNoBuffer);
     } else {
       if (held.is_provisional && !confirm_verdict(held)) continue;
       verdict_end_ns_ = std::min(verdict_end_ns_, held.lease_end_ns);

@@ -102,6 +102,8 @@ class BurstProcessor {
                         const nat::LocalVerdict& verdict);
   // Judges the provisional get_releasable() again. Returns false if it now waits for the primary.
   bool confirm_verdict(HeldFrame& held);
+  // Moves a copy into a buffer of the port. Returns false if there is none.
+  bool restore_copy(HeldFrame& held);
   void drop_held_frame(const HeldFrame& held, packet::DropReason reason);
   // Returns false if some of its output waits for buffers in the Translator.
   bool release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route);
@@ -140,8 +142,8 @@ class BurstProcessor {
   MonotonicNs verdict_end_ns_ = 0;
   MonotonicNs copy_verdict_end_ns_ = std::numeric_limits<MonotonicNs>::max();
   std::deque<BufferWait> buffer_waits_;
-  std::deque<HeldFrame*> barrier_waits_;  // Oldest first.
-  MonotonicNs last_restoration_ns_ = 0;   // Of a held copy.
+  std::deque<HeldFrame*> barrier_waits_;     // Oldest first.
+  MonotonicNs restoration_deadline_ns_ = 0;  // 0 unless the next releasable frame waits for a buffer.
   HintLimiter hint_limiter_;
   std::array<DatagramFlow, 8192> datagram_flows_{};
   std::array<Item, kMaxGroupSize> items_{};

@@ -2,6 +2,9 @@
 // earlier frame of their flow and direction. No frame waits for one of another flow.
 //
 // The frames of a flow form a chain in the order of their arrival, and a hash table finds each chain's end.
+//
+// Two kinds of frames are *copies*, which keep no buffer of the port: *refusals* of an overload that wait for
+// a read barrier, and the *overflow* beyond the queue's capacity.
 #pragma once
 
 #include <deque>
@@ -46,11 +49,15 @@ class HeldFrame {
   HeldFrame* next_in_bucket_ = nullptr;    // While this frame is the last of its flow.
   bool is_first_of_flow_ = false;
   bool is_decided_ = false;
+  bool is_overflow_ = false;  // While it is a copy.
 };
 
 class HoldQueue {
  public:
-  static constexpr std::size_t kMaxCopyCount = 8192;
+  static constexpr std::size_t kMaxRefusalCount = 8192;
+  // Each frame counts as at least kMinOverflowFrameBytes, so there are about as many buckets as frames.
+  static constexpr std::size_t kMaxOverflowBytes = std::size_t{32} << 20;
+  static constexpr std::size_t kMinOverflowFrameBytes = 1024;
 
   explicit HoldQueue(std::size_t capacity) : capacity_(capacity) {}
 
@@ -59,13 +66,15 @@ class HoldQueue {
   [[nodiscard]] std::size_t get_frame_count() const {
     return frames_.size() - free_frames_.size() - copy_count_;
   }
-  [[nodiscard]] std::size_t get_copy_count() const { return copy_count_; }
+  [[nodiscard]] std::size_t get_refusal_count() const { return refusal_count_; }
+  [[nodiscard]] std::size_t get_overflow_bytes() const { return overflow_bytes_; }
   [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
+  [[nodiscard]] std::uint64_t get_added_overflow_count() const { return added_overflow_count_; }
   [[nodiscard]] bool is_empty() const { return frames_.size() == free_frames_.size(); }
   // A flow's keyed 64-bit hash identifies it. A collision would only order two flows with each other.
   // False only if no frame of the flow is held. It reads one bit.
   [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const {
-    return (bucket_filters_[flow_hash % kBucketCount] & get_filter_bit(flow_hash)) != 0;
+    return (bucket_bits_[flow_hash % kBitmapBytes] & get_bucket_bit(flow_hash)) != 0;
   }
   [[nodiscard]] bool has_flow(std::uint64_t flow_hash) const {
     const HeldFrame* held = may_have_flow(flow_hash) ? buckets_[flow_hash % kBucketCount] : nullptr;
@@ -75,8 +84,9 @@ class HoldQueue {
 
   // Appends a frame to its flow, for the caller to fill in. Null if the queue is full.
   HeldFrame* add_frame(std::uint64_t flow_hash);
-  // Like add_frame(), with a copy of `frame` filled in. The caller frees the original.
-  HeldFrame* add_copy(std::uint64_t flow_hash, Frame frame);
+  // These two are like add_frame(), with a copy of `frame` filled in. The caller frees the original.
+  HeldFrame* add_refusal(std::uint64_t flow_hash, Frame frame);
+  HeldFrame* add_overflow(std::uint64_t flow_hash, Frame frame);
   // Moves a copy into `buffer`, which has room for it.
   void restore_copy(HeldFrame& held, Frame buffer);
   // A held frame is decided exactly once, unless its provisional verdict is revoked.
@@ -110,12 +120,18 @@ class HoldQueue {
   void prefetch_releasable(std::size_t max_count) const;
 
  private:
-  static constexpr std::size_t kBucketCount = 4096;
+  static constexpr std::size_t kBitmapBytes = 4096;
+  static constexpr std::size_t kBucketCount = 8 * kBitmapBytes;
 
-  static unsigned get_filter_bit(std::uint64_t flow_hash) { return 1U << flow_hash / kBucketCount % 8; }
+  static unsigned get_bucket_bit(std::uint64_t flow_hash) { return 1U << flow_hash / kBitmapBytes % 8; }
+  static std::size_t count_overflow_bytes(Frame frame) {
+    return std::max<std::size_t>(frame.length, kMinOverflowFrameBytes);
+  }
   // The link to the flow's last frame, or the null link at the end of its bucket.
   HeldFrame** find_last(std::uint64_t flow_hash);
   HeldFrame* append_frame(std::uint64_t flow_hash);
+  HeldFrame* append_copy(std::uint64_t flow_hash, Frame frame, bool is_overflow);
+  void free_copy(HeldFrame& held);
   template <class Visitor>
   static void revoke_verdicts(HeldFrame* held, Visitor visit) {
     for (; held != nullptr && !held->has_request; held = held->next_of_flow_) {
@@ -128,9 +144,12 @@ class HoldQueue {
 
   const std::size_t capacity_;
   std::size_t copy_count_ = 0;
-  std::uint64_t added_count_ = 0;                            // Calls of add_frame().
-  std::array<std::uint8_t, kBucketCount> bucket_filters_{};  // The filter bits of each bucket's flows.
-  std::deque<HeldFrame> frames_;                             // Grows to the most that were held at once.
+  std::size_t refusal_count_ = 0;
+  std::size_t overflow_bytes_ = 0;
+  std::uint64_t added_overflow_count_ = 0;
+  std::uint64_t added_count_ = 0;                         // Without the copies.
+  std::array<std::uint8_t, kBitmapBytes> bucket_bits_{};  // 1 for each bucket that is not empty.
+  std::deque<HeldFrame> frames_;                          // Grows to the most that were held at once.
   std::vector<HeldFrame*> free_frames_;  // A stack: the one freed last is still in the cache.
   std::deque<HeldFrame*> releasable_;
   std::array<HeldFrame*, kBucketCount> buckets_{};

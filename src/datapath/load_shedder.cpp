@@ -68,15 +68,15 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
   now_ms_ = permission_.estimate_group_time(now_ns);
   sample_burst(frames, samples_held);
   if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_, ConnectionPackets::kAll));
-  // Until answers are overdue, a full hold queue leaves the frames in the port, which loses none.
-  const bool lacks_room = has_overdue_answers && held_frames_.get_frame_count() + frames.size() >
-                                                     held_frames_.get_capacity() * 31 / 32;
+  const bool lacks_room = held_frames_.get_overflow_bytes() >= HoldQueue::kMaxOverflowBytes * 7 / 8;
   if (detect_lasting_congestion(now_ns) || is_primary_overloaded || lacks_room) {
     frames = frames.first(drop_heavy_frames(frames, held_sources_, ConnectionPackets::kHeld));
   } else if (is_held_above(5)) {
     frames = frames.first(drop_heavy_frames(frames, held_sources_, ConnectionPackets::kNone));
   }
-  if (is_held_above(6) && held_sources_.get_heavy_share(LoadClass::kConnection) < 0.5) return {frames, 0};
+  // Until answers are overdue, a full hold queue leaves all frames in the port.
+  const bool is_nearly_full = has_overdue_answers ? lacks_room : is_held_above(6);
+  if (is_nearly_full && held_sources_.get_heavy_share(LoadClass::kConnection) < 0.5) return {frames, 0};
   if (!detector_.is_overloaded(now_ns) || is_congestion_from_heavy_sources(now_ns)) return {frames};
   return {frames, is_shedding ? 0 : kMaxOverloadOpeningCount};
 }

@@ -5,8 +5,9 @@
 //   The receive backlog keeps growing       all packets                unless heavy sources explain the load
 //   The primary reports its own overload    the packets that it needs  by the primary
 //   The hold queue is 5/8 full              those without a connection from 3/4, unless heavy flows fill it
-//   It stays so, or is about to overflow    all that it would hold
+//   It stays so, or its overflow fills      all that it would hold
 //
+// While answers are overdue, the hold queue refuses new connections only once its overflow is 7/8 full.
 // Until there is a sign, it reads no packet.
 #pragma once
 

@@ -15,6 +15,7 @@ constexpr MonotonicNs kMaxHoldWaitNs = 20 * kMillisecondNs;
 // A longer WorkerPause counts as a stall of the workers. A reload gives up its own sooner.
 constexpr MonotonicNs kMaxPauseNs = 250 * kMillisecondNs;
 constexpr double kBacklogBurstSize = 16;
+constexpr double kMaxBacklogHeldShare = 1.0 / 3;
 constexpr double kBurstSizeWindow = 64;  // Bursts.
 
 }  // namespace
@@ -47,7 +48,8 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
 MonotonicNs Worker::step(MonotonicNs now_ns) {
   if (pause_detector_.measure_stall_ns(now_ns) < kMaxPauseNs) step_count_.add();
   if (wait_reason_ >= WaitReason::kFrames) is_asleep_ = false;
-  const bool has_messages = read_inbox();
+  if (client_.has_request_before(now_ns - kMaxHoldWaitNs)) overflow_end_ns_ = now_ns + kMaxHoldWaitNs;
+  const bool has_messages = read_inbox(now_ns);
   if (has_messages) link_feedback_.report_work();  // The link task may have more for the emptied inbox.
   bool has_worked = receive_frames(now_ns) || has_messages;
   const bool has_short_queue = unjudged_count_ < kBacklogBurstSize;
@@ -80,8 +82,8 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   return now_ns + wait.timeout_ns;
 }
 
-bool Worker::read_inbox() {
-  return inbox_.take_messages([this](const MessageQueue::Message& message) {
+bool Worker::read_inbox(MonotonicNs now_ns) {
+  return inbox_.take_messages([&](const MessageQueue::Message& message) {
     const auto& [header, body] = message;
     if (header.kind == MessageKind::kAnswers) {
       visit_array<Answer>(body, [this](const Answer& answer) { client_.handle_answer(answer); });
@@ -89,7 +91,7 @@ bool Worker::read_inbox() {
       const auto notice = load_unaligned<EpochNotice>(body.data());
       // After skipped batches, the counts that frames wait for may be lost.
       output_.expire_frames(notice.has_skipped_batches != 0 ? std::numeric_limits<MonotonicNs>::max()
-                                                            : clock_.get_monotonic_ns() - hold_limit_ns_);
+                                                            : now_ns - hold_limit_ns_);
       server_.handle_epoch(header.epoch, notice, client_);
       client_.handle_epoch(header, notice, output_.get_first_awaited_sequence());
     } else if (header.kind == MessageKind::kFragments) {
@@ -119,11 +121,16 @@ bool Worker::has_stopped_receiving(MonotonicNs now_ns) const {
 }
 
 // Frames wait in the port while they could be neither judged nor held. If the answers that would make room
-// are overdue, the packets that need none go on, and the others are dropped.
+// are overdue, the packets that need none go on, and the others are copied.
 bool Worker::may_receive(MonotonicNs now_ns) const {
   if (unjudged_count_ > 0 || output_.has_ready_frames() || has_stopped_receiving(now_ns)) return false;
   return count_waiting_frames() + kMaxBurstSize <= std::max(held_frames_.get_capacity(), kMaxBurstSize) ||
-         (!waits_for_counts_ && client_.has_request_before(now_ns - kMaxHoldWaitNs));
+         may_overflow(now_ns);
+}
+
+// It stays true for a while, so that the release of the answered frames refuses no connection.
+bool Worker::may_overflow(MonotonicNs now_ns) const {
+  return !waits_for_counts_ && now_ns < overflow_end_ns_;
 }
 
 bool Worker::receive_frames(MonotonicNs now_ns) {
@@ -155,12 +162,14 @@ bool Worker::run_burst(MonotonicNs now_ns) {
       processor_.begin_burst(now_ns, lease_end_ns)) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
-      if (!waits_for_counts_) report_backlog(frame_count, now_ns);
-      const auto [frames, max_opening_count] = shedder_.admit_burst(
-          std::span(frames_).first(frame_count), now_ns, client_.is_primary_overloaded(now_ns),
-          client_.has_request_before(now_ns - kMaxHoldWaitNs));
+      const std::uint64_t added_count = held_frames_.get_added_count();
+      const auto [frames, max_opening_count] =
+          shedder_.admit_burst(std::span(frames_).first(frame_count), now_ns,
+                               client_.is_primary_overloaded(now_ns), may_overflow(now_ns));
       processor_.judge_frames(
           frames, permission_.is_log_overloaded() || server_.refuses_connections() ? 0 : max_opening_count);
+      if (!waits_for_counts_)
+        report_backlog(frame_count, held_frames_.get_added_count() - added_count, now_ns);
       has_worked = true;
     }
     has_worked |= processor_.verify_segments();
@@ -171,10 +180,13 @@ bool Worker::run_burst(MonotonicNs now_ns) {
   return (server_.is_active() && server_.run_step(now_ns)) || has_worked;
 }
 
-// One long burst follows any scheduling gap, so only a high average counts.
-void Worker::report_backlog(std::size_t burst_size, MonotonicNs now_ns) {
+// One long burst follows any scheduling gap, so only a high average counts. Fewer batches delay each held
+// frame, so there is no report while those are a large share, as in a connection storm.
+void Worker::report_backlog(std::size_t burst_size, std::size_t held_count, MonotonicNs now_ns) {
   mean_burst_size_ += (static_cast<double>(burst_size) - mean_burst_size_) / kBurstSizeWindow;
-  if (mean_burst_size_ >= kBacklogBurstSize) link_feedback_.report_backlog(now_ns);
+  mean_held_count_ += (static_cast<double>(held_count) - mean_held_count_) / kBurstSizeWindow;
+  if (mean_burst_size_ >= kBacklogBurstSize && mean_held_count_ < kMaxBacklogHeldShare * mean_burst_size_)
+    link_feedback_.report_backlog(now_ns);
 }
 
 void Worker::notify_link_task() {

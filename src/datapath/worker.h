@@ -36,6 +36,7 @@ class Worker final : public Task {
   [[nodiscard]] WaitReason get_wait_reason() const { return wait_reason_; }
   // Whether a polling worker can leave its CPU for a moment, although the last step found work.
   [[nodiscard]] bool may_yield() const { return has_spare_time_ && busy_poll_ns_ > 0; }
+  [[nodiscard]] const HoldQueue& get_held_frames() const { return held_frames_; }
   [[nodiscard]] port::PortQueue& get_queue() { return port_; }
   [[nodiscard]] RequestServer& get_server() { return server_; }
 
@@ -63,16 +64,18 @@ class Worker final : public Task {
   };
 
   // Each of these returns whether there was work.
-  bool read_inbox();
+  bool read_inbox(MonotonicNs now_ns);
   bool receive_frames(MonotonicNs now_ns);
   bool run_burst(MonotonicNs now_ns);
 
   [[nodiscard]] bool may_receive(MonotonicNs now_ns) const;
+  // Whether the HoldQueue may exceed its capacity.
+  [[nodiscard]] bool may_overflow(MonotonicNs now_ns) const;
   [[nodiscard]] bool has_stopped_receiving(MonotonicNs now_ns) const;
   [[nodiscard]] std::size_t count_waiting_frames() const;
   [[nodiscard]] bool has_frames() const;
   [[nodiscard]] bool has_fragment_work(MonotonicNs now_ns) const;
-  void report_backlog(std::size_t burst_size, MonotonicNs now_ns);
+  void report_backlog(std::size_t burst_size, std::size_t held_count, MonotonicNs now_ns);
   void notify_link_task();
   void flush_output(MonotonicNs now_ns);
   Wait choose_wait(MonotonicNs now_ns);
@@ -103,6 +106,8 @@ class Worker final : public Task {
   WaitReason wait_reason_ = WaitReason::kNone;
   bool has_spare_time_ = false;
   double mean_burst_size_ = 0;
+  double mean_held_count_ = 0;  // Of a burst's frames.
+  MonotonicNs overflow_end_ns_ = 0;
   MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
   MonotonicNs replay_poll_end_ns_ = 0;
   MonotonicNs last_frame_ns_ = 0;

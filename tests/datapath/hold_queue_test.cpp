@@ -9,7 +9,7 @@
 namespace ftnat::datapath {
 namespace {
 
-// The 12 flows share 3 buckets and 6 filter bits.
+// The 12 flows share 6 buckets.
 TEST(HoldQueue, ReleasesExactlyTheDecidedPrefixOfEachFlowInOrder) {
   constexpr std::size_t kCapacity = 40;
   std::mt19937 random(1);

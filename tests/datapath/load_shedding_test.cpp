@@ -64,6 +64,11 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
   std::optional<Frame> allocate() override {
     return create_frame({ByteVector(2048), Side::kInside, kGenerated});
   }
+  // The fragments of the heavy source's packets remain kGenerated.
+  void inherit_path(Frame& buffer, std::uint32_t received_handle) override {
+    if (const Traffic traffic = traffic_by_handle_.at(received_handle); traffic != kHeavy)
+      frames_.at(buffer.handle).traffic = traffic_by_handle_.at(buffer.handle) = traffic;
+  }
   void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
   [[nodiscard]] double measure_backlog() const override {
     return static_cast<double>(queue_.size()) / kQueueCapacity;
@@ -80,6 +85,7 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
 
  private:
   Frame create_frame(Arrival arrival) {
+    traffic_by_handle_.push_back(arrival.traffic);
     Arrival& stored = frames_[++last_handle_] = std::move(arrival);
     return {stored.bytes.data(), last_handle_, static_cast<std::uint16_t>(stored.bytes.size()), stored.side};
   }
@@ -87,6 +93,7 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
   std::deque<Arrival> queue_;
   std::unordered_map<std::uint32_t, Arrival> frames_;
   std::uint32_t last_handle_ = 0;
+  std::vector<Traffic> traffic_by_handle_{kSetup};
 };
 
 struct Load {
@@ -150,7 +157,7 @@ class LoadShedding : public testing::Test {
         node_.commit_batches(commits.front().second);
       node_.renew_lease();
       node_.run_step();
-    } while (port_.time < duration || !port_.is_idle());
+    } while (port_.time < duration || !port_.is_idle() || !node_.worker.get_held_frames().is_empty());
     now_ms_ += std::llround(port_.time) / 1000 + 1;
   }
 
@@ -373,14 +380,33 @@ TEST_F(LoadShedding, ABurstThatFillsTheHoldQueueLosesNothing) {
   EXPECT_EQ(port_.emitted_counts[kGenerated], 2 * kQueueCapacity);
 }
 
-// An expected failure: a known issue. The port has room for what the hold queue lacks.
-TEST_F(LoadShedding, AHeldStreamOverflowsWhileAnswersAreOverdue) {
+TEST_F(LoadShedding, AHeldStreamLosesNothingWhileAnswersAreOverdue) {
   const Arrival oversized = make_heavy(
       {.source = {kHeavyEndpoint.address, 0}, .destination = kServer, .payload = make_payload(1600)});
-  run_worker({.quiet_rate = 0, .heavy_rate = 0.1, .commit_delay = 60'000}, 50'000,
+  for (const double duration : {50'000, 150'000}) {
+    run_worker({.quiet_rate = 0, .heavy_rate = 0.1, .commit_delay = duration + 10'000}, duration,
+               [&] { return Arrival(oversized); });
+    EXPECT_EQ(port_.emitted_counts[kGenerated], 2 * port_.sent_counts[kHeavy]);
+  }
+}
+
+TEST_F(LoadShedding, OverdueAnswersCauseNoRefusal) {
+  run_worker({.quiet_rate = 0.05, .heavy_rate = 0.05, .commit_delay = 300'000}, 300'000, [&] {
+    return Arrival{make_opening(packet::Protocol::kTcp, 2000).bytes, Side::kInside, kNew};
+  });
+  EXPECT_GT(port_.sent_counts[kNew], kQueueCapacity);
+  EXPECT_EQ(port_.emitted_counts[kNew], port_.sent_counts[kNew]);
+  EXPECT_EQ(port_.emitted_counts[kEstablished], port_.sent_counts[kEstablished]);
+}
+
+TEST_F(LoadShedding, AStreamThatFillsTheOverflowLosesOnlyItsOwnPackets) {
+  const Arrival oversized = make_heavy(
+      {.source = {kHeavyEndpoint.address, 0}, .destination = kServer, .payload = make_payload(1600)});
+  run_worker({.quiet_rate = 0.05, .heavy_rate = 0.2, .commit_delay = 200'000}, 200'000,
              [&] { return Arrival(oversized); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port_.emitted_counts[kGenerated], 2 * port_.sent_counts[kHeavy]),
-                          "kGenerated");
+  EXPECT_LT(port_.emitted_counts[kGenerated], 2 * port_.sent_counts[kHeavy]);
+  EXPECT_EQ(port_.emitted_counts[kNew], port_.sent_counts[kNew]);
+  EXPECT_EQ(port_.emitted_counts[kEstablished], port_.sent_counts[kEstablished]);
 }
 
 TEST_F(LoadShedding, ASubscriberWithManyHeldStreamsKeepsItsSteadyPackets) {

@@ -29,7 +29,7 @@ std::size_t SimulatedQueue::receive(std::span<Frame> frames) {
   // A worker judges each burst before it receives the next.
   for (auto entry = buffers_.lower_bound(std::exchange(first_unjudged_handle_, next_handle_));
        entry != buffers_.end(); ++entry)
-    entry->second.judged_ns = world_.scheduler.get_time_ns();
+    entry->second.judged_ns = std::min(entry->second.judged_ns, world_.scheduler.get_time_ns());
   const bool needs_policy = !waiting_frames_.empty() && process_.get_host().has_lease();
   const auto policy = needs_policy ? process_.get_components().state.share_policy() : nullptr;
   process_.reach_fault_point();
@@ -46,6 +46,16 @@ std::size_t SimulatedQueue::receive(std::span<Frame> frames) {
 
 std::optional<Frame> SimulatedQueue::allocate() {
   return lend_buffer(test::ByteVector(kBufferBytes), Side::kInside);
+}
+
+// A copy is checked as its original would have been.
+void SimulatedQueue::inherit_path(Frame& buffer, std::uint32_t received_handle) {
+  const auto original = unjudged_buffers_.extract(received_handle);
+  if (!original) return;
+  Buffer& copy = buffers_.at(buffer.handle);
+  copy.judged_ns = original.mapped().judged_ns;
+  copy.epoch = original.mapped().epoch;
+  copy.policy = original.mapped().policy;
 }
 
 std::optional<PacketId> SimulatedQueue::find_packet_id(const Buffer& buffer) {
@@ -137,6 +147,11 @@ void SimulatedQueue::release(std::span<const Frame> frames) {
       if (are_refused)
         world_.packet_checker.record_refusal(*id, is_current(buffer, *id),
                                              process_.get_host().get_primary_time_ms());
+      // The FragmentCache has a timeout of its own.
+      if (!are_refused && world_.packet_checker.get_packet(*id).part != DatagramPart::kLaterFragment) {
+        unjudged_buffers_[frame.handle] = {
+            {}, std::min(buffer.judged_ns, world_.scheduler.get_time_ns()), buffer.epoch, buffer.policy};
+      }
     }
     free_buffer(frame.handle);
   }
@@ -144,8 +159,9 @@ void SimulatedQueue::release(std::span<const Frame> frames) {
 
 std::uint64_t SimulatedQueue::count_losses() const {
   using enum packet::DropReason;
-  const auto& drops = process_.get_components().workers.get_worker(worker_index_).get_counters().drops;
-  std::uint64_t count = 0;
+  const datapath::Worker& worker = process_.get_components().workers.get_worker(worker_index_);
+  const auto& drops = worker.get_counters().drops;
+  std::uint64_t count = worker.get_held_frames().get_added_overflow_count();
   for (const auto reason : {kOverload, kLogFull, kNotPrimary, kHoldQueueFull, kHoldTimeout, kDiskWait})
     count += drops[static_cast<std::size_t>(reason)].get();
   return count;
