@@ -45,8 +45,18 @@ struct MessageHeader {
 };
 
 struct Request {
+  // With kMayUndoReset, `subscriber` and `sequence` are instead the high and the low half of the group time
+  // at which the segment passed.
+  void set_segment_time(MonotonicNs time_ns) {
+    subscriber = static_cast<std::uint32_t>(time_ns.get_value() >> 32);
+    sequence = static_cast<std::uint32_t>(time_ns.get_value());
+  }
+  [[nodiscard]] MonotonicNs get_segment_time_ns() const {
+    return MonotonicNs{static_cast<std::int64_t>(std::uint64_t{subscriber} << 32 | sequence)};
+  }
+
   nat::RouteRequest route_request;
-  RequestSequence sequence = 0;  // With kMayUndoReset: when the segment passed, as a WrappingTimeUs.
+  RequestSequence sequence = 0;
   std::uint32_t subscriber = nat::kNoIndex;  // Only for prefetching.
 };
 constexpr std::size_t kMaxRequestsPerMessage = 256;

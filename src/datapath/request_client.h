@@ -22,9 +22,10 @@ class RequestClient {
         {.route_request = {.input = input, .flags = nat::RouteRequest::kIsHint}, .subscriber = subscriber});
   }
   // The same for a report of the SegmentVerifier.
-  void add_emitted_segment(const packet::FlowInput& input, std::uint32_t group_time_us) {
-    queue_request({{.input = input, .flags = nat::RouteRequest::kIsHint | nat::RouteRequest::kMayUndoReset},
-                   group_time_us});
+  void add_emitted_segment(const packet::FlowInput& input, MonotonicNs group_time_ns) {
+    Request request{{.input = input, .flags = nat::RouteRequest::kIsHint | nat::RouteRequest::kMayUndoReset}};
+    request.set_segment_time(group_time_ns);
+    queue_request(request);
   }
   void add_count(std::uint32_t counter, std::uint16_t ip_length, MonotonicNs now_ns) {
     if (open_counts_.is_full()) [[unlikely]]

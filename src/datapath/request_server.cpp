@@ -150,7 +150,8 @@ void RequestServer::prefetch_requests(std::span<const Request> requests) {
 bool RequestServer::may_follow_reset(const Request& request) const {
   const packet::FlowInput& input = request.route_request.input;
   const auto [slot, version] = executor_.get_state().find_connection(input.key);
-  const MonotonicNs group_time_ns = unwrap_time(request.sequence, step_group_time_ns_);
+  const MonotonicNs group_time_ns =
+      std::clamp<MonotonicNs>(request.get_segment_time_ns(), 0, step_group_time_ns_ + kSecondNs);
   // If the group clock has stood still since, the segment passed even earlier than this.
   const MonotonicNs time_ns = step_ns_ - (step_group_time_ns_ - group_time_ns);
   // The tables lack the RSTs of earlier primaries, but a RST sets the deadline 1.125 timeouts ahead. A start

@@ -10,17 +10,6 @@
 
 namespace ftnat::datapath {
 
-// The low bits of a time in microseconds. It wraps after 71 minutes.
-using WrappingTimeUs = std::uint32_t;
-inline WrappingTimeUs convert_to_wrapping_us(MonotonicNs time_ns) {
-  return static_cast<WrappingTimeUs>(time_ns / kMicrosecondNs);
-}
-
-// The time with those low bits that is nearest to now_ns.
-inline MonotonicNs unwrap_time(WrappingTimeUs time_us, MonotonicNs now_ns) {
-  return now_ns + static_cast<std::int32_t>(time_us - convert_to_wrapping_us(now_ns)) * kMicrosecondNs;
-}
-
 class ResetTimeTable {
  public:
   // A RST with the very number that a segment announced is taken to follow it, within this error of the

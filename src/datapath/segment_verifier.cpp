@@ -91,7 +91,7 @@ void SegmentVerifier::request_acknowledgment(MonotonicNs now_ns) {
 }
 
 void SegmentVerifier::send_segment(const Segment& segment, const Burst& burst) {
-  client_.add_emitted_segment({segment.key, segment.tcp}, convert_to_wrapping_us(burst.group_time_ns));
+  client_.add_emitted_segment({segment.key, segment.tcp}, burst.group_time_ns);
 }
 
 void SegmentVerifier::send_reports(MonotonicNs now_ns) {

@@ -51,12 +51,49 @@ class WorkerTest : public testing::TestWithParam<config::OutputCommit> {
     node_.run_until_idle();
     commit_batch();
   }
+  [[nodiscard]] nat::Connection find_tcp_row() const {
+    return state_
+        .find_connection(
+            packet::make_flow_key(segment_.source, segment_.destination, segment_.protocol, Side::kInside))
+        .version.row;
+  }
+  // Each segment is a burst. All are judged before the first request runs.
+  void send_segments(std::initializer_list<std::uint8_t> flag_values) {
+    node_.controller.set_writable_epoch(0);
+    for (const std::uint8_t flags : flag_values) {
+      segment_.tcp_flags = flags;
+      queue_.add_input({test::build_frame(segment_)});
+      advance_time(1);
+    }
+    node_.controller.set_writable_epoch(3);
+    for (int round = 0; round < 4; ++round) {
+      advance_time(1);
+      commit_batch();
+    }
+  }
+  void establish_connection() {
+    send_segments({packet::kTcpSyn});
+    queue_.add_input({test::build_frame({.protocol = segment_.protocol,
+                                         .source = segment_.destination,
+                                         .destination = find_tcp_row().get_local_endpoint(Side::kOutside),
+                                         .tcp_flags = packet::kTcpSyn | packet::kTcpAck,
+                                         .sequence = 500,
+                                         .acknowledgment = ++segment_.sequence}),
+                      Side::kOutside});
+    send_segments({packet::kTcpAck});
+    ASSERT_TRUE(find_tcp_row().tcp.has_completed_handshake());
+  }
   [[nodiscard]] std::uint64_t count_drops(packet::DropReason reason) const {
     return node_.workers.get_statistics().drop_counts[static_cast<std::size_t>(reason)];
   }
 
   const bool waits_for_disk_;
   nat::NatSettings settings_{.external_prefixes = {{{0xCB007100}, 30}}};
+  test::PacketSpec segment_{.protocol = packet::Protocol::kTcp,
+                            .source = {kSubscriber, 2000},
+                            .destination = {{0xC0000201}, 80},
+                            .sequence = 100,
+                            .acknowledgment = 501};
   const log::BatchHeader header_{.position = {3, 0}};
   nat::NatState state_{{.inside_prefixes = {{kSubscriber, 24}}, .max_connections = 1000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
@@ -377,46 +414,38 @@ TEST_P(WorkerTest, AnOverloadedPrimaryPassesAConnectionThatItsNextBarrierShows) 
 }
 
 TEST_P(WorkerTest, ASteadySegmentBehindAHeldResetTakesEffectInOrder) {
-  using packet::kTcpAck, packet::kTcpRst, packet::kTcpSyn;
-  test::PacketSpec spec{.protocol = packet::Protocol::kTcp,
-                        .source = {kSubscriber, 2000},
-                        .destination = {{0xC0000201}, 80},
-                        .sequence = 100,
-                        .acknowledgment = 501};
-  const auto find_row = [&] {
-    return state_
-        .find_connection(packet::make_flow_key(spec.source, spec.destination, spec.protocol, Side::kInside))
-        .version.row;
-  };
-  // Each segment is a burst. All are judged before the first request runs.
-  const auto send_segments = [&](std::initializer_list<std::uint8_t> flag_values) {
-    node_.controller.set_writable_epoch(0);
-    for (const std::uint8_t flags : flag_values) {
-      spec.tcp_flags = flags;
-      queue_.add_input({test::build_frame(spec)});
-      advance_time(1);
-    }
-    node_.controller.set_writable_epoch(3);
-    for (int round = 0; round < 4; ++round) {
-      advance_time(1);
-      commit_batch();
-    }
-  };
-  send_segments({kTcpSyn});
-  queue_.add_input({test::build_frame({.protocol = spec.protocol,
-                                       .source = spec.destination,
-                                       .destination = find_row().get_local_endpoint(Side::kOutside),
-                                       .tcp_flags = kTcpSyn | kTcpAck,
-                                       .sequence = 500,
-                                       .acknowledgment = ++spec.sequence}),
-                    Side::kOutside});
-  send_segments({kTcpAck});
-  ASSERT_TRUE(find_row().tcp.has_completed_handshake());
+  using packet::kTcpAck, packet::kTcpRst;
+  establish_connection();
   send_segments({kTcpRst, kTcpAck, kTcpAck});
-  EXPECT_FALSE(find_row().tcp.is_reset());
+  EXPECT_FALSE(find_tcp_row().tcp.is_reset());
   send_segments({kTcpRst, kTcpAck, kTcpRst});
-  EXPECT_TRUE(find_row().tcp.is_reset());
+  EXPECT_TRUE(find_tcp_row().tcp.is_reset());
   EXPECT_EQ(queue_.get_output().size(), 10U);
+}
+
+TEST_P(WorkerTest, AReportFromLongBeforeAResetDoesNotUndoIt) {
+  establish_connection();
+  HoldQueue held_frames(1);
+  MessageQueue outbox;
+  RequestClient client({.node_id = 7}, held_frames, node_.worker.get_server().get_backlog(), outbox);
+  client.handle_epoch({.epoch = 3}, {});
+  const auto report_segment = [&](MonotonicNs age_ns) {
+    client.add_emitted_segment({find_tcp_row().get_key(Side::kInside), {101, 501, 0, packet::kTcpAck}},
+                               node_.group_clock.get_time_ns(clock_.now_ns) - age_ns);
+    client.send_requests(clock_.now_ns);
+    node_.run_until_idle();
+  };
+  // Just over half a period, and a whole one, of 32 bits of microseconds.
+  for (const MonotonicNs age_ns : {2170 * kSecondNs, 4295 * kSecondNs}) {
+    advance_time(age_ns);
+    send_segments({packet::kTcpRst});
+    advance_time(kSecondNs);
+    report_segment(age_ns);
+    EXPECT_TRUE(find_tcp_row().tcp.is_reset());
+    report_segment(0);
+    EXPECT_FALSE(find_tcp_row().tcp.is_reset());
+    commit_batch();
+  }
 }
 
 TEST_P(WorkerTest, DoesNotTransmitAfterItsLeaseIsRevoked) {
