@@ -48,16 +48,6 @@ std::optional<Frame> SimulatedQueue::allocate() {
   return lend_buffer(test::ByteVector(kBufferBytes), Side::kInside);
 }
 
-// A copy is checked as its original would have been.
-void SimulatedQueue::inherit_path(Frame& buffer, std::uint32_t received_handle) {
-  const auto original = unjudged_buffers_.extract(received_handle);
-  if (!original) return;
-  Buffer& copy = buffers_.at(buffer.handle);
-  copy.judged_ns = original.mapped().judged_ns;
-  copy.epoch = original.mapped().epoch;
-  copy.policy = original.mapped().policy;
-}
-
 std::optional<PacketId> SimulatedQueue::find_packet_id(const Buffer& buffer) {
   const auto protocol = static_cast<packet::Protocol>(buffer.bytes[kProtocolOffset]);
   if (protocol != packet::Protocol::kTcp && protocol != packet::Protocol::kUdp) return std::nullopt;
@@ -103,7 +93,9 @@ std::size_t SimulatedQueue::transmit(std::span<const Frame> frames, port::FenceT
 }
 
 void SimulatedQueue::emit_frame(Frame frame, PacketId id, MonotonicNs checked_ns) {
-  const Buffer& buffer = buffers_.at(frame.handle);
+  // A copy is checked as its original would have been.
+  const auto original = unjudged_buffers_.extract(id);
+  const Buffer& buffer = original ? original.mapped() : buffers_.at(frame.handle);
   if (buffer.judged_ns < checked_ns - world_.settings.limits.hold_limit_ns)
     throw Violation(fmt::format("P4: packet {} leaves after the hold limit", id));
   check_order(id);
@@ -149,7 +141,7 @@ void SimulatedQueue::release(std::span<const Frame> frames) {
                                              process_.get_host().get_primary_time_ms());
       // The FragmentCache has a timeout of its own.
       if (!are_refused && world_.packet_checker.get_packet(*id).part != DatagramPart::kLaterFragment) {
-        unjudged_buffers_[frame.handle] = {
+        unjudged_buffers_[*id] = {
             {}, std::min(buffer.judged_ns, world_.scheduler.get_time_ns()), buffer.epoch, buffer.policy};
       }
     }

@@ -23,7 +23,6 @@ class SimulatedQueue final : public port::PortQueue {
   std::size_t transmit(std::span<const Frame> frames, port::FenceToken token) override;
   void release(std::span<const Frame> frames) override;
   std::optional<Frame> allocate() override;
-  void inherit_path(Frame& buffer, std::uint32_t received_handle) override;
   void wait_for_frames(std::uint32_t /*timeout_us*/) override {}
   void wake() override {}
   [[nodiscard]] double measure_backlog() const override {
@@ -59,8 +58,8 @@ class SimulatedQueue final : public port::PortQueue {
   Process& process_;
   std::size_t worker_index_;
   std::deque<test::ByteVector> waiting_frames_;
-  std::map<std::uint32_t, Buffer> buffers_;           // By handle.
-  std::map<std::uint32_t, Buffer> unjudged_buffers_;  // Freed without a verdict. They have no bytes.
+  std::map<std::uint32_t, Buffer> buffers_;      // By handle.
+  std::map<PacketId, Buffer> unjudged_buffers_;  // Freed without a verdict. They have no bytes.
   // By protocol, source and destination.
   std::map<std::tuple<packet::Protocol, Endpoint, Endpoint>, PacketId> last_emitted_ids_;
   std::uint32_t next_handle_ = 0;
