@@ -18,5 +18,16 @@ The tester's script, its variant with fragments and its control lost nothing of 
 
 **Cost.** The stream loses its own packets instead: about half in that script.
 
-**Still open.** Once answers are 20 ms overdue, a worker receives again so that steady packets pass, and the stream overflows the hold queue. With 45,000 packets a second and 10 ms between the nodes, five switchovers
-on an overloaded host lost 0, 2,669, 278 and 0 packets. Before any of these changes they lost 287 and 1,548. `AHeldStreamOverflowsWhileAnswersAreOverdue` is the expected failure.
+## A slow switchover
+
+**Symptom.** With 45,000 packets a second and 10 ms between the nodes, switchovers on an overloaded host lost 0, 2,669, 278 and 0 packets. Before any of these changes they lost 287 and 1,548.
+
+**Cause.** Once answers are 20 ms overdue, a worker receives again so that steady packets pass, and the stream overflowed the hold queue.
+
+**Fix.** Frames beyond the queue's capacity become copies, up to 32 MiB or 32,768 frames for each worker, and get a buffer again at their release. While answers are overdue, new connections are refused and
+heavy streams dropped only once 7/8 of that is used. So a stream of 45,000 full-size packets a second fits for about 0.4 s more. No bounded queue holds every stream for the whole hold limit.
+
+**Tests.** `LoadShedding.AHeldStreamLosesNothingWhileAnswersAreOverdue` and `OverdueAnswersCauseNoRefusal` fail without the fix, and `AStreamThatFillsTheOverflowLosesOnlyItsOwnPackets` shows the bound.
+The simulated port took the release of a copied frame's buffer for a refusal. It now checks the copy when it leaves, with the original's time, epoch and policy.
+
+**Cost.** About 45 MB for each worker during such an outage, by calculation. A third of that stays allocated.
