@@ -34,7 +34,7 @@ No rule can both prevent that and let the survivor open connections:
 
 The proof allows a rule that fails only when the pool is crowded. An address now takes its blocks in its lower half until it is 40% full. A recovery that
 finds only one state sets `has_unknown_ports` for its quarantine, and subscribers then take a block in the upper half, up to the spare limit. So no port is bound twice
-on an address that stayed under 40% until the other two were lost, as long as its upper half lasts. Blocks that 0.3.0 took are in both halves, until they are returned.
+on an address that stayed under 40% until the other two were lost, as long as its upper half lasts. Blocks that 0.3.0 or an earlier such recovery took in the upper half have no such protection, until they are returned.
 
 One run each of the same script, with 4,096 inside addresses:
 

@@ -1,0 +1,13 @@
+# New simulator seeds with the restored checks
+
+The goal of 100,000 was not reached. A seed takes 0.12 to 0.45 CPU-seconds, by its schedule. All runs precede the heartbeat's durable batch.
+
+| Seeds | Schedule | Failures |
+| --- | --- | --- |
+| 2,400 from 42000000 | 0 | 4, with [stricter checks](loosened-checks.md) than today's |
+| 2,800 from 43000000 | 0 | 2: [k46](k46-slow-reactions.md) |
+| 8,000 from 44000001 | 1 to 4 | 0 |
+| 4,500 from 45000000 | 0 | 1 |
+
+The last one, 45020640, is not fixed. A cold primary's `bulk` thread stalled [inside the lock that sealing needs](core3-stalled-snapshot-cut.md). The primary was replaced after about 360 ms,
+as the manual says, but the checker allowed a stalled `bulk` thread no cost.
