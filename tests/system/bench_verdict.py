@@ -5,7 +5,17 @@ import math
 from cpu_waits import get_undisturbed_s, sum_waits_s
 
 MAX_OUTAGE_S = 1
+HOLD_LIMIT_MS = 750
 MIN_BACKLOG_S = 0.01  # After a shorter wait no node has a reason to refuse connections.
+
+
+def get_max_stall_ms(report, fault):
+    """Scheduling gaps lengthen only outage_ms. A stall ends when the packets after its last loss leave."""
+    series, start_ms = report["time_series"], fault["at_s"] * 1000
+    first_index, last_index = (int(time_ms / series["interval_ms"])
+                               for time_ms in (start_ms, start_ms + fault["outage_ms"] + HOLD_LIMIT_MS))
+    hold_ms = min(max(series["max_latency_us"][first_index:last_index + 1]) / 1000, HOLD_LIMIT_MS)
+    return min(fault["outage_ms"], fault["loss_ms"] + hold_ms)
 
 
 def is_outage_explained(report, waits):

@@ -1,7 +1,7 @@
 """A failed check of the bench passes a system test only after a measured wait for a CPU."""
 
 import pytest
-from bench_verdict import list_unexplained_failures
+from bench_verdict import get_max_stall_ms, list_unexplained_failures
 
 OUTAGE = "service took 1500 ms to resume after the kill"
 COUNTERS = "the subscribers' counters on node a lack 150 packets"
@@ -30,3 +30,9 @@ def make_report(output_commit="dependency", extra_count=0, loss_ms=5):
 ])
 def test_only_a_wait_at_the_right_time_explains_a_failure(report, waits, expected_failures):
     assert list_unexplained_failures(report, waits) == [*expected_failures, AVOIDABLE_LOSS]
+
+
+@pytest.mark.parametrize("latency_ms, expected_ms", [(750, 1200), (40, 490)])
+def test_a_late_loss_shows_a_stall_only_if_packets_were_held(latency_ms, expected_ms):
+    report = {"time_series": {"interval_ms": 1, "max_latency_us": [100] * 2200 + [latency_ms * 1000]}}
+    assert get_max_stall_ms(report, {"at_s": 1, "outage_ms": 1500, "loss_ms": 450}) == expected_ms

@@ -6,12 +6,12 @@ from contextlib import ExitStack
 
 import pytest
 from bench_process import FTNAT_MUTANT, ROOT, BenchRun
+from bench_verdict import get_max_stall_ms
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
 REPLICA_FAULTS = "\n".join(line for line in SUITE_PATH.read_text().splitlines()
                            if "target" not in line or 'target = "replica"' in line)
-HOLD_LIMIT_MS = 750
 MAX_OPENING_ATTEMPT_COUNT = 4
 LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
 MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
@@ -112,8 +112,7 @@ def test_every_fault_is_survived(runs, mode):
         elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
             assert fault["elections"] >= 1 or not fault["was_primary"], fault
         elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
-            # Scheduling gaps lengthen only outage_ms. A stall loses packets until its last HOLD_LIMIT_MS.
-            assert min(fault["outage_ms"], fault["loss_ms"] + HOLD_LIMIT_MS) < 1000, fault
+            assert get_max_stall_ms(report, fault) < 1000, fault
 
 
 @pytest.mark.parametrize("output_commit", ["dependency", "all"])

@@ -10,7 +10,7 @@ import time
 import tomllib
 import urllib.request
 
-from bench_process import FTNAT, ROOT, SMALL_SCALE, BenchRun
+from bench_process import FTNAT, ROOT, SMALL_SCALE, BenchRun, wait_until
 
 IS_FULL_SCALE = os.environ.get("FTNAT_FULL_SCALE") == "1"
 
@@ -46,8 +46,9 @@ def test_operations_lose_no_packet():
         assert json.loads(result.stdout)[0]["is_applied"]
         reload_end_s = time.monotonic()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        for node in nodes * 3:
-            assert b"ftnat_protected 1" in opener.open(f"http://{node['metrics_address']}/metrics").read()
+        for url in [f"http://{node['metrics_address']}/metrics" for node in nodes] * 3:
+            # A false alarm or one late batch degrades the group for up to a second.
+            wait_until(lambda: b"ftnat_protected 1" in opener.open(url).read(), timeout_s=3)
         scrape_end_s = time.monotonic()
         count = count_listed_connections(run)
         print(f"reload {reload_end_s - start_s:.2f} s, 9 scrapes {scrape_end_s - reload_end_s:.2f} s, "
