@@ -102,3 +102,8 @@ An independent reader (a model) found these weaker. They are still to do.
 | `test_tunnel.py` | The primary and the gateway crashed together. A later crash of the gateway loses held first packets | Done: it has [both cases](bench-held-first-packets.md) |
 | The recovery from backups in `test_fleet_reports.py` | It runs only once the agents have noticed that etcd is down | Done: it runs with etcd too |
 | `loss_checks.py` | A late frame within 40 ms after a fault counted as a stall of the host, which excuses losses | Done: that margin is back |
+
+## The bench's threshold for first packets
+
+**Weaker**, by an independent reviewer (a model). The [threshold that first packets raise](latency-after-a-full-disk.md) also applies to steady packets. With a sync of 4 ms, those may
+take 12 ms with no outage. The proposal is to apply it only in bins with a first packet. That is not done: a handshake's later segments and a close also wait for a sync, and the bins do not mark them.

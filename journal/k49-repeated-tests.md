@@ -1,0 +1,31 @@
+# K49: tests that failed and then passed
+
+**Found** in CI and in [the time of CI](ci-time.md). The tests with real processes, threads or clocks were repeated for 70 minutes on 20 CPUs, which builds and other tests kept at a load
+average of 25 to over 200. CI gives each serial test CPUs of its own. For some minutes the whole host stalled for seconds at a time.
+
+| Test | Passed | Failures |
+| --- | --- | --- |
+| `Promises` | 13 of 13 | |
+| `System.bench_command`, `System.operations_under_load` | 14 of 14 each | |
+| `System.broken_builds`, `System.default_settings` | 13 of 13, 15 of 15 | |
+| `System.group_failures` | 13 of 15 | The generator fell behind: once before [its fix](generator-pauses-add-up.md), once in the host's stalls |
+| `System.tunnel`, `scripts/test-real-clients` | 13 of 14, 17 of 18 | In the host's stalls |
+| `System.faults` | 7 of 13 | Two in the host's stalls, three by the bound below, and one by nine lost packets outside the outages. Its false-alarm test always passed |
+| `ColdReplicasKeepEveryConnectionThroughSwitchovers` | 16 of 16 | |
+| `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` | 17 of 17 | |
+| `TrafficRunTest.RetriesAtAFullQueueDoNotHoldTheScheduleBack` | 1 of 6, then 12 of 12 | [The generator](generator-pauses-add-up.md) |
+| The other C++ tests of those layers | All but 2 of about 15,900 | In the host's stalls |
+
+## Tests that were wrong
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `System.faults`, half-working links | It bounded a stall by the last loss plus the hold limit. With cold standbys, a false alarm half a second after the fault loses a few packets, though none was held for long | It adds the longest measured latency, up to the hold limit. The limit is still 1 s |
+| `TrafficRunTest.TraceSendsEachFlowsPacketsAndBytes` | From reading: the keepalive sweep adds a packet for each direction that has one in flight | Long timeouts keep the sweep away from every slot |
+| `System.operations_under_load` | From reading: nine scrapes each required `ftnat_protected 1`, which a false alarm clears | Each waits up to 3 s for it |
+
+## Not explained
+
+- The original failures of `System.bench_command` and of simulator seed 895.
+- A promise check once lost a last fragment. Eight runs with twelve times as many fragments did not repeat that.
+- In the host's stalls, two groups had outages of up to 12 s and were never protected again. Their final probes reported three hairpins as broken. The probes may merely have been lost.
