@@ -52,4 +52,10 @@ even if nothing was lost.
 
 **Cost:** One bit of a port's entropy on an address under 40% full. After such a recovery, which includes a crash without replication, each subscriber holds one more block.
 
+**Open finds,** by an independent tester (a model), in one run each:
+
+- A regression. After a crash without replication, an address with 448 subscribers refused 3,044 of 12,000 flows, against none before. The further blocks fill it to 90%.
+  A fix that stops at 60%, and skips nodes that always ran alone, refused none. It is not applied: with blocks of 80 ports, the first test above then binds 19,200 ports again.
+- Under 10% fill, 647 of 2,560 ports were bound twice after an upgrade, and 1,899 after an earlier lone run.
+
 `ftnat lookup` calls the time of the cut uncertain. If either of the other disks survives, `ftnat recover` with it knows those ports.
