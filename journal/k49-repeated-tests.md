@@ -29,3 +29,4 @@ average of 25 to over 200. CI gives each serial test CPUs of its own. For some m
 - The original failures of `System.bench_command` and of simulator seed 895.
 - A promise check once lost a last fragment. Eight runs with twelve times as many fragments did not repeat that.
 - In the host's stalls, two groups had outages of up to 12 s and were never protected again. Their final probes reported three hairpins as broken. The probes may merely have been lost.
+- One later run of `System.faults`, at a load average of 200, failed seven tests in the bench's own verdict, the false-alarm test among them. That file still needs CPUs of its own.
