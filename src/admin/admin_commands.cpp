@@ -24,11 +24,12 @@ std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json&
 bool apply_settings(NodeControl& node, const nat::NatSettings& settings, bool needs_version,
                     std::optional<nat::SettingsVersion> version = {}) {
   if (!node.get_member_status().is_serving) return false;
+  primary::OperatorTask& task = node.get_operator_task();
   try {
     // An earlier reload that timed out may have installed these settings without a commit.
     const auto policy = read_committed_policy(node);
     if (policy->get_settings() == settings && (!version || *version == policy->get_data().version)) {
-      primary::wait_for_change(node.get_operator_task().confirm_change(policy->get_batch()));
+      task.wait_for_change(task.confirm_change(policy->get_batch()));
       return true;
     }
     wait_for_static_endpoints(node, policy->get_settings(), settings);
@@ -38,7 +39,7 @@ bool apply_settings(NodeControl& node, const nat::NatSettings& settings, bool ne
   if (needs_version && !version)
     throw InputError(
         "this node is a member of a fleet, so only `ftnat fleet apply` changes [nat] and [firewall]");
-  primary::wait_for_change(node.get_operator_task().change_settings(settings, version));
+  task.wait_for_change(task.change_settings(settings, version));
   return true;
 }
 

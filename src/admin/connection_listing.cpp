@@ -76,8 +76,9 @@ bool end_connections(NodeControl& node, const std::vector<nat::Connection>& conn
   std::vector<packet::FlowKey> keys = expired_keys;
   keys.reserve(keys.size() + connections.size());
   for (const nat::Connection& connection : connections) keys.push_back(connection.get_key(Side::kInside));
+  primary::OperatorTask& task = node.get_operator_task();
   try {
-    primary::wait_for_change(node.get_operator_task().terminate_connections(std::move(keys)));
+    task.wait_for_change(task.terminate_connections(std::move(keys)));
   } catch (const NotPrimaryError&) {
     // The part that the next primary commits must be visible too when the client ends.
     std::this_thread::sleep_for(std::chrono::nanoseconds(ForwardingLimits().read_lease_ns.get_value()));
@@ -149,7 +150,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   if (should_end) {
     log_info("the operator ended {} connections", count);
     if (!is_durable) throw primary::NotDurableError();
-    if (confirmation.valid()) primary::wait_for_change(confirmation);
+    if (confirmation.valid()) node.get_operator_task().wait_for_change(confirmation);
     wait_for_row_removal(node, std::move(draining_keys));
   }
   return {{"count", count}};
@@ -160,8 +161,9 @@ nlohmann::json end_announced_connections(NodeControl& node, const nlohmann::json
   std::vector<packet::FlowKey> keys(bytes.size() / sizeof(packet::FlowKey));
   std::copy_n(bytes.data(), keys.size() * sizeof(packet::FlowKey), reinterpret_cast<char*>(keys.data()));
   node.wait_for_read_barrier();
+  primary::OperatorTask& task = node.get_operator_task();
   try {
-    primary::wait_for_change(node.get_operator_task().terminate_connections(std::move(keys)));
+    task.wait_for_change(task.terminate_connections(std::move(keys)));
   } catch (const primary::NotDurableError&) {
     // The `connections` request that follows must end the rest, and then reports this.
   }

@@ -91,7 +91,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
 void Node::join_group(bool bootstrap) {
   components_.join_group(components_.host, bootstrap);  // It may wait for the disk.
   loading_thread_ = {};
-  threads_.emplace(components_, replay_cpu_clock_);
+  threads_.emplace(components_, replay_cpu_clock_, operator_cpu_clock_);
 }
 
 NodeEnvironment Node::prepare_environment(const config::Config& config, NodeIndex self) {
@@ -114,6 +114,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .takeover_replay = get_takeover_replay(config, config.nodes[self]),
       .background_replay = get_background_replay(config.nodes[self]),
       .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
+      .read_operator_cpu_ns = [this] { return operator_cpu_clock_.read_ns(); },
       .measure_lock_stall_ns = WatchedMutex::measure_stall_ns,
       .run_task_until = run_task_until,
       .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};

@@ -75,6 +75,7 @@ class Node final : public admin::NodeControl {
   std::mutex admin_channel_mutex_;
   transfer::BulkServer::Handler admin_channel_handler_ GUARDED_BY(admin_channel_mutex_);
   ThreadCpuClock replay_cpu_clock_;
+  ThreadCpuClock operator_cpu_clock_;
   NodeComponents components_;
   std::optional<NodeThreads> threads_;
 };

@@ -41,7 +41,17 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                .get_required_batch = [this] { return disk_writer.get_required_batch(); },
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
       host(worker_environment, log, follower, workers, emit_controller, writer, *environment.port.steering,
-           fetcher, disk_writer.get_log(), environment.audit_sink, environment.measure_lock_stall_ns) {}
+           fetcher, disk_writer.get_log(), environment.audit_sink, environment.measure_lock_stall_ns,
+           std::bind_front(&NodeComponents::find_service_stall, this)) {}
+
+std::string_view NodeComponents::find_service_stall(MonotonicNs now_ns) {
+  const MonotonicNs timeout_ns = convert_ms_to_ns(config.replication.worker_stall_timeout_ms) +
+                                 primary::OperatorTask::kMaxStepIntervalNs;
+  const bool is_bulk_stalled = bulk_stall_detector_.measure_stall_ns(now_ns) > timeout_ns;
+  if (operator_task.detect_stall(now_ns, environment.read_operator_cpu_ns(), timeout_ns))
+    return "the operator thread is stalled";
+  return is_bulk_stalled ? "the bulk thread is stalled" : "";
+}
 
 std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);
@@ -113,7 +123,7 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
     tasks.push_back({"worker-" + std::to_string(index), workers.get_worker(index), Kind::kWorker});
   tasks.push_back({"replay", follower.replay, Kind::kReplay});
   tasks.push_back({"dispatch", follower.dispatcher});
-  tasks.push_back({"operator", operator_task});
+  tasks.push_back({"operator", operator_task, Kind::kOperator});
   tasks.push_back({"disk-log", disk_writer.get_log(), Kind::kDiskLog});
   tasks.push_back({"disk", disk_writer, Kind::kDiskSnapshot});
   tasks.push_back({"fetch", fetcher});

@@ -40,6 +40,7 @@ struct NodeEnvironment {
   recovery::ReplayOptions takeover_replay;
   recovery::ReplayOptions background_replay;
   std::function<MonotonicNs()> read_replay_cpu_ns;
+  std::function<MonotonicNs()> read_operator_cpu_ns = [] { return MonotonicNs{0}; };
   primary::Host::LockStallMeter measure_lock_stall_ns = [](MonotonicNs) { return MonotonicNs{0}; };
   // Steps a task on the calling thread until the predicate is true.
   std::function<void(Task&, const std::function<bool()>&)> run_task_until;
@@ -49,7 +50,7 @@ struct NodeEnvironment {
 
 struct NamedTask {
   // Decides a thread's CPUs and priority.
-  enum class Kind : std::uint8_t { kWorker, kLink, kReplay, kDiskSnapshot, kDiskLog, kService };
+  enum class Kind : std::uint8_t { kWorker, kLink, kReplay, kOperator, kDiskSnapshot, kDiskLog, kService };
 
   std::string name;
   Task& task;
@@ -104,6 +105,10 @@ class NodeComponents {
   std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
   bool can_fetch_state();
+  // A primary::Host::ServiceStallFinder.
+  std::string_view find_service_stall(MonotonicNs now_ns);
+
+  StallDetector bulk_stall_detector_{bulk_server.get_step_counter()};
 };
 
 }  // namespace ftnat::node

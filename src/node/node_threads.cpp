@@ -49,7 +49,8 @@ std::jthread start_worker_thread(datapath::Worker& worker, const std::string& na
 
 }  // namespace
 
-NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock) {
+NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock,
+                         ThreadCpuClock& operator_cpu_clock) {
   using Kind = NamedTask::Kind;
   const config::NodeConfig& node = components.config.nodes[components.self];
   for (const auto& [name, task, kind] : components.list_tasks()) {
@@ -61,6 +62,8 @@ NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_
     std::function<void()> prepare_thread;
     if (kind == Kind::kReplay)
       prepare_thread = [&replay_cpu_clock] { replay_cpu_clock.bind_calling_thread(); };
+    if (kind == Kind::kOperator)
+      prepare_thread = [&operator_cpu_clock] { operator_cpu_clock.bind_calling_thread(); };
     if (kind == Kind::kDiskSnapshot) prepare_thread = lower_thread_priority;
     threads_.emplace(kind, start_task_thread(task, name,
                                              kind == Kind::kLink     ? node.link_cpus

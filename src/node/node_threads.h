@@ -9,8 +9,9 @@ namespace ftnat::node {
 
 class NodeThreads {
  public:
-  // replay_cpu_clock is bound to the thread that replays.
-  NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock);
+  // Binds each clock to the thread of its task.
+  NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock,
+              ThreadCpuClock& operator_cpu_clock);
   ~NodeThreads();
 
   // Returns once the threads of `kind` have ended.

@@ -9,7 +9,8 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
            transfer::LogFollower& follower, datapath::WorkerPool& workers,
            datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
            transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
-           const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns)
+           const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns,
+           ServiceStallFinder find_service_stall)
     : clock_(environment.clock),
       group_clock_(environment.group_clock),
       read_lease_ns_(environment.limits.read_lease_ns),
@@ -23,6 +24,7 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
       disk_log_(disk_log),
       audit_sink_(audit_sink),
       measure_lock_stall_ns_(measure_lock_stall_ns),
+      find_service_stall_(std::move(find_service_stall)),
       relay_(environment, workers, log),
       dispatcher_detector_(follower.dispatcher.get_progress_counter()) {}
 
@@ -82,6 +84,12 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
     fault = "the dispatch thread is stalled";
   if (writer_.get_blocked_ns() >= stall_timeout_ns_) fault = "a stalled thread blocks the log";
   if (stall_ns >= stall_timeout_ns_) fault = "a worker is stalled";
+  PathQuality path = steering_.get_path_quality();
+  // Not a fault, which would stop the traffic of a node that has no successor.
+  if (const std::string_view stall = find_service_stall_(now_ns); !stall.empty() && path.impairment.empty()) {
+    path.impairment = stall;
+    path.should_keep_traffic = true;
+  }
   return {.fault = fault,
           .path = path,
           .stall_ns = stall_ns,

@@ -17,13 +17,16 @@ class Host final : public group::StateHost {
  public:
   // See WatchedMutex::measure_stall_ns().
   using LockStallMeter = MonotonicNs (*)(MonotonicNs now_ns);
+  // Names a stalled task that only the primary needs, and no packet. Empty if there is none.
+  using ServiceStallFinder = std::function<std::string_view(MonotonicNs now_ns)>;
 
   // audit_sink is null if it is disabled.
   Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
        transfer::LogFollower& follower, datapath::WorkerPool& workers,
        datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
        transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
-       const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns);
+       const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns,
+       ServiceStallFinder find_service_stall);
 
   // The link task calls it after each step of the protocol. Returns whether there was work.
   bool relay_messages();
@@ -92,6 +95,7 @@ class Host final : public group::StateHost {
   const storage::DiskLogWriter& disk_log_;
   const audit::AuditSink* audit_sink_;
   const LockStallMeter measure_lock_stall_ns_;
+  const ServiceStallFinder find_service_stall_;
   datapath::RequestRelay relay_;
   StallDetector dispatcher_detector_;
   Counter replay_progress_;

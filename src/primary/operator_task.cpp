@@ -8,12 +8,15 @@
 namespace ftnat::primary {
 namespace {
 
-constexpr MonotonicNs kRetirementIntervalNs = kSecondNs;
+constexpr MonotonicNs kRetirementIntervalNs = OperatorTask::kMaxStepIntervalNs;
 constexpr MonotonicNs kNoStepNs{INT64_MAX};
 // A change waits for the disks while the durable batch advances, but for less than a client does.
 constexpr MonotonicNs kDiskStallTimeoutNs = 8 * kSecondNs;
 constexpr MonotonicNs kDurabilityTimeoutNs = 60 * kSecondNs;
 constexpr MonotonicNs kDurabilityPollIntervalNs = 2 * kMillisecondNs;
+// The clients of a stalled task wait so long for a handover, which may go to a cold standby.
+constexpr MonotonicNs kHandoverTimeoutNs = 5 * kSecondNs;
+constexpr std::chrono::milliseconds kStallPollInterval(5);
 
 class Confirmation final : public OperatorChange {
  public:
@@ -48,13 +51,29 @@ std::future<void> OperatorTask::submit_request(ChangeFactory create_change) {
       throw NotPrimaryError("the primary changed; nothing was applied");
     return change;
   };
-  const std::lock_guard guard(mutex_);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  for (; !lock.try_lock(); std::this_thread::yield()) check_stall();
   queued_requests_.push_back({std::move(create_in_epoch)});
   wake();
   return queued_requests_.back().result.get_future();
 }
 
+bool OperatorTask::detect_stall(MonotonicNs now_ns, MonotonicNs cpu_time_ns, MonotonicNs timeout_ns) {
+  progress_.set(step_count_.get() + cpu_time_ns.get_value());
+  overdue_ns_.set(stall_detector_.measure_stall_ns(now_ns) - timeout_ns);
+  return overdue_ns_.get() > 0;
+}
+
+// An abandoned request runs only in the epoch of its submission, and in order, so it undoes no later one.
+void OperatorTask::check_stall() const {
+  constexpr const char* kMessage = "the operator thread is stalled; the change may or may not take effect";
+  const MonotonicNs overdue_ns = overdue_ns_.get();
+  if (overdue_ns > 0 && !writer_.is_epoch_open(writer_.get_epoch())) throw NotPrimaryError(kMessage);
+  if (overdue_ns > kHandoverTimeoutNs) throw std::runtime_error(kMessage);
+}
+
 MonotonicNs OperatorTask::step(MonotonicNs now_ns) {
+  step_count_.add();
   // The request is last, since now_ns is stale after a step that compiles a policy.
   return std::min({retire_drained_addresses(now_ns), poll_commits(now_ns), step_request(now_ns)});
 }
@@ -65,18 +84,18 @@ MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
   try {
     if (retirement_.valid() && retirement_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
       retirement_.get();
+    if (retirement_.valid() || !state_.is_writing()) return next_retirement_ns_;
+    state_.read_rows(state_.get_identity(), [this] {
+      const auto policy = rows_.share_policy();
+      if (!policy || !nat::has_drained_address(rows_, *policy)) return;
+      retirement_ =
+          submit_request([this] { return std::make_unique<SettingsChange>(writer_, rows_, std::nullopt); });
+    });
   } catch (const NotPrimaryError&) {
     log_debug("the next primary retires the drained addresses");
   } catch (const std::runtime_error& error) {
     log_warning("the policy is not updated yet: {}", error.what());
   }
-  if (retirement_.valid() || !state_.is_writing()) return next_retirement_ns_;
-  state_.read_rows(state_.get_identity(), [this] {
-    const auto policy = rows_.share_policy();
-    if (!policy || !nat::has_drained_address(rows_, *policy)) return;
-    retirement_ =
-        submit_request([this] { return std::make_unique<SettingsChange>(writer_, rows_, std::nullopt); });
-  });
   return next_retirement_ns_;
 }
 
@@ -136,7 +155,8 @@ MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
   return now_ns;
 }
 
-void wait_for_change(const std::shared_future<void>& result) try {
+void OperatorTask::wait_for_change(const std::shared_future<void>& result) const try {
+  while (result.wait_for(kStallPollInterval) != std::future_status::ready) check_stall();
   result.get();
 } catch (const InputError& error) {
   throw InputError(error.what());

@@ -7,6 +7,7 @@
 #include <deque>
 #include <future>
 
+#include "base/stall_detector.h"
 #include "primary/operator_change.h"
 
 namespace ftnat::primary {
@@ -22,6 +23,8 @@ class NotDurableError : public std::runtime_error {
 
 class OperatorTask final : public Task {
  public:
+  static constexpr MonotonicNs kMaxStepIntervalNs = kSecondNs;
+
   OperatorTask(nat::NatState& rows, const transfer::LogFollower& follower, LogWriter& writer,
                ForwardingLimits limits)
       : rows_(rows),
@@ -43,6 +46,12 @@ class OperatorTask final : public Task {
   // Changes nothing, and waits as for a change in `batch`. For a command that finds its change made already,
   // since the command that made it may have failed.
   std::future<void> confirm_change(BatchIndex batch);
+  // Like result.get(), but also throws if this task is stalled. It throws a copy of the error, since
+  // ThreadSanitizer cannot see the reference count of an exception that two threads share.
+  void wait_for_change(const std::shared_future<void>& result) const;
+
+  // For the link task. Returns whether this task has neither stepped nor used CPU time for timeout_ns.
+  bool detect_stall(MonotonicNs now_ns, MonotonicNs cpu_time_ns, MonotonicNs timeout_ns);
 
  private:
   using ChangeFactory = std::function<std::unique_ptr<OperatorChange>()>;
@@ -61,6 +70,8 @@ class OperatorTask final : public Task {
   };
 
   std::future<void> submit_request(ChangeFactory create_change);
+  // Throws if a client should no longer wait for this task.
+  void check_stall() const;
   // For a visible change. Returns whether it is durable, and throws if the wait has failed.
   bool poll_durability(const PendingCommit& commit, MonotonicNs visible_ns, MonotonicNs now_ns);
   // These return the time of the next step that they need.
@@ -84,10 +95,12 @@ class OperatorTask final : public Task {
   // The durable batch that a waiting change saw last, and when one saw it first.
   std::optional<BatchIndex> awaited_durable_batch_;
   MonotonicNs disk_progress_ns_ = 0;
-};
+  Counter step_count_;
 
-// Like result.get(), but throws a copy of the error. ThreadSanitizer cannot see the reference count of an
-// exception that two threads share.
-void wait_for_change(const std::shared_future<void>& result);
+  // Written by the link task.
+  Counter progress_;
+  StallDetector stall_detector_{progress_};
+  Relaxed<MonotonicNs> overdue_ns_;  // The duration of the stall beyond its timeout.
+};
 
 }  // namespace ftnat::primary

@@ -93,8 +93,9 @@ MonotonicNs SettingsChange::log_rules(MonotonicNs now_ns) {
 }
 
 void SettingsChange::derive_policy_batch() {
+  nat::RuleCompiler& compiler = rows_.rule_compiler;
   const auto compiled =
-      rules_.buffer ? rows_.rule_compiler.compile_rules(rows_.layout, rules_).get() : nullptr;
+      rules_.buffer ? compiler.wait_for_result(compiler.compile_rules(rows_.layout, rules_)) : nullptr;
   if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
   policy_batch_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get(), version_);
   rows_.pool.prefault(*policy_batch_.policy);

@@ -17,6 +17,7 @@ BulkServer::BulkServer(group::PeerNetwork& network, SnapshotSource& source, Node
       senders_{{{source, (self + 1) % kGroupSize}, {source, (self + 2) % kGroupSize}}} {}
 
 MonotonicNs BulkServer::step(MonotonicNs now_ns) {
+  step_count_.add();
   const bool has_accepted = accept_channel(0);
   for (auto& [channel, timeout] : new_channels_) {
     try {

@@ -21,6 +21,8 @@ class BulkServer final : public Task {
 
   // One task for each peer, so that two snapshots are sent in parallel. The caller runs them too.
   [[nodiscard]] std::span<SnapshotSender> get_senders() { return senders_; }
+  // Any thread may read it.
+  [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
 
  private:
   struct NewChannel {
@@ -35,6 +37,7 @@ class BulkServer final : public Task {
   const Handler handle_other_request_;
   std::array<SnapshotSender, kGroupSize - 1> senders_;
   std::vector<NewChannel> new_channels_;  // Their requests have not arrived yet.
+  Counter step_count_;
 };
 
 }  // namespace ftnat::transfer

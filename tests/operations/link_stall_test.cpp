@@ -1,4 +1,4 @@
-// The primary's link thread alone stops running, as when a hypervisor preempts its CPU.
+// One thread of the primary stops running, as when a hypervisor preempts its CPU.
 #include <fmt/format.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
@@ -10,23 +10,33 @@
 namespace ftnat {
 namespace {
 
+// Stops one thread of a process, for the lifetime of this object.
+class ThreadStall {
+ public:
+  ThreadStall(const ChildProcess& process, std::string_view thread_name) {
+    for (const auto& task :
+         std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process.get_pid()))) {
+      std::string name;
+      std::ifstream(task.path() / "comm") >> name;
+      if (name == thread_name) thread_id_ = std::min(thread_id_, std::stoi(task.path().filename()));
+    }
+    EXPECT_EQ(ptrace(PTRACE_SEIZE, thread_id_, 0, 0), 0);
+    EXPECT_EQ(ptrace(PTRACE_INTERRUPT, thread_id_, 0, 0), 0);
+    EXPECT_EQ(waitpid(thread_id_, nullptr, __WALL), thread_id_);
+  }
+  ~ThreadStall() { EXPECT_EQ(ptrace(PTRACE_DETACH, thread_id_, 0, 0), 0); }
+
+ private:
+  pid_t thread_id_ = INT32_MAX;
+};
+
 class OperationsLinkStall : public RunningGroup {
  protected:
   OperationsLinkStall() { config_.replication.lease_ms = 400; }
 
   void stall_link_thread(NodeIndex node, int duration_ms) {
-    pid_t thread_id = 0;
-    for (const auto& task :
-         std::filesystem::directory_iterator(fmt::format("/proc/{}/task", nodes_[node]->get_pid()))) {
-      std::string name;
-      std::ifstream(task.path() / "comm") >> name;
-      if (name == "link") thread_id = std::stoi(task.path().filename());
-    }
-    ASSERT_EQ(ptrace(PTRACE_SEIZE, thread_id, 0, 0), 0);
-    ASSERT_EQ(ptrace(PTRACE_INTERRUPT, thread_id, 0, 0), 0);
-    ASSERT_EQ(waitpid(thread_id, nullptr, __WALL), thread_id);
+    const ThreadStall stall(*nodes_[node], "link");
     std::this_thread::sleep_for(std::chrono::milliseconds(duration_ms));
-    ASSERT_EQ(ptrace(PTRACE_DETACH, thread_id, 0, 0), 0);
   }
 
   Epoch get_epoch(NodeIndex node) { return admin::get_node_status(config_.nodes[node].admin_socket).epoch; }
@@ -54,6 +64,31 @@ TEST_F(OperationsLinkStall, OneBeyondTheElectionTimeoutLosesNoPacket) {
   start_group();
   const NodeIndex primary = wait_until_protected();
   run_under_load([&] { stall_link_thread(primary, 80); });
+}
+
+using OperationsOperatorStall = OperationsLinkStall;
+
+TEST_F(OperationsOperatorStall, AReloadRunsOnTheNextPrimary) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  const ThreadStall stall(*nodes_[primary], "operator");
+  config_.nat.max_connections_per_subscriber = 4321;
+  write_config();
+  const CommandResult result = run_command({"reload", "--node", config_.nodes[primary].name});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_THAT(run_command({"show-config"}).output, testing::HasSubstr("= 4321"));
+}
+
+TEST_F(OperationsOperatorStall, AForwardedTerminationRunsOnTheNextPrimary) {
+  start_group();
+  ASSERT_EQ(send_datagrams(make_requests(1, 1), Side::kInside).size(), 1U);
+  const NodeIndex primary = wait_until_protected();
+  const ThreadStall stall(*nodes_[primary], "operator");
+  const CommandResult result = run_command({"connections", "--inside", "100.64.0.1", "--end", "--node",
+                                            config_.nodes[(primary + 1) % kGroupSize].name});
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_THAT(result.output, testing::HasSubstr("100.64.0.1:5000"));
+  EXPECT_THAT(run_command({"connections"}).output, testing::Not(testing::HasSubstr("100.64.0.1:5000")));
 }
 
 }  // namespace

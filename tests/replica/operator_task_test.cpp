@@ -69,6 +69,25 @@ TEST(OperatorTaskTest, ARequestOfAnEarlierTermIsRefused) {
   EXPECT_EQ(node.get_settings(), LogNode::get_initial_settings());
 }
 
+TEST(OperatorTaskTest, AStallReleasesItsClientsAndALongStepIsNoStall) {
+  Primary node;
+  const std::shared_future<void> result = node.operator_task.change_settings(create_settings_with_rules());
+  const auto detect_stall = [&](MonotonicNs cpu_time_per_step_ns) {
+    bool is_stalled = false;
+    for (int index = 0; index < 7000; ++index) {
+      node.clock.now_ns += kStepNs;
+      node.cpu_time_ns += cpu_time_per_step_ns;
+      is_stalled |= node.operator_task.detect_stall(node.clock.now_ns, node.cpu_time_ns, kSecondNs);
+    }
+    return is_stalled;
+  };
+  ASSERT_FALSE(detect_stall(kMicrosecondNs));
+  ASSERT_TRUE(detect_stall(0));
+  EXPECT_THROW(node.operator_task.wait_for_change(result), std::runtime_error);
+  ASSERT_TRUE(node.writer.stop());
+  EXPECT_THROW(node.operator_task.wait_for_change(result), NotPrimaryError);
+}
+
 TEST(OperatorTaskTest, ReloadWithNewRulesReachesAReplicaInSmallBatches) {
   Primary node;
   ASSERT_EQ(node.run_request(node.operator_task.change_settings(create_settings_with_rules())), "");

@@ -15,5 +15,21 @@ TEST_F(LatentStallTest, AColdReplicaWithStalledReplayIsNoProtection) {
   wait_for_protection(world_);
 }
 
+TEST_F(LatentStallTest, APrimaryThatCannotRunCommandsHandsOver) {
+  start_group();
+  for (const std::string name : {"operator", "bulk"}) {
+    wait_for_protection(world_);
+    const NodeIndex stalled = world_.find_primary()->get_node();
+    get_process(stalled).stall_tasks(name, 3 * kSecondNs);
+    world_.scheduler.run_for(kWorkerStallTimeoutNs + kSecondNs + 4 * kRoundNs);
+    const NodeIndex successor = world_.find_primary()->get_node();
+    EXPECT_NE(successor, stalled);
+    EXPECT_THAT(get_status(stalled).reason, testing::HasSubstr("the " + name + " thread is stalled"));
+    EXPECT_NE(get_status(stalled).health, Health::kWithdrawn);
+    EXPECT_FALSE(get_status(successor).is_protected);
+  }
+  wait_for_protection(world_);
+}
+
 }  // namespace
 }  // namespace ftnat::simulation

@@ -173,13 +173,17 @@ class SingleFaults {
     return {.delay_ns = 12 * world_.settings.delay_ns, .takeover_count = 1};
   }
 
-  // Only the tasks that packets wait for may cost anything.
+  // Only the tasks that packets or commands wait for may cost anything.
   [[nodiscard]] Allowance allow_for_stalled_task(std::string_view name, bool is_primary) const {
     if (name == "link") return allow_detection(allow_silence().steering_ns, is_primary);
     if (name.starts_with("worker") || name == "replay") return allow_outage(is_primary);
     const bool delays_syncs =
         is_primary && world_.settings.waits_for_disk && (name.starts_with("disk") || name == "dispatch");
-    Allowance allowance = is_primary && name == "dispatch" ? allow_switchover() : Allowance();
+    // An idle operator task may have slept for a second before its stall.
+    const bool hands_over = name == "dispatch" ||
+                            (name == "operator" && duration_ns_ > kWorkerStallTimeoutNs) ||
+                            (name == "bulk" && duration_ns_ > kWorkerStallTimeoutNs + kSecondNs);
+    Allowance allowance = is_primary && hands_over ? allow_switchover() : Allowance();
     if (delays_syncs) allowance = {.delay_ns = allow_outage(true).delay_ns, .takeover_count = 1};
     // The node withdraws before its log is full.
     allowance.allows_loss = allowance.allows_fetch =

@@ -6,6 +6,8 @@ RuleCompiler::Result RuleCompiler::compile_rules(const NatLayout& layout, const 
   const std::lock_guard guard(mutex_);
   const auto previous = std::exchange(rules_, rules).buffer;
   if (previous && (previous == rules.buffer || *previous == *rules.buffer)) return result_;
+  // The assignment below would wait for an unfinished compilation too, but as a stall.
+  if (result_.valid()) std::ignore = wait_for_result(result_);
   // A few rules compile in less time than a thread takes to start.
   const auto launch = rules.size_bytes > log::kMaxRecordBytes ? std::launch::async : std::launch::deferred;
   result_ = std::async(launch, [this, launch, rules, layout]() -> std::shared_ptr<const Policy> {
