@@ -6,4 +6,3 @@
 - **Fix.** A request belongs to the term in which it was submitted. No request is repeated once its client is gone or the node stops, and a switchover for at most 6 s.
 - **Test.** `OperatorTaskTest.ARequestOfAnEarlierTermIsRefused`, `AdminServerTest.AHandlerLearnsThatItsClientIsGone`.
 - **Cost.** None.
-- **Remains.** While that thread is stalled, such commands hang, and the group is `protected`.

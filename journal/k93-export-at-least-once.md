@@ -19,4 +19,12 @@
 - **Tests.** `ExportQueue.*`, `ExportFromTrail.*`, `ExportDelivery.*` and `OperationsSyslogRestart.EventsOutliveAStopOfTheGroupWhileTheCollectorIsDown`.
 - **Cost.** Only with a collector: three more threads, one bulk connection a second to each peer, and one small file every 10 s (every second without the trail). Replicas now hold
   the backlog too: up to 160 MiB for each unreachable collector.
-- **Remains.** Without the trail, a crash of all three nodes loses the due events since the last save that a snapshot has already absorbed, and cannot count them.
+
+## Without the trail, a crash of all nodes lost due events
+
+- **Cause.** A snapshot replaced the log of events that `export-state` did not have yet. That file also omitted acknowledged events, which a collector may have only buffered.
+- **Fix.** A snapshot waits for that file as it does for the trail, and the file has every event that is not settled. On a full disk a snapshot cannot wait, so the count of the unsaved events is
+  overwritten in place, and the next process counts them as dropped.
+- **Tests.** `OperationsSyslog.WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNodes`, `ExportDelivery.AFlushSavesAcknowledgedEventsUntilTheyAreSettled` and
+  `ExportDelivery.TheNextProcessCountsTheEventsThatCouldNotBeSaved`.
+- **Cost.** Only with `audit = false`: one more save for each snapshot, of 48 bytes for each event of the last minutes.

@@ -7,3 +7,10 @@
   longer history, a batch also settles after 10 minutes of connections in all. A connection of under a second adds nothing to that.
 - **Test.** `ExportQueue.ShortConnectionsRepeatABatchUntilTheyAddUpToTenMinutes`.
 - **Cost.** Such a collector gets up to 10 minutes of duplicates on each connection, not one.
+
+## A collector that kept crashing for 10 minutes still lost events
+
+- **Cause.** That second rule. A crash looks like a close at an age limit. A crash also marked a batch as read for all later connections.
+- **Fix.** The rule is gone: a batch settles only after 60 s without a failure. After two short connections the sender replaces each in half that time, for 10 minutes, so an age limit causes no failure.
+- **Tests.** `ExportQueue.ABatchStaysDueWhileTheCollectorKeepsCrashing` and `CollectorSenderTest.ABatchSettlesAlthoughTheCollectorLimitsAConnectionsAge` replace the test above.
+- **Cost.** More connections to such a collector, and fewer duplicates.

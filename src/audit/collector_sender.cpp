@@ -24,6 +24,9 @@ constexpr MonotonicNs kSocketTimeoutNs = 2 * kSecondNs;
 constexpr int kAcknowledgmentTimeoutMs = convert_to_whole_ms(ExportQueue::kRepetitionNs / 2);
 // Some servers answer the end of a stream with a RST, within this time. A restarted host does so only once.
 constexpr MonotonicNs kMaxAbortiveCloseNs = 500 * kMillisecondNs;
+// A connection that fails sooner counts as refused.
+constexpr MonotonicNs kMinConnectionAgeNs = 500 * kMillisecondNs;
+constexpr MonotonicNs kAgeLimitDurationNs = 600 * kSecondNs;
 constexpr int kKeepaliveIntervalS = 10;
 // More than a socket's receive buffer takes, so that a collector that does not read completes no full round.
 constexpr std::size_t kMaxRoundEventCount = std::size_t{1} << 16;
@@ -58,11 +61,12 @@ FileDescriptor connect_to_collector(const std::string& collector, config::Export
 }  // namespace
 
 CollectorSender::CollectorSender(std::string collector, ExportFormat format, ExportQueue& queue,
-                                 ExportStatistics& statistics)
+                                 ExportStatistics& statistics, MonotonicNs close_warning_interval_ns)
     : collector_(std::move(collector)),
       format_(std::move(format)),
       queue_(queue),
       statistics_(statistics),
+      close_warning_interval_ns_(close_warning_interval_ns),
       thread_([this](const std::stop_token& stop_token) { run_sender(stop_token); }) {}
 
 void CollectorSender::set_primary(bool is_primary) {
@@ -83,22 +87,34 @@ void CollectorSender::run_sender(const std::stop_token& stop_token) {
       std::this_thread::sleep_for(kPollInterval);
     } catch (const std::runtime_error& error) {
       log_warning("{} export to {} failed: {}", format_.name, collector_, error.what());
-      ++statistics_.error_count;
-      connection_ = {};
-      connection_batches_ = {};
-      closing_.reset();
-      queue_.reset_connection();
+      handle_failure();
       if (stop_token.stop_requested()) return;
       std::this_thread::sleep_for(kRetryInterval);
     }
   }
 }
 
+void CollectorSender::handle_failure() {
+  const MonotonicNs now_ns = get_monotonic_ns();
+  if (const MonotonicNs age_ns = now_ns - connection_start_ns_;
+      connection_.is_open() && age_ns >= kMinConnectionAgeNs) {
+    max_connection_age_ns_ = std::max(std::exchange(failed_connection_age_ns_, age_ns), age_ns) / 2;
+    age_limit_end_ns_ = now_ns + kAgeLimitDurationNs;
+  }
+  connection_ = {};
+  connection_batches_ = {};
+  closing_.reset();
+  queue_.reset_connection();
+  ++statistics_.error_count;
+}
+
 bool CollectorSender::run_round(const std::stop_token& stop_token) {
   const MonotonicNs now_ns = get_monotonic_ns();
   poll_closing_connection();
   if (connection_.is_open()) check_connection();
-  if (queue_.settle_batches(now_ns, connection_.is_open()) && connection_.is_open() && !closing_)
+  const bool is_too_old =
+      now_ns < age_limit_end_ns_ && now_ns - connection_start_ns_ >= max_connection_age_ns_;
+  if ((queue_.settle_batches(now_ns) || is_too_old) && connection_.is_open() && !closing_)
     replace_connection(stop_token);
   if (now_ns >= export_end_ns_.get()) return false;
   const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
@@ -112,6 +128,7 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
 
 void CollectorSender::open_connection() {
   connection_ = connect_to_collector(collector_, format_.transport);
+  connection_start_ns_ = get_monotonic_ns();
   encoder_ = format_.create_encoder();
 }
 
@@ -120,9 +137,7 @@ void CollectorSender::check_connection() {
   char byte = 0;
   const ssize_t length = recv(connection_.get(), &byte, 1, MSG_DONTWAIT);
   if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
-  if (length != 0) return;
-  queue_.mark_read(connection_batches_);
-  throw std::runtime_error("the collector closed the connection");
+  if (length == 0) throw std::runtime_error("the collector closed the connection");
 }
 
 // The next connection opens even if nothing is due, so that a later crash of the collector shows. A short
@@ -131,7 +146,7 @@ void CollectorSender::replace_connection(const std::stop_token& stop_token) {
   check_system_call(shutdown(connection_.get(), SHUT_WR), "shutdown");
   const MonotonicNs start_ns = get_monotonic_ns();
   closing_ = {std::exchange(connection_, {}), std::exchange(connection_batches_, {}), start_ns,
-              start_ns + convert_ms_to_ns(kAcknowledgmentTimeoutMs)};
+              start_ns + close_warning_interval_ns_};
   while (closing_ && get_monotonic_ns() - start_ns < kMaxAbortiveCloseNs && !stop_token.stop_requested()) {
     std::this_thread::sleep_for(kAcknowledgmentPollInterval);
     poll_closing_connection();
@@ -153,7 +168,7 @@ void CollectorSender::poll_closing_connection() {
   }
   if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
   if (now_ns < closing_->next_warning_ns) return;
-  closing_->next_warning_ns = now_ns + convert_ms_to_ns(kAcknowledgmentTimeoutMs);
+  closing_->next_warning_ns = now_ns + close_warning_interval_ns_;
   log_warning("the {} collector {} has not read a connection to its end, or has not closed it", format_.name,
               collector_);
   ++statistics_.error_count;

@@ -3,6 +3,9 @@
 // It works in rounds: it writes the due batches, and marks them as sent only once the collector's TCP has
 // acknowledged every byte. A collector that hangs acknowledges too, so the sender replaces its
 // connection before they are settled.
+//
+// A collector that limits a connection's age or idle time looks like one that keeps crashing. After two short
+// connections the sender therefore replaces each in half that time, which only the first kind survives.
 #pragma once
 
 #include "audit/event_encoder.h"
@@ -21,9 +24,10 @@ struct ExportFormat {
 
 class CollectorSender {
  public:
-  // Starts a thread. `collector` is "host:port".
+  // Starts a thread. `collector` is "host:port". A close that it has not answered counts as an error every
+  // close_warning_interval_ns.
   CollectorSender(std::string collector, ExportFormat format, ExportQueue& queue,
-                  ExportStatistics& statistics);
+                  ExportStatistics& statistics, MonotonicNs close_warning_interval_ns = 30 * kSecondNs);
 
   void set_primary(bool is_primary);
   // The thread goes on for one socket timeout, to send what is due.
@@ -42,6 +46,7 @@ class CollectorSender {
   void run_sender(const std::stop_token& stop_token);
   // Returns whether it sent any event.
   bool run_round(const std::stop_token& stop_token);
+  void handle_failure();
   void open_connection();
   void check_connection();
   void replace_connection(const std::stop_token& stop_token);
@@ -55,11 +60,16 @@ class CollectorSender {
   const ExportFormat format_;
   ExportQueue& queue_;
   ExportStatistics& statistics_;
+  const MonotonicNs close_warning_interval_ns_;
   Relaxed<MonotonicNs> export_end_ns_;  // INT64_MAX on the primary.
 
   // Owned by the thread.
   FileDescriptor connection_;
   BatchSet connection_batches_;  // Those that connection_ has carried.
+  MonotonicNs connection_start_ns_ = 0;
+  MonotonicNs failed_connection_age_ns_{INT64_MAX};  // Of the last one that the collector had accepted.
+  MonotonicNs max_connection_age_ns_{INT64_MAX};
+  MonotonicNs age_limit_end_ns_ = 0;
   std::optional<ClosingConnection> closing_;
   bool was_last_close_abortive_ = false;
   std::unique_ptr<EventEncoder> encoder_;

@@ -1,5 +1,7 @@
 #include "audit/event_exporter.h"
 
+#include <fcntl.h>
+
 #include "audit/ipfix_encoder.h"
 #include "audit/syslog_encoder.h"
 #include "audit/trail_export.h"
@@ -22,6 +24,24 @@ std::filesystem::path get_migration_path(const ExportOptions& options) {
   return options.state_path.string() + ".migrated";
 }
 
+std::filesystem::path get_unsaved_counts_path(const ExportOptions& options) {
+  return options.state_path.string() + ".unsaved";
+}
+
+// In parts, since the dispatcher waits for the queue meanwhile.
+ExportBatches copy_all_batches(const ExportQueue& queue) {
+  ExportBatches result;
+  for (std::size_t count = kMaxReplyEventCount; count >= kMaxReplyEventCount;) {
+    const ExportBatches part = queue.copy_batches(result.batches, kMaxReplyEventCount);
+    result.batches |= part.batches;
+    const auto middle = result.events.insert(result.events.end(), part.events.begin(), part.events.end());
+    count = part.events.size();
+    if (count != 0 && middle != result.events.begin() && middle->position < middle[-1].position)
+      std::ranges::inplace_merge(result.events, middle, {}, &QueuedEvent::position);
+  }
+  return result;
+}
+
 }  // namespace
 
 EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOptions options)
@@ -38,11 +58,8 @@ EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOption
       add_senders(config.syslog_collectors, {"syslog", config.syslog_transport, create_syslog_encoder});
   if (!options_.state_path.empty()) {
     load_state();
-    threads_.push_back(start_background_loop(options_.interval_ms,
-                                             [this, step = RetriedStep("saving the export state")]() mutable {
-                                               configure_thread("export-disk", {});
-                                               step.run([this] { save_state_if_due(); });
-                                             }));
+    if (!options_.has_trail) load_unsaved_counts();
+    threads_.emplace_back([this](const std::stop_token& stop_token) { run_state_writer(stop_token); });
   }
   for (const NodeIndex peer : options_.peers) {
     threads_.push_back(start_background_loop(options_.interval_ms, [this, peer] {
@@ -61,7 +78,9 @@ EventExporter::~EventExporter() {
   if (options_.state_path.empty()) return;
   try {
     save_state(/*is_final=*/true);
+    save_unsaved_counts(/*is_state_current=*/true);
   } catch (const std::runtime_error& error) {
+    save_unsaved_counts(/*is_state_current=*/false);
     log_error("the unexported events are lost unless a peer or the audit trail has them: {}", error.what());
   }
 }
@@ -180,36 +199,89 @@ void EventExporter::load_state() try {
       decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});
   merge_state(state);
   for (const auto& [name, collector] : state) {
+    saved_batches_[name] = collector.queued.batches;
     if (!queues_.contains(name)) log_info("discarding the queue of {}, which is no longer configured", name);
   }
 } catch (const std::runtime_error& error) {
   log_warning("ignoring {}: {}", options_.state_path.string(), error.what());
 }
 
-void EventExporter::save_state_if_due() {
+void EventExporter::load_unsaved_counts() try {
+  const std::string contents = read_input_file(get_unsaved_counts_path(options_), kMaxExportStateBytes);
+  if (contents.size() != sizeof(*unsaved_counts_)) return;
+  const auto counts =
+      load_unaligned<std::array<std::uint64_t, 2>>(reinterpret_cast<const std::uint8_t*>(contents.data()));
+  if (ipfix_statistics_) ipfix_statistics_->dropped_event_count += counts[0];
+  if (syslog_statistics_) syslog_statistics_->dropped_event_count += counts[1];
+  if (counts[0] + counts[1] != 0)
+    log_error("the last process could not save {} due events; they are lost unless a peer has them",
+              counts[0] + counts[1]);
+} catch (const std::runtime_error& error) {
+  log_debug("no count of unsaved events: {}", error.what());
+}
+
+void EventExporter::save_unsaved_counts(bool is_state_current) try {
+  std::array<std::uint64_t, 2> counts{};
+  for (const auto& [name, queue] : queues_) {
+    if (!is_state_current)
+      counts[name.starts_with("IPFIX") ? 0 : 1] += queue.count_unacknowledged_events(saved_batches_[name]);
+  }
+  if (options_.has_trail || counts == unsaved_counts_) return;
+  const std::filesystem::path path = get_unsaved_counts_path(options_);
+  write_all(open_file(path, O_WRONLY | O_CREAT | O_DSYNC, 0640), get_object_bytes(counts), path);
+  unsaved_counts_ = counts;
+} catch (const std::system_error& error) {
+  log_debug("cannot save the count of unsaved events: {}", error.what());
+}
+
+std::uint64_t EventExporter::request_flush() {
+  const std::uint64_t ticket = ++requested_flush_count_;
+  flush_request_.signal();
+  return ticket;
+}
+
+void EventExporter::run_state_writer(const std::stop_token& stop_token) {
+  configure_thread("export-disk", {});
+  const std::stop_callback on_stop(stop_token, [this] { flush_request_.signal(); });
+  RetriedStep step("saving the export state");
+  for (std::uint64_t ticket = 0; !stop_token.stop_requested();
+       flush_request_.wait_for(std::chrono::milliseconds(options_.interval_ms))) {
+    const std::uint64_t previous_ticket = std::exchange(ticket, requested_flush_count_.load());
+    const bool is_flushing = ticket != previous_ticket;
+    // A full disk takes frequent snapshots, and each must not wait for another attempt.
+    if (!has_save_error_ || get_monotonic_ns() >= next_save_ns_)
+      has_save_error_ = !step.run([&] { save_state_if_due(is_flushing); });
+    if (!has_save_error_ || is_flushing) save_unsaved_counts(/*is_state_current=*/!has_save_error_);
+    if (!has_save_error_) completed_flush_count_ = ticket;
+    // The error would end the wait of a newer request too.
+    if (has_save_error_ && is_flushing && ticket == requested_flush_count_) ++failed_flush_count_;
+  }
+}
+
+void EventExporter::save_state_if_due(bool is_flushing) {
   std::vector<LogPosition> first_positions;
   first_positions.reserve(queues_.size());
   for (const auto& [name, queue] : queues_) first_positions.push_back(queue.get_progress().first);
-  if (first_positions == saved_first_positions_ && get_monotonic_ns() < next_save_ns_) return;
-  const std::size_t interval_count = save_state(/*is_final=*/false) / kSavedBytesPerInterval +
-                                     (options_.has_trail ? kSaveIntervalCountWithTrail : 0);
+  if (!is_flushing && first_positions == saved_first_positions_ && get_monotonic_ns() < next_save_ns_) return;
+  save_state(/*is_final=*/false);
   saved_first_positions_ = std::move(first_positions);
-  next_save_ns_ =
-      get_monotonic_ns() + convert_ms_to_ns(static_cast<std::int64_t>(interval_count * options_.interval_ms));
 }
 
-std::size_t EventExporter::save_state(bool is_final) {
+void EventExporter::save_state(bool is_final) {
   // A stop saves every event, since the trail has neither the refusals nor the allocations of a recovery.
-  const std::size_t max_event_count = options_.has_trail && !is_final ? 0 : SIZE_MAX;
+  const bool saves_events = !options_.has_trail || is_final;
   const bool has_migrated_events = has_found_migrated_events_;
   ExportState state;
   for (const auto& [name, queue] : queues_) {
     CollectorState& collector = state[name];
     collector.progress = queue.get_progress();
-    collector.queued =
-        queue.copy_batches(is_final ? BatchSet() : collector.progress.acknowledged, max_event_count);
+    if (saves_events) collector.queued = copy_all_batches(queue);
   }
   const std::vector<std::uint8_t> bytes = encode_export_state(state);
+  const std::size_t interval_count =
+      bytes.size() / kSavedBytesPerInterval + (options_.has_trail ? kSaveIntervalCountWithTrail : 0);
+  next_save_ns_ =
+      get_monotonic_ns() + convert_ms_to_ns(static_cast<std::int64_t>(interval_count * options_.interval_ms));
   try {
     replace_file(options_.state_path, {reinterpret_cast<const char*>(bytes.data()), bytes.size()}, 0640);
   } catch (const std::system_error&) {
@@ -217,8 +289,8 @@ std::size_t EventExporter::save_state(bool is_final) {
     std::filesystem::remove(options_.state_path.string() + ".tmp", error);  // A full disk needs its space.
     throw;
   }
+  for (const auto& [name, collector] : state) saved_batches_[name] = collector.queued.batches;
   if (has_migrated_events) std::filesystem::remove(get_migration_path(options_));
-  return bytes.size();
 }
 
 std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConfig& config,

@@ -7,9 +7,11 @@
 
 #include <list>
 
+#include "audit/audit_sink.h"
 #include "audit/audit_store.h"
 #include "audit/collector_sender.h"
 #include "audit/export_state.h"
+#include "base/event.h"
 #include "peer/blocking_channel.h"
 
 namespace ftnat::audit {
@@ -31,12 +33,12 @@ struct ExportOptions {
   std::size_t queue_capacity = ExportQueue::kDefaultCapacity;
 };
 
-class EventExporter {
+class EventExporter final : public EventStore {
  public:
   // Loads the saved state, and starts a thread for each collector, one for each peer and one for the disk.
   explicit EventExporter(const config::TelemetryConfig& config, ExportOptions options = {});
   // Sends what is due, and saves the state.
-  ~EventExporter();
+  ~EventExporter() override;
 
   void set_primary(bool is_primary);
   // One thread reports each committed batch's events, on every node. `position` is from get_trail_position().
@@ -47,6 +49,12 @@ class EventExporter {
   void append_recovered_allocations(Epoch branch_id, std::span<const nat::NatEvent> events);
 
   // Any thread calls the rest.
+  // Without a trail, a flush saves every queued event.
+  std::uint64_t request_flush() override;
+  [[nodiscard]] bool is_flushed(std::uint64_t ticket) const override {
+    return completed_flush_count_ >= ticket;
+  }
+  [[nodiscard]] std::uint64_t get_write_error_count() const override { return failed_flush_count_; }
   // Whether a collector has had events of an earlier branch, and this node has not got batch 0 of this one.
   [[nodiscard]] bool lacks_recovered_allocations(Epoch branch_id) const;
   // `request` is the channel's first message, which starts with kExportChannelTag.
@@ -68,9 +76,13 @@ class EventExporter {
   void merge_state(const ExportState& state);
   void fetch_from_peer(NodeIndex peer);
   void load_state();
-  void save_state_if_due();
-  // Returns the size of the file in bytes.
-  std::size_t save_state(bool is_final);
+  void run_state_writer(const std::stop_token& stop_token);
+  void save_state_if_due(bool is_flushing);
+  void save_state(bool is_final);
+  // The next process counts the unacknowledged events that the saved state lacks as dropped. Their count is
+  // overwritten in place, which a full disk allows.
+  void save_unsaved_counts(bool is_state_current);
+  void load_unsaved_counts();
 
   const ExportOptions options_;
   std::unique_ptr<ExportStatistics> ipfix_statistics_;
@@ -83,6 +95,15 @@ class EventExporter {
   // Owned by the thread that saves the state.
   MonotonicNs next_save_ns_ = 0;
   std::vector<LogPosition> saved_first_positions_;
+  std::map<std::string, BatchSet> saved_batches_;  // With the keys of queues_.
+  bool has_save_error_ = false;
+  std::optional<std::array<std::uint64_t, 2>> unsaved_counts_;  // As in their file: IPFIX, syslog.
+
+  // Sequentially consistent: a save includes the batches that precede the requests that it has seen.
+  std::atomic<std::uint64_t> requested_flush_count_ = 0;
+  std::atomic<std::uint64_t> completed_flush_count_ = 0;
+  std::atomic<std::uint64_t> failed_flush_count_ = 0;
+  Event flush_request_;
 
   std::stop_source stop_source_;
   std::vector<std::jthread> threads_;

@@ -109,6 +109,11 @@ ExportBatches ExportQueue::copy_batches(const BatchSet& excluded, std::size_t ma
   return collect_events(queued_ - excluded, max_event_count);
 }
 
+std::size_t ExportQueue::count_unacknowledged_events(const BatchSet& excluded) const {
+  const std::scoped_lock lock(mutex_);
+  return count_events(queued_ - progress_.acknowledged - excluded);
+}
+
 ExportBatches ExportQueue::copy_due_batches(std::size_t max_event_count) const {
   const std::scoped_lock lock(mutex_);
   return collect_events(queued_ - sent_, max_event_count);
@@ -126,18 +131,14 @@ void ExportQueue::mark_read(const BatchSet& batches) {
   read_ |= batches;
 }
 
-bool ExportQueue::settle_batches(MonotonicNs now_ns, bool is_connected) {
+bool ExportQueue::settle_batches(MonotonicNs now_ns) {
   const std::scoped_lock lock(mutex_);
   const bool is_first_sample = sent_samples_.empty();
   if (sent_.is_empty() ||
       (!is_first_sample && now_ns - sent_samples_.back().first < kAcknowledgmentSampleIntervalNs))
     return false;
-  BatchSet batches = add_and_age_samples(sent_samples_, now_ns, sent_ - progress_.settled, repetition_ns_);
-  if (is_connected && !is_first_sample) {
-    connected_ns_ += kAcknowledgmentSampleIntervalNs;
-    batches |= sent_ & add_and_age_samples(acknowledgment_samples_, connected_ns_,
-                                           progress_.acknowledged - progress_.settled, kMaxRepetitionNs);
-  }
+  const BatchSet batches =
+      add_and_age_samples(sent_samples_, now_ns, sent_ - progress_.settled, repetition_ns_);
   progress_.settled |= batches & read_;
   remove_batches(batches & read_);
   return !(batches - progress_.settled).is_empty();
@@ -145,7 +146,7 @@ bool ExportQueue::settle_batches(MonotonicNs now_ns, bool is_connected) {
 
 void ExportQueue::reset_connection() {
   const std::scoped_lock lock(mutex_);
-  sent_ = {};
+  sent_ = read_ = {};
   sent_samples_.clear();
 }
 

@@ -2,8 +2,8 @@
 //
 // A committed batch is
 //   *acknowledged* once the collector's TCP has acknowledged its events, on any node's connection;
-//   *sent* if that was on this node's current connection;
-//   *read* once the collector has closed that connection in order, which only an empty receive buffer allows;
+//   *sent* if that was on this node, and no connection has failed since;
+//   *read* once the collector has then answered the end of that connection with an orderly close;
 //   *settled* once it is read, and has been sent for kRepetitionNs. A collector that crashes loses what it
 //   has only
 //     buffered, so each new connection repeats every batch that is not settled;
@@ -53,9 +53,6 @@ class ExportQueue {
  public:
   static constexpr std::size_t kDefaultCapacity = std::size_t{1} << 22;
   static constexpr MonotonicNs kRepetitionNs = 60 * kSecondNs;
-  // For a collector that keeps no connection for kRepetitionNs: a sent batch is also settled once this node
-  // has been connected for so long in all since the batch was first acknowledged.
-  static constexpr MonotonicNs kMaxRepetitionNs = 600 * kSecondNs;
 
   // `capacity` is a count of events.
   ExportQueue(ExportStatistics& statistics, bool has_trail, std::size_t capacity = kDefaultCapacity,
@@ -77,6 +74,8 @@ class ExportQueue {
   [[nodiscard]] std::size_t get_free_event_count() const;
   // The oldest queued batches that are not `excluded`, up to the one that reaches max_event_count.
   [[nodiscard]] ExportBatches copy_batches(const BatchSet& excluded, std::size_t max_event_count) const;
+  [[nodiscard]] std::size_t count_unacknowledged_events(const BatchSet& excluded) const;
+  [[nodiscard]] MonotonicNs get_repetition_ns() const { return repetition_ns_; }
 
   // For the sender. The due batches are those that are queued and not sent.
   [[nodiscard]] ExportBatches copy_due_batches(std::size_t max_event_count) const;
@@ -84,7 +83,7 @@ class ExportQueue {
   void mark_read(const BatchSet& batches);
   // The connection, if there is one, has not failed until now_ns. Returns whether a batch would be settled if
   // it were read.
-  bool settle_batches(MonotonicNs now_ns, bool is_connected = true);
+  bool settle_batches(MonotonicNs now_ns);
   void reset_connection();
 
  private:
@@ -112,11 +111,8 @@ class ExportQueue {
   BatchSet expired_;
   std::map<Epoch, std::deque<Entry>> entries_;  // By branch ID. None is empty, and each is sorted by batch.
   std::size_t entry_count_ = 0;
-  // Earlier values of sent_ by monotonic time, and of progress_.acknowledged by connected_ns_. The oldest is
-  // first.
+  // Earlier values of sent_ by monotonic time. The oldest is first.
   std::deque<std::pair<MonotonicNs, BatchSet>> sent_samples_;
-  std::deque<std::pair<MonotonicNs, BatchSet>> acknowledgment_samples_;
-  MonotonicNs connected_ns_ = 0;
 };
 
 }  // namespace ftnat::audit

@@ -6,6 +6,15 @@
 #include "transfer/snapshot_probe.h"
 
 namespace ftnat::node {
+namespace {
+
+// The exporter resumes from the trail, if there is one.
+audit::EventStore* select_event_store(const NodeEnvironment& environment) {
+  if (environment.audit_sink != nullptr) return environment.audit_sink;
+  return environment.event_exporter;
+}
+
+}  // namespace
 
 // Writer indexes: the workers or the replay threads, then the operator.
 NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
@@ -31,7 +40,7 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
       follower(state, log, recorder, environment.clock, load_state()),
       disk_writer(config.replication, disk_store, snapshot_source, follower, environment.clock,
                   {.self = self,
-                   .audit_sink = environment.audit_sink,
+                   .audit_sink = select_event_store(environment),
                    .audit_cursor = &recorder.get_cursor(),
                    .wake_link = [this] { environment.network.wake(); },
                    .max_queued_log_bytes = environment.sizes.disk_queue_bytes}),

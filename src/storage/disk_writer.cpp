@@ -28,7 +28,9 @@ constexpr std::uint64_t kMaxExcessLogBytes = std::uint64_t{8} << 30;
 // The state directory may still work, so this error does not pause the log.
 class AuditFlushError : public std::runtime_error {
  public:
-  AuditFlushError() : std::runtime_error("cannot write the audit trail; the node's log has the cause") {}
+  AuditFlushError()
+      : std::runtime_error("cannot write the audit trail or the export state; the node's log has the cause") {
+  }
 };
 
 }  // namespace
@@ -289,7 +291,7 @@ void DiskWriter::check_log_id() const {
 
 bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
   if (audit_sink_ == nullptr) return true;
-  const std::uint64_t error_count = audit_sink_->get_statistics().write_error_count.get();
+  const std::uint64_t error_count = audit_sink_->get_write_error_count();
   if (!audit_flush_) {
     const bool is_urgent = !is_final_ && !needs_audit_flush() && can_retain_log();
     audit_flush_ = AuditFlush{audit_sink_->request_flush(), error_count,
@@ -304,7 +306,8 @@ bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
   audit_flush_.reset();
   has_audit_error_ = true;
   if (needs_audit_flush()) throw AuditFlushError();
-  if (!can_retain_log()) log_error("cannot write the audit trail; its newest records are in memory only");
+  if (!can_retain_log())
+    log_error("cannot write the audit trail or the export state; the newest events are in memory only");
   return true;
 }
 

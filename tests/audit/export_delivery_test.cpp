@@ -78,18 +78,77 @@ TEST(ExportQueue, ANewConnectionRepeatsWhatWasAcknowledgedInTheLast60Seconds) {
   EXPECT_EQ(count_due_events(primary), 110U);
 }
 
-TEST(ExportQueue, ShortConnectionsRepeatABatchUntilTheyAddUpToTenMinutes) {
+TEST(ExportQueue, ABatchStaysDueWhileTheCollectorKeepsCrashing) {
   ExportStatistics statistics;
   ExportQueue queue(statistics, false);
   queue.append_batch({1, 1}, make_allocations(1), {});
-  int connection_count = 0;
-  for (MonotonicNs now_ns = 0; connection_count < 100 && !acknowledge_due_batches(queue).empty();
-       ++connection_count) {
-    now_ns += 1000 * kSecondNs;
-    for (int age_s = 0; age_s <= 45; ++age_s) queue.settle_batches(now_ns + age_s * kSecondNs);
+  MonotonicNs now_ns = 0;
+  for (int crash_count = 0; crash_count < 100; ++crash_count) {
+    ASSERT_EQ(acknowledge_due_batches(queue).size(), 1U) << "after " << crash_count << " crashes";
+    for (int age_s = 0; age_s <= 45; ++age_s) queue.settle_batches(now_ns += kSecondNs);
     queue.reset_connection();
   }
-  EXPECT_EQ(connection_count, 14);
+  // The next process hangs. That an earlier one has read the batch does not count.
+  queue.mark_sent(queue.copy_due_batches(SIZE_MAX).batches, /*is_read=*/false);
+  for (int age_s = 0; age_s <= 100; ++age_s) queue.settle_batches(now_ns += kSecondNs);
+  EXPECT_FALSE(queue.get_progress().settled.contains({1, 1}));
+}
+
+// One event is due, and the test acts as the collector.
+class CollectorSenderTest : public testing::Test {
+ protected:
+  void start_sender(MonotonicNs repetition_ns, MonotonicNs close_warning_interval_ns) {
+    listen(listener_.get(), 4);
+    queue_ = std::make_unique<ExportQueue>(statistics_, false, ExportQueue::kDefaultCapacity, repetition_ns);
+    queue_->append_batch({1, 1}, make_allocations(1), {});
+    const auto create_encoder = [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kTcp); };
+    sender_ = std::make_unique<CollectorSender>(
+        to_string(address_), ExportFormat{"syslog", config::ExportTransport::kTcp, create_encoder}, *queue_,
+        statistics_, close_warning_interval_ns);
+    sender_->set_primary(true);
+  }
+  // The result is not open if the batch settles first.
+  FileDescriptor accept_connection() {
+    FileDescriptor connection;
+    EXPECT_TRUE(wait_until(
+        [&] {
+          return (connection = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open() ||
+                 is_settled();
+        },
+        60));
+    return connection;
+  }
+  // Closes it once the sender has ended it, or after max_age_ms.
+  static void read_connection(FileDescriptor connection, int max_age_ms) {
+    pollfd descriptor{.fd = connection.get(), .events = POLLRDHUP};
+    poll(&descriptor, 1, max_age_ms);
+    std::string data(1 << 16, '\0');
+    recv(connection.get(), data.data(), data.size(), MSG_DONTWAIT);
+  }
+  [[nodiscard]] bool is_settled() const { return queue_->get_progress().settled.contains({1, 1}); }
+
+  Endpoint address_ = resolve_endpoint(find_free_address()).value();
+  FileDescriptor listener_ = create_bound_socket(SOCK_STREAM, address_);
+  ExportStatistics statistics_;
+  std::unique_ptr<ExportQueue> queue_;
+  std::unique_ptr<CollectorSender> sender_;
+};
+
+TEST_F(CollectorSenderTest, ABatchSettlesAlthoughTheCollectorLimitsAConnectionsAge) {
+  start_sender(/*repetition_ns=*/3 * kSecondNs, 30 * kSecondNs);
+  for (int count = 0; count < 40 && !is_settled(); ++count)
+    read_connection(accept_connection(), /*max_age_ms=*/1500);
+  EXPECT_TRUE(is_settled());
+}
+
+TEST_F(CollectorSenderTest, ASlowCollectorGetsABatchOnce) {
+  start_sender(/*repetition_ns=*/0, /*close_warning_interval_ns=*/100 * kMillisecondNs);
+  FileDescriptor connection = accept_connection();
+  ASSERT_TRUE(wait_until([&] { return statistics_.error_count >= 8; }, 60));
+  EXPECT_FALSE(is_settled());
+  read_connection(std::move(connection), 60'000);
+  EXPECT_TRUE(wait_until([&] { return is_settled(); }, 60));
+  EXPECT_EQ(statistics_.sent_event_count, 1U);
 }
 
 TEST(CollectorSender, NothingIsSettledBeforeTheCollectorHasReadIt) {
@@ -293,6 +352,33 @@ TEST_F(ExportDelivery, ADamagedStateFileDoesNotPreventTheExport) {
   EventExporter exporter(config_, options_);
   exporter.append({1, 1}, make_allocations(2));
   EXPECT_TRUE(wait_until_sent(exporter, 2));
+}
+
+TEST_F(ExportDelivery, AFlushSavesAcknowledgedEventsUntilTheyAreSettled) {
+  start_collector();
+  options_.interval_ms = 3'600'000;
+  EventExporter exporter(config_, options_);
+  exporter.append({1, 1}, make_allocations(2));
+  ASSERT_TRUE(wait_until_sent(exporter, 2));
+  ASSERT_TRUE(wait_until([&, ticket = exporter.request_flush()] { return exporter.is_flushed(ticket); }, 60));
+  const std::string contents = read_input_file(options_.state_path, SIZE_MAX);
+  const ExportState state = decode_export_state(std::vector<std::uint8_t>(contents.begin(), contents.end()));
+  EXPECT_EQ(state.at("syslog " + to_string(address_)).queued.events.size(), 2U);
+}
+
+TEST_F(ExportDelivery, TheNextProcessCountsTheEventsThatCouldNotBeSaved) {
+  EventExporter(config_, options_).append({1, 1}, make_allocations(10));
+  std::filesystem::create_directories(options_.state_path.string() + ".tmp/entry");
+  EventExporter exporter(config_, options_);
+  exporter.append({1, 2}, make_allocations(3));
+  const std::uint64_t ticket = exporter.request_flush();
+  ASSERT_TRUE(wait_until([&] { return exporter.get_write_error_count() == 1; }, 60));
+  EXPECT_FALSE(exporter.is_flushed(ticket));
+  const TemporaryDirectory crash_image;
+  std::filesystem::copy(directory_.get_path(), crash_image.get_path());
+  const ExportOptions options{.state_path = crash_image.get_path() / kExportStateName};
+  EXPECT_EQ(EventExporter(config_, options).get_syslog_statistics()->dropped_event_count, 3U);
+  EXPECT_EQ(EventExporter(config_, options).get_syslog_statistics()->dropped_event_count, 0U);
 }
 
 }  // namespace

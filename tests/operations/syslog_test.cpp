@@ -98,6 +98,54 @@ TEST_F(OperationsSyslog, ARecoveryExportsEveryAllocationInForceAgain) {
 }
 
 // The parameter is telemetry.audit.
+TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNodes) {
+  const HostPort address = find_free_address();
+  config_.telemetry.syslog_collectors = {to_string(address)};
+  config_.telemetry.is_audit_enabled = false;
+  config_.replication.wait_for_disk = true;
+  config_.replication.disk_snapshot_interval_s = 1;
+  start_group();
+  // No node can save its export state from here on.
+  for (const config::NodeConfig& node : config_.nodes) {
+    std::error_code error;
+    ASSERT_TRUE(wait_until(
+        [&] {
+          return std::filesystem::create_directories(node.data_directory / "export-state.tmp/entry", error);
+        },
+        30));
+  }
+  allocate_blocks(0);
+  const MonotonicNs allocation_ns = get_monotonic_ns();
+  const auto has_attempted_snapshot = [&](const config::NodeConfig& node) {
+    const double elapsed_s = convert_to_s(get_monotonic_ns() - allocation_ns);
+    const metrics::NodeStatus status = admin::get_node_status(node.admin_socket);
+    return elapsed_s > 2 + (status.disk_error.empty() ? status.snapshot_age_s.value_or(elapsed_s) : 0);
+  };
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, has_attempted_snapshot); }, 60));
+  for (const auto& node : nodes_) node->send_signal(SIGKILL);
+  for (auto& node : nodes_) node.reset();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  const auto is_running = [](const config::NodeConfig& node) {
+    return admin::try_get_node_status(node.admin_socket).has_value();
+  };
+  ASSERT_TRUE(wait_until(
+      [&] {
+        return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
+      },
+      60));
+  // The recovery exports each allocation again, with its own time.
+  const RsyslogCollector collector(address);
+  const auto count_allocations = [&] {
+    std::set<std::string> records;
+    for (const std::string& record : collector.read_records()) {
+      if (record.find("BLOCK_ALLOCATED") != std::string::npos) records.insert(record);
+    }
+    return records.size();
+  };
+  wait_until([&] { return count_allocations() >= 2 * expected_messages_.size(); }, 30);
+  EXPECT_EQ(count_allocations(), 2 * expected_messages_.size());
+}
+
 class OperationsSyslogRestart : public OperationsSyslog, public testing::WithParamInterface<bool> {};
 
 TEST_P(OperationsSyslogRestart, EventsOutliveAStopOfTheGroupWhileTheCollectorIsDown) {
