@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include "base/errors.h"
 #include "base/threads.h"
@@ -23,6 +24,13 @@ void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   connection.shut_down();
 }
 
+// Zeros if the file is missing.
+std::pair<dev_t, ino_t> read_file_identity(const std::filesystem::path& path) {
+  struct stat status {};
+  stat(path.c_str(), &status);
+  return {status.st_dev, status.st_ino};
+}
+
 }  // namespace
 
 bool has_client_disconnected() { return served_connection != nullptr && served_connection->is_closed(); }
@@ -32,6 +40,7 @@ AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::
       handler_(std::move(handler)),
       client_timeout_ms_(client_timeout_ms),
       listener_(std::make_shared<FileDescriptor>(listen_on_admin_socket(path_))),
+      file_identity_(read_file_identity(is_agent_socket(path_) ? "" : path_)),
       accept_thread_([this](const std::stop_token& stop_token) { accept_clients(stop_token); }) {
   if (!is_agent_socket(path_))
     file_thread_ = start_background_loop(kFileCheckIntervalMs, [this] { restore_socket_file(); });
@@ -53,9 +62,10 @@ void AdminServer::stop_serving() {
 }
 
 void AdminServer::restore_socket_file() try {
-  if (std::filesystem::exists(path_)) return;
+  if (file_identity_.second != 0 && read_file_identity(path_) == file_identity_) return;
   const std::shared_ptr<FileDescriptor> previous = listener_.get();
   listener_.set(std::make_shared<FileDescriptor>(listen_on_admin_socket(path_)));
+  file_identity_ = read_file_identity(path_);
   shutdown(previous->get(), SHUT_RDWR);
 } catch (const std::system_error&) {
   // The disk is not writable yet, which the status reports.

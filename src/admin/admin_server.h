@@ -51,6 +51,7 @@ class AdminServer {
   AdminHandler handler_;
   std::uint32_t client_timeout_ms_;
   SharedValue<std::shared_ptr<FileDescriptor>> listener_;
+  std::pair<dev_t, ino_t> file_identity_;       // Of the socket file that listener_ is bound to.
   std::list<std::unique_ptr<Client>> clients_;  // Owned by the accepting thread.
   std::jthread accept_thread_;
   std::jthread file_thread_;

@@ -1,6 +1,7 @@
 #include "audit/audit_trail.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -35,6 +36,16 @@ bool try_operation(std::string_view description, Function function) {
     log_warning("audit trail: {} failed: {}", description, error.what());
     return false;
   }
+}
+
+// Writes to a removed file, or to one under a new mount, succeed. `path` may then name a copy.
+void check_journal_identity(const FileDescriptor& journal, const std::filesystem::path& path) {
+  struct stat opened {};
+  struct stat named {};
+  check_system_call(fstat(journal.get(), &opened), "fstat");
+  if (stat(path.c_str(), &named) != 0 || named.st_dev != opened.st_dev || named.st_ino != opened.st_ino ||
+      named.st_size != lseek(journal.get(), 0, SEEK_CUR))
+    throw std::runtime_error(path.string() + " is gone, or was replaced");
 }
 
 }  // namespace
@@ -361,10 +372,10 @@ void AuditTrail::write_block(const AuditBlock& block) {
   }
   std::vector<std::uint8_t> bytes;
   encode_audit_block(block, bytes);
+  check_journal_identity(journal_, journal_path_);  // The write would hide a truncation.
   write_all(journal_, bytes, journal_path_);
   if (!block.records.empty()) check_system_call(fdatasync(journal_.get()), "fdatasync");
-  // Writes to a removed file, or to one under a new mount, succeed.
-  if (!std::filesystem::exists(journal_path_)) throw std::runtime_error(journal_path_.string() + " is gone");
+  check_journal_identity(journal_, journal_path_);
   journal_span_.last = span.last;
   journal_record_count_ += block.records.size();
 }

@@ -46,6 +46,13 @@ TEST_F(AdminServerTest, ListensAgainAfterItsDirectoryIsRemoved) {
   EXPECT_TRUE(wait_until([&] { return try_get_node_status(path_).has_value(); }));
 }
 
+TEST_F(AdminServerTest, ListensAgainAfterACopyHasReplacedItsSocketFile) {
+  const std::filesystem::path copy = directory_.get_path() / "copy.sock";
+  listen_on_admin_socket(copy);
+  std::filesystem::rename(copy, path_);
+  EXPECT_TRUE(wait_until([&] { return try_get_node_status(path_).has_value(); }, 30));
+}
+
 TEST_F(AdminServerTest, StopsServingWithoutAWriteToTheDisk) {
   server_.stop_serving();
   EXPECT_FALSE(try_get_node_status(path_));
