@@ -12,4 +12,12 @@
 Peers get the requirements, not the file, so that none parses a large one again.
 
 - **Cost.** That of [the check of the peers' files](k102-files-of-other-hosts.md), which is the same request.
-- **Remains.** A node that is cut off during the reload is not checked; the command says so. If its running log is too small, it catches up only after a restart.
+
+## A node that is cut off was not checked
+
+- **Symptom.** The reload succeeded, and a node whose running log was too small caught up only after a restart.
+- **Fix.** Each node polls its peers' limits, also those that a peer knows of the third node. A peer that does not answer is checked with the last ones, unless the file gives it another address.
+- **Not chosen.** Refusing every reload that needs more while a node is down: adding pool addresses must work then.
+- **Test.** `OperationsReloadCheck.APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLimits`.
+- **Cost.** One thread, and one bulk connection to each peer every 10 s. A dead node's limits hold until it returns or gets another address.
+- **Remains.** The limits are in memory, so a node that has been away since both peers started is not checked. The command names it.

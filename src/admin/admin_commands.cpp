@@ -75,6 +75,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "reload") return reload_config(request, /*is_dry_run=*/false);
   if (command == "reload_dry_run") return reload_config(request, /*is_dry_run=*/true);
   if (command == "check_settings") return reload_check_.answer_request(request);
+  if (command == "limits") return peer_limits_.describe_limits();
   if (command == "compare_settings") return compare_settings(request);
   if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_pool") return reload_pool(request);
@@ -207,7 +208,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
   if (request.contains("file_version"))
     requirements.erase("file_checksum");  // Each agent writes its own file.
   if (request.value("should_forward", false) || request.contains("file_version"))
-    reply["peers"] = reload_check_.check_peers(forwarder_, requirements);
+    reply["peers"] = reload_check_.check_peers(forwarder_, peer_limits_, next.nodes, requirements);
   // A request of its own, since a reload_settings that is repeated after an election may find no change left.
   const auto add_changes = [&] {
     reply.update(

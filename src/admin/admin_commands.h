@@ -18,8 +18,11 @@ class AdminCommands {
         reload_check_(node),
         config_monitor_(node, reload_check_),
         nodes_(node.get_config().nodes),
+        peer_limits_(node, std::bind_front(&AdminCommands::get_nodes, this)),
         forwarder_(node, std::bind_front(&AdminCommands::run_local_request, this)) {}
 
+  // Once the node has joined its group.
+  void start_polling_peers() { peer_limits_thread_ = peer_limits_.start_polling(forwarder_); }
   // An AdminHandler.
   nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
   metrics::NodeStatus get_status();
@@ -81,7 +84,10 @@ class AdminCommands {
   std::mutex nodes_mutex_;
   std::vector<config::NodeConfig> nodes_
       GUARDED_BY(nodes_mutex_);  // With the peer addresses of the last reload.
-  RequestForwarder forwarder_;   // Last, since its threads use the other members.
+  PeerLimits peer_limits_;
+  // Last, since their threads use the other members.
+  RequestForwarder forwarder_;
+  std::jthread peer_limits_thread_;
 };
 
 }  // namespace ftnat::admin

@@ -86,24 +86,32 @@ nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, co
           {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
 }
 
-void ReloadCheck::check_requirements(const nlohmann::json& request) const {
-  const config::Config& running = node_.get_config();
-  config::check_memory(running, request.at("address_count").get<std::size_t>());
-  if (const std::size_t log_bytes = request.at("log_bytes");
-      running.replication.log_buffer_mb != 0 && log_bytes > config::get_log_bytes(running)) {
+std::map<Side, std::uint32_t> ReloadCheck::find_raised_mtus(const nlohmann::json& request) const {
+  const auto policy = find_policy(node_);
+  const nat::NatSettings& current = policy ? policy->get_settings() : node_.get_config().nat;
+  std::map<Side, std::uint32_t> mtus;
+  for (const auto& [side, current_mtu] :
+       {std::pair(Side::kInside, current.inside_mtu), std::pair(Side::kOutside, current.outside_mtu)}) {
+    if (const std::uint32_t mtu = request.at("mtus").at(to_index(side)); mtu > current_mtu) mtus[side] = mtu;
+  }
+  return mtus;
+}
+
+void ReloadCheck::check_limits(const config::NodeLimits& limits, const nlohmann::json& request) const {
+  config::check_memory(limits, node_.get_config().layout, request.at("address_count").get<std::size_t>());
+  if (const std::size_t log_bytes = request.at("log_bytes"); log_bytes > limits.log_bytes) {
     throw InputError(
         fmt::format("these settings need replication.log_buffer_mb = {} or more, and the node runs with {}; "
                     "restart it with that value first",
-                    (log_bytes >> 20) + 1, running.replication.log_buffer_mb));
+                    (log_bytes >> 20) + 1, limits.log_bytes >> 20));
   }
-  // An interface whose MTU has been lowered must not block the other changes.
-  const auto policy = find_policy(node_);
-  const nat::NatSettings& current = policy ? policy->get_settings() : running.nat;
-  for (const auto& [side, current_mtu] :
-       {std::pair(Side::kInside, current.inside_mtu), std::pair(Side::kOutside, current.outside_mtu)}) {
-    const std::uint32_t mtu = request.at("mtus").at(to_index(side));
-    if (mtu <= current_mtu) continue;
-    config::check_interface_mtu(running, node_.get_index(), side, mtu);
+  for (const auto& [side, mtu] : find_raised_mtus(request)) config::check_interface_mtu(limits, side, mtu);
+}
+
+void ReloadCheck::check_requirements(const nlohmann::json& request) const {
+  const config::Config& running = node_.get_config();
+  check_limits(config::read_node_limits(running, node_.get_index()), request);
+  for (const auto& [side, mtu] : find_raised_mtus(request)) {
     if (const std::uint16_t max_mtu = node_.get_port().get_max_mtus()[to_index(side)];
         running.datapath.port == config::PortKind::kTunnel && max_mtu < mtu) {
       throw InputError(fmt::format("a gateway's {0} interface has MTU {1}, and nat.{0}_mtu needs {2} or more",
@@ -130,22 +138,32 @@ nlohmann::json ReloadCheck::answer_request(const nlohmann::json& request) const 
   return reply;
 }
 
-nlohmann::json ReloadCheck::check_peers(RequestForwarder& forwarder, const nlohmann::json& request) const {
-  const config::Config& running = node_.get_config();
+nlohmann::json ReloadCheck::check_peers(RequestForwarder& forwarder, const PeerLimits& peer_limits,
+                                        const std::vector<config::NodeConfig>& nodes,
+                                        const nlohmann::json& request) const {
   const group::MemberStatus status = node_.get_member_status();
-  nlohmann::json replies = nlohmann::json::array();
-  for (NodeIndex peer = 0; running.replication.enabled && peer < kGroupSize; ++peer) {
-    if (peer == node_.get_index()) continue;
-    const std::string& name = running.nodes[peer].name;
+  const auto check_peer = [&](NodeIndex peer) -> nlohmann::json {
     try {
       if (!status.peers[peer].is_reachable) throw std::runtime_error("it answers no heartbeat");
-      replies.push_back(forwarder.send_request(peer, request, {}, kPeerCheckTimeoutNs));
+      return forwarder.send_request(peer, request, {}, kPeerCheckTimeoutNs);
     } catch (const InputError& error) {
-      throw InputError(fmt::format("node {}: {}; nothing was applied", name, error.what()));
+      throw InputError(fmt::format("node {}: {}; nothing was applied", nodes[peer].name, error.what()));
     } catch (const std::runtime_error& error) {
-      replies.push_back({{"error", error.what()}});
+      return {{"error", error.what()}};
     }
-    replies.back()["node"] = name;
+  };
+  nlohmann::json replies = nlohmann::json::array();
+  for (NodeIndex peer = 0; node_.get_config().replication.enabled && peer < kGroupSize; ++peer) {
+    if (peer == node_.get_index()) continue;
+    nlohmann::json& reply = replies.emplace_back(check_peer(peer));
+    reply["node"] = nodes[peer].name;
+    try {
+      if (const auto limits = peer_limits.find_limits(nodes[peer]); limits && reply.contains("error"))
+        check_limits(*limits, request);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("node {}, when it last answered: {}; nothing was applied",
+                                   nodes[peer].name, error.what()));
+    }
   }
   return replies;
 }

@@ -1,8 +1,8 @@
 // Whether a running node could run with a new file, and restart with it. A reload checks that on every node
-// that it reaches before it changes anything.
+// before it changes anything.
 #pragma once
 
-#include "admin/request_forwarder.h"
+#include "admin/peer_limits.h"
 #include "peer/shared_key.h"
 
 namespace ftnat::admin {
@@ -28,10 +28,17 @@ class ReloadCheck {
   // Checks the requirements. If the request has "file_checksum", the reply says whether this node's own file
   // has those settings.
   [[nodiscard]] nlohmann::json answer_request(const nlohmann::json& request) const;
-  // Sends `request` to both peers. Returns their replies, with "error" for a peer that gave none.
-  nlohmann::json check_peers(RequestForwarder& forwarder, const nlohmann::json& request) const;
+  // Sends `request` to both peers. Returns their replies, with "error" for a peer that gave none. That one is
+  // checked with its last known limits, unless `nodes` gives it another address.
+  nlohmann::json check_peers(RequestForwarder& forwarder, const PeerLimits& peer_limits,
+                             const std::vector<config::NodeConfig>& nodes,
+                             const nlohmann::json& request) const;
 
  private:
+  void check_limits(const config::NodeLimits& limits, const nlohmann::json& request) const;
+  // An interface whose MTU has been lowered must not block the other changes.
+  [[nodiscard]] std::map<Side, std::uint32_t> find_raised_mtus(const nlohmann::json& request) const;
+
   NodeControl& node_;
   const std::optional<peer::SharedKey> running_key_;  // Empty if the node runs without one.
 };

@@ -93,16 +93,19 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
 }
 
 peer::BlockingBulkChannel RequestForwarder::wrap_channel(std::unique_ptr<group::BulkChannel> channel,
-                                                         NodeIndex peer, MonotonicNs timeout_ns) {
+                                                         NodeIndex peer, MonotonicNs timeout_ns,
+                                                         const std::stop_token& stop_token) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ns;
-  return peer::BlockingBulkChannel(std::move(channel), [this, peer, deadline_ns] {
+  return peer::BlockingBulkChannel(std::move(channel), [this, peer, deadline_ns, stop_token] {
+    if (stop_token.stop_requested()) throw std::runtime_error("the node stops");
     return get_monotonic_ns() < deadline_ns && node_.get_member_status().peers[peer].is_reachable;
   });
 }
 
 nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json request,
                                               const AdminLineSink& write_line, MonotonicNs timeout_ns,
-                                              PendingTerminations* terminations) {
+                                              PendingTerminations* terminations,
+                                              const std::stop_token& stop_token) {
   const std::string text = request.value("text", "");
   request.erase("text");
   const bool should_announce = terminations != nullptr && request.value("end", false);
@@ -110,7 +113,7 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
   const std::string& name = node_.get_config().nodes[peer].name;
   std::optional<peer::BlockingBulkChannel> channel;
   try {
-    channel = wrap_channel(node_.get_network().open_bulk_channel(peer), peer, timeout_ns);
+    channel = wrap_channel(node_.get_network().open_bulk_channel(peer), peer, timeout_ns, stop_token);
     channel->send(std::array{kAdminChannelTag, static_cast<std::uint8_t>(node_.get_index())});
     channel->receive();
     channel->send(get_line_bytes(format_admin_line(request)));

@@ -33,12 +33,14 @@ class RequestForwarder {
   // One attempt on `peer`.
   nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line,
                               MonotonicNs timeout_ns = kRequestTimeoutNs,
-                              PendingTerminations* terminations = nullptr);
+                              PendingTerminations* terminations = nullptr,
+                              const std::stop_token& stop_token = {});
 
  private:
   // The channel may be silent for the whole time of a request, while `peer` answers heartbeats.
   peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer,
-                                         MonotonicNs timeout_ns = kRequestTimeoutNs);
+                                         MonotonicNs timeout_ns = kRequestTimeoutNs,
+                                         const std::stop_token& stop_token = {});
   void serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
 
   NodeControl& node_;

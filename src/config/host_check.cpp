@@ -9,27 +9,47 @@
 #include "port/xdp/interface.h"
 
 namespace ftnat::config {
+namespace {
 
-std::size_t check_memory(const Config& config) {
-  return check_memory(config, nat::AddressNumbering(config.nat.external_prefixes).get_count());
+std::size_t read_memory_bytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
+
+std::uint32_t read_interface_mtu(const std::string& name) try {
+  return port::read_interface(name).mtu;
+} catch (const std::runtime_error&) {
+  return 0;
 }
 
-std::size_t check_memory(const Config& config, std::size_t address_count) {
+}  // namespace
+
+NodeLimits read_node_limits(const Config& config, NodeIndex self) {
+  NodeLimits limits{read_memory_bytes(), get_log_bytes(config)};
+  for (std::size_t side = 0; config.datapath.port == PortKind::kXdp && side < 2; ++side) {
+    const std::string& own_name = config.nodes[self].interfaces[side];
+    limits.interface_names[side] = own_name.empty() ? config.datapath.xdp.segments[side].interface : own_name;
+    limits.interface_mtus[side] = read_interface_mtu(limits.interface_names[side]);
+  }
+  return limits;
+}
+
+std::size_t check_memory(const Config& config) {
+  return check_memory({read_memory_bytes(), get_log_bytes(config)}, config.layout,
+                      nat::AddressNumbering(config.nat.external_prefixes).get_count());
+}
+
+std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout, std::size_t address_count) {
   const std::size_t required_bytes =
-      nat::NatState(config.layout, 1).estimate_size_bytes(address_count) + get_log_bytes(config);
-  const std::size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  if (required_bytes <= physical_bytes) return required_bytes;
+      nat::NatState(layout, 1).estimate_size_bytes(address_count) + limits.log_bytes;
+  if (required_bytes <= limits.memory_bytes) return required_bytes;
   throw InputError(fmt::format(
       "the tables need {} MiB and this machine has {} MiB; reduce nat.max_connections, nat.inside_prefixes, "
       "nat.external_prefixes or replication.log_buffer_mb, or raise nat.port_block_size",
-      required_bytes >> 20, physical_bytes >> 20));
+      required_bytes >> 20, limits.memory_bytes >> 20));
 }
 
-void check_interface_mtu(const Config& config, NodeIndex self, Side side, std::uint32_t mtu) {
-  if (config.datapath.port != PortKind::kXdp) return;
-  std::string name = config.nodes[self].interfaces[to_index(side)];
-  if (name.empty()) name = config.datapath.xdp.segments[to_index(side)].interface;
-  if (const std::uint32_t interface_mtu = port::read_interface(name).mtu; interface_mtu < mtu)
+void check_interface_mtu(const NodeLimits& limits, Side side, std::uint32_t mtu) {
+  const std::string& name = limits.interface_names[to_index(side)];
+  if (const std::uint32_t interface_mtu = limits.interface_mtus[to_index(side)];
+      !name.empty() && interface_mtu < mtu)
     throw InputError(fmt::format(
         "interface {0} has MTU {1}, and needs {2} (its MTU in [nat]) or more; run `ip link set {0} mtu {2}`",
         name, interface_mtu, mtu));

@@ -1,16 +1,28 @@
-// Whether a valid configuration can run on this machine. Each function throws InputError if it cannot.
+// Whether a valid configuration can run on this machine. Each check throws InputError if it cannot.
 #pragma once
 
 #include "config/config.h"
 
 namespace ftnat::config {
 
+// What limits the settings of a running node.
+struct NodeLimits {
+  std::size_t memory_bytes = 0;
+  std::size_t log_bytes = 0;
+  // By side. The names are empty without Linux interfaces, and the MTU of a missing one is 0.
+  std::array<std::string, 2> interface_names;
+  std::array<std::uint32_t, 2> interface_mtus{};
+};
+
+// Of this machine.
+NodeLimits read_node_limits(const Config& config, NodeIndex self);
+
 // Returns the bytes of the tables and the log.
 std::size_t check_memory(const Config& config);
-// The same for a pool of address_count addresses.
-std::size_t check_memory(const Config& config, std::size_t address_count);
+// The same for any node, and a pool of address_count addresses.
+std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout, std::size_t address_count);
 // Whether the node's Linux interface on `side`, if it has one, takes packets of `mtu` bytes.
-void check_interface_mtu(const Config& config, NodeIndex self, Side side, std::uint32_t mtu);
+void check_interface_mtu(const NodeLimits& limits, Side side, std::uint32_t mtu);
 // Without replication there is nothing to keep a second node from being a primary too.
 void check_node_may_run(const Config& config, NodeIndex self);
 

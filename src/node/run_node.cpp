@@ -132,6 +132,7 @@ bool run_incarnation(config::Config& config, NodeIndex self, const NodeOptions& 
     }
     join_group();
     join_result.get();
+    commands.start_polling_peers();
     pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
     if (supervise_node(node, open_admin_socket)) {
       config.nodes = commands.get_nodes();

@@ -102,6 +102,30 @@ TEST_F(OperationsReloadCheck, ReloadRefusesAPolicyThatExceedsTheLogOfAPeer) {
   EXPECT_THROW(admin::send_admin_request(config_.nodes[0].admin_socket, agent_request, 120'000), InputError);
 }
 
+TEST_F(OperationsReloadCheck, APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLimits) {
+  config_.replication.log_buffer_mb = 64;
+  start_group();
+  config_.replication.log_buffer_mb = 1;
+  write_config();
+  give_last_node_own_file();
+  const auto knows_small_log = [&] {
+    nlohmann::json reply =
+        admin::send_admin_request(config_.nodes[0].admin_socket, {{"command", "limits"}}, 60'000);
+    return reply["limits"][config_.nodes[2].name]["log_bytes"] == 1 << 20;
+  };
+  ASSERT_TRUE(wait_until(knows_small_log, 60));
+  nodes_[2]->send_signal(SIGSTOP);
+  config_.replication.log_buffer_mb = 64;
+  add_static_mappings(45'000);
+  const CommandResult result = reload_first_node();
+  EXPECT_EQ(result.exit_code, 2);
+  EXPECT_THAT(result.output, testing::HasSubstr("when it last answered: these settings need"));
+  nodes_[2]->send_signal(SIGKILL);
+  config_.nodes[2].host = "127.0.0.2";  // Its replacement.
+  const CommandResult replacement_result = reload_first_node();
+  EXPECT_EQ(replacement_result.exit_code, 0) << replacement_result.output;
+}
+
 TEST_F(OperationsReloadCheck, AKeyThatNeedsAStopIsRefusedAndReported) {
   start_group();
   const std::filesystem::path copied_key = directory_.get_path() / "copied.key";
