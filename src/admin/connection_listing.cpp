@@ -150,7 +150,10 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   if (should_end) {
     log_info("the operator ended {} connections", count);
     if (!is_durable) throw primary::NotDurableError();
-    if (confirmation.valid()) node.get_operator_task().wait_for_change(confirmation);
+    // A repeated request has the limit 0 if its announced connections have used that up.
+    if (!confirmation.valid())
+      confirmation = node.get_operator_task().confirm_change(node.get_member_status().committed_batch);
+    node.get_operator_task().wait_for_change(confirmation);
     wait_for_row_removal(node, std::move(draining_keys));
   }
   return {{"count", count}};

@@ -27,6 +27,7 @@ constexpr MonotonicNs kMaxAbortiveCloseNs = 500 * kMillisecondNs;
 // A connection that fails sooner counts as refused.
 constexpr MonotonicNs kMinConnectionAgeNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kAgeLimitDurationNs = 600 * kSecondNs;
+constexpr int kLateCloseDivisor = 6;  // Of the interval of the warnings, so 5 s.
 constexpr int kKeepaliveIntervalS = 10;
 // More than a socket's receive buffer takes, so that a collector that does not read completes no full round.
 constexpr std::size_t kMaxRoundEventCount = std::size_t{1} << 16;
@@ -97,7 +98,8 @@ void CollectorSender::run_sender(const std::stop_token& stop_token) {
 void CollectorSender::handle_failure() {
   const MonotonicNs now_ns = get_monotonic_ns();
   if (const MonotonicNs age_ns = now_ns - connection_start_ns_;
-      connection_.is_open() && age_ns >= kMinConnectionAgeNs) {
+      format_.transport == config::ExportTransport::kTcp && connection_.is_open() &&
+      age_ns >= kMinConnectionAgeNs) {
     max_connection_age_ns_ = std::max(std::exchange(failed_connection_age_ns_, age_ns), age_ns) / 2;
     age_limit_end_ns_ = now_ns + kAgeLimitDurationNs;
   }
@@ -161,6 +163,11 @@ void CollectorSender::poll_closing_connection() {
   const ssize_t length = recv(closing_->socket.get(), &byte, 1, MSG_DONTWAIT);
   const bool is_abortive =
       length < 0 && errno == ECONNRESET && now_ns - closing_->start_ns < kMaxAbortiveCloseNs;
+  // A hung handler that gives up may send a FIN too. The next late close counts, or a slow collector would
+  // get the same events without end.
+  const bool is_late = now_ns - closing_->start_ns > close_warning_interval_ns_ / kLateCloseDivisor;
+  if (length == 0 && !std::exchange(was_last_close_late_, is_late) && is_late)
+    throw std::runtime_error("the collector closed a connection late, and may not have read it");
   if (length == 0 || (is_abortive && std::exchange(was_last_close_abortive_, true))) {
     was_last_close_abortive_ = is_abortive;
     queue_.mark_read(closing_->batches);

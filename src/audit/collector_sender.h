@@ -72,6 +72,7 @@ class CollectorSender {
   MonotonicNs age_limit_end_ns_ = 0;
   std::optional<ClosingConnection> closing_;
   bool was_last_close_abortive_ = false;
+  bool was_last_close_late_ = false;
   std::unique_ptr<EventEncoder> encoder_;
   MonotonicNs stop_deadline_ns_{INT64_MAX};
 

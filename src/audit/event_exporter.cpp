@@ -120,10 +120,13 @@ bool EventExporter::lacks_recovered_allocations(Epoch branch_id) const {
   });
 }
 
-void EventExporter::repeat_migrated_events(WallTimeMs now_ms) {
+void EventExporter::repeat_migrated_events(WallTimeMs now_ms) try {
   migrated_time_ms_.set(now_ms);
   if (!options_.state_path.empty())
     replace_file(get_migration_path(options_), std::to_string(now_ms.get_value()));
+} catch (const std::system_error& error) {
+  // A read-only disk must not prevent the start.
+  log_warning("only this process repeats the events from before the migration: {}", error.what());
 }
 
 void EventExporter::load_from_trail(const std::vector<GroupFiles>& groups) {

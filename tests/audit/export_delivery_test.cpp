@@ -141,14 +141,18 @@ TEST_F(CollectorSenderTest, ABatchSettlesAlthoughTheCollectorLimitsAConnectionsA
   EXPECT_TRUE(is_settled());
 }
 
-TEST_F(CollectorSenderTest, ASlowCollectorGetsABatchOnce) {
+TEST_F(CollectorSenderTest, LateClosesRepeatABatchOnce) {
   start_sender(/*repetition_ns=*/0, /*close_warning_interval_ns=*/100 * kMillisecondNs);
-  FileDescriptor connection = accept_connection();
-  ASSERT_TRUE(wait_until([&] { return statistics_.error_count >= 8; }, 60));
-  EXPECT_FALSE(is_settled());
-  read_connection(std::move(connection), 60'000);
-  EXPECT_TRUE(wait_until([&] { return is_settled(); }, 60));
-  EXPECT_EQ(statistics_.sent_event_count, 1U);
+  for (int count = 0; count < 40 && !is_settled(); ++count) {
+    FileDescriptor connection = accept_connection();
+    if (is_settled()) break;
+    pollfd descriptor{.fd = connection.get(), .events = POLLRDHUP};
+    ASSERT_TRUE(wait_until([&] { return is_settled() || poll(&descriptor, 1, 0) == 1; }, 60));
+    std::this_thread::sleep_for(std::chrono::milliseconds(600));
+    read_connection(std::move(connection), 0);
+  }
+  EXPECT_TRUE(is_settled());
+  EXPECT_EQ(statistics_.sent_event_count, 2U);
 }
 
 TEST(CollectorSender, NothingIsSettledBeforeTheCollectorHasReadIt) {
@@ -379,6 +383,11 @@ TEST_F(ExportDelivery, TheNextProcessCountsTheEventsThatCouldNotBeSaved) {
   const ExportOptions options{.state_path = crash_image.get_path() / kExportStateName};
   EXPECT_EQ(EventExporter(config_, options).get_syslog_statistics()->dropped_event_count, 3U);
   EXPECT_EQ(EventExporter(config_, options).get_syslog_statistics()->dropped_event_count, 0U);
+}
+
+TEST_F(ExportDelivery, AnUnwritableDiskDoesNotPreventAMigration) {
+  options_.state_path = directory_.get_path() / "missing" / kExportStateName;
+  EXPECT_NO_THROW(EventExporter(config_, options_).repeat_migrated_events(kStartMs));
 }
 
 }  // namespace

@@ -91,5 +91,15 @@ TEST_F(OperationsOperatorStall, AForwardedTerminationRunsOnTheNextPrimary) {
   EXPECT_THAT(run_command({"connections"}).output, testing::Not(testing::HasSubstr("100.64.0.1:5000")));
 }
 
+// The last attempt of a forwarded `--end --limit` can have this limit, and must wait for the disks too.
+TEST_F(OperationsOperatorStall, ATerminationWithLimitZeroNeedsAConfirmation) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  const ThreadStall stall(*nodes_[primary], "operator");
+  const nlohmann::json request = {{"command", "connections"}, {"end", true}, {"limit", 0}};
+  EXPECT_THROW(admin::send_admin_request(config_.nodes[primary].admin_socket, request, 60'000),
+               std::runtime_error);
+}
+
 }  // namespace
 }  // namespace ftnat
