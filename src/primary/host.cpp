@@ -75,7 +75,7 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   emit_controller_.age_commits(now_ns);
   const auto [stall_ns, request_ns] = workers_.measure_delays(now_ns);
   std::string_view fault = steering_.get_path_fault(now_ns);
-  const PathQuality path = steering_.get_path_quality();
+  PathQuality path = steering_.get_path_quality();
   has_path_fault_ = !fault.empty() || path.is_network_unreachable;
   if (has_unreadable_state(now_ns)) fault = "its state is not yet on two disks";
   if (const std::string_view stall = find_latent_stall(now_ns); !stall.empty()) fault = stall;
@@ -84,7 +84,6 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
     fault = "the dispatch thread is stalled";
   if (writer_.get_blocked_ns() >= stall_timeout_ns_) fault = "a stalled thread blocks the log";
   if (stall_ns >= stall_timeout_ns_) fault = "a worker is stalled";
-  PathQuality path = steering_.get_path_quality();
   // Not a fault, which would stop the traffic of a node that has no successor.
   if (const std::string_view stall = find_service_stall_(now_ns); !stall.empty() && path.impairment.empty()) {
     path.impairment = stall;
