@@ -74,6 +74,9 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
 transfer::LogFollower::Options NodeComponents::load_state() {
   const recovery::StatePosition start = storage::load_saved_state(
       disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); });
+  // It would start a new group, and replace the files.
+  if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())
+    throw std::runtime_error("cannot read the saved state: " + disk_store.get_read_error());
   recorder.set_snapshot_time(disk_store.get_loaded_commit_time_ms());
   return {.start = start,
           .log_id = disk_store.choose_log_id(environment.random),

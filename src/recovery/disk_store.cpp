@@ -59,6 +59,7 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   const auto lock = acquire_lock();
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
+  read_error_ = result.read_error;
   // The log on disk has only committed batches.
   loaded_committed_position_ =
       result.end.position == chain_end_.position ? chain_end_.committed_position : result.end.position;

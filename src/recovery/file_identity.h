@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/threads.h"
 
@@ -21,8 +22,14 @@ class FileIdentities {
   }
   // Another process has written to the file.
   void invalidate_file(const std::filesystem::path& path) { record_file(path, {}); }
+  // The disk may have other bytes than the page cache. A later sync that succeeds proves nothing.
+  void record_failed_sync(const std::filesystem::path& path) {
+    const std::lock_guard guard(mutex_);
+    unsynced_paths_.insert(path);
+  }
   void forget_file(const std::filesystem::path& path) {
     const std::lock_guard guard(mutex_);
+    unsynced_paths_.erase(path);
     identities_.erase(path);
   }
   void rename_file(const std::filesystem::path& path, const std::filesystem::path& new_path) {
@@ -34,6 +41,7 @@ class FileIdentities {
   // False for a file that was never recorded.
   [[nodiscard]] bool is_replaced(const std::filesystem::path& path) const {
     std::unique_lock lock(mutex_);
+    if (unsynced_paths_.contains(path)) return true;
     const auto entry = identities_.find(path);
     if (entry == identities_.end()) return false;
     const Identity expected = entry->second;
@@ -52,6 +60,7 @@ class FileIdentities {
 
   mutable std::mutex mutex_;
   std::map<std::filesystem::path, Identity> identities_ GUARDED_BY(mutex_);
+  std::set<std::filesystem::path> unsynced_paths_ GUARDED_BY(mutex_);
 };
 
 }  // namespace ftnat::recovery

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/files.h"
+#include "base/logging.h"
 #include "recovery/file_identity.h"
 #include "recovery/space_reserve.h"
 
@@ -124,8 +125,13 @@ class PosixFileSystem : public FileSystem {
     if (size_bytes == 0) return consume({});
     const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
     identities_.record_file(directory_ / name, read_file_status(file));
-    check_system_call(fdatasync(file.get()), "fdatasync of " + name);
-    sync_directory(directory_);
+    try {
+      check_system_call(fdatasync(file.get()), "fdatasync of " + name);
+      sync_directory(directory_);
+    } catch (const std::system_error& error) {
+      log_warning("{}", error.what());
+      identities_.record_failed_sync(directory_ / name);
+    }
     // Populated, so that a read error is reported here and not by SIGBUS.
     void* address = mmap(nullptr, size_bytes, PROT_READ, MAP_PRIVATE, file.get(), 0);
     if (address == MAP_FAILED) check_system_call(-1, "mmap of " + name);

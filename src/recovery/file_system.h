@@ -27,7 +27,8 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
   virtual std::vector<std::string> list_files() = 0;
-  // Calls consume() with the file's whole contents, which it first makes durable.
+  // Calls consume() with the file's whole contents, which it first makes durable. If that fails,
+  // is_file_replaced() is true from then on.
   virtual void read_file(const std::string& name, const std::function<void(Bytes)>& consume) = 0;
   // These three change the directory durably. create_file() replaces an existing file.
   virtual std::unique_ptr<OutputFile> create_file(const std::string& name) = 0;

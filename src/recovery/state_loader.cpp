@@ -35,7 +35,7 @@ class StateLoader {
     nat::NatLayout layout = state.layout;
     layout.max_connections = chain_[0].info.max_connections;
     nat::NatState saved(layout, state.get_writer_count());
-    const LoadResult result = load_files(saved);
+    LoadResult result = load_files(saved);
     copy_state(saved, state, options_);
     return result;
   }
@@ -56,7 +56,8 @@ class StateLoader {
           if (info && load_unaligned<ChunkHeader>(bytes.data()).version != format_version_) info.reset();
         });
       } catch (const std::system_error& error) {
-        report_damage(error.what());
+        read_error_ = error.what();
+        report_damage(read_error_);
       }
       if (!info) {
         report_damage(fmt::format("ignoring {}: it is corrupt or of another format version", file.name));
@@ -78,12 +79,19 @@ class StateLoader {
       const auto& [file, info] = chain_.back();
       StatePosition end{info.position, info.group_time_ms};
       // Another load might get further in damaged files, and would then join two different logs.
-      if (!uses_log || load_log(state, end)) return {end, has_damage_ ? 0 : file.log_id, info};
+      if (!uses_log || load_log(state, end))
+        return {end, has_damage_ || has_unsynced_file() ? 0 : file.log_id, info, read_error_};
       report_damage(fmt::format("ignoring the log on disk: it does not replay after {}", file.name));
       uses_log = false;
     }
     state.clear();
-    return {};
+    return {.read_error = read_error_};
+  }
+
+  bool has_unsynced_file() {
+    return std::ranges::any_of(state_files_, [&](const StateFile& file) {
+      return file.log_id == chain_.back().file.log_id && files_.is_file_replaced(file.name);
+    });
   }
 
   // Returns false if a snapshot is corrupt, and ends the chain before it.
@@ -96,6 +104,7 @@ class StateLoader {
         if (index + 1 == chain_.size() && !state.rebuild_derived_state(options_.thread_count, options_.cpus))
           throw SnapshotError("its rows contradict each other");
       } catch (const std::runtime_error& error) {
+        if (dynamic_cast<const std::system_error*>(&error) != nullptr) read_error_ = error.what();
         report_damage(fmt::format("ignoring {}: {}", chain_[index].file.name, error.what()));
         chain_.resize(index);
         return false;
@@ -156,6 +165,7 @@ class StateLoader {
   const std::uint16_t format_version_;
   std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
   bool has_damage_ = false;
+  std::string read_error_;
 };
 
 }  // namespace

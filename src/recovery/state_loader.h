@@ -17,6 +17,7 @@ struct LoadResult {
   StatePosition end;         // Position (0, 0) if nothing was usable.
   std::uint64_t log_id = 0;  // Of the files that later batches may extend, or 0.
   SnapshotInfo last_snapshot;
+  std::string read_error;  // The last I/O error that kept a snapshot from loading, if any.
 };
 
 using BatchVisitor = std::function<void(LogPosition predecessor, log::BatchView batch)>;

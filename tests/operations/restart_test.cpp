@@ -101,6 +101,19 @@ TEST_F(OperationsSingleNode, ANodeWithoutReplicationForwardsAfterARestart) {
               testing::HasSubstr("saved the state"));
 }
 
+TEST_F(OperationsSingleNode, ANodeWithoutReplicationDoesNotReplaceAStateThatItCannotRead) {
+  config_.replication.enabled = false;
+  write_config();
+  network_ = std::make_unique<port::RingNetwork>(config_.datapath.ring_file,
+                                                 port::RingLayout{.queue_count = 2, .link_count = 2});
+  // Reading a directory fails.
+  std::filesystem::create_directories(config_.nodes[0].data_directory / "state/1-0000000000000001.snapshot");
+  start_node(0);
+  EXPECT_EQ(nodes_[0]->wait_for_exit(30'000), 1);
+  EXPECT_THAT(read_input_file(directory_.get_path() / "nodes.log", 1 << 20),
+              testing::HasSubstr("cannot read the saved state"));
+}
+
 // The procedure of docs/operations.md.
 TEST_F(OperationsSingleNode, ASurvivorRunsAloneAndThenRestoresTheGroup) {
   constexpr NodeIndex kSurvivor = 2;

@@ -1,9 +1,14 @@
 #include "recovery/disk_store.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <map>
+#include <thread>
 
 #include "base/errors.h"
 #include "tests/base/test_support.h"
@@ -12,6 +17,18 @@
 
 namespace ftnat::recovery {
 namespace {
+
+// For the rest of the calling thread's life.
+void fail_syncs_with_eio() {
+  std::array<sock_filter, 5> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fsync, 1, 0),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fdatasync, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  check_system_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "PR_SET_NO_NEW_PRIVS");
+  check_system_call(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), "PR_SET_SECCOMP");
+}
 
 class DiskStoreTest : public testing::Test {
  protected:
@@ -114,6 +131,21 @@ TEST_F(DiskStoreTest, ALoadedLogCountsAsSynced) {
   restarted.load(state);
   EXPECT_EQ(restarted.get_synced_batch(kTestLogId), get_last_batch());
   EXPECT_EQ(restarted.get_synced_batch(kTestLogId), load_and_check());
+}
+
+TEST_F(DiskStoreTest, FilesThatCannotBeSyncedLoadButDoNotCountAsSynced) {
+  write_batches(1);
+  write_snapshot();
+  write_batches(2);
+  nat::NatState state(SampleHistory::get_layout(), 1);
+  DiskStore restarted(*files_);
+  std::thread([&] {
+    fail_syncs_with_eio();
+    EXPECT_EQ(restarted.load(state).position.batch, get_last_batch());
+  }).join();
+  EXPECT_EQ(restarted.get_synced_batch(kTestLogId), 0);
+  EXPECT_NE(restarted.choose_log_id(), kTestLogId);
+  EXPECT_EQ(restarted.get_read_error(), "");
 }
 
 TEST_F(DiskStoreTest, StartsAgainOnADiskThatComesBackEmpty) {
