@@ -108,3 +108,13 @@ An independent reader (a model) found these weaker. They are still to do.
 
 **Weaker**, by an independent reviewer (a model). The [threshold that first packets raise](latency-after-a-full-disk.md) also applies to steady packets. With a sync of 4 ms, those may
 take 12 ms with no outage. The proposal is to apply it only in bins with a first packet. That is not done: a handshake's later segments and a close also wait for a sync, and the bins do not mark them.
+
+## Later changes of system tests
+
+The same reviewer found these weaker. They are still to do.
+
+| Change | Reason | Action |
+| --- | --- | --- |
+| `test_faults.py`, half-working links | Losses may last almost 1 s, instead of 250 ms | Excuse later losses only with a logged election |
+| `test_operations_under_load.py` | Each scrape may be unprotected for 3 s, with no evidence of a false alarm | Wait only if the epoch has changed |
+| `test_a_routers_limit_on_echo_replies_is_no_impairment` | It lost its case of 50 replies a second. With that case, only 4 of 8 runs ended within 45 s | Find the cause, and restore the case |

@@ -12,3 +12,6 @@ a gateway whose interface was lowered would then drop large packets instead of l
 **Test.** `FleetStoreTest.AGatewayNeedsOnlyTheMtuOfAFileThatIsInForce` fails without the fix. In the tester's case the gateway now restarts.
 
 **Limit.** With etcd down too, the gateway still refuses. A member on Linux interfaces does not restart with such a file either; its shard is then `degraded` and names the cause.
+
+**Open: two gaps in this fix,** each seen once by an independent tester (a model) of it. While a refused file is stored, a gateway starts even below the MTU in force, and the shard stays `protected`; that is a regression.
+And without a report from the primary, the gateway still refuses to start. A fix to try: the nodes compare each gateway's MTUs with those in force, and the gateway withdraws if they are lower.
