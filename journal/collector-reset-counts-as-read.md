@@ -4,5 +4,5 @@
 - **Symptom.** 100 of 100 allocations were missing. A regression of [the fix for a hung collector](hung-collector-loses-events.md).
 - **Cause.** A prompt RST counted as a server's abortive close, but a restarted host answers alike.
 - **Fix.** Only the second prompt RST in a row counts. The first repeats everything.
-- **Test.** `CollectorSender.NothingIsSettledBeforeTheCollectorHasReadIt`.
+- **Test.** `CollectorSenderTest.NothingIsSettledBeforeTheCollectorHasReadIt`.
 - **Cost.** None.

@@ -5,7 +5,6 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
-#include "base/clock.h"
 #include "base/errors.h"
 #include "base/logging.h"
 #include "base/socket.h"
@@ -27,7 +26,12 @@ constexpr MonotonicNs kMaxAbortiveCloseNs = 500 * kMillisecondNs;
 // A connection that fails sooner counts as refused.
 constexpr MonotonicNs kMinConnectionAgeNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kAgeLimitDurationNs = 600 * kSecondNs;
-constexpr int kLateCloseDivisor = 6;  // Of the interval of the warnings, so 5 s.
+constexpr MonotonicNs kMaxPromptCloseNs = 5 * kSecondNs;
+// A close that the collector has not answered counts as an error at this interval.
+constexpr MonotonicNs kCloseWarningIntervalNs = 30 * kSecondNs;
+// A collector that the new events keep 85% busy then has the time to read the repeated ones too.
+constexpr int kAgeExtensionFactor = 8;
+constexpr MonotonicNs kMaxExtendedAgeNs = 3600 * kSecondNs;
 constexpr int kKeepaliveIntervalS = 10;
 // More than a socket's receive buffer takes, so that a collector that does not read completes no full round.
 constexpr std::size_t kMaxRoundEventCount = std::size_t{1} << 16;
@@ -62,19 +66,22 @@ FileDescriptor connect_to_collector(const std::string& collector, config::Export
 }  // namespace
 
 CollectorSender::CollectorSender(std::string collector, ExportFormat format, ExportQueue& queue,
-                                 ExportStatistics& statistics, MonotonicNs close_warning_interval_ns)
+                                 ExportStatistics& statistics, const Clock& clock)
     : collector_(std::move(collector)),
       format_(std::move(format)),
       queue_(queue),
       statistics_(statistics),
-      close_warning_interval_ns_(close_warning_interval_ns),
-      thread_([this](const std::stop_token& stop_token) { run_sender(stop_token); }) {}
+      clock_(clock) {}
+
+void CollectorSender::start_thread() {
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
+}
 
 void CollectorSender::set_primary(bool is_primary) {
   if (is_primary) {
     export_end_ns_.set(MonotonicNs{INT64_MAX});
   } else if (export_end_ns_.get() == INT64_MAX) {
-    export_end_ns_.set(get_monotonic_ns() + kExportAfterDemotionNs);
+    export_end_ns_.set(clock_.get_monotonic_ns() + kExportAfterDemotionNs);
   }
 }
 
@@ -82,21 +89,25 @@ void CollectorSender::run_sender(const std::stop_token& stop_token) {
   configure_thread("export", {});
   while (true) {
     const bool is_stopping = stop_token.stop_requested();
-    try {
-      if (run_round(stop_token)) continue;
-      if (is_stopping) return;
-      std::this_thread::sleep_for(kPollInterval);
-    } catch (const std::runtime_error& error) {
-      log_warning("{} export to {} failed: {}", format_.name, collector_, error.what());
-      handle_failure();
-      if (stop_token.stop_requested()) return;
-      std::this_thread::sleep_for(kRetryInterval);
-    }
+    const StepResult result = run_step(stop_token);
+    if (result == StepResult::kSent) continue;
+    if (result == StepResult::kIdle ? is_stopping : stop_token.stop_requested()) return;
+    std::this_thread::sleep_for(result == StepResult::kFailed ? kRetryInterval
+                                : is_replacing_               ? kAcknowledgmentPollInterval
+                                                              : kPollInterval);
   }
 }
 
+CollectorSender::StepResult CollectorSender::run_step(const std::stop_token& stop_token) try {
+  return run_round(stop_token) ? StepResult::kSent : StepResult::kIdle;
+} catch (const std::runtime_error& error) {
+  log_warning("{} export to {} failed: {}", format_.name, collector_, error.what());
+  handle_failure();
+  return StepResult::kFailed;
+}
+
 void CollectorSender::handle_failure() {
-  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
   if (const MonotonicNs age_ns = now_ns - connection_start_ns_;
       format_.transport == config::ExportTransport::kTcp && connection_.is_open() &&
       age_ns >= kMinConnectionAgeNs) {
@@ -106,18 +117,24 @@ void CollectorSender::handle_failure() {
   connection_ = {};
   connection_batches_ = {};
   closing_.reset();
+  is_replacing_ = false;
   queue_.reset_connection();
   ++statistics_.error_count;
 }
 
 bool CollectorSender::run_round(const std::stop_token& stop_token) {
-  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
   poll_closing_connection();
   if (connection_.is_open()) check_connection();
-  const bool is_too_old =
-      now_ns < age_limit_end_ns_ && now_ns - connection_start_ns_ >= max_connection_age_ns_;
-  if ((queue_.settle_batches(now_ns) || is_too_old) && connection_.is_open() && !closing_)
-    replace_connection(stop_token);
+  if (is_replacement_due(now_ns)) shut_down_connection();
+  if (is_replacing_) {
+    // A short wait keeps the events of the two connections in order.
+    if (closing_ && now_ns - closing_->start_ns < kMaxAbortiveCloseNs && !stop_token.stop_requested())
+      return false;
+    // Even if nothing is due, so that a later crash of the collector shows.
+    is_replacing_ = false;
+    open_connection();
+  }
   if (now_ns >= export_end_ns_.get()) return false;
   const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
   if (!round.events.empty()) send_events(round.events, stop_token);
@@ -130,7 +147,7 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
 
 void CollectorSender::open_connection() {
   connection_ = connect_to_collector(collector_, format_.transport);
-  connection_start_ns_ = get_monotonic_ns();
+  connection_start_ns_ = clock_.get_monotonic_ns();
   encoder_ = format_.create_encoder();
 }
 
@@ -142,40 +159,45 @@ void CollectorSender::check_connection() {
   if (length == 0) throw std::runtime_error("the collector closed the connection");
 }
 
-// The next connection opens even if nothing is due, so that a later crash of the collector shows. A short
-// wait keeps the events of the two in order.
-void CollectorSender::replace_connection(const std::stop_token& stop_token) {
+bool CollectorSender::is_replacement_due(MonotonicNs now_ns) {
+  const MonotonicNs age_ns = now_ns - connection_start_ns_;
+  const bool has_unread_batches = queue_.settle_batches(now_ns);
+  if (!connection_.is_open() || closing_) return false;
+  return (has_unread_batches && age_ns >= min_connection_age_ns_) ||
+         (now_ns < age_limit_end_ns_ && age_ns >= max_connection_age_ns_);
+}
+
+void CollectorSender::shut_down_connection() {
+  const MonotonicNs start_ns = clock_.get_monotonic_ns();
   check_system_call(shutdown(connection_.get(), SHUT_WR), "shutdown");
-  const MonotonicNs start_ns = get_monotonic_ns();
-  closing_ = {std::exchange(connection_, {}), std::exchange(connection_batches_, {}), start_ns,
-              start_ns + close_warning_interval_ns_};
-  while (closing_ && get_monotonic_ns() - start_ns < kMaxAbortiveCloseNs && !stop_token.stop_requested()) {
-    std::this_thread::sleep_for(kAcknowledgmentPollInterval);
-    poll_closing_connection();
-  }
-  open_connection();
+  closing_ = {std::exchange(connection_, {}), std::exchange(connection_batches_, {}), connection_start_ns_,
+              start_ns, start_ns + kCloseWarningIntervalNs};
+  is_replacing_ = true;
 }
 
 void CollectorSender::poll_closing_connection() {
   if (!closing_) return;
-  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
   char byte = 0;
   const ssize_t length = recv(closing_->socket.get(), &byte, 1, MSG_DONTWAIT);
   const bool is_abortive =
       length < 0 && errno == ECONNRESET && now_ns - closing_->start_ns < kMaxAbortiveCloseNs;
-  // A hung handler that gives up may send a FIN too. The next late close counts, or a slow collector would
-  // get the same events without end.
-  const bool is_late = now_ns - closing_->start_ns > close_warning_interval_ns_ / kLateCloseDivisor;
-  if (length == 0 && !std::exchange(was_last_close_late_, is_late) && is_late)
+  if (length == 0 && now_ns - closing_->start_ns > kMaxPromptCloseNs) {
+    min_connection_age_ns_ = std::min(kAgeExtensionFactor * (now_ns - closing_->open_ns), kMaxExtendedAgeNs);
+    // This failure is no sign of an age limit.
+    age_limit_end_ns_ = 0;
+    connection_ = {};
     throw std::runtime_error("the collector closed a connection late, and may not have read it");
+  }
   if (length == 0 || (is_abortive && std::exchange(was_last_close_abortive_, true))) {
     was_last_close_abortive_ = is_abortive;
+    min_connection_age_ns_ = 0;
     queue_.mark_read(closing_->batches);
     return closing_.reset();
   }
   if (length < 0 && !is_transient_error()) check_system_call(length, "recv");
   if (now_ns < closing_->next_warning_ns) return;
-  closing_->next_warning_ns = now_ns + close_warning_interval_ns_;
+  closing_->next_warning_ns = now_ns + kCloseWarningIntervalNs;
   log_warning("the {} collector {} has not read a connection to its end, or has not closed it", format_.name,
               collector_);
   ++statistics_.error_count;
@@ -221,7 +243,7 @@ void CollectorSender::wait_for_acknowledgment(const std::stop_token& stop_token)
 
 void CollectorSender::check_stop_deadline(const std::stop_token& stop_token) {
   if (!stop_token.stop_requested()) return;
-  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
   stop_deadline_ns_ = std::min(stop_deadline_ns_, now_ns + kSocketTimeoutNs);
   if (now_ns >= stop_deadline_ns_) throw std::runtime_error("the node is stopping, and events are still due");
 }

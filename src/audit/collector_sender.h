@@ -4,12 +4,16 @@
 // acknowledged every byte. A collector that hangs acknowledges too, so the sender replaces its
 // connection before they are settled.
 //
+// Only a prompt close shows that the collector has read a connection: a hung one may close it later, unread.
+// After a late close the next connection lasts much longer, so that a slow collector catches up.
+//
 // A collector that limits a connection's age or idle time looks like one that keeps crashing. After two short
 // connections the sender therefore replaces each in half that time, which only the first kind survives.
 #pragma once
 
 #include "audit/event_encoder.h"
 #include "audit/export_queue.h"
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 #include "base/threads.h"
 #include "config/config.h"
@@ -24,10 +28,17 @@ struct ExportFormat {
 
 class CollectorSender {
  public:
-  // Starts a thread. `collector` is "host:port". A close that it has not answered counts as an error every
-  // close_warning_interval_ns.
+  // `collector` is "host:port".
   CollectorSender(std::string collector, ExportFormat format, ExportQueue& queue,
-                  ExportStatistics& statistics, MonotonicNs close_warning_interval_ns = 30 * kSecondNs);
+                  ExportStatistics& statistics, const Clock& clock = kSystemClock);
+
+  enum class StepResult { kSent, kIdle, kFailed };
+
+  // The thread calls run_step() until the stop.
+  void start_thread();
+  StepResult run_step(const std::stop_token& stop_token = {});
+  // Whether the collector has yet to answer a shutdown. For the caller of run_step().
+  [[nodiscard]] bool is_closing() const { return closing_.has_value(); }
 
   void set_primary(bool is_primary);
   // The thread goes on for one socket timeout, to send what is due.
@@ -39,6 +50,7 @@ class CollectorSender {
   struct ClosingConnection {
     FileDescriptor socket;
     BatchSet batches;
+    MonotonicNs open_ns = 0;
     MonotonicNs start_ns = 0;
     MonotonicNs next_warning_ns = 0;
   };
@@ -49,7 +61,8 @@ class CollectorSender {
   void handle_failure();
   void open_connection();
   void check_connection();
-  void replace_connection(const std::stop_token& stop_token);
+  [[nodiscard]] bool is_replacement_due(MonotonicNs now_ns);
+  void shut_down_connection();
   void poll_closing_connection();
   void send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token);
   void send_message(Bytes message, const std::stop_token& stop_token);
@@ -60,7 +73,7 @@ class CollectorSender {
   const ExportFormat format_;
   ExportQueue& queue_;
   ExportStatistics& statistics_;
-  const MonotonicNs close_warning_interval_ns_;
+  const Clock& clock_;
   Relaxed<MonotonicNs> export_end_ns_;  // INT64_MAX on the primary.
 
   // Owned by the thread.
@@ -70,9 +83,10 @@ class CollectorSender {
   MonotonicNs failed_connection_age_ns_{INT64_MAX};  // Of the last one that the collector had accepted.
   MonotonicNs max_connection_age_ns_{INT64_MAX};
   MonotonicNs age_limit_end_ns_ = 0;
+  MonotonicNs min_connection_age_ns_ = 0;  // From a late close until a prompt one.
   std::optional<ClosingConnection> closing_;
+  bool is_replacing_ = false;  // From a shutdown until the next connection opens.
   bool was_last_close_abortive_ = false;
-  bool was_last_close_late_ = false;
   std::unique_ptr<EventEncoder> encoder_;
   MonotonicNs stop_deadline_ns_{INT64_MAX};
 

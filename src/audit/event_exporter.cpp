@@ -92,7 +92,7 @@ std::unique_ptr<ExportStatistics> EventExporter::add_senders(const std::vector<s
   for (const std::string& collector : collectors) {
     const auto [entry, is_new] = queues_.try_emplace(format.name + " " + collector, *statistics,
                                                      options_.has_trail, options_.queue_capacity);
-    if (is_new) senders_.emplace_back(collector, format, entry->second, *statistics);
+    if (is_new) senders_.emplace_back(collector, format, entry->second, *statistics).start_thread();
   }
   return statistics;
 }

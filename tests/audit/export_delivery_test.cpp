@@ -1,4 +1,5 @@
 // An event stays due until the collector's TCP has acknowledged it.
+#include <gtest/gtest-spi.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -9,6 +10,7 @@
 #include "base/files.h"
 #include "tests/audit/audit_fixture.h"
 #include "tests/base/free_port.h"
+#include "tests/base/manual_clock.h"
 
 namespace ftnat::audit {
 namespace {
@@ -94,100 +96,184 @@ TEST(ExportQueue, ABatchStaysDueWhileTheCollectorKeepsCrashing) {
   EXPECT_FALSE(queue.get_progress().settled.contains({1, 1}));
 }
 
-// One event is due, and the test acts as the collector.
+// One event is due, and the test acts as the collector. The clock stands still while a segment is in flight.
 class CollectorSenderTest : public testing::Test {
  protected:
-  void start_sender(MonotonicNs repetition_ns, MonotonicNs close_warning_interval_ns) {
-    listen(listener_.get(), 4);
-    queue_ = std::make_unique<ExportQueue>(statistics_, false, ExportQueue::kDefaultCapacity, repetition_ns);
-    queue_->append_batch({1, 1}, make_allocations(1), {});
-    const auto create_encoder = [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kTcp); };
-    sender_ = std::make_unique<CollectorSender>(
-        to_string(address_), ExportFormat{"syslog", config::ExportTransport::kTcp, create_encoder}, *queue_,
-        statistics_, close_warning_interval_ns);
-    sender_->set_primary(true);
+  // The collector's end.
+  struct Connection {
+    FileDescriptor socket;
+    MonotonicNs open_ns = 0;
+  };
+
+  CollectorSenderTest() {
+    listen(listener_.get(), 64);
+    queue_.append_batch({1, 1}, make_allocations(1), {});
+    sender_.set_primary(true);
   }
-  // The result is not open if the batch settles first.
-  FileDescriptor accept_connection() {
-    FileDescriptor connection;
-    EXPECT_TRUE(wait_until(
-        [&] {
-          return (connection = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open() ||
-                 is_settled();
-        },
-        60));
-    return connection;
+
+  // Steps the sender without advancing the clock.
+  void step_until(const std::function<bool()>& condition) {
+    const auto step = [&] {
+      sender_.run_step();
+      return condition();
+    };
+    EXPECT_TRUE(wait_until(step, 60));
   }
-  // Closes it once the sender has ended it, or after max_age_ms.
-  static void read_connection(FileDescriptor connection, int max_age_ms) {
-    pollfd descriptor{.fd = connection.get(), .events = POLLRDHUP};
-    poll(&descriptor, 1, max_age_ms);
+  Connection accept_connection() {
+    FileDescriptor socket;
+    step_until(
+        [&] { return (socket = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open(); });
+    return {std::move(socket), clock_.now_ns};
+  }
+  void advance_time(int duration_s) {
+    for (int count = 0; count < duration_s; ++count) {
+      clock_.now_ns += kSecondNs;
+      sender_.run_step();
+    }
+  }
+  // Returns false if the connection reaches max_age_s first.
+  bool advance_until_shutdown(const Connection& connection, int max_age_s = 10'000) {
+    while (!sender_.is_closing() && clock_.now_ns - connection.open_ns < max_age_s * kSecondNs)
+      advance_time(1);
+    return sender_.is_closing();
+  }
+  // These return once the sender has noticed.
+  void read_and_close(Connection connection) {
     std::string data(1 << 16, '\0');
-    recv(connection.get(), data.data(), data.size(), MSG_DONTWAIT);
+    recv(connection.socket.get(), data.data(), data.size(), MSG_DONTWAIT);
+    close_connection(std::move(connection));
   }
-  [[nodiscard]] bool is_settled() const { return queue_->get_progress().settled.contains({1, 1}); }
+  // As Python's socketserver does: a FIN, although data is unread.
+  void shut_down_unread(Connection connection) {
+    shutdown(connection.socket.get(), SHUT_WR);
+    close_connection(std::move(connection));
+  }
+  // With unread data this is a RST, as from a restarted host.
+  void close_connection(Connection connection) {
+    connection.socket = {};
+    step_until([&, was_closing = sender_.is_closing(), error_count = statistics_.error_count.load()] {
+      return was_closing ? !sender_.is_closing() : statistics_.error_count > error_count;
+    });
+  }
+  // Skips the connections that the sender opened and abandoned before a failure.
+  Connection accept_after_failure() {
+    while (FileDescriptor(accept(listener_.get(), nullptr, nullptr)).is_open()) continue;
+    return accept_connection();
+  }
+  [[nodiscard]] bool is_settled() const { return queue_.get_progress().settled.contains({1, 1}); }
 
   Endpoint address_ = resolve_endpoint(find_free_address()).value();
   FileDescriptor listener_ = create_bound_socket(SOCK_STREAM, address_);
+  ManualClock clock_;
   ExportStatistics statistics_;
-  std::unique_ptr<ExportQueue> queue_;
-  std::unique_ptr<CollectorSender> sender_;
+  ExportQueue queue_{statistics_, false};
+  CollectorSender sender_{to_string(address_),
+                          {"syslog", config::ExportTransport::kTcp,
+                           [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kTcp); }},
+                          queue_,
+                          statistics_,
+                          clock_};
 };
 
-TEST_F(CollectorSenderTest, ABatchSettlesAlthoughTheCollectorLimitsAConnectionsAge) {
-  start_sender(/*repetition_ns=*/3 * kSecondNs, 30 * kSecondNs);
-  for (int count = 0; count < 40 && !is_settled(); ++count)
-    read_connection(accept_connection(), /*max_age_ms=*/1500);
+TEST_F(CollectorSenderTest, NothingIsSettledBeforeTheCollectorHasReadIt) {
+  Connection connection = accept_connection();
+  ASSERT_TRUE(advance_until_shutdown(connection, 62));
+  advance_time(4);
+  EXPECT_FALSE(is_settled());
+  read_and_close(std::move(connection));
+  advance_time(1);
   EXPECT_TRUE(is_settled());
+  EXPECT_EQ(statistics_.sent_event_count, 1U);
+  EXPECT_EQ(statistics_.error_count, 0U);
+
+  queue_.append_batch({1, 2}, make_allocations(1), {});
+  connection = accept_connection();
+  ASSERT_TRUE(advance_until_shutdown(connection));
+  close_connection(std::move(connection));
+  advance_time(1);
+  EXPECT_EQ(statistics_.sent_event_count, 3U);
 }
 
-TEST_F(CollectorSenderTest, LateClosesRepeatABatchOnce) {
-  start_sender(/*repetition_ns=*/0, /*close_warning_interval_ns=*/100 * kMillisecondNs);
-  for (int count = 0; count < 40 && !is_settled(); ++count) {
-    FileDescriptor connection = accept_connection();
-    if (is_settled()) break;
-    pollfd descriptor{.fd = connection.get(), .events = POLLRDHUP};
-    ASSERT_TRUE(wait_until([&] { return is_settled() || poll(&descriptor, 1, 0) == 1; }, 60));
-    std::this_thread::sleep_for(std::chrono::milliseconds(600));
-    read_connection(std::move(connection), 0);
+TEST_F(CollectorSenderTest, ABatchSettlesAlthoughTheCollectorLimitsAConnectionsAge) {
+  for (int count = 0; count < 8 && !is_settled(); ++count) {
+    Connection connection = accept_connection();
+    advance_until_shutdown(connection, /*max_age_s=*/30);
+    read_and_close(std::move(connection));
   }
   EXPECT_TRUE(is_settled());
-  EXPECT_EQ(statistics_.sent_event_count, 2U);
+  EXPECT_EQ(statistics_.sent_event_count, 3U);
 }
 
-TEST(CollectorSender, NothingIsSettledBeforeTheCollectorHasReadIt) {
-  const Endpoint address = resolve_endpoint(find_free_address()).value();
-  const FileDescriptor listener = create_bound_socket(SOCK_STREAM, address);
-  listen(listener.get(), 4);
-  ExportStatistics statistics;
-  ExportQueue queue(statistics, false, ExportQueue::kDefaultCapacity, /*repetition_ns=*/0);
-  queue.append_batch({1, 1}, make_allocations(1), {});
-  const auto create_encoder = [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kTcp); };
-  CollectorSender sender(to_string(address), {"syslog", config::ExportTransport::kTcp, create_encoder}, queue,
-                         statistics);
-  sender.set_primary(true);
-  FileDescriptor connection;
-  ASSERT_TRUE(wait_until(
-      [&] { return (connection = FileDescriptor(accept(listener.get(), nullptr, nullptr))).is_open(); }));
-  const auto is_settled = [&] { return queue.get_progress().settled.contains({1, 1}); };
-  pollfd descriptor{.fd = connection.get(), .events = POLLRDHUP};
-  ASSERT_TRUE(wait_until([&] { return is_settled() || poll(&descriptor, 1, 0) == 1; }));
-  ASSERT_FALSE(is_settled());
-  std::string data(1 << 16, '\0');
-  EXPECT_GT(recv(connection.get(), data.data(), data.size(), MSG_WAITALL), 0);
-  connection = {};
-  EXPECT_TRUE(wait_until(is_settled));
-  EXPECT_EQ(statistics.sent_event_count, 1U);
-  EXPECT_EQ(statistics.error_count, 0U);
+TEST_F(CollectorSenderTest, ABatchStaysDueThroughConsecutiveHangs) {
+  for (const int hang_s : {70, 70, 100, 300, 1000, 80, 5000, 5000}) {
+    Connection connection = accept_after_failure();
+    advance_time(hang_s);
+    shut_down_unread(std::move(connection));
+    const std::uint64_t sent_count = statistics_.sent_event_count;
+    ASSERT_EQ(count_due_events(queue_), 1U) << "after " << sent_count << " hangs";
+  }
+  Connection connection = accept_after_failure();
+  ASSERT_TRUE(advance_until_shutdown(connection, 3600));
+  read_and_close(std::move(connection));
+  advance_time(1);
+  EXPECT_TRUE(is_settled());
+}
 
-  // A close with unread data is a RST, as from a restarted host.
-  queue.append_batch({1, 2}, make_allocations(1), {});
-  ASSERT_TRUE(wait_until(
-      [&] { return (connection = FileDescriptor(accept(listener.get(), nullptr, nullptr))).is_open(); }));
-  descriptor.fd = connection.get();
-  ASSERT_EQ(poll(&descriptor, 1, 30'000), 1);
-  connection = {};
-  EXPECT_TRUE(wait_until([&] { return statistics.sent_event_count == 3; }));
+TEST_F(CollectorSenderTest, ASlowCollectorGetsABatchTwice) {
+  for (int count = 0; count < 2; ++count) {
+    Connection connection = accept_after_failure();
+    advance_time(120);
+    ASSERT_TRUE(advance_until_shutdown(connection));
+    read_and_close(std::move(connection));
+  }
+  advance_time(1);
+  EXPECT_TRUE(is_settled());
+  EXPECT_EQ(statistics_.sent_event_count, 2U);
+
+  // After a prompt close, a connection lasts a minute again.
+  queue_.append_batch({1, 2}, make_allocations(1), {});
+  EXPECT_TRUE(advance_until_shutdown(accept_connection(), 63));
+}
+
+TEST_F(CollectorSenderTest, ACollectorThatAlwaysClosesLateGetsEverFewerRepetitions) {
+  while (clock_.now_ns < 4 * 3600 * kSecondNs) {
+    Connection connection = accept_after_failure();
+    ASSERT_TRUE(advance_until_shutdown(connection));
+    advance_time(10);
+    read_and_close(std::move(connection));
+  }
+  EXPECT_EQ(statistics_.sent_event_count, 6U);
+}
+
+// TCP does not show whether a peer that answers a FIN with a FIN has read the data.
+TEST_F(CollectorSenderTest, ExpectedFailureAHangThatEndsRightAfterTheShutdownCountsAsRead) {
+  Connection connection = accept_connection();
+  ASSERT_TRUE(advance_until_shutdown(connection));
+  shut_down_unread(std::move(connection));
+  advance_time(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_settled()), "is_settled");
+}
+
+TEST_F(CollectorSenderTest, AUdpCollectorsErrorsEndWhenItReturns) {
+  const auto create_encoder = [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kUdp); };
+  CollectorSender sender(to_string(address_), {"syslog", config::ExportTransport::kUdp, create_encoder},
+                         queue_, statistics_, clock_);
+  sender.set_primary(true);
+  BatchIndex batch = 1;
+  const auto run_one_second = [&] {
+    clock_.now_ns += kSecondNs;
+    queue_.append_batch({1, ++batch}, make_allocations(1), {});
+    return sender.run_step() == CollectorSender::StepResult::kFailed;
+  };
+  for (int outage_count = 0; outage_count < 2; ++outage_count) {
+    {
+      const FileDescriptor collector = create_bound_socket(SOCK_DGRAM, address_);
+      for (int count = 0; count < 10; ++count) run_one_second();
+    }
+    ASSERT_TRUE(wait_until(run_one_second, 60));
+  }
+  const FileDescriptor collector = create_bound_socket(SOCK_DGRAM, address_);
+  for (int count = 0; count < 100; ++count) ASSERT_FALSE(run_one_second() || sender.is_closing());
 }
 
 TEST(ExportQueue, WithoutATrailItCopiesAsManyEventsAsItHolds) {
