@@ -34,7 +34,7 @@ No rule can both prevent that and let the survivor open connections:
 
 The proof allows a rule that fails only when the pool is crowded. An address now takes its blocks in its lower half until it is 40% full. A recovery that
 finds only one state sets `has_unknown_ports` for its quarantine, and subscribers then take a block in the upper half, up to the spare limit. So no port is bound twice
-on an address that stayed under 40% until the other two were lost, as long as its upper half lasts. Blocks that 0.3.0 or an earlier such recovery took in the upper half have no such protection, until they are returned.
+on an address that stayed under 40% until the other two were lost, as long as its upper half lasts.
 
 One run each of the same script, with 4,096 inside addresses:
 
@@ -50,12 +50,13 @@ even if nothing was lost.
 **Test:** `UnknownPorts.AnAddressUnderTwoFifthsFullBindsNoneOfThemAgain` binds 8,286 to 28,472 ports again without the flag.
 `HistoryTest.OnlyARecoveryFromOneStateHasUnknownPorts` checks when it is set. `UnknownPorts.ExpectedFailureAFullerAddressRefusesNothingButBindsSomeAgain` shows what remains.
 
-**Cost:** One bit of a port's entropy on an address under 40% full. After such a recovery, which includes a crash without replication, each subscriber holds one more block.
+**Cost:** One bit of a port's entropy on an address under 40% full. After such a recovery, each subscriber holds one more block.
 
-**Open finds,** by an independent tester (a model), in one run each:
+**Later finds,** by an independent tester (a model):
 
-- A regression. After a crash without replication, an address with 448 subscribers refused 3,044 of 12,000 flows, against none before. The further blocks fill it to 90%.
-  A fix that stops at 60%, and skips nodes that always ran alone, refused none. It is not applied: with blocks of 80 ports, the first test above then binds 19,200 ports again.
-- Under 10% fill, 647 of 2,560 ports were bound twice after an upgrade, and 1,899 after an earlier lone run.
+- A regression: [the further blocks exhausted an address](lone-start-exhausts-an-address.md). They now stop at a fill of 60%.
+- Under 10% fill, 647 of 2,560 ports were bound twice after an upgrade, and 1,899 after an earlier lone run. The subscribers already had upper blocks, in which the other two reserved too.
+  The survivor now prefers only blocks that it took after the recovery, and both runs bind none twice. `UnknownPorts.TheBlocksOfAnEarlierSuchRecoveryAreAvoidedToo` fails without that.
+  Blocks that the other two take during an earlier such quarantine are in the upper half, and can still be taken again.
 
 `ftnat lookup` calls the time of the cut uncertain. If either of the other disks survives, `ftnat recover` with it knows those ports.

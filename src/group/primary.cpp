@@ -17,8 +17,10 @@ Primary::Primary(GroupContext& context, const Membership& membership, Epoch epoc
   FTNAT_ASSERT(epoch_ > context_.log.get_position().epoch && epoch_ <= membership_.get_adopted_epoch());
   const bool is_recovery = membership_.is_recovery();
   if (is_recovery) record_recovery();
-  if (context_.log.get_position() == LogPosition())
+  if (context_.log.get_position() == LogPosition()) {
     context_.history = {context_.create_id(), context_.options.read_wall_clock()};
+    context_.history.is_from_one_state = context_.options.is_replicated ? 0 : 1;
+  }
   context_.host.start_primary(epoch_, is_recovery, context_.history);
 }
 

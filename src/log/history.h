@@ -29,11 +29,13 @@ struct History {
   std::uint32_t recovery_count = 0;
   // One bit for each node whose state the last recovery compared, and found to precede or equal its origin.
   std::uint16_t compared_mask = 0;
-  // Not 0 if no second node had a state at the last recovery, which may thus lack durable batches.
+  // Not 0 if no second node had a state at the last recovery, or at a bootstrap without replication.
   std::uint16_t is_from_one_state = 0;
   std::array<RecoveryRecord, kMaxRecordCount> recoveries{};  // The last one is first.
 
   [[nodiscard]] std::uint64_t get_id() const { return recovery_count == 0 ? group_id : recoveries[0].id; }
+  // Whether it began without replication. Another node can join it only through a recovery.
+  [[nodiscard]] bool is_unreplicated() const { return is_from_one_state != 0 && compared_mask == 0; }
   // Two logs with the same value have the same batch at each position.
   [[nodiscard]] std::uint64_t get_lineage_id() const {
     return get_id() ^ static_cast<std::uint64_t>(bootstrap_time_ms.get_value());

@@ -57,8 +57,12 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   std::unique_lock lock(history_mutex_);
   const log::History history = history_;
   lock.unlock();
-  if (previous && is_recovery_)
-    policy = nat::derive_recovery_policy(rows_, end.group_time_ms, history.is_from_one_state != 0);
+  if (previous && is_recovery_) {
+    // Two other nodes may have made reservations durable without this one.
+    const bool has_unknown_ports =
+        history.is_from_one_state != 0 && !previous->get_data().history.is_unreplicated();
+    policy = nat::derive_recovery_policy(rows_, end.group_time_ms, has_unknown_ports);
+  }
   if (policy) policy = policy->replace_history(rows_.layout, history);
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);

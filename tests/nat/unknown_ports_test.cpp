@@ -24,13 +24,18 @@ class UnknownPorts : public PoolTest {
   }
 
   // How many ports of the lost tail the survivor binds again. Both runs are equal until the cut.
-  std::size_t count_double_bindings(std::uint32_t subscriber_count, std::uint16_t port_count) {
+  std::size_t count_double_bindings(std::uint32_t subscriber_count, std::uint16_t port_count,
+                                    bool has_upper_blocks = false) {
     std::array<std::set<Endpoint>, 2> endpoints;
     for (const bool is_survivor : {false, true}) {
       now_ = 1;
       start_nat();
       run_idle(100);
       bind_ports(subscriber_count, 0, 5);
+      if (has_upper_blocks) {
+        start_recovery(/*has_unknown_ports=*/true);
+        bind_ports(subscriber_count, 100, 5);
+      }
       if (is_survivor) {
         start_recovery(/*has_unknown_ports=*/true);
         start_recovery();  // It inherits them.
@@ -41,6 +46,17 @@ class UnknownPorts : public PoolTest {
     return std::ranges::count_if(endpoints[1],
                                  [&](Endpoint endpoint) { return endpoints[0].contains(endpoint); });
   }
+
+  // The subscribers of one address open a mapping before and one after a recovery with unknown ports. Then
+  // busy_count of them open 3,000 each, which is within their quota.
+  std::size_t count_refusals_after_recovery(std::uint32_t subscriber_count, std::uint32_t busy_count) {
+    settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
+    start_nat();
+    bind_ports(subscriber_count, 0, 1);
+    start_recovery(/*has_unknown_ports=*/true);
+    bind_ports(subscriber_count, 1, 1);
+    return count_refusals(0, busy_count, 3000, 1000);
+  }
 };
 
 TEST_F(UnknownPorts, AnAddressUnderTwoFifthsFullBindsNoneOfThemAgain) {
@@ -48,6 +64,22 @@ TEST_F(UnknownPorts, AnAddressUnderTwoFifthsFullBindsNoneOfThemAgain) {
     layout_.port_block_size = block_size;
     EXPECT_EQ(count_double_bindings(300, 150), 0U) << "port_block_size " << block_size;
   }
+}
+
+TEST_F(UnknownPorts, TheBlocksOfAnEarlierSuchRecoveryAreAvoidedToo) {
+  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 24}};
+  EXPECT_EQ(count_double_bindings(256, 40, /*has_upper_blocks=*/true), 0U);
+}
+
+TEST_F(UnknownPorts, AvoidingThemLeavesTwoFifthsOfAnAddressFree) {
+  for (const std::uint32_t subscriber_count : {300, 390, 448, 600})
+    EXPECT_EQ(count_refusals_after_recovery(subscriber_count, 8), 0U) << subscriber_count << " subscribers";
+}
+
+// Without the subscribers' second blocks, these mappings would need 806 of the 1,008 blocks.
+TEST_F(UnknownPorts, ExpectedFailureAvoidingThemRefusesAGrowthOfHalfAnAddress) {
+  const std::size_t refusal_count = count_refusals_after_recovery(300, 11);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0U), "refusal_count");
 }
 
 TEST_F(UnknownPorts, ExpectedFailureAFullerAddressRefusesNothingButBindsSomeAgain) {

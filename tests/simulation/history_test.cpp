@@ -208,6 +208,18 @@ TEST_F(HistoryTest, OnlyARecoveryFromOneStateHasUnknownPorts) {
   EXPECT_TRUE(has_unknown_ports(0));
 }
 
+TEST_F(HistoryTest, ACrashOfANodeThatAlwaysRanAloneLeavesNoUnknownPorts) {
+  world_.is_traffic_paused = true;
+  world_.start({.is_replicated = false, .are_hosts_observed = false});
+  start_nodes({0});
+  for (const std::uint32_t recovery_count : {1, 2}) {
+    crash_nodes({0});
+    start_nodes({0});
+    EXPECT_EQ(get_history(0).recovery_count, recovery_count);
+    EXPECT_FALSE(get_process(0).get_components().state.get_policy().get_recovery().has_unknown_ports);
+  }
+}
+
 TEST_F(HistoryTest, ARecoveryLoadsTheNewerDiskOfAFetchingNode) {
   start_group({.log_bytes = 1 << 20});
   stop_nodes({2});

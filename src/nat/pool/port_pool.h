@@ -90,10 +90,12 @@ class PortPool {
     return blocks.load(block).row.owner - 1;
   }
 
-  // These nine take no lock, so what depends on them is logged as an input.
+  // These ten take no lock, so what depends on them is logged as an input.
   // An active address with a free block, or kNoIndex.
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, GroupTimeMs now) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
+  // The blocks of the address that are owned or contain a static mapping.
+  [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
   // How many more blocks the address may have in use before its spare limit. Negative beyond the limit.
   [[nodiscard]] std::int64_t count_blocks_to_spare_limit(std::uint32_t address_index) const {
     return std::int64_t{blocks_per_address_} * 9 / 10 - count_used_blocks(address_index);
@@ -160,8 +162,6 @@ class PortPool {
   [[nodiscard]] std::size_t count_large_bitmap_words(std::size_t block_count) const {
     return groups_per_block_ == 1 ? 0 : block_count * groups_per_block_;
   }
-  // The blocks of the address that are owned or contain a static mapping.
-  [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
   [[nodiscard]] BlockBits* get_block_bits(std::uint32_t address_index) const {
     return &block_bits_[std::size_t{address_index} * address_word_count_];
   }

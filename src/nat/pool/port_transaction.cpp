@@ -138,7 +138,7 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     find_paired_block_from(first_offset, flag, [&](std::uint32_t block) {
       if (best.bits != 0 && (block > last_needed_block || ++block_count > kMaxComparedBlockCount))
         return true;
-      search_block(block);
+      if (!uses_upper_half_ || !predates_recovery(state_, block, record_.time_ms)) search_block(block);
       return std::popcount(best.bits) >= expected_count;
     });
   }
@@ -156,7 +156,18 @@ PortTransaction::GroupPorts PortTransaction::choose_free_ports(std::uint64_t has
   return find_free_ports(hash, expected_count, last_needed_block);
 }
 
-// The unlocked test of the spare limit is an input: the pool access names a free block of the paired address.
+// A subscriber's first such block costs the address the free ports of the subscriber's earlier blocks, so it
+// must leave two fifths of the address free. Further ones add nothing to that cost.
+bool PortTransaction::has_room_for_upper_block(std::uint32_t address_index) const {
+  if (pool_.count_used_blocks(address_index) < pool_.get_blocks_per_address() * 3 / 5) return true;
+  const auto is_new = [this](std::uint32_t block) {
+    return !predates_recovery(state_, block, record_.time_ms);
+  };
+  return pool_.count_blocks_to_spare_limit(address_index) > 0 &&
+         find_paired_block_from(pool_.get_lower_block_count(), BlockUsage::kMapped, is_new) != kNoIndex;
+}
+
+// The unlocked test of the fill is an input: the pool access names a free block of the paired address.
 // If the primary took that block only for lack of any port, it is the same one.
 bool PortTransaction::plan_upper_block(std::uint64_t hash, bool is_replay) {
   const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
@@ -166,7 +177,7 @@ bool PortTransaction::plan_upper_block(std::uint64_t hash, bool is_replay) {
     const std::uint32_t block =
         pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
     if (block == kNoIndex || pool_.get_owner(block) != kNoIndex) return false;
-  } else if (pool_.count_blocks_to_spare_limit(paired_index) <= 0) {
+  } else if (!has_room_for_upper_block(paired_index)) {
     return false;
   }
   return try_take_block(paired_index, hash, /*needs_upper_half=*/true);

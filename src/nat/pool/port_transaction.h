@@ -5,8 +5,8 @@
 // Reservations do not change how many blocks a subscriber needs. A spare block gets a mapping only when the
 // allocated ones have no free port, and ports are reserved in as few blocks as would hold the mappings.
 //
-// The exception is a recovery quarantine with unknown ports. A subscriber then takes a block in the upper
-// half of its address, up to the spare limit, before it uses a free port of the lower half.
+// The exception is a recovery quarantine with unknown ports. A subscriber then takes a new block in the upper
+// half of its address, if that has room, before it uses a free port of its other blocks.
 #pragma once
 
 #include "nat/records.h"
@@ -86,6 +86,7 @@ class PortTransaction {
   // find_free_ports(), which may take a block of the upper half, or else clear uses_upper_half_.
   GroupPorts choose_free_ports(std::uint64_t hash, int expected_count, std::uint32_t last_needed_block,
                                bool is_replay);
+  [[nodiscard]] bool has_room_for_upper_block(std::uint32_t address_index) const;
   bool plan_upper_block(std::uint64_t hash, bool is_replay);
   [[nodiscard]] std::uint32_t find_last_needed_block() const;
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, bool is_replay) const;
@@ -113,7 +114,7 @@ class PortTransaction {
   BatchIndex reservation_batch_ = kMaxBatchIndex;
   std::uint32_t full_address_ = kNoIndex;
   bool needs_reservation_ = false;
-  bool uses_upper_half_ = false;     // find_free_ports() skips the subscriber's blocks in the lower half.
+  bool uses_upper_half_ = false;     // find_free_ports() searches only new blocks of the upper half.
   bool has_active_mapping_ = false;  // A dynamic one, on an active address.
 };
 

@@ -66,6 +66,11 @@ bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTime
   return false;
 }
 
+bool predates_recovery(const NatState& state, std::uint32_t block, GroupTimeMs now) {
+  return state.pool.blocks.load(block).row.generation != state.get_policy().get_recovery().generation ||
+         has_quarantined_ports(state, block, now);
+}
+
 bool has_obsolete_quarantine(const NatState& state, std::uint32_t block) {
   const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
   const PortPool& pool = state.pool;

@@ -11,8 +11,8 @@
 // broken for minutes by then.
 //
 // A recovery from one node's state has unknown ports: those that the other two reserved without it. An
-// address that is under 40% full has them all in its lower half, which new mappings then avoid
-// (port_transaction.h).
+// address that is under 40% full has them all in its lower half or in blocks that were already owned, which
+// new mappings then avoid (port_transaction.h).
 #pragma once
 
 #include "nat/state/row_changes.h"
@@ -27,6 +27,8 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
 // The ports of `group` that no new mapping may take at `now`.
 std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now);
 bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now);
+// Whether the block's owner had it before the recovery, so that unknown ports are likely to be in it.
+bool predates_recovery(const NatState& state, std::uint32_t block, GroupTimeMs now);
 // Whether the rows of an ended quarantine still have a free port of the stale block. That can keep the block
 // from having BlockUsage::kOpenInQuarantine.
 bool has_obsolete_quarantine(const NatState& state, std::uint32_t block);

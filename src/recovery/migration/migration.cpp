@@ -86,7 +86,8 @@ void assign_history(nat::NatState& state, bool has_stopped_alone, WallTimeMs bra
   const auto previous = state.share_policy();
   log::History history{.group_id = previous->compute_keyed_hash(UINT64_MAX, UINT64_MAX) | 1,
                        .bootstrap_time_ms = branch_start_ms};
-  if (has_stopped_alone) history.add_recovery({.id = generate_random_word() | 1}, 0, 0);
+  if (has_stopped_alone)
+    history.add_recovery({.id = generate_random_word() | 1}, 0, 0, /*has_one_state=*/true);
   const auto policy = previous->replace_history(state.layout, history);
   policy->set_batch(previous->get_batch());
   state.install_policy(policy);
