@@ -112,16 +112,18 @@ nlohmann::json AdminCommands::recover_group(const nlohmann::json& request) {
   const group::MemberStatus before =
       node_.recover(name.empty() ? std::nullopt : std::optional(config::find_node(node_.get_config(), name)));
   const NodeIndex primary = before.operation.primary;
+  const auto& peer_positions = before.operation.peer_positions;
   nlohmann::json reply = {{"primary", node_.get_config().nodes[primary].name},
                           {"epoch", before.operation.epoch}};
   reply["absent_nodes"] = nlohmann::json::array();
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
-    if (peer != node_.get_index() && peer != primary && !before.peers[peer].is_reachable)
+    if (peer != node_.get_index() && peer != primary && !peer_positions[peer])
       reply["absent_nodes"].push_back(node_.get_config().nodes[peer].name);
   }
-  if (primary != node_.get_index() && !before.peers[primary].is_reachable) return reply;
-  const LogPosition position =
-      primary == node_.get_index() ? before.position : before.peers[primary].position;
+  const std::optional<LogPosition> origin =
+      primary == node_.get_index() ? before.position : peer_positions[primary];
+  if (!origin) return reply;
+  const LogPosition position = *origin;
   reply["resumed_from"] = {{"epoch", position.epoch}, {"batch", position.batch}};
   // Within one epoch, this node's log is a prefix of the elected one.
   if (wall_time_ms != 0 && position.epoch == before.position.epoch && position.batch >= before.position.batch)

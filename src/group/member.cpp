@@ -148,7 +148,7 @@ bool Member::Protocol::awaits_third_voter() const {
 
 void Member::Protocol::advance_drain() {
   if ((awaits_second_voter() || awaits_third_voter()) && context_.now_ns < fetch_wait_end_ns_) {
-    stop_request_ns_ = context_.now_ns;
+    stop_request_ns_ = handover_start_ns_ = context_.now_ns;
     return;
   }
   // A cold successor can take the traffic only after its replay, and routers only after a BGP update.
@@ -210,7 +210,8 @@ bool Member::Protocol::should_pause_reserver() const {
 
 void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   if (membership_.is_superseded() || membership_.is_retired()) primary.step_down();
-  if (stop_request_ns_ != kNeverNs) primary.limit_handover_attempts();
+  if (stop_request_ns_ != kNeverNs)
+    primary.limit_handover_attempts(handover_start_ns_ + 2 * Primary::kPreparationTimeoutNs);
   if (is_stopping_) primary.request_stop();
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
@@ -442,6 +443,7 @@ std::optional<std::string> Member::request_recover(std::optional<NodeIndex> sour
 void Member::request_stop() {
   if (protocol_->stop_request_ns_ != kNeverNs) return;
   protocol_->stop_request_ns_ = protocol_->context_.options.read_clock();
+  protocol_->handover_start_ns_ = protocol_->stop_request_ns_;
   protocol_->fetch_wait_end_ns_ = protocol_->stop_request_ns_ + kFetchWaitTimeoutNs;
   protocol_->context_.request_control_step();
 }

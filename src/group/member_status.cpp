@@ -53,11 +53,11 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
   bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
   Epoch max_log_epoch = receiver_.get_vote_position().epoch;
   bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
-  std::uint32_t reachable_mask = 0;
+  bool reaches_peer = false;
   for (const NodeIndex peer : context_.peers) {
     if (!membership_.has_recent_echo(peer)) continue;
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    reachable_mask |= 1U << peer;
+    reaches_peer = true;
     max_log_epoch = std::max(max_log_epoch, heartbeat.position.epoch);
     has_primary |= heartbeat.has_flag(Heartbeat::kReachesPrimary) ||
                    (heartbeat.state.is_serving && peer == receiver_.get_primary());
@@ -67,7 +67,7 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
   const RecoverySources sources =
       find_recovery_sources(context_, membership_, receiver_, source.value_or(kNoNode));
   if (!sources.refusal.empty()) return sources.refusal;
-  if (reachable_mask == 0) return "no peer is reachable; a recovery needs two running nodes";
+  if (!reaches_peer) return "no peer is reachable; a recovery needs two running nodes";
   // A fetching node's summary is of its disk.
   has_state |= std::ranges::any_of(membership_.collect_summaries(),
                                    [](const auto& state) { return state && !state->is_empty(); });
@@ -77,9 +77,20 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
   }
   recovery_source_ = source.value_or(kNoNode);
   max_log_epoch_ = max_log_epoch;
-  reachable_mask_ = reachable_mask;
   start_operation(std::nullopt);
+  earlier_recovery_epoch_ = membership_.get_recovery_epoch();
+  record_participants();
   return std::nullopt;
+}
+
+// The election waits for a peer that has only just fallen silent, so one may join after the request.
+void Member::Protocol::record_participants() {
+  if (!earlier_recovery_epoch_) return;
+  for (const NodeIndex peer : context_.peers) {
+    if (!operation_.peer_positions[peer] && membership_.has_recent_echo(peer))
+      operation_.peer_positions[peer] = membership_.get_heartbeat(peer).position;
+  }
+  if (membership_.get_recovery_epoch() > *earlier_recovery_epoch_) earlier_recovery_epoch_.reset();
 }
 
 void Member::Protocol::start_operation(std::optional<NodeIndex> switchover_target) {
@@ -112,6 +123,7 @@ void Member::Protocol::finish_operation(bool has_succeeded, const std::string& e
 }
 
 void Member::Protocol::advance_recovery(bool is_overdue) {
+  record_participants();
   const bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
   const Epoch epoch = has_primary ? membership_.get_adopted_epoch() : find_unreachable_primary_epoch();
   if (epoch != 0) {
@@ -132,7 +144,7 @@ void Member::Protocol::advance_recovery(bool is_overdue) {
   }
   // Early, so that no other node starts the recovery without that peer. After a vote it is too late.
   for (const NodeIndex peer : context_.peers) {
-    if ((reachable_mask_ >> peer & 1) != 0 && membership_.get_recovery_epoch() <= max_log_epoch_ &&
+    if (operation_.peer_positions[peer] && membership_.get_recovery_epoch() <= max_log_epoch_ &&
         membership_.get_silence_ns(peer) > context_.get_peer_timeout_ns() + kAbsenceTimeoutNs / 2) {
       return finish_operation(false,
                               fmt::format("{} no longer answers; repeat the command to recover without it",

@@ -34,6 +34,8 @@ struct OperationStatus {
   // These two are of a recovery that has succeeded. This node may not reach that primary.
   Epoch epoch = 0;
   NodeIndex primary = 0;
+  // Of a recovery: the end of each peer's log before it. Empty for a peer that took no part.
+  std::array<std::optional<LogPosition>, kGroupSize> peer_positions{};
   // With kFailed: a node has begun to load its disk, after which the recovery must be requested again.
   bool awaits_disk_load = false;
 };

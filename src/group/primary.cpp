@@ -143,7 +143,7 @@ bool Primary::can_take_over(NodeIndex peer) const {
 }
 
 bool Primary::should_hand_over(NodeIndex peer) const {
-  if (!can_take_over(peer) || is_target_excluded_[peer]) return false;
+  if (!can_take_over(peer) || is_target_excluded_[peer] || context_.now_ns > last_attempt_ns_) return false;
   if (!context_.condition.fault.empty()) return true;
   if (!context_.condition.path.impairment.empty() &&
       !membership_.get_heartbeat(peer).has_flag(Heartbeat::kHasImpairedPath))
@@ -183,7 +183,7 @@ void Primary::advance_switchover(NodeIndex target) {
   const bool has_timed_out = context_.check_deadline(phase_deadline_ns_);
   if (!can_take_over(target) || has_timed_out) {
     preparation_timeout_counts_[target] += has_timed_out ? 1 : 0;
-    is_target_excluded_[target] = has_timed_out && has_attempt_limit_;
+    is_target_excluded_[target] = has_timed_out && last_attempt_ns_ != kNeverNs;
     successor_.reset();
     phase_ = Phase::kServing;
   } else if (membership_.get_heartbeat(target).state.switchover_id == switchover_id_) {

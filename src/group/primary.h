@@ -26,8 +26,8 @@ class Primary {
 
   // Returns why it refuses.
   std::optional<std::string> start_switchover(std::optional<NodeIndex> target);
-  // For a stop: from now on, a peer whose preparation times out is not asked again.
-  void limit_handover_attempts() { has_attempt_limit_ = true; }
+  // For a stop: from now on, a peer whose preparation times out is not asked again, and none is after end_ns.
+  void limit_handover_attempts(MonotonicNs end_ns) { last_attempt_ns_ = end_ns; }
   // Ends the term once no switchover is running.
   void request_stop() { is_stop_requested_ = true; }
   // Ends the term at once.
@@ -77,7 +77,7 @@ class Primary {
   std::optional<NodeIndex> successor_;
   std::uint64_t switchover_id_ = 0;
   std::array<int, kGroupSize> preparation_timeout_counts_{};  // By target.
-  bool has_attempt_limit_ = false;
+  MonotonicNs last_attempt_ns_ = kNeverNs;
   std::array<bool, kGroupSize> is_target_excluded_{};
 
   std::uint64_t replay_progress_ = 0;

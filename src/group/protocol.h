@@ -61,6 +61,7 @@ class Member::Protocol final : public PeerListener {
 
   std::optional<std::string> request_switchover(std::optional<NodeIndex> target);
   std::optional<std::string> request_recover(std::optional<NodeIndex> source);
+  void record_participants();
   void start_operation(std::optional<NodeIndex> switchover_target);
   [[nodiscard]] MemberStatus get_status() const;
   [[nodiscard]] Role get_role() const;
@@ -97,15 +98,16 @@ class Member::Protocol final : public PeerListener {
 
   MonotonicNs stop_request_ns_ = kNeverNs;
   MonotonicNs fetch_wait_end_ns_ = 0;
+  MonotonicNs handover_start_ns_ = 0;  // The stop's request, or the end of its wait for a fetch.
   bool is_draining_ = false;
   bool is_stopping_ = false;
   std::optional<CleanStopState> clean_stop_state_;
 
   OperationStatus operation_;
   MonotonicNs operation_deadline_ns_ = 0;
-  NodeIndex recovery_source_ = kNoNode;  // Of the last request_recover().
-  Epoch max_log_epoch_ = 0;              // Among the reachable nodes at that request.
-  std::uint32_t reachable_mask_ = 0;     // The peers that were reachable then.
+  NodeIndex recovery_source_ = kNoNode;          // Of the last request_recover().
+  Epoch max_log_epoch_ = 0;                      // Among the reachable nodes at that request.
+  std::optional<Epoch> earlier_recovery_epoch_;  // As of that request. Empty once its election has begun.
   bool must_load_disk_ = false;
 };
 

@@ -122,6 +122,27 @@ TEST_F(RestartTest, TheFenceExposesAStaleDiskWhoseWitnessIsEmpty) {
   EXPECT_EQ(world_.find_primary(), nullptr);
 }
 
+TEST_F(RestartTest, ARecoveryReportsAPausedNodeAsAbsentOnlyIfItDidNotWaitForIt) {
+  start_group();
+  for (const MonotonicNs pause_ns : {400 * kMillisecondNs, 2 * kSecondNs}) {
+    for (const NodeIndex node : {0, 1, 2}) get_process(node).crash();
+    for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+    run_rounds(12);
+    const LogPosition position = get_status(2).position;
+    get_process(2).pause(pause_ns);
+    world_.scheduler.run_for(200 * kMillisecondNs);
+    ASSERT_FALSE(get_status(0).peers[2].is_reachable);
+    world_.log_checker.allow_loss(Loss::kEverything, world_.scheduler.get_time_ns() + 2 * kSecondNs);
+    ASSERT_EQ(get_process(0).request_recover(), std::nullopt);
+    world_.scheduler.run_for(pause_ns);
+    wait_for_protection(world_);
+    const group::OperationStatus operation = get_status(0).operation;
+    EXPECT_EQ(operation.state, group::OperationStatus::State::kSucceeded);
+    EXPECT_TRUE(operation.peer_positions[1]);
+    EXPECT_EQ(operation.peer_positions[2], pause_ns < kSecondNs ? std::optional(position) : std::nullopt);
+  }
+}
+
 // Whether the primary stops too.
 class StopDuringFetchTest : public RestartTest, public testing::WithParamInterface<bool> {};
 

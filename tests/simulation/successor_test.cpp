@@ -26,6 +26,18 @@ TEST_F(SuccessorTest, AStopEndsAlthoughNoTargetAnswers) {
   EXPECT_TRUE(world_.run_until([&] { return !world_.machines[0].process; }, 8 * kSecondNs));
 }
 
+TEST_F(SuccessorTest, AStopEndsAlthoughEachAttemptIsAbandonedBeforeItsTimeout) {
+  start_group({.min_replay_ns = kMillisecondNs, .max_replay_ns = 2 * kMillisecondNs, .log_bytes = 8 << 20});
+  wait_for_protection(world_);
+  for (const NodeIndex node : {1, 2}) get_process(node).get_host().ignore_switchovers();
+  get_process(0).stop_cleanly();
+  for (int second = 0; second < 11 && world_.machines[0].process; ++second) {
+    get_process(1 + second % 2).get_port().drop_carrier(100 * kMillisecondNs);
+    world_.scheduler.run_for(kSecondNs);
+  }
+  EXPECT_FALSE(world_.machines[0].process);
+}
+
 class DistantSuccessorTest : public MemberTest, public testing::WithParamInterface<NodeIndex> {};
 
 TEST_P(DistantSuccessorTest, AColdReplicaTakesOverFromAStalledWorker) {
