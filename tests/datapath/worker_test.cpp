@@ -297,6 +297,23 @@ TEST_P(UnreleasedPolicyTest, OnlyAPacketThatTheReplacedTimeoutWouldRefreshWaits)
   expect_one_frame_after_sync();
 }
 
+TEST_P(UnreleasedPolicyTest, TheOldestOfManyReloadsStillCountsAndStopsNoOtherPacket) {
+  for (settings_.outside_mtu = 1400; settings_.outside_mtu < 1440; ++settings_.outside_mtu) commit_settings();
+  EXPECT_TRUE(send_packet(900));
+  EXPECT_FALSE(send_packet(1200));
+  expect_one_frame_after_sync();
+}
+
+TEST_P(UnreleasedPolicyTest, TheTimeoutOfTheOldestOfManyReloadsStillCounts) {
+  advance_time(2 * kSecondNs);
+  settings_.timeouts.udp_ms = 299'000;
+  for (settings_.outside_mtu = 1400; settings_.outside_mtu < 1440; ++settings_.outside_mtu) commit_settings();
+  EXPECT_TRUE(send_packet(100));
+  advance_time(36 * kSecondNs);  // 299.5 s are left.
+  EXPECT_FALSE(send_packet(100));
+  expect_one_frame_after_sync();
+}
+
 INSTANTIATE_TEST_SUITE_P(Dependency, UnreleasedPolicyTest,
                          testing::Values(config::OutputCommit::kDependency));
 

@@ -27,6 +27,27 @@ std::vector<Ipv4Prefix> remove_nested_prefixes(std::vector<Ipv4Prefix> prefixes)
   return outermost;
 }
 
+// Replaces the first three entries by their lower and upper bounds. A packet that fares alike under those
+// two does so under all values between them.
+void merge_oldest_limits(std::vector<ReplacedLimits>& limits) {
+  const auto select_min = [](auto first, auto second) { return std::min(first, second); };
+  const auto select_max = [](auto first, auto second) { return std::max(first, second); };
+  const auto merge_values = [](auto& values, const auto& other_values, auto select) {
+    std::ranges::transform(values, other_values, values.begin(), select);
+  };
+  ReplacedLimits lower = limits[2];
+  ReplacedLimits upper = limits[2];
+  for (const ReplacedLimits& entry : std::span(limits).first(2)) {
+    merge_values(lower.egress_mtus, entry.egress_mtus, select_min);
+    merge_values(upper.egress_mtus, entry.egress_mtus, select_max);
+    merge_values(upper.timeouts.steady_margins_ms, entry.timeouts.steady_margins_ms, select_max);
+    merge_values(upper.timeouts.hint_margins_ms, entry.timeouts.hint_margins_ms, select_max);
+  }
+  limits.erase(limits.begin());
+  limits[0] = lower;
+  limits[1] = upper;
+}
+
 }  // namespace
 
 std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
@@ -76,9 +97,7 @@ void Policy::set_batch(BatchIndex batch, const Policy* previous) {
   if (previous->get_egress_mtus() != get_egress_mtus() ||
       previous->timeouts_.steady_margins_ms != timeouts_.steady_margins_ms)
     replaced_limits_.push_back({batch, previous->get_egress_mtus(), previous->timeouts_});
-  if (replaced_limits_.size() <= kMaxReplacedLimitsCount) return;
-  last_unknown_batch_ = replaced_limits_.front().batch;
-  replaced_limits_.erase(replaced_limits_.begin());
+  if (replaced_limits_.size() > kMaxReplacedLimitsCount) merge_oldest_limits(replaced_limits_);
 }
 
 std::optional<std::span<const ReplacedLimits>> Policy::find_limits_replaced_after(BatchIndex batch) const {
