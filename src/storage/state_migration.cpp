@@ -19,18 +19,19 @@ void wait_until_written(audit::AuditTrail& trail) {
   }
 }
 
-bool is_disk_read_only(recovery::FileSystem& files) try {
+// A full disk is not: the operator can correct that, and the migration is then repeated.
+bool is_disk_unwritable(recovery::FileSystem& files) try {
   recovery::DiskStore(files).probe_disk();
   return false;
 } catch (const std::system_error& error) {
-  return error.code() == std::errc::read_only_file_system;
+  return error.code() == std::errc::read_only_file_system || error.code() == std::errc::io_error;
 }
 
 }  // namespace
 
 bool begin_overlay_if_needed(recovery::MemoryOverlay& files) {
-  if (!recovery::has_older_format(files) || !is_disk_read_only(files)) return false;
-  log_warning("the disk is read-only, so the saved state is migrated only in memory");
+  if (!recovery::has_older_format(files) || !is_disk_unwritable(files)) return false;
+  log_warning("the disk is read-only or failing, so the saved state is migrated only in memory");
   files.begin_overlay();
   return true;
 }

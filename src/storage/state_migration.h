@@ -14,8 +14,8 @@ WallTimeMs migrate_node_state(
     audit::AuditTrail* audit_trail, const std::function<void()>& on_migration = [] {},
     bool is_in_memory = false);
 
-// Returns whether it has begun one, because the disk is read-only and has files to migrate. The caller
-// discards it once it has loaded the state.
+// Returns whether it has begun one, because the disk is read-only or failing and has files to migrate. The
+// caller discards it once it has loaded the state.
 bool begin_overlay_if_needed(recovery::MemoryOverlay& files);
 
 }  // namespace ftnat::storage

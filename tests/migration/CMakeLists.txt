@@ -1,4 +1,4 @@
-add_layer_tests(migration ftnat_audit ftnat_recovery)
+add_layer_tests(migration ftnat_audit ftnat_storage)
 target_compile_definitions(migration_tests PRIVATE FTNAT_FIXTURES="${PROJECT_SOURCE_DIR}/tests/fixtures")
 
 find_program(PYTEST pytest-3 REQUIRED)

@@ -8,6 +8,7 @@
 #include "recovery/disk_store.h"
 #include "recovery/migration/conversion.h"
 #include "recovery/migration/version2_tcp.h"
+#include "storage/state_migration.h"
 #include "tests/migration/version1_fixture.h"
 
 namespace ftnat {
@@ -53,6 +54,20 @@ class Migration : public testing::Test {
   std::vector<std::uint8_t>& increment_ = std::next(image_.begin())->second.bytes;
   std::vector<std::uint8_t>& log_ = image_.rbegin()->second.bytes;
 };
+
+TEST_F(Migration, ADiskWhoseWritesOrSyncsFailIsMigratedInMemory) {
+  for (const bool fails_only_syncs : {false, true}) {
+    recovery::MemoryOverlay files(std::make_unique<MemoryDisk>(image_, [=](bool is_sync) {
+      if (is_sync || !fails_only_syncs) throw std::system_error(EIO, std::generic_category(), "write");
+    }));
+    const bool is_in_memory = storage::begin_overlay_if_needed(files);
+    storage::migrate_node_state(
+        files, get_version1_layout(), 1, nullptr, [] {}, is_in_memory);
+    nat::NatState state(get_version1_layout(), 1);
+    recovery::DiskStore(files).load(state);
+    EXPECT_EQ(state.compute_digest(), migrate_and_load(image_).digest);
+  }
+}
 
 TEST_F(Migration, NodesAtOnePositionGetOneStateOnAnyNumberOfThreads) {
   check_loaded(592, 117);
