@@ -97,7 +97,7 @@ An independent reader (a model) found these weaker. They are still to do.
 
 | Change | Reason | Action |
 | --- | --- | --- |
-| `FarEnd::has_stale_heartbeat` | A node's packets count as stray from a stale heartbeat until its next one, without a time limit | End it with that heartbeat's timeout |
+| `FarEnd::has_stale_heartbeat` | A node's packets count as stray from a stale heartbeat until its next one, without a time limit | Done: it ends with that heartbeat's timeout |
 | `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Done [in the system](unsynced-mtu-and-timeouts.md), with tests of its own. The check stays: the simulator's reloads change only rules, which no steady packet reads |
 | `VlanProberTest` | The bound on broadcasts was an average over 30 s | Done: it holds for each second, with no change of the prober |
 | `test_tunnel.py` | The primary and the gateway crashed together. A later crash of the gateway loses held first packets | Done: it has [both cases](bench-held-first-packets.md) |

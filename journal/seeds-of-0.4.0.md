@@ -9,5 +9,6 @@ The goal of 100,000 was not reached. A seed takes 0.12 to 0.45 CPU-seconds, by i
 | 8,000 from 44000001 | 1 to 4 | 0 |
 | 4,500 from 45000000 | 0 | 1 |
 
-The last one, 45020640, is not fixed. A cold primary's `bulk` thread stalled [inside the lock that sealing needs](core3-stalled-snapshot-cut.md). The primary was replaced after about 360 ms,
-as the manual says, but the checker allowed a stalled `bulk` thread no cost.
+The last one, 45020640, was the checker's fault. A cold primary's `bulk` thread stalled [inside the lock that sealing needs](core3-stalled-snapshot-cut.md). The primary was replaced about 200 ms after its last batch,
+within the manual's `worker_stall_timeout_ms`, but the checker allowed a stalled `bulk` thread only a switchover. It now allows the time for which the log was seen to be blocked, up to that timeout, plus one outage.
+A stall outside the lock is judged as before. `SingleSeed.AStallAtASnapshotsCutStaysWithinItsBound` runs that seed.

@@ -15,7 +15,9 @@ class FarEnd {
   }
 
   void handle_heartbeat(NodeIndex node, const SteeringHeartbeat& heartbeat, MonotonicNs created_ns) {
-    has_stale_heartbeat[node] = scheduler_.get_time_ns() - created_ns > heartbeat.timeout_ns;
+    const MonotonicNs now_ns = scheduler_.get_time_ns();
+    stale_end_ns_[node] =
+        now_ns - created_ns > heartbeat.timeout_ns ? now_ns + heartbeat.timeout_ns + kPollIntervalNs : 0;
     update_forwarders();
     router_.handle_heartbeat(node, heartbeat.nodes[node], heartbeat.timeout_ns, scheduler_.get_time_ns());
     fence_epoch = std::max(fence_epoch, heartbeat.nodes[node].primary_epoch);
@@ -32,9 +34,13 @@ class FarEnd {
     return router_.get_states()[node].health == Health::kWithdrawn;
   }
 
+  // The node was paused between creating its last heartbeat and sending it, which no node can prevent. It
+  // ends with that heartbeat's timeout.
+  [[nodiscard]] bool has_stale_heartbeat(NodeIndex node) const {
+    return scheduler_.get_time_ns() < stale_end_ns_[node];
+  }
+
   Epoch fence_epoch = 0;
-  // The node was paused between creating its last heartbeat and sending it, which no node can prevent.
-  std::array<bool, kGroupSize> has_stale_heartbeat{};
 
  private:
   static constexpr MonotonicNs kPollIntervalNs = 200 * kMicrosecondNs;
@@ -42,6 +48,7 @@ class FarEnd {
   const Scheduler& scheduler_;
   port::Router router_{SteeringMode::kPrimary};
   MonotonicNs polled_ns_ = 0;
+  std::array<MonotonicNs, kGroupSize> stale_end_ns_{};
 };
 
 }  // namespace ftnat::simulation

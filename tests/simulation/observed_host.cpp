@@ -234,6 +234,8 @@ void ObservedHost::report_batch(LogPosition parent, LogPosition position) {
 
 bool ObservedHost::seal_batch(bool is_probing) {
   if (epoch_ == 0) throw Violation("seal_batch() was called on a replica");
+  world_.max_log_blocked_ns =
+      std::max(world_.max_log_blocked_ns, process_.get_components().writer.get_blocked_ns());
   return observe_appends([&] { return host_.seal_batch(is_probing); });
 }
 

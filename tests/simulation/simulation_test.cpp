@@ -36,6 +36,9 @@ TEST_P(SimulationTest, ReplaysASeedExactly) {
   }
 }
 
+// The bulk thread of a cold group's primary stalls within the lock that sealing needs.
+TEST(SingleSeed, AStallAtASnapshotsCutStaysWithinItsBound) { EXPECT_EQ(run_seed(45020640).violation, ""); }
+
 std::string get_schedule_name(const testing::TestParamInfo<Schedule>& test) {
   return std::array{"SingleFaults", "OverlappingFaults", "PartitionRounds", "ScriptedFaults", "PowerLosses"}
       .at(test.index);

@@ -96,7 +96,7 @@ class SingleFaults {
       throw Violation("P5: a node with a stalled worker stays the primary");
     scheduler_.run_for(duration_ns_ / 2 + 2 * kRoundNs);
     world_.handle_transition = [](NodeIndex) {};
-    return allowance;
+    return add_blocked_log(name, allowance);
   }
 
   void inject_and_check_fault(Fault inject_fault) try {
@@ -114,7 +114,7 @@ class SingleFaults {
     for (const Machine& machine : world_.machines)
       election_timeout_ns_ =
           std::max(election_timeout_ns_, machine.process->get_status().election_timeout_ns);
-    world_.count_loss_ns = 0;
+    world_.count_loss_ns = world_.max_log_blocked_ns = 0;
 
     ServiceChecker checker(world_);
     const std::optional<Allowance> allowance = (this->*inject_fault)();
@@ -189,6 +189,17 @@ class SingleFaults {
     allowance.allows_loss = allowance.allows_fetch =
         name == "dispatch" && duration_ns_ > kWorkerStallTimeoutNs;
     return allowance;
+  }
+
+  // A cold group's primary arms a snapshot's cut on its bulk thread, within the lock that sealing needs. This
+  // applies only if the stall has been seen to hit that lock.
+  [[nodiscard]] Allowance add_blocked_log(std::string_view name, const Allowance& allowance) const {
+    const MonotonicNs blocked_ns = world_.max_log_blocked_ns;
+    if (name != "bulk" || blocked_ns < kMillisecondNs) return allowance;
+    Allowance blocked =
+        allow_detection(std::min(blocked_ns, kWorkerStallTimeoutNs) + allow_outage(true).delay_ns, true);
+    blocked.takeover_count = std::max(blocked.takeover_count, allowance.takeover_count);
+    return blocked;
   }
 
   Allowance crash_node() {
@@ -330,7 +341,7 @@ class SingleFaults {
     fault_name_ += " " + name;
     get_process().stall_tasks_at_any_step(name, duration_ns_);
     scheduler_.run_for(duration_ns_);
-    return allow_for_stalled_task(name, node_ == primary_);
+    return add_blocked_log(name, allow_for_stalled_task(name, node_ == primary_));
   }
 
   Allowance drop_carrier() {

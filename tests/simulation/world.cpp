@@ -52,7 +52,7 @@ void World::send_packet(Packet packet) {
 
   count_checker.record_arrival(packet.count_legs());
   test::ByteVector frame =
-      packet_checker.record_arrival(std::move(packet), node, is_stray || far_end.has_stale_heartbeat[node],
+      packet_checker.record_arrival(std::move(packet), node, is_stray || far_end.has_stale_heartbeat(node),
                                     !is_stray && far_end.is_withdrawn(node));
   trace_packet(PacketChecker::read_packet_id(frame), is_stray ? "strays" : "arrives");
   const Machine& machine = machines[node];

@@ -108,6 +108,7 @@ class World {
   bool is_traffic_paused = false;
   MonotonicNs count_loss_ns = kNeverNs;  // A process that exits may lose the counts of so long.
   MonotonicNs counts_settled_ns = 0;
+  MonotonicNs max_log_blocked_ns = 0;  // For how long another task has kept a primary from sealing.
   std::array<std::uint64_t, kGroupSize> fetch_counts{};  // Of whole snapshots, by node.
   std::uint64_t truncation_count = 0;
   std::uint64_t disk_load_count = 0;        // Of the nodes that a recovery has started again.
