@@ -9,6 +9,6 @@ Three nodes with that fault reported that they were empty.
 
 **Fix.** A file that cannot be synced still loads, but the disk does not count until it has a new snapshot. If a read error leaves a node without replication with no state, it exits with 1.
 
-**Tests.** `DiskStoreTest.FilesThatCannotBeSyncedLoadButDoNotCountAsSynced` and `OperationsSingleNode.ANodeWithoutReplicationDoesNotReplaceAStateThatItCannotRead`.
+**Tests.** `DiskStoreTest.FilesThatCannotBeSyncedLoadButDoNotCountAsSynced` and `OperationsSingleNode.ANodeWithoutReplicationDoesNotReplaceAStateThatItCannotRead`. The latter fails without the exit.
 
 **Limit.** In a group, a disk that cannot be read counts as a corrupt one, so that the other two resume.
