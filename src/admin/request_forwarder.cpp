@@ -33,8 +33,8 @@ NodeIndex find_primary(const group::MemberStatus& status) {
 
 }  // namespace
 
-RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler)
-    : node_(node), handler_(std::move(handler)) {
+RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler, const Clock& clock)
+    : node_(node), handler_(std::move(handler)), clock_(clock) {
   node_.set_admin_channel_handler([this](std::unique_ptr<group::BulkChannel> channel, Bytes header) {
     std::erase_if(peer_requests_, [](const std::future<void>& request) {
       return request.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
@@ -52,16 +52,17 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
                                              const AdminLineSink& write_line) {
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   std::uint64_t line_count = 0;
+  // A switchover that fails causes an election itself.
+  const MonotonicNs timeout_ns =
+      request.at("command") == "switchover" ? 2 * kRefusalTimeoutNs : kRequestTimeoutNs;
+  MonotonicNs deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
   PendingTerminations terminations;
   const AdminLineSink count_line = [&](std::string_view line) {
     terminations.remove_connection(line);
     ++line_count;
     write_line(line);
+    deadline_ns = clock_.get_monotonic_ns() + timeout_ns;
   };
-  // A switchover that fails causes an election itself.
-  const MonotonicNs deadline_ns =
-      get_monotonic_ns() +
-      (request.at("command") == "switchover" ? 2 * kRefusalTimeoutNs : kRequestTimeoutNs);
   std::optional<Epoch> refusing_epoch;
   MonotonicNs refusal_deadline_ns = 0;
   for (;; std::this_thread::sleep_for(kAttemptInterval)) {
@@ -85,7 +86,7 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       if (is_read_only && line_count > 0)
         throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
       const Epoch epoch = node_.get_member_status().epoch;
-      const MonotonicNs now_ns = get_monotonic_ns();
+      const MonotonicNs now_ns = clock_.get_monotonic_ns();
       if (std::exchange(refusing_epoch, epoch) != epoch) refusal_deadline_ns = now_ns + kRefusalTimeoutNs;
       if (now_ns >= std::min(refusal_deadline_ns, deadline_ns)) throw std::runtime_error(error.what());
     }

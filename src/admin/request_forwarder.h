@@ -11,6 +11,7 @@
 #include "admin/admin_server.h"
 #include "admin/node_control.h"
 #include "admin/pending_terminations.h"
+#include "base/clock.h"
 #include "peer/blocking_channel.h"
 
 namespace ftnat::admin {
@@ -21,14 +22,15 @@ constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the com
 class RequestForwarder {
  public:
   // `handler` runs a request on this node, also for a peer.
-  RequestForwarder(NodeControl& node, AdminHandler handler);
+  RequestForwarder(NodeControl& node, AdminHandler handler, const Clock& clock = kSystemClock);
   // Waits for the peers' running requests.
   ~RequestForwarder();
 
   // For any admin thread. Repeats `request` after each NotPrimaryError, with its "limit" reduced by the lines
-  // written, until one epoch has refused it for 3 s. With is_read_only, this node runs it if it forwards, and
-  // it is not repeated after its first line. If the node that runs it fails, a reload or a termination is
-  // repeated too, and any other request throws std::runtime_error.
+  // written, until one epoch has refused it for 3 s or it has written no line for kRequestTimeoutNs. With
+  // is_read_only, this node runs it if it forwards, and it is not repeated after its first line. If the node
+  // that runs it fails, a reload or a termination is repeated too, and any other request throws
+  // std::runtime_error.
   nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line);
   // One attempt on `peer`.
   nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line,
@@ -45,6 +47,7 @@ class RequestForwarder {
 
   NodeControl& node_;
   const AdminHandler handler_;
+  const Clock& clock_;                            // For run_request().
   std::vector<std::future<void>> peer_requests_;  // Owned by the bulk thread.
 };
 

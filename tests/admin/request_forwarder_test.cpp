@@ -1,0 +1,72 @@
+#include "admin/request_forwarder.h"
+
+#include <gtest/gtest.h>
+
+#include "base/errors.h"
+#include "tests/base/manual_clock.h"
+
+namespace ftnat::admin {
+namespace {
+
+// The primary of `epoch`. It has only what a RequestForwarder needs to run a request locally.
+struct PrimaryNode final : NodeControl {
+  using StateReader = std::function<void(const nat::NatState&, const nat::Policy&)>;
+  using CommittedStateReader = std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>;
+
+  [[nodiscard]] NodeIndex get_index() const override { return 0; }
+  group::MemberStatus get_member_status() override {
+    group::MemberStatus status;
+    status.role = group::Role::kPrimary;
+    status.primary = 0;
+    status.epoch = epoch;
+    return status;
+  }
+  void set_admin_channel_handler(transfer::BulkServer::Handler /*handler*/) override {}
+
+  [[nodiscard]] const config::Config& get_config() const override { std::abort(); }
+  [[nodiscard]] const port::TrafficPort& get_port() const override { std::abort(); }
+  [[nodiscard]] NodeStatistics get_statistics() const override { std::abort(); }
+  [[nodiscard]] GroupTimeMs get_group_time() const override { std::abort(); }
+  [[nodiscard]] WallTimeMs get_last_wall_time_ms() const override { std::abort(); }
+  BatchIndex get_synced_batch() override { std::abort(); }
+  void run_on_link_task(const std::function<void(group::Member&)>& /*function*/) override { std::abort(); }
+  [[nodiscard]] group::PeerNetwork& get_network() const override { std::abort(); }
+  void set_own_addresses(std::vector<Ipv4Address> /*addresses*/) override { std::abort(); }
+  void read_state(const StateReader& /*function*/) const override { std::abort(); }
+  void wait_for_read_barrier() const override { std::abort(); }
+  [[nodiscard]] replica::SlotVersion read_committed_state(
+      const CommittedStateReader& /*function*/) const override {
+    std::abort();
+  }
+  [[nodiscard]] BatchIndex get_last_policy_batch() const override { std::abort(); }
+  [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const override { std::abort(); }
+  void switch_over(std::optional<NodeIndex> /*target*/) override { std::abort(); }
+  group::MemberStatus recover(std::optional<NodeIndex> /*source*/) override { std::abort(); }
+  primary::OperatorTask& get_operator_task() override { std::abort(); }
+
+  Epoch epoch = 1;
+};
+
+// Runs a termination whose attempts take a minute each. An election ends all but the fifth.
+void run_slow_termination(bool writes_lines) {
+  PrimaryNode node;
+  ManualClock clock;
+  const auto run_attempt = [&](const nlohmann::json& /*request*/, const AdminLineSink& write_line) {
+    clock.now_ns += 60 * kSecondNs;
+    if (writes_lines) write_line("{}");
+    if (node.epoch == 5) return nlohmann::json();
+    ++node.epoch;
+    throw NotPrimaryError("the epoch has ended");
+  };
+  RequestForwarder(node, run_attempt, clock)
+      .run_request({{"command", "connections"}, {"end", true}}, /*is_read_only=*/false,
+                   [](std::string_view /*line*/) {});
+}
+
+TEST(RequestForwarder, RepeatsARequestForAsLongAsItWritesLines) {
+  EXPECT_NO_THROW(run_slow_termination(/*writes_lines=*/true));
+  EXPECT_THROW(run_slow_termination(/*writes_lines=*/false), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace ftnat::admin
