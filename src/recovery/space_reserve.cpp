@@ -46,7 +46,7 @@ void SpaceReserve::grow_by(std::uint64_t size_bytes) const {
 void SpaceReserve::mark_disk_full() {
   if (size_before_full_bytes_) return;
   size_before_full_bytes_ = get_size_bytes();
-  if (!has_updated_size_) return;  // The disk was full at the start, so an earlier run has freed the share.
+  if (!has_seen_free_space_) return;  // An earlier run has freed the share.
   shrink_by(std::min(kMaxAuditShareBytes, *size_before_full_bytes_ / 4));
 }
 
@@ -56,6 +56,8 @@ ReserveStatus SpaceReserve::update_size(std::uint64_t target_bytes) {
   const std::uint64_t free_bytes = std::filesystem::space(path_.parent_path(), error).available;
   if (error) return {};
   const std::uint64_t size_bytes = get_size_bytes();
+  // The share is a quarter of the earlier size, so a third of what remains.
+  if (free_bytes > std::min(kMaxAuditShareBytes, size_bytes / 3) + kMinFreeBytes) has_seen_free_space_ = true;
   if (free_bytes < kMinFreeBytes) {
     mark_disk_full();
   } else if (size_bytes + free_bytes >= size_before_full_bytes_.value_or(0) + 2 * kMinFreeBytes) {
@@ -67,7 +69,6 @@ ReserveStatus SpaceReserve::update_size(std::uint64_t target_bytes) {
     // Under a quota, the free space is not available.
     if (get_size_bytes() + kMinGrowthBytes > restored_bytes) size_before_full_bytes_.reset();
   }
-  has_updated_size_ = true;
   return {get_size_bytes(), size_before_full_bytes_.has_value()};
 }
 

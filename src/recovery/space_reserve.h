@@ -34,7 +34,8 @@ class SpaceReserve {
 
   const std::filesystem::path path_;
   std::mutex mutex_;
-  bool has_updated_size_ GUARDED_BY(mutex_) = false;
+  // Whether this process has seen more free space than an earlier one's share for the audit trail leaves.
+  bool has_seen_free_space_ GUARDED_BY(mutex_) = false;
   // Set while the disk counts as full: the reserve's size when the disk filled.
   std::optional<std::uint64_t> size_before_full_bytes_ GUARDED_BY(mutex_);
 };

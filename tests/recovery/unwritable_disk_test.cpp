@@ -94,6 +94,17 @@ TEST_F(UnwritableDiskTest, ARestartOnAFullDiskKeepsTheReserve) {
   });
 }
 
+TEST_F(UnwritableDiskTest, ARestartBeforeTheAuditShareIsUsedFreesNoSecondOne) {
+  run_on_small_disk([this] {
+    for (int start_count = 0; start_count < 4; ++start_count) {
+      const auto files = open_directory(directory_.get_path() / "state");
+      files->reserve_space(kReserveBytes);
+      fill_disk();
+      EXPECT_EQ(files->reserve_space(kReserveBytes).size_bytes, kReserveBytes * 3 / 4);
+    }
+  });
+}
+
 TEST_F(UnwritableDiskTest, AReadOnlyDiskWithoutTheDirectoryIsEmptyUntilItIsWritable) {
   run_on_small_disk([this] {
     const auto remount_disk = [this](unsigned flags) {
