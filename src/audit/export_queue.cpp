@@ -65,7 +65,7 @@ void ExportQueue::merge_batches(const ExportBatches& source) {
     entry_count_ += new_entries.size();
     first_new_position = std::min(first_new_position, LogPosition{range.branch_id, range.first});
   }
-  if (entry_count_ > capacity_) {
+  if (is_over_capacity()) {
     remove_batches(sent_);
     return enforce_capacity();
   }
@@ -176,6 +176,12 @@ std::size_t ExportQueue::count_events(const BatchSet& batches) const {
   return count;
 }
 
+bool ExportQueue::is_over_capacity() const {
+  if (entry_count_ <= capacity_) return false;
+  const std::deque<Entry>& entries = entries_.rbegin()->second;
+  return entry_count_ - static_cast<std::size_t>(find_first_entry(entries, 1) - entries.begin()) > capacity_;
+}
+
 void ExportQueue::remove_batches(const BatchSet& batches) {
   entry_count_ -= count_events(batches);
   for (const BatchRange& range : batches.list_ranges()) {
@@ -189,7 +195,7 @@ void ExportQueue::remove_batches(const BatchSet& batches) {
 }
 
 void ExportQueue::enforce_capacity() {
-  while (entry_count_ > capacity_) {
+  while (is_over_capacity()) {
     auto& [branch_id, entries] = *entries_.begin();
     const LogPosition position{branch_id, entries.front().batch};
     const bool is_acknowledged = progress_.acknowledged.contains(position);

@@ -54,7 +54,8 @@ class ExportQueue {
   static constexpr std::size_t kDefaultCapacity = std::size_t{1} << 22;
   static constexpr MonotonicNs kRepetitionNs = 60 * kSecondNs;
 
-  // `capacity` is a count of events.
+  // `capacity` is a count of events. The allocations of the last recovery, which are batch 0 of the newest
+  // branch, come on top of it, since no trail has them and a batch cannot be split.
   ExportQueue(ExportStatistics& statistics, bool has_trail, std::size_t capacity = kDefaultCapacity,
               MonotonicNs repetition_ns = kRepetitionNs)
       : statistics_(statistics), has_trail_(has_trail), capacity_(capacity), repetition_ns_(repetition_ns) {}
@@ -95,6 +96,7 @@ class ExportQueue {
   // The caller of these holds mutex_.
   [[nodiscard]] ExportBatches collect_events(const BatchSet& batches, std::size_t max_event_count) const;
   [[nodiscard]] std::size_t count_events(const BatchSet& batches) const;
+  [[nodiscard]] bool is_over_capacity() const;
   void remove_batches(const BatchSet& batches);
   void enforce_capacity();
 

@@ -1,5 +1,6 @@
 // The trail under pressure: frequent elections, an alternating clock error, a slow backfill and a full disk.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -12,7 +13,27 @@
 namespace ftnat::audit {
 namespace {
 
-using AuditLimits = AuditTest;
+class AuditLimits : public AuditTest {
+ protected:
+  // For a child process. The disk fills after batch 1, and the files at the crash become node a's.
+  [[noreturn]] void crash_with_full_disk() {
+    const std::filesystem::path disk = directory_.get_path() / "disk";
+    test::mount_small_disk(disk);
+    AuditTrail trail({.directory = disk / "audit", .retention_ms = 10'000 * kDayMs, .has_threads = false});
+    append_batches(trail, 1, 1);
+    trail.write_queue();
+    trail.run_maintenance_pass();
+    for (const Batch& batch : std::span(log_).subspan(2)) {
+      std::ofstream(disk / "filler", std::ios::app)
+          << std::string(std::filesystem::space(disk).available, 'x');
+      trail.append(batch.header, batch.events);
+      trail.write_queue();
+    }
+    std::filesystem::copy(disk / "audit", make_options("a").directory);
+    std::_Exit(trail.lacks_records() && std::filesystem::hard_link_count(disk / "audit/reserve") <= 2 ? 0
+                                                                                                      : 1);
+  }
+};
 
 TEST_F(AuditLimits, AlternatingClockErrorStartsFewSpans) {
   std::vector<ClockError> errors;
@@ -213,25 +234,21 @@ TEST_F(AuditLimits, RecordsThatAFullDiskRefusesSurviveACrash) {
   for (std::uint32_t index = 0; index < 16; ++index) add_batch({{index, index + 1}});
   // Each batch exceeds the free part of the journal's last page.
   for (Batch& batch : std::span(log_).subspan(2)) batch.events.resize(200);
-  const auto crash_with_full_disk = [&] {
-    const std::filesystem::path disk = directory_.get_path() / "disk";
-    test::mount_small_disk(disk);
-    AuditTrail trail({.directory = disk / "audit", .retention_ms = 10'000 * kDayMs, .has_threads = false});
-    append_batches(trail, 1, 1);
-    trail.write_queue();
-    trail.run_maintenance_pass();
-    for (const Batch& batch : std::span(log_).subspan(2)) {
-      std::ofstream(disk / "filler", std::ios::app)
-          << std::string(std::filesystem::space(disk).available, 'x');
-      trail.append(batch.header, batch.events);
-      trail.write_queue();
-    }
-    std::filesystem::copy(disk / "audit", make_options("a").directory);
-    std::_Exit(trail.lacks_records() && std::filesystem::hard_link_count(disk / "audit/reserve") <= 2 ? 0
-                                                                                                      : 1);
-  };
   ASSERT_EXIT(crash_with_full_disk(), testing::ExitedWithCode(0), "");
   EXPECT_EQ(check_lookups("a"), 0U);
+}
+
+TEST_F(AuditLimits, ExpectedFailureACrashLosesTheRecordsThatExceedTheReserve) {
+  if (!test::can_mount_small_disk()) GTEST_SKIP() << "the thread of TSan prevents unshare()";
+  for (std::uint32_t index = 0; index < 16; ++index) add_batch({{index, index + 1}});
+  // 19 MB in all.
+  for (Batch& batch : std::span(log_).subspan(2)) batch.events.resize(40'000);
+  ASSERT_EXIT(crash_with_full_disk(), testing::ExitedWithCode(0), "");
+  const AuditCoverage coverage =
+      compute_coverage(read_audit_directory(make_options("a").directory, kNoAddresses));
+  EXPECT_GT(coverage.get_end(), log_[8].header.position);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(coverage.get_end(), log_.back().header.position), "get_end");
+  EXPECT_THAT(look_up("a", 15, log_.back().header.wall_time_ms).warnings, testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(AuditLimits, ElectionsStartNoFileAndNoSpan) {

@@ -11,6 +11,7 @@
 #include "tests/audit/audit_fixture.h"
 #include "tests/base/free_port.h"
 #include "tests/base/manual_clock.h"
+#include "tests/base/small_disk.h"
 
 namespace ftnat::audit {
 namespace {
@@ -297,6 +298,22 @@ TEST(ExportQueue, CountsWhatItDropsUnlessItIsAcknowledgedOrInTheTrail) {
   }
 }
 
+TEST(ExportQueue, TheAllocationsOfARecoveryMayExceedTheCapacity) {
+  ExportStatistics statistics;
+  ExportQueue queue(statistics, false, 10);
+  ExportQueue peer(statistics, false, 10);
+  queue.append_batch({1, 1}, make_allocations(4), {});
+  queue.append_batch({2, 0}, make_allocations(25), {});
+  queue.append_batch({2, 1}, make_allocations(6), {});
+  peer.merge_batches(queue.copy_batches({}, SIZE_MAX));
+  EXPECT_EQ(count_due_events(queue), 35U);
+  EXPECT_EQ(count_due_events(peer), 35U);
+  EXPECT_EQ(statistics.dropped_event_count, 0U);
+  queue.append_batch({2, 2}, make_allocations(5), {});
+  EXPECT_EQ(count_due_events(queue), 5U);
+  EXPECT_EQ(statistics.dropped_event_count, 35U);
+}
+
 TEST(ExportQueue, ALateBatchIsFollowedByTheNewerOnesAgain) {
   ExportStatistics statistics;
   ExportQueue queue(statistics, false);
@@ -469,6 +486,27 @@ TEST_F(ExportDelivery, TheNextProcessCountsTheEventsThatCouldNotBeSaved) {
   const ExportOptions options{.state_path = crash_image.get_path() / kExportStateName};
   EXPECT_EQ(EventExporter(config_, options).get_syslog_statistics()->dropped_event_count, 3U);
   EXPECT_EQ(EventExporter(config_, options).get_syslog_statistics()->dropped_event_count, 0U);
+}
+
+TEST_F(ExportDelivery, ExpectedFailureWithoutATrailAStopOnAFullDiskDropsTheDueEvents) {
+  if (!test::can_mount_small_disk()) GTEST_SKIP() << "the thread of TSan prevents unshare()";
+  const auto stop_on_full_disk = [&] {
+    const std::filesystem::path disk = directory_.get_path() / "disk";
+    test::mount_small_disk(disk);
+    const ExportOptions options{.state_path = disk / kExportStateName};
+    EventExporter(config_, options).append({1, 1}, make_allocations(1));
+    std::ofstream(disk / "filler") << std::string(40U << 20, 'x');
+    EventExporter(config_, options).append({1, 2}, make_allocations(300));
+    std::filesystem::remove(disk / "filler");
+    std::filesystem::copy(disk, directory_.get_path());
+    std::_Exit(0);
+  };
+  ASSERT_EXIT(stop_on_full_disk(), testing::ExitedWithCode(0), "");
+  start_collector();
+  EventExporter exporter(config_, options_);
+  const std::uint64_t dropped_count = exporter.get_syslog_statistics()->dropped_event_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0U), "300");
+  EXPECT_TRUE(wait_until_sent(exporter, 301 - dropped_count));
 }
 
 TEST_F(ExportDelivery, AnUnwritableDiskDoesNotPreventAMigration) {
