@@ -9,3 +9,4 @@
 | No command reached the node | The same, for `admin.sock` | It compares the device and inode | `AdminServerTest.ListensAgainAfterACopyHasReplacedItsSocketFile` |
 
 - **Cost.** Five more system calls for each write of the trail.
+- **Checked.** The first two tests fail with b039deb's program, and the third with the old check. The tester's three scripts pass at 9aa123f: 0 of 22,243 connections are lost, and 200 of 200 lookups are certain.

@@ -6,3 +6,4 @@
 - **Fix.** Every termination request waits for a confirmation.
 - **Test.** `OperationsOperatorStall.ATerminationWithLimitZeroNeedsAConfirmation`.
 - **Cost.** None.
+- **Checked.** The test fails with b039deb's program. At 9aa123f the tester's script gets exit code 1, `in force, but not durable`.

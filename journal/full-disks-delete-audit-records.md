@@ -7,3 +7,4 @@
 - **Test.** `AuditLimits.RecordsThatAFullDiskRefusesSurviveACrash`.
 - **Cost.** None while the disk works.
 - **Remains.** Once the reserve is full too (390,000 to 3.5 million records), further records are only in memory. A crash of all three nodes then leaves a gap, and lookups are uncertain.
+  `AuditLimits.ExpectedFailureACrashLosesTheRecordsThatExceedTheReserve` shows it. Only refusing new connections would avoid it, and full disks must not stop service.

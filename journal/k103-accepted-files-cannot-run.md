@@ -21,3 +21,5 @@ Peers get the requirements, not the file, so that none parses a large one again.
 - **Test.** `OperationsReloadCheck.APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLimits`.
 - **Cost.** One thread, and one bulk connection to each peer every 10 s. A dead node's limits hold until it returns or gets another address.
 - **Remains.** The limits are in memory, so a node that has been away since both peers started is not checked. The command names it.
+  `tests/known_bugs/reload_skips_cut_off_node` shows it. Its first version passed for a wrong reason: its static mappings collided with spare blocks.
+- **Checked.** The test fails when the last known limits are ignored.

@@ -6,3 +6,4 @@
 - **Fix.** That write may fail.
 - **Test.** `ExportDelivery.AnUnwritableDiskDoesNotPreventAMigration`.
 - **Cost.** None.
+- **Checked.** The test fails if the write's error is passed on. The tester's script passes at 9aa123f.

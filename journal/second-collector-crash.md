@@ -14,3 +14,6 @@
 - **Fix.** The rule is gone: a batch settles only after 60 s without a failure. After two short connections the sender replaces each in half that time, for 10 minutes, so an age limit causes no failure.
 - **Tests.** `ExportQueue.ABatchStaysDueWhileTheCollectorKeepsCrashing` and `CollectorSenderTest.ABatchSettlesAlthoughTheCollectorLimitsAConnectionsAge` replace the test above.
 - **Cost.** More connections to such a collector, and fewer duplicates.
+- **Checked.** The first test fails if a failure leaves a batch marked as read, and the second without the age limit.
+- **A regression,** which an independent tester (a model) found by reading: the age limit applied to UDP too, so errors never ended after two outages. It now applies only to TCP.
+  `CollectorSenderTest.AUdpCollectorsErrorsEndWhenItReturns` fails without that, and the tester's script passes.
