@@ -70,6 +70,7 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
     merge_incarnations(heartbeat.state.incarnations);
   }
   last = heartbeat;
+  if (heartbeat.has_flag(Heartbeat::kHasCleanDisk)) clean_disk_nonces_[peer] = sender.nonce;
   summaries_[peer] = summary;
   loading_end_ns_[peer] =
       heartbeat.has_flag(Heartbeat::kMustLoadDisk)
@@ -178,10 +179,18 @@ bool Membership::is_clean_disk_current() const {
   // peer's clean disk confirms this one; otherwise one empty disk would keep a stopped group from starting.
   const auto has_no_evidence = [&](NodeIndex witness, NodeIndex other) {
     return is_witness(witness) && !knows_incarnations(witness) &&
-           (!get_heartbeat(other).has_flag(Heartbeat::kHasCleanDisk) || has_unknown_fence_epoch(other));
+           (!has_started_from_clean_disk(other) || has_unknown_fence_epoch(other));
   };
   const auto [first, second] = context_.peers;
   return !is_unknown_to_running_group && !has_no_evidence(first, second) && !has_no_evidence(second, first);
+}
+
+// A peer that was admitted a moment before this node no longer announces its clean disk.
+bool Membership::has_started_from_clean_disk(NodeIndex peer) const {
+  const Heartbeat& heartbeat = get_heartbeat(peer);
+  return heartbeat.has_flag(Heartbeat::kHasCleanDisk) ||
+         (heartbeat.state.admission_state == AdmissionState::kVoter &&
+          heartbeat.state.incarnations[peer].nonce == clean_disk_nonces_[peer]);
 }
 
 // The incarnation numbers of different histories are not comparable.

@@ -141,6 +141,7 @@ class Membership {
   [[nodiscard]] std::uint64_t choose_witness() const;
   [[nodiscard]] bool is_witness(NodeIndex peer) const;
   [[nodiscard]] bool knows_incarnations(NodeIndex peer) const;
+  [[nodiscard]] bool has_started_from_clean_disk(NodeIndex peer) const;
   [[nodiscard]] bool has_trusted_state(NodeIndex peer) const;
   // Requires a clean disk.
   [[nodiscard]] bool has_unknown_fence_epoch(NodeIndex peer) const;
@@ -158,6 +159,8 @@ class Membership {
   std::array<Heartbeat, kGroupSize> heartbeats_;
   StateSummaries summaries_;
   std::array<MonotonicNs, kGroupSize> loading_end_ns_{};  // In GroupContext::running_ns.
+  std::array<std::optional<std::uint64_t>, kGroupSize>
+      clean_disk_nonces_;  // Of the peers that announced one.
   Incarnations incarnations_;
   std::array<std::optional<Retirement>, kGroupSize> refused_retirements_;
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.

@@ -52,6 +52,21 @@ class HistoryTest : public MemberTest {
   }
 };
 
+// Node 1 is admitted while node 0 still waits for the fence.
+TEST_F(HistoryTest, TwoCleanDisksResumeWithoutTheDiskOfTheirSharedWitness) {
+  start_group();
+  get_process(1).pause(300 * kMillisecondNs);
+  world_.scheduler.run_for(100 * kMillisecondNs);
+  stop_nodes({0});
+  world_.scheduler.run_for(kSecondNs);
+  stop_nodes({1, 2});
+  world_.machines[2].disk.clear();
+  world_.far_end.fence_epoch = 0;
+  start_nodes({1, 2});
+  start_nodes({0});
+  EXPECT_TRUE(wait_until_protected()) << world_.describe_nodes();
+}
+
 TEST_F(HistoryTest, TwoBackupsDoNotOutvoteACrashedNodesDisk) {
   start_group();
   stop_nodes({0, 1, 2});
