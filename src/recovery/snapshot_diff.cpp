@@ -106,6 +106,23 @@ std::size_t SnapshotDiff::count_changes() const {
   return count;
 }
 
+void SnapshotDiff::link_policy(const log::BatchLog& log, BatchIndex state_batch) try {
+  if (!policy_ || policy_->get_batch() <= state_batch) return;
+  std::shared_ptr<const nat::Policy> previous = state_.share_policy();
+  for (BatchIndex index = state_batch + 1; index < policy_->get_batch(); ++index) {
+    const log::BatchView batch = log.get_batch(index);
+    if (batch.get_header().kind != log::BatchKind::kPolicy) continue;
+    auto data = nat::decode_policy_without_rules(batch.get_body());
+    if (!data) return;
+    auto skipped_policy = std::make_shared<nat::Policy>(state_.layout, std::move(*data));
+    skipped_policy->set_batch(index, previous.get());
+    previous = std::move(skipped_policy);
+  }
+  policy_->set_batch(policy_->get_batch(), previous.get());
+} catch (const InputError&) {
+  return;  // The replaced policies stay unknown, which only makes packets wait.
+}
+
 bool SnapshotDiff::apply(const StepCallback& start_step) {
   for (std::size_t index = nat::kLinkOrder.size(); index-- > 0;) {
     if (!unlink_table(nat::kLinkOrder[index], start_step)) return false;

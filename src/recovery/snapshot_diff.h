@@ -5,6 +5,7 @@
 // valid.
 #pragma once
 
+#include "log/batch_log.h"
 #include "nat/state/row_links.h"
 #include "recovery/log_applier.h"
 #include "recovery/snapshot_reader.h"
@@ -24,6 +25,10 @@ class SnapshotDiff {
   [[nodiscard]] const SnapshotInfo& get_info() const { return info_; }
   // The rows that differ, without the counters.
   [[nodiscard]] std::size_t count_changes() const;
+
+  // Tells the snapshot's policy which ones it replaces: the state's, and those that `log` has after
+  // state_batch. The workers need that while the policy is not on two disks.
+  void link_policy(const log::BatchLog& log, BatchIndex state_batch);
 
   // No row has changed since compute() began, the counters are folded, and no other writer runs. Returns
   // false if the rows contradict each other; the state is then unusable.
@@ -53,7 +58,7 @@ class SnapshotDiff {
 
   nat::NatState& state_;
   SnapshotInfo info_;
-  std::shared_ptr<const nat::Policy> policy_;  // Null if the state has it already.
+  std::shared_ptr<nat::Policy> policy_;  // Null if the state has it already.
   nat::StagedRules staged_rules_;
   std::mutex mutex_;                        // Needed only while the threads of compute() run.
   ChangeLists changes_ GUARDED_BY(mutex_);  // By table index.

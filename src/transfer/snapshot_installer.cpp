@@ -80,6 +80,7 @@ bool SnapshotInstaller::update_state(std::uint64_t log_id) {
   if (state_.get_status() != group::StateStatus::kReady || !can_install(log_id, info) || !has_base) {
     return false;
   }
+  diff_.link_policy(log_, start.batch);
   // A running snapshot may still need the counters of its cut. Nothing is folded from here until the rows
   // advance, so the update is the counters' only writer.
   dispatcher_.fold_applied_batches();

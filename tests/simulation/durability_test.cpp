@@ -112,6 +112,36 @@ TEST_F(DurabilityTest, WaitForDiskPassesSteadyPacketsAfterAReloadThatIsNotDurabl
   EXPECT_GT(world_.packet_checker.get_emitted_count(), emitted_count);
 }
 
+// The replicas get the two reloads in one increment, and replay neither.
+TEST_F(DurabilityTest, AColdReplicaKnowsTheLimitsThatUnsyncedReloadsReplaced) {
+  start_group({.packet_interval_ns = 200 * kMicrosecondNs,
+               .min_replay_ns = kMillisecondNs,
+               .max_replay_ns = 2 * kMillisecondNs,
+               .log_bytes = 8 << 20,
+               .waits_for_disk = true});
+  wait_for_protection(world_);
+  run_ms(500);
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_disk(5 * kSecondNs);
+  for (const std::uint16_t mtu : {1400, 1450}) {
+    nat::NatSettings settings = create_nat_settings(0);
+    settings.outside_mtu = mtu;
+    get_process(0).change_settings(settings, [](const Process::Refusal&) {});
+    run_ms(5);
+  }
+  run_ms(500);
+  const auto get_replaced_mtus = [&](NodeIndex node) {
+    const auto policy = get_process(node).get_components().state.share_policy();
+    std::vector<std::uint16_t> mtus = {policy->get_settings().outside_mtu};
+    for (const nat::ReplacedLimits& limits :
+         policy->find_limits_replaced_after(get_host(0).get_durable_batch())
+             .value_or(std::span<const nat::ReplacedLimits>()))
+      mtus.push_back(limits.egress_mtus[0]);
+    return mtus;
+  };
+  for (const NodeIndex node : {0, 1, 2})
+    EXPECT_THAT(get_replaced_mtus(node), testing::ElementsAre(1450, 1500, 1400));
+}
+
 TEST_F(DurabilityTest, ARestartedNodeLearnsTheDurableBatchWhileTwoDisksFail) {
   start_group({.log_bytes = 4 << 20, .waits_for_disk = true});
   for (const NodeIndex node : {1, 2}) get_process(node).fail_disk(EIO, 100, 5 * kSecondNs);

@@ -93,13 +93,15 @@ std::optional<std::vector<FirewallRule>> decode_rules(Bytes bytes);
 // With kStaged, staged_rules is encode_rules() of the policy's rules.
 std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource source = RuleSource::kInline,
                                         Bytes staged_rules = {});
-// These three ignore bytes after the encoding. The result is 0 or empty if `bytes` is not one.
+// These four ignore bytes after the encoding. The result is 0 or empty if `bytes` is not one.
 std::size_t get_encoded_policy_size(Bytes bytes);
 // With kStaged, staged_policy has the rules that staged_rules encodes.
 std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous = nullptr,
                                         Bytes staged_rules = {}, const Policy* staged_policy = nullptr);
 // Only the differences from the previous policy.
 std::optional<PolicyData> decode_policy_differences(Bytes bytes);
+// All but the rules, the version and the history.
+std::optional<PolicyData> decode_policy_without_rules(Bytes bytes);
 
 class Policy {
  public:

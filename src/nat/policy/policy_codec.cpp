@@ -229,6 +229,14 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Byt
   return is_valid ? std::optional(std::move(data)) : std::nullopt;
 }
 
+std::optional<PolicyData> decode_policy_without_rules(Bytes bytes) {
+  PolicyData data;
+  const bool is_valid = read_archive(get_contents(bytes), [&](auto& archive, auto /*has_input*/) {
+    serialize_without_rules(archive, data);
+  });
+  return is_valid ? std::optional(std::move(data)) : std::nullopt;
+}
+
 std::optional<PolicyData> decode_policy_differences(Bytes bytes) {
   PolicyData data;
   const bool is_valid = read_archive(
