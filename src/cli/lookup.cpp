@@ -65,13 +65,14 @@ audit::LookupResult look_up_in_directory(const std::filesystem::path& directory,
 }
 
 // The answer with the fewest warnings, preferring a readable trail that has reached the query's time. Of
-// uncertain listings, the longest.
+// uncertain listings, the longest. Of other uncertain answers, one from such a trail that names a holder.
 audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
                                            const audit::LookupQuery& query) {
   if (directories.empty()) return {.warnings = {"its audit trail is not on this host"}};
   const auto get_rank = [&](const audit::LookupResult& result) {
     return std::tuple(result.has_unreadable_file, !result.warnings.empty(),
-                      query.is_listing() ? -std::ssize(result.holdings) : 0, result.warnings.size(),
+                      query.is_listing() ? -std::ssize(result.holdings) : 0,
+                      result.holdings.empty() || result.is_after_end, result.warnings.size(),
                       result.is_after_end);
   };
   std::optional<audit::LookupResult> best;

@@ -34,15 +34,16 @@ tunnel.gateway = "127.0.0.4:2"
     fleet::save_shard_catalog(data_directory_ / "m1" / fleet::kShardCatalogName, catalog_);
   }
 
-  // From start_s, two consecutive subscribers each hold ports 1024 to 1087 for 10 s. The trail ends at end_s.
+  // From start_s, two consecutive subscribers each hold ports 1024 to 1087 for 10 s. The trail covers
+  // first_s to end_s.
   void write_trail(const std::string& member, std::uint32_t first_subscriber, std::uint32_t start_s,
-                   std::uint32_t end_s) const {
+                   std::uint32_t end_s, std::uint32_t first_s = 0) const {
     audit::AuditTrail trail({.directory = data_directory_ / member / "audit",
                              .retention_ms = WallTimeMs{INT64_MAX / 4},
                              .reserve_bytes = 0});
-    trail.skip_to({});
+    trail.skip_to(first_s == 0 ? LogPosition() : LogPosition{1, BatchIndex{first_s}});
     trail.set_group({.id = first_subscriber}, false);
-    for (std::uint32_t time_s = 0; time_s <= end_s; ++time_s) {
+    for (std::uint32_t time_s = first_s; time_s <= end_s; ++time_s) {
       log::BatchHeader header{};
       header.position = {1, BatchIndex{time_s + 1}};
       header.group_time_ms = GroupTimeMs{time_s * 1000UL};
@@ -158,6 +159,13 @@ TEST_F(LookupCommand, OnlyAHolderIsCertainWhereTheListOfShardsMayBeIncomplete) {
     EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "3");
     EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 north:100.64.0.1");
   }
+}
+
+TEST_F(LookupCommand, ATrailOfAnotherTimeHidesNoUncertainHolder) {
+  write_trail("m0/north/member-9", 0x64400000, 0, 60, 55);
+  // That minute ends with second 39 of the trails.
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "2023-11-14 22:13 +0000"}),
+            "3 north:100.64.0.0 north:100.64.0.1 south:100.64.1.0");
 }
 
 TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
