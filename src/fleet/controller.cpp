@@ -92,6 +92,8 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
       }
       if (now - behind_since[id] >= fleet.controller.member_timeout_s * kSecondNs) {
         timers.stalled_members.insert(id);
+        // The cause may be a faulty traffic interface, which only a running member tests.
+        if (health.reports[index]) avoid_machine(fleet, shard.members[index].machine, now);
       }
     }
   }

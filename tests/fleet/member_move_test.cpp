@@ -163,6 +163,21 @@ TEST_F(FleetReportsTest, AMemberWhoseFilesCannotBeWrittenIsReplacedAfterTheMachi
   EXPECT_TRUE(expired.avoided_machines.contains("m2"));
 }
 
+TEST_F(FleetReportsTest, RepairsDoNotAlternateBetweenTwoMachinesWhoseMembersCannotForward) {
+  get_report("m0").is_peer_caught_up[2] = false;
+  ControllerTimers timers;
+  MonotonicNs now_ns = 100 * kSecondNs;
+  for (const char* machine : {"m3", "m4"}) {
+    run_planner(timers.update(fleet_, state_, now_ns));
+    run_planner(timers.update(fleet_, state_, now_ns += 300 * kSecondNs));
+    const MemberPlacement member = get_placement().members[2];
+    EXPECT_EQ(member.machine, machine);
+    state_.reports["m2"].clear();
+    state_.reports[member.machine]["s0"] = {.id = member.id, .role = "joining"};
+    get_report("m0").generation = get_report("m1").generation = get_placement().get_generation();
+  }
+}
+
 TEST_F(FleetReportsTest, AMemberThatStartsDuringAMoveKeepsTheNewPeer) {
   start_move();
   const TemporaryDirectory directory;
