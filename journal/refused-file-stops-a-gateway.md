@@ -6,12 +6,15 @@
 
 **Cause.** The file stays in etcd, and the gateway checked its interfaces against it.
 
-**Fix.** While the primary reports an older file, the gateway does not require the stored file's MTUs. The shard goes on refusing them. Never requiring them was rejected:
-a gateway whose interface was lowered would then drop large packets instead of leaving the traffic to the other one.
+**A first fix failed.** The gateway required no MTU while the primary reported an older file. An independent tester (a model) of it found two gaps. A gateway then started even below the MTU in force,
+dropped large packets, and left the shard `protected`; that was a regression. And without a report from the primary, or without etcd, it still refused to start.
 
-**Test.** `FleetStoreTest.AGatewayNeedsOnlyTheMtuOfAFileThatIsInForce` fails without the fix. In the tester's case the gateway now restarts.
+**Fix.** A fleet's gateway never requires its file's MTUs. Each node states its policy's in four reserved bytes of its report, and every gateway compares them with its interfaces. One that is below them is impaired: it
+logs that, leaves the traffic to an intact gateway, and makes the status `degraded`. Its probes follow those MTUs too, instead of the file's at its start.
 
-**Limit.** With etcd down too, the gateway still refuses. A member on Linux interfaces does not restart with such a file either; its shard is then `degraded` and names the cause.
+**Tests.** `TunnelTest.AGatewayBelowThePolicysMtuYieldsAndProtectsNothing` and `FleetGatewayTest.StartsBelowTheStoredFilesMtuWithoutAnyReport` fail without the fix. In one run each of the tester's cases, the lowered gateway
+left the shard `degraded` and no packet was lost after the other's restart, and the gateway restarted with the primary's agent paused.
 
-**Open: two gaps in this fix,** each seen once by an independent tester (a model) of it. While a refused file is stored, a gateway starts even below the MTU in force, and the shard stays `protected`; that is a regression.
-And without a report from the primary, the gateway still refuses to start. A fix to try: the nodes compare each gateway's MTUs with those in force, and the gateway withdraws if they are lower.
+**Cost.** A fleet's gateway with too low an MTU no longer exits with 2. If no other gateway works it forwards what fits, which loses less than withdrawing would.
+
+**Limit.** A member on Linux interfaces does not restart with such a file; its shard is then `degraded` and names the cause.

@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "base/socket.h"
 #include "fleet/fleet_file.h"
-#include "fleet/member_config.h"
 #include "fleet/size_limits.h"
 #include "fleet/status.h"
 
@@ -17,17 +16,6 @@ namespace {
 
 constexpr std::uint32_t kDefaultWaitS = 30;
 constexpr std::chrono::milliseconds kApplyPollInterval(100);
-
-// The placed shards that must restart for `next`.
-std::vector<std::string> find_restarted_shards(const DesiredState& current, const Fleet& next) {
-  std::vector<std::string> shards;
-  for (const auto& [name, shard] : next.shards) {
-    if (current.is_placed(name) &&
-        get_stop_keys(current.fleet->shards.at(name).config) != get_stop_keys(shard.config))
-      shards.push_back(name);
-  }
-  return shards;
-}
 
 [[noreturn]] void refuse_restart(const Fleet& next, const std::string& shard, const std::string& advice) {
   throw InputError(fmt::format(
@@ -59,8 +47,8 @@ std::optional<std::pair<std::string, std::string>> check_restarts(FleetStore& st
         config.tunnel.encrypt_frames != next.shards.at(name).config.tunnel.encrypt_frames;
     if (const std::vector<std::string> machines = find_unpolled_machines(state, name); !machines.empty()) {
       unpolled_shard.emplace(name, fmt::format("the agent of {}", fmt::join(machines, ", ")));
-    } else if (needs_gateway && !store.has_gateway_answered_poll(name)) {
-      unpolled_shard.emplace(name, "its gateway, which must be able to read and write etcd");
+    } else if (needs_gateway && !store.have_gateways_answered_poll(name)) {
+      unpolled_shard.emplace(name, "a gateway, which must be able to read and write etcd");
     }
   }
   return unpolled_shard;
@@ -98,14 +86,21 @@ std::int64_t choose_file_version(const DesiredState& current, const FleetState& 
   return version;
 }
 
-std::vector<std::string> describe_pending_shards(FleetStore& store, const Fleet& next, std::int64_t version,
-                                                 const std::set<std::string>& shards) {
-  const std::int64_t stored_version = store.get_desired_state().file_version;
-  if (stored_version >= version && store.get_fleet().text != next.text) {
+// A file that was stored without a placement is discarded for one with a lower version.
+void check_file_is_stored(const DesiredState& stored, const Fleet& next, std::int64_t version,
+                          bool had_placement) {
+  if (stored.fleet &&
+      (stored.file_version >= version || (!had_placement && stored.placement.last_member_id != 0)) &&
+      stored.fleet->text != next.text) {
     throw std::runtime_error(
         "another file has replaced this one in etcd: a later `apply`, or the agents' own after etcd lost "
         "data");
   }
+}
+
+std::vector<std::string> describe_pending_shards(FleetStore& store, std::int64_t version,
+                                                 const std::set<std::string>& shards) {
+  const std::int64_t stored_version = store.get_desired_state().file_version;
   const FleetState state = store.read_state();
   std::vector<std::string> descriptions;
   const FleetStatus fleet_status = make_fleet_status(store.get_fleet(), state, "");
@@ -207,6 +202,7 @@ void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t vers
   MonotonicNs placement_deadline_ns = get_monotonic_ns() + placement_timeout_ns;
   std::string unplaced_reason = "not placed";
   if (timeout_s == 0) return;
+  const bool had_placement = store.get_desired_state().placement.last_member_id != 0;
   std::size_t report_count = 0;
   std::set<std::string> unplaced_shards;
   for (const auto& [name, shard] : next.shards) {
@@ -214,8 +210,9 @@ void wait_until_in_force(FleetStore& store, const Fleet& next, std::int64_t vers
   }
   for (;; std::this_thread::sleep_for(kApplyPollInterval)) {
     store.refresh();
+    check_file_is_stored(store.get_desired_state(), next, version, had_placement);
     classify_placed_shards(store.get_desired_state(), unplaced_shards, shards);
-    std::vector<std::string> pending_shards = describe_pending_shards(store, next, version, shards);
+    std::vector<std::string> pending_shards = describe_pending_shards(store, version, shards);
     const FleetState state = store.read_state();
     std::ranges::copy(describe_running_groups(state, removed), std::back_inserter(pending_shards));
     std::ranges::copy(describe_unplaced_groups(state, removed), std::back_inserter(pending_shards));

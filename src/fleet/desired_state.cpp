@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "base/logging.h"
 #include "fleet/fleet_file.h"
+#include "fleet/member_config.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -61,6 +62,16 @@ bool may_begin_new_fleet(const DesiredState& known, const DesiredState& stored, 
          2 * list_hosts(file).size() <= list_hosts(*known.fleet).size();
 }
 
+std::vector<std::string> find_restarted_shards(const DesiredState& current, const Fleet& next) {
+  std::vector<std::string> shards;
+  for (const auto& [name, shard] : next.shards) {
+    if (current.is_placed(name) &&
+        get_stop_keys(current.fleet->shards.at(name).config) != get_stop_keys(shard.config))
+      shards.push_back(name);
+  }
+  return shards;
+}
+
 std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored) {
   if (!known.fleet) return std::nullopt;
   AddressLedger ledger = stored.ledger;
@@ -77,14 +88,23 @@ std::optional<DesiredState> repair_desired_state(const DesiredState& known, cons
   repaired.ledger = std::move(ledger);
   const DesiredState& other = is_stored_newer ? known : stored;
   if (!other.fleet || other.file_version <= repaired.file_version) return repaired;
-  // That file was checked against an older placement.
+  // That file was checked against an older placement, or against none.
+  const bool is_unchecked = other.placement.last_member_id == 0;
   try {
     check_running_members(*repaired.fleet, repaired.placement, *other.fleet);
+    if (is_unchecked && !find_restarted_shards(repaired, *other.fleet).empty())
+      throw InputError("it restarts a shard, which needs the checks of `apply --restart`");
     repaired.fleet = other.fleet;
     repaired.file_version = other.file_version;
   } catch (const InputError& error) {
     log_warning("discarding a file that was applied while etcd had an old placement: {}", error.what());
-    repaired.file_version = other.file_version + 1;
+    // No member has a file without a placement. A higher version would let an outdated copy replace the file
+    // in force.
+    if (!is_unchecked) {
+      repaired.file_version = other.file_version + 1;
+    } else if (is_stored_newer && repaired.ledger == stored.ledger) {
+      return std::nullopt;
+    }
   }
   return repaired;
 }

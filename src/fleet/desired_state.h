@@ -21,8 +21,11 @@ struct DesiredState {
   }
 };
 
-// Empty if `stored` has everything in `known`, an agent's copy. Otherwise etcd has lost data, and the result
-// is the state to write back: both ledgers, the newer placement, and the newest file that fits it.
+// The placed shards that must restart for `next`.
+std::vector<std::string> find_restarted_shards(const DesiredState& current, const Fleet& next);
+
+// Empty if `stored` has everything to keep from `known`, an agent's copy. Otherwise etcd has lost data, and
+// the result is the state to write back: both ledgers, the newer placement, and the newest file that fits it.
 std::optional<DesiredState> repair_desired_state(const DesiredState& known, const DesiredState& stored);
 
 // Whether the copy `known` comes from another fleet than `stored`. The random IDs of a ledger identify its

@@ -8,15 +8,15 @@
 namespace ftnat::fleet {
 namespace {
 
-// The shard refuses a file whose MTUs exceed those of this port, so they are no condition for its start.
-port::TrafficPort create_port_for_pending_file(const ShardGateway::CreatePort& create_port,
-                                               config::Config config, const port::GatewayOptions& options) {
+// The shard may have refused the file, so its MTUs are no condition for the start. port::Gateway checks those
+// that the nodes report.
+port::TrafficPort create_port_with_any_mtu(const ShardGateway::CreatePort& create_port, config::Config config,
+                                           const port::GatewayOptions& options) {
   constexpr std::uint16_t kMinIpv4Mtu = 576;
   const port::SideMtus file_mtus{std::exchange(config.nat.inside_mtu, kMinIpv4Mtu),
                                  std::exchange(config.nat.outside_mtu, kMinIpv4Mtu)};
   port::TrafficPort network = create_port(config, options);
-  const port::SideMtus max_mtus = network.get_max_mtus();
-  network.set_mtus({std::min(file_mtus[0], max_mtus[0]), std::min(file_mtus[1], max_mtus[1])});
+  network.set_mtus(port::get_min_mtus(file_mtus, network.get_max_mtus()));
   return network;
 }
 
@@ -41,11 +41,9 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   }
   const config::Config config = make_config();
   encrypt_frames_ = config.tunnel.encrypt_frames;
-  const port::GatewayOptions options =
-      gateway::make_gateway_options(config, key, gateway::find_gateway_index(config, address));
-  const port::TrafficPort network = is_file_pending(first_store)
-                                        ? create_port_for_pending_file(create_port, config, options)
-                                        : create_port(config, options);
+  gateway_index_ = gateway::find_gateway_index(config, address);
+  const port::GatewayOptions options = gateway::make_gateway_options(config, key, gateway_index_);
+  const port::TrafficPort network = create_port_with_any_mtu(create_port, config, options);
   threads_ = gateway_.emplace(options, network).start_threads(config.gateway.cpus);
   threads_.push_back(start_background_loop(local_.poll_interval_ms, [this] {
     follow_placement(store_);
@@ -67,19 +65,8 @@ config::Config ShardGateway::make_config() const {
 void ShardGateway::answer_poll() {
   const DesiredState& stored = store_.get_desired_state();
   if (!stored.is_placed(shard_) || stored.placement.shards.at(shard_).poll_id == answered_poll_id_) return;
-  store_.answer_gateway_poll(shard_);
+  store_.answer_gateway_poll(shard_, gateway_index_);
   answered_poll_id_ = stored.placement.shards.at(shard_).poll_id;
-}
-
-bool ShardGateway::is_file_pending(FleetStore& store) const {
-  if (!store.get_desired_state().is_placed(shard_)) return false;
-  try {
-    const FleetState state = store.read_state();
-    const ShardHealth health = get_shard_health(state, shard_);
-    return health.primary && health.reports[*health.primary]->policy_file_version < desired_.file_version;
-  } catch (const EtcdError&) {
-    return false;
-  }
 }
 
 // While a member still forwards, its agent may yet discard that file.
@@ -99,8 +86,9 @@ void ShardGateway::follow_placement(FleetStore& store) {
       needs_restart_ = true;
     }
     if (!stored.is_placed(shard_)) throw std::runtime_error("etcd has none");
-    const bool is_other_fleet =
-        !std::exchange(has_joined_, true) && is_from_other_fleet(desired_, stored, *stored.fleet);
+    // Without a ledger, only the files tell two fleets apart, and an `apply` may change all of one.
+    const bool is_other_fleet = (!std::exchange(has_joined_, true) || !desired_.ledger.claims.empty()) &&
+                                is_from_other_fleet(desired_, stored, *stored.fleet);
     if (is_other_fleet) desired_ = {};
     const MemberId known_generation =
         desired_.is_placed(shard_) ? desired_.placement.shards.at(shard_).get_generation() : 0;

@@ -25,8 +25,6 @@ class ShardGateway {
 
  private:
   [[nodiscard]] config::Config make_config() const;
-  // Whether the shard's primary reports an older file than desired_.
-  [[nodiscard]] bool is_file_pending(FleetStore& store) const;
   [[nodiscard]] bool is_shard_removed(const DesiredState& stored) const;
   void follow_placement(FleetStore& store);
   // Shows `apply --restart` that this gateway would learn of a new file.
@@ -38,6 +36,7 @@ class ShardGateway {
   FleetStore store_;
   RetriedStep step_;
   RetriedStep poll_step_{"answer to a poll"};
+  NodeIndex gateway_index_ = 0;
   std::uint64_t answered_poll_id_ = 0;
   DesiredState desired_;
   bool has_joined_ = false;      // desired_ has been compared with etcd.

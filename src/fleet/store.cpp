@@ -170,14 +170,17 @@ bool FleetStore::restore_desired_state(const DesiredState& desired) {
   return commit_desired_state(std::move(transaction));
 }
 
-void FleetStore::answer_gateway_poll(const std::string& shard) {
-  client_.commit({.puts = {{prefix_ + kGatewayPrefix + shard,
+void FleetStore::answer_gateway_poll(const std::string& shard, NodeIndex gateway_index) {
+  client_.commit({.puts = {{fmt::format("{}{}{}/{}", prefix_, kGatewayPrefix, shard, gateway_index),
                             std::to_string(desired_.placement.shards.at(shard).poll_id)}}});
 }
 
-bool FleetStore::has_gateway_answered_poll(const std::string& shard) {
-  return read_entry(kGatewayPrefix + shard).value ==
-         std::to_string(desired_.placement.shards.at(shard).poll_id);
+bool FleetStore::have_gateways_answered_poll(const std::string& shard) {
+  const std::string poll_id = std::to_string(desired_.placement.shards.at(shard).poll_id);
+  const std::size_t answer_count =
+      std::ranges::count_if(client_.get_entries(prefix_ + kGatewayPrefix + shard + "/"),
+                            [&](const auto& entry) { return entry.second.value == poll_id; });
+  return answer_count >= std::min<std::size_t>(2, get_fleet().shards.at(shard).config.tunnel.gateways.size());
 }
 
 void FleetStore::set_drain(const std::string& machine, std::optional<Drain> drain) {

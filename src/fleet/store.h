@@ -7,7 +7,7 @@
 //   desired/write-<random>  Empty. Replaced by each write above, since a restored etcd reuses revisions.
 //   live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease.
 //   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
-//   live/gateways/<shard>   The last ShardPlacement::poll_id that one of the shard's gateways has read.
+//   live/gateways/<shard>/<index>  The last ShardPlacement::poll_id that this gateway has read.
 //   live/drains/<name>      "safe" or "forced".
 //   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
 #pragma once
@@ -59,8 +59,9 @@ class FleetStore {
   // Also makes each forced drain a safe one, since its machine may have returned after etcd's backup.
   bool restore_desired_state(const DesiredState& desired);
 
-  void answer_gateway_poll(const std::string& shard);
-  bool has_gateway_answered_poll(const std::string& shard);
+  void answer_gateway_poll(const std::string& shard, NodeIndex gateway_index);
+  // Whether as many have answered as the shard's protection needs: two, or the only one.
+  bool have_gateways_answered_poll(const std::string& shard);
 
   void set_drain(const std::string& machine, std::optional<Drain> drain);
 

@@ -48,9 +48,9 @@ struct TrafficPort {
   std::function<void()> poll_pool;
   // That thread calls it with the external addresses that are in use.
   std::function<void(const AddressSet& pool)> set_pool = [](const AddressSet&) {};
-  // The same thread calls it with the policy's MTUs, which are the size of the port's largest probes.
+  // The same thread, or a gateway's first, calls it with the policy's MTUs: the size of the largest probes.
   std::function<void(SideMtus mtus)> set_mtus = [](SideMtus) {};
-  // The same thread calls it for each new policy. A routed node announces nothing before the first call.
+  // The pool thread calls it for each new policy. A routed node announces nothing before the first call.
   std::function<void(const std::vector<Ipv4Prefix>& prefixes)> set_announced_prefixes =
       [](const std::vector<Ipv4Prefix>&) {};
 };

@@ -64,6 +64,35 @@ TEST(FleetIdentity, IsUndecidedForAFileWithFewHostsAndNoShards) {
   EXPECT_FALSE(may_begin_new_fleet(known, {}, *make_desired_state("", 0).fleet));
 }
 
+// A copy with the shard on three machines, or with is_placed = false what `apply` writes to an emptied etcd.
+DesiredState make_copy(std::int64_t file_version, bool is_placed, std::uint32_t worker_count = 1,
+                       std::uint32_t max_connections = 1000) {
+  auto fleet = std::make_shared<Fleet>(*make_desired_state("198.18.0.0/24", 0).fleet);
+  fleet->shards["north"].config.datapath.worker_count = worker_count;
+  fleet->shards["north"].config.layout.max_connections = max_connections;
+  const Placement placement{3, {{"north", {.members = {{{1, "0"}, {2, "1"}, {3, "2"}}}}}}};
+  return {fleet, file_version, is_placed ? placement : Placement()};
+}
+
+TEST(EmptiedEtcd, KeepsAnAppliedFileOnlyIfItRestartsNoShard) {
+  const DesiredState known = make_copy(10, true);
+  const DesiredState applied = make_copy(20, false);
+  EXPECT_EQ(repair_desired_state(known, applied).value().fleet, applied.fleet);
+  EXPECT_EQ(repair_desired_state(known, make_copy(20, false, 1, 2000)).value().fleet, known.fleet);
+  // A restored etcd has a placement, so `apply --restart` has made its checks.
+  DesiredState restored = make_copy(20, true, 1, 2000);
+  restored.placement.last_member_id = 2;
+  EXPECT_EQ(repair_desired_state(known, restored).value().fleet, restored.fleet);
+}
+
+TEST(EmptiedEtcd, ADiscardedFileDoesNotMakeAnOutdatedCopyTheNewest) {
+  const DesiredState current = make_copy(10, true);
+  const DesiredState applied = make_copy(20, false, 2);
+  const DesiredState outdated = repair_desired_state(make_copy(5, true), applied).value();
+  EXPECT_EQ(repair_desired_state(current, outdated).value_or(outdated).fleet, current.fleet);
+  EXPECT_FALSE(repair_desired_state(applied, current)) << "an agent that has adopted it gives it up";
+}
+
 TEST(FleetCopy, OfALaterFormatIsRefusedAndADamagedOneIgnored) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / ".desired.json";

@@ -11,6 +11,8 @@
 #include "base/socket.h"
 #include "fleet/fleet_file.h"
 #include "fleet/shard_gateway.h"
+#include "tests/base/free_port.h"
+#include "tests/port/memory_port.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -101,38 +103,87 @@ TEST_F(FleetStoreTest, FindsAMachineThatStopsRenewingLongBeforeItsLeaseExpires) 
   EXPECT_TRUE(wait_until([&] { return store.renew_lease() && store.find_silent_machines().empty(); }));
 }
 
-TEST_F(FleetStoreTest, AGatewayNeedsOnlyTheMtuOfAFileThatIsInForce) {
-  Fleet fleet = parse_fleet(R"(
-      machine = [{name = 'm1', host = 'h1'}, {name = 'm2', host = 'h2'}, {name = 'm3', host = 'h3'}]
-      [[shard]]
-      name = 'north'
-      nat = {inside_prefixes = ['100.64.0.0/24'], external_prefixes = ['198.18.0.0/32'], inside_mtu = 1600}
-      tunnel.gateway = '127.0.0.1:7500')",
-                            directory_ / "fleet.toml");
-  fleet.local.etcd_endpoints = fleet_.local.etcd_endpoints;
-  replace_file(fleet.local.key_file, peer::format_shared_key(peer::generate_shared_key()), 0600);
+class FleetGatewayTest : public FleetStoreTest {
+ protected:
+  // `gateways` is the value of tunnel.gateway.
+  Fleet create_fleet(const std::string& gateways) {
+    Fleet fleet = parse_fleet(R"(
+        machine = [{name = 'm1', host = 'h1'}, {name = 'm2', host = 'h2'}, {name = 'm3', host = 'h3'}]
+        [[shard]]
+        name = 'north'
+        nat = {inside_prefixes = ['100.64.0.0/24'], external_prefixes = ['198.18.0.0/32'], inside_mtu = 1600}
+        datapath.worker_count = 1
+        tunnel.gateway = )" + gateways,
+                              directory_ / "fleet.toml");
+    fleet.local.etcd_endpoints = fleet_.local.etcd_endpoints;
+    replace_file(fleet.local.key_file, peer::format_shared_key(peer::generate_shared_key()), 0600);
+    return fleet;
+  }
+
+  // claim_id identifies the fleet.
+  static void store_fleet(const Fleet& fleet, std::int64_t file_version, LedgerEntryId claim_id = 1) {
+    const DesiredState desired{
+        std::make_shared<Fleet>(fleet),
+        file_version,
+        {3, {{"north", {.members = {{{1, "m1"}, {2, "m2"}, {3, "m3"}}}, .poll_id = 7}}}},
+        {.claims = {{claim_id, {.shard = "north", .is_granted = true}}}}};
+    FleetStore store(fleet);
+    ASSERT_TRUE(wait_until([&] {
+      store.refresh();
+      return store.restore_desired_state(desired);
+    }));
+  }
+
+  static port::TrafficPort create_port(const config::Config& /*config*/,
+                                       const port::GatewayOptions& /*options*/) {
+    const auto network = std::make_shared<MemoryPort>();
+    return {network, network};
+  }
+};
+
+// TunnelTest has the check against the MTUs in force.
+TEST_F(FleetGatewayTest, StartsBelowTheStoredFilesMtuWithoutAnyReport) {
+  const Fleet fleet = create_fleet(fmt::format("'{}'", to_string(find_free_address())));
+  store_fleet(fleet, 2);
+  port::SideMtus probe_mtus{};
+  const ShardGateway gateway(fleet, "north", [&](const config::Config& config, const auto& options) {
+    EXPECT_LE(config.nat.inside_mtu, 1500);
+    port::TrafficPort network = create_port(config, options);
+    network.get_max_mtus = [] { return port::SideMtus{1500, 9000}; };
+    network.set_mtus = [&](port::SideMtus mtus) { probe_mtus = mtus; };
+    return network;
+  });
+  EXPECT_EQ(probe_mtus, (port::SideMtus{1500, 1500}));
+}
+
+TEST_F(FleetGatewayTest, RestartsForARebuiltFleetWithALowerFileVersion) {
+  const Fleet fleet = create_fleet(fmt::format("'{}'", to_string(find_free_address())));
+  store_fleet(fleet, 2);
+  const ShardGateway gateway(fleet, "north", create_port);
   FleetStore store(fleet);
-  store.refresh();
-  ASSERT_TRUE(
-      store.restore_desired_state({std::make_shared<Fleet>(fleet),
-                                   2,
-                                   {3, {{"north", {.members = {{{1, "m1"}, {2, "m2"}, {3, "m3"}}}}}}}}));
-  const auto get_required_mtu = [&](std::int64_t policy_file_version) {
-    store.renew_lease();
-    store.write_report(
-        "m1", {{{"north", {.id = 1, .role = "primary", .policy_file_version = policy_file_version}}}});
-    int mtu = 0;
-    const auto refuse_port = [&](const config::Config& config,
-                                 const port::GatewayOptions&) -> port::TrafficPort {
-      mtu = config.nat.inside_mtu;
-      throw std::invalid_argument("no port");
-    };
-    EXPECT_THROW(ShardGateway(fleet, "north", refuse_port), std::invalid_argument);
-    return mtu;
-  };
-  // A gateway whose first request to etcd times out requires the file's MTU.
-  EXPECT_TRUE(wait_until([&] { return get_required_mtu(1) == 576; }));
-  EXPECT_EQ(get_required_mtu(2), 1600);
+  ASSERT_TRUE(wait_until([&] {
+    store.refresh();
+    return store.have_gateways_answered_poll("north");
+  }));
+  EXPECT_FALSE(gateway.needs_restart());
+  store_fleet(fleet, 0, 2);
+  EXPECT_TRUE(wait_until([&] { return gateway.needs_restart(); }));
+}
+
+TEST_F(FleetGatewayTest, OneOfSeveralDoesNotAnswerAPollForAll) {
+  const Fleet fleet = create_fleet("['h4:7500', 'h5:7500', 'h6:7500']");
+  store_fleet(fleet, 2);
+  FleetStore store(fleet);
+  for (const NodeIndex gateway_index : {0, 0, 2}) {
+    bool have_answered = false;
+    ASSERT_TRUE(wait_until([&] {
+      store.refresh();
+      store.answer_gateway_poll("north", gateway_index);
+      have_answered = store.have_gateways_answered_poll("north");
+      return true;
+    }));
+    EXPECT_EQ(have_answered, gateway_index == 2);
+  }
 }
 
 TEST_F(FleetStoreTest, AWriteBackRevokesTheBackupsDeclarationsOfDeath) {

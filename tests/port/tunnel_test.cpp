@@ -47,6 +47,8 @@ class TunnelTest : public testing::Test {
  protected:
   struct TestGateway {
     const std::shared_ptr<MemoryPort> network = std::make_shared<MemoryPort>();
+    SideMtus max_mtus = kUnlimitedMtus;
+    std::atomic<SideMtus> probe_mtus{};
     std::unique_ptr<Gateway> gateway;
     std::vector<std::jthread> threads;
   };
@@ -61,12 +63,16 @@ class TunnelTest : public testing::Test {
     TestGateway& gateway = gateways_.at(index);
     gateway.threads.clear();
     gateway.gateway.reset();
+    const TrafficPort network{.queues = gateway.network,
+                              .steering = gateway.network,
+                              .get_max_mtus = [&gateway] { return gateway.max_mtus; },
+                              .set_mtus = [&gateway](SideMtus mtus) { gateway.probe_mtus = mtus; }};
     gateway.gateway = std::make_unique<Gateway>(GatewayOptions{.tunnel = options_,
                                                                .thread_count = 2,
                                                                .busy_poll_us = 0,
                                                                .steering = steering_,
                                                                .gateway_index = index},
-                                                TrafficPort{gateway.network, gateway.network});
+                                                network);
     gateway.threads = gateway.gateway->start_threads();
   }
 
@@ -222,6 +228,23 @@ TEST_F(TunnelTest, TheNetworkIsUnreachableWhileNoGatewaysPortWorks) {
   EXPECT_EQ(get_fault(0), "");
   gateways_[1].network->has_carrier = true;
   EXPECT_TRUE(run_until(std::not_fn(is_unreachable)));
+}
+
+TEST_F(TunnelTest, AGatewayBelowThePolicysMtuYieldsAndProtectsNothing) {
+  options_.gateways.push_back(find_free_address());
+  gateways_[1].max_mtus = {1400, 1450};
+  start_group();
+  for (const SideMtus& mtus : {SideMtus{1401, 1450}, {1400, 1450}, {1400, 1451}, {1300, 1300}}) {
+    for (TestNode& node : nodes_) node.port.set_mtus(mtus);
+    const bool is_too_low = mtus[0] > 1400 || mtus[1] > 1450;
+    ASSERT_TRUE(run_until([&] {
+      return gateways_[0].network->health == Health::kHealthy && gateways_[0].probe_mtus.load() == mtus &&
+             gateways_[1].network->health == (is_too_low ? Health::kDegraded : Health::kHealthy) &&
+             gateways_[1].probe_mtus.load() == (is_too_low ? gateways_[1].max_mtus : mtus) &&
+             nodes_[0].port.lacks_gateway() == is_too_low;
+    })) << mtus[0]
+        << " and " << mtus[1];
+  }
 }
 
 TEST_F(TunnelTest, ANodeGetsTheLongestFrameThatAGatewaysInterfaceReceives) {

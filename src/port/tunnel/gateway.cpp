@@ -246,14 +246,35 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   if (report->health != Health::kWithdrawn) forwarding_end_ns_[*node] = end_ns;
   if (report->health != Health::kWithdrawn || report->is_member != 0) membership_end_ns_[*node] = end_ns;
   if (report->health != Health::kWithdrawn) pool.expiry_ns = now_ns + ForwardingLimits().read_lease_ns;
+  node_mtus_[*node] = report->mtus;
+  update_required_mtus(now_ns);
   const Ipv4Prefix subnet = options_.outside_subnet.value_or(Ipv4Prefix{{}, 32});
   const GatewayStatus status{report->counter,
                              std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch()),
                              pool.assembler.get_version(),
                              {subnet.address, subnet.length, network_.get_max_mtus()},
                              !network_.steering->get_path_fault(now_ns).empty(),
-                             !network_.steering->get_path_quality().impairment.empty()};
+                             !find_impairment().empty()};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
+}
+
+// Only a node that forwards is known to have a recent policy.
+void Gateway::update_required_mtus(MonotonicNs now_ns) {
+  SideMtus mtus{};
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (now_ns < forwarding_end_ns_[node])
+      mtus = {std::max(mtus[0], node_mtus_[node][0]), std::max(mtus[1], node_mtus_[node][1])};
+  }
+  if (mtus == SideMtus{} || std::exchange(required_mtus_, mtus) == mtus) return;
+  network_.set_mtus(get_min_mtus(mtus, network_.get_max_mtus()));
+}
+
+std::string_view Gateway::find_impairment() const {
+  const SideMtus max_mtus = network_.get_max_mtus();
+  if (max_mtus[0] < required_mtus_[0]) return "the inside interface has an MTU below the group's inside_mtu";
+  if (max_mtus[1] < required_mtus_[1])
+    return "the outside interface has an MTU below the group's outside_mtu";
+  return network_.steering->get_path_quality().impairment;
 }
 
 void Gateway::update_steering(MonotonicNs now_ns) {
@@ -276,7 +297,7 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
   for (const ForwarderState& node : router_.get_states())
     state.health =
         std::max(state.health, node.is_suspected ? std::min(node.health, Health::kDegraded) : node.health);
-  const std::string_view impairment = network_.steering->get_path_quality().impairment;
+  const std::string_view impairment = find_impairment();
   if (!impairment.empty()) state.health = std::min(state.health, Health::kDegraded);
   if (std::exchange(logged_impairment_, impairment) != impairment && !impairment.empty())
     log_warning("{}", impairment);

@@ -59,7 +59,9 @@ class Gateway {
   void replace_session(NodeIndex node, std::optional<TunnelSession> session);
   void receive_reports(MonotonicNs now_ns);
   void handle_report(MutableBytes datagram, MonotonicNs now_ns);
+  void update_required_mtus(MonotonicNs now_ns);
   // Thread 0 calls these.
+  [[nodiscard]] std::string_view find_impairment() const;
   void update_steering(MonotonicNs now_ns);
   void send_network_heartbeat(MonotonicNs now_ns);
 
@@ -78,6 +80,7 @@ class Gateway {
   Router router_;
   ForwarderState reported_state_;  // In the last heartbeat to the network port.
   MonotonicNs next_heartbeat_ns_ = 0;
+  SideMtus required_mtus_{};  // Of the nodes' policy, which may differ from the gateway's file.
   std::string_view logged_impairment_;
   ForwarderSet logged_forwarders_;
   MonotonicNs next_steering_log_ns_ = 0;
@@ -89,7 +92,8 @@ class Gateway {
   std::array<NodePool, kGroupSize> pools_ GUARDED_BY(mutex_);
   std::array<std::optional<TunnelSession>, kGroupSize> sessions_ GUARDED_BY(mutex_);
   std::array<std::uint64_t, kGroupSize> report_counters_
-      GUARDED_BY(mutex_) = {};  // The highest in each session.
+      GUARDED_BY(mutex_) = {};                                          // The highest in each session.
+  std::array<SideMtus, kGroupSize> node_mtus_ GUARDED_BY(mutex_) = {};  // Of each node's last report.
   // By node. If not empty, it overrides the address of options_.
   std::array<std::string, kGroupSize> learned_addresses_ GUARDED_BY(mutex_);
   // By node: until then, its session counts as that of a node with a read lease.

@@ -52,7 +52,8 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, Monotonic
                           .primary_epoch = state.primary_epoch,
                           .timeout_ns = heartbeat.timeout_ns,
                           .health = std::min(state.health, get_path_health()),
-                          .is_member = get_member_epoch(heartbeat) != 0};
+                          .is_member = get_member_epoch(heartbeat) != 0,
+                          .mtus = policy_mtus_.get()};
   if (session_) session_->send_message(socket_, self_, get_object_bytes(report));
   dialer_.set_gateway_silent(!session_ || std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs,
                              get_member_epoch(heartbeat));

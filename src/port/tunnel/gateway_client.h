@@ -18,6 +18,8 @@ class GatewayClient {
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   // The pool thread calls it in each iteration. policy_count changes with `pool`.
   void update_pool(const AddressSet& pool, std::uint64_t policy_count);
+  // The same thread calls it with the policy's MTUs, which each report states.
+  void set_mtus(SideMtus mtus) { policy_mtus_.set(mtus); }
   // Any thread calls these three. The first is from the gateway's last answer.
   [[nodiscard]] SideMtus get_max_mtus() const { return max_mtus_.get(); }
   [[nodiscard]] bool can_gateway_forward() const { return can_gateway_forward_.get(); }
@@ -55,6 +57,7 @@ class GatewayClient {
   Counter pool_version_;  // Follows pool_chunks_, whose lock orders its contents.
   Relaxed<Ipv4Prefix> outside_subnet_;
   Relaxed<SideMtus> max_mtus_;
+  Relaxed<SideMtus> policy_mtus_;
   bool has_gateway_fault_ = false;
   bool is_gateway_impaired_ = false;
   Relaxed<bool> can_gateway_forward_;

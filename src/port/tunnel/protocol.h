@@ -4,6 +4,7 @@
 // under the keys of its session (session.h), so nothing from an earlier process of either end is valid.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -35,13 +36,18 @@ struct TunnelOptions {
   std::optional<Ipv4Prefix> outside_subnet;
 };
 
+inline SideMtus get_min_mtus(SideMtus first, SideMtus second) {
+  return {std::min(first[0], second[0]), std::min(first[1], second[1])};
+}
+
 struct NodeReport {
   std::uint64_t counter = 0;  // Counts the reports of a node process.
   Epoch primary_epoch = 0;
   MonotonicNs timeout_ns = 0;
   Health health = Health::kWithdrawn;
   std::uint8_t is_member = 0;  // Not 0: it has a TunnelParameters::member_epoch.
-  std::array<std::uint8_t, 6> reserved{};
+  std::array<std::uint8_t, 2> reserved{};
+  SideMtus mtus{};  // Of the node's policy. Zeroes if it has none, and from earlier releases.
 };
 
 struct GatewayInterfaces {

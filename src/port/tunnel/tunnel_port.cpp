@@ -61,6 +61,9 @@ class TunnelPort final : public QueueSet, public Steering {
     pool_ = pool;
     ++policy_count_;
   }
+  void set_mtus(SideMtus mtus) {
+    for (GatewayClient& client : clients_) client.set_mtus(mtus);
+  }
   void poll_pool() {
     if (policy_count_ == 0) return;
     for (GatewayClient& client : clients_) client.update_pool(pool_, policy_count_);
@@ -68,10 +71,7 @@ class TunnelPort final : public QueueSet, public Steering {
 
   [[nodiscard]] SideMtus get_max_mtus() const {
     SideMtus mtus = kUnlimitedMtus;
-    for (const GatewayClient& client : clients_) {
-      for (std::size_t side = 0; side < mtus.size(); ++side)
-        mtus[side] = std::min(mtus[side], client.get_max_mtus()[side]);
-    }
+    for (const GatewayClient& client : clients_) mtus = get_min_mtus(mtus, client.get_max_mtus());
     return mtus;
   }
 
@@ -97,7 +97,8 @@ TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self, std
                             .get_max_mtus = std::bind_front(&TunnelPort::get_max_mtus, port),
                             .lacks_gateway = std::bind_front(&TunnelPort::lacks_gateway, port),
                             .poll_pool = std::bind_front(&TunnelPort::poll_pool, port),
-                            .set_pool = std::bind_front(&TunnelPort::set_pool, port)});
+                            .set_pool = std::bind_front(&TunnelPort::set_pool, port),
+                            .set_mtus = std::bind_front(&TunnelPort::set_mtus, port)});
 }
 
 }  // namespace ftnat::port
