@@ -28,14 +28,25 @@ std::uint32_t count_crash_connections(const Workload& workload, const FaultRecor
       std::max(0.0, kMinConnectionCount - workload.connections_per_second * convert_to_s(kCrashWindowNs)));
 }
 
+// A switchover or a clean stop gets every loss, since the verdict allows it none. The tunnel hides the node.
+MarkedFault::NodeMask select_loss_nodes(const FaultRecord& record, const config::Config& config) {
+  const FaultAction action = record.fault.action;
+  const bool must_be_lossless = action == FaultAction::kSwitchover || action == FaultAction::kStop;
+  if (!must_be_lossless && !is_failure(action)) return {};
+  if (must_be_lossless || config.datapath.port != config::PortKind::kRing)
+    return MarkedFault::NodeMask().set();
+  return record.node_mask.to_ulong();
+}
+
 }  // namespace
 
 Measurement PeriodRunner::run_workload(LocalGroup& group) {
   const Workload& workload = plan_.workload;
   FaultInjector injector(workload, group, [&](const FaultRecord& record) {
     traffic_.open_connections(count_crash_connections(workload, record));
-    traffic_.mark_fault(record.started_at,
-                        record.fault.action == FaultAction::kSlowLink ? 2 * record.fault.delay_ms : 0);
+    traffic_.mark_fault({record.started_at,
+                         record.fault.action == FaultAction::kSlowLink ? 2 * record.fault.delay_ms : 0,
+                         select_loss_nodes(record, group.get_config())});
     print_progress(fmt::format("fault: {} {} (node {})", get_name(record.fault.action),
                                get_name(record.fault.target), record.node));
   });

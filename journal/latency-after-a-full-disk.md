@@ -20,6 +20,8 @@ With 3 ms added to each `fdatasync`, on a busy machine, first packets took 7 to 
 **Fix.** The threshold is also three times the median over the milliseconds that have a first packet and precede the first fault. A fault cannot raise that median. At the stated load
 every millisecond has a first packet. The system test keeps that run's disks in `/dev/shm`, since other tests change the host disk's sync time during the run.
 
-**Tests.** `OutageAnalysisTest.OnlyARiseInTheLatencyOfRareFirstPacketsIsAnOutage`. `test_wait_for_disk_loses_nothing_while_the_primarys_disk_is_full` is no expected failure any more.
+That threshold at first applied to steady packets too, [which was too loose](loosened-checks.md#the-benchs-threshold-for-first-packets).
+
+**Tests.** `OutageAnalysisTest.OnlyARiseInTheLatencyOfRareFirstPacketsIsAnOutage` fails without the fix. `test_wait_for_disk_loses_nothing_while_the_primarys_disk_is_full` is no expected failure any more.
 
 **Cost.** At low rates `slow_threshold_us` can be higher than before.

@@ -25,7 +25,8 @@ MonotonicNs find_isolation_start(const FaultRecord& crash, const std::vector<Fau
   return start_ns;
 }
 
-std::uint64_t count_crash_losses(const Measurement& measurement, const FaultRecord& crash) {
+std::uint64_t count_crash_losses(const Measurement& measurement, const FaultRecord& crash,
+                                 MonotonicNs window_ns) {
   // Behind a gateway the survivors' counts are among them, so only the tunnel's own delay is added.
   constexpr MonotonicNs kMaxTunnelDelayNs = 5 * kMillisecondNs;
   const auto& emitted_counts = measurement.period.emitted_counts;
@@ -35,8 +36,7 @@ std::uint64_t count_crash_losses(const Measurement& measurement, const FaultReco
   };
   const std::size_t end = get_index(crash.started_at + kCrashWindowNs +
                                     (measurement.identifies_nodes ? kMaxPollDelayNs : kMaxTunnelDelayNs));
-  const MonotonicNs start_ns = find_isolation_start(crash, measurement.faults) -
-                               (measurement.is_pinned ? kMaxCountLossNs : kMaxUnpinnedCountLossNs);
+  const MonotonicNs start_ns = find_isolation_start(crash, measurement.faults) - window_ns;
   std::uint64_t loss_count = 0;
   for (std::size_t index = get_index(start_ns); index < end; ++index) {
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
@@ -64,8 +64,13 @@ CounterAllowance compute_counter_allowance(const Measurement& measurement, const
     const Fault& fault = record.fault;
     const bool loses_memory =
         is_restart(fault) && fault.action != FaultAction::kStop && record.node_mask.any();
-    if (loses_memory && (!is_counted_first || is_multiple_failure(fault)))
-      allowance.missing_count += count_crash_losses(measurement, record);
+    if (!loses_memory || (is_counted_first && !is_multiple_failure(fault))) continue;
+    const std::uint64_t loss_count = count_crash_losses(
+        measurement, record, measurement.is_pinned ? kMaxCountLossNs : kMaxUnpinnedCountLossNs);
+    allowance.missing_count += loss_count;
+    if (!measurement.is_pinned && !is_multiple_failure(fault))
+      allowance.unpinned_count +=
+          loss_count - count_crash_losses(measurement, record, kMaxSleepingCountLossNs);
   }
   return allowance;
 }
@@ -93,6 +98,7 @@ void check_counters(Report& report, const std::map<std::string, CounterCompariso
   report["counters"] = {{"checked_nodes", comparisons_by_node.size()},
                         {"missing_packets", missing_count},
                         {"allowed_missing_packets", allowance.missing_count},
+                        {"unpinned_allowance_packets", allowance.unpinned_count},
                         {"extra_packets", extra_count},
                         {"allowed_extra_packets", allowance.extra_count}};
 }

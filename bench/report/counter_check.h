@@ -8,12 +8,15 @@ namespace ftnat::bench {
 // The counts that a node emits in this time before it crashes may be lost: it sends them once a millisecond,
 // and they then have to commit.
 constexpr MonotonicNs kMaxCountLossNs = 2 * kMillisecondNs;
-// The same if its link thread has to wait for a CPU.
+// The same if its workers do not poll. One that has unsent counts sleeps for a millisecond.
+constexpr MonotonicNs kMaxSleepingCountLossNs = kMaxCountLossNs + kMillisecondNs;
+// The same if its link thread also has to wait for a CPU.
 constexpr MonotonicNs kMaxUnpinnedCountLossNs = 10 * kMillisecondNs;
 
 struct CounterAllowance {
-  std::uint64_t missing_count = 0;  // Of emitted packets.
-  std::uint64_t extra_count = 0;    // Of packets that the checker never received.
+  std::uint64_t missing_count = 0;   // Of emitted packets.
+  std::uint64_t extra_count = 0;     // Of packets that the checker never received.
+  std::uint64_t unpinned_count = 0;  // The part of missing_count that only a wait for a CPU explains.
 };
 
 // Only a crash loses counts. A node that a fault had cut off from its peers has, for them, crashed at that

@@ -44,6 +44,7 @@ OutageDetector::OutageDetector(std::span<const Bin> bins, MonotonicNs start_ns)
     : bins_(bins), start_ns_(start_ns), fault_indexes_(bins.size(), kNoFault) {
   while (!bins_.empty() && bins_.back().offered_count == 0) bins_ = bins_.first(bins_.size() - 1);
   slow_latency_us_ = std::max(kMinSlowLatencyUs, derive_slow_latency_us(bins_, count_valid));
+  slow_steady_latency_us_ = slow_latency_us_;
 }
 
 std::vector<Outage> OutageDetector::measure_faults(const std::vector<MarkedFault>& faults) {
@@ -69,6 +70,7 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
   const std::size_t fault_index = get_bin_index(fault.time_ns);
   const std::size_t first = fault_index - std::min(fault_index, kInFlightMs);
   const Criteria criteria{slow_latency_us_ + fault.added_latency_ms * 1000,
+                          slow_steady_latency_us_ + fault.added_latency_ms * 1000,
                           get_refusal_share(first - std::min(first, kBaselineMs), first)};
   const std::size_t onset_end = std::min(limit, fault_index + kMaxLossOnsetMs);
   // What is lost just before a later fault was in flight when that one struck.
@@ -87,10 +89,15 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
 
   Outage outage{.start_s = convert_to_s(fault.time_ns - start_ns_)};
   const auto has_loss = [&](const Bin& bin) { return count_lost(bin, criteria.refusal_share) != 0; };
+  const auto has_unrelated_loss = [&](const Bin& bin) {
+    return has_loss(bin) && (MarkedFault::NodeMask(bin.loss_node_bits) & ~fault.loss_nodes).any();
+  };
   if (end != fault_index) {
     outage.outage_ms = static_cast<double>(end) - outage.start_s * 1000;
     outage.has_ended = end < bins_.size();
-  } else if (std::ranges::none_of(bins_.subspan(first, end - first), has_loss)) {
+  } else if (const auto in_flight = bins_.subspan(first, end - first);
+             std::ranges::none_of(in_flight, has_loss) ||
+             std::ranges::any_of(in_flight, has_unrelated_loss)) {
     return outage;
   }
   // An earlier fault's outage that lasts only because of slow packets does not get this fault's losses.
@@ -114,10 +121,11 @@ Outage OutageDetector::measure_fault(const MarkedFault& fault, std::uint32_t num
 std::vector<Outage> OutageDetector::find_unmarked_outages(
     const std::function<bool(std::size_t, std::size_t)>& is_loss_of_one_node) const {
   std::vector<Outage> outages;
-  const Criteria criteria{slow_latency_us_, get_refusal_share(0, bins_.size())};
+  const Criteria criteria{slow_latency_us_, slow_steady_latency_us_, get_refusal_share(0, bins_.size())};
   std::size_t next = 0;
   // Only losses identify an outage: slow bins around it would dilute its share of lost packets.
-  while (const auto losses = find_disturbance(next, bins_.size(), {INFINITY, criteria.refusal_share})) {
+  while (const auto losses =
+             find_disturbance(next, bins_.size(), {INFINITY, INFINITY, criteria.refusal_share})) {
     next = losses->end;
     if (is_in_outage(losses->first)) continue;
     const std::uint64_t affected_count =
@@ -152,7 +160,8 @@ std::optional<OutageDetector::Disturbance> OutageDetector::find_disturbance(std:
   for (std::size_t index = first; index < (disturbance ? bins_.size() : end); ++index) {
     const Bin& bin = bins_[index];
     const std::uint64_t lost_count = count_lost(bin, criteria.refusal_share);
-    if (lost_count != 0 || bin.max_latency_us > criteria.slow_latency_us) {
+    if (lost_count != 0 || bin.max_latency_us > criteria.slow_latency_us ||
+        bin.max_steady_latency_us > criteria.slow_steady_latency_us) {
       if (!disturbance) disturbance = Disturbance{.first = index};
       disturbance->end = index + 1;
       disturbance->valid_count += std::exchange(gap_packet_count, 0) + count_valid(bin);

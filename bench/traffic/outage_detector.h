@@ -39,6 +39,7 @@ class OutageDetector {
 
   struct Criteria {
     double slow_latency_us = 0;
+    double slow_steady_latency_us = 0;
     double refusal_share = 0;  // Of first packets, in normal operation.
   };
 
@@ -63,6 +64,7 @@ class OutageDetector {
   std::span<const PeriodRecorder::Bin> bins_;  // Up to the last in which a packet was offered.
   MonotonicNs start_ns_;
   double slow_latency_us_ = 0;
+  double slow_steady_latency_us_ = 0;         // At most slow_latency_us_.
   std::vector<std::uint32_t> fault_indexes_;  // By bin.
 };
 

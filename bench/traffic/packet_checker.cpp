@@ -71,8 +71,8 @@ unsigned count_valid_subscribers(const PacketRecord& record) {
 }
 
 PacketSummary summarize_packet(const PacketRecord& record) {
-  return {record.packet_class, record.scheduled_ns, !record.is_opening, record.node,
-          count_subscribers(record)};
+  return {record.packet_class, record.scheduled_ns,       !record.is_opening,
+          record.node,         count_subscribers(record), record.is_opening || record.step != 0};
 }
 
 // Behind a gateway, a loss is attributed to the node that gets the packet while all nodes forward.

@@ -81,6 +81,8 @@ void PeriodRecorder::merge(const PeriodRecorder& other) {
     }
     bin.has_unreachable |= addend.has_unreachable;
     bin.max_latency_us = std::max(bin.max_latency_us, addend.max_latency_us);
+    bin.max_steady_latency_us = std::max(bin.max_steady_latency_us, addend.max_steady_latency_us);
+    bin.loss_node_bits |= addend.loss_node_bits;
     bin.delivered_count += addend.delivered_count;
     bin.max_delivered_latency_us = std::max(bin.max_delivered_latency_us, addend.max_delivered_latency_us);
     bin.latency_sum_us += addend.latency_sum_us;

@@ -21,14 +21,10 @@ enum class PacketClass : std::uint8_t {
 struct PacketSummary {
   PacketClass packet_class = PacketClass::kOrdinary;
   MonotonicNs scheduled_ns = 0;
-  bool is_established = false;    // Its connection was already open in both directions.
-  NodeIndex node = 0;             // kGroupSize for a lost packet that was steered to no node.
-  unsigned subscriber_count = 1;  // In how many subscribers' counters it counts.
-};
-
-struct MarkedFault {
-  MonotonicNs time_ns = 0;
-  double added_latency_ms = 0;
+  bool is_established = false;         // Its connection was already open in both directions.
+  NodeIndex node = 0;                  // kGroupSize for a lost packet that was steered to no node.
+  unsigned subscriber_count = 1;       // In how many subscribers' counters it counts.
+  bool is_handshake_or_close = false;  // Like a first packet, it normally waits for a commit.
 };
 
 // One thread writes it. Times are monotonic and not before start_ns.
@@ -43,7 +39,8 @@ class PeriodRecorder {
   }
 
   void record_delivered(const PacketSummary& packet, MonotonicNs now_ns, std::uint32_t frame_bytes) {
-    const auto [packet_class, scheduled_ns, is_established, node, subscriber_count] = packet;
+    const auto [packet_class, scheduled_ns, is_established, node, subscriber_count, is_handshake_or_close] =
+        packet;
     const MonotonicNs latency_ns = now_ns - scheduled_ns;
     const auto latency_us = static_cast<std::uint32_t>(convert_to_whole_us(latency_ns));
     Bin& delivery_bin = get_bin(now_ns);
@@ -54,6 +51,8 @@ class PeriodRecorder {
     delivery_bin.max_delivered_latency_us = std::max(delivery_bin.max_delivered_latency_us, latency_us);
     Bin& bin = get_bin(scheduled_ns);
     bin.max_latency_us = std::max(bin.max_latency_us, latency_us);
+    const bool is_steady = packet_class == PacketClass::kOrdinary && !is_handshake_or_close;
+    bin.max_steady_latency_us = std::max(bin.max_steady_latency_us, is_steady ? latency_us : 0);
     delivered_bytes_ += frame_bytes;
     hairpin_count_ += packet_class == PacketClass::kPunchReply;
     const std::size_t selection = is_established                        ? kEstablishedPackets
@@ -64,11 +63,13 @@ class PeriodRecorder {
 
   // A count of -1 takes back the loss of a packet that was emitted after its timeout.
   void record_lost(const PacketSummary& packet, int count) {
-    const auto [packet_class, scheduled_ns, is_established, node, subscriber_count] = packet;
+    const auto [packet_class, scheduled_ns, is_established, node, subscriber_count, is_handshake_or_close] =
+        packet;
     if (packet_class > PacketClass::kFirst) return;
     const auto class_index = static_cast<std::size_t>(packet_class);
     Bin& bin = get_bin(scheduled_ns);
     bin.lost_counts[class_index] += count;
+    bin.loss_node_bits |= 1U << node;
     LossDetails& details = loss_details_[&bin - bins_.data()];
     details.node_counts[class_index][node] += count;
     if (is_established) details.established_count += count;
@@ -95,7 +96,9 @@ class PeriodRecorder {
     std::array<std::uint32_t, 2> lost_counts{};
     std::array<std::uint16_t, 2> last_loss_offsets_us{};  // From the start of the millisecond.
     std::uint32_t max_latency_us = 0;
-    std::uint32_t delivered_count = 0;  // This and the next four are of the packets delivered in it.
+    std::uint32_t max_steady_latency_us = 0;  // Without first packets, handshakes and closes.
+    std::uint8_t loss_node_bits = 0;          // A MarkedFault::NodeMask.
+    std::uint32_t delivered_count = 0;        // This and the next four are of the packets delivered in it.
     std::uint32_t max_delivered_latency_us = 0;
     std::array<std::uint32_t, kGroupSize> emitted_counts{};
     bool has_unreachable = false;

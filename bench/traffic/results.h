@@ -1,6 +1,7 @@
 // What the checker measures, all of it from packets. bench/traffic/README.md has the exact definitions.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,6 +40,16 @@ struct TimeSample {
   std::uint64_t lost_packets = 0;       // Valid, scheduled in this interval and never emitted.
   float mean_latency_us = 0;            // Of the delivered packets.
   float max_latency_us = 0;
+};
+
+struct MarkedFault {
+  using NodeMask = std::bitset<kGroupSize + 1>;  // The last bit is for packets that were steered to no node.
+
+  MonotonicNs time_ns = 0;
+  double added_latency_ms =
+      0;  // Latency up to this far above the usual, as a slow link causes, is no outage.
+  // If the fault causes no outage, the packets lost just before it count for it only at these nodes.
+  NodeMask loss_nodes = NodeMask().set();
 };
 
 // An interval without full service. A marked fault that disturbed no packet has outage_ms = 0.

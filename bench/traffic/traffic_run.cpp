@@ -151,9 +151,7 @@ MonotonicNs TrafficRun::start_period(const PeriodSpec& spec) {
   return state.period_start_ns;
 }
 
-void TrafficRun::mark_fault(MonotonicNs time_ns, double added_latency_ms) {
-  state_->faults.push_back({time_ns, added_latency_ms});
-}
+void TrafficRun::mark_fault(const MarkedFault& fault) { state_->faults.push_back(fault); }
 
 void TrafficRun::watch_silence(NodeIndex node, const std::atomic<MonotonicNs>& silence_start_ns) {
   state_->scenario.silence_start_times.at(node) = &silence_start_ns;

@@ -5,7 +5,7 @@
 //   TrafficRun run(workload, ring, options);
 //   run.warm_up(show_progress);
 //   run.start_period({.duration_s = 30, .packets_per_second = 5e6, .connections_per_second = 2e5});
-//   run.mark_fault(get_monotonic_ns());                            // Then inject the fault.
+//   run.mark_fault({get_monotonic_ns()});                          // Then inject the fault.
 //   const PeriodResult period = run.finish_period();
 //   const RunResult totals = run.finish_run(show_progress);
 #pragma once
@@ -103,9 +103,8 @@ class TrafficRun {
   void warm_up(const ProgressCallback& report_progress);
   // Starts a measured period and returns its start time at once. Any number of periods may follow each other.
   MonotonicNs start_period(const PeriodSpec& spec);
-  // Records that a fault is injected at time_ns, in the current period. Latency up to added_latency_ms above
-  // the usual, as a slow link causes, is not part of its outage. The time may be in the past.
-  void mark_fault(MonotonicNs time_ns, double added_latency_ms = 0);
+  // Records that a fault is injected in the current period. Its time may be in the past.
+  void mark_fault(const MarkedFault& fault);
   // Reports each frame that `node` emits after the time in silence_start_ns, unless that is 0 (P6). The
   // variable outlives the run, and is cleared before the node may emit again.
   void watch_silence(NodeIndex node, const std::atomic<MonotonicNs>& silence_start_ns);

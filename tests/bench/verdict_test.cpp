@@ -174,6 +174,18 @@ TEST(CounterCheck, OnlyACrashLosesCountsAndOnlyTwoMillisecondsOfItsNode) {
     EXPECT_EQ(get_allowed_missing_count({{{.action = action}, 497}}), 0);
 }
 
+TEST(CounterCheck, ReportsWhatOnlyAnUnpinnedNodeMayLose) {
+  Measurement measurement{.identifies_nodes = true};
+  measurement.period.emitted_counts.assign(500, {100, 100, 100});
+  measurement.faults.push_back(
+      {.fault = {.action = FaultAction::kCrash}, .started_at = 500 * kMillisecondNs, .node_mask = 1});
+  EXPECT_EQ(compute_counter_allowance(measurement, {}, {}, false).unpinned_count, 0);
+  measurement.is_pinned = false;
+  const CounterAllowance allowance = compute_counter_allowance(measurement, {}, {}, false);
+  EXPECT_EQ(allowance.missing_count, 1000);
+  EXPECT_EQ(allowance.unpinned_count, 700);
+}
+
 TEST(CounterCheck, AnUnemittedPacketIsCountedOnlyIfTheCountPrecedesIt) {
   const auto get_extra_count = [](bool is_counted_first) {
     return compute_counter_allowance({.identifies_nodes = true}, {.unemitted_count = 50}, {{.count = 30}, {}},

@@ -69,6 +69,10 @@ class BenchRun:
         return subprocess.run([FTNAT, *arguments, "--config", self.config_path], capture_output=True,
                               text=True, timeout=TIMEOUT_S)
 
+    def read_report(self):
+        self.process.wait(TIMEOUT_S)
+        return json.loads((self.directory / "report.json").read_text())
+
     def wait_for_report(self, expected_exit_codes=(0,)):
         """Exit code 0 also stands for a run whose waits for CPUs explain all of its failures."""
         exit_code = self.process.wait(TIMEOUT_S)
@@ -76,11 +80,13 @@ class BenchRun:
         print(self.read_output())
         for log_path in sorted(self.config_path.parent.glob("*.log")):
             print(log_path.name, *log_path.read_text().splitlines()[-60:], sep="\n")
-        report = json.loads((self.directory / "report.json").read_text())
+        report = self.read_report()
         series = report.get("time_series", {})
         print("lost packets by millisecond:", {round(index * series["interval_ms"]): count for index, count
                                                in enumerate(series.get("lost_packets", [])) if count})
         assert exit_code == (0 if report["passed"] else 1)
-        if exit_code not in expected_exit_codes:
-            assert 0 in expected_exit_codes and list_unexplained_failures(report, self.cpu_waits) == []
+        if 0 in expected_exit_codes:
+            assert list_unexplained_failures(report, self.cpu_waits) == []
+        else:
+            assert exit_code in expected_exit_codes
         return report

@@ -29,17 +29,20 @@ def read_steal_s():
 
 
 class CpuWaitMonitor:
-    """Samples the run-queue delay of each thread that a packet can depend on, until `process` ends."""
+    """Samples the run-queue delay of each thread that a packet can depend on, until `process` ends.
 
-    def __init__(self, process):
+    The threads are those of root_pid, by default the process's, and of its descendants.
+    """
+
+    def __init__(self, process, root_pid=None):
         self.waits = []  # (start_s, end_s, wait_s) in wall time: one thread waited this long between the two.
-        self._process = process
+        self._process, self._root_pid = process, root_pid or process.pid
         self._files = {}  # By thread directory.
         self._thread = threading.Thread(target=self._record_waits, daemon=True)
         self._thread.start()
 
     def _open_new_threads(self):
-        for directory in set(list_thread_directories(self._process.pid)) - self._files.keys():
+        for directory in set(list_thread_directories(self._root_pid)) - self._files.keys():
             with contextlib.suppress(OSError):
                 if (directory / "comm").read_text().startswith(THREAD_NAME_PREFIXES):
                     self._files[directory] = os.open(directory / "schedstat", os.O_RDONLY)

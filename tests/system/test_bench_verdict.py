@@ -1,7 +1,7 @@
 """A failed check of the bench passes a system test only after a measured wait for a CPU."""
 
 import pytest
-from bench_verdict import get_max_stall_ms, list_unexplained_failures
+from bench_verdict import LATE_COUNTS, get_max_stall_ms, is_degradation_explained, list_unexplained_failures
 
 OUTAGE = "service took 1500 ms to resume after the kill"
 COUNTERS = "the subscribers' counters on node a lack 150 packets"
@@ -14,9 +14,9 @@ def make_report(output_commit="dependency", extra_count=0, loss_ms=5):
             "faults": [{"action": "kill", "at_s": 1, "outage_ms": 1500, "loss_ms": loss_ms}],
             "unplanned_outages": [], "is_overloaded_on_purpose": False, "offered_pps": 5000,
             "lost_packets": 4, "lost_first_packets": 4, "nodes": {"drops": {"overload": 4}},
-            "setup": {"output_commit": output_commit},
+            "failed_checks": ["outage", "counters", "loss"], "setup": {"output_commit": output_commit},
             "counters": {"missing_packets": 150, "allowed_missing_packets": 60, "extra_packets": extra_count,
-                         "allowed_extra_packets": 0}}
+                         "allowed_extra_packets": 0, "unpinned_allowance_packets": 10}}
 
 
 @pytest.mark.parametrize("report, waits, expected_failures", [
@@ -32,7 +32,24 @@ def test_only_a_wait_at_the_right_time_explains_a_failure(report, waits, expecte
     assert list_unexplained_failures(report, waits) == [*expected_failures, AVOIDABLE_LOSS]
 
 
-@pytest.mark.parametrize("latency_ms, expected_ms", [(750, 1200), (40, 490)])
-def test_a_late_loss_shows_a_stall_only_if_packets_were_held(latency_ms, expected_ms):
-    report = {"time_series": {"interval_ms": 1, "max_latency_us": [100] * 2200 + [latency_ms * 1000]}}
+@pytest.mark.parametrize("missing_count, waits, expected_failures", [
+    (50, [], []), (51, [], [LATE_COUNTS]), (51, [(100.9, 101, 0.001)], [])])
+def test_an_unpinned_node_loses_more_counts_only_after_a_wait(missing_count, waits, expected_failures):
+    report = {**make_report(), "failures": [], "failed_checks": []}
+    report["counters"]["missing_packets"] = missing_count
+    assert list_unexplained_failures(report, waits) == expected_failures
+
+
+@pytest.mark.parametrize("election_s, waits, is_expected", [
+    (1, [], False), (4, [], True), (6, [], False),
+    (1, [(4, 4.1, 0.02)], True), (1, [(4, 4.1, 0.002)], False)])
+def test_a_degraded_group_needs_a_recent_election_or_wait(election_s, waits, is_expected):
+    assert is_degradation_explained({"elections": [{"at_s": election_s}]}, waits, 5) == is_expected
+
+
+@pytest.mark.parametrize("latency_ms, election_s, expected_ms", [
+    (750, 1.46, 1200), (40, 1.46, 490), (40, 1.05, 1200), (40, 2.4, 1200)])
+def test_only_a_late_election_excuses_a_late_loss(latency_ms, election_s, expected_ms):
+    report = {"time_series": {"interval_ms": 1, "max_latency_us": [100] * 2200 + [latency_ms * 1000]},
+              "elections": [{"at_s": election_s}]}
     assert get_max_stall_ms(report, {"at_s": 1, "outage_ms": 1500, "loss_ms": 450}) == expected_ms

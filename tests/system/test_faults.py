@@ -6,13 +6,14 @@ from contextlib import ExitStack
 
 import pytest
 from bench_process import FTNAT_MUTANT, ROOT, BenchRun
-from bench_verdict import get_max_stall_ms
+from bench_verdict import convert_to_period_time, get_max_stall_ms, has_election, is_degradation_explained
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
 REPLICA_FAULTS = "\n".join(line for line in SUITE_PATH.read_text().splitlines()
                            if "target" not in line or 'target = "replica"' in line)
 MAX_OPENING_ATTEMPT_COUNT = 4
+MAX_FALSE_ALARM_S = 0.2
 LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
 MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
 MODES.append(("dependency", "hot", "spread"))
@@ -95,8 +96,11 @@ def test_every_fault_is_survived(runs, mode):
     assert len(report["faults"]) == len(planned_faults)
     # A false alarm can move the role between the choice of a node and its fault.
     assert sum(not fault["was_primary"] for fault in report["faults"] if fault["target"] != "replica") <= 2
+    waits = convert_to_period_time(report, runs[mode].cpu_waits)
     for planned, fault in zip(planned_faults, report["faults"]):
         assert (fault["action"], fault["target"]) == (planned["action"], planned["target"])
+        if fault["target"] == "primary" and not fault["was_primary"]:
+            assert has_election(report, fault["at_s"] - 1, fault["at_s"] + 1), fault
         assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
@@ -108,11 +112,21 @@ def test_every_fault_is_survived(runs, mode):
         elif is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
             assert fault["lost_packets"] == 0, fault
         elif fault["target"] == "replica":
-            continue
+            is_short_pause = fault["action"] == "pause" and fault["duration_s"] <= MAX_FALSE_ALARM_S
+            may_have_traffic = mode[2] == "spread" or is_degradation_explained(report, waits, fault["at_s"])
+            if is_short_pause or not may_have_traffic:
+                assert fault["lost_packets"] == 0, fault
         elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
             assert fault["elections"] >= 1 or not fault["was_primary"], fault
         elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
             assert get_max_stall_ms(report, fault) < 1000, fault
+
+
+def test_every_fault_of_the_primary_hits_it_with_each_kind_of_standby(runs):
+    for standby in ("hot", "cold"):
+        fault_lists = [runs[mode].read_report()["faults"] for mode in MODES if mode[1] == standby]
+        for faults in zip(*fault_lists):
+            assert faults[0]["target"] == "replica" or any(fault["was_primary"] for fault in faults), faults
 
 
 @pytest.mark.parametrize("output_commit", ["dependency", "all"])

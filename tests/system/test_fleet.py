@@ -10,9 +10,11 @@ import time
 import pytest
 
 from bench_process import wait_until
+from bench_verdict import convert_to_period_time, is_outage_explained
+from cpu_waits import CpuWaitMonitor
 from local_fleet import SHARDS, create_fleet, get_machines, has_exited, kill_process, read_arguments
 
-# The test shares its cores, so it asserts on lost packets and leaves the outage's length to the benchmarks.
+# The test shares its cores, so it judges each outage's length itself, with the measured waits for CPUs.
 OUTAGE_LIMIT = ("--max-outage-ms", "60000")
 
 
@@ -128,6 +130,7 @@ def test_fleet_keeps_every_connection(fleet):
         for shard, options in zip(SHARDS, (["--record-redundancy"], []))]
     for shard in SHARDS:
         fleet.wait_for_traffic(shard)
+    cpu_waits = CpuWaitMonitor(generators[0], root_pid=os.getpid()).waits
 
     empty_machine = lose_and_return_machine(fleet)
     drain_start_ms = time.time() * 1000
@@ -152,5 +155,8 @@ def test_fleet_keeps_every_connection(fleet):
         assert fault["loss_ms"] < 1000
         start_ms = report["shards"][fault["target"]]["start_wall_time_ms"] + fault["at_s"] * 1000
         assert not drain_start_ms < start_ms < drain_end_ms - 250
+    for shard in report["shards"].values():
+        waits = convert_to_period_time(shard, cpu_waits)
+        assert is_outage_explained(shard, waits), shard["unplanned_outages"]
 
     assert_no_second_bootstrap(fleet)

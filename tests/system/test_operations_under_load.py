@@ -11,6 +11,7 @@ import tomllib
 import urllib.request
 
 from bench_process import FTNAT, ROOT, SMALL_SCALE, BenchRun, wait_until
+from bench_verdict import convert_to_period_time, is_degradation_explained
 
 IS_FULL_SCALE = os.environ.get("FTNAT_FULL_SCALE") == "1"
 
@@ -46,14 +47,19 @@ def test_operations_lose_no_packet():
         assert json.loads(result.stdout)[0]["is_applied"]
         reload_end_s = time.monotonic()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        unprotected_times_s = []
         for url in [f"http://{node['metrics_address']}/metrics" for node in nodes] * 3:
-            # A false alarm or one late batch degrades the group for up to a second.
-            wait_until(lambda: b"ftnat_protected 1" in opener.open(url).read(), timeout_s=3)
+            if b"ftnat_protected 1" not in opener.open(url).read():
+                unprotected_times_s.append(time.time())
+                wait_until(lambda: b"ftnat_protected 1" in opener.open(url).read(), timeout_s=3)
         scrape_end_s = time.monotonic()
         count = count_listed_connections(run)
         print(f"reload {reload_end_s - start_s:.2f} s, 9 scrapes {scrape_end_s - reload_end_s:.2f} s, "
               f"{count} connections listed in {time.monotonic() - scrape_end_s:.1f} s")
         report = run.wait_for_report()
+    waits = convert_to_period_time(report, run.cpu_waits)
+    for time_s in unprotected_times_s:
+        assert is_degradation_explained(report, waits, time_s - report["start_wall_time_ms"] / 1000)
     assert count >= report["live_connections"] * 0.9
     assert report["lost_packets"] == 0
     assert report["refused_connections"] == 0

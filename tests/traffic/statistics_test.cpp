@@ -268,6 +268,27 @@ TEST(OutageAnalysisTest, OnlyARiseInTheLatencyOfRareFirstPacketsIsAnOutage) {
   EXPECT_FALSE(measure_outage(13 * kMillisecondNs).has_ended);
 }
 
+// As above, and the packet after each first one ends a handshake, so it waits for a sync too.
+TEST(OutageAnalysisTest, TheSyncsOfOtherPacketsExcuseNoSlowSteadyPacket) {
+  const auto measure_outage = [](MonotonicNs later_latency_ns) {
+    PeriodRecorder recorder(0, 3);
+    for (int index = 0; index < 15'000; ++index) {
+      const PacketSummary packet{
+          .packet_class = index % 25 == 22 ? PacketClass::kFirst : PacketClass::kOrdinary,
+          .scheduled_ns = index * (200 * kMicrosecondNs),
+          .is_handshake_or_close = index % 25 == 23};
+      const bool needs_sync = packet.packet_class == PacketClass::kFirst || packet.is_handshake_or_close;
+      const MonotonicNs steady_ns = packet.scheduled_ns < 2 * kSecondNs ? kMicrosecondNs : later_latency_ns;
+      recorder.record_offered(packet.packet_class, packet.scheduled_ns);
+      recorder.record_delivered(packet, packet.scheduled_ns + (needs_sync ? 4 * kMillisecondNs : steady_ns),
+                                100);
+    }
+    return recorder.analyze(3, {{2 * kSecondNs}}, {}).faults.at(0);
+  };
+  EXPECT_EQ(measure_outage(kMicrosecondNs).outage_ms, 0);
+  EXPECT_FALSE(measure_outage(1100 * kMicrosecondNs).has_ended);
+}
+
 TEST(OutageAnalysisTest, ReportsNoOutageAndAnUnendedOne) {
   const PeriodResult result = analyze_period({{kSecondNs}, {2 * kSecondNs}}, [](double time_ms, PacketClass) {
     return time_ms >= 2000 ? std::nullopt : std::optional(0.01);
@@ -293,6 +314,18 @@ TEST(OutageAnalysisTest, PacketsInFlightBelongToAFaultThatDelaysNoLaterPacket) {
   EXPECT_EQ(result.faults[0].outage_ms, 0);
   EXPECT_EQ(result.faults[0].lost_packets, 100U);
   EXPECT_EQ(result.lost_packets, 0U);
+}
+
+TEST(OutageAnalysisTest, AFaultWithoutAnOutageGetsNoLossOfAnotherNode) {
+  const auto count_other_losses = [](MarkedFault::NodeMask loss_nodes) {
+    const auto get_latency_ms = [](double time_ms, PacketClass) {
+      return std::lround(time_ms * 100) == 99'901 ? std::nullopt : std::optional(0.01);  // At node 1.
+    };
+    return analyze_period({{.time_ns = kSecondNs, .loss_nodes = loss_nodes}}, get_latency_ms).lost_packets;
+  };
+  EXPECT_EQ(count_other_losses(0b010), 0U);
+  EXPECT_EQ(count_other_losses(0b101), 1U);
+  EXPECT_EQ(count_other_losses(0), 1U);
 }
 
 TEST(OutageAnalysisTest, PacketsThatASlowNodeHeldBelongToItsOwnFault) {

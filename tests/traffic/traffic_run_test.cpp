@@ -61,7 +61,7 @@ class TrafficRunTest : public testing::Test {
   double inject_defect(Defect defect, std::chrono::milliseconds duration, bool is_marked) {
     std::this_thread::sleep_for(200ms);
     const MonotonicNs start_ns = get_monotonic_ns();
-    if (is_marked) run->mark_fault(start_ns);
+    if (is_marked) run->mark_fault({start_ns});
     nat->set_defect(defect);
     std::this_thread::sleep_for(duration);
     nat->set_defect(Defect::kNone);
