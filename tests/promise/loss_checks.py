@@ -137,12 +137,21 @@ class LossJudge:
         A node that stops cleanly serves what the router sent it.
         """
         keys = ["failed_nodes", "stopped_nodes"] if transit.is_pinned else ["failed_nodes"]
-        # After a double failure a worker may still discard its stale queue when the group is protected again.
         return any(event.get("may_stop_service") or self._record.may_be_at(transit, event.get(key, []))
                    for event in self._record.events
                    if overlaps(event, transit.sent_s - margin_s, end_s)
-                   or event.get("may_stop_service") and overlaps(event, transit.sent_s - PROMPT_S, end_s)
+                   or event.get("may_stop_service") and self._may_be_in_stale_queue(transit, event)
                    for key in keys)
+
+    def _may_be_in_stale_queue(self, transit, event):
+        """After a double failure a worker may still discard its queue when the group is protected again.
+
+        That has ended once the queue passes a packet. Only a ring shows the queues.
+        """
+        return 0 < transit.sent_s - event["end_s"] <= PROMPT_S and not (
+            self._record.run["port"] == "ring"
+            and any(other.queue == transit.queue and event["end_s"] < other.sent_s < transit.sent_s
+                    for other in self._emissions))
 
     def is_explained(self, transit, end_s):
         index = bisect.bisect(self._stall_times_s, transit.sent_s - 2 * settings.HOLD_LIMIT_S)

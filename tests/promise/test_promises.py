@@ -344,6 +344,14 @@ def test_a_failure_of_its_own_node_explains_a_loss(record, fields):
     assert not list(CHECKS["losses"](record))
 
 
+@pytest.mark.parametrize("request_node, violation_count", [(0, 0), (1, 1)])
+def test_a_double_failure_explains_no_loss_at_a_served_queue(record, request_node, violation_count):
+    drop_reply(record, may_stop_service=True, end_s=9.99)
+    request, reply = record.transits.values()
+    request.node, request.queue_index = request_node, reply.queue_index
+    assert len(list(CHECKS["losses"](record))) == violation_count
+
+
 def test_a_full_address_may_rebind_the_port_of_a_lost_tcp_connection(record):
     rebind_established_port(record, 512, 10.05, 12.4)
     assert not list(CHECKS["double_binding"](record))
