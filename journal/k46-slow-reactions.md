@@ -21,4 +21,7 @@ It treats as stray the packets that follow a heartbeat which a pause delayed bet
 
 **Cost:** With `"spread"`, two nodes carry the load for 500 ms after an election that made all three late.
 
+**Real processes, measured again** on one CPU, with `output_commit = "all"`: the losses of 20 lossy or TCP-blocking links lasted 17 to 54 ms with hot standbys. With cold ones they lasted
+86 to 97 ms, and once 135 ms, where the table gives 85 ms and an election. `reaction_is_slow` is the expected failure.
+
 Seeds 895, 304095 and 5000935, which once failed, pass at 7c4ce01. That shows little, since each change of the code changes a seed's schedule.

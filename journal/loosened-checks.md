@@ -21,15 +21,15 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | A run may fail `loss` if it lost only first packets to `overload` (e49340f) | Weaker | The condition reads the losses outside outages, so it holds as `0 == 0 <= 0`. It then accepts every failure of `check_avoidable_losses`. `test_faults.py` repeats most of those assertions, but not the strict run's "no refusals" | Done. Avoidable losses and refusals are never excused, and lost first packets only after 10 ms of measured waits |
 | The SYN flood may cost others' first packets (e49340f) | Weaker | It cannot tell a busy host from a flood that gets others refused, which is the test's subject (K45) | Done by the same rule |
 | The test of default settings accepts exit code 1 (48f9b48) | Weaker | It also accepts failed `loss` and `resumption`, so nothing in it bounds the loss. Its reason, costly false alarms, was deleted in 4686e3f | Done, with `lost_at_survivors == 0` for each crash |
-| The fleet has `--max-outage-ms 60000` (12a7a68) | Weaker | Losses within an outage are excused, so a shard may drop everything for 59 s | Partly: each outage's `loss_ms` must be under 1,000 |
+| The fleet has `--max-outage-ms 60000` (12a7a68) | Weaker | Losses within an outage are excused, so a shard may drop everything for 59 s | Done. Each outage's `loss_ms` must be under 1,000, and its undisturbed time at most 1 s, as in the first row |
 
 ## L7: the promise check
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
 | A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Done: it excuses only the lost tail and the killed nodes' last counts |
-| A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Restore, and keep a failing record. If a late request is the cause, refresh from the packet's arrival time |
-| 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Partly: it applies only after a double failure, but still for the whole 40 ms |
+| A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Not restored. The cause is real, and is now a known issue: `WorkerTest.ALateRequestStartsTheIdleTimeLate`. The fix needs the arrival time in every request and hint, which changes the peer protocol. Until then the old check would fail at random |
+| 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Done. It applies only after a double failure, and on a ring only until that queue has passed a packet |
 | Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Done. Only packets that were sent a hold limit before the fault's end |
 | Last fragments across a slow link (39ca6c0, c08a707) | Weaker | The manual lets a node's fault drop its datagrams. But `backoff_s` runs from the return of `protected`, for up to about 1.2 s, and a lost first fragment is excused too. It may hide K114 | Done. The first fragment must have left, and the backoff counts from the end of the cut |
 | Packets sent while all three nodes stop (d52dcc8) | As strict | The inference of one queue for each epoch was wrong. Since 803b599 the exception needs a logged abandoned switchover, and ends at the last exit | None here. The loss itself is part of K44, and `losses` does not judge it either |
@@ -40,12 +40,12 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| A fault with no outage gets the losses of the 50 ms before it (20e09a6) | Weaker | A crash does lose packets in flight. But the rule covers every action and node, and a run that is not strict judges few faults' losses | Attribute only packets steered to the fault's node, and only if `is_failure` holds |
+| A fault with no outage gets the losses of the 50 ms before it (20e09a6) | Weaker | A crash does lose packets in flight. But the rule covers every action and node, and a run that is not strict judges few faults' losses | Done: only packets steered to the fault's node, and only if `is_failure` holds. A switchover or a clean stop still gets all, since it may lose none. `AFaultWithoutAnOutageGetsNoLossOfAnotherNode` fails without that |
 | Half of one node's share is an outage (c8f33fe) | As strict | It was weaker. Today 95% of the losses must be at one node | None |
 | An unanswered handshake is retried while data is lost (332bdba, 026a7b1) | As strict | Before, any data loss turned the check off. Now the verdict is only postponed | None |
 | 15 attempts in the warm-up (b10a179) | As strict | Only before a connection's first emission, in a phase that overloads the NAT on purpose | None |
 | The generator waits for room after its pause (b0a2486) | As strict | The overflow was its own. The measured pause bounds the wait, and latency still counts from the scheduled time | None |
-| 10 ms of lost counts when unpinned (4686e3f) | Weaker | Five times the window, whether or not the link thread waited. That cause was presumed (K3) | 2 ms plus the scheduling gap measured before the crash |
+| 10 ms of lost counts when unpinned (4686e3f) | Weaker | Five times the window, whether or not the link thread waited. That cause was presumed (K3) | Done in the system tests: 2 ms, 1 ms for a worker's sleep, and the waits measured around the crash. The bench's own verdict keeps 10 ms, since it measures no waits |
 | 3 s for protection before the counters are read (bf91c5e) | As strict | Stricter: the replicas are compared more often | None. After 3 s it still omits them without failing |
 
 ## L3: `System.faults`
@@ -53,11 +53,11 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
 | 16 CPUs and staggered starts (b671761, 833f66e) | As strict | The same assertions. The test had overloaded its own host | None. K39 needs a contention test of its own |
-| `lease_ms=200` for a hot replica's faults (9bc6580) | Weaker | A replica may rightly have traffic. But with default timeouts any loss at it now passes, even in a pause of 10 ms. Only kills had lost packets (K44) | In the default runs, require no loss in a short pause. With `"primary"` steering, require none at all unless the primary was late or joining in the previous 500 ms |
+| `lease_ms=200` for a hot replica's faults (9bc6580) | Weaker | A replica may rightly have traffic. But with default timeouts any loss at it now passes, even in a pause of 10 ms. Only kills had lost packets (K44) | Done. The default runs may lose nothing in a short pause. With `"primary"` steering they may lose nothing at all, except within 1.5 s of an election or of 10 ms of measured waits |
 | `lease_ms=100` in the report's test (3a46467) | As strict | It tests the report, which needs a loss to show | None |
-| Two faults may miss the primary (aafddff) | Weaker | The race is real, but most faults occur once, so a kind can go untested in every run | Repeat a fault that missed, and require each to hit the primary |
+| Two faults may miss the primary (aafddff) | Weaker | The race is real, but most faults occur once, so a kind can go untested in every run | Done otherwise: each fault must hit the primary in a hot and in a cold run, and a miss needs a logged election |
 | Any primary after a refused reload or a replica's restart (aafddff) | As strict | Protection still needs all three processes | None |
-| Unplanned takeovers fail nothing (124691b, 4686e3f) | Weaker | Zero is wrong with a timeout of 2 ms. But elections are not free (K26, K42, K113), and a cold one stops all traffic | Fail a takeover unless a measured scheduling gap of about the election timeout precedes it |
+| Unplanned takeovers fail nothing (124691b, 4686e3f) | Weaker | Zero is wrong with a timeout of 2 ms. But elections are not free (K26, K42, K113), and a cold one stops all traffic | Not done. In one run on shared CPUs, 7 to 30 ms of waits preceded each of ten such takeovers. But on idle CPUs an interrupt or the hypervisor can take 2 ms with no run-queue delay, so the check would fail at random. The simulator fails any takeover without a cause |
 
 ## L4: the sanitizers
 
@@ -93,12 +93,12 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 ## Changes of 0.4.0
 
-An independent reader (a model) found these weaker. They are still to do.
+An independent reader (a model) found these weaker.
 
 | Change | Reason | Action |
 | --- | --- | --- |
 | `FarEnd::has_stale_heartbeat` | A node's packets count as stray from a stale heartbeat until its next one, without a time limit | Done: it ends with that heartbeat's timeout |
-| `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Done [in the system](unsynced-mtu-and-timeouts.md), with tests of its own. The check stays: the simulator's reloads change only rules, which no steady packet reads |
+| `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Done [in the system](unsynced-mtu-and-timeouts.md), with tests of its own. The check stays, and excuses nothing: the simulator's reloads only add deny rules, so no emitted packet can depend on one |
 | `VlanProberTest` | The bound on broadcasts was an average over 30 s | Done: it holds for each second, with no change of the prober |
 | `test_tunnel.py` | The primary and the gateway crashed together. A later crash of the gateway loses held first packets | Done: it has [both cases](bench-held-first-packets.md) |
 | The recovery from backups in `test_fleet_reports.py` | It runs only once the agents have noticed that etcd is down | Done: it runs with etcd too |
@@ -107,14 +107,16 @@ An independent reader (a model) found these weaker. They are still to do.
 ## The bench's threshold for first packets
 
 **Weaker**, by an independent reviewer (a model). The [threshold that first packets raise](latency-after-a-full-disk.md) also applies to steady packets. With a sync of 4 ms, those may
-take 12 ms with no outage. The proposal is to apply it only in bins with a first packet. That is not done: a handshake's later segments and a close also wait for a sync, and the bins do not mark them.
+take 12 ms with no outage. Done: each bin now has the highest latency of its steady packets, and the old threshold applies to that. First packets, handshakes and closes keep the higher one.
+`OutageAnalysisTest.TheSyncsOfOtherPacketsExcuseNoSlowSteadyPacket` fails without that. With 3 ms added to each sync, three runs of the original case passed.
 
 ## Later changes of system tests
 
-The same reviewer found these weaker. They are still to do.
+The same reviewer found these weaker.
 
 | Change | Reason | Action |
 | --- | --- | --- |
-| `test_faults.py`, half-working links | Losses may last almost 1 s, instead of 250 ms | Excuse later losses only with a logged election |
-| `test_operations_under_load.py` | Each scrape may be unprotected for 3 s, with no evidence of a false alarm | Wait only if the epoch has changed |
+| `test_faults.py`, half-working links | Losses may last almost 1 s, instead of 250 ms | Done: the old bound applies, unless an election was logged over 250 ms after the fault |
+| `test_operations_under_load.py` | Each scrape may be unprotected for 3 s, with no evidence of a false alarm | Done: an unprotected scrape needs an election, or 10 ms of measured waits, in the 1.5 s before it |
+| `probes_add_to_congestion` was deleted | Only a model bounded the loss that probes cause | Done: it is back, and fails above its old limit of 22%. Above 19% it is an expected failure. One run lost 20.3% |
 | `test_a_routers_limit_on_echo_replies_is_no_impairment` | It lost its case of 50 replies a second. With that case, only 4 of 8 runs ended within 45 s | Find the cause, and restore the case |

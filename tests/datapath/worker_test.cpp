@@ -473,6 +473,25 @@ TEST_P(WorkerTest, DoesNotTransmitAfterItsLeaseIsRevoked) {
   EXPECT_TRUE(queue_.get_output().empty());
 }
 
+// An expected failure: a known issue. A request does not have the time of its packet.
+TEST_P(WorkerTest, ALateRequestStartsTheIdleTimeLate) {
+  constexpr std::uint32_t kDelayMs = 2000;
+  const auto get_deadline_ms = [&](std::uint16_t port) {
+    const packet::FlowKey key = packet::make_flow_key({kSubscriber, port}, {{0xC0000201}, port},
+                                                      packet::Protocol::kUdp, Side::kInside);
+    return state_.find_connection(key).version.row.deadline_ms;
+  };
+  node_.run_until_idle();
+  commit_answers();
+  node_.controller.set_writable_epoch(0);
+  add_packet(1001);
+  node_.run_until_idle();
+  advance_time(convert_ms_to_ns(kDelayMs));
+  node_.controller.set_writable_epoch(3);
+  node_.run_until_idle();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_deadline_ms(1001), get_deadline_ms(1000) + kDelayMs / 2), "deadline");
+}
+
 // With "all", an expected failure: a known issue.
 TEST_P(WorkerTest, AnExpiredFrameIsNotCounted) {
   node_.run_until_idle();
