@@ -43,6 +43,19 @@ A third series, with the later fixes of the pool, held frames, fragments, fetche
 
 It shows no cost. The second crash's longer outages occur at 9639e88 too.
 
+A fourth series adds the later fixes of the probes, handovers, held copies and heartbeats. Each run of `kenmare-failover.toml` was followed by one of `crashes.toml`, and "Withheld" covers both. All twelve passed.
+
+| Commit | Withheld | Outages of the two crashes | Packets lost in them | Longest outage of `crashes.toml` |
+| --- | --- | --- | --- | --- |
+| 9639e88 | 22 s | 3.8 and 2.8 ms | 1,775 and 1,666 | 15.8 ms |
+| 9aa123f | 2 s | 3.8 and 3.8 ms | 1,870 and 1,718 | 9.0 ms |
+| 9639e88 | 2 s | 3.8 and 9.8 ms | 1,813 and 1,716 | 15.2 ms |
+| 9aa123f | 2 s | 3.8 and 2.8 ms | 1,682 and 1,635 | 8.8 ms |
+| 9639e88 | 1 s | 2.8 and 2.8 ms | 1,704 and 1,633 | 12.3 ms |
+| 9aa123f | 1 s | 3.8 and 2.7 ms | 1,780 and 1,480 | 14.7 ms |
+
+Outages and losses show no cost. A pair of runs took 277 to 291 s against 254 to 280 s; the cause was not traced. The bench waits for `protected` between two crashes, so a slower rejoin would explain it.
+
 ## Other workloads
 
 Three runs each, alternated, on a quiet host except for the first run of 9639e88.
