@@ -19,6 +19,7 @@ import time
 import traceback
 from pathlib import Path
 
+from namespaces import get_isolated_command
 from wire import Wire
 
 
@@ -67,20 +68,9 @@ def run_isolated(function):
     """Exits with function(directory), called in new namespaces, or with 2 if it raises an exception."""
     if "CLUSTER_DIRECTORY" not in os.environ:
         with tempfile.TemporaryDirectory() as directory:
-            command = [
-                "unshare",
-                "--net",
-                "--mount",
-                "--pid",
-                "--fork",
-                "--kill-child",
-                "--mount-proc",
-                sys.executable,
-                "-B",
-            ]
             sys.exit(
                 subprocess.run(
-                    command + sys.argv, env={**os.environ, "CLUSTER_DIRECTORY": directory}
+                    get_isolated_command(), env={**os.environ, "CLUSTER_DIRECTORY": directory}
                 ).returncode
             )
     directory = Path(os.environ["CLUSTER_DIRECTORY"])

@@ -18,6 +18,7 @@ from frames import ENTRY_HEADER, INSIDE, Packet, UDP, build_frame, parse_frame, 
 from ipaddress import IPv4Address
 from pathlib import Path
 
+from namespaces import get_isolated_command
 
 FTNAT = Path(os.environ.get("FTNAT", "build/release/ftnat")).resolve()
 WIRE = Path(os.environ.get("PROMISE_WIRE", "build/release/tests/promise/promise_wire")).resolve()
@@ -51,17 +52,7 @@ def run_case(check):
         directory = tempfile.mkdtemp(prefix="fleet-")
         try:
             code = subprocess.run(
-                [
-                    "unshare",
-                    "--net",
-                    "--mount",
-                    "--pid",
-                    "--fork",
-                    "--kill-child",
-                    "--mount-proc",
-                    sys.executable,
-                    *sys.argv,
-                ],
+                get_isolated_command(),
                 env={**os.environ, "FLEET_CASE_DIRECTORY": directory},
             ).returncode
         finally:

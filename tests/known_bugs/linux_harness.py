@@ -21,6 +21,7 @@ import time
 import traceback
 from pathlib import Path
 
+from namespaces import get_isolated_command
 
 FTNAT = os.path.abspath(os.environ.get("FTNAT", "build/release/ftnat"))
 ROUTED_DIRECTORY = Path("packaging/routed").resolve()
@@ -50,19 +51,7 @@ def run_main(run_case):
     if os.getpid() != 1:
         os.execvp(
             "unshare",
-            [
-                "unshare",
-                "--net",
-                "--mount",
-                "--pid",
-                "--fork",
-                "--kill-child",
-                "--mount-proc",
-                sys.executable,
-                "-B",
-                "-u",
-                *sys.argv,
-            ],
+            get_isolated_command(),
         )
     directory = Path(tempfile.mkdtemp(prefix="ftnat-"))
     try:

@@ -1,4 +1,4 @@
-"""Runs traffic.cpp on the pipes of a ring_harness.Wire, and stops single threads with ptrace."""
+"""Runs traffic.cpp on the pipes of a wire.Wire, and stops single threads with ptrace."""
 import ctypes
 import json
 import os

@@ -17,6 +17,7 @@ import traceback
 import urllib.request
 from pathlib import Path
 
+from namespaces import get_isolated_command
 
 FTNAT = str(Path(os.environ.get("FTNAT", "build/release/ftnat")).resolve())
 PROMISE_WIRE = str(Path(os.environ.get("PROMISE_WIRE", "build/release/tests/promise/promise_wire")).resolve())
@@ -589,18 +590,7 @@ def run_case(check_case):
     if "CASE_DIRECTORY" not in os.environ:
         with tempfile.TemporaryDirectory() as directory:
             code = subprocess.run(
-                [
-                    "unshare",
-                    "--net",
-                    "--mount",
-                    "--pid",
-                    "--fork",
-                    "--kill-child",
-                    "--mount-proc",
-                    sys.executable,
-                    "-B",
-                    *sys.argv,
-                ],
+                get_isolated_command(),
                 env={**os.environ, "CASE_DIRECTORY": directory},
             ).returncode
         sys.exit({0: 0, 10: 1}.get(code, 2))

@@ -5,11 +5,9 @@ Run from the root of a built checkout, or set FTNAT and PROMISE_WIRE.
 import ctypes
 import json
 import os
-import select
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import tempfile
@@ -17,61 +15,14 @@ import time
 import traceback
 from pathlib import Path
 
-from wire import ENTRY_HEADER, ICMP, PROMISE_WIRE, build_ip, compute_checksum, get_time
+from namespaces import get_isolated_command
+from wire import Wire, get_time
 
 
 FTNAT = os.path.abspath(os.environ.get("FTNAT", "build/release/ftnat"))
 NODE_NAMES = "abc"
 NODE_ADDRESSES = {name: f"192.0.2.{index + 1}" for index, name in enumerate(NODE_NAMES)}
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_ALL = 17, 0x4206, 0x4207, 0x40000000
-
-
-def build_icmp_error(source_address, destination_address, quoted_packet, icmp_type=3, code=3):
-    body = struct.pack("!BBHI", icmp_type, code, 0, 0) + quoted_packet[:28]
-    return build_ip(
-        source_address,
-        destination_address,
-        ICMP,
-        body[:2] + compute_checksum(body).to_bytes(2, "big") + body[4:],
-    )
-
-
-class Emission:
-    """An emitted frame. packet_id is that of the sent frame that caused it."""
-
-    __slots__ = (
-        "time_s",
-        "epoch",
-        "node",
-        "side",
-        "packet_id",
-        "ip",
-        "protocol",
-        "source",
-        "destination",
-        "is_generated",
-    )
-
-    def __init__(self, time_ns, epoch, node, side, frame):
-        self.time_s, self.epoch, self.node, self.side = time_ns / 1e9, epoch, node, side
-        # Both MAC addresses carry the ID. A generated ICMP error has them swapped.
-        self.is_generated = frame[0] != 0x02
-        self.packet_id = int.from_bytes(frame[1:6], "big")
-        self.ip = ip = frame[14:14 + int.from_bytes(frame[16:18], "big")]
-        self.protocol = ip[9]
-        source, destination, source_port, destination_port, identifier = struct.unpack_from("!IIHHH", ip, 12)
-        if self.protocol == ICMP:
-            source_port, destination_port = (identifier, 0) if ip[20] == 8 else (0, identifier)
-        self.source, self.destination = (source, source_port), (destination, destination_port)
-
-    def has_valid_checksums(self):
-        ip = self.ip
-        if compute_checksum(ip[:20]) != 0:
-            return False
-        if ip[6] & 0x3F or ip[7]:
-            return True
-        prefix = b"" if self.protocol == ICMP else ip[12:20] + struct.pack("!HH", self.protocol, len(ip) - 20)
-        return compute_checksum(prefix + ip[20:]) == 0
 
 
 def read_thread_name(task_directory):
@@ -92,68 +43,6 @@ def wait_until(predicate, description, timeout_s=40):
             raise TimeoutError(f"no {description} within {timeout_s} s")
         time.sleep(0.02)
     return result
-
-
-class Wire:
-    def __init__(self, ring_path, queue_count, steering, record_path):
-        self.process = subprocess.Popen(
-            [PROMISE_WIRE, ring_path, str(queue_count), steering, record_path],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            bufsize=0,
-            pipesize=1 << 20,
-        )
-        assert self.process.stdout.read(1) == b"\n"
-        os.set_blocking(self.process.stdin.fileno(), False)
-        self.queue_count, self.last_id, self.input, self.output = queue_count, 0, b"", bytearray()
-
-    def queue_packet(self, side, packet, node=None, flow_hash=0):
-        """With `node` (an index), the frame goes to that node, and otherwise where the router steers
-        flow_hash."""
-        self.last_id += 1
-        id_bytes = self.last_id.to_bytes(5, "big")
-        self.output += ENTRY_HEADER.pack(
-            0,
-            0,
-            14 + len(packet),
-            flow_hash % 256,
-            node is not None,
-            flow_hash % self.queue_count,
-            node or 0,
-            side,
-            0,
-        )
-        self.output += b"\x02" + id_bytes + b"\x06" + id_bytes + b"\x08\x00" + packet
-        return self.last_id
-
-    def poll_emissions(self, timeout_s):
-        if self.output:
-            del self.output[:self.process.stdin.write(self.output) or 0]
-        if not select.select([self.process.stdout], [], [], max(timeout_s, 0))[0]:
-            return []
-        data, offset, emissions = self.input + self.process.stdout.read(1 << 16), 0, []
-        while len(data) - offset >= 24:
-            time_ns, epoch, length, _, _, _, node, side, _ = ENTRY_HEADER.unpack_from(data, offset)
-            if len(data) - offset < 24 + length:
-                break
-            emissions.append(Emission(time_ns, epoch, node, side, data[offset + 24:offset + 24 + length]))
-            offset += 24 + length
-        self.input = data[offset:]
-        return emissions
-
-    def exchange_packet(self, side, packet, timeout_s=0.8, **steering):
-        """Sends one packet, and returns its first emission or None."""
-        packet_id, deadline_s = self.queue_packet(side, packet, **steering), get_time() + timeout_s
-        while get_time() < deadline_s:
-            for emission in self.poll_emissions(deadline_s - get_time()):
-                if emission.packet_id == packet_id:
-                    return emission
-        return None
-
-    def close(self):
-        self.process.stdin.close()
-        self.process.stdout.read()
-        self.process.wait()
 
 
 class Group:
@@ -305,17 +194,7 @@ def enter_namespaces():
         user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
         os.execvp(
             "unshare",
-            [
-                "unshare",
-                *user_options,
-                "--net",
-                "--mount",
-                "--pid",
-                "--mount-proc",
-                "--kill-child",
-                sys.executable,
-                *sys.argv,
-            ],
+            get_isolated_command(*user_options),
         )
 
 
