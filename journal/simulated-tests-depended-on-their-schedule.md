@@ -7,6 +7,6 @@
 | `HistoryTest.ARecoveryLoadsTheNewerDiskOfAFetchingNode` | By reading: a node could begin to load its disk before its next heartbeat announced that | It sends that heartbeat at once | 0 |
 | `PeerLinkTest.ALinkThatLosesOnlyFullPacketsIsNoProtection` | The replicas send each other few full packets, so four lossy samples could take seconds | After a retransmission they probe every 4 ms for 200 ms, until the link counts as lossy | 6 |
 
-The second detection remains a matter of chance within the test's one second, since it needs a first loss.
+The second detection remains a matter of chance within the test's one second, since it needs a first loss. The test [now counts from that loss](lossy-peer-link-test.md).
 
 **Cost:** Up to 50 more full packets after a retransmission between the replicas, one at a time.

@@ -55,10 +55,17 @@ TEST_F(PeerLinkTest, ALossyLinkIsNoProtection) {
   }
 }
 
+// The time until the first loss is random, so the test bounds the probes' interval, and the time from then.
 TEST_F(PeerLinkTest, ALinkThatLosesOnlyFullPacketsIsNoProtection) {
   start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 1 << 20});
   world_.links[1][2].long_loss_percent = 15;
-  run_rounds(40);
+  const auto get_counts = [&] { return get_process(1).get_network().get_segment_counts(2); };
+  while (get_counts().lost_count == 0) {
+    const std::uint32_t sent_count = get_counts().sent_count;
+    ASSERT_TRUE(
+        world_.run_until([&] { return get_counts().sent_count != sent_count; }, 110 * kMillisecondNs));
+  }
+  run_rounds(28);
   EXPECT_FALSE(becomes_protected(2 * kSecondNs));
   EXPECT_EQ(get_status(0).reason, "the link from node 1 to a peer loses packets");
   world_.links = {};
