@@ -72,7 +72,7 @@ void DataSocket::send_probe(DataChannel& channel, DataHeader header, DataProbe p
                                      : sizeof header + sizeof(DataProbe));
   std::ranges::fill(datagram, 0);
   header.is_probe = 1;
-  probe.host_fault_count += count_drops();
+  probe.host_fault_count += count_host_faults();
   probe.gap_count = channel.gap_count;
   std::memcpy(datagram.data(), &header, sizeof header);
   std::memcpy(&datagram[sizeof header], &probe, sizeof probe);
@@ -132,6 +132,7 @@ void DataSocket::fill_slots() {
   std::size_t read_bytes = 0;
   for (const mmsghdr& message : std::span(messages_).first(slot_count_)) read_bytes += message.msg_len;
   const bool has_backlog = slot_count_ == kSlotCount;
+  record_backlog(has_backlog);
   // The kernel charges a datagram several times its length.
   const auto may_have_been_full = [&](std::size_t bytes) { return bytes > receive_buffer_bytes_ / 8; };
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
@@ -143,6 +144,15 @@ void DataSocket::fill_slots() {
   if (has_backlog) backlog_ = static_cast<double>(memory[SK_MEMINFO_RMEM_ALLOC]) / memory[SK_MEMINFO_RCVBUF];
   if (may_have_been_full(read_bytes + memory[SK_MEMINFO_RMEM_ALLOC]))
     drop_count_.set(memory[SK_MEMINFO_DROPS]);
+}
+
+void DataSocket::record_backlog(bool has_backlog) {
+  constexpr MonotonicNs kBacklogPeriodNs = 50 * kMillisecondNs;
+  if (!has_backlog) return backlog_period_start_ns_.reset();
+  const MonotonicNs now_ns = get_monotonic_ns();
+  if (backlog_period_start_ns_ && now_ns - *backlog_period_start_ns_ < kBacklogPeriodNs) return;
+  backlog_period_count_ += backlog_period_start_ns_.has_value();
+  backlog_period_start_ns_ = now_ns;
 }
 
 void DataSocket::start_next_datagram() {

@@ -52,12 +52,14 @@ class DataSocket {
   void send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header);
   // Returns how many frames since the previous flush were refused. They are the last ones.
   std::size_t flush_frames(DataChannel& channel, const DataHeader& header);
-  // Sends a probe or its answer, at the size that PathMonitor gives its sequence number. Adds the socket's
-  // drops to host_fault_count.
+  // Sends a probe or its answer, at the size that PathMonitor gives its sequence number. Adds
+  // count_host_faults() to host_fault_count.
   void send_probe(DataChannel& channel, DataHeader header, DataProbe probe) const;
   // Any thread. The kernel's count of dropped datagrams includes those with a wrong checksum, which are a
   // fault of the path. So this is its value when the socket was last found with a backlog.
   [[nodiscard]] std::uint32_t count_drops() const { return drop_count_.get(); }
+  // Those drops, and each 50 ms of a continuous backlog, which delays the probes as a throttled path would.
+  [[nodiscard]] std::uint32_t count_host_faults() const { return count_drops() + backlog_period_count_; }
 
   // Makes at most one system call.
   std::size_t receive_frames(std::span<Frame> frames);
@@ -79,6 +81,7 @@ class DataSocket {
 
   void send_train(DataChannel& channel, const DataHeader& header);
   void fill_slots();
+  void record_backlog(bool has_backlog);
   void start_next_datagram();
 
   FileDescriptor socket_;
@@ -92,6 +95,8 @@ class DataSocket {
   std::size_t slot_index_ = 0;
   std::size_t slot_offset_ = 0;
   double backlog_ = 0;
+  std::optional<MonotonicNs> backlog_period_start_ns_;
+  std::uint32_t backlog_period_count_ = 0;
   std::size_t receive_buffer_bytes_ = 0;  // 0 until it has been read.
   Relaxed<std::uint32_t> drop_count_;
 };

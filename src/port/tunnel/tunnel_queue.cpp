@@ -109,7 +109,7 @@ bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes dat
   }
   if (answer) {
     suspension_.add_upper_bound(header.time_ns, answer->sent_ns);
-    monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_drops());
+    monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_host_faults());
     monitor_.record_traffic(header.sequence + header.acknowledged_sequence,
                             channel_->gap_count + answer->gap_count);
     return false;
