@@ -2,15 +2,18 @@
 
 **Found by** the `ip_throttled` cases of `measure_link_faults.py`: HTB passes 2 Mbit/s of IPv4 toward a node whose load is 14.
 
-**Symptom.** Seven of the ten cases fail. On a segment, packets are lost or late for the whole measured 2.5 s, at b039deb too. One tunnel case took 1.9 s. With cold standbys,
-a routed node's status did not name a delay. The table's other 100 cases passed in both of their runs.
+**Symptom.** Seven of the ten cases failed. On a segment, packets were lost or late for the whole measured 2.5 s, at b039deb too. One tunnel case took 1.9 s. With cold standbys,
+a routed node's status did not name a delay.
 
-**Cause.** Not established. In one segment's log the throttled node was impaired, but so was a healthy one, and two impaired nodes keep their traffic. One guess: on a veth, frames in the
-switch's queue still count toward their sender's socket buffer, so the healthy nodes' probes to each other fail too.
+**Cause.** There were two.
 
-**Fix.** None; the bug is open.
+1. On a veth, a frame in the switch's queue still counts toward its sender's socket buffer. A segment's probe socket and the gateway's control socket serve all nodes, so about 280 small frames
+   toward the throttled node blocked those to the healthy ones. [K89](k89-dead-peer-fills-send-buffer.md) was the same mistake.
+2. A routed node's BFD sessions ended after about 350 ms, before five late answers had arrived. Its requests ended with the routes.
 
-## Runs without a fault
+**Fix.** Those sockets, and the one for echo requests, have a send buffer of 16 MiB, as the data sockets had. The requests go on for a second after a router's routes have gone, and a delay that they show is the status's reason.
 
-Ten minutes without a loss on each port are not shown. All three ran at once, beside other tests, on four vCPUs of a contended host. They lost 126 packets on the tunnel, 5 on a segment and 12,398 routed, of about
-950,000 each. Four more minutes lost 1, 602 and 13,671; in those, link threads were delayed for up to about 500 ms, which ends a routed node's sessions. Only the routed nodes logged an impairment. A quiet host has to repeat this.
+**Tests.** Both cases of `test_a_deep_queue_toward_one_node_does_not_block_the_frames_to_the_others` fail without the buffers. In the table, the segment's cases now take 632 to 644 ms,
+the tunnel's 473 to 874 ms in eight runs, and the routed ones 256 to 431 ms. Only the table covers the second cause.
+
+**Cost and limits.** Without `CAP_NET_ADMIN`, `net.core.wmem_max` limits the gateway's buffer. A queue that holds tens of thousands of frames still fills it.

@@ -1,5 +1,6 @@
 """A part of the table of link faults, without time limits. measure_link_faults.py runs all of it."""
 import itertools
+import json
 import time
 
 import pytest
@@ -24,6 +25,24 @@ def test_a_node_with_a_faulty_link_has_no_traffic_until_the_repair(
             assert not group.get_status(group.wait_for_primary(excluded_name=name)).get("is_protected")
             wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
         group.wait_for_protection()
+
+
+@pytest.mark.parametrize("port, link", [("tunnel", "tunnel"), ("segment", "inside")])
+def test_a_deep_queue_toward_one_node_does_not_block_the_frames_to_the_others(
+        port: str, link: str, tmp_path_factory: pytest.TempPathFactory) -> None:
+    with LinkFault(port, link, "throttled", "rx", "hot").run_group(tmp_path_factory) as group:
+        network = group.network
+        traffic = FullSizeTraffic(network)
+        name, *other_names = sorted(NODE_NAMES, key=group.wait_for_protection().__eq__)
+        network.run("switch", f"tc qdisc add dev {name}-{link} root tbf rate 1kbit burst 2k limit 100m")
+
+        def count_queued_frames() -> int:
+            return json.loads(network.run("switch", f"tc -s -j qdisc show dev {name}-{link} root"))[0]["qlen"]
+
+        wait_until(lambda: count_queued_frames() > 1000, "more queued frames than a default socket allows")
+        for other_name in other_names:
+            wait_until(lambda: group.get_status(other_name).get("health") == "healthy", "healthy node")
+        wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
 
 
 def test_full_size_frames_pass_if_every_nodes_tunnel_has_a_low_mtu(
@@ -132,7 +151,8 @@ def test_of_two_gateways_the_one_that_receives_no_large_frame_yields(network: Ne
     wait_until(lambda: traffic.measure_disruption_s(time.time(), 0.3) == 0, "intact traffic")
 
 
-@pytest.mark.parametrize("limit", ["150/second", "300/second burst 30 packets", "200 kbytes/second"])
+@pytest.mark.parametrize("limit",
+                         ["50/second", "150/second", "300/second burst 30 packets", "200 kbytes/second"])
 def test_a_routers_limit_on_echo_replies_is_no_impairment(routed_network: RoutedNetwork, limit: str) -> None:
     routed_network.run("outside1", "nft --file -", f"""table ip policer {{ chain input {{
         type filter hook input priority 0; icmp type echo-request limit rate over {limit} drop; }}; }}""")

@@ -24,6 +24,7 @@ class EchoMonitor {
     ++reply_count_;
     monitor_.handle_answer(sequence, host_fault_count);
   }
+  [[nodiscard]] bool has_delay() const { return monitor_.get_impairment() == port::Impairment::kDelay; }
   [[nodiscard]] bool has_lost_small_request() const { return monitor_.has_lost_small_probe(); }
   [[nodiscard]] bool has_recent_failure() const {
     return has_lost_small_request() || monitor_.has_recent_failure();

@@ -121,6 +121,8 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
                                          "no BFD session is up on the outside interface"};
   constexpr std::array kRouteFaults = {"inside.route_table has no route to a reachable router",
                                        "outside.route_table has no route to a reachable router"};
+  constexpr std::array kDelayFaults = {"the inside link delays packets, which has ended its sessions",
+                                       "the outside link delays packets, which has ended its sessions"};
   // First, since this node may end its BFD sessions because of it.
   if (get_unsent_change() != UnsentChange::kNone) {
     return std::ranges::count(probers_, StaleRoutes::kAll, &RouterProber::get_stale_routes) != 0
@@ -129,8 +131,12 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
   }
   for (std::size_t side = 0; side < routes_.size(); ++side) {
     const BfdMonitor& monitor = bfd_monitors_[side];
-    if (monitor.packet_count == 0 || monitor.silence.get_silence_ns() > kBfdSilenceTimeoutNs)
-      return kSessionFaults[side];
+    const bool has_session =
+        monitor.packet_count != 0 && monitor.silence.get_silence_ns() <= kBfdSilenceTimeoutNs;
+    if ((!has_session || !routes_[side].has_routes()) &&
+        probers_[side].get_impairment() == port::Impairment::kDelay)
+      return kDelayFaults[side];
+    if (!has_session) return kSessionFaults[side];
     if (!routes_[side].has_routes()) return kRouteFaults[side];
     if (probers_[side].get_stale_routes() == StaleRoutes::kAll) return kStaleRoutesFault;
   }

@@ -14,6 +14,8 @@ namespace {
 // A monitor outlives its router's routes, so that it counts the interruptions of a link that keeps ending its
 // session.
 constexpr MonotonicNs kRouterPathLifetimeNs = 60 * kSecondNs;
+// A queue that grows fast ends the session before the requests have shown it, so they go on for this long.
+constexpr MonotonicNs kDelayTestDurationNs = kSecondNs;
 // From the end of a session until the daemon has removed its routes, and KernelRoutes has seen that.
 constexpr MonotonicNs kRouteRemovalTimeoutNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kRouteRewriteNs = kMillisecondNs;  // Adds to that for each next hop of a route.
@@ -59,6 +61,8 @@ RouterProber::RouterProber(const port::XdpDevices& devices, const port::Interfac
   set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   constexpr int kReplyBufferBytes = 512 << 10;  // For the loss tests of several routers.
   set_socket_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kReplyBufferBytes);
+  constexpr int kSendBufferBytes = 16 << 20;  // Requests that are queued toward one router count toward it.
+  set_socket_option(socket_, SOL_SOCKET, SO_SNDBUFFORCE, kSendBufferBytes);
 }
 
 MonotonicNs RouterProber::step(MonotonicNs now_ns) {
@@ -73,6 +77,14 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
                                   routers.size(), now_ns);
     impairment =
         std::max(impairment, path.echoes.judge_path(test_for_rate_limit(router, path, now_ns), now_ns));
+  }
+  for (auto& [router, path] : paths_) {
+    if (std::ranges::binary_search(routers, router) ||
+        now_ns >= path.expiry_ns - kRouterPathLifetimeNs + kDelayTestDurationNs)
+      continue;
+    path.echoes.send_due_requests([&, address = router](auto sequence) { send_request(address, sequence); },
+                                  paths_.size(), now_ns);
+    if (path.echoes.has_delay()) impairment = std::max(impairment, port::Impairment::kDelay);
   }
   impairment_.set(impairment);
   update_stale_routes(routers, now_ns);

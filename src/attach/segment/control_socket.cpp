@@ -70,6 +70,11 @@ ControlSocket::ControlSocket(const port::Interface& interface, FrameClass frame_
   constexpr int kProbeBufferBytes = 512 << 10;  // For the loss tests of all paths.
   set_socket_option(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE,
                     frame_class == FrameClass::kOther ? kArpBufferBytes : kProbeBufferBytes);
+  // On a virtual link, a frame in the switch's queue to one node counts toward this buffer, which the frames
+  // to the other nodes need too.
+  constexpr int kSendBufferBytes = 16 << 20;
+  for (const FileDescriptor* socket : {&descriptor_, &long_frame_descriptor_})
+    set_socket_option(*socket, SOL_SOCKET, SO_SNDBUFFORCE, kSendBufferBytes);
   // Only a socket for all protocols sees the VLAN tag of a frame.
   const sockaddr_ll address{AF_PACKET, htons(ETH_P_ALL), interface.index};
   check_system_call(bind(descriptor_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),

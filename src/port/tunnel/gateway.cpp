@@ -30,6 +30,10 @@ Gateway::Gateway(const GatewayOptions& options, const TrafficPort& network)
       threads_(std::min(options.thread_count, options.tunnel.queue_count)),
       router_(options.steering, options.limits),
       options_(options.tunnel) {
+  // The statuses that are queued toward one node must leave room for those to the others.
+  constexpr int kSendBufferBytes = 16 << 20;
+  for (const int option : {SO_SNDBUF, SO_SNDBUFFORCE})
+    set_socket_option(control_socket_, SOL_SOCKET, option, kSendBufferBytes);
   for (std::size_t index = 0; index < options.tunnel.queue_count; ++index) {
     const DataSocket& socket = queues_.emplace_back(options, network.queues->get_queue(index)).get_socket();
     parameters_.data_ports.at(index) = socket.get_port();
