@@ -29,7 +29,7 @@ average of 25 to over 200. CI gives each serial test CPUs of its own. For some m
 | Runs | Cause, from their output |
 | --- | --- |
 | Two, in 5 and 7 tests | The host's stalls: link threads were delayed for up to 848 ms, and the generator for up to 4.9 s |
-| Three, by the stall bound | Losses until 458 to 582 ms after a fault of the primary's link. Three of the five elections came after 397 to 687 ms. The bound [now needs such an election](loosened-checks.md#later-changes-of-system-tests), so the other two cases, both in one run, would fail again |
+| Three, by the stall bound | Losses until 458 to 582 ms after a fault of the primary's link. Three of the five elections came after 397 to 687 ms. The bound [now needs such an election](loosened-checks.md#later-changes-of-system-tests), so the other two cases, both in one run, could fail again |
 | One, by nine lost packets | They were sent 75 to 110 ms before a `lossy_link`, with `output_commit = "all"`. Probably a stall kept them waiting until that fault, which gets only the losses of 50 ms |
 
 None showed a fault of the nodes.

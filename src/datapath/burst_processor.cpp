@@ -303,10 +303,6 @@ bool BurstProcessor::confirm_verdict(HeldFrame& held) {
   }
   held.route = {};
   verdict.fill_route(held.frame.side, held.route);
-  if (verdict.drop_reason == packet::DropReason::kNone) {
-    begin_segments();
-    verifier_.add_packet(held.packet.flow, nat::kNoSlot);
-  }
   return true;
 }
 
@@ -335,6 +331,10 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   constexpr std::size_t kReleaseGroupSize = 64;  // Prefetched together.
   judge_barrier_waits();
   if (held_frames_.get_releasable() == nullptr) restoration_deadline_ns_ = 0;
+  // Restored frames can add to the Translator's copies, so they must not take every buffer from a long queue.
+  if (translator_.get_added_copy_count() - translator_.get_finished_copy_count() >
+      nat::Translator::kMaxCopyCount / 2)
+    translator_.emit_copies(GroupTimeMs{convert_to_whole_ms(now_ns_)});
   std::size_t count = 0;
   // More than a burst can add, so that a backlog shrinks.
   for (; count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr; ++count) {
@@ -344,11 +344,16 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
       drop_held_frame(held, held.route.drop_reason);
     } else if (held.arrival_ns < min_arrival_ns) {
       drop_held_frame(held, packet::DropReason::kHoldTimeout);
+    } else if (held.is_provisional && !confirm_verdict(held)) {
+      continue;  // Before restore_copy(): a frame that waits must not keep one of the port's few own buffers.
     } else if (held.is_copy() && !restore_copy(held)) {
       if (now_ns_ < restoration_deadline_ns_) break;
       drop_held_frame(held, packet::DropReason::kNoBuffer);
     } else {
-      if (held.is_provisional && !confirm_verdict(held)) continue;
+      if (held.is_provisional && held.route.drop_reason == packet::DropReason::kNone) {
+        begin_segments();
+        verifier_.add_packet(held.packet.flow, nat::kNoSlot);
+      }
       verdict_end_ns_ = std::min(verdict_end_ns_, held.lease_end_ns);
       output_.record_arrival(held.arrival_ns);
       const packet::FlowInput& input = held.packet.flow;

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "nat/policy/policy_change.h"
 #include "tests/base/manual_clock.h"
@@ -52,17 +53,20 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
       const Traffic traffic = frames_.at(frame.handle).traffic;
       ++emitted_counts[traffic];
       if (traffic == kSetup) setup_frames.emplace_back(frame.data, frame.data + frame.length);
-      frames_.erase(frame.handle);
+      free_buffer(frame);
     }
     time += static_cast<double>(frames.size());
     return frames.size();
   }
   void release(std::span<const Frame> frames) override {
-    for (const Frame& frame : frames) frames_.erase(frame.handle);
+    for (const Frame& frame : frames) free_buffer(frame);
     time += drop_cost * static_cast<double>(frames.size());
   }
   std::optional<Frame> allocate() override {
-    return create_frame({ByteVector(2048), Side::kInside, kGenerated});
+    if (allocated_handles_.size() == max_allocated_count) return std::nullopt;
+    const Frame frame = create_frame({ByteVector(2048), Side::kInside, kGenerated});
+    allocated_handles_.insert(frame.handle);
+    return frame;
   }
   // The fragments of the heavy source's packets remain kGenerated.
   void inherit_path(Frame& buffer, std::uint32_t received_handle) override {
@@ -79,6 +83,7 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
 
   double time = 0;
   double drop_cost = 0.25;
+  std::size_t max_allocated_count = SIZE_MAX;
   std::array<std::size_t, kTrafficCount> sent_counts{};
   std::array<std::size_t, kTrafficCount> emitted_counts{};
   std::vector<ByteVector> setup_frames;
@@ -90,7 +95,13 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
     return {stored.bytes.data(), last_handle_, static_cast<std::uint16_t>(stored.bytes.size()), stored.side};
   }
 
+  void free_buffer(Frame frame) {
+    frames_.erase(frame.handle);
+    allocated_handles_.erase(frame.handle);
+  }
+
   std::deque<Arrival> queue_;
+  std::set<std::uint32_t> allocated_handles_;
   std::unordered_map<std::uint32_t, Arrival> frames_;
   std::uint32_t last_handle_ = 0;
   std::vector<Traffic> traffic_by_handle_{kSetup};
@@ -388,6 +399,86 @@ TEST_F(LoadShedding, AHeldStreamLosesNothingWhileAnswersAreOverdue) {
                [&] { return Arrival(oversized); });
     EXPECT_EQ(port_.emitted_counts[kGenerated], 2 * port_.sent_counts[kHeavy]);
   }
+}
+
+// The port has as few buffers of its own as a ring.
+class OverflowRelease : public LoadShedding {
+ protected:
+  static constexpr std::uint16_t kFlowCount = 3000;
+
+  OverflowRelease() { port_.max_allocated_count = 128; }
+
+  void send_packets(const std::vector<Arrival>& arrivals) {
+    for (const Arrival& arrival : arrivals) {
+      port_.add_arrival(arrival);
+      run_worker({}, 0, {});
+    }
+  }
+  // No request runs until all have arrived.
+  void send_during_takeover(const std::vector<Arrival>& arrivals) {
+    node_.controller.set_writable_epoch(0);
+    for (std::size_t index = 0; index < arrivals.size(); ++index) {
+      port_.add_arrival(arrivals[index]);
+      if (index % 100 != 99) continue;
+      clock_.now_ns = convert_ms_to_ns(++now_ms_);
+      node_.renew_lease();
+      node_.run_until_idle();
+    }
+    ASSERT_GT(node_.worker.get_held_frames().get_added_overflow_count(), 1000U);
+    node_.controller.set_writable_epoch(3);
+    run_worker({.seal_interval = 5000, .commit_delay = 1000}, 0, {});
+  }
+  static Endpoint get_inside_endpoint(std::uint32_t index) {
+    return {{kInsideBase + index % kQuietSubscriberCount}, static_cast<std::uint16_t>(2000 + index)};
+  }
+};
+
+// The ACK is steady until its RST has been judged, and then needs the primary.
+TEST_F(OverflowRelease, CopiesWhoseVerdictsAreRevokedKeepNoBuffer) {
+  const auto make_segments = [](std::uint8_t flags, std::uint32_t sequence, std::vector<Arrival>& arrivals,
+                                Traffic traffic) {
+    for (std::uint32_t index = 0; index < kFlowCount; ++index) {
+      const PacketSpec spec{.protocol = packet::Protocol::kTcp,
+                            .source = get_inside_endpoint(index),
+                            .destination = kServer,
+                            .tcp_flags = flags,
+                            .sequence = sequence,
+                            .acknowledgment = 501};
+      arrivals.push_back({build_frame(spec), Side::kInside, traffic});
+    }
+  };
+  std::vector<Arrival> arrivals;
+  port_.setup_frames.clear();
+  make_segments(packet::kTcpSyn, 100, arrivals, kSetup);
+  send_packets(std::exchange(arrivals, {}));
+  for (const ByteVector& frame : std::exchange(port_.setup_frames, {})) {
+    const PacketSpec spec{.protocol = packet::Protocol::kTcp,
+                          .source = kServer,
+                          .destination = read_translation({}, frame).source,
+                          .tcp_flags = packet::kTcpSyn | packet::kTcpAck,
+                          .sequence = 500,
+                          .acknowledgment = 101};
+    arrivals.push_back({build_frame(spec), Side::kOutside});
+  }
+  make_segments(packet::kTcpAck, 101, arrivals, kSetup);
+  send_packets(std::exchange(arrivals, {}));
+
+  make_segments(packet::kTcpRst, 101, arrivals, kEstablished);
+  make_segments(packet::kTcpAck, 101, arrivals, kEstablished);
+  make_segments(packet::kTcpAck, 101, arrivals, kEstablished);
+  send_during_takeover(arrivals);
+  EXPECT_EQ(port_.emitted_counts[kEstablished], arrivals.size());
+}
+
+TEST_F(OverflowRelease, CopiesLeaveBuffersForTheFragmentsOfEarlierOnes) {
+  std::vector<Arrival> arrivals;
+  for (std::uint32_t index = 0; index < 4 * kFlowCount; ++index) {
+    const PacketSpec spec{
+        .source = get_inside_endpoint(index), .destination = kServer, .payload = make_payload(1600)};
+    arrivals.push_back({build_frame(spec), Side::kInside, kNew});
+  }
+  send_during_takeover(arrivals);
+  EXPECT_EQ(port_.emitted_counts[kNew], 2 * arrivals.size());
 }
 
 TEST_F(LoadShedding, OverdueAnswersCauseNoRefusal) {
