@@ -77,7 +77,10 @@ void LogReceiver::advance_session() {
   if (!primary_) return;
   const NodeIndex primary = *primary_;
   const SessionState state = get_session_state();
-  if (state == SessionState::kNeedsSnapshot) return fetch_snapshot(primary);
+  if (state == SessionState::kNeedsSnapshot) {
+    if (!keeps_state_ || !is_storing() || needs_snapshot()) fetch_snapshot(primary);
+    return;
+  }
   if (needs_snapshot() != is_snapshot_requested_) return start_session();
   if (state == SessionState::kNone) return repeat_request();
   const Heartbeat& heartbeat = membership_.get_heartbeat(primary);

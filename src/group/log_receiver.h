@@ -19,6 +19,8 @@ class LogReceiver {
   void advance_session();
   // While the log is frozen, batches are discarded. A new session then asks for them again.
   void set_frozen(bool is_frozen);
+  // For a stop: a voter no longer discards a state that it can save, only because it is behind.
+  void keep_state() { keeps_state_ = true; }
   void handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches);
   // Sends one Ack for all that was stored since the last call. Returns whether there was any.
   bool acknowledge_batches();
@@ -57,6 +59,7 @@ class LogReceiver {
   std::size_t refused_bytes_ = 0;       // Of the batch that did not fit.
   bool is_log_unusable_ = false;  // It diverges from the primary's before any batch that can be truncated.
   bool is_frozen_ = false;
+  bool keeps_state_ = false;
   bool is_ack_due_ = false;
   bool has_stored_batches_ = false;
   bool was_storing_ = false;         // As of the last Ack.

@@ -26,6 +26,10 @@ class LogSender {
   [[nodiscard]] bool is_epoch_committed() const { return is_epoch_committed_; }
   // Whether `peer` is reachable, has stored all that was sealed a peer timeout ago, and has no slow link.
   [[nodiscard]] bool is_caught_up(NodeIndex peer) const;
+  // Whether `peer` is told to discard its state, which its heartbeats show only a round trip later.
+  [[nodiscard]] bool needs_snapshot(NodeIndex peer) const {
+    return replicas_[peer].state == SessionState::kNeedsSnapshot;
+  }
   // Whether `peer` has recently fallen behind although it answered heartbeats and could store batches.
   [[nodiscard]] bool has_slow_link(NodeIndex peer) const {
     return context_.now_ns < link_health_[peer].slow_end_ns;

@@ -99,6 +99,9 @@ void Member::Protocol::advance_control() {
   record_overloads();
   context_.host.set_log_overloaded(is_log_overloaded());
   context_.host.set_reserver_paused(should_pause_reserver());
+  context_.host.set_syncs_awaited(std::ranges::any_of(context_.peers, [this](NodeIndex peer) {
+    return membership_.get_heartbeat(peer).has_flag(Heartbeat::kWaitsForDisk);
+  }));
   advance_operation();
   if (context_.options.is_replicated) send_heartbeats();
   send_steering_heartbeat();
@@ -117,7 +120,8 @@ bool Member::Protocol::awaits_second_voter() const {
       continue;
     // A voter that is silent may have crashed.
     if (heartbeat.state.admission_state == AdmissionState::kVoter &&
-        heartbeat.has_flag(Heartbeat::kHasState)) {
+        heartbeat.has_flag(Heartbeat::kHasState) &&
+        !(primary_ && primary_->get_sender().needs_snapshot(peer))) {
       if (!membership_.has_recent_echo(peer) && peer != receiver_.get_primary()) continue;
       ++voter_count;
     }
@@ -342,9 +346,13 @@ void Member::Protocol::send_heartbeats() {
                         .synced_batch = context_.host.get_synced_batch(),
                         .durable_batch = durability_.get_durable_batch(),
                         .routed_address_count = context_.condition.path.routed_address_count};
+    if (context_.options.waits_for_disk) heartbeat.state_flags |= Heartbeat::kWaitsForDisk;
     membership_.fill_heartbeat(peer, heartbeat);
     if (primary_) {
       primary_->fill_heartbeat(peer, heartbeat);
+      // This node would not stay for that fetch.
+      if (is_stopping_ && heartbeat.state.session_state == SessionState::kNeedsSnapshot)
+        heartbeat.state.session_state = SessionState::kNone;
     } else {
       election_.fill_announcement(peer, heartbeat.state);
     }
@@ -444,6 +452,7 @@ void Member::request_stop() {
   if (protocol_->stop_request_ns_ != kNeverNs) return;
   protocol_->stop_request_ns_ = protocol_->context_.options.read_clock();
   protocol_->handover_start_ns_ = protocol_->stop_request_ns_;
+  protocol_->receiver_.keep_state();
   protocol_->fetch_wait_end_ns_ = protocol_->stop_request_ns_ + kFetchWaitTimeoutNs;
   protocol_->context_.request_control_step();
 }

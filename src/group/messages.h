@@ -115,6 +115,7 @@ struct Heartbeat {
   // See PeerLinkMonitor for these two.
   static constexpr std::uint32_t kIsLogLate = 524288;
   static constexpr std::uint32_t kHasLossyConnection = 1048576;
+  static constexpr std::uint32_t kWaitsForDisk = 2097152;  // The sender has wait_for_disk.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 

@@ -103,6 +103,8 @@ class StateHost {
   virtual void set_log_overloaded(bool is_overloaded) = 0;
   // Whether the primary postpones the reservations for idle subscribers.
   virtual void set_reserver_paused(bool is_paused) = 0;
+  // Whether a peer's packets wait for every sync, which this node then does not delay.
+  virtual void set_syncs_awaited(bool are_awaited) = 0;
   // On the primary: `body` follows the RequestsHeader of a message from `peer`.
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
   // In every role: `body` follows a FragmentsHeader.

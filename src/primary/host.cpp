@@ -8,7 +8,7 @@ namespace ftnat::primary {
 Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
            transfer::LogFollower& follower, datapath::WorkerPool& workers,
            datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
-           transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
+           transfer::SnapshotFetcher& fetcher, storage::DiskLogWriter& disk_log,
            const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns,
            ServiceStallFinder find_service_stall)
     : clock_(environment.clock),

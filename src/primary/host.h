@@ -24,7 +24,7 @@ class Host final : public group::StateHost {
   Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
        transfer::LogFollower& follower, datapath::WorkerPool& workers,
        datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
-       transfer::SnapshotFetcher& fetcher, const storage::DiskLogWriter& disk_log,
+       transfer::SnapshotFetcher& fetcher, storage::DiskLogWriter& disk_log,
        const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns,
        ServiceStallFinder find_service_stall);
 
@@ -63,6 +63,7 @@ class Host final : public group::StateHost {
   }
   void set_writable(bool is_writable) override;
   void set_reserver_paused(bool is_paused) override { emit_controller_.set_reserver_paused(is_paused); }
+  void set_syncs_awaited(bool are_awaited) override { disk_log_.set_syncs_awaited(are_awaited); }
   void set_log_overloaded(bool is_overloaded) override { emit_controller_.set_log_overloaded(is_overloaded); }
   void handle_requests(NodeIndex peer, Bytes body) override {
     ++peer_request_count_;
@@ -92,7 +93,7 @@ class Host final : public group::StateHost {
   LogWriter& writer_;
   port::Steering& steering_;
   transfer::SnapshotFetcher& fetcher_;
-  const storage::DiskLogWriter& disk_log_;
+  storage::DiskLogWriter& disk_log_;
   const audit::AuditSink* audit_sink_;
   const LockStallMeter measure_lock_stall_ns_;
   const ServiceStallFinder find_service_stall_;

@@ -30,6 +30,7 @@ void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::
     is_awaited_ |= nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts || has_room_for_counts);
     queued_last_batch_ = batch.get_header().position.batch;
   }
+  is_awaited_ |= options_.sync_interval_ns != 0 && are_syncs_awaited_.get();
   const bool needs_step = was_empty || is_awaited_;
   lock.unlock();
   if (needs_step) wake();

@@ -37,6 +37,8 @@ class DiskLogWriter final : public Task {
   // While it is paused it discards the batches. Returns the previous value.
   bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
   void set_short_of_space(bool is_short_of_space) { is_short_of_space_.set(is_short_of_space); }
+  // While it is set, each queued batch counts as one that a packet waits for.
+  void set_syncs_awaited(bool are_awaited) { are_syncs_awaited_.set(are_awaited); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // `log_id` is the node's current one.
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const {
@@ -66,6 +68,7 @@ class DiskLogWriter final : public Task {
   // Sequentially consistent: see DiskWriter::resume_log().
   std::atomic<bool> is_paused_{false};
   Relaxed<bool> is_short_of_space_;
+  Relaxed<bool> are_syncs_awaited_;
   Counter total_bytes_;
   Relaxed<MonotonicNs> write_start_ns_;  // 0 between writes.
 };

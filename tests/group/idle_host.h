@@ -27,6 +27,7 @@ struct IdleHost : group::StateHost {
   [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override { return time_ns; }
   void set_log_overloaded(bool) override {}
   void set_reserver_paused(bool) override {}
+  void set_syncs_awaited(bool) override {}
   void set_writable(bool) override {}
   void handle_requests(NodeIndex, Bytes) override {}
   void handle_fragment_reports(NodeIndex, Bytes) override {}

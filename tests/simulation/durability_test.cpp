@@ -142,6 +142,21 @@ TEST_F(DurabilityTest, AColdReplicaKnowsTheLimitsThatUnsyncedReloadsReplaced) {
     EXPECT_THAT(get_replaced_mtus(node), testing::ElementsAre(1450, 1500, 1400));
 }
 
+TEST_F(DurabilityTest, NodesIgnoreTheirSyncIntervalWhileAPeerHasWaitForDisk) {
+  world_.is_traffic_paused = true;
+  world_.start({.log_bytes = 4 << 20, .disk_sync_interval_ms = 1000});
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node, /*bootstrap=*/true);
+  run_ms(3000);
+  get_process(2).stop_cleanly();
+  wait_for_exit(world_, 2);
+  world_.settings.waits_for_disk = true;
+  world_.start_process(2);
+  world_.settings.waits_for_disk = false;
+  run_ms(1500);
+  for (int round = 0; round < 10; ++round) expect_progress(2, 200, 2);
+  EXPECT_TRUE(get_status(2).is_protected) << world_.describe_nodes();
+}
+
 TEST_F(DurabilityTest, ARestartedNodeLearnsTheDurableBatchWhileTwoDisksFail) {
   start_group({.log_bytes = 4 << 20, .waits_for_disk = true});
   for (const NodeIndex node : {1, 2}) get_process(node).fail_disk(EIO, 100, 5 * kSecondNs);

@@ -68,6 +68,7 @@ class ObservedHost final : public group::StateHost {
   bool drain_traffic() override { return host_.drain_traffic(); }
 
   void set_reserver_paused(bool is_paused) override { host_.set_reserver_paused(is_paused); }
+  void set_syncs_awaited(bool are_awaited) override { host_.set_syncs_awaited(are_awaited); }
   void set_log_overloaded(bool is_overloaded) override { host_.set_log_overloaded(is_overloaded); }
   void set_writable(bool is_writable) override { host_.set_writable(is_writable); }
   void handle_requests(NodeIndex peer, Bytes body) override { host_.handle_requests(peer, body); }

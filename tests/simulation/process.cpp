@@ -21,6 +21,7 @@ config::Config create_config(const WorldSettings& settings) {
                       .worker_stall_timeout_ms = kWorkerStallTimeoutNs / kMillisecondNs,
                       .cold_snapshot_interval_ms = 200,
                       .disk_snapshot_interval_s = 1,
+                      .disk_sync_interval_ms = settings.disk_sync_interval_ms,
                       .wait_for_disk = settings.waits_for_disk},
       .datapath = {.worker_count = kWorkerCount, .busy_poll_us = 0},
       .nodes = {{"node 0"}, {"node 1"}, {"node 2"}}};

@@ -143,6 +143,42 @@ TEST_F(RestartTest, ARecoveryReportsAPausedNodeAsAbsentOnlyIfItDidNotWaitForIt) 
   }
 }
 
+// The delay of the first stop after the start, and of the others after that, in ms. Whether node 0 is first.
+class InterruptedStartTest : public RestartTest,
+                             public testing::WithParamInterface<std::tuple<int, int, bool>> {};
+
+// Node 0 has stopped last, with a batch that the others lack, so they must fetch its state.
+TEST_P(InterruptedStartTest, NeedsNoRecovery) {
+  const auto [first_delay_ms, second_delay_ms, is_primary_first] = GetParam();
+  start_group({.log_bytes = 1 << 20});
+  world_.is_traffic_paused = true;  // Otherwise each drain outlasts the start of the fetches.
+  run_rounds(2);
+  for (const NodeIndex node : {1, 2}) stop_node(node);
+  run_rounds(6);
+  ASSERT_GT(get_status(0).position.batch, get_status(0).committed_batch);
+  stop_node(0);
+  for (const NodeIndex node : {0, 1, 2}) {
+    world_.change_links(node, true, true, [](Link& link) { link.extra_delay_ns = 4 * kMillisecondNs; });
+    world_.start_process(node);
+  }
+  world_.scheduler.run_for(first_delay_ms * kMillisecondNs);
+  for (const bool is_first : {true, false}) {
+    for (const NodeIndex node : {0, 1, 2}) {
+      if (((node == 0) == is_primary_first) == is_first) get_process(node).stop_cleanly();
+    }
+    world_.scheduler.run_for(second_delay_ms * kMillisecondNs);
+  }
+  for (const NodeIndex node : {0, 1, 2}) wait_for_exit(world_, node);
+  world_.links = {};
+  world_.is_traffic_paused = false;
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  wait_for_protection(world_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, InterruptedStartTest,
+                         testing::Combine(testing::Range(16, 32, 2), testing::Values(0, 6, 100),
+                                          testing::Bool()));
+
 // Whether the primary stops too.
 class StopDuringFetchTest : public RestartTest, public testing::WithParamInterface<bool> {};
 

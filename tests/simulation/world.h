@@ -48,6 +48,7 @@ struct WorldSettings {
   bool has_true_wall_clocks = false;  // Otherwise that of each process starts anywhere.
   bool is_traced = false;
   bool are_packets_traced = false;
+  std::uint32_t disk_sync_interval_ms = 5;
 
   [[nodiscard]] bool is_cold() const { return max_replay_ns != 0; }
 };
