@@ -6,4 +6,4 @@
 - **Fix.** It looks before each attempt, and again before the last message of a forwarded request.
 - **Test.** Only the tester's script.
 - **Cost.** None.
-- **Remains.** A pause of microseconds' width between that check and the send, if the peer keeps the channel that long.
+- **That was not enough:** the request itself [can be delayed](delayed-request-undoes-later-one.md).

@@ -6,3 +6,5 @@
 - **Fix.** The disk writer looks every 200 ms between snapshots. A missing snapshot or log makes the synced batch 0, and a full snapshot follows at once.
 - **Test.** `DiskWriterTest.AnEmptiedDirectoryGetsANewSnapshotAtOnce`.
 - **Cost.** Five directory listings a second.
+
+The tester's script still passes after [the later fixes](directories-replaced-by-copies.md).

@@ -10,3 +10,4 @@
   The simulator now allows one switchover for a long stall of either task.
 - **Cost.** One `clock_gettime` for each check of the node's condition.
 - **Checked.** The reload and the forwarded termination of `OperationsOperatorStall` fail with b039deb's program, and the other two tests fail when the detection is removed.
+  The three scripts that first showed K75 pass too.

@@ -19,7 +19,7 @@ Suspected from reading, or seen once. None has a script.
 | --- | --- |
 | Packets | A promise check once lost a last fragment at the node that emitted its first one 100 ms later, around a change of the primary |
 | History | Interrupted starts once left a cleanly stopped group waiting for `recover`. Power losses alone can make `recover` demand `--from`. Wrong wall clocks are untested. On intermediate commits, simulator seed 5000935 failed, and 7005880 lost a later fragment after a pause of all nodes |
-| Stalls | A stalled idle `operator` thread stays `protected`. A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
+| Stalls | A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
 | Connectors | A routed run lost 25% while other processes kept creating network namespaces. FRR's `coalesce-time` may widen K86. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
 | Fleet | An agent's clean stop once took 1.84 s of outage. A node that is down for 25 s of every 35 fires no alert |
 | Tests | `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` failed 4 of 60 runs on starved CPUs (18 of 120 at 9639e88). An independent tester (a model) found three changed tests weaker: `DurableBatchTest` for audit records while a retained state exists, the `draining_blocks` allowance of `test_upgrade.py` for version 3, and `--from` in `scenario.cpp` |

@@ -20,29 +20,6 @@ std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json&
   return nat::SettingsVersion{request["file_version"], request.value("granted_address_count", 0U)};
 }
 
-// Returns false if this node is not the primary, and has tried nothing.
-bool apply_settings(NodeControl& node, const nat::NatSettings& settings, bool needs_version,
-                    std::optional<nat::SettingsVersion> version = {}) {
-  if (!node.get_member_status().is_serving) return false;
-  primary::OperatorTask& task = node.get_operator_task();
-  try {
-    // An earlier reload that timed out may have installed these settings without a commit.
-    const auto policy = read_committed_policy(node);
-    if (policy->get_settings() == settings && (!version || *version == policy->get_data().version)) {
-      task.wait_for_change(task.confirm_change(policy->get_batch()));
-      return true;
-    }
-    wait_for_static_endpoints(node, policy->get_settings(), settings);
-  } catch (const NotPrimaryError&) {
-    return false;
-  }
-  if (needs_version && !version)
-    throw InputError(
-        "this node is a member of a fleet, so only `ftnat fleet apply` changes [nat] and [firewall]");
-  task.wait_for_change(task.change_settings(settings, version));
-  return true;
-}
-
 }  // namespace
 
 nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
@@ -97,6 +74,7 @@ nlohmann::json AdminCommands::switch_over(const nlohmann::json& request) {
   const group::MemberStatus status = node_.get_member_status();
   if (is_repeatable && status.is_serving && target == node_.get_index())
     return {{"primary", name}, {"epoch", status.epoch}};
+  check_state_at_greeting(request, node_.get_operator_task().get_epoch());
   try {
     node_.switch_over(target);
   } catch (const std::runtime_error& error) {
@@ -160,12 +138,45 @@ const config::Config& AdminCommands::parse_file(const std::string& text) {
   return pending_file_->config;
 }
 
+nlohmann::json AdminCommands::describe_state(Epoch epoch) const { return {epoch, reload_count_.load()}; }
+
+void AdminCommands::check_state_at_greeting(const nlohmann::json& request, Epoch epoch) const {
+  if (request.contains("state_at_greeting") && request["state_at_greeting"] != describe_state(epoch))
+    throw NotPrimaryError("another reload or an election came first; nothing was applied");
+}
+
+bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::NatSettings& settings,
+                                   bool needs_version, std::optional<nat::SettingsVersion> version) {
+  if (!node_.get_member_status().is_serving) return false;
+  primary::OperatorTask& task = node_.get_operator_task();
+  const Epoch epoch = task.get_epoch();
+  check_state_at_greeting(request, epoch);
+  if (!version) check_client();  // A version orders the reloads itself.
+  ++reload_count_;
+  try {
+    // An earlier reload that timed out may have installed these settings without a commit.
+    const auto policy = read_committed_policy(node_);
+    if (policy->get_settings() == settings && (!version || *version == policy->get_data().version)) {
+      task.wait_for_change(task.confirm_change(policy->get_batch()));
+      return true;
+    }
+    wait_for_static_endpoints(node_, policy->get_settings(), settings);
+  } catch (const NotPrimaryError&) {
+    return false;
+  }
+  if (needs_version && !version)
+    throw InputError(
+        "this node is a member of a fleet, so only `ftnat fleet apply` changes [nat] and [firewall]");
+  task.wait_for_change(task.change_settings(settings, version, epoch));
+  return true;
+}
+
 nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
   reload_check_.check_group_keys(next);
   config::check_memory(next);
-  if (!apply_settings(node_, next.nat, is_fleet_member_))
+  if (!apply_settings(request, next.nat, is_fleet_member_))
     throw NotPrimaryError("[nat] and [firewall] were not applied: the primary is not serving");
   pending_file_.reset();
   return nlohmann::json::object();
@@ -183,10 +194,10 @@ nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
     return !pool.contains(AddressSet({{mapping.external.address, 32}}));
   });
   try {
-    return {{"is_applied", apply_settings(node_, next, /*needs_version=*/false)}};
+    return {{"is_applied", apply_settings(request, next, /*needs_version=*/false)}};
   } catch (const InputError&) {
     running.firewall_rules = {{.is_allowed = false}};
-    apply_settings(node_, running, /*needs_version=*/false);
+    apply_settings(request, running, /*needs_version=*/false);
     throw;
   }
 }
@@ -234,7 +245,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {});
     reload_lock.lock();
   } else {
-    is_applied = apply_settings(node_, next.nat, is_fleet_member_, parse_settings_version(request));
+    is_applied = apply_settings(request, next.nat, is_fleet_member_, parse_settings_version(request));
   }
   bool is_in_force = is_applied;
   if (!is_applied && (status.role == group::Role::kReplica || status.is_serving)) {

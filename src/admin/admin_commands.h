@@ -19,7 +19,8 @@ class AdminCommands {
         config_monitor_(node, reload_check_),
         nodes_(node.get_config().nodes),
         peer_limits_(node, std::bind_front(&AdminCommands::get_nodes, this)),
-        forwarder_(node, std::bind_front(&AdminCommands::run_local_request, this)) {}
+        forwarder_(node, std::bind_front(&AdminCommands::run_local_request, this),
+                   [this] { return describe_state(node_.get_operator_task().get_epoch()); }) {}
 
   // Once the node has joined its group.
   void start_polling_peers() { peer_limits_thread_ = peer_limits_.start_polling(forwarder_); }
@@ -46,6 +47,14 @@ class AdminCommands {
   nlohmann::json show_subscriber(const nlohmann::json& request);
   // The caller holds reload_mutex_. The result is that of pending_file_.
   const config::Config& parse_file(const std::string& text);
+  // Changes with each term of this node as the primary, and with each reload that it runs in one.
+  [[nodiscard]] nlohmann::json describe_state(Epoch epoch) const;
+  // Throws NotPrimaryError if `request` is from a peer, and that state has changed while it was under way.
+  void check_state_at_greeting(const nlohmann::json& request, Epoch epoch) const;
+  // The caller holds reload_mutex_. Returns false if this node is not the primary, and has tried nothing. It
+  // applies nothing if another reload may have been confirmed since the client of `request` was last seen.
+  bool apply_settings(const nlohmann::json& request, const nat::NatSettings& settings, bool needs_version,
+                      std::optional<nat::SettingsVersion> version = {});
   nlohmann::json show_config(const AdminLineSink& write_line);
   // In these four, the request's "text" stands for the file's contents.
   nlohmann::json reload_config(const nlohmann::json& request, bool is_dry_run);
@@ -79,6 +88,8 @@ class AdminCommands {
   ConfigMonitor config_monitor_;
   Relaxed<bool> was_protected_;  // In the last settled status.
   std::mutex reload_mutex_;      // One reload at a time.
+  std::atomic<std::uint64_t> reload_count_ =
+      0;  // Written under reload_mutex_. Includes those that change nothing.
   // Of the last reload, until it is in force. Parsing a large file again could outlast each primary.
   std::optional<ParsedFile> pending_file_ GUARDED_BY(reload_mutex_);
   std::mutex nodes_mutex_;

@@ -21,11 +21,6 @@ std::string_view receive_line(peer::BlockingChannel& channel) {
   return {reinterpret_cast<const char*>(message.data()), message.size()};
 }
 
-// An abandoned command must not undo a later one.
-void check_client() {
-  if (has_client_disconnected()) throw std::runtime_error("the client is gone, or the node stops");
-}
-
 NodeIndex find_primary(const group::MemberStatus& status) {
   if (!status.has_primary()) throw NotPrimaryError("no primary is known: " + status.reason);
   return status.primary;
@@ -33,8 +28,13 @@ NodeIndex find_primary(const group::MemberStatus& status) {
 
 }  // namespace
 
-RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler, const Clock& clock)
-    : node_(node), handler_(std::move(handler)), clock_(clock) {
+void check_client() {
+  if (has_client_disconnected()) throw std::runtime_error("the client is gone, or the node stops");
+}
+
+RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler, StateDescriber describe_state,
+                                   const Clock& clock)
+    : node_(node), handler_(std::move(handler)), describe_state_(std::move(describe_state)), clock_(clock) {
   node_.set_admin_channel_handler([this](std::unique_ptr<group::BulkChannel> channel, Bytes header) {
     std::erase_if(peer_requests_, [](const std::future<void>& request) {
       return request.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
@@ -46,7 +46,10 @@ RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler, cons
   });
 }
 
-RequestForwarder::~RequestForwarder() { node_.set_admin_channel_handler({}); }
+RequestForwarder::~RequestForwarder() {
+  is_stopping_.set(true);
+  node_.set_admin_channel_handler({});
+}
 
 nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_read_only,
                                              const AdminLineSink& write_line) {
@@ -99,7 +102,8 @@ peer::BlockingBulkChannel RequestForwarder::wrap_channel(std::unique_ptr<group::
   const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ns;
   return peer::BlockingBulkChannel(std::move(channel), [this, peer, deadline_ns, stop_token] {
     if (stop_token.stop_requested()) throw std::runtime_error("the node stops");
-    return get_monotonic_ns() < deadline_ns && node_.get_member_status().peers[peer].is_reachable;
+    return !is_stopping_.get() && !has_client_disconnected() && get_monotonic_ns() < deadline_ns &&
+           node_.get_member_status().peers[peer].is_reachable;
   });
 }
 
@@ -130,8 +134,12 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
       while (true) {
         const std::string_view line = receive_line(channel.value());
         if (!should_announce || !line.starts_with(kAnnouncementPrefix)) return line;
-        line == kAnnouncementPrefix ? channel.value().send({})
-                                    : terminations->add_announcement(line.substr(kAnnouncementPrefix.size()));
+        if (line == kAnnouncementPrefix) {
+          check_client();  // These connections may be newer than the abandoned command.
+          channel.value().send({});
+        } else {
+          terminations->add_announcement(line.substr(kAnnouncementPrefix.size()));
+        }
       }
     } catch (const std::runtime_error& error) {
       const std::string message =
@@ -152,11 +160,13 @@ void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel
     blocking_channel.send(get_line_bytes(line));
     if (line == kAnnouncementPrefix) blocking_channel.receive();
   };
+  const nlohmann::json state = describe_state_();
   const auto read_request = [&] {
     nlohmann::json request = parse_admin_line(receive_line(blocking_channel));
     std::string text;
     for (std::string_view part; !(part = receive_line(blocking_channel)).empty();) text += part;
     request["text"] = std::move(text);
+    request["state_at_greeting"] = state;
     return request;
   };
   write_line("");

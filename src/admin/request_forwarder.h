@@ -6,12 +6,17 @@
 //   to the peer:   the request without "text", then "text", which may be too large to parse at each attempt,
 //                  in parts, then an empty message
 //   from the peer: each line of the reply, and the announcements of pending_terminations.h
+//
+// The request may arrive long after its client is gone. But the sender looks for that client after the peer's
+// first message. So the peer describes its state before that message, and adds that to the request as
+// "state_at_greeting": whatever has happened since may be newer than the request.
 #pragma once
 
 #include "admin/admin_server.h"
 #include "admin/node_control.h"
 #include "admin/pending_terminations.h"
 #include "base/clock.h"
+#include "base/threads.h"
 #include "peer/blocking_channel.h"
 
 namespace ftnat::admin {
@@ -19,11 +24,17 @@ namespace ftnat::admin {
 constexpr std::uint8_t kAdminChannelTag = 3;
 constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the command line's timeout.
 
+// Throws if the calling thread's client is gone: an abandoned command must not undo a later one.
+void check_client();
+
 class RequestForwarder {
  public:
+  using StateDescriber = std::function<nlohmann::json()>;
+
   // `handler` runs a request on this node, also for a peer.
-  RequestForwarder(NodeControl& node, AdminHandler handler, const Clock& clock = kSystemClock);
-  // Waits for the peers' running requests.
+  RequestForwarder(NodeControl& node, AdminHandler handler, StateDescriber describe_state,
+                   const Clock& clock = kSystemClock);
+  // Waits for the peers' running requests, except those whose channel makes no progress.
   ~RequestForwarder();
 
   // For any admin thread. Repeats `request` after each NotPrimaryError, with its "limit" reduced by the lines
@@ -39,7 +50,8 @@ class RequestForwarder {
                               const std::stop_token& stop_token = {});
 
  private:
-  // The channel may be silent for the whole time of a request, while `peer` answers heartbeats.
+  // The channel may be silent for the whole time of a request, while `peer` answers heartbeats. Once the
+  // client is gone or the node stops, a group::BulkTimeout applies.
   peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer,
                                          MonotonicNs timeout_ns = kRequestTimeoutNs,
                                          const std::stop_token& stop_token = {});
@@ -47,7 +59,9 @@ class RequestForwarder {
 
   NodeControl& node_;
   const AdminHandler handler_;
-  const Clock& clock_;                            // For run_request().
+  const StateDescriber describe_state_;
+  const Clock& clock_;  // For run_request().
+  Relaxed<bool> is_stopping_;
   std::vector<std::future<void>> peer_requests_;  // Owned by the bulk thread.
 };
 

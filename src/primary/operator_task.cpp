@@ -27,10 +27,13 @@ class Confirmation final : public OperatorChange {
 }  // namespace
 
 std::future<void> OperatorTask::change_settings(nat::NatSettings settings,
-                                                std::optional<nat::SettingsVersion> version) {
-  return submit_request([this, settings = std::move(settings), version]() mutable {
-    return std::make_unique<SettingsChange>(writer_, rows_, std::move(settings), version);
-  });
+                                                std::optional<nat::SettingsVersion> version,
+                                                std::optional<Epoch> epoch) {
+  return submit_request(
+      [this, settings = std::move(settings), version]() mutable {
+        return std::make_unique<SettingsChange>(writer_, rows_, std::move(settings), version);
+      },
+      epoch);
 }
 
 std::future<void> OperatorTask::terminate_connections(std::vector<packet::FlowKey> keys) {
@@ -43,9 +46,9 @@ std::future<void> OperatorTask::confirm_change(BatchIndex batch) {
   return submit_request([this, batch] { return std::make_unique<Confirmation>(writer_, batch); });
 }
 
-std::future<void> OperatorTask::submit_request(ChangeFactory create_change) {
+std::future<void> OperatorTask::submit_request(ChangeFactory create_change, std::optional<Epoch> epoch) {
   // Between two terms of this node, another primary may confirm a newer change.
-  auto create_in_epoch = [create = std::move(create_change), epoch = writer_.get_epoch()] {
+  auto create_in_epoch = [create = std::move(create_change), epoch = epoch.value_or(get_epoch())] {
     std::unique_ptr<OperatorChange> change = create();
     if (change->get_last_position().epoch != epoch)
       throw NotPrimaryError("the primary changed; nothing was applied");

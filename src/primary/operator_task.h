@@ -38,14 +38,17 @@ class OperatorTask final : public Task {
   // Any thread may submit a request. Its future becomes ready once the change is visible and durable. It
   // holds a NotPrimaryError if the change needs another node, a NotDurableError, or another
   // std::runtime_error if nothing commits. Changes the policy, all or nothing. The error is an InputError on
-  // a conflict with the state, or if `version` is below the policy's.
+  // a conflict with the state, or if `version` is below the policy's. With `epoch`, it applies in no other.
   std::future<void> change_settings(nat::NatSettings settings,
-                                    std::optional<nat::SettingsVersion> version = {});
+                                    std::optional<nat::SettingsVersion> version = {},
+                                    std::optional<Epoch> epoch = {});
   // Ends the live connections with these outbound keys.
   std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
   // Changes nothing, and waits as for a change in `batch`. For a command that finds its change made already,
   // since the command that made it may have failed.
   std::future<void> confirm_change(BatchIndex batch);
+  // That of this node's last term as the primary.
+  [[nodiscard]] Epoch get_epoch() const { return writer_.get_epoch(); }
   // Like result.get(), but also throws if this task is stalled. It throws a copy of the error, since
   // ThreadSanitizer cannot see the reference count of an exception that two threads share.
   void wait_for_change(const std::shared_future<void>& result) const;
@@ -69,7 +72,7 @@ class OperatorTask final : public Task {
     bool is_committed = false;
   };
 
-  std::future<void> submit_request(ChangeFactory create_change);
+  std::future<void> submit_request(ChangeFactory create_change, std::optional<Epoch> epoch = {});
   // Throws if a client should no longer wait for this task.
   void check_stall() const;
   // For a visible change. Returns whether it is durable, and throws if the wait has failed.

@@ -58,7 +58,7 @@ void run_slow_termination(bool writes_lines) {
     ++node.epoch;
     throw NotPrimaryError("the epoch has ended");
   };
-  RequestForwarder(node, run_attempt, clock)
+  RequestForwarder(node, run_attempt, /*describe_state=*/{}, clock)
       .run_request({{"command", "connections"}, {"end", true}}, /*is_read_only=*/false,
                    [](std::string_view /*line*/) {});
 }

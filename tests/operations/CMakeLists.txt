@@ -17,9 +17,16 @@ add_dependencies(operations_tests skewed_node)
 target_compile_definitions(operations_tests PRIVATE FTNAT_SKEWED_NODE="$<TARGET_FILE:skewed_node>")
 
 add_executable(bulkless_node bulkless_node.cpp)
+target_include_directories(bulkless_node PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(bulkless_node PRIVATE ftnat_node)
 add_dependencies(operations_tests bulkless_node)
 target_compile_definitions(operations_tests PRIVATE FTNAT_BULKLESS_NODE="$<TARGET_FILE:bulkless_node>")
+
+add_executable(delaying_node delaying_node.cpp)
+target_include_directories(delaying_node PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(delaying_node PRIVATE ftnat_node)
+add_dependencies(operations_tests delaying_node)
+target_compile_definitions(operations_tests PRIVATE FTNAT_DELAYING_NODE="$<TARGET_FILE:delaying_node>")
 
 # Not a test, and not built by default.
 add_executable(reload_benchmark EXCLUDE_FROM_ALL reload_benchmark.cpp running_group.cpp)

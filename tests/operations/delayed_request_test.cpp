@@ -1,0 +1,141 @@
+// Node c forwards a command to the primary, node a, and its request or its reply is delayed.
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+class OperationsDelayedRequest : public RunningGroup {
+ protected:
+  static constexpr std::uint32_t kInitialQuota = 1000;
+  static constexpr std::uint32_t kDelayedQuota = 2000;
+
+  void SetUp() override {
+    config_.replication.lease_ms = 2000;
+    config_.nat.max_connections_per_subscriber = kInitialQuota;
+    start_group();
+    ASSERT_EQ(nodes_[2]->stop(60'000), 0);
+    nodes_[2] =
+        std::make_unique<ChildProcess>(std::vector<std::string>{FTNAT_DELAYING_NODE, config_.path, "c"},
+                                       directory_.get_path() / "nodes.log");
+    wait_until_protected();
+  }
+
+  // `delay` is for the file of delaying_node.
+  void start_delayed_command(const std::string& delay = "reload_settings request",
+                             std::vector<std::string> arguments = {"reload"}) {
+    arguments.insert(arguments.begin(), FTNAT_PROGRAM);
+    arguments.insert(arguments.end(), {"--node", "c", "--config", config_.path});
+    // After a false alarm, node c may be the primary, and then forwards nothing.
+    for (int attempt = 0; attempt < 5 && !is_held(); ++attempt) {
+      std::filesystem::remove(get_hold_path());
+      reload_quota(kInitialQuota, "a");
+      switch_over_to("a");
+      write_quota(kDelayedQuota);
+      std::ofstream(get_hold_path()) << delay;
+      client_ = std::make_unique<ChildProcess>(arguments, directory_.get_path() / "client.log");
+      ASSERT_TRUE(wait_until([&] { return is_held() || !client_->is_running(); }, 60));
+    }
+    ASSERT_TRUE(is_held());
+  }
+
+  [[nodiscard]] std::string get_hold_path() const { return config_.path.string() + ".hold"; }
+  [[nodiscard]] bool is_held() const { return std::filesystem::exists(config_.path.string() + ".held"); }
+  void write_quota(std::uint32_t quota) {
+    config_.nat.max_connections_per_subscriber = quota;
+    write_config();
+  }
+  void reload_quota(std::uint32_t quota, const std::string& node) {
+    write_quota(quota);
+    const CommandResult result = run_command({"reload", "--node", node});
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+  }
+  void switch_over_to(const std::string& node) {
+    EXPECT_TRUE(wait_until([&] { return run_command({"switchover", "--to", node}).exit_code == 0; }, 60));
+  }
+  // Returns once node c has the primary's reply.
+  void deliver_request() {
+    std::filesystem::remove(get_hold_path());
+    EXPECT_TRUE(wait_until([&] { return !is_held(); }, 60));
+  }
+  void expect_quota(std::uint32_t quota) {
+    EXPECT_THAT(run_command({"show-config"}).output,
+                testing::HasSubstr(fmt::format("max_connections_per_subscriber = {}\n", quota)));
+  }
+
+  std::unique_ptr<ChildProcess> client_;
+};
+
+TEST_F(OperationsDelayedRequest, AnAbandonedReloadDoesNotUndoALaterOne) {
+  start_delayed_command();
+  client_.reset();
+  reload_quota(3000, "a");
+  deliver_request();
+  expect_quota(3000);
+}
+
+TEST_F(OperationsDelayedRequest, AnAbandonedReloadDoesNotUndoALaterOneThatChangedNothing) {
+  start_delayed_command();
+  client_.reset();
+  reload_quota(kInitialQuota, "a");
+  deliver_request();
+  expect_quota(kInitialQuota);
+}
+
+TEST_F(OperationsDelayedRequest, AnAbandonedReloadDoesNotUndoThatOfAnotherPrimary) {
+  start_delayed_command();
+  client_.reset();
+  switch_over_to("b");
+  reload_quota(3000, "b");
+  switch_over_to("a");
+  deliver_request();
+  expect_quota(3000);
+}
+
+TEST_F(OperationsDelayedRequest, AReloadWhoseClientStillWaitsIsRepeated) {
+  start_delayed_command();
+  reload_quota(3000, "a");
+  write_quota(kDelayedQuota);
+  deliver_request();
+  EXPECT_EQ(client_->wait_for_exit(60'000), 0);
+  expect_quota(kDelayedQuota);
+}
+
+TEST_F(OperationsDelayedRequest, AnAbandonedTerminationEndsNoLaterConnection) {
+  start_delayed_command("connections request", {"connections", "--inside", "100.64.0.1", "--end"});
+  client_.reset();
+  ASSERT_EQ(send_datagrams(make_requests(1, 1), Side::kInside).size(), 1U);
+  deliver_request();
+  EXPECT_THAT(run_command({"connections"}).output, testing::HasSubstr("100.64.0.1:5000"));
+}
+
+TEST_F(OperationsDelayedRequest, AnAbandonedSwitchoverDoesNotUndoALaterOne) {
+  start_delayed_command("switchover request", {"switchover", "--to", "c"});
+  client_.reset();
+  switch_over_to("b");
+  switch_over_to("a");
+  deliver_request();
+  EXPECT_NE(wait_until_protected(), 2);
+}
+
+TEST_F(OperationsDelayedRequest, AnIncompleteRequestDoesNotPreventThePrimarysStop) {
+  start_delayed_command();
+  client_.reset();
+  EXPECT_EQ(nodes_[0]->stop(60'000), 0);
+  deliver_request();
+  start_node(0);
+  wait_until_protected();
+}
+
+TEST_F(OperationsDelayedRequest, AMissingReplyDoesNotPreventTheSendersStop) {
+  start_delayed_command("reload_settings reply");
+  EXPECT_EQ(nodes_[2]->stop(60'000), 0);
+  start_node(2);
+  wait_until_protected();
+}
+
+}  // namespace
+}  // namespace ftnat
