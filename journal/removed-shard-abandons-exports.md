@@ -1,7 +1,10 @@
-# Open: a removed shard abandons its due events
+# A removed shard abandoned its due events
 
 - **Found by** an independent tester (a model), as a lead from reading.
 - **Symptom.** With the collector down at the removal, it had 0 events of a subscriber 15 s after its return, and 2 if the shard stayed.
-- **Cause.** Only a shard's members export its events. They are retired with it. Their trails stay in `retired/`, and `lookup` reads them.
-- **Not fixed.** Refusing the removal would block it for as long as a collector is down, and dropping a collector needs a restart of the members. Delivery afterwards needs an exporter without a group. Neither was built.
-- **Test.** `tests/known_bugs/fleet_removal_abandons_exports`, an expected failure.
+- **Cause.** Only a shard's members export its events, and they are retired with it. Their trails stay in `retired/`, and `lookup` reads them.
+- **Partial fix.** An agent reports that its node has counted an error of a TCP collector in the last 35 s, and `apply` then refuses to remove the shard. To give the events up, first apply a file in which the shard has no collector.
+- **Test.** `test_a_shard_with_an_unreachable_collector_is_removed_only_once_its_file_has_none`.
+- **Cost.** A removal waits until 35 s after a collector's last error.
+- **Still open.** A collector whose failure has caused no error yet, as in the first 30 s of a hang, and a shard without a primary. Delivery after the removal would need an exporter without a group.
+  `tests/known_bugs/fleet_removal_abandons_exports` shows the first.

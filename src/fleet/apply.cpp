@@ -69,6 +69,22 @@ bool should_wait_for_moves(const FleetState& state, const std::vector<std::strin
          (is_moving || !std::ranges::all_of(shards, is_protected));
 }
 
+// Only a shard's members export its events. A file without its collectors has given those events up.
+void check_removed_shards(const DesiredState& current, const FleetState& state, const Fleet& next) {
+  for (const auto& [name, placement] : current.placement.shards) {
+    if (next.shards.contains(name) || !current.is_placed(name)) continue;
+    const config::TelemetryConfig& telemetry = current.fleet->shards.at(name).config.telemetry;
+    const auto is_failing = [](const MemberReport* report) { return report && report->is_export_failing; };
+    if ((telemetry.ipfix_collectors.empty() && telemetry.syslog_collectors.empty()) ||
+        std::ranges::none_of(get_shard_health(state, name).reports, is_failing))
+      continue;
+    throw InputError(
+        fmt::format("{}: removing shard {} would lose the events that a failing collector has not received; "
+                    "repair it and wait 35 s, or first apply a file in which the shard has no collector",
+                    next.path.string(), name));
+  }
+}
+
 bool request_reports(FleetStore& store, const std::vector<std::string>& shards) {
   Placement placement = store.get_desired_state().placement;
   ++placement.last_poll_id;
@@ -248,6 +264,7 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     const FleetState state = store.read_state();
     if (current.fleet) check_fleet_change(*current.fleet, current.placement, next);
     check_size_limits(next, current.ledger);
+    check_removed_shards(current, state, next);
     if (const std::vector<std::string> restarted = find_restarted_shards(current, next); !restarted.empty()) {
       if (!may_restart) refuse_restart(next, restarted.front(), "add --restart");
       if (should_wait_for_moves(state, restarted, move_deadline_ns)) {

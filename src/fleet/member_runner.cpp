@@ -25,6 +25,8 @@ constexpr MonotonicNs kWithdrawalDelayNs = kSecondNs;  // For the successor's ag
 constexpr std::uint64_t kDiskBytesPerEntry = 256;
 constexpr std::uint64_t kMinDiskBytes = std::uint64_t{16} << 20;
 constexpr MonotonicNs kRestartQuorumTimeoutNs = 2 * kSecondNs;
+// A collector that hangs causes an error only every 30 s.
+constexpr MonotonicNs kExportFailureDurationNs = 35 * kSecondNs;
 
 // An unchanged file needs no free space.
 void update_file(const std::filesystem::path& path, const std::string& text, unsigned mode) {
@@ -290,7 +292,21 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   if (!reply || !status.is_forwarding()) withdrawal_ns_ = 0;
   if (status.is_serving || status.role == group::Role::kReplica || status.role == group::Role::kJoining)
     last_quorum_ns_ = status_read_ns_;
+  if (reply) report_export_errors(status);
   return reply;
+}
+
+void MemberRunner::report_export_errors(const metrics::NodeStatus& status) {
+  const auto count_errors = [](const std::optional<metrics::ExportStatus>& totals,
+                               config::ExportTransport transport) {
+    return totals && transport == config::ExportTransport::kTcp ? totals->errors : 0;
+  };
+  const std::uint64_t count = count_errors(status.ipfix, config_.telemetry.ipfix_transport) +
+                              count_errors(status.syslog, config_.telemetry.syslog_transport);
+  // A new process counts from 0.
+  if (std::exchange(export_error_count_, count) != count && count != 0)
+    export_failure_end_ns_ = status_read_ns_ + kExportFailureDurationNs;
+  report_.is_export_failing = status_read_ns_ < export_failure_end_ns_;
 }
 
 void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch) {

@@ -51,6 +51,7 @@ class MemberRunner {
   void start_node(const MemberAssignment& assignment);
   [[nodiscard]] bool may_restart(const MemberAssignment& assignment) const;
   std::optional<metrics::NodeStatus> read_status();
+  void report_export_errors(const metrics::NodeStatus& status);
   void update_routes(const MemberAssignment& assignment, Epoch epoch);
   void reload_peers();
   void read_pool(const MemberAssignment& assignment);
@@ -97,6 +98,8 @@ class MemberRunner {
   MonotonicNs withdrawal_ns_ = 0;  // A former primary that still forwards keeps its routes until then.
   MonotonicNs status_read_ns_ = 0;
   MonotonicNs last_quorum_ns_ = 0;  // Of the last status in which the node served, or followed a primary.
+  std::uint64_t export_error_count_ = 0;
+  MonotonicNs export_failure_end_ns_ = 0;
   MoveParticipant move_participant_;
   RouteHook route_hook_;
   RetriedStep file_step_;

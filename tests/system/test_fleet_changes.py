@@ -1,5 +1,6 @@
 """Changes to a running fleet's file, and to the contents of its etcd."""
 
+import base64
 import json
 import os
 import shutil
@@ -172,6 +173,32 @@ def test_a_removed_shard_keeps_its_addresses_until_it_has_stopped(fleet):
         os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGCONT)
     wait_until(lambda: get_pool(fleet, "s1")["addresses"] == 11)
     assert not fleet.find_node_pids(machines, ["s0"])
+
+
+def test_a_shard_with_an_unreachable_collector_is_removed_only_once_its_file_has_none():
+    with create_fleet() as fleet:
+        collector = f'telemetry.syslog_collector = ["{fleet.network}.100:6514"]\n'
+        edit_file(fleet, 'name = "s0"\n', f'name = "s0"\n{collector}')
+        fleet.start_all()
+        for shard in SHARDS:
+            fleet.start_generator(shard)
+        fleet.wait_for_balance()
+
+        def is_export_failing():
+            reports = call_etcd(fleet, "range", key=KEY_PREFIX + "live/machines/",
+                                range_end=KEY_PREFIX + "live/machines0").get("kvs", [])
+            return any(b'"is_export_failing":true' in base64.b64decode(entry["value"]) for entry in reports)
+        wait_until(is_export_failing, 60)
+        path = fleet.directory / "fleet.toml"
+        text = path.read_text()
+        shard_table = text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')]
+        path.write_text(text.replace(shard_table, ""))
+        assert "removing shard s0 would lose" in run_failing_command(fleet, "apply")
+        path.write_text(text.replace(collector, ""))
+        fleet.run_command("apply", "--wait", "0")
+        path.write_text(text.replace(shard_table, ""))
+        fleet.run_command("apply")
+        assert list(fleet.get_status()["shards"]) == ["s1"]
 
 
 def test_a_replacement_joins_while_a_setting_is_refused(fleet):
