@@ -8,7 +8,7 @@ import pytest
 from group import Group, GroupOptions
 from link_faults import FullSizeTraffic, LinkFault
 from network import INSIDE_ADDRESS, NODE_NAMES, SIDES, Network, wait_until
-from routed_network import FENCE_TABLE, RoutedNetwork, get_link_address
+from routed_network import CONFIG_DIRECTORY, FENCE_TABLE, RoutedNetwork, get_link_address
 
 
 @pytest.mark.parametrize("fault", [LinkFault("tunnel", "tunnel", "lossy", "rx", "hot"),
@@ -198,4 +198,20 @@ def test_a_routed_node_with_fewer_routes_than_a_peer_has_no_traffic(
     routed_network.wait_for_next_hops({"b", "c"})
     routed_network.wait_for_next_hops(set(NODE_NAMES), FENCE_TABLE)
     add_route("a", missing_prefix)
+    group.wait_for_protection()
+
+
+def test_the_packaged_frr_configuration_delays_no_first_update() -> None:
+    instances = (CONFIG_DIRECTORY / "frr.conf").read_text().split("\nrouter bgp ")[1:]
+    assert len(instances) == 2 and all("\n coalesce-time 0\n" in instance for instance in instances)
+
+
+def test_a_routed_node_whose_router_has_bgp_without_bfd_has_no_traffic(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    routed_network.run("a", "nft --file -", f"""table ip acl {{ chain output {{
+        type filter hook output priority 0;
+        ip daddr {get_link_address("a", "inside", "inside1")} udp dport 3784 drop; }}; }}""")
+    group.wait_for_reason("a", "BGP session without BFD")
+    routed_network.wait_for_next_hops({"b", "c"})
+    routed_network.run("a", "nft delete table ip acl")
     group.wait_for_protection()

@@ -21,6 +21,8 @@ constexpr MonotonicNs kRouteRemovalTimeoutNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kRouteRewriteNs = kMillisecondNs;  // Adds to that for each next hop of a route.
 // From a change of the announced routes until the daemon sends it. kRouteRewriteNs adds to that too.
 constexpr MonotonicNs kUpdateTimeoutNs = 250 * kMillisecondNs;
+// BFD starts after BGP, with up to a second between its packets.
+constexpr MonotonicNs kBfdStartTimeoutNs = 2 * kSecondNs;
 
 struct EchoMessage {
   icmphdr header;
@@ -88,6 +90,9 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   }
   impairment_.set(impairment);
   update_stale_routes(routers, now_ns);
+  lacks_bfd_.set(std::ranges::any_of(routers, [&](Ipv4Address router) {
+    return devices_.measure_bgp_without_bfd_ns(router) > kBfdStartTimeoutNs;
+  }));
   const std::int64_t route_count = routes_.get_next_hop_count() + announcer_.get_prefix_count();
   unsent_change_.set(daemon_monitor_.check_daemon(
       announcer_.get_transition(), [&] { return read_bgp_send_time(routers); },

@@ -35,6 +35,8 @@ class RouterProber final : public Task {
   // Of the worst path.
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_.get(); }
   [[nodiscard]] StaleRoutes get_stale_routes() const { return stale_routes_.get(); }
+  // Whether a router has a BGP session without BFD. It would keep the routes of a crashed or paused node.
+  [[nodiscard]] bool lacks_bfd() const { return lacks_bfd_.get(); }
   [[nodiscard]] UnsentChange get_unsent_change() const { return unsent_change_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
@@ -67,6 +69,7 @@ class RouterProber final : public Task {
   Counter progress_count_;
   Relaxed<port::Impairment> impairment_;
   Relaxed<StaleRoutes> stale_routes_;
+  Relaxed<bool> lacks_bfd_;
   DaemonMonitor daemon_monitor_;
   Relaxed<UnsentChange> unsent_change_;
 };
