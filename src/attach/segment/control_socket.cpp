@@ -17,7 +17,7 @@ namespace {
 // The kernel has removed the outer VLAN tag, so the EtherType is at offset 12, or at 16 behind an inner tag.
 void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
   const std::uint32_t probe_bytes = frame_class == FrameClass::kProbes ? UINT32_MAX : 0;
-  std::array<sock_filter, 14> instructions = {{
+  std::array<sock_filter, 15> instructions = {{
       BPF_STMT(BPF_LDX | BPF_IMM, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
       BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_8021AD, 1, 0),
@@ -26,9 +26,10 @@ void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
       BPF_STMT(BPF_LD | BPF_H | BPF_IND, 12),
       BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypeProbe, 0, 2),
       BPF_STMT(BPF_LD | BPF_B | BPF_IND, ETH_HLEN + offsetof(ProbeHeader, operation)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kNeighbourList, 4, 3),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_IP, 0, 3),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kNeighbourList, 5, 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_IP, 0, 4),
       BPF_STMT(BPF_LD | BPF_H | BPF_IND, 22),  // The TTL and the protocol.
+      BPF_STMT(BPF_ALU | BPF_OR, 1 << 8),      // A router may have decremented the TTL.
       BPF_JUMP(BPF_JMP | BPF_JEQ, kProbeTtl << 8 | kIpProtocolProbe, 0, 1),
       BPF_STMT(BPF_RET, probe_bytes),
       BPF_STMT(BPF_RET, ~probe_bytes),

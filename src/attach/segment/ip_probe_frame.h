@@ -1,6 +1,7 @@
 // Path probes inside IPv4 packets, so that they meet the same filters and queues as the traffic.
 //
-// The packet's source and destination are the group's address. Its TTL shows that it has passed no router.
+// The packet's source and destination are the group's address. Its TTL shows that it has passed at most one
+// router.
 #pragma once
 
 #include <netinet/if_ether.h>

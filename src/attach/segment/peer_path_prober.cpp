@@ -12,6 +12,10 @@ constexpr MonotonicNs kConfirmationTimeoutNs = 300 * kMillisecondNs;
 constexpr std::uint64_t kIpTrialInterval = 10;  // In probes.
 constexpr MonotonicNs kIpAnswerLifetimeNs = kSecondNs;
 
+bool is_lossless(GatewayPath path) {
+  return path == GatewayPath::kLossless || path == GatewayPath::kIpLossless;
+}
+
 }  // namespace
 
 PeerPathProber::PeerPathProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
@@ -38,7 +42,8 @@ void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port:
 
 void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
-  if (!probe || probe->header.node == self_) return;
+  if (!probe) return handle_reflected_probe(frame);
+  if (probe->header.node == self_) return;
   Peer& peer = peers_[probe->header.node];
   peer.are_all_paths_failing = probe->are_all_paths_failing != 0;
   peer.gets_ip_answers = probe->gets_ip_answers != 0;
@@ -47,13 +52,23 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   const std::uint32_t host_fault_count = probe->host_fault_count + socket_.count_drops();
   const bool is_ip = frame.header.ether_type == ETHERTYPE_IP;
   if (probe->header.operation == kPathProbe) {
-    peer.inbound_monitor.handle_probe(probe->sequence, host_fault_count,
-                                      peer.gateway_path == GatewayPath::kLossless);
+    peer.inbound_monitor.handle_probe(probe->sequence, host_fault_count, is_lossless(peer.gateway_path));
     send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
   } else {
     if (is_ip) ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
+    if (is_ip && reflection_) reflection_->record_peer_answer(get_monotonic_ns());
     peer.monitor.handle_answer(probe->sequence, host_fault_count);
   }
+}
+
+void PeerPathProber::handle_reflected_probe(port::EthernetFrame frame) {
+  if (!reflection_ || frame.header.ether_type != ETHERTYPE_IP) return;
+  frame.header.source = sender_.create_header({}).source;  // The router has replaced it.
+  const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
+  if (!probe) return;
+  const MonotonicNs now_ns = get_monotonic_ns();
+  ip_answer_expiry_ns_ = now_ns + kIpAnswerLifetimeNs;
+  reflection_->handle_answer(probe->sequence, socket_.count_drops(), now_ns);
 }
 
 void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>& gateway,
@@ -89,15 +104,29 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
   } else {
     gateway_prober_.reset_monitor();
   }
+  const bool has_peer =
+      std::ranges::any_of(peers_, [&](const Peer& peer) { return now_ns < peer.expiry_ns; });
+  if (gateway && reflection_ && has_peer) {
+    reflection_->send_due_probes(
+        [&](std::uint64_t sequence) {
+          send_probe(peers_[self_], gateway->mac, kPathAnswer, sequence,
+                     port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, true);
+        },
+        has_failure && reflection_->is_supported(), now_ns);
+  } else {
+    reflection_.reset();
+  }
   update_impairment(now_ns);
 }
 
 GatewayPath PeerPathProber::get_gateway_path() const {
   const port::PathMonitor& monitor = gateway_prober_.get_monitor();
-  if (monitor.get_impairment() != port::Impairment::kNone) return GatewayPath::kImpaired;
-  return monitor.is_working() && !monitor.has_recent_failure() && !monitor.has_lost_full_size_probe()
-             ? GatewayPath::kLossless
-             : GatewayPath::kUnknown;
+  if (monitor.get_impairment() != port::Impairment::kNone || (reflection_ && reflection_->is_impaired()))
+    return GatewayPath::kImpaired;
+  if (!monitor.is_working() || monitor.has_recent_failure() || monitor.has_lost_full_size_probe())
+    return GatewayPath::kUnknown;
+  if (!reflection_ || !reflection_->is_supported()) return GatewayPath::kLossless;
+  return reflection_->is_lossless() ? GatewayPath::kIpLossless : GatewayPath::kUnknown;
 }
 
 void PeerPathProber::start_loss_tests() {
@@ -108,21 +137,22 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   const bool has_working_peer = std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
   const bool has_working_gateway = gateway_prober_.get_monitor().is_working();
   port::Impairment impairment = port::Impairment::kNone;
-  bool is_receiver_at_fault = false;
+  bool is_at_fault = false;
   std::size_t impaired_count = get_gateway_path() == GatewayPath::kImpaired;
   std::size_t failed_test_count = 0;
   for (const Peer& peer : peers_) {
     if (peer.gateway_path == GatewayPath::kImpaired && (has_working_peer || has_working_gateway)) continue;
     // A loss test ends before the ARP probes have a verdict, so their first loss decides.
-    const bool has_better_gateway_path =
-        get_gateway_path() == GatewayPath::kLossless && peer.gateway_path != GatewayPath::kLossless;
+    const bool has_better_gateway_path = is_lossless(get_gateway_path()) && !is_lossless(peer.gateway_path);
     if (has_better_gateway_path && peer.monitor.has_only_failed_loss_test() &&
         impairment_ == port::Impairment::kNone)
       continue;
     failed_test_count += !has_better_gateway_path && peer.monitor.has_failed_loss_test();
     impairment = std::max(impairment, peer.monitor.get_impairment());
     if (peer.monitor.get_impairment() == port::Impairment::kNone) continue;
-    is_receiver_at_fault |= !has_working_peer && peer.inbound_monitor.is_receiver_at_fault();
+    is_at_fault |=
+        !has_working_peer && !(reflection_ && reflection_->is_supported()) &&
+        (peer.gateway_path == GatewayPath::kIpLossless || peer.inbound_monitor.is_receiver_at_fault());
     ++impaired_count;
   }
   if (impaired_count < 2) confirmation_deadline_ns_ = now_ns + kConfirmationTimeoutNs;
@@ -130,7 +160,7 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
       (impaired_count >= 2 && (!has_working_gateway || now_ns >= confirmation_deadline_ns_)) ||
       (failed_test_count >= 2 && now_ns >= gateway_test_end_ns_);
   const bool is_lasting = impairment_ != port::Impairment::kNone && !has_working_peer;
-  impairment_ = is_confirmed || is_receiver_at_fault || is_lasting ? impairment : port::Impairment::kNone;
+  impairment_ = is_confirmed || is_at_fault || is_lasting ? impairment : port::Impairment::kNone;
 }
 
 void PeerPathProber::send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,

@@ -10,11 +10,14 @@
 // ARP replies are small, so they do not test what a node receives. But if another node's probes are lost on
 // their way here while its own gateway path loses none, this node is impaired too.
 //
-// The probes are IPv4 packets while those pass between any two nodes.
+// The probes are IPv4 packets while those pass between any two nodes. ARP does not test those either, so the
+// gateway that owns the address uses a ReflectionMonitor instead of that last rule. While it loses nothing,
+// the other gateway is at fault.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
 #include "attach/segment/inbound_monitor.h"
+#include "attach/segment/reflection_monitor.h"
 #include "base/hash.h"
 #include "base/threads.h"
 #include "port/path_monitor.h"
@@ -29,6 +32,11 @@ class PeerPathProber {
 
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
   [[nodiscard]] std::uint16_t get_mtu() const { return mtu_.get(); }
+  // Only for the owner of the first address.
+  void set_reflection(bool is_enabled) {
+    if (is_enabled != reflection_.has_value())
+      reflection_ = is_enabled ? std::optional(ReflectionMonitor()) : std::nullopt;
+  }
   // Call it for each accepted heartbeat. Its sender gets probes until expiry_ns.
   void refresh_peer(const SegmentHeartbeat& heartbeat, const port::MacAddress& mac, MonotonicNs expiry_ns);
   // Ignores a frame that is neither a path probe nor an answer.
@@ -56,6 +64,7 @@ class PeerPathProber {
     bool gets_ip_answers = false;
   };
 
+  void handle_reflected_probe(port::EthernetFrame frame);
   void start_loss_tests();
   void update_impairment(MonotonicNs now_ns);
   void send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,
@@ -68,6 +77,7 @@ class PeerPathProber {
   const ControlSocket& socket_;
   PaddedFrameSender sender_;
   ArpPathProber gateway_prober_;
+  std::optional<ReflectionMonitor> reflection_;
   MonotonicNs confirmation_deadline_ns_ = 0;
   MonotonicNs gateway_test_end_ns_ = 0;  // The same for loss tests, from the first lost probe.
   Relaxed<std::uint16_t> mtu_;

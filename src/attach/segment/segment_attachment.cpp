@@ -59,7 +59,9 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   for (std::size_t index = 0; index < kGroupSize; ++index) claim_mask |= should_claim(index, states) << index;
   claim_mask_ = claim_mask;
   for (Segment& segment : segments_) segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
+  const bool is_gateway = heartbeat.adopted_epoch == 0;
   for (SegmentProber& prober : probers_) {
+    prober.get_path_prober().set_reflection(is_gateway && (claim_mask & 1) != 0);
     prober.send_frames({.health = states[self_].health,
                         .claim_mask = claim_mask,
                         .primary_epoch = states[self_].primary_epoch,

@@ -100,7 +100,7 @@ static __always_inline int steer_side(struct xdp_md* context, struct ethhdr* hea
     }
     if (*ether_type == bpf_htons(ETH_P_ARP) || *ether_type == bpf_htons(kEtherTypeProbe)) return XDP_PASS;
     const struct iphdr* ip = (void*)(ether_type + 1);
-    if (*ether_type == bpf_htons(ETH_P_IP) && (void*)(ip + 1) <= end && ip->protocol == kIpProtocolProbe && ip->ttl == kProbeTtl && ip->saddr == ip->daddr)
+    if (*ether_type == bpf_htons(ETH_P_IP) && (void*)(ip + 1) <= end && ip->protocol == kIpProtocolProbe && ip->ttl >= kProbeTtl - 1 && ip->saddr == ip->daddr)
       return XDP_PASS;
   }
   const long excess_bytes = end - (void*)header - kMaxXdpFrameBytes;

@@ -1,0 +1,24 @@
+"""Two gateways on a segment, one of which has a faulty link."""
+import time
+
+import pytest
+
+from group import Group, GroupOptions
+from link_faults import FullSizeTraffic
+from network import INSIDE_ADDRESS, Network, wait_until
+
+
+@pytest.mark.parametrize("is_owner, match", [(False, "iifname {} ip length > 1000"),
+                                             (True, "iifname {} ip length > 1000"),
+                                             (True, "oifname {} ether type ip")])
+def test_of_two_gateways_only_the_one_that_loses_ipv4_packets_is_impaired(
+        network: Network, is_owner: bool, match: str) -> None:
+    group = Group(network, GroupOptions(gateway_count=2))
+    traffic = FullSizeTraffic(network)
+    neighbour = network.run("access", f"ip neighbour show {INSIDE_ADDRESS}")
+    name = next(name for name in group.gateways if (network.get_mac(name, "inside") in neighbour) == is_owner)
+    network.run("switch", "nft --file -", f"""table bridge fault {{ chain forward {{
+        type filter hook forward priority 0; {match.format(f"{name}-inside")} drop; }}; }}""")
+    wait_until(lambda: "the inside link" in network.read_log(f"node-{name}"), "faulty gateway's warning")
+    wait_until(lambda: traffic.measure_disruption_s(time.time(), 1) == 0, "intact traffic")
+    group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")
