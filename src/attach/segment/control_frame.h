@@ -38,9 +38,8 @@ std::optional<ArpPacket> parse_arp(const port::EthernetFrame& frame);
 // Sets the EtherType of `header`.
 ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packet);
 
-// What the probes to the router show. See PeerPathProber. kIpLossless: neither ARP nor reflected ones are
-// lost.
-enum class GatewayPath : std::uint32_t { kUnknown, kImpaired, kLossless, kIpLossless };
+// What ARP probes show, or for the last two, reflected IPv4 probes. See PeerPathProber.
+enum class GatewayPath : std::uint32_t { kUnknown, kImpaired, kLossless, kIpImpaired, kIpLossless };
 
 // The payload of a frame with kEtherTypeProbe, in the nodes' byte order.
 struct SegmentHeartbeat {

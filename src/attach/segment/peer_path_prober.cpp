@@ -112,7 +112,7 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
           send_probe(peers_[self_], gateway->mac, kPathAnswer, sequence,
                      port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, true);
         },
-        has_failure && reflection_->is_supported(), now_ns);
+        has_failure && has_reflection(), now_ns);
   } else {
     reflection_.reset();
   }
@@ -120,13 +120,15 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
 }
 
 GatewayPath PeerPathProber::get_gateway_path() const {
+  if (has_reflection()) {
+    if (reflection_->is_impaired()) return GatewayPath::kIpImpaired;
+    return reflection_->is_lossless() ? GatewayPath::kIpLossless : GatewayPath::kUnknown;
+  }
+  if (gateway_prober_.is_impaired()) return GatewayPath::kImpaired;
   const port::PathMonitor& monitor = gateway_prober_.get_monitor();
-  if (monitor.get_impairment() != port::Impairment::kNone || (reflection_ && reflection_->is_impaired()))
-    return GatewayPath::kImpaired;
-  if (!monitor.is_working() || monitor.has_recent_failure() || monitor.has_lost_full_size_probe())
-    return GatewayPath::kUnknown;
-  if (!reflection_ || !reflection_->is_supported()) return GatewayPath::kLossless;
-  return reflection_->is_lossless() ? GatewayPath::kIpLossless : GatewayPath::kUnknown;
+  return monitor.is_working() && !monitor.has_recent_failure() && !monitor.has_lost_full_size_probe()
+             ? GatewayPath::kLossless
+             : GatewayPath::kUnknown;
 }
 
 void PeerPathProber::start_loss_tests() {
@@ -135,15 +137,19 @@ void PeerPathProber::start_loss_tests() {
 
 void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   const bool has_working_peer = std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
-  const bool has_working_gateway = gateway_prober_.get_monitor().is_working();
+  const GatewayPath gateway_path = get_gateway_path();
+  const bool has_working_gateway =
+      gateway_prober_.is_working() || (has_reflection() && gateway_path != GatewayPath::kIpImpaired);
   port::Impairment impairment = port::Impairment::kNone;
   bool is_at_fault = false;
-  std::size_t impaired_count = get_gateway_path() == GatewayPath::kImpaired;
+  std::size_t impaired_count =
+      gateway_path == GatewayPath::kImpaired || gateway_path == GatewayPath::kIpImpaired;
   std::size_t failed_test_count = 0;
   for (const Peer& peer : peers_) {
+    if (peer.gateway_path == GatewayPath::kIpImpaired) continue;
     if (peer.gateway_path == GatewayPath::kImpaired && (has_working_peer || has_working_gateway)) continue;
     // A loss test ends before the ARP probes have a verdict, so their first loss decides.
-    const bool has_better_gateway_path = is_lossless(get_gateway_path()) && !is_lossless(peer.gateway_path);
+    const bool has_better_gateway_path = is_lossless(gateway_path) && !is_lossless(peer.gateway_path);
     if (has_better_gateway_path && peer.monitor.has_only_failed_loss_test() &&
         impairment_ == port::Impairment::kNone)
       continue;
@@ -151,15 +157,18 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
     impairment = std::max(impairment, peer.monitor.get_impairment());
     if (peer.monitor.get_impairment() == port::Impairment::kNone) continue;
     is_at_fault |=
-        !has_working_peer && !(reflection_ && reflection_->is_supported()) &&
+        !has_working_peer && !has_reflection() &&
         (peer.gateway_path == GatewayPath::kIpLossless || peer.inbound_monitor.is_receiver_at_fault());
     ++impaired_count;
   }
   if (impaired_count < 2) confirmation_deadline_ns_ = now_ns + kConfirmationTimeoutNs;
+  // If the router limits ARP, the faulty node is about to report an impaired gateway path too.
+  const bool needs_confirmation = has_working_gateway || has_working_peer;
   const bool is_confirmed =
-      (impaired_count >= 2 && (!has_working_gateway || now_ns >= confirmation_deadline_ns_)) ||
+      (impaired_count >= 2 && (!needs_confirmation || now_ns >= confirmation_deadline_ns_)) ||
       (failed_test_count >= 2 && now_ns >= gateway_test_end_ns_);
-  const bool is_lasting = impairment_ != port::Impairment::kNone && !has_working_peer;
+  const bool is_lasting =
+      impairment_ != port::Impairment::kNone && !has_working_peer && gateway_path != GatewayPath::kIpLossless;
   impairment_ = is_confirmed || is_at_fault || is_lasting ? impairment : port::Impairment::kNone;
 }
 

@@ -64,6 +64,7 @@ class PeerPathProber {
     bool gets_ip_answers = false;
   };
 
+  [[nodiscard]] bool has_reflection() const { return reflection_ && reflection_->is_supported(); }
   void handle_reflected_probe(port::EthernetFrame frame);
   void start_loss_tests();
   void update_impairment(MonotonicNs now_ns);
