@@ -60,6 +60,48 @@ TEST(EchoMonitor, RandomLossIsNoRateLimitEvenIfArpProbesPass) {
   }
 }
 
+// One step of 10 ms, in which ARP probes pass.
+port::Impairment run_step(EchoMonitor& monitor, int step,
+                          const std::function<bool(bool is_full_size)>& is_answered) {
+  const MonotonicNs now_ns = step * port::PathMonitor::kProbeIntervalNs;
+  monitor.send_due_requests(
+      [&](std::uint64_t sequence) {
+        if (is_answered(port::PathMonitor::is_full_size(sequence))) monitor.handle_reply(sequence, 0);
+      },
+      1, now_ns);
+  return monitor.judge_path(true, now_ns);
+}
+
+TEST(EchoMonitor, InterruptionsThatHaveEndedDoNotSlowTheRequestsDown) {
+  EchoMonitor monitor;
+  int step = 1;
+  for (; step < 1500; ++step) run_step(monitor, step, [&](bool) { return step > 1000 || step % 300 < 285; });
+  int request_count = 0;
+  for (; step < 1600; ++step) run_step(monitor, step, [&](bool) { return ++request_count != 0; });
+  EXPECT_GE(request_count, 300);
+}
+
+TEST(EchoMonitor, ALimitInBytesIsNoLastingImpairmentAndHidesNoMtuLimit) {
+  for (const int step_bytes : {80, 160, 240, 320}) {
+    EchoMonitor monitor;
+    int token_bytes = 0;
+    for (int step = 1; step < 70'000; ++step) {
+      token_bytes = std::min(token_bytes + step_bytes, 16'000);
+      const bool has_mtu_limit = step > 69'000;
+      const port::Impairment impairment = run_step(monitor, step, [&](bool is_full_size) {
+        const int packet_bytes = is_full_size ? 1500 : 44;
+        if (token_bytes < packet_bytes || (is_full_size && has_mtu_limit)) return false;
+        token_bytes -= packet_bytes;
+        return true;
+      });
+      if (step > 1000 && (!has_mtu_limit || step > 69'250)) {
+        ASSERT_EQ(impairment, has_mtu_limit ? port::Impairment::kMtu : port::Impairment::kNone)
+            << step_bytes << " at " << step;
+      }
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, EchoMonitorTest, testing::Values(10, 25, 50, 80));
 
 }  // namespace
