@@ -2,6 +2,8 @@
 // I/O and no clock.
 #pragma once
 
+#include <utility>
+
 #include "base/hash.h"
 #include "port/path_monitor.h"
 
