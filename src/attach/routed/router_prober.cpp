@@ -151,7 +151,7 @@ bool RouterProber::test_for_rate_limit(Ipv4Address router, RouterPath& path, Mon
     return false;
   }
   path.arp_prober.send_due_probe(arp_sender_, {router, *mac, path.arp_reply_count}, mtu_.get(), now_ns);
-  return path.echoes.has_lost_small_request() && !path.arp_prober.get_monitor().has_recent_failure();
+  return !path.arp_prober.get_monitor().has_recent_failure();
 }
 
 void RouterProber::send_request(Ipv4Address router, std::uint64_t sequence) {

@@ -3,6 +3,7 @@
 //
 // A router may limit the rate of its echo replies. So the loss of small requests counts only if ARP probes
 // are lost too, or a loss test fails. Otherwise the requests slow down until the router answers all of them.
+// They also do if it keeps losing a part of the full-size ones alone.
 //
 // It also finds routers whose BGP session has ended while their routes stay, as those of a stalled daemon do.
 // That daemon's BFD may go on. Until then, a DaemonMonitor finds it at the next change of the routes.
@@ -52,7 +53,7 @@ class RouterProber final : public Task {
   void receive_replies();
   void receive_arp_replies();
   void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
-  // Sends ARP probes while requests fail. Returns whether they pass although small requests are lost.
+  // Sends ARP probes while requests fail. Returns whether they pass.
   bool test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns);
   void send_request(Ipv4Address router, std::uint64_t sequence);
 
