@@ -23,3 +23,4 @@ Peers get the requirements, not the file, so that none parses a large one again.
 - **Remains.** The limits are in memory, so a node that has been away since both peers started is not checked. The command names it.
   `tests/known_bugs/reload_skips_cut_off_node` shows it. Its first version passed for a wrong reason: its static mappings collided with spare blocks.
 - **Checked.** The test fails when the last known limits are ignored.
+  The testers' four scripts pass too.

@@ -150,13 +150,11 @@ bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::Nat
   if (!node_.get_member_status().is_serving) return false;
   primary::OperatorTask& task = node_.get_operator_task();
   const Epoch epoch = task.get_epoch();
-  check_state_at_greeting(request, epoch);
-  if (!version) check_client();  // A version orders the reloads itself.
-  ++reload_count_;
   try {
     // An earlier reload that timed out may have installed these settings without a commit.
     const auto policy = read_committed_policy(node_);
     if (policy->get_settings() == settings && (!version || *version == policy->get_data().version)) {
+      ++reload_count_;  // It undoes nothing, however old it is, but an earlier request must not undo it.
       task.wait_for_change(task.confirm_change(policy->get_batch()));
       return true;
     }
@@ -167,6 +165,9 @@ bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::Nat
   if (needs_version && !version)
     throw InputError(
         "this node is a member of a fleet, so only `ftnat fleet apply` changes [nat] and [firewall]");
+  check_state_at_greeting(request, epoch);
+  if (!version) check_client();  // A version orders the reloads itself.
+  ++reload_count_;
   task.wait_for_change(task.change_settings(settings, version, epoch));
   return true;
 }

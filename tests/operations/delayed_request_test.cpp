@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <list>
 
 #include "tests/operations/running_group.h"
 
@@ -101,6 +102,19 @@ TEST_F(OperationsDelayedRequest, AReloadWhoseClientStillWaitsIsRepeated) {
   write_quota(kDelayedQuota);
   deliver_request();
   EXPECT_EQ(client_->wait_for_exit(60'000), 0);
+  expect_quota(kDelayedQuota);
+}
+
+TEST_F(OperationsDelayedRequest, ConcurrentReloadsOfOneFileAllSucceed) {
+  write_quota(kDelayedQuota);
+  std::list<ChildProcess> clients;
+  for (int index = 0; index < 12; ++index) {
+    clients.emplace_back(
+        std::vector<std::string>{FTNAT_PROGRAM, "reload", "--node", config_.nodes[index % kGroupSize].name,
+                                 "--config", config_.path},
+        directory_.get_path() / "client.log");
+  }
+  for (ChildProcess& client : clients) EXPECT_EQ(client.wait_for_exit(120'000), 0);
   expect_quota(kDelayedQuota);
 }
 
