@@ -4,6 +4,9 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <future>
+#include <thread>
+
 #include "base/errors.h"
 #include "base/files.h"
 #include "base/logging.h"
@@ -15,6 +18,9 @@ namespace {
 
 constexpr off_t kWritebackBytes = off_t{1} << 20;
 constexpr off_t kTruncationBytes = off_t{32} << 20;
+// A file that another program has just copied may be dirty as a whole, so its sync gets the time that it
+// takes at 20 MB/s.
+constexpr MonotonicNs kSyncByteNs = 50;
 
 void sync_directory(const std::filesystem::path& directory) {
   check_system_call(fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()),
@@ -111,7 +117,8 @@ class PosixFile : public OutputFile {
 
 class PosixFileSystem : public FileSystem {
  public:
-  explicit PosixFileSystem(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  PosixFileSystem(std::filesystem::path directory, MonotonicNs sync_timeout_ns)
+      : directory_(std::move(directory)), sync_timeout_ns_(sync_timeout_ns) {}
 
   std::vector<std::string> list_files() override {
     std::vector<std::string> names;
@@ -126,8 +133,7 @@ class PosixFileSystem : public FileSystem {
     const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
     identities_.record_file(directory_ / name, read_file_status(file));
     try {
-      check_system_call(fdatasync(file.get()), "fdatasync of " + name);
-      sync_directory(directory_);
+      sync_with_timeout(file, name, size_bytes);
     } catch (const std::system_error& error) {
       log_warning("{}", error.what());
       identities_.record_failed_sync(directory_ / name);
@@ -140,12 +146,14 @@ class PosixFileSystem : public FileSystem {
     consume({static_cast<const std::uint8_t*>(address), size_bytes});
   }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
+    check_overdue_sync();
     create_private_directory(directory_);  // The disk may have been replaced.
     auto file = std::make_unique<PosixFile>(directory_ / name, reserve_, identities_);
     sync_directory(directory_);
     return file;
   }
   void rename_file(const std::string& name, const std::string& new_name) override {
+    check_overdue_sync();
     FileDescriptor replaced_file = open_for_removal(directory_ / new_name);
     reserve_.run_allocation(0, [&] { std::filesystem::rename(directory_ / name, directory_ / new_name); });
     identities_.rename_file(directory_ / name, directory_ / new_name);
@@ -153,6 +161,7 @@ class PosixFileSystem : public FileSystem {
     sync_directory(directory_);
   }
   void remove_files(std::span<const std::string> names) override {
+    check_overdue_sync();
     for (const std::string& name : names) {
       identities_.forget_file(directory_ / name);
       FileDescriptor file = open_for_removal(directory_ / name);
@@ -167,7 +176,40 @@ class PosixFileSystem : public FileSystem {
   ReserveStatus reserve_space(std::uint64_t size_bytes) override { return reserve_.update_size(size_bytes); }
 
  private:
+  // A start reads the files, and must not wait for a hanging disk. The thread may outlive this object.
+  void sync_with_timeout(const FileDescriptor& file, const std::string& name, std::size_t size_bytes) {
+    check_overdue_sync();
+    FileDescriptor copy(check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "duplication of " + name));
+    std::packaged_task<void()> sync([copy = std::move(copy), name, directory = directory_] {
+      check_system_call(fdatasync(copy.get()), "fdatasync of " + name);
+      sync_directory(directory);
+    });
+    std::future<void> result = sync.get_future();
+    std::thread thread(std::move(sync));
+    const std::chrono::nanoseconds timeout((sync_timeout_ns_ + size_bytes * kSyncByteNs).get_value());
+    if (result.wait_for(timeout) == std::future_status::ready) {
+      thread.join();
+      return result.get();
+    }
+    thread.detach();
+    const std::lock_guard guard(mutex_);
+    overdue_sync_ = std::move(result);
+    throw describe_overdue_sync();
+  }
+  // The disk counts as failing until that sync returns.
+  void check_overdue_sync() {
+    const std::lock_guard guard(mutex_);
+    if (overdue_sync_.valid() && overdue_sync_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      throw describe_overdue_sync();
+  }
+  [[nodiscard]] std::system_error describe_overdue_sync() const {
+    return {EIO, std::generic_category(), "a sync in " + directory_.string() + " does not return"};
+  }
+
   std::filesystem::path directory_;
+  const MonotonicNs sync_timeout_ns_;
+  std::mutex mutex_;
+  std::future<void> overdue_sync_ GUARDED_BY(mutex_);
   SpaceReserve reserve_{directory_};
   FileIdentities identities_;
 };
@@ -179,13 +221,14 @@ bool is_unwritable_disk_error(const std::system_error& error) {
   return number == EROFS || number == ENOSPC || number == EDQUOT || number == EIO;
 }
 
-std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory) {
+std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory,
+                                           MonotonicNs sync_timeout_ns) {
   try {
     create_private_directory(directory);
   } catch (const std::system_error& error) {
     if (!is_unwritable_disk_error(error)) throw;
   }
-  return std::make_unique<PosixFileSystem>(directory);
+  return std::make_unique<PosixFileSystem>(directory, sync_timeout_ns);
 }
 
 }  // namespace ftnat::recovery

@@ -46,7 +46,9 @@ class FileSystem {
 bool is_unwritable_disk_error(const std::system_error& error);
 
 // Creates `directory`, readable only by its owner, if it is missing. On an unwritable disk, the first write
-// that succeeds does.
-std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory);
+// that succeeds does. If the sync of read_file() exceeds sync_timeout_ns, it fails with EIO, and so does each
+// change of the directory until that sync returns.
+std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory,
+                                           MonotonicNs sync_timeout_ns = 10 * kSecondNs);
 
 }  // namespace ftnat::recovery
