@@ -40,7 +40,7 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| A fault with no outage gets the losses of the 50 ms before it (20e09a6) | Weaker | A crash does lose packets in flight. But the rule covers every action and node, and a run that is not strict judges few faults' losses | Done: only packets steered to the fault's node, and only if `is_failure` holds. A switchover or a clean stop still gets all, since it may lose none. `AFaultWithoutAnOutageGetsNoLossOfAnotherNode` fails without that |
+| A fault with no outage gets the losses of the 50 ms before it (20e09a6) | Weaker | A crash does lose packets in flight. But the rule covers every action and node, and a run that is not strict judges few faults' losses | Done: only packets steered to the fault's node, and only if `is_failure` holds. A switchover or a clean stop still gets all, since it may lose none. `AFaultWithoutAnOutageGetsNoLossOfAnotherNode` fails without that. A second reviewer (a model) noted that `lost_at_survivors` then misses the others, so `System.faults` checks those itself |
 | Half of one node's share is an outage (c8f33fe) | As strict | It was weaker. Today 95% of the losses must be at one node | None |
 | An unanswered handshake is retried while data is lost (332bdba, 026a7b1) | As strict | Before, any data loss turned the check off. Now the verdict is only postponed | None |
 | 15 attempts in the warm-up (b10a179) | As strict | Only before a connection's first emission, in a phase that overloads the NAT on purpose | None |

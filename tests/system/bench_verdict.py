@@ -6,6 +6,7 @@ from cpu_waits import get_undisturbed_s, sum_waits_s
 
 MAX_OUTAGE_S = 1
 HOLD_LIMIT_MS = 750
+IN_FLIGHT_MS = 50  # The bench attributes the losses of this time before a fault to it.
 MIN_BACKLOG_S = 0.01  # After a shorter wait no node has a reason to refuse connections.
 MAX_DEGRADATION_S = 1.5  # A late link or node is distrusted for up to 1 s after its recovery.
 DETECTION_MARGIN_S = 0.1  # An election is logged when it ends.
@@ -30,6 +31,18 @@ def get_max_stall_ms(report, fault):
                                for time_ms in (start_ms, start_ms + fault["outage_ms"] + HOLD_LIMIT_MS))
     hold_ms = min(max(series["max_latency_us"][first_index:last_index + 1]) / 1000, HOLD_LIMIT_MS)
     return min(fault["outage_ms"], fault["loss_ms"] + hold_ms)
+
+
+def count_unattributed_losses(report, fault):
+    """The packets lost just before a fault without an outage, at nodes that it did not hit."""
+    if fault["outage_ms"] > 0 or fault["lost_packets"] > 0:
+        return 0
+    series, end_ms = report["time_series"], fault["at_s"] * 1000
+    outage_ends_ms = [other["at_s"] * 1000 + other["outage_ms"]
+                      for other in report["faults"] if other["at_s"] < fault["at_s"]]
+    start_ms = max(0, end_ms - IN_FLIGHT_MS, *outage_ends_ms)
+    first_index, end_index = (round(time_ms / series["interval_ms"]) for time_ms in (start_ms, end_ms))
+    return min(report["lost_packets"], sum(series["lost_packets"][first_index:end_index]))
 
 
 def is_degradation_explained(report, waits, time_s):
@@ -59,7 +72,7 @@ def count_late_counts(report):
             + counters["unpinned_allowance_packets"])
 
 
-def are_counters_explained(report, waits):
+def are_late_counts_explained(report, waits):
     """A link thread that waits just before a crash leaves counts unsent. Nothing explains a double count."""
     counters = report["counters"]
     wait_s = sum(sum_waits_s(waits, fault["at_s"] - 0.5, fault["at_s"] + 0.1)
@@ -67,6 +80,13 @@ def are_counters_explained(report, waits):
     excess_count = count_late_counts(report)
     return (report["setup"]["output_commit"] != "all" and 0 < excess_count <= report["offered_pps"] * wait_s
             and counters["extra_packets"] <= counters["allowed_extra_packets"])
+
+
+def are_counters_explained(report, waits):
+    """Waits explain no failure that is only of the bytes."""
+    counters = report["counters"]
+    return (counters["missing_packets"] > counters["allowed_missing_packets"]
+            and are_late_counts_explained(report, waits))
 
 
 def is_loss_explained(report, waits):
@@ -79,7 +99,7 @@ def is_loss_explained(report, waits):
 EXPLANATIONS = {
     "ms to resume after": is_outage_explained,
     "counters on node": are_counters_explained,
-    LATE_COUNTS: are_counters_explained,
+    LATE_COUNTS: are_late_counts_explained,
     "outages, above": is_loss_explained,
 }
 

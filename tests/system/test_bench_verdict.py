@@ -1,7 +1,8 @@
 """A failed check of the bench passes a system test only after a measured wait for a CPU."""
 
 import pytest
-from bench_verdict import LATE_COUNTS, get_max_stall_ms, is_degradation_explained, list_unexplained_failures
+from bench_verdict import (LATE_COUNTS, count_unattributed_losses, get_max_stall_ms,
+                           is_degradation_explained, list_unexplained_failures)
 
 OUTAGE = "service took 1500 ms to resume after the kill"
 COUNTERS = "the subscribers' counters on node a lack 150 packets"
@@ -38,6 +39,21 @@ def test_an_unpinned_node_loses_more_counts_only_after_a_wait(missing_count, wai
     report = {**make_report(), "failures": [], "failed_checks": []}
     report["counters"]["missing_packets"] = missing_count
     assert list_unexplained_failures(report, waits) == expected_failures
+
+
+def test_no_wait_explains_missing_bytes_alone():
+    report = {**make_report(), "failures": [COUNTERS]}
+    report["counters"]["missing_packets"] = 55
+    assert list_unexplained_failures(report, [(100.9, 101, 0.02)]) == [COUNTERS]
+
+
+@pytest.mark.parametrize("loss_ms, earlier_outage_ms, expected_count", [
+    (990, 0, 1), (940, 0, 0), (990, 495, 0)])
+def test_a_loss_just_before_a_fault_without_an_outage_is_found(loss_ms, earlier_outage_ms, expected_count):
+    faults = [{"at_s": 0.5, "outage_ms": earlier_outage_ms}, {"at_s": 1, "outage_ms": 0, "lost_packets": 0}]
+    report = {"faults": faults, "lost_packets": 1,
+              "time_series": {"interval_ms": 1, "lost_packets": [0] * loss_ms + [1]}}
+    assert count_unattributed_losses(report, faults[1]) == expected_count
 
 
 @pytest.mark.parametrize("election_s, waits, is_expected", [

@@ -6,7 +6,8 @@ from contextlib import ExitStack
 
 import pytest
 from bench_process import FTNAT_MUTANT, ROOT, BenchRun
-from bench_verdict import convert_to_period_time, get_max_stall_ms, has_election, is_degradation_explained
+from bench_verdict import (convert_to_period_time, count_unattributed_losses, get_max_stall_ms, has_election,
+                           is_degradation_explained)
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
@@ -102,6 +103,7 @@ def test_every_fault_is_survived(runs, mode):
         if fault["target"] == "primary" and not fault["was_primary"]:
             assert has_election(report, fault["at_s"] - 1, fault["at_s"] + 1), fault
         assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
+        assert count_unattributed_losses(report, fault) == 0, fault
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
         is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"
