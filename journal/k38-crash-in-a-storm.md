@@ -33,6 +33,22 @@ Nearly all refusals come from replay's back pressure. The machine is at its limi
 
 Refused connections are retried, and the generator then falls up to 0.8 s behind, which it reports as latency.
 
+## Runs without the counts on disk
+
+Six alternating rounds on one machine: 9639e88, 413c9ca8, and 413c9ca8 with no counts in the disk's log. In the first two, the 32 vCPUs together waited about 41 to 68 s for the host in each run, and in the others under 7 s.
+
+| | 9639e88 | 413c9ca8 | Without the counts |
+| --- | --- | --- | --- |
+| Dropped as `overload`, contended (thousands) | 2,674; 1,882 | 3,924; 2,260 | 9,585; 10,837 |
+| The same, quiet | 82; 264; 0; 0 | 546; 0; 0; 52 | 0; 252; 0; 779 |
+| `hold_timeout` (thousands) | 0 | 0 | 300 and 1,240 when contended, else 0 |
+| Outage, contended (ms) | 2,815; 2,203 | 2,262; 2,146 | 4,306; 4,721 |
+| Outage, quiet (ms) | 2,002; 2,001; 22; 2,002 | 920; 4; 4; 10 | 9; 440; 4; 744 |
+| Written in a quiet run (GB) | 9.7 to 13.5 | 12.1 to 12.2 | 9.7 to 9.9 |
+
+The counts add a quarter to the writes, but leaving them out saved no refusal, so nothing was changed. No run with the counts reached the hold limit. The host's contention decides far more than the version does.
+The largest count of each condition is still higher than that of 9639e88, but these runs are too few to show a difference.
+
 ## Open: refusals prolong an outage
 
 An overloaded group refuses all new connections for some milliseconds at a time. The bench gives each such interval that starts within 1 s of a fault to that fault. At `--scale 0.5 --workers 3` the outage was 1,104 ms, although
