@@ -103,7 +103,8 @@ nlohmann::json AdminCommands::recover_group(const nlohmann::json& request) {
   if (!origin) return reply;
   const LogPosition position = *origin;
   reply["resumed_from"] = {{"epoch", position.epoch}, {"batch", position.batch}};
-  // Within one epoch, this node's log is a prefix of the elected one.
+  if ((before.operation.other_history_mask >> primary & 1) != 0) return reply;
+  // Within one epoch of one history, this node's log is a prefix of the elected one.
   if (wall_time_ms != 0 && position.epoch == before.position.epoch && position.batch >= before.position.batch)
     reply["complete_until"] = audit::format_wall_time(wall_time_ms);
   return reply;

@@ -87,8 +87,11 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
 void Member::Protocol::record_participants() {
   if (!earlier_recovery_epoch_) return;
   for (const NodeIndex peer : context_.peers) {
-    if (!operation_.peer_positions[peer] && membership_.has_recent_echo(peer))
-      operation_.peer_positions[peer] = membership_.get_heartbeat(peer).position;
+    if (operation_.peer_positions[peer] || !membership_.has_recent_echo(peer)) continue;
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    operation_.peer_positions[peer] = heartbeat.position;
+    if (heartbeat.state.history_id != context_.history.get_lineage_id())
+      operation_.other_history_mask |= 1U << peer;
   }
   if (membership_.get_recovery_epoch() > *earlier_recovery_epoch_) earlier_recovery_epoch_.reset();
 }

@@ -36,6 +36,7 @@ struct OperationStatus {
   NodeIndex primary = 0;
   // Of a recovery: the end of each peer's log before it. Empty for a peer that took no part.
   std::array<std::optional<LogPosition>, kGroupSize> peer_positions{};
+  std::uint32_t other_history_mask = 0;  // Those peers whose positions are not comparable with this node's.
   // With kFailed: a node has begun to load its disk, after which the recovery must be requested again.
   bool awaits_disk_load = false;
 };

@@ -18,6 +18,10 @@ class LinkTask final : public Task {
   // Any thread calls the rest.
   // Has a later step call `function`.
   void post(std::function<void(group::Member&)> function);
+  // The same, but a whole step of the Member runs first. Until then it may know nothing of a pause.
+  void post_after_step(std::function<void(group::Member&)> function) {
+    post([this, function = std::move(function)](group::Member& /*member*/) { post(function); });
+  }
   // The longest time between two steps since the last call.
   MonotonicNs take_longest_iteration_ns() { return longest_iteration_ns_.exchange(0); }
 

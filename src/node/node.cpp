@@ -150,7 +150,11 @@ void Node::stop() {
 }
 
 group::MemberStatus Node::get_member_status() {
-  return call_member(*components_.link_task, [](group::Member& member) { return member.get_status(); });
+  const auto status = std::make_shared<std::promise<group::MemberStatus>>();
+  std::future<group::MemberStatus> result = status->get_future();
+  components_.link_task->post_after_step(
+      [status](group::Member& member) { status->set_value(member.get_status()); });
+  return result.get();
 }
 
 BatchIndex Node::get_synced_batch() {

@@ -67,6 +67,36 @@ TEST_F(HistoryTest, TwoCleanDisksResumeWithoutTheDiskOfTheirSharedWitness) {
   EXPECT_TRUE(wait_until_protected()) << world_.describe_nodes();
 }
 
+TEST_F(HistoryTest, ARecoveryReportsThePeersOfAnotherHistory) {
+  start_unobserved_group();
+  run_rounds(8);
+  crash_nodes({0, 1, 2});
+  const DiskImage foreign_disk = world_.machines[1].disk;
+  start_new_group();
+  run_rounds(8);
+  crash_nodes({0, 1, 2});
+  world_.machines[1].disk = foreign_disk;
+  start_nodes({0, 1, 2});
+  EXPECT_EQ(recover_on(0, 1), 1);
+  EXPECT_EQ(get_status(0).operation.other_history_mask, 1U << 1);
+}
+
+TEST_F(HistoryTest, AStatusThatWaitedForAPausedPrimaryIsNotFromBeforeThePause) {
+  start_group({.log_bytes = 1 << 20});
+  for (int trial = 0; trial < 30; ++trial) {
+    wait_for_protection(world_);
+    Process& process = get_process(world_.find_primary()->get_node());
+    process.pause_at_any_step(200 * kMillisecondNs);
+    world_.scheduler.run_for(150 * kMillisecondNs);
+    group::MemberStatus status;
+    status.is_serving = true;
+    process.get_components().link_task->post_after_step(
+        [&](group::Member& member) { status = member.get_status(); });
+    world_.scheduler.run_for(200 * kMillisecondNs);
+    EXPECT_FALSE(status.is_serving) << trial;
+  }
+}
+
 TEST_F(HistoryTest, TwoBackupsDoNotOutvoteACrashedNodesDisk) {
   start_group();
   stop_nodes({0, 1, 2});
