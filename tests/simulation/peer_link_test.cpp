@@ -60,7 +60,8 @@ TEST_F(PeerLinkTest, ALinkThatLosesOnlyFullPacketsIsNoProtection) {
   start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 1 << 20});
   world_.links[1][2].long_loss_percent = 15;
   const auto get_counts = [&] { return get_process(1).get_network().get_segment_counts(2); };
-  while (get_counts().lost_count == 0) {
+  for (int message_count = 0; get_counts().lost_count == 0; ++message_count) {
+    ASSERT_LT(message_count, 100) << "the link carries no full packet";
     const std::uint32_t sent_count = get_counts().sent_count;
     ASSERT_TRUE(
         world_.run_until([&] { return get_counts().sent_count != sent_count; }, 110 * kMillisecondNs));

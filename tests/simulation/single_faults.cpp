@@ -195,10 +195,13 @@ class SingleFaults {
   // applies only if the stall has been seen to hit that lock.
   [[nodiscard]] Allowance add_blocked_log(std::string_view name, const Allowance& allowance) const {
     const MonotonicNs blocked_ns = world_.max_log_blocked_ns;
-    if (name != "bulk" || blocked_ns < kMillisecondNs) return allowance;
+    if (name != "bulk" || !world_.settings.is_cold() || blocked_ns < kMillisecondNs) return allowance;
     Allowance blocked =
         allow_detection(std::min(blocked_ns, kWorkerStallTimeoutNs) + allow_outage(true).delay_ns, true);
     blocked.takeover_count = std::max(blocked.takeover_count, allowance.takeover_count);
+    // The packets only wait, unless the node gives up its role.
+    blocked.allows_loss = blocked.allows_fetch =
+        blocked_ns >= kWorkerStallTimeoutNs || world_.find_primary() != &get_process();
     return blocked;
   }
 
