@@ -11,7 +11,8 @@ The goal of 100,000 was not reached. A seed takes 0.12 to 0.45 CPU-seconds, by i
 
 The last one, 45020640, was the checker's fault. A cold primary's `bulk` thread stalled [inside the lock that sealing needs](core3-stalled-snapshot-cut.md). The primary was replaced about 200 ms after its last batch,
 within the manual's `worker_stall_timeout_ms`, but the checker allowed a stalled `bulk` thread only a switchover. It now allows the time for which the log was seen to be blocked, up to that timeout, plus one outage.
-A stall outside the lock is judged as before. `SingleSeed.AStallAtASnapshotsCutStaysWithinItsBound` runs that seed.
+A stall outside the lock, or in a hot group, is judged as before, and a loss or a fetch needs a replaced primary. An independent reviewer (a model) gave those bounds. `SingleSeed.AStallAtASnapshotsCutStaysWithinItsBound` runs that seed.
 
 Later runs, over all five schedules, had no failure: 18,000 seeds from 51000000 at 9aa123f, and 24,000 from 52000000 after the fix of [the shared witness](shared-witness-blocks-a-restart.md).
+Nor had 18,000 from 53000000, after the fix of [an interrupted start](stop-at-the-start-of-a-fetch.md).
 Each was six runs whose first seeds are 100,000 apart.
