@@ -9,9 +9,11 @@
 **Fix.** The owner sends IPv4 probes to its own address by way of the router (`ReflectionMonitor`). While the router returns them, they replace its ARP verdict, and the standby accepts theirs.
 They also count as IPv4 answers, so the path's probes do not fall back to another EtherType.
 
-A first version called the reflected path lossless at once. At a loss of 5% on the owner's port, the standby then blamed itself first, and the move took 2.4 s. That verdict now takes 180 full-size probes.
+A first version called the reflected path lossless at once. At a loss of 5% on the owner's port, the standby then blamed itself first, and the move took 2.4 s. That verdict now waits 600 ms, in which a loss test runs.
 
-**Tests.** `test_gateway_links.py`. In the tester's script, four faults of the standby lost no packet, and four of the owner's ended within 0.7 s.
+The second version sent 10 probes a second, and 400 only while the gateways' path failed. [A router's limit then looked like a fault](policed-reflection.md).
 
-**Cost and limits.** The router forwards 10 small probes a second on each side, and 300 full-size ones while the gateways' path fails. It may answer with ICMP redirects.
+**Tests.** `test_gateway_links.py`. In the tester's script, two faults of the standby lost no packet, and four of the owner's ended within 0.9 s. The test's three cases fail without the fix.
+
+**Cost and limits.** The router forwards 100 probes a second on each side, a quarter of them at the full size. It may answer with ICMP redirects.
 If it does not return them, as behind a filter for protocol 253, ARP decides as before. So it does between two nodes whose third is down.

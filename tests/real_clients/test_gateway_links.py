@@ -15,6 +15,7 @@ def test_of_two_gateways_only_the_one_that_loses_ipv4_packets_is_impaired(
         network: Network, is_owner: bool, match: str) -> None:
     group = Group(network, GroupOptions(gateway_count=2))
     traffic = FullSizeTraffic(network)
+    wait_until(lambda: traffic.measure_disruption_s(time.time(), 1) == 0, "intact traffic")
     neighbour = network.run("access", f"ip neighbour show {INSIDE_ADDRESS}")
     name = next(name for name in group.gateways if (network.get_mac(name, "inside") in neighbour) == is_owner)
     network.run("switch", "nft --file -", f"""table bridge fault {{ chain forward {{

@@ -56,7 +56,6 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
     send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
   } else {
     if (is_ip) ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
-    if (is_ip && reflection_) reflection_->record_peer_answer(get_monotonic_ns());
     peer.monitor.handle_answer(probe->sequence, host_fault_count);
   }
 }
@@ -66,9 +65,8 @@ void PeerPathProber::handle_reflected_probe(port::EthernetFrame frame) {
   frame.header.source = sender_.create_header({}).source;  // The router has replaced it.
   const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
   if (!probe) return;
-  const MonotonicNs now_ns = get_monotonic_ns();
-  ip_answer_expiry_ns_ = now_ns + kIpAnswerLifetimeNs;
-  reflection_->handle_answer(probe->sequence, socket_.count_drops(), now_ns);
+  ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
+  reflection_->handle_answer(probe->sequence, socket_.count_drops());
 }
 
 void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>& gateway,
@@ -112,7 +110,7 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
           send_probe(peers_[self_], gateway->mac, kPathAnswer, sequence,
                      port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, true);
         },
-        has_failure && has_reflection(), now_ns);
+        has_failure, now_ns);
   } else {
     reflection_.reset();
   }

@@ -2,7 +2,10 @@
 // router, as BFD's echo function does (RFC 5881). No I/O and no clock.
 //
 // With only two gateways, it shows which one's port fails IPv4 packets alone, or receives no large ones. ARP
-// shows neither. It probes at the full rate only during a test.
+// shows neither.
+//
+// The router may limit such packets, or drop all. So a loss counts only at a rate that is calibrated: it has
+// passed while the path to the other gateway worked. Any other loss slows the probes down, or ends them.
 #pragma once
 
 #include "base/hash.h"
@@ -12,54 +15,70 @@ namespace ftnat::attach {
 
 class ReflectionMonitor {
  public:
-  // is_testing: the path to the other gateway fails.
-  void send_due_probes(const std::function<void(std::uint64_t sequence)>& send_probe, bool is_testing,
+  // is_peer_failing: the path to the other gateway has recently lost or delayed a probe.
+  void send_due_probes(const std::function<void(std::uint64_t sequence)>& send_probe, bool is_peer_failing,
                        MonotonicNs now_ns) {
-    is_silent_ = is_testing && now_ns - last_answer_ns_ > kSilenceTimeoutNs;
-    if (is_testing) {
-      if (!monitor_) monitor_.emplace(generate_random_word()).share_link(1);
-      if (!monitor_->start_probe(now_ns)) return;
-      ++interval_count_;
-      return monitor_->send_probes(send_probe);
-    }
-    monitor_.reset();
-    interval_count_ = 0;
-    if (now_ns < next_trial_ns_) return;
-    next_trial_ns_ = now_ns + kTrialIntervalNs;
-    send_probe(1);  // A small one.
+    if (!is_full_rate() && !is_peer_failing && now_ns >= retry_ns_) *this = ReflectionMonitor();
+    if (interval_ns_ > kMaxIntervalNs) return;
+    const std::optional<std::uint64_t> sequence = monitor_.start_probe(now_ns, interval_ns_);
+    if (!sequence) return;
+    ++unanswered_count_;
+    peer_failure_ns_ = is_peer_failing ? peer_failure_ns_ + interval_ns_ : 0;
+    unexplained_loss_ns_ = has_loss() && !is_peer_failing ? unexplained_loss_ns_ + interval_ns_ : 0;
+    if (has_loss() && (!is_calibrated() || unexplained_loss_ns_ >= kMaxUnexplainedLossNs))
+      return slow_down(now_ns);
+    if (!is_calibrated()) passed_ns_ = !is_peer_failing && is_passing() ? passed_ns_ + interval_ns_ : 0;
+    if (!is_full_rate()) return send_probe(*sequence);
+    if (peer_failure_ns_ == interval_ns_) monitor_.start_loss_test();
+    monitor_.send_probes(send_probe);
   }
-  void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count, MonotonicNs now_ns) {
-    last_answer_ns_ = now_ns;
-    is_supported_ = true;
-    if (monitor_) monitor_->handle_answer(sequence, host_fault_count);
-  }
-  // The other gateway has answered an IPv4 probe, so a silence is the router's.
-  void record_peer_answer(MonotonicNs now_ns) {
-    is_supported_ &= now_ns - last_answer_ns_ <= kSilenceTimeoutNs;
+  void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count) {
+    unanswered_count_ = 0;
+    has_answer_ = true;
+    monitor_.handle_answer(sequence, host_fault_count);
   }
 
   // Whether the router returns the probes.
-  [[nodiscard]] bool is_supported() const { return is_supported_; }
-  [[nodiscard]] bool is_impaired() const {
-    return is_supported_ && monitor_ && (is_silent_ || monitor_->get_impairment() != port::Impairment::kNone);
-  }
-  [[nodiscard]] bool is_lossless() const {
-    return is_supported_ && monitor_ && interval_count_ >= kMinLosslessIntervalCount &&
-           monitor_->is_working() && !monitor_->has_recent_failure();
-  }
+  [[nodiscard]] bool is_supported() const { return has_answer_ && interval_ns_ <= kMaxIntervalNs; }
+  [[nodiscard]] bool is_impaired() const { return is_calibrated() && has_loss(); }
+  // Since the path to the other gateway began to fail, and for long enough to tell.
+  [[nodiscard]] bool is_lossless() const { return peer_failure_ns_ >= kMinLosslessNs && is_passing(); }
 
  private:
-  static constexpr MonotonicNs kTrialIntervalNs = 100 * kMillisecondNs;
+  static constexpr MonotonicNs kMaxIntervalNs = 160 * kMillisecondNs;
+  static constexpr MonotonicNs kCalibrationNs = 500 * kMillisecondNs;
+  static constexpr MonotonicNs kMinLosslessNs = 600 * kMillisecondNs;
+  static constexpr MonotonicNs kMaxUnexplainedLossNs = kSecondNs;
   static constexpr MonotonicNs kSilenceTimeoutNs = 300 * kMillisecondNs;
-  // These have 180 full-size probes, which all pass a loss of 5% once in 10,000 times.
-  static constexpr std::uint64_t kMinLosslessIntervalCount = 60;
+  static constexpr MonotonicNs kSlowDurationNs = 60 * kSecondNs;
 
-  std::optional<port::PathMonitor> monitor_;  // During a test.
-  std::uint64_t interval_count_ = 0;          // Of that test.
-  MonotonicNs next_trial_ns_ = 0;
-  MonotonicNs last_answer_ns_ = 0;
-  bool is_supported_ = false;
-  bool is_silent_ = false;
+  [[nodiscard]] bool is_full_rate() const { return interval_ns_ == port::PathMonitor::kProbeIntervalNs; }
+  // The lowest rate needs no calibration, so a fault that precedes it is found too.
+  [[nodiscard]] bool is_calibrated() const {
+    return passed_ns_ >= kCalibrationNs || (has_answer_ && interval_ns_ == kMaxIntervalNs);
+  }
+  [[nodiscard]] bool is_passing() const { return monitor_.is_working() && !monitor_.has_recent_failure(); }
+  [[nodiscard]] bool has_loss() const {
+    return monitor_.get_impairment() != port::Impairment::kNone ||
+           interval_ns_ * (unanswered_count_ - 1) > kSilenceTimeoutNs;
+  }
+  void slow_down(MonotonicNs now_ns) {
+    ReflectionMonitor slower;
+    slower.interval_ns_ = 4 * interval_ns_;
+    slower.retry_ns_ = now_ns + kSlowDurationNs;
+    slower.has_answer_ = has_answer_;
+    *this = slower;
+  }
+
+  port::PathMonitor monitor_{generate_random_word()};
+  MonotonicNs interval_ns_ = port::PathMonitor::kProbeIntervalNs;
+  MonotonicNs retry_ns_ = 0;  // Of the full rate.
+  // These three are durations, counted in probes.
+  MonotonicNs passed_ns_ = 0;
+  MonotonicNs peer_failure_ns_ = 0;
+  MonotonicNs unexplained_loss_ns_ = 0;
+  std::int64_t unanswered_count_ = 0;
+  bool has_answer_ = false;
 };
 
 }  // namespace ftnat::attach

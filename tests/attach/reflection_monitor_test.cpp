@@ -1,0 +1,57 @@
+#include "attach/segment/reflection_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace ftnat::attach {
+namespace {
+
+// The router returns the parameter's number of packets a second.
+class ReflectionMonitorTest : public testing::TestWithParam<int> {
+ protected:
+  // Returns whether the monitor was ever impaired.
+  bool run_monitor(int duration_ms, bool is_peer_failing, bool passes_full_size = true) {
+    bool was_impaired = false;
+    for (int step = 0; step < duration_ms / 10; ++step) {
+      now_ns_ += 10 * kMillisecondNs;
+      token_count_ = std::min(token_count_ + GetParam() / 100.0, 20.0);
+      monitor_.send_due_probes(
+          [&](std::uint64_t sequence) {
+            if (token_count_ < 1 || (!passes_full_size && port::PathMonitor::is_full_size(sequence))) return;
+            --token_count_;
+            monitor_.handle_answer(sequence, 0);
+          },
+          is_peer_failing, now_ns_);
+      was_impaired |= monitor_.is_impaired();
+    }
+    return was_impaired;
+  }
+
+  ReflectionMonitor monitor_;
+  MonotonicNs now_ns_ = 0;
+  double token_count_ = 20;
+};
+
+TEST_P(ReflectionMonitorTest, TheRoutersLimitIsNoImpairmentWhileThePeerFails) {
+  run_monitor(30'000, false);
+  EXPECT_FALSE(run_monitor(100'000, true));
+  EXPECT_TRUE(monitor_.is_lossless());
+}
+
+TEST_P(ReflectionMonitorTest, NorIsItForAnOwnerWhosePeerHasAlwaysFailed) {
+  EXPECT_FALSE(run_monitor(100'000, true));
+  EXPECT_TRUE(monitor_.is_supported());
+}
+
+TEST_P(ReflectionMonitorTest, FindsAnMtuLimitDespiteTheRoutersLimit) {
+  run_monitor(30'000, false);
+  EXPECT_TRUE(run_monitor(GetParam() < 25 ? 3000 : 800, true, false));
+}
+
+TEST_P(ReflectionMonitorTest, FindsAnMtuLimitThatPrecedesTheCalibration) {
+  EXPECT_TRUE(run_monitor(10'000, true, false));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReflectionMonitorTest, testing::Values(10, 30, 50, 80, 150, 400, 5000));
+
+}  // namespace
+}  // namespace ftnat::attach
