@@ -6,3 +6,5 @@
 - **Fix.** They discard such a file too, and `apply` exits with 1. Repeating it then makes the checks.
 - **Test.** `EmptiedEtcd.KeepsAnAppliedFileOnlyIfItRestartsNoShard`.
 - **Cost.** `apply --restart` must be repeated in that case. An agent with an outdated copy that reaches etcd first judges by that copy.
+- **Still open,** found by an independent tester (a model) of this fix: a restored etcd whose backup precedes the shard. Discarding that file needs a higher version, which
+  [can promote an outdated copy](discarded-file-promotes-outdated-copy.md), and that is worse than a clean restart. `RestoredEtcd.ExpectedFailureAFileRestartsAShardThatTheBackupLacks` shows it.

@@ -6,5 +6,5 @@
 - **Partial fix.** An agent reports that its node has counted an error of a TCP collector in the last 35 s, and `apply` then refuses to remove the shard. To give the events up, first apply a file in which the shard has no collector.
 - **Test.** `test_a_shard_with_an_unreachable_collector_is_removed_only_once_its_file_has_none`.
 - **Cost.** A removal waits until 35 s after a collector's last error.
-- **Still open.** A collector whose failure has caused no error yet, as in the first 30 s of a hang, and a shard without a primary. Delivery after the removal would need an exporter without a group.
+- **Still open.** A collector whose failure has caused no error yet, as in the first 90 s of a hang (from reading, up to an hour after one late close), and a shard without a primary. Delivery after the removal would need an exporter without a group.
   `tests/known_bugs/fleet_removal_abandons_exports` shows the first.

@@ -93,6 +93,12 @@ TEST(EmptiedEtcd, ADiscardedFileDoesNotMakeAnOutdatedCopyTheNewest) {
   EXPECT_FALSE(repair_desired_state(applied, current)) << "an agent that has adopted it gives it up";
 }
 
+TEST(RestoredEtcd, ExpectedFailureAFileRestartsAShardThatTheBackupLacks) {
+  DesiredState restored = make_copy(20, false, 1, 2000);
+  restored.placement.last_member_id = 2;
+  EXPECT_EQ(repair_desired_state(make_copy(10, true), restored).value().fleet, restored.fleet);
+}
+
 TEST(FleetCopy, OfALaterFormatIsRefusedAndADamagedOneIgnored) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / ".desired.json";

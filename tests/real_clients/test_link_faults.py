@@ -206,12 +206,12 @@ def test_the_packaged_frr_configuration_delays_no_first_update() -> None:
     assert len(instances) == 2 and all("\n coalesce-time 0\n" in instance for instance in instances)
 
 
-def test_a_routed_node_whose_router_has_bgp_without_bfd_has_no_traffic(routed_network: RoutedNetwork) -> None:
+def test_a_router_without_bfd_is_reported_and_hides_no_impairment(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions())
-    routed_network.run("a", "nft --file -", f"""table ip acl {{ chain output {{
-        type filter hook output priority 0;
-        ip daddr {get_link_address("a", "inside", "inside1")} udp dport 3784 drop; }}; }}""")
-    group.wait_for_reason("a", "BGP session without BFD")
+    routed_network.run("inside1", "nft --file -", """table ip acl { chain input {
+        type filter hook input priority 0; iifname != edge udp dport 3784 drop; }; }""")
+    for name in NODE_NAMES:
+        group.wait_for_reason(name, "BGP session without BFD")
+    routed_network.run("switch", "nft --file -", """table bridge fault { chain forward {
+        type filter hook forward priority 0; iifname a-outside meta length > 1414 drop; }; }""")
     routed_network.wait_for_next_hops({"b", "c"})
-    routed_network.run("a", "nft delete table ip acl")
-    group.wait_for_protection()

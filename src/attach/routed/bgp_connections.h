@@ -9,8 +9,15 @@
 
 namespace ftnat::attach {
 
-// An upper bound of the time at which the daemon last wrote to a connection with one of `routers`, which are
-// sorted. Empty if none is established, or if the kernel has no diagnostics for TCP.
-std::optional<MonotonicNs> read_bgp_send_time(const std::vector<Ipv4Address>& routers);
+struct BgpOutput {
+  // An upper bound of the time at which the daemon last wrote. Empty if no connection is established, or if
+  // the kernel has no diagnostics for TCP.
+  std::optional<MonotonicNs> send_time_ns;
+  std::uint64_t update_bytes = 0;  // Changes with each message but a KEEPALIVE. 0 if unknown.
+  MonotonicNs read_ns = 0;         // After the rest was read.
+};
+
+// Of the connections with `routers`, which are sorted.
+BgpOutput read_bgp_output(const std::vector<Ipv4Address>& routers);
 
 }  // namespace ftnat::attach

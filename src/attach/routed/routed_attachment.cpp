@@ -74,7 +74,6 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
   for (std::size_t side = 0; side < routes_.size(); ++side) {
     routes_stalls_[side].record_progress(routes_[side].get_progress_count(), now_ns);
     prober_stalls_[side].record_progress(probers_[side].get_progress_count(), now_ns);
-    if (probers_[side].lacks_bfd()) quality_.impairment = "a router has a BGP session without BFD";
     if (probers_[side].get_stale_routes() != StaleRoutes::kNone) quality_.impairment = kStaleRoutesFault;
     if (prober_stalls_[side].is_stalled())
       quality_.impairment = "the thread that probes the routers is stalled";

@@ -95,7 +95,7 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   }));
   const std::int64_t route_count = routes_.get_next_hop_count() + announcer_.get_prefix_count();
   unsent_change_.set(daemon_monitor_.check_daemon(
-      announcer_.get_transition(), [&] { return read_bgp_send_time(routers); },
+      announcer_.get_transition(), [&] { return read_bgp_output(routers); },
       kUpdateTimeoutNs + kRouteRewriteNs * route_count, now_ns));
   std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
   progress_count_.add();
