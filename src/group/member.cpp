@@ -150,8 +150,18 @@ bool Member::Protocol::awaits_third_voter() const {
   return fetching_count == 1;
 }
 
+// Whether this node fetches the state while both peers stop too, which they announce as a fault. They wait
+// for that fetch, and without it the group would have only two clean disks.
+bool Member::Protocol::awaits_own_fetch() const {
+  return receiver_.is_fetching() && receiver_.get_primary() &&
+         std::ranges::all_of(context_.peers, [this](NodeIndex peer) {
+           return membership_.is_live_member(peer) && membership_.get_heartbeat(peer).state.has_fault;
+         });
+}
+
 void Member::Protocol::advance_drain() {
-  if ((awaits_second_voter() || awaits_third_voter()) && context_.now_ns < fetch_wait_end_ns_) {
+  if ((awaits_second_voter() || awaits_third_voter() || awaits_own_fetch()) &&
+      context_.now_ns < fetch_wait_end_ns_) {
     stop_request_ns_ = handover_start_ns_ = context_.now_ns;
     return;
   }

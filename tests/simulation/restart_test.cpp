@@ -179,6 +179,23 @@ INSTANTIATE_TEST_SUITE_P(Simulation, InterruptedStartTest,
                          testing::Combine(testing::Range(16, 32, 2), testing::Values(0, 6, 100),
                                           testing::Bool()));
 
+TEST_F(RestartTest, AStopOfAllNodesDuringOneFetchLeavesThreeCleanDisks) {
+  start_group({.log_bytes = 1 << 20});
+  stop_node(2);
+  run_rounds(6);
+  for (const NodeIndex node : {1, 0}) stop_node(node);
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  get_process(2).stall_tasks("fetch", kSecondNs);
+  run_rounds(12);
+  ASSERT_THAT(get_status(2).reason, testing::StartsWith("fetching"));
+  for (const NodeIndex node : {0, 1, 2}) get_process(node).stop_cleanly();
+  world_.scheduler.run_for(kSecondNs);
+  for (const NodeIndex node : {0, 1, 2}) wait_for_exit(world_, node);
+  world_.machines[0].disk.clear();
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  wait_for_protection(world_);
+}
+
 // Whether the primary stops too.
 class StopDuringFetchTest : public RestartTest, public testing::WithParamInterface<bool> {};
 
