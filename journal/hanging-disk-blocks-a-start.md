@@ -11,6 +11,13 @@ and each change of the directory fail at once. So the node loads its state, star
 
 **Test.** `HangingDiskTest.FilesAreReadButTheDirectoryFailsUntilTheSyncReturns` hangs without the timeout. On real processes the group resumed after 10.1 s with every connection, and after 10.3 s in an upgrade from 0.3.0.
 
-**Cost.** A thread for each file that is read. If two disks exceed that timeout at one start, the group needs `ftnat recover`.
+**Cost.** A thread for each file that is read.
+
+**Later finds,** by independent testers (models):
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| A regression: two disks stalled for 12 s at a start, both nodes gave up their clean stops, and the group needed `ftnat recover` | The timeout expires only while both peers send heartbeats, and so have loaded. Otherwise the node waits for its disk | `HangingDiskTest.ASyncIsAwaitedWhileItsTimeoutMayNotExpire`, and the testers' scripts for the heartbeats |
+| A hanging disk without `state/` still blocked the start | The sync after that directory's creation has the timeout too | `HangingDiskTest.AMissingDirectoryIsOpened` |
 
 **Not covered.** A disk whose reads hang, or whose syncs begin to hang between the read and the removal of `clean-stop`, still holds up the load.

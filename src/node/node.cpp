@@ -56,8 +56,14 @@ recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
   return {std::min(kMaxBackgroundThreadCount, cpu_count), node.replay_cpus};
 }
 
-std::unique_ptr<recovery::MemoryOverlay> open_state_directory(const std::filesystem::path& data_directory) {
-  auto files = recovery::open_directory(data_directory / "state");
+// A node that gives up on its disk also gives up its clean stop. Of a group, only one node may do that.
+std::unique_ptr<recovery::MemoryOverlay> open_state_directory(const config::Config& config, NodeIndex self,
+                                                              const group::LoadingAnnouncer& announcer) {
+  const auto may_expire = [&announcer, is_replicated = config.replication.enabled] {
+    return !is_replicated || announcer.have_peers_loaded();
+  };
+  auto files =
+      recovery::open_directory(config.nodes[self].data_directory / "state", {.may_expire = may_expire});
   recovery::check_format_versions(*files);
   return std::make_unique<recovery::MemoryOverlay>(std::move(files));
 }
@@ -80,7 +86,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       loading_announcer_(*network_, self),
       loading_thread_(start_task_thread(loading_announcer_, "loading")),
-      files_(open_state_directory(config.nodes[self].data_directory)),
+      files_(open_state_directory(config, self, loading_announcer_)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       event_exporter_(create_event_exporter(config, self, *network_)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),

@@ -27,10 +27,11 @@ void sync_directory(const std::filesystem::path& directory) {
                     "fsync of " + directory.string());
 }
 
-void create_private_directory(const std::filesystem::path& directory) {
-  if (!std::filesystem::create_directories(directory)) return;
+// Returns whether it was missing. The caller then syncs its parent.
+bool create_private_directory(const std::filesystem::path& directory) {
+  if (!std::filesystem::create_directories(directory)) return false;
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
-  sync_directory(directory / "..");
+  return true;
 }
 
 // A sync of the log waits for the journal transaction that frees a file's blocks, so a large file is freed in
@@ -117,8 +118,14 @@ class PosixFile : public OutputFile {
 
 class PosixFileSystem : public FileSystem {
  public:
-  PosixFileSystem(std::filesystem::path directory, MonotonicNs sync_timeout_ns)
-      : directory_(std::move(directory)), sync_timeout_ns_(sync_timeout_ns) {}
+  PosixFileSystem(std::filesystem::path directory, SyncTimeout sync_timeout)
+      : directory_(std::move(directory)), sync_timeout_(std::move(sync_timeout)) {}
+
+  void create_directory() {
+    if (create_private_directory(directory_))
+      sync_with_timeout(std::packaged_task<void()>([parent = directory_ / ".."] { sync_directory(parent); }),
+                        0);
+  }
 
   std::vector<std::string> list_files() override {
     std::vector<std::string> names;
@@ -133,7 +140,12 @@ class PosixFileSystem : public FileSystem {
     const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
     identities_.record_file(directory_ / name, read_file_status(file));
     try {
-      sync_with_timeout(file, name, size_bytes);
+      FileDescriptor copy(check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "duplication of " + name));
+      std::packaged_task<void()> sync([copy = std::move(copy), name, directory = directory_] {
+        check_system_call(fdatasync(copy.get()), "fdatasync of " + name);
+        sync_directory(directory);
+      });
+      sync_with_timeout(std::move(sync), size_bytes);
     } catch (const std::system_error& error) {
       log_warning("{}", error.what());
       identities_.record_failed_sync(directory_ / name);
@@ -147,7 +159,8 @@ class PosixFileSystem : public FileSystem {
   }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
     check_overdue_sync();
-    create_private_directory(directory_);  // The disk may have been replaced.
+    // The disk may have been replaced.
+    if (create_private_directory(directory_)) sync_directory(directory_ / "..");
     auto file = std::make_unique<PosixFile>(directory_ / name, reserve_, identities_);
     sync_directory(directory_);
     return file;
@@ -177,20 +190,18 @@ class PosixFileSystem : public FileSystem {
 
  private:
   // A start reads the files, and must not wait for a hanging disk. The thread may outlive this object.
-  void sync_with_timeout(const FileDescriptor& file, const std::string& name, std::size_t size_bytes) {
+  void sync_with_timeout(std::packaged_task<void()> sync, std::size_t size_bytes) {
     check_overdue_sync();
-    FileDescriptor copy(check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "duplication of " + name));
-    std::packaged_task<void()> sync([copy = std::move(copy), name, directory = directory_] {
-      check_system_call(fdatasync(copy.get()), "fdatasync of " + name);
-      sync_directory(directory);
-    });
     std::future<void> result = sync.get_future();
     std::thread thread(std::move(sync));
-    const std::chrono::nanoseconds timeout((sync_timeout_ns_ + size_bytes * kSyncByteNs).get_value());
-    if (result.wait_for(timeout) == std::future_status::ready) {
-      thread.join();
-      return result.get();
-    }
+    MonotonicNs wait_ns = sync_timeout_.duration_ns + size_bytes * kSyncByteNs;
+    do {
+      if (result.wait_for(std::chrono::nanoseconds(wait_ns.get_value())) == std::future_status::ready) {
+        thread.join();
+        return result.get();
+      }
+      wait_ns = 100 * kMillisecondNs;
+    } while (!sync_timeout_.may_expire());
     thread.detach();
     const std::lock_guard guard(mutex_);
     overdue_sync_ = std::move(result);
@@ -207,7 +218,7 @@ class PosixFileSystem : public FileSystem {
   }
 
   std::filesystem::path directory_;
-  const MonotonicNs sync_timeout_ns_;
+  const SyncTimeout sync_timeout_;
   std::mutex mutex_;
   std::future<void> overdue_sync_ GUARDED_BY(mutex_);
   SpaceReserve reserve_{directory_};
@@ -221,14 +232,14 @@ bool is_unwritable_disk_error(const std::system_error& error) {
   return number == EROFS || number == ENOSPC || number == EDQUOT || number == EIO;
 }
 
-std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory,
-                                           MonotonicNs sync_timeout_ns) {
+std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory, SyncTimeout sync_timeout) {
+  auto files = std::make_unique<PosixFileSystem>(directory, std::move(sync_timeout));
   try {
-    create_private_directory(directory);
+    files->create_directory();
   } catch (const std::system_error& error) {
     if (!is_unwritable_disk_error(error)) throw;
   }
-  return std::make_unique<PosixFileSystem>(directory, sync_timeout_ns);
+  return files;
 }
 
 }  // namespace ftnat::recovery

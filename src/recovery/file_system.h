@@ -45,10 +45,16 @@ class FileSystem {
 // Whether `error` comes from a disk that is read-only, full or failing, and not from the configuration.
 bool is_unwritable_disk_error(const std::system_error& error);
 
+// For the syncs of a start. One that exceeds it fails with EIO, and so does each change of the directory
+// until that sync returns.
+struct SyncTimeout {
+  MonotonicNs duration_ns = 10 * kSecondNs;
+  std::function<bool()> may_expire = [] { return true; };  // The wait continues while it returns false.
+};
+
 // Creates `directory`, readable only by its owner, if it is missing. On an unwritable disk, the first write
-// that succeeds does. If the sync of read_file() exceeds sync_timeout_ns, it fails with EIO, and so does each
-// change of the directory until that sync returns.
+// that succeeds does.
 std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory,
-                                           MonotonicNs sync_timeout_ns = 10 * kSecondNs);
+                                           SyncTimeout sync_timeout = {});
 
 }  // namespace ftnat::recovery

@@ -13,23 +13,45 @@ namespace {
 std::atomic<bool> are_syncs_blocked{false};
 }  // namespace
 
-// Replaces the C library's function in this program.
+// These replace the C library's functions in this program.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
   are_syncs_blocked.wait(true);
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
 }
 
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int descriptor) {
+  are_syncs_blocked.wait(true);
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
+
 namespace ftnat::recovery {
 namespace {
 
+void set_syncs_blocked(bool are_blocked) {
+  are_syncs_blocked = are_blocked;
+  are_syncs_blocked.notify_all();
+}
+
+void wait_until_writable(FileSystem& files) {
+  while (true) {
+    try {
+      files.create_file("probe");
+      return;
+    } catch (const std::system_error&) {
+      std::this_thread::yield();
+    }
+  }
+}
+
 TEST(HangingDiskTest, FilesAreReadButTheDirectoryFailsUntilTheSyncReturns) {
   const TemporaryDirectory directory;
-  const auto files = open_directory(directory.get_path(), kMillisecondNs);
+  const auto files = open_directory(directory.get_path(), {.duration_ns = kMillisecondNs});
   const std::array<std::string, 2> names = {"first", "second"};
   for (const std::string& name : names) files->create_file(name)->append(std::array<std::uint8_t, 3>{});
 
-  are_syncs_blocked = true;
+  set_syncs_blocked(true);
   for (const std::string& name : names) {
     std::size_t size_bytes = 0;
     files->read_file(name, [&](Bytes bytes) { size_bytes = bytes.size(); });
@@ -40,15 +62,31 @@ TEST(HangingDiskTest, FilesAreReadButTheDirectoryFailsUntilTheSyncReturns) {
   EXPECT_THROW(files->create_file("third"), std::system_error);
   EXPECT_EQ(files->list_files().size(), names.size());
 
-  are_syncs_blocked = false;
-  are_syncs_blocked.notify_all();
-  while (!files->list_files().empty()) {
-    try {
-      files->remove_files(names);
-    } catch (const std::system_error&) {
-      std::this_thread::yield();
-    }
-  }
+  set_syncs_blocked(false);
+  wait_until_writable(*files);
+}
+
+TEST(HangingDiskTest, ASyncIsAwaitedWhileItsTimeoutMayNotExpire) {
+  const TemporaryDirectory directory;
+  const auto unblock_syncs = [] {
+    set_syncs_blocked(false);
+    return false;
+  };
+  const auto files = open_directory(directory.get_path(), {kMillisecondNs, unblock_syncs});
+  files->create_file("first")->append(std::array<std::uint8_t, 3>{});
+  set_syncs_blocked(true);
+  files->read_file("first", [](Bytes) {});
+  EXPECT_FALSE(files->is_file_replaced("first"));
+  set_syncs_blocked(false);
+}
+
+TEST(HangingDiskTest, AMissingDirectoryIsOpened) {
+  const TemporaryDirectory directory;
+  set_syncs_blocked(true);
+  const auto files = open_directory(directory.get_path() / "state", {.duration_ns = kMillisecondNs});
+  EXPECT_THROW(files->create_file("first"), std::system_error);
+  set_syncs_blocked(false);
+  wait_until_writable(*files);
 }
 
 }  // namespace
