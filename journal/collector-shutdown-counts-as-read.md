@@ -11,7 +11,7 @@
   Repeating in ever smaller parts: a batch cannot be split, and a collector that always closes late would get no new event.
 - **Tests.** `CollectorSenderTest.ABatchStaysDueThroughConsecutiveHangs`, `ASlowCollectorGetsABatchTwice` and `ACollectorThatAlwaysClosesLateGetsEverFewerRepetitions`.
   They replace `LateClosesRepeatABatchOnce`, which asserted the exception. All of `CollectorSenderTest` now steps the sender with a `ManualClock`.
-- **Cost.** After a late close, events settle up to an hour later, so a takeover repeats more. A collector that always takes over 5 s to close
+- **Cost.** After a late close, events settle up to an hour later, so a takeover repeats more, and another hang counts as an error that much later. A collector that always takes over 5 s to close
   never settles anything, like one that never closes: it gets up to 4 million events again each hour, and counts as failing.
 - **Remains.** A hang that ends within those 5 s. Once both ends have sent a FIN, no RST reports the unread data, so the sender sees the same segments as from a
   collector that has read it (`CollectorSenderTest.ExpectedFailureAHangThatEndsRightAfterTheShutdownCountsAsRead`).

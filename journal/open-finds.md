@@ -23,4 +23,4 @@ Suspected from reading, or seen once. None has a script.
 | Connectors | A routed run lost 25% while other processes kept creating network namespaces. FRR's `coalesce-time` may widen K86. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
 | Fleet | An agent's clean stop once took 1.84 s of outage. A node that is down for 25 s of every 35 fires no alert |
 | Tests | `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` failed 4 of 60 runs on starved CPUs (18 of 120 at 9639e88). An independent tester (a model) found three changed tests weaker: `DurableBatchTest` for audit records while a retained state exists, the `draining_blocks` allowance of `test_upgrade.py` for version 3, and `--from` in `scenario.cpp` |
-| Operator | A fast clock extends a shard catalog. An agent's reload can delay its hook by 10 s. After a stall of the `operator` thread with no successor, a failed reload that is still queued may follow a later one that changes nothing |
+| Operator | A fast clock extends a shard catalog. An agent's reload can delay its hook by 10 s. Two `reload_peers` requests of an agent that wait for one lock may run in either order |

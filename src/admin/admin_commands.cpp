@@ -20,6 +20,13 @@ std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json&
   return nat::SettingsVersion{request["file_version"], request.value("granted_address_count", 0U)};
 }
 
+// A later reload may have applied the new contents, and the old ones must not undo that.
+void check_file_unchanged(const std::filesystem::path& path, const std::string& text) {
+  // A pipe can be read only once.
+  if (!std::filesystem::is_fifo(path) && read_input_file(path, config::kMaxFileBytes) != text)
+    throw std::runtime_error(path.string() + " has changed during the reload; repeat the command");
+}
+
 }  // namespace
 
 nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
@@ -151,10 +158,13 @@ bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::Nat
   if (!node_.get_member_status().is_serving) return false;
   primary::OperatorTask& task = node_.get_operator_task();
   const Epoch epoch = task.get_epoch();
+  const bool has_pending_change =
+      last_change_.valid() && last_change_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
   try {
     // An earlier reload that timed out may have installed these settings without a commit.
     const auto policy = read_committed_policy(node_);
-    if (policy->get_settings() == settings && (!version || *version == policy->get_data().version)) {
+    if (!has_pending_change && policy->get_settings() == settings &&
+        (!version || *version == policy->get_data().version)) {
       ++reload_count_;  // It undoes nothing, however old it is, but an earlier request must not undo it.
       task.wait_for_change(task.confirm_change(policy->get_batch()));
       return true;
@@ -169,7 +179,8 @@ bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::Nat
   check_state_at_greeting(request, epoch);
   if (!version) check_client();  // A version orders the reloads itself.
   ++reload_count_;
-  task.wait_for_change(task.change_settings(settings, version, epoch));
+  last_change_ = task.change_settings(settings, version, epoch);
+  task.wait_for_change(last_change_);
   return true;
 }
 
@@ -244,7 +255,12 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
       set_peer_addresses(next.nodes);
     reload_lock.unlock();
     add_changes();
-    forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {});
+    const auto check_request = [&] {
+      check_client();
+      if (!request.contains("text")) check_file_unchanged(running.path, text);
+    };
+    forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {},
+                           check_request);
     reload_lock.lock();
   } else {
     is_applied = apply_settings(request, next.nat, is_fleet_member_, parse_settings_version(request));

@@ -90,6 +90,8 @@ class AdminCommands {
   std::mutex reload_mutex_;      // One reload at a time.
   std::atomic<std::uint64_t> reload_count_ =
       0;  // Written under reload_mutex_. Includes those that change nothing.
+  // Still pending if its reload failed on a stalled operator task.
+  std::shared_future<void> last_change_ GUARDED_BY(reload_mutex_);
   // Of the last reload, until it is in force. Parsing a large file again could outlast each primary.
   std::optional<ParsedFile> pending_file_ GUARDED_BY(reload_mutex_);
   std::mutex nodes_mutex_;

@@ -52,7 +52,8 @@ RequestForwarder::~RequestForwarder() {
 }
 
 nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_read_only,
-                                             const AdminLineSink& write_line) {
+                                             const AdminLineSink& write_line,
+                                             const std::function<void()>& check_request) {
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   std::uint64_t line_count = 0;
   // A switchover that fails causes an election itself.
@@ -69,15 +70,15 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
   std::optional<Epoch> refusing_epoch;
   MonotonicNs refusal_deadline_ns = 0;
   for (;; std::this_thread::sleep_for(kAttemptInterval)) {
-    check_client();
+    check_request();
     try {
       const group::MemberStatus status = node_.get_member_status();
       const NodeIndex target =
           is_read_only && status.health != Health::kWithdrawn ? node_.get_index() : find_primary(status);
       const auto run_on_target = [&](const nlohmann::json& attempt) {
-        return target == node_.get_index()
-                   ? handler_(attempt, count_line)
-                   : send_request(target, attempt, count_line, kRequestTimeoutNs, &terminations);
+        return target == node_.get_index() ? handler_(attempt, count_line)
+                                           : send_request(target, attempt, count_line, kRequestTimeoutNs,
+                                                          &terminations, {}, check_request);
       };
       if (!terminations.is_empty()) {
         run_on_target(terminations.make_request());
@@ -110,7 +111,8 @@ peer::BlockingBulkChannel RequestForwarder::wrap_channel(std::unique_ptr<group::
 nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json request,
                                               const AdminLineSink& write_line, MonotonicNs timeout_ns,
                                               PendingTerminations* terminations,
-                                              const std::stop_token& stop_token) {
+                                              const std::stop_token& stop_token,
+                                              const std::function<void()>& check_request) {
   const std::string text = request.value("text", "");
   request.erase("text");
   const bool should_announce = terminations != nullptr && request.value("end", false);
@@ -124,7 +126,7 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
     channel->send(get_line_bytes(format_admin_line(request)));
     for (std::size_t offset = 0; offset < text.size(); offset += kTextPartBytes)
       channel->send(get_line_bytes(std::string_view(text).substr(offset, kTextPartBytes)));
-    check_client();
+    check_request();
     channel->send({});
   } catch (const std::runtime_error& error) {
     throw NotPrimaryError(fmt::format("cannot reach node {}: {}", name, error.what()));

@@ -42,12 +42,16 @@ class RequestForwarder {
   // is_read_only, this node runs it if it forwards, and it is not repeated after its first line. If the node
   // that runs it fails, a reload or a termination is repeated too, and any other request throws
   // std::runtime_error.
-  nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line);
+  // check_request() throws if the request is obsolete. It is called before each attempt, and again after a
+  // peer's first message.
+  nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line,
+                             const std::function<void()>& check_request = check_client);
   // One attempt on `peer`.
   nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line,
                               MonotonicNs timeout_ns = kRequestTimeoutNs,
                               PendingTerminations* terminations = nullptr,
-                              const std::stop_token& stop_token = {});
+                              const std::stop_token& stop_token = {},
+                              const std::function<void()>& check_request = check_client);
 
  private:
   // The channel may be silent for the whole time of a request, while `peer` answers heartbeats. Once the

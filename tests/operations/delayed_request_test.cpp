@@ -105,6 +105,14 @@ TEST_F(OperationsDelayedRequest, AReloadWhoseClientStillWaitsIsRepeated) {
   expect_quota(kDelayedQuota);
 }
 
+TEST_F(OperationsDelayedRequest, AReloadIsNotRepeatedOnceItsFileHasChanged) {
+  start_delayed_command();
+  reload_quota(3000, "a");
+  deliver_request();
+  EXPECT_EQ(client_->wait_for_exit(60'000), 1);
+  expect_quota(3000);
+}
+
 TEST_F(OperationsDelayedRequest, ConcurrentReloadsOfOneFileAllSucceed) {
   write_quota(kDelayedQuota);
   std::list<ChildProcess> clients;

@@ -91,6 +91,36 @@ TEST_F(OperationsOperatorStall, AForwardedTerminationRunsOnTheNextPrimary) {
   EXPECT_THAT(run_command({"connections"}).output, testing::Not(testing::HasSubstr("100.64.0.1:5000")));
 }
 
+TEST_F(OperationsOperatorStall, AFailedReloadDoesNotUndoTheRestoredFile) {
+  config_.replication.enabled = false;
+  write_config();
+  network_ = std::make_unique<port::RingNetwork>(config_.datapath.ring_file,
+                                                 port::RingLayout{.queue_count = 2, .link_count = 2});
+  start_node(0);
+  const auto reload_file = [&] {
+    try {
+      return admin::send_admin_request(config_.nodes[0].admin_socket, {{"command", "reload"}}, 60'000)
+          .value("is_applied", false);
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  };
+  ASSERT_TRUE(wait_until(reload_file, 60));
+  {
+    const ThreadStall stall(*nodes_[0], "operator");
+    // So many that the next reload starts while they are logged and compiled.
+    config_.nat.firewall_rules.resize(5000, {.is_allowed = false});
+    for (std::uint32_t index = 0; index < 5000; ++index)
+      config_.nat.firewall_rules[index].destinations = {{{0x0A000000 + 2 * index}, 32}};
+    write_config();
+    ASSERT_FALSE(reload_file());
+    config_.nat.firewall_rules.clear();
+    write_config();
+  }
+  ASSERT_TRUE(wait_until(reload_file, 60));
+  EXPECT_EQ(run_command({"show-config"}).output.find("[[firewall.rule]]"), std::string::npos);
+}
+
 // The last attempt of a forwarded `--end --limit` can have this limit, and must wait for the disks too.
 TEST_F(OperationsOperatorStall, ATerminationWithLimitZeroNeedsAConfirmation) {
   start_group();
