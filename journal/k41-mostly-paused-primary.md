@@ -15,6 +15,8 @@ also ended the fault, but caused unplanned cold takeovers ([second-reading.md](s
 **Cost:** None.
 
 **Open:** One cold takeover with four workers took 1,074 ms at the reference load ([cold-standby.md](cold-standby.md)). That was not measured again.
+In 16 small runs on shared CPUs, the election came after 82 to 161 ms, but in 14 the outage lasted 350 to 444 ms. In one of 1,443 ms, packets
+were up to 52 ms late for another 200 ms. The cause was not found.
 
 **A regression:** The fault at first outlasted the pauses by up to 150 ms, so a node that was elected meanwhile handed over again (1 of 1,500 seeds). It now ends after one
 timeout without a pause (`PauseDetectorTest.TheFaultEndsOneTimeoutAfterTheLastPause`).
