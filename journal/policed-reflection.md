@@ -9,6 +9,8 @@
 **Fix.** They run at a constant rate. A loss counts only if that rate has passed for 500 ms while the gateways' path worked; otherwise the rate drops to a quarter for a minute.
 At the lowest rate, 6 a second, every loss counts, so a fault that precedes the calibration is still found.
 
-**Tests.** `ReflectionMonitorTest`. In both cases of the tester's script the group is now `degraded`, the owner stays, and no packet is lost.
+That fix first ended the probes for a minute if even the lowest rate failed. The same tester found that a router's outage of 4 s then hid a later fault of the owner. The probes now never end, and an answer after 1.2 s of silence restores the full rate.
+
+**Tests.** `ReflectionMonitorTest`, whose `FindsASilentPortAfterAnOutageOfTheRouter` fails without that last change. In both cases of the tester's script the group is now `degraded`, the owner stays, and no packet is lost.
 
 **Cost and limits.** A limit under 100 a second makes the verdict four times slower, and one under 25 sixteen times. A fault in an owner's first 500 ms takes about 3 s to move the traffic.

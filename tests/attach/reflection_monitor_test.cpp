@@ -16,7 +16,9 @@ class ReflectionMonitorTest : public testing::TestWithParam<int> {
       token_count_ = std::min(token_count_ + GetParam() / 100.0, 20.0);
       monitor_.send_due_probes(
           [&](std::uint64_t sequence) {
-            if (token_count_ < 1 || (!passes_full_size && port::PathMonitor::is_full_size(sequence))) return;
+            if (is_router_down_ || token_count_ < 1 ||
+                (!passes_full_size && port::PathMonitor::is_full_size(sequence)))
+              return;
             --token_count_;
             monitor_.handle_answer(sequence, 0);
           },
@@ -29,6 +31,7 @@ class ReflectionMonitorTest : public testing::TestWithParam<int> {
   ReflectionMonitor monitor_;
   MonotonicNs now_ns_ = 0;
   double token_count_ = 20;
+  bool is_router_down_ = false;
 };
 
 TEST_P(ReflectionMonitorTest, TheRoutersLimitIsNoImpairmentWhileThePeerFails) {
@@ -49,6 +52,19 @@ TEST_P(ReflectionMonitorTest, FindsAnMtuLimitDespiteTheRoutersLimit) {
 
 TEST_P(ReflectionMonitorTest, FindsAnMtuLimitThatPrecedesTheCalibration) {
   EXPECT_TRUE(run_monitor(10'000, true, false));
+}
+
+TEST_P(ReflectionMonitorTest, FindsASilentPortAfterAnOutageOfTheRouter) {
+  for (const int outage_ms : {1500, 2000, 4000, 100'000}) {
+    run_monitor(30'000, false);
+    is_router_down_ = true;
+    run_monitor(outage_ms, false);
+    is_router_down_ = false;
+    run_monitor(10'000, false);
+    is_router_down_ = true;
+    EXPECT_TRUE(run_monitor(600, true)) << outage_ms;
+    is_router_down_ = false;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReflectionMonitorTest, testing::Values(10, 30, 50, 80, 150, 400, 5000));

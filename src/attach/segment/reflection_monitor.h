@@ -5,7 +5,8 @@
 // shows neither.
 //
 // The router may limit such packets, or drop all. So a loss counts only at a rate that is calibrated: it has
-// passed while the path to the other gateway worked. Any other loss slows the probes down, or ends them.
+// passed while the path to the other gateway worked. Any other loss slows the probes down, until a
+// minute has passed or an outage of the router has ended.
 #pragma once
 
 #include "base/hash.h"
@@ -19,13 +20,13 @@ class ReflectionMonitor {
   void send_due_probes(const std::function<void(std::uint64_t sequence)>& send_probe, bool is_peer_failing,
                        MonotonicNs now_ns) {
     if (!is_full_rate() && !is_peer_failing && now_ns >= retry_ns_) *this = ReflectionMonitor();
-    if (interval_ns_ > kMaxIntervalNs) return;
     const std::optional<std::uint64_t> sequence = monitor_.start_probe(now_ns, interval_ns_);
     if (!sequence) return;
     ++unanswered_count_;
+    silence_ns_ += interval_ns_;
     peer_failure_ns_ = is_peer_failing ? peer_failure_ns_ + interval_ns_ : 0;
     unexplained_loss_ns_ = has_loss() && !is_peer_failing ? unexplained_loss_ns_ + interval_ns_ : 0;
-    if (has_loss() && (!is_calibrated() || unexplained_loss_ns_ >= kMaxUnexplainedLossNs))
+    if (!is_unsupported_ && has_loss() && (!is_calibrated() || unexplained_loss_ns_ >= kMaxUnexplainedLossNs))
       return slow_down(now_ns);
     if (!is_calibrated()) passed_ns_ = !is_peer_failing && is_passing() ? passed_ns_ + interval_ns_ : 0;
     if (!is_full_rate()) return send_probe(*sequence);
@@ -33,13 +34,15 @@ class ReflectionMonitor {
     monitor_.send_probes(send_probe);
   }
   void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count) {
+    if (silence_ns_ > kMinOutageNs && !is_full_rate()) *this = ReflectionMonitor();
+    silence_ns_ = 0;
     unanswered_count_ = 0;
     has_answer_ = true;
     monitor_.handle_answer(sequence, host_fault_count);
   }
 
   // Whether the router returns the probes.
-  [[nodiscard]] bool is_supported() const { return has_answer_ && interval_ns_ <= kMaxIntervalNs; }
+  [[nodiscard]] bool is_supported() const { return has_answer_ && !is_unsupported_; }
   [[nodiscard]] bool is_impaired() const { return is_calibrated() && has_loss(); }
   // Since the path to the other gateway began to fail, and for long enough to tell.
   [[nodiscard]] bool is_lossless() const { return peer_failure_ns_ >= kMinLosslessNs && is_passing(); }
@@ -50,12 +53,13 @@ class ReflectionMonitor {
   static constexpr MonotonicNs kMinLosslessNs = 600 * kMillisecondNs;
   static constexpr MonotonicNs kMaxUnexplainedLossNs = kSecondNs;
   static constexpr MonotonicNs kSilenceTimeoutNs = 300 * kMillisecondNs;
+  static constexpr MonotonicNs kMinOutageNs = 1200 * kMillisecondNs;  // Longer than a limit's window.
   static constexpr MonotonicNs kSlowDurationNs = 60 * kSecondNs;
 
   [[nodiscard]] bool is_full_rate() const { return interval_ns_ == port::PathMonitor::kProbeIntervalNs; }
   // The lowest rate needs no calibration, so a fault that precedes it is found too.
   [[nodiscard]] bool is_calibrated() const {
-    return passed_ns_ >= kCalibrationNs || (has_answer_ && interval_ns_ == kMaxIntervalNs);
+    return passed_ns_ >= kCalibrationNs || (is_supported() && interval_ns_ == kMaxIntervalNs);
   }
   [[nodiscard]] bool is_passing() const { return monitor_.is_working() && !monitor_.has_recent_failure(); }
   [[nodiscard]] bool has_loss() const {
@@ -64,7 +68,9 @@ class ReflectionMonitor {
   }
   void slow_down(MonotonicNs now_ns) {
     ReflectionMonitor slower;
-    slower.interval_ns_ = 4 * interval_ns_;
+    slower.interval_ns_ = std::min(4 * interval_ns_, kMaxIntervalNs);
+    slower.is_unsupported_ = interval_ns_ == kMaxIntervalNs;
+    slower.silence_ns_ = silence_ns_;
     slower.retry_ns_ = now_ns + kSlowDurationNs;
     slower.has_answer_ = has_answer_;
     *this = slower;
@@ -73,12 +79,14 @@ class ReflectionMonitor {
   port::PathMonitor monitor_{generate_random_word()};
   MonotonicNs interval_ns_ = port::PathMonitor::kProbeIntervalNs;
   MonotonicNs retry_ns_ = 0;  // Of the full rate.
-  // These three are durations, counted in probes.
+  // These four are durations, counted in probes.
+  MonotonicNs silence_ns_ = 0;
   MonotonicNs passed_ns_ = 0;
   MonotonicNs peer_failure_ns_ = 0;
   MonotonicNs unexplained_loss_ns_ = 0;
   std::int64_t unanswered_count_ = 0;
   bool has_answer_ = false;
+  bool is_unsupported_ = false;  // Even the lowest rate has had unexplained losses.
 };
 
 }  // namespace ftnat::attach
