@@ -19,5 +19,6 @@ and each change of the directory fail at once. So the node loads its state, star
 | --- | --- | --- |
 | A regression: two disks stalled for 12 s at a start, both nodes gave up their clean stops, and the group needed `ftnat recover` | The timeout expires only while both peers send heartbeats, and so have loaded. Otherwise the node waits for its disk | `HangingDiskTest.ASyncIsAwaitedWhileItsTimeoutMayNotExpire`, and the testers' scripts for the heartbeats |
 | A hanging disk without `state/` still blocked the start | The sync after that directory's creation has the timeout too | `HangingDiskTest.AMissingDirectoryIsOpened` |
+| So did one in an upgrade with a collector | A migration in memory no longer writes `export-state.migrated` | `ExportDelivery.AMigrationInMemoryWritesNoFile` |
 
 **Not covered.** A disk whose reads hang, or whose syncs begin to hang between the read and the removal of `clean-stop`, still holds up the load.

@@ -120,9 +120,9 @@ bool EventExporter::lacks_recovered_allocations(Epoch branch_id) const {
   });
 }
 
-void EventExporter::repeat_migrated_events(WallTimeMs now_ms) try {
+void EventExporter::repeat_migrated_events(WallTimeMs now_ms, bool is_disk_writable) try {
   migrated_time_ms_.set(now_ms);
-  if (!options_.state_path.empty())
+  if (is_disk_writable && !options_.state_path.empty())
     replace_file(get_migration_path(options_), std::to_string(now_ms.get_value()));
 } catch (const std::system_error& error) {
   // A read-only disk must not prevent the start.

@@ -62,8 +62,8 @@ class EventExporter final : public EventStore {
   // Queues the oldest batches of the trail that are due, as far as there is room.
   void load_from_trail(const std::vector<GroupFiles>& groups);
   // An earlier release kept no delivery state. So the last hour of the trail that it wrote until now_ms is
-  // due again. A file carries that to the next process.
-  void repeat_migrated_events(WallTimeMs now_ms);
+  // due again. A file carries that to the next process, unless the disk is unwritable: it may hang.
+  void repeat_migrated_events(WallTimeMs now_ms, bool is_disk_writable = true);
   // Queues the due batches of a file that retention is about to remove.
   void load_expiring_file(const AuditFile& file);
   // Sums over the collectors of one format. Null if it has none.

@@ -509,6 +509,15 @@ TEST_F(ExportDelivery, ExpectedFailureWithoutATrailAStopOnAFullDiskDropsTheDueEv
   EXPECT_TRUE(wait_until_sent(exporter, 301 - dropped_count));
 }
 
+TEST_F(ExportDelivery, AMigrationInMemoryWritesNoFile) {
+  options_.state_path = directory_.get_path() / kExportStateName;
+  EventExporter exporter(config_, options_);
+  for (const bool is_disk_writable : {false, true}) {
+    exporter.repeat_migrated_events(kStartMs, is_disk_writable);
+    EXPECT_EQ(std::filesystem::exists(options_.state_path.string() + ".migrated"), is_disk_writable);
+  }
+}
+
 TEST_F(ExportDelivery, AnUnwritableDiskDoesNotPreventAMigration) {
   options_.state_path = directory_.get_path() / "missing" / kExportStateName;
   EXPECT_NO_THROW(EventExporter(config_, options_).repeat_migrated_events(kStartMs));
