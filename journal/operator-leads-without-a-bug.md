@@ -8,4 +8,4 @@
 | A command answers wrongly on a node in an unusual state | `status`, `connections`, `--end`, `subscriber`, `show-config`, `reload`, `lookup`, `recover` and `switchover` each ran on a node that was cut off, paused, fetching, stopping or a replica at the primary's crash, right after changes through the primary. With hot and with cold standbys, each was right or failed within about 3 s |
 | A stalled idle `operator` thread stays `protected` | No longer: [the primary hands over](k75-stalled-operator-thread.md), as the simulator shows |
 
-Six further random fault runs of 70 s (seeds 9101 to 9106; crashes, pauses, recoveries, full disks and collector outages) had no packet without an exported allocation, and no lookup that was certain and wrong.
+Seven further random fault runs of 70 s (seeds 9101 to 9107; crashes, pauses, recoveries, full disks and collector outages) had no packet without an exported allocation, and no lookup that was certain and wrong.

@@ -138,6 +138,8 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
   if (now_ns >= export_end_ns_.get()) return false;
   const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
   if (!round.events.empty()) send_events(round.events, stop_token);
+  if (const MonotonicNs end_ns = clock_.get_monotonic_ns(); end_ns - now_ns > kMaxPromptCloseNs)
+    backlog_end_ns_ = end_ns;
   queue_.mark_sent(round.batches,
                    /*is_read=*/round.events.empty() || format_.transport != config::ExportTransport::kTcp);
   connection_batches_ |= round.batches;
@@ -163,7 +165,7 @@ bool CollectorSender::is_replacement_due(MonotonicNs now_ns) {
   const MonotonicNs age_ns = now_ns - connection_start_ns_;
   const bool has_unread_batches = queue_.settle_batches(now_ns);
   if (!connection_.is_open() || closing_) return false;
-  return (has_unread_batches && age_ns >= min_connection_age_ns_) ||
+  return (has_unread_batches && std::min(age_ns, now_ns - backlog_end_ns_) >= min_connection_age_ns_) ||
          (now_ns < age_limit_end_ns_ && age_ns >= max_connection_age_ns_);
 }
 

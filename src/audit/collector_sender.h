@@ -5,7 +5,8 @@
 // connection before they are settled.
 //
 // Only a prompt close shows that the collector has read a connection: a hung one may close it later, unread.
-// After a late close the next connection lasts much longer, so that a slow collector catches up.
+// After a late close the next connection lasts much longer, counted from the end of its backlog, so that a
+// slow collector catches up.
 //
 // A collector that limits a connection's age or idle time looks like one that keeps crashing. After two short
 // connections the sender therefore replaces each in half that time, which only the first kind survives.
@@ -84,6 +85,7 @@ class CollectorSender {
   MonotonicNs max_connection_age_ns_{INT64_MAX};
   MonotonicNs age_limit_end_ns_ = 0;
   MonotonicNs min_connection_age_ns_ = 0;  // From a late close until a prompt one.
+  MonotonicNs backlog_end_ns_ = 0;         // Of the last round that had to wait long for the collector.
   std::optional<ClosingConnection> closing_;
   bool is_replacing_ = false;  // From a shutdown until the next connection opens.
   bool was_last_close_abortive_ = false;

@@ -106,6 +106,18 @@ class CollectorSenderTest : public testing::Test {
     MonotonicNs open_ns = 0;
   };
 
+  // Each message takes send_time_ns_, as if the collector's buffer were full.
+  struct TimedEncoder final : EventEncoder {
+    explicit TimedEncoder(CollectorSenderTest& fixture) : test(fixture) {}
+    void encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) override {
+      test.clock_.now_ns += test.send_time_ns_;
+      encoder.encode_events(events, send_message);
+    }
+
+    CollectorSenderTest& test;
+    SyslogEncoder encoder{config::ExportTransport::kTcp};
+  };
+
   CollectorSenderTest() {
     listen(listener_.get(), 64);
     queue_.append_batch({1, 1}, make_allocations(1), {});
@@ -166,14 +178,15 @@ class CollectorSenderTest : public testing::Test {
   Endpoint address_ = resolve_endpoint(find_free_address()).value();
   FileDescriptor listener_ = create_bound_socket(SOCK_STREAM, address_);
   ManualClock clock_;
+  MonotonicNs send_time_ns_ = 0;
   ExportStatistics statistics_;
   ExportQueue queue_{statistics_, false};
-  CollectorSender sender_{to_string(address_),
-                          {"syslog", config::ExportTransport::kTcp,
-                           [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kTcp); }},
-                          queue_,
-                          statistics_,
-                          clock_};
+  CollectorSender sender_{
+      to_string(address_),
+      {"syslog", config::ExportTransport::kTcp, [this] { return std::make_unique<TimedEncoder>(*this); }},
+      queue_,
+      statistics_,
+      clock_};
 };
 
 TEST_F(CollectorSenderTest, NothingIsSettledBeforeTheCollectorHasReadIt) {
@@ -234,6 +247,27 @@ TEST_F(CollectorSenderTest, ASlowCollectorGetsABatchTwice) {
   // After a prompt close, a connection lasts a minute again.
   queue_.append_batch({1, 2}, make_allocations(1), {});
   EXPECT_TRUE(advance_until_shutdown(accept_connection(), 63));
+}
+
+TEST_F(CollectorSenderTest, AfterALateCloseAConnectionOutlastsABacklogOfHours) {
+  Connection connection = accept_connection();
+  advance_time(70);
+  read_and_close(std::move(connection));
+  connection = accept_after_failure();
+  send_time_ns_ = 1000 * kSecondNs;
+  for (BatchIndex batch = 2; batch <= 20; ++batch) {
+    queue_.append_batch({1, batch}, make_allocations(1), {});
+    ASSERT_EQ(sender_.run_step(), CollectorSender::StepResult::kSent);
+    ASSERT_FALSE(sender_.is_closing());
+  }
+  // The collector still has to read its buffer.
+  advance_time(500);
+  ASSERT_FALSE(sender_.is_closing());
+  advance_time(60);
+  ASSERT_TRUE(sender_.is_closing());
+  read_and_close(std::move(connection));
+  advance_time(1);
+  EXPECT_TRUE(queue_.get_progress().settled.contains({1, 20}));
 }
 
 TEST_F(CollectorSenderTest, ACollectorThatAlwaysClosesLateGetsEverFewerRepetitions) {
