@@ -15,4 +15,4 @@ A stall outside the lock, or in a hot group, is judged as before, and a loss or 
 
 Later runs, over all five schedules, had no failure: 18,000 seeds from 51000000 at 9aa123f, and 24,000 from 52000000 after the fix of [the shared witness](shared-witness-blocks-a-restart.md).
 Nor had 18,000 from 53000000, after the fix of [an interrupted start](stop-at-the-start-of-a-fetch.md).
-Each was six runs whose first seeds are 100,000 apart.
+Each was six runs whose first seeds are 100,000 apart. So were 9,000 seeds of schedule 0 from 54000000, with the tighter check, and 2,700 from 55000000 at f250b4aa. None failed.

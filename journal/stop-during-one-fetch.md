@@ -11,3 +11,4 @@
 **Test.** `RestartTest.AStopOfAllNodesDuringOneFetchLeavesThreeCleanDisks` fails without the fix. The tester's script passes.
 
 **Cost.** That stop takes as long as the fetch. A fetching node that is stopped before its peers still exits at once, and counts as the one disk that may be empty.
+That stays open, as `RestartTest.ExpectedFailureAFetchingNodeThatStopsFirstLeavesNoCleanDisk` shows. Waiting always would delay each stop of a fetching node by up to 20 s, and was not tried.

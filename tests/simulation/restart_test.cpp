@@ -1,4 +1,6 @@
 // Restarts that must resume without an operator. The checker would report any lost record.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
@@ -9,6 +11,17 @@ class RestartTest : public MemberTest {
   void stop_node(NodeIndex node) {
     get_process(node).stop_cleanly();
     wait_for_exit(world_, node);
+  }
+  // Node 2 then fetches for about 700 ms more.
+  void begin_fetch_after_clean_stop() {
+    start_group({.log_bytes = 1 << 20});
+    stop_node(2);
+    run_rounds(6);
+    for (const NodeIndex node : {1, 0}) stop_node(node);
+    for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+    get_process(2).stall_tasks("fetch", kSecondNs);
+    run_rounds(12);
+    ASSERT_THAT(get_status(2).reason, testing::StartsWith("fetching"));
   }
   bool wait_for_new_commit() {
     run_rounds(2);
@@ -180,20 +193,20 @@ INSTANTIATE_TEST_SUITE_P(Simulation, InterruptedStartTest,
                                           testing::Bool()));
 
 TEST_F(RestartTest, AStopOfAllNodesDuringOneFetchLeavesThreeCleanDisks) {
-  start_group({.log_bytes = 1 << 20});
-  stop_node(2);
-  run_rounds(6);
-  for (const NodeIndex node : {1, 0}) stop_node(node);
-  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
-  get_process(2).stall_tasks("fetch", kSecondNs);
-  run_rounds(12);
-  ASSERT_THAT(get_status(2).reason, testing::StartsWith("fetching"));
+  begin_fetch_after_clean_stop();
   for (const NodeIndex node : {0, 1, 2}) get_process(node).stop_cleanly();
   world_.scheduler.run_for(kSecondNs);
   for (const NodeIndex node : {0, 1, 2}) wait_for_exit(world_, node);
   world_.machines[0].disk.clear();
   for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
   wait_for_protection(world_);
+}
+
+TEST_F(RestartTest, ExpectedFailureAFetchingNodeThatStopsFirstLeavesNoCleanDisk) {
+  begin_fetch_after_clean_stop();
+  for (const NodeIndex node : {2, 1, 0}) stop_node(node);
+  ASSERT_TRUE(world_.machines[0].disk.contains("clean-stop"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world_.machines[2].disk.contains("clean-stop")), "clean-stop");
 }
 
 // Whether the primary stops too.
