@@ -7,4 +7,4 @@
   are those of packets, so a pause of the node proves nothing.
 - **A first fix failed.** It made that an impairment. On all three nodes it then hid a real one, whose traffic never moved, as an independent tester (a model) showed. It now changes only the status.
 - **Test.** `test_a_router_without_bfd_is_reported_and_hides_no_impairment`. In the tester's case, sampled 9 s later, the group is `protected` in 0 of 12 samples.
-- **Cost and limits.** One more map lookup for each router and probe interval. It shows with the first BGP message after those 2 s. If only a replica lacks the session, only its own status says so. A crash still takes BGP's hold time.
+- **Cost and limits.** One more map lookup for each router and probe interval. It shows with the first BGP message after those 2 s. If only a replica lacks the session, `ftnat status` says `degraded`, since it asks every node. The primary's `ftnat_protected` stays 1, so no alert fires: `replica_without_bfd_fires_no_alert`, an expected failure. A crash still takes BGP's hold time.

@@ -127,7 +127,7 @@ metrics::NodeStatus AdminCommands::get_status() {
   if (node_.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
     status.reason = metrics::kMissingGatewayReason;
   if (node_.get_port().lacks_bfd() && std::exchange(status.is_protected, false))
-    status.reason = "a router has a BGP session without BFD with this node";
+    status.reason = metrics::kMissingBfdReason;
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
   if (member.has_primary() && !is_isolated) {

@@ -208,8 +208,12 @@ def test_the_packaged_frr_configuration_delays_no_first_update() -> None:
 
 def test_a_router_without_bfd_is_reported_and_hides_no_impairment(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions())
-    routed_network.run("inside1", "nft --file -", """table ip acl { chain input {
-        type filter hook input priority 0; iifname != edge udp dport 3784 drop; }; }""")
+    primary = group.wait_for_protection()
+    replica = next(name for name in NODE_NAMES if name != primary)
+    routed_network.run("inside1", "nft --file -", f"""table ip acl {{ chain input {{
+        type filter hook input priority 0; iifname node-{replica} udp dport 3784 drop; }}; }}""")
+    wait_until(lambda: "degraded: a router has a BGP session" in group.run_command("status"), "summary")
+    routed_network.run("inside1", "nft add rule ip acl input iifname != edge udp dport 3784 drop")
     for name in NODE_NAMES:
         group.wait_for_reason(name, "BGP session without BFD")
     routed_network.run("switch", "nft --file -", """table bridge fault { chain forward {
