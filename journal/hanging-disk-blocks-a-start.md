@@ -21,4 +21,4 @@ and each change of the directory fail at once. So the node loads its state, star
 | A hanging disk without `state/` still blocked the start | The sync after that directory's creation has the timeout too | `HangingDiskTest.AMissingDirectoryIsOpened` |
 | So did one in an upgrade with a collector | A migration in memory no longer writes `export-state.migrated` | `ExportDelivery.AMigrationInMemoryWritesNoFile` |
 
-**Not covered.** A disk whose reads hang, or whose syncs begin to hang between the read and the removal of `clean-stop`, still holds up the load.
+**Not covered.** A disk whose reads hang, or whose syncs begin to hang between the read and the removal of `clean-stop`, still holds up the load. `tests/known_bugs/hanging_reads_block_start` shows the first.
