@@ -11,6 +11,8 @@ At the lowest rate, 6 a second, every loss counts, so a fault that precedes the 
 
 That fix first ended the probes for a minute if even the lowest rate failed. The same tester found that a router's outage of 4 s then hid a later fault of the owner. The probes now never end, and an answer after 1.2 s of silence restores the full rate.
 
-**Tests.** `ReflectionMonitorTest`, whose `FindsASilentPortAfterAnOutageOfTheRouter` fails without that last change. In both cases of the tester's script the group is now `degraded`, the owner stays, and no packet is lost.
+It also found that four slowed probes counted as lossless, so the standby took the blame for an owner's loss of 10%, for 6 s or more. That verdict now takes 60 probes at any rate, and the ARP probes' verdict counts while the rate is reduced.
 
-**Cost and limits.** A limit under 100 a second makes the verdict four times slower, and one under 25 sixteen times. A fault in an owner's first 500 ms takes about 3 s to move the traffic.
+**Tests.** `ReflectionMonitorTest`, whose `FindsASilentPortAfterAnOutageOfTheRouter` fails without the restoration. In both cases of the tester's script the group is now `degraded`, the owner stays, and no packet is lost.
+
+**Cost and limits.** A limit under 100 a second makes the verdict four times slower, and one under 25 sixteen times. A fault in an owner's first 500 ms takes seconds to move the traffic: if a router's outage gives the addresses to a gateway that already loses 15% of its IPv4 packets, it kept them for about 8 s.

@@ -67,6 +67,12 @@ TEST_P(ReflectionMonitorTest, FindsASilentPortAfterAnOutageOfTheRouter) {
   }
 }
 
+TEST_P(ReflectionMonitorTest, IsNotLosslessAfterFewerThanSixtyProbes) {
+  run_monitor(30'000, false);
+  run_monitor(GetParam() < 100 ? 2000 : 500, true);
+  EXPECT_FALSE(monitor_.is_lossless());
+}
+
 INSTANTIATE_TEST_SUITE_P(, ReflectionMonitorTest, testing::Values(10, 30, 50, 80, 150, 400, 5000));
 
 }  // namespace

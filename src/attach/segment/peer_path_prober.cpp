@@ -120,6 +120,8 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
 GatewayPath PeerPathProber::get_gateway_path() const {
   if (has_reflection()) {
     if (reflection_->is_impaired()) return GatewayPath::kIpImpaired;
+    // Slowed probes take seconds to show a loss.
+    if (!reflection_->is_full_rate() && gateway_prober_.is_impaired()) return GatewayPath::kImpaired;
     return reflection_->is_lossless() ? GatewayPath::kIpLossless : GatewayPath::kUnknown;
   }
   if (gateway_prober_.is_impaired()) return GatewayPath::kImpaired;
@@ -137,7 +139,8 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   const bool has_working_peer = std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
   const GatewayPath gateway_path = get_gateway_path();
   const bool has_working_gateway =
-      gateway_prober_.is_working() || (has_reflection() && gateway_path != GatewayPath::kIpImpaired);
+      gateway_prober_.is_working() || (has_reflection() && gateway_path != GatewayPath::kIpImpaired &&
+                                       gateway_path != GatewayPath::kImpaired);
   port::Impairment impairment = port::Impairment::kNone;
   bool is_at_fault = false;
   std::size_t impaired_count =

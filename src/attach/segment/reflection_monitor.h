@@ -41,22 +41,24 @@ class ReflectionMonitor {
     monitor_.handle_answer(sequence, host_fault_count);
   }
 
+  [[nodiscard]] bool is_full_rate() const { return interval_ns_ == port::PathMonitor::kProbeIntervalNs; }
   // Whether the router returns the probes.
   [[nodiscard]] bool is_supported() const { return has_answer_ && !is_unsupported_; }
   [[nodiscard]] bool is_impaired() const { return is_calibrated() && has_loss(); }
   // Since the path to the other gateway began to fail, and for long enough to tell.
-  [[nodiscard]] bool is_lossless() const { return peer_failure_ns_ >= kMinLosslessNs && is_passing(); }
+  [[nodiscard]] bool is_lossless() const {
+    return peer_failure_ns_ >= interval_ns_ * kMinLosslessCount && is_passing();
+  }
 
  private:
   static constexpr MonotonicNs kMaxIntervalNs = 160 * kMillisecondNs;
   static constexpr MonotonicNs kCalibrationNs = 500 * kMillisecondNs;
-  static constexpr MonotonicNs kMinLosslessNs = 600 * kMillisecondNs;
+  static constexpr std::int64_t kMinLosslessCount = 60;
   static constexpr MonotonicNs kMaxUnexplainedLossNs = kSecondNs;
   static constexpr MonotonicNs kSilenceTimeoutNs = 300 * kMillisecondNs;
   static constexpr MonotonicNs kMinOutageNs = 1200 * kMillisecondNs;  // Longer than a limit's window.
   static constexpr MonotonicNs kSlowDurationNs = 60 * kSecondNs;
 
-  [[nodiscard]] bool is_full_rate() const { return interval_ns_ == port::PathMonitor::kProbeIntervalNs; }
   // The lowest rate needs no calibration, so a fault that precedes it is found too.
   [[nodiscard]] bool is_calibrated() const {
     return passed_ns_ >= kCalibrationNs || (is_supported() && interval_ns_ == kMaxIntervalNs);
