@@ -9,6 +9,6 @@
   under the lock that orders reloads. A forwarded `--end` looks for its client before it acknowledges the connections that the primary has announced.
 - **Not chosen.** Comparing the policy's batch: a later reload that restores the file in force writes no batch, and would be undone.
 - **Tests.** `OperationsDelayedRequest.AnAbandoned*`, each of which fails without the fix, and `AReloadWhoseClientStillWaitsIsRepeated`. Both of the tester's scripts pass.
-- **A regression of the first version.** 6 of 15 concurrent reloads of one file failed, since each kept invalidating the others for over 3 s. A reload that changes nothing is now never refused:
+- **A regression of the first version,** which an independent tester (a model), area: fixes of the operator's tools, found too. 6 of 15 concurrent reloads of one file failed, since each kept invalidating the others for over 3 s. A reload that changes nothing is now never refused:
   `OperationsDelayedRequest.ConcurrentReloadsOfOneFileAllSucceed`.
 - **Cost.** Of two concurrent forwarded commands, one may be sent twice. Among many concurrent reloads of different files, one that is refused for 3 s fails, with nothing applied. No message has changed.

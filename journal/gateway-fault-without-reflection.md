@@ -9,4 +9,7 @@
 **Fix.** None; the bug is open. One option was considered but not built: blaming the receiver only for lost probes that are not IPv4. It would leave the traffic on an owner whose own port loses incoming IPv4, which moves today.
 ICMP echo requests from the owner to the router could be a second source of evidence.
 
+**Why the earlier fix is kept.** The regression comes from the fix of K68 and K69: the probes, and [the rule that blames the receiver](k68-one-of-two-gateways.md). Undoing it would bring both back,
+where an owner's faulty link keeps the traffic for good while `protected`. That is worse: it happens behind any router, and this bug needs one that returns no probe, and a fault of IPv4 alone.
+
 **Tests.** `gateway_fault_without_reflection` is expected to fail.

@@ -13,12 +13,12 @@ and each change of the directory fail at once. So the node loads its state, star
 
 **Cost.** A thread for each file that is read.
 
-**Later finds,** by independent testers (models):
+**Later finds,** by an independent tester (a model), area core. Another, area operator, found the first too.
 
-| Symptom | Fix | Test |
-| --- | --- | --- |
-| A regression: two disks stalled for 12 s at a start, both nodes gave up their clean stops, and the group needed `ftnat recover` | The timeout expires only while both peers send heartbeats, and so have loaded. Otherwise the node waits for its disk | `HangingDiskTest.ASyncIsAwaitedWhileItsTimeoutMayNotExpire`, and the testers' scripts for the heartbeats |
-| A hanging disk without `state/` still blocked the start | The sync after that directory's creation has the timeout too | `HangingDiskTest.AMissingDirectoryIsOpened` |
-| So did one in an upgrade with a collector | A migration in memory no longer writes `export-state.migrated` | `ExportDelivery.AMigrationInMemoryWritesNoFile` |
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A regression: two disks stalled for 12 s at a start, both nodes gave up their clean stops, and the group needed `ftnat recover` | The timeout failed `take_clean_stop`, and nothing retried it | The timeout expires only while both peers send heartbeats, and so have loaded. Otherwise the node waits for its disk | `HangingDiskTest.ASyncIsAwaitedWhileItsTimeoutMayNotExpire`, and the testers' scripts for the heartbeats |
+| A hanging disk without `state/` still blocked the start | `create_private_directory` synced the parent with no timeout | The sync after that directory's creation has the timeout too | `HangingDiskTest.AMissingDirectoryIsOpened` |
+| So did one in an upgrade with a collector | `repeat_migrated_events` synced a file with no timeout | A migration in memory no longer writes `export-state.migrated` | `ExportDelivery.AMigrationInMemoryWritesNoFile` |
 
 **Not covered.** A disk whose reads hang, or whose syncs begin to hang between the read and the removal of `clean-stop`, still holds up the load. `tests/known_bugs/hanging_reads_block_start` shows the first.

@@ -10,4 +10,5 @@
 
 **Tests.** `EchoMonitor.InterruptionsThatHaveEndedDoNotSlowTheRequestsDown`.
 
-**Cost and limits.** Interruptions that the ARP probes miss are still no impairment.
+**Cost and limits.** Interruptions that the ARP probes miss are still no impairment. `routed_interruptions_stay_protected` is expected to fail: five of 100 ms, 3 s apart, each lose packets
+while the group stays `protected`. When they are 0.8 s apart, the third impairs the node.

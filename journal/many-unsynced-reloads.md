@@ -1,6 +1,6 @@
 # The 17th unsynced reload stopped the steady packets
 
-**Found by** an independent tester (a model), area core, from reading [an earlier fix](unsynced-mtu-and-timeouts.md). Another then showed it on real processes.
+**Found by** an independent tester (a model), area core, from reading [an earlier fix](unsynced-mtu-and-timeouts.md). Another, of the same area, then showed it on real processes.
 
 **Symptom.** With `wait_for_disk` and two failed disks, a worker passed no packet after 17 reloads that changed an MTU or a timeout.
 

@@ -1,7 +1,7 @@
 # One gateway's answer stood for all in `apply --restart`
 
-- **Found by** an independent tester (a model), as a lead from reading. Only the test below has shown it.
-- **Symptom.** A standby gateway without etcd would have kept the old `tunnel.encrypt_frames`, and left the shard `degraded`.
+- **Found by** an independent tester (a model), as a lead from reading. Another, area: operator, then showed it on real processes.
+- **Symptom.** The command exited with 0 although one of two gateways had no etcd. That one kept the old `tunnel.encrypt_frames`, and left the shard `degraded`. No flow broke, in 2 of 2 runs.
 - **Cause.** A shard's gateways wrote one key.
 - **Fix.** Each has its own, and as many must answer as the protection needs: two, or the only one.
 - **Test.** `FleetGatewayTest.OneOfSeveralDoesNotAnswerAPollForAll`.

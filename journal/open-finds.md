@@ -13,14 +13,17 @@ The scripts are in `tests/known_bugs`. The README lists all known issues.
 
 ## Leads
 
-Suspected from reading, or seen once. None has a script.
+Suspected from reading, or seen once. None has a script in `tests/known_bugs`.
 
 | Area | Lead |
 | --- | --- |
 | Packets | A promise check once lost a last fragment at the node that emitted its first one 100 ms later, around a change of the primary |
-| History | Interrupted starts once left a cleanly stopped group waiting for `recover`. Power losses alone can make `recover` demand `--from`. Wrong wall clocks are untested. On intermediate commits, simulator seed 5000935 failed, and 7005880 lost a later fragment after a pause of all nodes |
+| History | Power losses alone can make `recover` demand `--from`. Wrong wall clocks are untested. On intermediate commits, simulator seed 5000935 failed, and 7005880 lost a later fragment after a pause of all nodes |
+| Core | The tunnel has no `inherit_path`, so with several gateways a held copy or a cached fragment may leave by another gateway than its own. With a round trip of 150 ms, a switchover once lost 140 packets and a stop 515; none at 100 ms. With `wait_for_disk`, syncs of 100 ms and a round trip of 30 ms, a replica's stop once lost 37. Switchovers on contended CPUs once lost 3 of 18,000 fragmented inbound datagrams, and none of 42,000 in three repeats. A tester's checker reported a violation of the connection rate even without faults, most likely its own error |
+| Disks | With one peer down, a node whose syncs hang at its start once still ran 3 s after SIGTERM. Real ext4 faults are untested, and so is restoring a backup with two groups' files into `audit/` |
 | Stalls | A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
-| Connectors | A routed run lost 25% while other processes kept creating network namespaces. FRR's `coalesce-time` may widen K86. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
-| Fleet | An agent's clean stop once took 1.84 s of outage. A node that is down for 25 s of every 35 fires no alert |
-| Tests | `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` failed 4 of 60 runs on starved CPUs (18 of 120 at 9639e88). An independent tester (a model) found three changed tests weaker: `DurableBatchTest` for audit records while a retained state exists, the `draining_blocks` allowance of `test_upgrade.py` for version 3, and `--from` in `scenario.cpp` |
+| Connectors | A routed run lost 25% while other processes kept creating network namespaces. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
+| Links | With two gateways and a router that accepts 20 ARP frames a second, an MTU fault toward the owner once cost 2.4 s, and 0.5 s in four repeats. A router's ICMP redirects for the reflected probes probably count as `unsupported_icmp` (16 in one run). A router without BFD is reported only after about 5 s, which includes BGP's return. With FRR, each of 9 clean stops ended all four BGP sessions |
+| Fleet | `set_drain` writes to etcd unconditionally, so a delayed `drain --force` may undo a later `undrain`. An agent's clean stop once took 1.84 s of outage. A node that is down for 25 s of every 35 fires no alert |
+| Tests | `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` failed 4 of 60 runs on starved CPUs (18 of 120 at 9639e88). An independent tester (a model) found three changed tests weaker: `DurableBatchTest` for audit records while a retained state exists, the `draining_blocks` allowance of `test_upgrade.py` for version 3, and `--from` in `scenario.cpp`. For a fault without an outage, the bench's own verdict leaves a survivor's loss out of that fault's figures; `test_faults.py` checks it |
 | Operator | A fast clock extends a shard catalog. An agent's reload can delay its hook by 10 s. Two `reload_peers` requests of an agent that wait for one lock may run in either order |

@@ -15,4 +15,4 @@ It also found that four slowed probes counted as lossless, so the standby took t
 
 **Tests.** `ReflectionMonitorTest`, whose `FindsASilentPortAfterAnOutageOfTheRouter` fails without the restoration. In both cases of the tester's script the group is now `degraded`, the owner stays, and no packet is lost.
 
-**Cost and limits.** A limit under 100 a second makes the verdict four times slower, and one under 25 sixteen times. A fault in an owner's first 500 ms takes seconds to move the traffic: if a router's outage gives the addresses to a gateway that already loses 15% of its IPv4 packets, it kept them for about 8 s.
+**Cost and limits.** A limit under 100 a second makes the verdict four times slower, and one under 25 sixteen times. A fault in an owner's first 500 ms takes seconds to move the traffic: if a router's outage gives the addresses to a gateway that already loses 15% of its IPv4 packets, it [keeps them for over 5 s](faulty-gateway-returns-after-outage.md).

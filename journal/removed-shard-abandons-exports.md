@@ -8,3 +8,5 @@
 - **Cost.** A removal waits until 35 s after a collector's last error.
 - **Still open.** A collector whose failure has caused no error yet, as in the first 90 s of a hang (from reading, up to an hour after one late close), and a shard without a primary. Delivery after the removal would need an exporter without a group.
   `tests/known_bugs/fleet_removal_abandons_exports` shows the first.
+- **Those 90 s** were found by an independent tester (a model), area: fixes of the operator's tools. A removal 80 s into a hang exited with 0 and lost the events, and one after 100 s was refused. The sender
+  shuts a connection down 60 s after an event, and counts the first error 30 s later. The README had said 30 s; only that was corrected.
