@@ -17,7 +17,7 @@ No segment or routed node was ever impaired. The tunnel's nodes all reported `th
 
 **Cause.** In a later sample the gateway's thread waited for a CPU four times as long as it ran. If it falls behind without a pause of 50 ms or a full socket, the probes wait in its socket, and count as the path's delay.
 
-**Fix.** Each 50 ms in which a data socket is never drained counts as a host fault, like its drops, so the pending probes do not count.
+**Fix.** Each 50 ms in which a gateway's data socket is never drained counts as a host fault, like its drops, so the pending probes do not count.
 
 **Tests.** `DataSocketTest`. With the gateway stopped for 4 ms of every 4.3, in five periods of 2 s, the nodes logged ten impairments and five new epochs before, and none now. As many packets are late as before, since the gateway is too slow.
 

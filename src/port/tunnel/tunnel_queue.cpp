@@ -109,7 +109,8 @@ bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes dat
   }
   if (answer) {
     suspension_.add_upper_bound(header.time_ns, answer->sent_ns);
-    monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_host_faults());
+    // A backlog of this socket counts as a delay: unlike the gateway's, it does not affect the other nodes.
+    monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_drops());
     monitor_.record_traffic(header.sequence + header.acknowledged_sequence,
                             channel_->gap_count + answer->gap_count);
     return false;
