@@ -119,6 +119,9 @@ class LossJudge:
     def __init__(self, record):
         self._record, self._openers = record, find_openers(record)
         self._emissions = sorted(record.emissions, key=lambda transit: transit.received_s)
+        self._served_times_s = defaultdict(list)  # By queue: when each emitted frame was sent.
+        for transit in sorted(record.emissions, key=lambda transit: transit.sent_s):
+            self._served_times_s[transit.queue].append(transit.sent_s)
         # The host stalled a node to which no fault was applied.
         self._stall_times_s = sorted(transit.sent_s for transit in record.emissions
                                      if transit.received_s - transit.sent_s > MAX_DELAY_S
@@ -150,8 +153,8 @@ class LossJudge:
         """
         return 0 < transit.sent_s - event["end_s"] <= PROMPT_S and not (
             self._record.run["port"] == "ring"
-            and any(other.queue == transit.queue and event["end_s"] < other.sent_s < transit.sent_s
-                    for other in self._emissions))
+            and bisect.bisect_right(self._served_times_s[transit.queue], event["end_s"])
+            < bisect.bisect_left(self._served_times_s[transit.queue], transit.sent_s))
 
     def is_explained(self, transit, end_s):
         index = bisect.bisect(self._stall_times_s, transit.sent_s - 2 * settings.HOLD_LIMIT_S)
