@@ -56,6 +56,17 @@ A fourth series adds the later fixes of the probes, handovers, held copies and h
 
 Outages and losses show no cost. A pair of runs took 277 to 291 s against 254 to 280 s; the cause was not traced. The bench waits for `protected` between two crashes, so a slower rejoin would explain it.
 
+A fifth series adds the hold queue's overflow and the heartbeat's flag for a clean start, with `kenmare-failover.toml` alone. All six runs passed, and show no cost.
+
+| Commit | Withheld | Outages of the two crashes | Packets lost in them | Duration of the run |
+| --- | --- | --- | --- | --- |
+| 9639e88 | 157 s | 20.5 and 6.8 ms | 24,127 and 10,305 | 99 s |
+| deeb030 | 29 s | 3.8 and 6.8 ms | 1,712 and 1,718 | 83 s |
+| 9639e88 | 2 s | 2.8 and 2.9 ms | 1,777 and 1,618 | 82 s |
+| deeb030 | 0 s | 2.8 and 3.8 ms | 1,578 and 1,833 | 81 s |
+| 9639e88 | 0 s | 2.8 and 8.8 ms | 1,601 and 1,766 | 81 s |
+| deeb030 | 0 s | 2.8 and 2.9 ms | 1,713 and 1,488 | 81 s |
+
 ## Other workloads
 
 Three runs each, alternated, on a quiet host except for the first run of 9639e88.
