@@ -10,5 +10,7 @@
 
 **Tests.** `EchoMonitor.InterruptionsThatHaveEndedDoNotSlowTheRequestsDown`.
 
-**Cost and limits.** Interruptions that the ARP probes miss are still no impairment. `routed_interruptions_stay_protected` is expected to fail: five of 100 ms, 3 s apart, each lose packets
-while the group stays `protected`. When they are 0.8 s apart, the third impairs the node.
+**The interruptions themselves** were still no impairment: five of 100 ms, 3 s apart, each lost packets while the group stayed `protected`. The ARP probes ended 1.3 s after each, and so missed the next.
+They now go on for the 30 s in which interruptions are counted, and their pause after many losses counts as a failure. `EchoMonitor.ArpProbesConfirmInterruptionsThatAreSecondsApart` covers the first.
+
+**Cost and limits.** 100 ARP requests a second to that router, for 30 s after an interruption. Interruptions of IPv4 alone still look like a router that skips echo requests.

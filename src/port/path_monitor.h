@@ -100,6 +100,10 @@ class PathMonitor {
   [[nodiscard]] bool has_recent_failure() const;
   // The same for the last 200 ms. A standing queue counts too.
   [[nodiscard]] bool is_failing() const;
+  // Within the last max_age probes.
+  [[nodiscard]] bool has_interruption(std::uint64_t max_age) const {
+    return interruptions_.count_events(sent_sequence_, max_age) != 0;
+  }
   [[nodiscard]] bool has_lost_small_probe() const;
   [[nodiscard]] bool has_lost_full_size_probe() const;
   [[nodiscard]] std::uint64_t get_total_lost_count() const { return total_lost_count_; }

@@ -81,6 +81,29 @@ TEST(EchoMonitor, InterruptionsThatHaveEndedDoNotSlowTheRequestsDown) {
   EXPECT_GE(request_count, 300);
 }
 
+TEST(EchoMonitor, ArpProbesConfirmInterruptionsThatAreSecondsApart) {
+  for (const int period : {300, 1400}) {
+    EchoMonitor monitor;
+    int arp_loss_end_step = 0;
+    port::Impairment impairment = port::Impairment::kNone;
+    for (int step = 1; step < 3 * period + 50; ++step) {
+      const MonotonicNs now_ns = step * port::PathMonitor::kProbeIntervalNs;
+      const bool is_interrupted = step >= period && step % period < 10;
+      monitor.send_due_requests(
+          [&](std::uint64_t sequence) {
+            if (!is_interrupted) monitor.handle_reply(sequence, 0);
+          },
+          1, now_ns);
+      if (is_interrupted && monitor.needs_arp_probes()) arp_loss_end_step = step + 128;
+      impairment = monitor.judge_path(step >= arp_loss_end_step, now_ns);
+    }
+    EXPECT_EQ(impairment, port::Impairment::kLoss) << period;
+    for (int step = 3 * period + 50; step < 3 * period + 3100; ++step)
+      run_step(monitor, step, [](bool) { return true; });
+    EXPECT_FALSE(monitor.needs_arp_probes());
+  }
+}
+
 TEST(EchoMonitor, ALimitInBytesIsNoLastingImpairmentAndHidesNoMtuLimit) {
   for (const int step_bytes : {80, 160, 240, 320}) {
     EchoMonitor monitor;

@@ -30,8 +30,10 @@ class EchoMonitor {
   }
   [[nodiscard]] bool has_delay() const { return monitor_.get_impairment() == port::Impairment::kDelay; }
   [[nodiscard]] bool has_lost_small_request() const { return monitor_.has_lost_small_probe(); }
-  [[nodiscard]] bool has_recent_failure() const {
-    return has_lost_small_request() || monitor_.has_recent_failure();
+  // ARP probes that start after an interruption cannot confirm it, so they go on until the next one.
+  [[nodiscard]] bool needs_arp_probes() const {
+    return has_lost_small_request() || monitor_.has_recent_failure() ||
+           monitor_.has_interruption(kInterruptionWindowNs / interval_ns_);
   }
 
   // Call it after send_due_requests().
@@ -77,6 +79,7 @@ class EchoMonitor {
   static constexpr int kMinLimitedCount = 3;  // Of losses in a sample.
   static constexpr int kFullSizePeriod = 4;
   static constexpr MonotonicNs kMaxByteLimitIntervalNs = 50 * kMillisecondNs;
+  static constexpr MonotonicNs kInterruptionWindowNs = 30 * kSecondNs;
   static constexpr MonotonicNs kRetryDurationNs = 5 * kSecondNs;   // Until a lasting limit is measured again.
   static constexpr MonotonicNs kSlowDurationNs = 600 * kSecondNs;  // The limit may be lifted.
 

@@ -145,13 +145,13 @@ void RouterProber::receive_arp_replies() {
 
 bool RouterProber::test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns) {
   const std::optional<port::MacAddress> mac =
-      path.echoes.has_recent_failure() ? routes_.resolve_neighbour({router}) : std::nullopt;
+      path.echoes.needs_arp_probes() ? routes_.resolve_neighbour({router}) : std::nullopt;
   if (!mac) {
     path.arp_prober.reset_monitor();
     return false;
   }
   path.arp_prober.send_due_probe(arp_sender_, {router, *mac, path.arp_reply_count}, mtu_.get(), now_ns);
-  return !path.arp_prober.get_monitor().has_recent_failure();
+  return !path.arp_prober.get_monitor().has_recent_failure() && !path.arp_prober.is_impaired();
 }
 
 void RouterProber::send_request(Ipv4Address router, std::uint64_t sequence) {

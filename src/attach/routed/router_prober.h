@@ -53,7 +53,7 @@ class RouterProber final : public Task {
   void receive_replies();
   void receive_arp_replies();
   void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
-  // Sends ARP probes while requests fail. Returns whether they pass.
+  // Sends ARP probes while requests fail, or have recently been interrupted. Returns whether they pass.
   bool test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns);
   void send_request(Ipv4Address router, std::uint64_t sequence);
 
