@@ -8,5 +8,9 @@
   since a daemon that resumes may have nothing to send.
 - **Test.** `DaemonMonitorTest.AKeepaliveStandsForAnUpdateOnlyAfterFiveSeconds`. Eight switchovers, spread over the keepalive interval, each handed over again and lost no packet.
 - **Cost.** Two scans of the TCP sockets a second.
-- **Still open: the stop.** The node can end the sessions only while its XDP program is attached, and bgpd then opens them again. That needs something that outlives the process, such as a pinned program, which was not tried.
-  An idle node with a stalled zebra also still counts as protection. `tests/known_bugs/stalled_zebra_keeps_routes` shows it.
+- **Fix of the stop and of the status.** The node could end the sessions only while its XDP program was attached, and bgpd then opened them again with the old routes. It now reads the backlog of zebra's netlink socket
+  in `/proc/net/netlink`, and causes two route events every 250 ms so that an idle zebra has some. A backlog that does not shrink for 500 ms is an impairment. Once the node has withdrawn, policy rules block BGP. They outlive the process.
+- **Rejected.** A pinned XDP program would keep 0.3.0 from attaching. A prefix that is announced only as a probe would cause endless BGP updates, and the operator's filters may drop it.
+- **Tests.** `ZebraMonitor`, `test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events`, and with FRR `tests/known_bugs/stalled_zebra_keeps_routes`.
+- **Cost and limits.** The socket is recognized by its subscriptions, which were checked with FRR 8.4. A zebra that has ended has no socket; `watchfrr` restarts the daemons then. A process that is killed while it forwards leaves no rules,
+  so after that second failure the routes stay until it starts again. 0.3.0 does not remove the rules. The rules were tested without VRFs.

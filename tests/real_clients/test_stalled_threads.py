@@ -3,6 +3,7 @@ import contextlib
 import ctypes
 import os
 import shutil
+import socket
 import time
 from pathlib import Path
 from typing import Iterator
@@ -16,6 +17,7 @@ from routed_network import CONFIG_DIRECTORY, FENCE_TABLE, RoutedNetwork, get_lin
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000  # __WALL
+ZEBRA_NETLINK_GROUPS = 0x800405F5  # Of FRR 8.4.
 
 
 @contextlib.contextmanager
@@ -108,3 +110,23 @@ def test_a_daemon_gets_time_to_remove_thousands_of_routes(routed_network: Routed
     routed_network.kill_bird("inside1")
     group.wait_for_reason("a", "a BGP session that has ended")
     assert time.monotonic() - start_time > 1.5
+
+
+def test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events(routed_network: RoutedNetwork) -> None:
+    """A socket with zebra's subscriptions stands for it. tests/known_bugs has the test with FRR."""
+    group = Group(routed_network, GroupOptions())
+    with routed_network.enter("a"):
+        events = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE)
+    with events:
+        events.bind((0, ZEBRA_NETLINK_GROUPS))
+        group.wait_for_reason("a", "zebra is stalled")
+        group.processes["a"].terminate()
+        assert group.processes["a"].wait(20) == 0
+        router = get_link_address("a", "inside", "inside1")
+        with routed_network.enter("a"), pytest.raises(OSError, match="Network is unreachable"):
+            socket.create_connection((router, 179), timeout=5)
+        routed_network.disconnect_machine("a")
+        group.start_machine("a")
+        group.wait_for_reason("a", "zebra is stalled")
+        assert "unreachable" in routed_network.run("a", "ip rule")
+    group.wait_for_protection()

@@ -38,7 +38,6 @@ std::uint64_t count_update_bytes(const nlattr* attribute) {
 }
 
 int visit_connection(nl_msg* message, void* argument) {
-  constexpr std::uint16_t kBgpPort = 179;
   constexpr MonotonicNs kMaxJiffyErrorNs = 20 * kMillisecondNs;
   auto& scan = *static_cast<ConnectionScan*>(argument);
   const nlattr* attribute = nlmsg_find_attr(nlmsg_hdr(message), sizeof(inet_diag_msg), INET_DIAG_INFO);

@@ -9,6 +9,8 @@
 
 namespace ftnat::attach {
 
+constexpr std::uint16_t kBgpPort = 179;
+
 struct BgpOutput {
   // An upper bound of the time at which the daemon last wrote. Empty if no connection is established, or if
   // the kernel has no diagnostics for TCP.

@@ -38,11 +38,13 @@ void set_link_up(nl_sock* socket, int index) {
 
 }  // namespace
 
-RouteAnnouncer::RouteAnnouncer(std::uint32_t inside_table, std::uint32_t outside_table)
+RouteAnnouncer::RouteAnnouncer(const std::array<port::Interface, 2>& interfaces, std::uint32_t inside_table,
+                               std::uint32_t outside_table)
     : inside_table_(inside_table),
       outside_table_(outside_table),
       device_(open_file("/dev/net/tun", O_RDWR)),
-      device_index_(create_tun_device(device_)) {}
+      device_index_(create_tun_device(device_)),
+      zebra_guard_(interfaces) {}
 
 void RouteAnnouncer::set_metric(RouteMetric metric) {
   if (metric == metric_.get()) return;
@@ -61,6 +63,7 @@ void RouteAnnouncer::set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixe
 
 MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   progress_count_.add();
+  zebra_guard_.check_zebra(transition_.get().is_drain, now_ns);
   if (!has_change_.exchange(false) && now_ns < next_repair_ns_) return now_ns + kAnnouncerStepIntervalNs;
   next_repair_ns_ = now_ns + kRouteRepairIntervalNs;
   update_prefixes(now_ns);

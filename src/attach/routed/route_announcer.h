@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "attach/routed/zebra_guard.h"
 #include "base/address_set.h"
 #include "base/background_loop.h"
 #include "base/file_descriptor.h"
@@ -35,7 +36,8 @@ struct RouteTransition {
 // As a task it changes the routes, which can block. The setters never wait for it.
 class RouteAnnouncer final : public Task {
  public:
-  RouteAnnouncer(std::uint32_t inside_table, std::uint32_t outside_table);
+  RouteAnnouncer(const std::array<port::Interface, 2>& interfaces, std::uint32_t inside_table,
+                 std::uint32_t outside_table);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
@@ -45,6 +47,7 @@ class RouteAnnouncer final : public Task {
   [[nodiscard]] std::int64_t get_prefix_count() const { return prefix_count_.get(); }
   // The last one that has been written completely.
   [[nodiscard]] RouteTransition get_transition() const { return transition_.get(); }
+  [[nodiscard]] const ZebraGuard& get_zebra_guard() const { return zebra_guard_; }
   [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
@@ -66,6 +69,7 @@ class RouteAnnouncer final : public Task {
   const FileDescriptor device_;
   const port::NetlinkPointer<nl_sock> socket_ = port::open_netlink_socket();
   const int device_index_;
+  ZebraGuard zebra_guard_;
   RetriedStep update_step_{"writing the announced routes"};
   std::set<Route> installed_routes_;
   Relaxed<RouteMetric> metric_;

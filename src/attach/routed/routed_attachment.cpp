@@ -25,6 +25,7 @@ constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
 constexpr std::string_view kStaleRoutesFault =
     "the routing daemon keeps the routes of a BGP session that has ended";
+constexpr std::string_view kStalledZebraFault = "the routing daemon's zebra is stalled";
 
 }  // namespace
 
@@ -39,7 +40,8 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
                            AddressSet({Ipv4Prefix{}}))},
       probers_{RouterProber(devices, devices.get_interfaces()[0], routes_[0], announcer_),
                RouterProber(devices, devices.get_interfaces()[1], routes_[1], announcer_)},
-      announcer_(settings.segments[0].route_table, settings.segments[1].route_table) {}
+      announcer_(devices.get_interfaces(), settings.segments[0].route_table,
+                 settings.segments[1].route_table) {}
 
 void RoutedAttachment::set_mtus(port::SideMtus mtus) {
   for (std::size_t side = 0; side < mtus.size(); ++side) probers_[side].set_mtu(mtus[side]);
@@ -80,6 +82,7 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
     if (routes_stalls_[side].is_stalled())
       quality_.impairment = "the thread that reads the kernel's routes is stalled";
   }
+  if (announcer_.get_zebra_guard().is_stalled()) quality_.impairment = kStalledZebraFault;
   if (announcer_stall_.is_stalled()) quality_.impairment = "the thread that announces the routes is stalled";
   if (quality_.impairment != hold_down_.get_impairment()) quality_.should_keep_traffic = false;
 }
@@ -106,7 +109,8 @@ void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
   // A stalled announcer or daemon cannot withdraw the routes, so the sessions must end.
   announcer_stall_.record_progress(announcer_.get_progress_count(), now_ns);
   if (health != Health::kWithdrawn ||
-      (!announcer_stall_.is_stalled() && get_unsent_change() != UnsentChange::kDrain))
+      (!announcer_stall_.is_stalled() && !announcer_.get_zebra_guard().is_stalled() &&
+       get_unsent_change() != UnsentChange::kDrain))
     devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
   for (const Side side : {Side::kInside, Side::kOutside}) {
     BfdMonitor& monitor = bfd_monitors_[to_index(side)];
@@ -123,7 +127,8 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
                                        "outside.route_table has no route to a reachable router"};
   constexpr std::array kDelayFaults = {"the inside link delays packets, which has ended its sessions",
                                        "the outside link delays packets, which has ended its sessions"};
-  // First, since this node may end its BFD sessions because of it.
+  // First, since this node may end its BFD sessions because of these.
+  if (announcer_.get_zebra_guard().is_blocking_bgp()) return kStalledZebraFault;
   if (get_unsent_change() != UnsentChange::kNone) {
     return std::ranges::count(probers_, StaleRoutes::kAll, &RouterProber::get_stale_routes) != 0
                ? kStaleRoutesFault

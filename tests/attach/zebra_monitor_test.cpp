@@ -1,0 +1,43 @@
+#include "attach/routed/zebra_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace ftnat::attach {
+namespace {
+
+TEST(ZebraMonitor, FindsOnlyTheSocketOfZebra) {
+  // The kernel, `ip monitor`, zebra's socket for interfaces, and another protocol.
+  const std::string table =
+      "sk               Eth Pid        Groups   Rmem     Wmem     Dump  Locks    Drops    Inode\n"
+      "000000002ac62cb4 0   0          00000000 0        0        0     2        0        130525\n"
+      "00000000d83c36ea 0   10629      9d8607f5 1        0        0     2        0        130545\n"
+      "000000006e42be13 0   3321115320 11800111 2        0        0     2        0        130560\n"
+      "000000006e42be14 15  10630      800405f5 4        0        0     2        0        130561\n";
+  EXPECT_EQ(find_zebra_backlog_bytes(table), std::nullopt);
+  EXPECT_EQ(
+      find_zebra_backlog_bytes(
+          table + "00000000d771aa36 0   10627      800405f5 1664     0        0     2        0        1\n"),
+      1664);
+}
+
+TEST(ZebraMonitor, AStallLastsWhileTheBacklogDoesNotShrink) {
+  ZebraMonitor monitor;
+  MonotonicNs now_ns = kSecondNs;
+  const auto record_backlog = [&](std::uint64_t backlog_bytes, int interval_ms) {
+    monitor.record_backlog(backlog_bytes, now_ns += convert_ms_to_ns(interval_ms));
+    return convert_to_whole_ms(monitor.get_stall_ns());
+  };
+  EXPECT_EQ(record_backlog(800, 50), 0);
+  EXPECT_FALSE(monitor.has_progress());  // So the rules of an earlier process stay.
+  EXPECT_EQ(record_backlog(800, 50), 50);
+  EXPECT_EQ(record_backlog(1600, 50), 100);
+  EXPECT_EQ(record_backlog(1600, 5000), 200);  // A pause of the machine.
+  EXPECT_EQ(record_backlog(800, 50), 0);
+  EXPECT_TRUE(monitor.has_progress());
+  EXPECT_EQ(record_backlog(0, 50), 0);
+  EXPECT_EQ(record_backlog(0, 50), 0);
+  EXPECT_TRUE(monitor.has_progress());
+}
+
+}  // namespace
+}  // namespace ftnat::attach
