@@ -12,4 +12,4 @@ The impairment stands until then, since a policed link looks the same while it h
 **Tests.** `EchoMonitor.ALimitInBytesIsNoLastingImpairmentAndHidesNoMtuLimit`.
 
 **Cost and limits.** The group is `degraded` for a few seconds when it first meets the limit. At 128 kbit/s the requests are 46 ms apart, so an MTU fault takes about 550 ms to find, and at 64 kbit/s 1.5 s.
-A router that drops echo requests at random cannot be told from a link that loses IPv4, and still impairs every node. `random_echo_loss_impairs_all_nodes` is expected to fail.
+A router that drops echo requests at random needs [other probes](random-echo-loss-impairs-all-nodes.md).

@@ -161,6 +161,20 @@ def test_a_routers_limit_on_echo_replies_is_no_impairment(routed_network: Routed
     group.wait_for_protection()
 
 
+@pytest.mark.parametrize("side, standby", [("outside", "cold"), ("inside", "hot")])
+def test_a_router_that_drops_echo_requests_at_random_hides_no_impairment(
+        routed_network: RoutedNetwork, side: str, standby: str) -> None:
+    group = Group(routed_network, GroupOptions(standby=standby))
+    routed_network.run(f"{side}1", "nft --file -", """table ip policer { chain input {
+        type filter hook input priority 0; icmp type echo-request numgen random mod 100 < 15 drop; }; }""")
+    time.sleep(3)
+    name = group.wait_for_protection()
+    routed_network.configure("switch", f"link set {name}-{side} mtu 1400")
+    group.wait_for_reason(name, "MTU")
+    wait_until(lambda: all(hops and name not in hops for hops in routed_network.find_next_hops()),
+               "routes through the other nodes")
+
+
 def test_a_routed_link_that_loses_only_ipv4_packets_is_impaired(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions())
     routed_network.run("switch", "nft --file -", """table bridge fault { chain forward {

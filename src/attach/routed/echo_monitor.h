@@ -29,6 +29,7 @@ class EchoMonitor {
     monitor_.handle_answer(sequence, host_fault_count);
   }
   [[nodiscard]] bool has_delay() const { return monitor_.get_impairment() == port::Impairment::kDelay; }
+  [[nodiscard]] bool has_failed_loss_test() const { return monitor_.has_failed_loss_test(); }
   [[nodiscard]] bool has_lost_small_request() const { return monitor_.has_lost_small_probe(); }
   // ARP probes that start after an interruption cannot confirm it, so they go on until the next one.
   [[nodiscard]] bool needs_arp_probes() const {

@@ -4,6 +4,7 @@
 #include <netinet/ip_icmp.h>
 
 #include "attach/routed/bgp_connections.h"
+#include "attach/segment/ip_probe_frame.h"
 #include "base/socket.h"
 #include "packet/checksum.h"
 #include "port/socket_drops.h"
@@ -54,7 +55,9 @@ RouterProber::RouterProber(const port::XdpDevices& devices, const port::Interfac
       socket_(check_system_call(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
                                 "opening an ICMP socket, which needs CAP_NET_RAW")),
       arp_socket_(interface, FrameClass::kOther),
-      arp_sender_(interface, {}, arp_socket_) {
+      probe_socket_(interface, FrameClass::kProbes),
+      frame_sender_(interface, {}, arp_socket_),
+      own_addresses_(interface.addresses) {
   attach_nonce_filter(socket_, nonce_);
   check_system_call(
       setsockopt(socket_.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &interface.index, sizeof interface.index),
@@ -70,15 +73,13 @@ RouterProber::RouterProber(const port::XdpDevices& devices, const port::Interfac
 MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   receive_replies();
   receive_arp_replies();
+  receive_reflected_probes();
   port::Impairment impairment = port::Impairment::kNone;
   const std::vector<Ipv4Address> routers = routes_.list_gateways();
   for (const Ipv4Address router : routers) {
     RouterPath& path = paths_[router];
     path.expiry_ns = now_ns + kRouterPathLifetimeNs;
-    path.echoes.send_due_requests([&](std::uint64_t sequence) { send_request(router, sequence); },
-                                  routers.size(), now_ns);
-    impairment =
-        std::max(impairment, path.echoes.judge_path(test_for_rate_limit(router, path, now_ns), now_ns));
+    impairment = std::max(impairment, probe_path(router, path, routers.size(), now_ns));
   }
   for (auto& [router, path] : paths_) {
     if (std::ranges::binary_search(routers, router) ||
@@ -100,6 +101,19 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
   std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
   progress_count_.add();
   return now_ns + port::PathMonitor::kProbeIntervalNs;
+}
+
+port::Impairment RouterProber::probe_path(Ipv4Address router, RouterPath& path, std::size_t router_count,
+                                          MonotonicNs now_ns) {
+  path.echoes.send_due_requests([&](std::uint64_t sequence) { send_request(router, sequence); }, router_count,
+                                now_ns);
+  const bool do_arp_probes_pass = test_for_rate_limit(router, path, now_ns);
+  const port::Impairment impairment = path.echoes.judge_path(do_arp_probes_pass, now_ns);
+  if (path.echoes.needs_arp_probes())
+    path.loss_check.record_echo_failure(do_arp_probes_pass && path.echoes.has_failed_loss_test(), now_ns);
+  path.loss_check.send_due_probes([&](std::uint64_t sequence) { send_reflected_probe(router, sequence); },
+                                  router_count, now_ns);
+  return path.loss_check.judge_path(impairment);
 }
 
 void RouterProber::update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
@@ -143,6 +157,34 @@ void RouterProber::receive_arp_replies() {
   }
 }
 
+// A probe's tag has nonce_ in its upper half, and the router's address in the lower.
+void RouterProber::receive_reflected_probes() {
+  constexpr int kMaxFrameCount = 1024;
+  for (int index = 0; index < kMaxFrameCount; ++index) {
+    const std::optional<port::EthernetFrame> frame = probe_socket_.receive();
+    if (!frame) return;
+    const Bytes payload = decapsulate_probe(*frame).payload;
+    if (payload.size() < sizeof(PathProbe)) continue;
+    const auto probe = load_unaligned<PathProbe>(payload.data());
+    const auto path = paths_.find({static_cast<std::uint32_t>(probe.tag)});
+    if (path != paths_.end() && probe.tag >> 32 == nonce_)
+      path->second.loss_check.handle_answer(probe.sequence, probe_socket_.count_drops());
+  }
+}
+
+void RouterProber::send_reflected_probe(Ipv4Address router, std::uint64_t sequence) {
+  const std::optional<port::MacAddress> mac = routes_.resolve_neighbour({router});
+  // The one with the longest common prefix is in the router's subnet.
+  const auto address =
+      std::ranges::min_element(own_addresses_, {}, [&](Ipv4Address own) { return own.value ^ router.value; });
+  if (!mac || address == own_addresses_.end()) return;
+  const PathProbe probe{.sequence = sequence, .tag = std::uint64_t{nonce_} << 32 | router.value};
+  const std::size_t packet_bytes =
+      port::PathMonitor::is_full_size(sequence) ? mtu_.get() : sizeof(iphdr) + sizeof probe;
+  const ControlFrame frame = build_control_frame(frame_sender_.create_header(*mac), get_object_bytes(probe));
+  frame_sender_.send_frame(encapsulate_probe(frame, *address, packet_bytes), packet_bytes);
+}
+
 bool RouterProber::test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns) {
   const std::optional<port::MacAddress> mac =
       path.echoes.needs_arp_probes() ? routes_.resolve_neighbour({router}) : std::nullopt;
@@ -150,7 +192,7 @@ bool RouterProber::test_for_rate_limit(Ipv4Address router, RouterPath& path, Mon
     path.arp_prober.reset_monitor();
     return false;
   }
-  path.arp_prober.send_due_probe(arp_sender_, {router, *mac, path.arp_reply_count}, mtu_.get(), now_ns);
+  path.arp_prober.send_due_probe(frame_sender_, {router, *mac, path.arp_reply_count}, mtu_.get(), now_ns);
   return !path.arp_prober.get_monitor().has_recent_failure() && !path.arp_prober.is_impaired();
 }
 

@@ -3,13 +3,15 @@
 //
 // A router may limit the rate of its echo replies. So the loss of small requests counts only if ARP probes
 // are lost too, or a loss test fails. Otherwise the requests slow down until the router answers all of them.
-// They also do if it keeps losing a part of the full-size ones alone.
+// They also do if it keeps losing a part of the full-size ones alone. An EchoLossCheck finds a router that
+// drops them at random.
 //
 // It also finds routers whose BGP session has ended while their routes stay, as those of a stalled daemon do.
 // That daemon's BFD may go on. Until then, a DaemonMonitor finds it at the next change of the routes.
 #pragma once
 
 #include "attach/routed/daemon_monitor.h"
+#include "attach/routed/echo_loss_check.h"
 #include "attach/routed/echo_monitor.h"
 #include "attach/routed/kernel_routes.h"
 #include "attach/segment/arp_path_prober.h"
@@ -44,6 +46,7 @@ class RouterProber final : public Task {
  private:
   struct RouterPath {
     EchoMonitor echoes;
+    EchoLossCheck loss_check;
     MonotonicNs session_deadline_ns = 0;  // For the removal of its routes.
     MonotonicNs expiry_ns = 0;
     ArpPathProber arp_prober;
@@ -52,10 +55,14 @@ class RouterProber final : public Task {
 
   void receive_replies();
   void receive_arp_replies();
+  void receive_reflected_probes();
+  port::Impairment probe_path(Ipv4Address router, RouterPath& path, std::size_t router_count,
+                              MonotonicNs now_ns);
   void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
   // Sends ARP probes while requests fail, or have recently been interrupted. Returns whether they pass.
   bool test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns);
   void send_request(Ipv4Address router, std::uint64_t sequence);
+  void send_reflected_probe(Ipv4Address router, std::uint64_t sequence);
 
   const port::XdpDevices& devices_;
   KernelRoutes& routes_;
@@ -63,7 +70,9 @@ class RouterProber final : public Task {
   const std::uint32_t nonce_ = generate_random_word();
   const FileDescriptor socket_;
   ControlSocket arp_socket_;
-  PaddedFrameSender arp_sender_;
+  ControlSocket probe_socket_;
+  PaddedFrameSender frame_sender_;
+  const std::vector<Ipv4Address> own_addresses_;
   std::map<Ipv4Address, RouterPath> paths_;
   std::int64_t next_hop_count_ = 0;
   Relaxed<std::uint16_t> mtu_;
