@@ -369,6 +369,31 @@ TEST_F(TunnelTest, AFrameReturnsByItsGatewayWhileThatAnswers) {
   EXPECT_EQ(get_fault(0), "");
 }
 
+TEST_F(TunnelTest, ACopyReturnsByTheGatewayOfItsFreedOriginal) {
+  options_.gateways.push_back(find_free_address());
+  options_.silence_timeout_ms = 60'000;
+  for (const NodeIndex index : {0, 1}) start_gateway(index);
+  start_node(0, 3);
+  ASSERT_TRUE(wait_for_steering(0, 0) && wait_for_steering(0, 1));
+  std::vector<std::uint32_t> received_handles;
+  for (const TestGateway& gateway : gateways_) {
+    ASSERT_TRUE(run_until([&] { return gateway.network->health == Health::kHealthy; }));
+    gateway.network->queues[0].add_input(create_frame(100));
+    const std::vector<Frame> frames = receive_frames(0, 1);
+    received_handles.push_back(frames.at(0).handle);
+    get_queue(0).release(frames);
+  }
+  for (std::size_t index = 0; index < received_handles.size(); ++index) {
+    const TestFrame expected = create_frame(200 + 2 * index);
+    Frame copy = get_queue(0).allocate().value();
+    get_queue(0).inherit_path(copy, received_handles[index]);
+    std::ranges::copy(expected.bytes, copy.data);
+    copy.length = expected.bytes.size();
+    transmit_frames(get_queue(0), {&copy, 1});
+    EXPECT_THAT(wait_for_output(gateways_[index].network->queues[0], 1), ElementsAre(expected));
+  }
+}
+
 TEST_F(TunnelTest, EveryNodeReportsAMissingSessionAndASilentGateway) {
   options_.silence_timeout_ms = 50;
   start_node(1);

@@ -144,8 +144,9 @@ std::size_t TunnelQueue::receive(std::span<Frame> frames) {
     const std::size_t gateway_index = (receive_count_ + offset) % connections_.size();
     QueueConnection& connection = connections_[gateway_index];
     const std::size_t count = connection.receive_frames(frames.subspan(frame_count));
-    for (const Frame& frame : frames.subspan(frame_count, count))
-      gateway_indexes_[frame.handle] = last_gateway_index_ = gateway_index;
+    for (Frame& frame : frames.subspan(frame_count, count))
+      frame.handle = make_handle(gateway_index, frame.handle);
+    if (count != 0) last_gateway_index_ = gateway_index;
     frame_count += count;
     connection.run_probe(now_ns);
   }
@@ -157,8 +158,8 @@ std::size_t TunnelQueue::transmit(std::span<const Frame> frames, FenceToken toke
   std::size_t sent_count = 0;
   // Each iteration takes a run of frames of one gateway.
   for (std::size_t end = 0; end < frames.size() && sent_count == end;) {
-    const std::uint8_t gateway_index = gateway_indexes_[frames[end].handle];
-    while (end < frames.size() && gateway_indexes_[frames[end].handle] == gateway_index) ++end;
+    const std::size_t gateway_index = get_gateway_index(frames[end].handle);
+    while (end < frames.size() && get_gateway_index(frames[end].handle) == gateway_index) ++end;
     sent_count +=
         select_connection(gateway_index).send_frames(frames.first(end).subspan(sent_count), token_ns);
   }
@@ -175,15 +176,19 @@ QueueConnection& TunnelQueue::select_connection(std::size_t gateway_index) {
 }
 
 void TunnelQueue::release(std::span<const Frame> frames) {
-  for (const Frame& frame : frames) free_handles_.push_back(frame.handle);
+  for (const Frame& frame : frames) free_handles_.push_back(get_buffer_index(frame.handle));
 }
 
 std::optional<Frame> TunnelQueue::allocate() {
   if (free_handles_.empty()) return std::nullopt;
   const std::uint32_t handle = free_handles_.back();
   free_handles_.pop_back();
-  gateway_indexes_[handle] = last_gateway_index_;
-  return Frame{memory_.data() + handle * buffer_bytes_, handle, max_frame_bytes_};
+  return Frame{memory_.data() + handle * buffer_bytes_, make_handle(last_gateway_index_, handle),
+               max_frame_bytes_};
+}
+
+void TunnelQueue::inherit_path(Frame& buffer, std::uint32_t received_handle) {
+  buffer.handle = make_handle(get_gateway_index(received_handle), buffer.handle);
 }
 
 void TunnelQueue::wait_for_frames(std::uint32_t timeout_us) {

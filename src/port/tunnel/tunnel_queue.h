@@ -106,6 +106,7 @@ class TunnelQueue final : public PortQueue {
   std::size_t transmit(std::span<const Frame> frames, FenceToken token) override;
   void release(std::span<const Frame> frames) override;
   std::optional<Frame> allocate() override;
+  void inherit_path(Frame& buffer, std::uint32_t received_handle) override;
   void wait_for_frames(std::uint32_t timeout_us) override;
   void wake() override { waker_.wake(); }
   [[nodiscard]] double measure_backlog() const override;
@@ -116,6 +117,12 @@ class TunnelQueue final : public PortQueue {
  private:
   static constexpr std::size_t kBufferCount = 8192;
 
+  // A handle has the frame's gateway too, since a copy of the frame outlives its buffer.
+  static std::size_t get_gateway_index(std::uint32_t handle) { return handle / kBufferCount; }
+  static std::uint32_t get_buffer_index(std::uint32_t handle) { return handle % kBufferCount; }
+  static std::uint32_t make_handle(std::size_t gateway_index, std::uint32_t handle) {
+    return gateway_index * kBufferCount + get_buffer_index(handle);
+  }
   // The connection to that gateway if it answers, otherwise the next one that does.
   QueueConnection& select_connection(std::size_t gateway_index);
 
@@ -124,9 +131,7 @@ class TunnelQueue final : public PortQueue {
   const std::size_t buffer_bytes_;
   MemoryRegion memory_;
   std::vector<std::uint32_t> free_handles_;
-  // By handle: the gateway that sent the frame. A generated frame has last_gateway_index_.
-  std::array<std::uint8_t, kBufferCount> gateway_indexes_{};
-  std::uint8_t last_gateway_index_ = 0;  // Of the last received frame.
+  std::uint8_t last_gateway_index_ = 0;  // Of the last received frame, and so of a generated one.
   std::size_t receive_count_ = 0;
   std::deque<QueueConnection> connections_;
   PollWaker waker_;
