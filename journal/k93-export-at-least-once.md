@@ -29,6 +29,6 @@
   `ExportDelivery.TheNextProcessCountsTheEventsThatCouldNotBeSaved`.
 - **Cost.** Only with `audit = false`: one more save for each snapshot, of 48 bytes for each event of the last minutes.
 - **Checked.** The first test fails with b039deb's program, and the other two fail when their part of the fix is removed.
-- **Remains.** On full disks the events are counted, not kept: `ExportDelivery.ExpectedFailureWithoutATrailAStopOnAFullDiskDropsTheDueEvents`.
+- **Full disks** have [a reserve](full-disk-drops-due-events.md).
 
 The tester's four scripts were run again after these changes, and lack no event.

@@ -29,10 +29,11 @@ std::filesystem::path get_unsaved_counts_path(const ExportOptions& options) {
 }
 
 // In parts, since the dispatcher waits for the queue meanwhile.
-ExportBatches copy_all_batches(const ExportQueue& queue) {
+ExportBatches copy_all_batches(const ExportQueue& queue, BatchSet excluded = {}) {
   ExportBatches result;
   for (std::size_t count = kMaxReplyEventCount; count >= kMaxReplyEventCount;) {
-    const ExportBatches part = queue.copy_batches(result.batches, kMaxReplyEventCount);
+    const ExportBatches part = queue.copy_batches(excluded, kMaxReplyEventCount);
+    excluded |= part.batches;
     result.batches |= part.batches;
     const auto middle = result.events.insert(result.events.end(), part.events.begin(), part.events.end());
     count = part.events.size();
@@ -58,6 +59,7 @@ EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOption
       add_senders(config.syslog_collectors, {"syslog", config.syslog_transport, create_syslog_encoder});
   if (!options_.state_path.empty()) {
     load_state();
+    load_reserve();
     if (!options_.has_trail) load_unsaved_counts();
     threads_.emplace_back([this](const std::stop_token& stop_token) { run_state_writer(stop_token); });
   }
@@ -202,11 +204,25 @@ void EventExporter::load_state() try {
       decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});
   merge_state(state);
   for (const auto& [name, collector] : state) {
-    saved_batches_[name] = collector.queued.batches;
+    saved_batches_[name] = file_batches_[name] = collector.queued.batches;
     if (!queues_.contains(name)) log_info("discarding the queue of {}, which is no longer configured", name);
   }
 } catch (const std::runtime_error& error) {
   log_warning("ignoring {}: {}", options_.state_path.string(), error.what());
+}
+
+void EventExporter::load_reserve() try {
+  const std::vector<ExportState> records = reserve_.load_records();
+  if (records.empty()) return;
+  // First, so that the batches that were settled later displace none that are due.
+  for (const auto& [name, collector] : records.back())
+    merge_state({{name, {.progress = collector.progress}}});
+  for (const ExportState& state : records) {
+    merge_state(state);
+    for (const auto& [name, collector] : state) saved_batches_[name] |= collector.queued.batches;
+  }
+} catch (const std::runtime_error& error) {
+  log_warning("ignoring the reserve of {}: {}", options_.state_path.string(), error.what());
 }
 
 void EventExporter::load_unsaved_counts() try {
@@ -271,6 +287,46 @@ void EventExporter::save_state_if_due(bool is_flushing) {
 }
 
 void EventExporter::save_state(bool is_final) {
+  // A full disk takes frequent snapshots, and each must not wait for a copy of all events.
+  if (is_disk_full_ && !is_final && get_monotonic_ns() < next_save_ns_) return save_into_reserve();
+  try {
+    save_state_file(is_final);
+  } catch (const std::system_error& error) {
+    if (options_.has_trail || (error.code().value() != ENOSPC && error.code().value() != EDQUOT)) throw;
+    if (!std::exchange(is_disk_full_, true))
+      log_warning("the export state uses its reserve: {}", error.what());
+    return save_into_reserve();
+  }
+  is_disk_full_ = false;
+  maintain_reserve();
+}
+
+void EventExporter::save_into_reserve() {
+  for (const bool is_appending : {true, false}) {
+    std::map<std::string, BatchSet> batches = is_appending ? saved_batches_ : file_batches_;
+    ExportState state;
+    for (const auto& [name, queue] : queues_) {
+      state[name] = {.progress = queue.get_progress(), .queued = copy_all_batches(queue, batches[name])};
+      batches[name] |= state[name].queued.batches;
+    }
+    if (!(is_appending ? reserve_.append_record(state) : reserve_.replace_records(state))) continue;
+    saved_batches_ = std::move(batches);
+    return;
+  }
+  throw std::runtime_error("the disk is full, and the due events exceed the reserve of " +
+                           options_.state_path.string());
+}
+
+void EventExporter::maintain_reserve() try {
+  if (options_.has_trail) return reserve_.remove_files();
+  reserve_.clear_records();
+  // A quarter more than the full queues, or each save of those would have to replace all records.
+  reserve_.allocate_files(queues_.size() * options_.queue_capacity * sizeof(QueuedEvent) / 4 * 5);
+} catch (const std::runtime_error& error) {
+  log_debug("cannot maintain the reserve of the export state: {}", error.what());
+}
+
+void EventExporter::save_state_file(bool is_final) {
   // A stop saves every event, since the trail has neither the refusals nor the allocations of a recovery.
   const bool saves_events = !options_.has_trail || is_final;
   const bool has_migrated_events = has_found_migrated_events_;
@@ -292,7 +348,8 @@ void EventExporter::save_state(bool is_final) {
     std::filesystem::remove(options_.state_path.string() + ".tmp", error);  // A full disk needs its space.
     throw;
   }
-  for (const auto& [name, collector] : state) saved_batches_[name] = collector.queued.batches;
+  for (const auto& [name, collector] : state)
+    saved_batches_[name] = file_batches_[name] = collector.queued.batches;
   if (has_migrated_events) std::filesystem::remove(get_migration_path(options_));
 }
 
@@ -302,6 +359,7 @@ std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConf
     return std::make_unique<EventExporter>(config, std::move(options));
   std::error_code error;  // A read-only disk must not prevent the start.
   std::filesystem::remove(options.state_path, error);
+  ExportReserve(options.state_path).remove_files();
   return nullptr;
 }
 

@@ -10,7 +10,7 @@
 #include "audit/audit_sink.h"
 #include "audit/audit_store.h"
 #include "audit/collector_sender.h"
-#include "audit/export_state.h"
+#include "audit/export_reserve.h"
 #include "base/event.h"
 #include "peer/blocking_channel.h"
 
@@ -76,9 +76,14 @@ class EventExporter final : public EventStore {
   void merge_state(const ExportState& state);
   void fetch_from_peer(NodeIndex peer);
   void load_state();
+  void load_reserve();
   void run_state_writer(const std::stop_token& stop_token);
   void save_state_if_due(bool is_flushing);
   void save_state(bool is_final);
+  void save_state_file(bool is_final);
+  // Saves the batches that the state file lacks. Throws std::runtime_error if they do not fit.
+  void save_into_reserve();
+  void maintain_reserve();
   // The next process counts the unacknowledged events that the saved state lacks as dropped. Their count is
   // overwritten in place, which a full disk allows.
   void save_unsaved_counts(bool is_state_current);
@@ -95,7 +100,11 @@ class EventExporter final : public EventStore {
   // Owned by the thread that saves the state.
   MonotonicNs next_save_ns_ = 0;
   std::vector<LogPosition> saved_first_positions_;
-  std::map<std::string, BatchSet> saved_batches_;  // With the keys of queues_.
+  // With the keys of queues_: the batches in the state file, and those in that file or the reserve.
+  std::map<std::string, BatchSet> file_batches_;
+  std::map<std::string, BatchSet> saved_batches_;
+  ExportReserve reserve_{options_.state_path};
+  bool is_disk_full_ = false;  // At the last attempt to save the state file, and only without a trail.
   bool has_save_error_ = false;
   std::optional<std::array<std::uint64_t, 2>> unsaved_counts_;  // As in their file: IPFIX, syslog.
 

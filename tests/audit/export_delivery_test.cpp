@@ -508,6 +508,7 @@ TEST_F(ExportDelivery, AFlushSavesAcknowledgedEventsUntilTheyAreSettled) {
 }
 
 TEST_F(ExportDelivery, TheNextProcessCountsTheEventsThatCouldNotBeSaved) {
+  options_.queue_capacity = 1000;  // The reserve is copied below.
   EventExporter(config_, options_).append({1, 1}, make_allocations(10));
   std::filesystem::create_directories(options_.state_path.string() + ".tmp/entry");
   EventExporter exporter(config_, options_);
@@ -522,25 +523,99 @@ TEST_F(ExportDelivery, TheNextProcessCountsTheEventsThatCouldNotBeSaved) {
   EXPECT_EQ(EventExporter(config_, options).get_syslog_statistics()->dropped_event_count, 0U);
 }
 
-TEST_F(ExportDelivery, ExpectedFailureWithoutATrailAStopOnAFullDiskDropsTheDueEvents) {
-  if (!test::can_mount_small_disk()) GTEST_SKIP() << "the thread of TSan prevents unshare()";
-  const auto stop_on_full_disk = [&] {
-    const std::filesystem::path disk = directory_.get_path() / "disk";
-    test::mount_small_disk(disk);
-    const ExportOptions options{.state_path = disk / kExportStateName};
-    EventExporter(config_, options).append({1, 1}, make_allocations(1));
-    std::ofstream(disk / "filler") << std::string(40U << 20, 'x');
-    EventExporter(config_, options).append({1, 2}, make_allocations(300));
-    std::filesystem::remove(disk / "filler");
-    std::filesystem::copy(disk, directory_.get_path());
+// The disk fills after a first process has saved one event.
+class ExportOnFullDisk : public ExportDelivery {
+ protected:
+  void SetUp() override {
+    if (!test::can_mount_small_disk()) GTEST_SKIP() << "the thread of TSan prevents unshare()";
+  }
+
+  // `run` gets the options for that disk. directory_ then has a copy of the disk.
+  void run_on_full_disk(const std::function<void(const ExportOptions&)>& run) {
+    const auto run_child = [&] {
+      test::mount_small_disk(disk_);
+      const ExportOptions options{.state_path = disk_ / kExportStateName, .interval_ms = 3'600'000};
+      EventExporter(config_, options).append({1, 1}, make_allocations(1));
+      std::ofstream(disk_ / "filler") << std::string(40U << 20, 'x');
+      run(options);
+      exit_with_disk_copy();
+    };
+    ASSERT_EXIT(run_child(), testing::ExitedWithCode(0), "");
+  }
+  // For an exporter that still runs, this is a crash.
+  [[noreturn]] void exit_with_disk_copy() {
+    std::filesystem::remove(disk_ / "filler");
+    std::filesystem::copy(disk_, directory_.get_path());
     std::_Exit(0);
+  }
+  static void flush_exporter(EventExporter& exporter) {
+    const std::uint64_t ticket = exporter.request_flush();
+    wait_until([&] { return exporter.is_flushed(ticket) || exporter.get_write_error_count() != 0; }, 60);
+  }
+  // Returns how many of the due_count events are dropped.
+  std::uint64_t send_due_events(std::uint64_t due_count) {
+    config_.syslog_transport = config::ExportTransport::kUdp;
+    const FileDescriptor collector = create_bound_socket(SOCK_DGRAM, address_);
+    EventExporter exporter(config_, options_);
+    const std::uint64_t dropped_count = exporter.get_syslog_statistics()->dropped_event_count;
+    EXPECT_TRUE(wait_until_sent(exporter, due_count - dropped_count));
+    return dropped_count;
+  }
+
+  const std::filesystem::path disk_ = directory_.get_path() / "disk";
+};
+
+TEST_F(ExportOnFullDisk, WithoutATrailStopsKeepTheDueEvents) {
+  run_on_full_disk([&](const ExportOptions& options) {
+    for (BatchIndex batch = 2; batch <= 4; ++batch)
+      EventExporter(config_, options).append({1, batch}, make_allocations(300));
+  });
+  EXPECT_EQ(send_due_events(901), 0U);
+}
+
+TEST_F(ExportOnFullDisk, WithoutATrailACrashKeepsTheFlushedEvents) {
+  // More records than one generation of the reserve takes.
+  run_on_full_disk([&](const ExportOptions& options) {
+    EventExporter exporter(config_, options);
+    for (BatchIndex batch = 2; batch <= 1101 && exporter.get_write_error_count() == 0; ++batch) {
+      exporter.append({1, batch}, make_allocations(1));
+      flush_exporter(exporter);
+    }
+    exit_with_disk_copy();
+  });
+  EXPECT_EQ(send_due_events(1101), 0U);
+}
+
+// The reserve of this disk takes 54,000 events.
+TEST_F(ExportOnFullDisk, ExpectedFailureWithoutATrailAStopDropsTheEventsThatExceedTheReserve) {
+  run_on_full_disk([&](const ExportOptions& options) {
+    EventExporter(config_, options).append({1, 2}, make_allocations(300));
+    EventExporter(config_, options).append({1, 3}, make_allocations(60'000));
+  });
+  const std::uint64_t dropped_count = send_due_events(60'301);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0U), "60000");
+}
+
+TEST_F(ExportDelivery, AnInterruptedWriteIntoTheReserveLosesNoEarlierRecord) {
+  const auto make_state = [](const std::string& name) { return ExportState{{name, {}}}; };
+  const auto load_names = [&] {
+    std::string names;
+    for (const ExportState& state : ExportReserve(options_.state_path).load_records())
+      names += state.begin()->first;
+    return names;
   };
-  ASSERT_EXIT(stop_on_full_disk(), testing::ExitedWithCode(0), "");
-  start_collector();
-  EventExporter exporter(config_, options_);
-  const std::uint64_t dropped_count = exporter.get_syslog_statistics()->dropped_event_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0U), "300");
-  EXPECT_TRUE(wait_until_sent(exporter, 301 - dropped_count));
+  ExportReserve reserve(options_.state_path);
+  reserve.allocate_files(4096);
+  ASSERT_TRUE(reserve.replace_records(make_state("a")) && reserve.append_record(make_state("b")));
+  ASSERT_TRUE(reserve.replace_records(make_state("c")));
+  EXPECT_EQ(load_names(), "c");
+  std::fstream(options_.state_path.string() + ".reserve0").seekp(40) << "torn";
+  EXPECT_EQ(load_names(), "ab");
+  // "b" still follows it in the file.
+  ASSERT_TRUE(reserve.replace_records(make_state("d")));
+  EXPECT_EQ(load_names(), "d");
+  reserve.clear_records();
+  EXPECT_EQ(load_names(), "");
 }
 
 TEST_F(ExportDelivery, AMigrationInMemoryWritesNoFile) {
