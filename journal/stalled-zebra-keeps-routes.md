@@ -12,5 +12,8 @@
   in `/proc/net/netlink`, and causes two route events every 250 ms so that an idle zebra has some. A backlog that does not shrink for 500 ms is an impairment. Once the node has withdrawn, policy rules block BGP. They outlive the process.
 - **Rejected.** A pinned XDP program would keep 0.3.0 from attaching. A prefix that is announced only as a probe would cause endless BGP updates, and the operator's filters may drop it.
 - **Tests.** `ZebraMonitor`, `test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events`, and with FRR `tests/known_bugs/stalled_zebra_keeps_routes`.
-- **Cost and limits.** The socket is recognized by its subscriptions, which were checked with FRR 8.4. A zebra that has ended has no socket; `watchfrr` restarts the daemons then. A process that is killed while it forwards leaves no rules,
-  so after that second failure the routes stay until it starts again. 0.3.0 does not remove the rules. The rules were tested without VRFs.
+- **A zebra that has ended** has no socket, and its node's clean stop lost traffic in the same way. So a node that has seen a zebra also leaves the rules if its last drain was not sent (`failed_zebra_keeps_routes --stop`).
+  Taking the missing socket for a stall was rejected: stopping an unused FRR beside BIRD would impair the node for good.
+- **Cost and limits.** The socket is recognized by its subscriptions, which were checked with FRR 8.4. The rules were tested without VRFs, and 0.3.0 does not remove them. The sessions' end cost 13 packets in one run.
+- **Still open.** A node whose zebra has ended counts as protection until `watchfrr` restarts the daemons, and a start in that time removes the rules. A process that is killed while it forwards leaves no rules.
+  `tests/known_bugs/failed_zebra_keeps_routes` shows the latter.

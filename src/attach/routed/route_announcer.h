@@ -47,7 +47,7 @@ class RouteAnnouncer final : public Task {
   [[nodiscard]] std::int64_t get_prefix_count() const { return prefix_count_.get(); }
   // The last one that has been written completely.
   [[nodiscard]] RouteTransition get_transition() const { return transition_.get(); }
-  [[nodiscard]] const ZebraGuard& get_zebra_guard() const { return zebra_guard_; }
+  [[nodiscard]] ZebraGuard& get_zebra_guard() { return zebra_guard_; }
   [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 

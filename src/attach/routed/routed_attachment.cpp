@@ -108,6 +108,7 @@ void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
   next_bfd_update_ns_ = now_ns + kBfdUpdateIntervalNs;
   // A stalled announcer or daemon cannot withdraw the routes, so the sessions must end.
   announcer_stall_.record_progress(announcer_.get_progress_count(), now_ns);
+  if (get_unsent_change() == UnsentChange::kDrain) announcer_.get_zebra_guard().record_unsent_drain();
   if (health != Health::kWithdrawn ||
       (!announcer_stall_.is_stalled() && !announcer_.get_zebra_guard().is_stalled() &&
        get_unsent_change() != UnsentChange::kDrain))

@@ -23,10 +23,12 @@ ZebraGuard::ZebraGuard(const std::array<port::Interface, 2>& interfaces) {
 }
 
 ZebraGuard::~ZebraGuard() {
-  if (monitor_.get_stall_ns() >= kZebraExitTimeoutNs) check_step_.run([this] { set_bgp_blocked(true); });
+  if (monitor_.get_stall_ns() >= kZebraExitTimeoutNs || (has_seen_zebra_ && has_unsent_drain_.get()))
+    check_step_.run([this] { set_bgp_blocked(true); });
 }
 
 void ZebraGuard::check_zebra(bool is_withdrawn, MonotonicNs now_ns) {
+  if (!is_withdrawn) has_unsent_drain_.set(false);
   if (now_ns < next_check_ns_) return;
   check_step_.run([&] {
     constexpr std::size_t kMaxTableBytes = 16 << 20;
@@ -34,6 +36,7 @@ void ZebraGuard::check_zebra(bool is_withdrawn, MonotonicNs now_ns) {
     const std::optional<std::uint64_t> backlog_bytes =
         find_zebra_backlog_bytes(read_input_file("/proc/thread-self/net/netlink", kMaxTableBytes));
     if (backlog_bytes) next_check_ns_ = now_ns;
+    has_seen_zebra_ |= backlog_bytes.has_value();
     monitor_.record_backlog(backlog_bytes.value_or(0), now_ns);
     is_stalled_.set(monitor_.get_stall_ns() >= kZebraStallTimeoutNs);
     if (monitor_.has_progress()) set_bgp_blocked(false);
@@ -67,9 +70,8 @@ void ZebraGuard::set_bgp_blocked(bool is_blocked) {
   has_rules_ = is_blocked;
   if (is_blocked) {
     log_warning(
-        "FRR's zebra is stalled, so the rules of `ip rule show priority {}` block BGP until ftnat sees it "
-        "run "
-        "again",
+        "FRR does not withdraw this node's routes, so BGP is blocked until ftnat removes the rules of `ip "
+        "rule show priority {}`",
         kBlockingRulePriority);
   }
 }

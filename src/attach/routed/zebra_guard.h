@@ -16,13 +16,15 @@ namespace ftnat::attach {
 class ZebraGuard {
  public:
   explicit ZebraGuard(const std::array<port::Interface, 2>& interfaces);
-  // The routes end with the process, so a shorter stall suffices for the rules.
+  // The routes end with the process, so a shorter stall suffices for the rules. So does an unsent drain,
+  // which is the only evidence of a zebra that has ended.
   ~ZebraGuard();
 
   // One thread calls it about every 50 ms. It can block.
   void check_zebra(bool is_withdrawn, MonotonicNs now_ns);
 
-  // Any thread may call these two.
+  // Any thread may call these three.
+  void record_unsent_drain() { has_unsent_drain_.set(true); }
   [[nodiscard]] bool is_stalled() const { return is_stalled_.get(); }
   [[nodiscard]] bool is_blocking_bgp() const { return is_blocking_bgp_.get(); }
 
@@ -39,6 +41,8 @@ class ZebraGuard {
   std::optional<bool> has_rules_;  // Empty at first, since an earlier process may have left them.
   MonotonicNs next_check_ns_ = 0;
   MonotonicNs next_probe_ns_ = 0;
+  bool has_seen_zebra_ = false;
+  Relaxed<bool> has_unsent_drain_;
   Relaxed<bool> is_stalled_;
   Relaxed<bool> is_blocking_bgp_;
 };
