@@ -183,10 +183,18 @@ bool FleetStore::have_gateways_answered_poll(const std::string& shard) {
   return answer_count >= std::min<std::size_t>(2, get_fleet().shards.at(shard).config.tunnel.gateways.size());
 }
 
+// A request that has timed out may reach etcd after a later command. The drain's own key cannot tell, since
+// `undrain` deletes it, so each change also writes one that stays.
 void FleetStore::set_drain(const std::string& machine, std::optional<Drain> drain) {
   const std::string key = prefix_ + "live/drains/" + machine;
-  client_.commit(drain ? EtcdTransaction{.puts = {{key, *drain == Drain::kForced ? "forced" : "safe"}}}
-                       : EtcdTransaction{.deletes = {key}});
+  const std::string guard_key = "drain_writes/" + machine;
+  EtcdTransaction transaction =
+      drain ? EtcdTransaction{.puts = {{key, *drain == Drain::kForced ? "forced" : "safe"}}}
+            : EtcdTransaction{.deletes = {key}};
+  transaction.puts[prefix_ + guard_key] = "";
+  do {
+    transaction.expected_revisions[prefix_ + guard_key] = read_entry(guard_key).revision;
+  } while (!client_.commit(transaction));
 }
 
 bool FleetStore::renew_lease() {

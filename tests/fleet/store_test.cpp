@@ -3,9 +3,11 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <httplib.h>
 
 #include <thread>
 
+#include "base/background_loop.h"
 #include "base/child_process.h"
 #include "base/files.h"
 #include "base/socket.h"
@@ -184,6 +186,37 @@ TEST_F(FleetGatewayTest, OneOfSeveralDoesNotAnswerAPollForAll) {
     }));
     EXPECT_EQ(have_answered, gateway_index == 2);
   }
+}
+
+TEST_F(FleetStoreTest, ADelayedDrainDoesNotUndoALaterUndrain) {
+  const auto post_to_etcd = [&](const std::string& path, const std::string& body) {
+    return httplib::Client(fleet_.local.etcd_endpoints.back()).Post(path.c_str(), body, "application/json");
+  };
+  // It forwards the reads, and keeps the write.
+  SharedValue<std::string> delayed_body;
+  httplib::Server proxy;
+  proxy.Post(".*", [&](const httplib::Request& request, httplib::Response& response) {
+    response.status = 503;
+    if (request.path == "/v3/kv/txn") return delayed_body.set(request.body);
+    if (const httplib::Result result = post_to_etcd(request.path, request.body)) {
+      response.status = result->status;
+      response.set_content(result->body, "application/json");
+    }
+  });
+  Fleet proxied_fleet = fleet_;
+  proxied_fleet.local.machine_timeout_s = 60;
+  proxied_fleet.local.etcd_endpoints = {
+      fmt::format("http://127.0.0.1:{}", proxy.bind_to_any_port("127.0.0.1"))};
+  std::jthread proxy_thread([&] { proxy.listen_after_bind(); });
+  EXPECT_THROW(FleetStore(proxied_fleet).set_drain("m1", Drain::kForced), EtcdError);
+  proxy.stop();
+
+  fleet_.local.machine_timeout_s = 60;
+  FleetStore store(fleet_);
+  store.set_drain("m1", std::nullopt);
+  const httplib::Result result = post_to_etcd("/v3/kv/txn", delayed_body.get());
+  ASSERT_TRUE(result && result->status == 200 && !delayed_body.get().empty());
+  EXPECT_TRUE(store.read_state().drains.empty());
 }
 
 TEST_F(FleetStoreTest, AWriteBackRevokesTheBackupsDeclarationsOfDeath) {
