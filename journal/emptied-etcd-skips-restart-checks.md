@@ -6,5 +6,4 @@
 - **Fix.** They discard such a file too, and `apply` exits with 1. Repeating it then makes the checks.
 - **Test.** `EmptiedEtcd.KeepsAnAppliedFileOnlyIfItRestartsNoShard`.
 - **Cost.** `apply --restart` must be repeated in that case. An agent with an outdated copy that reaches etcd first judges by that copy.
-- **Still open,** found by an independent tester (a model), area: fixes of the operator's tools. A restored etcd whose backup precedes the shard has the same symptom, since the agents check only a wholly empty placement. Discarding that file needs a higher version, which
-  [can promote an outdated copy](discarded-file-promotes-outdated-copy.md), and that is worse than a clean restart. `RestoredEtcd.ExpectedFailureAFileRestartsAShardThatTheBackupLacks` shows it.
+- **A restored etcd** had [the same symptom](restored-etcd-skips-restart-checks.md).

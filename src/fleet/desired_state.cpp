@@ -45,6 +45,17 @@ bool may_describe_same_fleet(const Fleet& file, const Fleet& known) {
          (hosts.empty() || 2 * shared_count > std::min(hosts.size(), known_hosts.size()));
 }
 
+// Whether `apply`, which saw `placement`, could not tell that `next` restarts a shard of `current`: that
+// placement lacks the shard's group, or precedes its last restart.
+bool has_unchecked_restart(const DesiredState& current, const Fleet& next, const Placement& placement) {
+  return std::ranges::any_of(find_restarted_shards(current, next), [&](const std::string& name) {
+    const ShardPlacement& shard = current.placement.shards.at(name);
+    const auto seen = placement.shards.find(name);
+    return seen == placement.shards.end() || seen->second.group_id != shard.group_id ||
+           seen->second.restart_file_version < shard.restart_file_version;
+  });
+}
+
 }  // namespace
 
 bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet) {
@@ -89,18 +100,20 @@ std::optional<DesiredState> repair_desired_state(const DesiredState& known, cons
   const DesiredState& other = is_stored_newer ? known : stored;
   if (!other.fleet || other.file_version <= repaired.file_version) return repaired;
   // That file was checked against an older placement, or against none.
-  const bool is_unchecked = other.placement.last_member_id == 0;
+  bool keeps_version = other.placement.last_member_id == 0;
   try {
     check_running_members(*repaired.fleet, repaired.placement, *other.fleet);
-    if (is_unchecked && !find_restarted_shards(repaired, *other.fleet).empty())
+    if (has_unchecked_restart(repaired, *other.fleet, other.placement)) {
+      keeps_version = true;
       throw InputError("it restarts a shard, which needs the checks of `apply --restart`");
+    }
     repaired.fleet = other.fleet;
     repaired.file_version = other.file_version;
   } catch (const InputError& error) {
     log_warning("discarding a file that was applied while etcd had an old placement: {}", error.what());
-    // No member has a file without a placement. A higher version would let an outdated copy replace the file
-    // in force.
-    if (!is_unchecked) {
+    // A higher version would let an outdated copy replace the file in force. No member has a file without a
+    // placement, and a shard that has applied one with an unchecked restart keeps it until the next `apply`.
+    if (!keeps_version) {
       repaired.file_version = other.file_version + 1;
     } else if (is_stored_newer && repaired.ledger == stored.ledger) {
       return std::nullopt;

@@ -93,10 +93,23 @@ TEST(EmptiedEtcd, ADiscardedFileDoesNotMakeAnOutdatedCopyTheNewest) {
   EXPECT_FALSE(repair_desired_state(applied, current)) << "an agent that has adopted it gives it up";
 }
 
-TEST(RestoredEtcd, ExpectedFailureAFileRestartsAShardThatTheBackupLacks) {
+TEST(RestoredEtcd, DiscardsAFileThatRestartsAShardWhichTheBackupLacks) {
+  const DesiredState current = make_copy(10, true);
   DesiredState restored = make_copy(20, false, 1, 2000);
   restored.placement.last_member_id = 2;
-  EXPECT_EQ(repair_desired_state(make_copy(10, true), restored).value().fleet, restored.fleet);
+  EXPECT_EQ(repair_desired_state(current, restored).value().fleet, current.fleet);
+  EXPECT_FALSE(repair_desired_state(restored, current)) << "an agent that has adopted it gives it up";
+  const DesiredState outdated = repair_desired_state(make_copy(5, true), restored).value();
+  EXPECT_EQ(repair_desired_state(current, outdated).value_or(outdated).fleet, current.fleet);
+  restored.fleet = make_copy(20, false).fleet;
+  EXPECT_EQ(repair_desired_state(current, restored).value().fleet, restored.fleet) << "it restarts nothing";
+}
+
+TEST(RestoredEtcd, DiscardsAFileThatUndoesARestartWhichTheBackupLacks) {
+  DesiredState current = make_copy(10, true, 1, 2000);
+  current.placement.last_poll_id = 1;
+  current.placement.shards.at("north").restart_file_version = 10;
+  EXPECT_EQ(repair_desired_state(current, make_copy(20, true)).value().fleet, current.fleet);
 }
 
 TEST(FleetCopy, OfALaterFormatIsRefusedAndADamagedOneIgnored) {
