@@ -8,7 +8,7 @@
 
 **Fix.** While a group gives up addresses, each agent reports the batch of its own node's policy once that is on disk. The release needs the primary's batch from every member that is not declared dead, and no running move.
 Such a report stays true however old it is, which "caught up" would not. A recovery from backups can still bring an address back. If nobody has it, the ledger holds it for that group
-again. If another group has it, the primary's agent reloads, so that it gets no new mapping, and ends its connections. Until the agent's next polls both shards use it.
+again. If another group has it, the primary's agent reloads, so that it gets no new mapping, and ends its connections. Meanwhile [the nodes drop its packets](recovery-emits-from-moved-address.md).
 
 **Tests.** `AddressPlannerTest.ReleasesOnlyOnceEveryLiveMemberHasSyncedThePrimarysPolicy`, `AddressPlannerTest.ChecksARecoveredPoolAgainstTheLedger`, and
 `test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_address` in `tests/system/test_fleet_reports.py`.

@@ -40,3 +40,7 @@ In one, a killed agent still held its directory's lock, so the tests now wait fo
 
 **Faster polls.** The rollback took about eight polls of 200 ms. The four agents now poll every 10 ms from a move's proposal until 2 s after its end. With one seed, 16 crashes each, on a busy host:
 4 stopped new connections for over a second (at most 1.82 s) before, and none (at most 0.98 s) after. An old member that must fetch a large state still takes longer.
+
+**Still open: the old member's catch-up** (`tests/known_bugs/fleet_rollback_waits_for_fetch`). It gets no log while the new member copies, and the shard has no quorum until it has caught up.
+Keeping the log for it, so that it needs no fetch, was tried through the setting and does not help. With 40,000 new connections and links of 8 Mbit/s, new connections stopped for 4.04 s with `log_buffer_mb = 1`,
+for 4.48 and 4.45 s with 256, and for 0.21 s without a move. Only a fourth node that keeps receiving the log avoids that transfer, and that changes the group protocol, so it was not tried.

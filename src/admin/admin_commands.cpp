@@ -64,6 +64,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_pool") return reload_pool(request);
   if (command == "reload_peers") return reload_peers(request);
+  if (command == "set_foreign_addresses") return set_foreign_addresses(request);
   if (command == "addresses") return list_addresses();
   if (command == "synced_policy") return show_synced_policy();
   if (command == "recover") return recover_group(request);
@@ -252,7 +253,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
   if (request.value("should_forward", false)) {
     // Without the new addresses there may be no quorum.
     if (sets_peers && !status.is_serving && status.role != group::Role::kReplica)
-      set_peer_addresses(next.nodes);
+      set_peer_addresses(request, next.nodes);
     reload_lock.unlock();
     add_changes();
     const auto check_request = [&] {
@@ -271,7 +272,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     is_in_force = policy && policy->get_settings() == next.nat;
   }
   if (is_in_force) pending_file_.reset();
-  if (sets_peers) set_peer_addresses(next.nodes);
+  if (sets_peers) set_peer_addresses(request, next.nodes);
   log_info("reloaded {}", running.path.string());
   reply.update({{"is_applied", is_applied}, {"is_pending", !is_in_force}});
   return reply;

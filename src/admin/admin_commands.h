@@ -4,6 +4,7 @@
 #include "admin/admin_socket.h"
 #include "admin/config_monitor.h"
 #include "admin/request_forwarder.h"
+#include "admin/request_order.h"
 #include "metrics/node_status.h"
 
 namespace ftnat::admin {
@@ -68,11 +69,13 @@ class AdminCommands {
   // If such a mapping still has connections, it denies every new connection instead, so that a later attempt
   // succeeds.
   nlohmann::json reload_pool(const nlohmann::json& request);
+  nlohmann::json set_foreign_addresses(const nlohmann::json& request);
   // Calls the function of group::Member that the request's command names.
   nlohmann::json run_move_step(const nlohmann::json& request);
   // Throws InputError if the addresses in `nodes` would leave the running nodes without a quorum.
   void check_peer_addresses(const std::vector<config::NodeConfig>& nodes);
-  void set_peer_addresses(const std::vector<config::NodeConfig>& nodes);
+  // Does nothing if a later request of the agent than `request` has set them.
+  void set_peer_addresses(const nlohmann::json& request, const std::vector<config::NodeConfig>& nodes);
   // The external addresses of the primary's policy, once that is committed. Elsewhere the epoch is 0.
   nlohmann::json list_addresses();
   // The batch of this node's own policy, or 0 while that is not on its disk.
@@ -97,6 +100,8 @@ class AdminCommands {
   std::mutex nodes_mutex_;
   std::vector<config::NodeConfig> nodes_
       GUARDED_BY(nodes_mutex_);  // With the peer addresses of the last reload.
+  RequestOrder foreign_address_order_;
+  RequestOrder peer_address_order_;
   PeerLimits peer_limits_;
   // Last, since their threads use the other members.
   RequestForwarder forwarder_;

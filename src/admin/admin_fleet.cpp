@@ -30,7 +30,10 @@ void AdminCommands::check_peer_addresses(const std::vector<config::NodeConfig>& 
                   *moved_peer, nodes_[*moved_peer].name));
 }
 
-void AdminCommands::set_peer_addresses(const std::vector<config::NodeConfig>& nodes) {
+void AdminCommands::set_peer_addresses(const nlohmann::json& request,
+                                       const std::vector<config::NodeConfig>& nodes) {
+  const auto order_lock = peer_address_order_.admit_request(request);
+  if (!order_lock) return;
   for (NodeIndex index = 0; node_.get_config().replication.enabled && index < kGroupSize; ++index) {
     if (index == node_.get_index()) continue;
     node_.get_network().set_peer_address(index, nodes.at(index).host, nodes.at(index).port);
@@ -52,7 +55,17 @@ nlohmann::json AdminCommands::reload_peers(const nlohmann::json& request) {
                           &config::NodeConfig::name)) {
     throw InputError(running.path.string() + ": the names of the nodes cannot change while the group runs");
   }
-  set_peer_addresses(next.nodes);
+  set_peer_addresses(request, next.nodes);
+  return nlohmann::json::object();
+}
+
+nlohmann::json AdminCommands::set_foreign_addresses(const nlohmann::json& request) {
+  std::optional<AddressSet> addresses = parse_address_set(request.at("addresses").get<std::string>());
+  if (!addresses) throw InputError(R"("addresses" is not a list of prefixes)");
+  if (const auto order_lock = foreign_address_order_.admit_request(request)) {
+    node_.set_foreign_addresses(
+        {std::move(*addresses), {request.at("file_version"), request.at("granted_address_count")}});
+  }
   return nlohmann::json::object();
 }
 

@@ -52,6 +52,7 @@ class NodeControl {
   [[nodiscard]] virtual group::PeerNetwork& get_network() const = 0;
   // Replaces NatLayout::own_addresses.
   virtual void set_own_addresses(std::vector<Ipv4Address> addresses) = 0;
+  virtual void set_foreign_addresses(nat::ForeignAddresses addresses) = 0;
   // `handler` gets the bulk channels that start with kAdminChannelTag. If it is empty, they are closed.
   virtual void set_admin_channel_handler(transfer::BulkServer::Handler handler) = 0;
 

@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+
+#include "base/errors.h"
 #include "cli/command.h"
 #include "node/run_node.h"
 
@@ -7,6 +10,7 @@ namespace {
 struct RunArguments {
   std::string config_path;
   std::string node_name;
+  std::vector<std::string> foreign_prefixes;
   node::NodeOptions options;
 };
 
@@ -18,7 +22,14 @@ const CommandRegistration kRunCommand([](CLI::App& app) {
   command->add_flag("--bootstrap", arguments->options.bootstrap,
                     "Start a new group if all three nodes are empty");
   command->add_option("--agent-socket", arguments->options.agent_socket)->group("");  // Hidden.
+  nat::SettingsVersion& version = arguments->options.foreign_addresses.version;
+  command->add_option("--file-version", version.file_version)->group("");
+  command->add_option("--granted-address-count", version.granted_address_count)->group("");
+  command->add_option("--foreign-prefixes", arguments->foreign_prefixes)->group("");
   command->callback([arguments] {
+    const auto addresses = parse_address_set(fmt::to_string(fmt::join(arguments->foreign_prefixes, ",")));
+    if (!addresses) throw InputError("--foreign-prefixes: expected IPv4 prefixes");
+    arguments->options.foreign_addresses.addresses = *addresses;
     const config::Config config = config::load_config(arguments->config_path);
     node::run_node(config, config::find_node(config, arguments->node_name), arguments->options);
   });

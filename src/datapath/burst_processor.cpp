@@ -392,6 +392,7 @@ bool BurstProcessor::release_fragments() {
 }
 
 void BurstProcessor::renew_verdicts() {
+  source_filter_.filter_frames(state_.foreign_addresses, *policy_, output_);
   copy_verdict_end_ns_ = translator_.has_copies() ? verdict_end_ns_ : std::numeric_limits<MonotonicNs>::max();
   if (has_valid_verdicts(now_ns_)) return;
   output_.expire_frames_if([this](Frame frame, MonotonicNs /*arrival_ns*/) {

@@ -15,6 +15,7 @@
 #include "datapath/hint_limiter.h"
 #include "datapath/output_queue.h"
 #include "datapath/segment_verifier.h"
+#include "datapath/source_filter.h"
 
 namespace ftnat::datapath {
 
@@ -43,7 +44,7 @@ class BurstProcessor {
   // buffer. Returns whether there was work.
   bool release_fragments();
   // Ends the burst. If a verdict in the OutputQueue is no longer valid, it drops the frames of terminated
-  // connections there.
+  // connections there. It always drops those from another shard's address.
   void renew_verdicts();
   // Whether the verdicts of all frames in the OutputQueue are valid.
   [[nodiscard]] bool has_valid_verdicts(MonotonicNs now_ns) const { return now_ns < verdict_end_ns_; }
@@ -125,6 +126,7 @@ class BurstProcessor {
   FragmentExchange exchange_;
   ResetTimeTable& emitted_resets_;
   SegmentVerifier verifier_;
+  SourceFilter source_filter_;
 
   // For the current burst.
   const nat::Policy* policy_ = nullptr;

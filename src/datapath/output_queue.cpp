@@ -45,20 +45,23 @@ void OutputQueue::expire_frames(MonotonicNs min_arrival_ns) {
        counted_frames_.pop_front())
     drop(counted_frames_.front().frame, packet::DropReason::kHoldTimeout);
   if (!has_ready_frames() || ready_.oldest_arrival_ns >= min_arrival_ns) return;
-  expire_group(ready_, [&](Frame /*frame*/, MonotonicNs arrival_ns) { return arrival_ns < min_arrival_ns; });
+  expire_group(
+      ready_, [&](Frame /*frame*/, MonotonicNs arrival_ns) { return arrival_ns < min_arrival_ns; },
+      packet::DropReason::kHoldTimeout);
 }
 
-void OutputQueue::expire_frames_if(const FramePredicate& is_expired) {
-  expire_group(translated_, is_expired);
-  expire_group(answered_, is_expired);
+void OutputQueue::expire_frames_if(const FramePredicate& is_expired, packet::DropReason reason) {
+  expire_group(translated_, is_expired, reason);
+  expire_group(answered_, is_expired, reason);
   std::erase_if(counted_frames_, [&](const CountedFrame& counted) {
     if (!is_expired(counted.frame, counted.arrival_ns)) return false;
-    drop(counted.frame, packet::DropReason::kHoldTimeout);
+    drop(counted.frame, reason);
     return true;
   });
 }
 
-void OutputQueue::expire_group(FrameGroup& group, const FramePredicate& is_expired) {
+void OutputQueue::expire_group(FrameGroup& group, const FramePredicate& is_expired,
+                               packet::DropReason reason) {
   const FrameGroup old_group = group;
   group.frames.clear();
   auto count = &group == &translated_ ? counts_.begin() : counts_.end();
@@ -70,7 +73,7 @@ void OutputQueue::expire_group(FrameGroup& group, const FramePredicate& is_expir
       group.record_arrival(arrival_ns);
       group.frames.push_back(old_group.frames[index]);
     } else {
-      drop(old_group.frames[index], packet::DropReason::kHoldTimeout);
+      drop(old_group.frames[index], reason);
     }
     for (; count != counts_.end() && count->frame_count == index + 1; ++count) {
       if (is_kept)

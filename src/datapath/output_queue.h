@@ -53,7 +53,8 @@ class OutputQueue final : public nat::FrameSink {
   void expire_frames(MonotonicNs min_arrival_ns);
   // Drops each frame for which is_expired(frame, arrival_ns) is true.
   using FramePredicate = std::function<bool(Frame, MonotonicNs)>;
-  void expire_frames_if(const FramePredicate& is_expired);
+  void expire_frames_if(const FramePredicate& is_expired,
+                        packet::DropReason reason = packet::DropReason::kHoldTimeout);
   void transmit_frames(port::FenceToken token, MonotonicNs now_ns);
 
   [[nodiscard]] bool has_ready_frames() const { return !ready_.frames.empty(); }
@@ -107,7 +108,7 @@ class OutputQueue final : public nat::FrameSink {
     RequestSequence sequence;
   };
 
-  void expire_group(FrameGroup& group, const FramePredicate& is_expired);
+  void expire_group(FrameGroup& group, const FramePredicate& is_expired, packet::DropReason reason);
   void submit_counts(std::size_t frame_count, MonotonicNs now_ns);
   void hold_until_counted(MonotonicNs now_ns);
 

@@ -29,15 +29,15 @@ MemberPool get_member_pool(const DesiredState& desired, const std::string& shard
 
 AddressSet find_foreign_addresses(const AddressLedger& ledger, const std::string& shard, GroupId group_id,
                                   AddressSet pool) {
-  AddressSet foreign;
+  std::vector<Ipv4Prefix> prefixes;
   for (const auto& [id, claim] : ledger.claims) {
     if (claim.is_of_group(shard, group_id)) {
       pool = pool - claim.held;
     } else if (claim.is_granted) {
-      foreign = foreign | (claim.held & pool);
+      std::ranges::copy(claim.held.get_prefixes(), std::back_inserter(prefixes));
     }
   }
-  return foreign & pool;
+  return AddressSet(std::move(prefixes)) & pool;
 }
 
 nat::NatSettings restrict_to_addresses(nat::NatSettings settings, const AddressSet& addresses) {

@@ -38,6 +38,15 @@ void update_file(const std::filesystem::path& path, const std::string& text, uns
   if (!is_unchanged) replace_file(path, text, mode);
 }
 
+// Each prefix is an argument, since Linux limits one to 128 KiB.
+void append_foreign_addresses(std::vector<std::string>& arguments, const nat::ForeignAddresses& foreign) {
+  if (foreign.addresses.is_empty()) return;
+  arguments.insert(arguments.end(),
+                   {"--file-version", std::to_string(foreign.version.file_version), "--granted-address-count",
+                    std::to_string(foreign.version.granted_address_count), "--foreign-prefixes"});
+  for (const Ipv4Prefix& prefix : foreign.addresses.get_prefixes()) arguments.push_back(to_string(prefix));
+}
+
 }  // namespace
 
 MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fleet_key,
@@ -54,6 +63,7 @@ MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fl
       file_step_("configuration of shard " + shard),
       start_step_("node of shard " + shard),
       peer_step_("peer addresses of shard " + shard),
+      foreign_address_step_("foreign addresses of shard " + shard),
       pool_step_("pool of shard " + shard),
       reload_step_("reload of shard " + shard),
       switchover_step_("switchover of shard " + shard),
@@ -105,6 +115,7 @@ std::uint32_t MemberRunner::run_step() {
   assignment.placement =
       move_participant_.choose_placement(assignment.placement, find_admin_socket(), report_);
   derive_config(assignment);
+  derive_foreign_addresses(assignment);
   // The disk may have been replaced since the files were written.
   if (!process_ && has_started_ && get_monotonic_ns() >= next_start_ns_) is_file_outdated_ = true;
   const bool is_file_current = file_step_.run([&] { write_config(); });
@@ -112,6 +123,7 @@ std::uint32_t MemberRunner::run_step() {
                          get_monotonic_ns() >= next_start_ns_ &&
                          MoveParticipant::may_start_node(assignment.placement, report_);
   if (process_ || may_start) start_step_.run([&] { start_node(assignment); });
+  foreign_address_step_.run([&] { send_foreign_addresses(); });
   // Before the status, which must describe the peers of the reported generation.
   const bool are_peers_current = peer_step_.run([&] { reload_peers(); });
   const std::optional<metrics::NodeStatus> status = read_status();
@@ -207,10 +219,32 @@ void MemberRunner::write_config() {
   is_file_outdated_ = false;
 }
 
-json MemberRunner::send_config(const char* command, const AddressSet& removed) const {
+void MemberRunner::derive_foreign_addresses(const MemberAssignment& assignment) {
+  if (std::exchange(foreign_address_source_, assignment.ledger) == assignment.ledger) return;
+  const AddressSet all_addresses({{Ipv4Address{0}, 0}});
+  nat::ForeignAddresses next{
+      find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, all_addresses),
+      assignment.pool.version};
+  are_foreign_addresses_outdated_ |= next != foreign_addresses_;
+  foreign_addresses_ = std::move(next);
+}
+
+void MemberRunner::send_foreign_addresses() {
+  if (!process_ || !are_foreign_addresses_outdated_ || report_.role == "unresponsive") return;
+  admin::send_admin_request(agent_socket_,
+                            {{"command", "set_foreign_addresses"},
+                             {"sequence", ++request_sequence_},
+                             {"addresses", foreign_addresses_.addresses},
+                             {"file_version", foreign_addresses_.version.file_version},
+                             {"granted_address_count", foreign_addresses_.version.granted_address_count}});
+  are_foreign_addresses_outdated_ = false;
+}
+
+json MemberRunner::send_config(const char* command, const AddressSet& removed) {
   return admin::send_admin_request(
       agent_socket_,
       {{"command", command},
+       {"sequence", ++request_sequence_},
        {"removed", removed},
        {"text", config::format_config(config_)},
        {"file_version", config_source_.pool.version.file_version},
@@ -253,13 +287,14 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
                                           "--agent-socket",      agent_socket_};
     has_bootstrap_option_ = assignment.may_bootstrap && !has_seen_epoch_;
     if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
+    append_foreign_addresses(arguments, foreign_addresses_);
     // With a read-only or hanging disk, the node logs to this process's standard error.
     const auto open_log = [log_path] { return open_file(log_path, O_WRONLY | O_CREAT | O_APPEND); };
     process_.emplace(query_task_.run_query(open_log).value_or(FileDescriptor()), arguments);
     has_started_ = true;
     served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);
-    are_peers_outdated_ = false;
+    are_peers_outdated_ = are_foreign_addresses_outdated_ = false;
     report_.generation = config_source_.placement.get_generation();
     log_info("started member {} of shard {} as process {}", report_.id, shard_, process_->get_pid());
   } else if (const std::optional<int> exit_code = process_->wait_for_exit(0)) {
@@ -365,7 +400,8 @@ void MemberRunner::read_synced_policy(const MemberAssignment& assignment) {
 }
 
 // Only a recovery from a backup brings back an address that another shard has by now. After a reload it
-// drains, so it gets no new mapping. The agent acts only if its file is not older than the shard's.
+// drains, so it gets no new mapping. Meanwhile the nodes drop its packets. The agent acts only if its file is
+// not older than the shard's.
 void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
   if (pool_epoch_ == 0 || (reloaded_epoch_ != pool_epoch_ && !is_policy_outdated(assignment)) ||
       assignment.pool.routed.contains(report_.pool))

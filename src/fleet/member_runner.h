@@ -8,6 +8,7 @@
 #include "fleet/member_pool.h"
 #include "fleet/move_participant.h"
 #include "fleet/route_hook.h"
+#include "nat/state/foreign_addresses.h"
 
 namespace ftnat::fleet {
 
@@ -45,8 +46,10 @@ class MemberRunner {
   std::uint32_t run_step();
   void derive_config(const MemberAssignment& assignment);
   void write_config();
+  void derive_foreign_addresses(const MemberAssignment& assignment);
+  void send_foreign_addresses();
   // The request carries the configuration, so that a full disk delays no change.
-  nlohmann::json send_config(const char* command, const AddressSet& removed = {}) const;
+  nlohmann::json send_config(const char* command, const AddressSet& removed = {});
   [[nodiscard]] bool is_policy_outdated(const MemberAssignment& assignment) const;
   void start_node(const MemberAssignment& assignment);
   [[nodiscard]] bool may_restart(const MemberAssignment& assignment) const;
@@ -76,8 +79,12 @@ class MemberRunner {
   bool has_seen_epoch_ = false;        // The group has run, so no process gets --bootstrap.
   MemberReport report_;
   config::Config config_;
-  MemberAssignment config_source_;    // What config_ follows from.
-  std::uint64_t config_version_ = 0;  // Counts the changes of config_.
+  MemberAssignment config_source_;      // What config_ follows from.
+  std::uint64_t config_version_ = 0;    // Counts the changes of config_.
+  std::uint64_t request_sequence_ = 0;  // See admin::RequestOrder.
+  nat::ForeignAddresses foreign_addresses_;
+  std::shared_ptr<const AddressLedger> foreign_address_source_;
+  bool are_foreign_addresses_outdated_ = false;  // They have changed since the node got them.
   DiskTask config_task_;
   DiskTask query_task_;
   std::filesystem::path agent_socket_;  // Of process_.
@@ -105,6 +112,7 @@ class MemberRunner {
   RetriedStep file_step_;
   RetriedStep start_step_;
   RetriedStep peer_step_;
+  RetriedStep foreign_address_step_;
   RetriedStep pool_step_;
   RetriedStep reload_step_;
   RetriedStep switchover_step_;

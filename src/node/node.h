@@ -42,6 +42,9 @@ class Node final : public admin::NodeControl {
   void set_own_addresses(std::vector<Ipv4Address> addresses) override {
     components_.state.own_addresses.set_addresses(std::move(addresses));
   }
+  void set_foreign_addresses(nat::ForeignAddresses addresses) override {
+    components_.state.foreign_addresses.set_addresses(std::move(addresses));
+  }
   void set_admin_channel_handler(transfer::BulkServer::Handler handler) override;
   void read_state(
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const override;

@@ -30,17 +30,6 @@ void prefault_added_addresses(const Node& node, std::weak_ptr<const nat::Policy>
   last_policy = policy;
 }
 
-// With the addresses that a reload has removed and that still have mappings.
-AddressSet collect_pool_addresses(const nat::Policy& policy) {
-  std::vector<nat::PoolRange> ranges = policy.get_data().address_ranges;
-  std::ranges::sort(ranges, {}, &nat::PoolRange::first);
-  AddressSet pool;
-  for (const nat::PoolRange& range : ranges) {
-    if (range.state != nat::AddressState::kRetired) pool.append_range(range.first, range.count);
-  }
-  return pool;
-}
-
 // What the traffic port already has.
 struct PortPolicy {
   std::weak_ptr<const nat::Policy> policy;
@@ -56,7 +45,7 @@ void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
       !settings.exempt_destinations.empty() || node.get_state().has_exempt_connections();
   if (last_policy.policy.lock() == policy && last_policy.has_exemptions == has_exemptions) return;
   last_policy = {policy, has_exemptions};
-  const AddressSet pool = collect_pool_addresses(*policy);
+  const AddressSet pool = policy->collect_pool_addresses();
   port.set_mtus({settings.inside_mtu, settings.outside_mtu});
   port.set_announced_prefixes(
       list_announced_prefixes(node.get_state().layout, settings, pool, has_exemptions));
@@ -88,9 +77,15 @@ bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
   return false;
 }
 
-// Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses.
-bool run_incarnation(config::Config& config, NodeIndex self, const NodeOptions& options) {
+// Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses,
+// and `options` the last foreign addresses.
+bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& options) {
   Node node(config, self, options);
+  if (!options.agent_socket.empty()) node.set_foreign_addresses(options.foreign_addresses);
+  // Destroyed after the admin servers, whose last request may still set them.
+  const std::shared_ptr<void> foreign_guard(nullptr, [&](void* /*unused*/) {
+    options.foreign_addresses = *node.get_state().foreign_addresses.get_addresses();
+  });
   PortPolicy last_policy;
   std::jthread pool_thread;  // Runs during the stop too.
   // It outlives the handover, which must not wait for the disk of its socket file.
@@ -157,7 +152,8 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
   config::Config running = config;
-  while (run_incarnation(running, self, options)) {
+  NodeOptions running_options = options;
+  while (run_incarnation(running, self, running_options)) {
   }
 }
 

@@ -3,6 +3,7 @@
 #include "base/clock.h"
 #include "config/config.h"
 #include "group/peer_network.h"
+#include "nat/state/foreign_addresses.h"
 #include "port/traffic_port.h"
 
 namespace ftnat::node {
@@ -13,7 +14,8 @@ struct NodeOptions {
   // Decorators, for fault injection.
   std::function<std::unique_ptr<group::PeerNetwork>(std::unique_ptr<group::PeerNetwork>)> wrap_network;
   std::function<port::TrafficPort(port::TrafficPort)> wrap_port;
-  std::string agent_socket;  // A second admin socket, for a fleet's agent. Empty: none.
+  std::string agent_socket;                 // A second admin socket, for a fleet's agent. Empty: none.
+  nat::ForeignAddresses foreign_addresses;  // From that agent. A recovery may precede its first request.
 };
 
 // Runs node `self` until SIGTERM or SIGINT, then hands over if it is the primary, and saves its state. Call

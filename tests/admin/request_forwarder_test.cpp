@@ -32,6 +32,7 @@ struct PrimaryNode final : NodeControl {
   void run_on_link_task(const std::function<void(group::Member&)>& /*function*/) override { std::abort(); }
   [[nodiscard]] group::PeerNetwork& get_network() const override { std::abort(); }
   void set_own_addresses(std::vector<Ipv4Address> /*addresses*/) override { std::abort(); }
+  void set_foreign_addresses(nat::ForeignAddresses /*addresses*/) override { std::abort(); }
   void read_state(const StateReader& /*function*/) const override { std::abort(); }
   void wait_for_read_barrier() const override { std::abort(); }
   [[nodiscard]] replica::SlotVersion read_committed_state(

@@ -122,6 +122,31 @@ TEST_P(WorkerTest, WakesTheLinkTaskAndEmitsAfterTheCommit) {
   EXPECT_EQ(queue_.get_output().size(), 1U);
 }
 
+TEST_P(WorkerTest, DropsPacketsFromAnotherShardsAddressUnlessThePolicyIsNewerThanThatReport) {
+  const auto count_emitted = [&](std::uint16_t source_port) {
+    const std::size_t previous_count = queue_.get_output().size();
+    add_packet(source_port);
+    for (int round = 0; round < 4; ++round) {
+      node_.run_until_idle();
+      if (sequencer_.seal_batch(header_, log_)) node_.commit_batches(log_.get_last_batch());
+    }
+    return queue_.get_output().size() - previous_count;
+  };
+  const AddressSet pool(settings_.external_prefixes);
+  state_.foreign_addresses.set_addresses({AddressSet({{Ipv4Address{0}, 0}}) - pool, {5, 1}});
+  EXPECT_EQ(count_emitted(1000), 2U);
+  state_.foreign_addresses.set_addresses({pool, {5, 1}});
+  EXPECT_EQ(count_emitted(1000), 0U) << "an open connection";
+  EXPECT_EQ(count_emitted(1001), 0U) << "a new connection";
+  EXPECT_EQ(count_drops(packet::DropReason::kAddressDraining), 2U);
+  for (const std::uint32_t granted_address_count : {1, 2}) {
+    const auto policy = nat::derive_policy(state_, settings_, {}, {}, nullptr, {{5, granted_address_count}});
+    nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
+    node_.commit_batches(log_.get_last_batch());
+    EXPECT_EQ(count_emitted(1000), granted_address_count - 1);
+  }
+}
+
 TEST_P(WorkerTest, WakesTheLinkTaskForMessagesThatFoundTheInboxFull) {
   node_.run_until_idle();
   for (int count = 0; count < 2; ++count) {

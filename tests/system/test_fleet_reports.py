@@ -64,6 +64,23 @@ def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
     assert "only `ftnat fleet apply`" in str(send_request(fleet, machine, old_request))
 
 
+def test_a_delayed_request_of_an_agent_does_not_undo_its_later_peer_addresses(fleet):
+    status = fleet.get_status()
+    machine = status["shards"]["s0"]["primary"]
+    directory = fleet.data_directory / machine / "s0"
+    text = (directory / "ftnat.toml").read_text()
+    peer_host = status["machines"][min(set(get_machines(status, "s0")) - {machine})]["host"]
+    old_host = f"{fleet.network}.99"
+    old_text = text.replace(f"{peer_host}:", f"{old_host}:")
+    assert old_text != text
+    for sequence, request_text in ((1002, text), (1001, old_text)):
+        request = {"command": "reload_peers", "sequence": sequence, "text": request_text}
+        assert "error" not in send_request(fleet, machine, request)
+    # Only the primary answers `show-config`, with its own peer addresses.
+    command = [FTNAT, "show-config", "--socket", directory / "admin.sock"]
+    assert f"{old_host}:" not in subprocess.check_output(command, text=True)
+
+
 def test_apply_trusts_neither_an_old_report_nor_the_version_of_another_file(fleet):
     agent_pid = fleet.read_pid("agent-" + fleet.get_status()["shards"]["s0"]["primary"])
     os.kill(agent_pid, signal.SIGSTOP)

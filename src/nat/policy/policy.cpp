@@ -111,6 +111,16 @@ bool Policy::is_exempt(Ipv4Address address) const {
   return end != exempt_prefixes_.begin() && (end - 1)->contains(address) && !is_external(address);
 }
 
+AddressSet Policy::collect_pool_addresses() const {
+  std::vector<PoolRange> ranges = data_.address_ranges;
+  std::ranges::sort(ranges, {}, &PoolRange::first);
+  AddressSet pool;
+  for (const PoolRange& range : ranges) {
+    if (range.state != AddressState::kRetired) pool.append_range(range.first, range.count);
+  }
+  return pool;
+}
+
 Ipv4Address Policy::get_first_external_address() const {
   const auto& prefixes = data_.settings.external_prefixes;
   return prefixes.empty() ? Ipv4Address{} : prefixes.front().address;

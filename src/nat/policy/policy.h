@@ -8,6 +8,7 @@
 #include <span>
 #include <unordered_map>
 
+#include "base/address_set.h"
 #include "log/history.h"
 #include "nat/events.h"
 #include "nat/policy/address_ranges.h"
@@ -146,6 +147,8 @@ class Policy {
   }
   [[nodiscard]] bool is_exempt(Ipv4Address address) const;
   [[nodiscard]] Ipv4Address get_first_external_address() const;
+  // With the addresses that a reload has removed and that still have mappings.
+  [[nodiscard]] AddressSet collect_pool_addresses() const;
 
   [[nodiscard]] std::uint32_t get_address_count() const { return address_states_.size(); }
   [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const { return addresses_.get_address(index); }

@@ -12,6 +12,7 @@
 #include "nat/pool/port_reservations.h"
 #include "nat/state/counter_table.h"
 #include "nat/state/flow_index.h"
+#include "nat/state/foreign_addresses.h"
 #include "nat/state/mapping_table.h"
 #include "nat/state/own_addresses.h"
 #include "nat/state/slot_allocator.h"
@@ -107,6 +108,7 @@ class NatState {
   const NatLayout layout;
   const AddressNumbering numbering;
   OwnAddresses own_addresses{layout.own_addresses};
+  SharedForeignAddresses foreign_addresses;
   log::CaptureSet captures;
   log::WorkerGate worker_gate;
   ThreadPool replay_pool;  // Its thread indexes are writer indexes.
