@@ -126,8 +126,6 @@ metrics::NodeStatus AdminCommands::get_status() {
   static_cast<group::RoleStatus&>(status) = describe_role(member);
   if (node_.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
     status.reason = metrics::kMissingGatewayReason;
-  if (node_.get_port().lacks_bfd() && std::exchange(status.is_protected, false))
-    status.reason = metrics::kMissingBfdReason;
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
   if (member.has_primary() && !is_isolated) {

@@ -18,8 +18,6 @@ class Attachment : public port::Steering {
   virtual void set_announced_prefixes(const std::vector<Ipv4Prefix>& /*prefixes*/) {}
   // See TrafficPort::set_mtus. Any thread may call it.
   virtual void set_mtus(port::SideMtus mtus) = 0;
-  // See TrafficPort::lacks_bfd.
-  [[nodiscard]] virtual bool lacks_bfd() const { return false; }
 };
 
 // The text for PathQuality::impairment.

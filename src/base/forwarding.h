@@ -79,6 +79,8 @@ struct PathQuality {
   bool should_keep_traffic = false;   // Despite the impairment.
   bool is_announcing_routes = false;  // A stopping node forwards until this ends, which takes a bounded time.
   bool is_network_unreachable = false;  // With the tunnel: no gateway that answers has a working port.
+  // A router has a BGP session without BFD. It is no impairment: on all nodes, that would hide others.
+  bool lacks_bfd = false;
 
   [[nodiscard]] bool is_degraded() const { return !impairment.empty() && !should_keep_traffic; }
 };

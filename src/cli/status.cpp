@@ -211,11 +211,6 @@ void show_status(const OperatorOptions& options) {
   NodeStatus status;
   const std::vector<NodeReply> nodes = query_group(options, status);
   if (!options.is_json) status = find_newest_node(nodes).status.value();
-  for (const NodeReply& entry : nodes) {
-    if (entry.status && entry.status->reason == metrics::kMissingBfdReason &&
-        std::exchange(status.is_protected, false))
-      status.reason = "a router has a BGP session without BFD with node " + entry.node.name;
-  }
   status.drops = sum_drops(nodes);
   const std::optional<Rates> rates = measure_total_rates(nodes);
   if (options.is_json) return print_json(build_json_output(nodes, status, rates));

@@ -333,6 +333,7 @@ std::uint32_t Member::Protocol::get_state_flags(NodeIndex peer) const {
          (membership_.is_log_trusted() ? Heartbeat::kHasTrustedLog : 0) |
          (get_forwarding_fault().empty() ? Heartbeat::kCanForward : 0) |
          (context_.condition.path.impairment.empty() ? 0 : Heartbeat::kHasImpairedPath) |
+         (context_.condition.path.lacks_bfd ? Heartbeat::kLacksBfd : 0) |
          (request_delay_ns > limit_ns / 4 && request_delay_ns < 3 * limit_ns ? Heartbeat::kRequestsProbe
                                                                              : 0) |
          (is_draining_ ? Heartbeat::kIsDraining : 0) |

@@ -26,6 +26,10 @@ std::string explain_unready_replica(std::string_view name, std::string_view faul
   return has_replay_lag ? fmt::format("{} has too much log to replay at a takeover", name) : "";
 }
 
+std::string describe_missing_bfd(const std::string& name) {
+  return "a router has a BGP session without BFD with node " + name;
+}
+
 }  // namespace
 
 constexpr std::array kRoleNames = {"waiting", "joining", "replica",   "candidate",
@@ -309,6 +313,11 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
                                     names[peer], names[kGroupSize - context_.self - peer]));
     }
   }
+  for (NodeIndex node = 0; reasons.empty() && node < kGroupSize; ++node) {
+    if (node == context_.self ? context_.condition.path.lacks_bfd
+                              : membership_.get_heartbeat(node).has_flag(Heartbeat::kLacksBfd))
+      reasons.push_back(describe_missing_bfd(context_.options.node_names[node]));
+  }
   if (std::string reason = durability_.explain_lagging_disks(); !reason.empty())
     reasons.push_back(std::move(reason));
   if (audit_copy_count < 2)
@@ -355,6 +364,8 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
 std::string Member::Protocol::explain_group(NodeIndex primary) const {
   const NodeIndex other_replica = kGroupSize - context_.self - primary;
   if (!membership_.has_recent_echo(other_replica)) return explain_unreachable(other_replica);
+  if (context_.condition.path.lacks_bfd)
+    return describe_missing_bfd(context_.options.node_names[context_.self]);
   if (membership_.get_heartbeat(primary).has_flag(Heartbeat::kIsProtected)) return "";
   return fmt::format("the primary, {}, reports a degraded group", context_.options.node_names[primary]);
 }

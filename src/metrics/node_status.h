@@ -14,8 +14,6 @@ namespace ftnat::metrics {
 // The only reason for a lack of protection that leaves every node replaceable.
 constexpr std::string_view kMissingGatewayReason =
     "a gateway does not answer, or its interface is faulty; the logs name it";
-// Only that node knows it, not its primary.
-constexpr std::string_view kMissingBfdReason = "a router has a BGP session without BFD with this node";
 
 using NamedCounts = std::map<std::string, std::uint64_t>;
 

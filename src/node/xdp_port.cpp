@@ -79,7 +79,6 @@ class XdpPort final : public port::QueueSet {
     attachment_->set_announced_prefixes(prefixes);
   }
   void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
-  [[nodiscard]] bool lacks_bfd() const { return attachment_->lacks_bfd(); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
   void refresh_port() {
@@ -130,7 +129,6 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
              return port::SideMtus{static_cast<std::uint16_t>(interfaces[0].mtu),
                                    static_cast<std::uint16_t>(interfaces[1].mtu)};
            },
-       .lacks_bfd = std::bind_front(&XdpPort::lacks_bfd, xdp_port),
        .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
        .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
        .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)});

@@ -227,6 +227,8 @@ def test_a_router_without_bfd_is_reported_and_hides_no_impairment(routed_network
     routed_network.run("inside1", "nft --file -", f"""table ip acl {{ chain input {{
         type filter hook input priority 0; iifname node-{replica} udp dport 3784 drop; }}; }}""")
     wait_until(lambda: "degraded: a router has a BGP session" in group.run_command("status"), "summary")
+    group.wait_for_reason(primary, f"without BFD with node {replica}")
+    wait_until(lambda: not any(group.get_status(name)["is_protected"] for name in NODE_NAMES), "agreement")
     routed_network.run("inside1", "nft add rule ip acl input iifname != edge udp dport 3784 drop")
     for name in NODE_NAMES:
         group.wait_for_reason(name, "BGP session without BFD")

@@ -63,6 +63,7 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
       describe_impairment(probers_[0].get_impairment(), probers_[1].get_impairment()), now_ns);
   const std::uint64_t peer_routed_address_count = heartbeat.peer_routed_address_count;
   quality_ = hold_down_.create_quality(heartbeat);
+  quality_.lacks_bfd = std::ranges::any_of(probers_, &RouterProber::lacks_bfd);
   quality_.routed_address_count =
       routes_[0].get_routed_address_count() + routes_[1].get_routed_address_count();
   if (quality_.routed_address_count >= peer_routed_address_count) {

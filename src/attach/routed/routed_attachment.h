@@ -31,7 +31,6 @@ class RoutedAttachment final : public Attachment {
     announcer_.set_outside_prefixes(prefixes);
   }
   void set_mtus(port::SideMtus mtus) override;
-  [[nodiscard]] bool lacks_bfd() const override { return probers_[0].lacks_bfd() || probers_[1].lacks_bfd(); }
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
   std::string_view get_path_fault(MonotonicNs now_ns) override;
