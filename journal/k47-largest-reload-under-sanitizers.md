@@ -14,5 +14,4 @@ the link thread stalled for that long, either asleep or inside that call. The re
 
 **Wrong guess.** That the link thread frees or copies the rules. A profile of the reload shows no long step in it.
 
-**Open.** That guess is right for a bootstrap: the first batch has the rules inline, and the link threads copy it in one step, for 300 to 600 ms under TSan. That causes a takeover before any
-traffic. A fix needs records before the first policy, and so a new log format. `large_bootstrap_causes_takeover` is the expected failure: with the release build and `lease_ms = 50`, it starts two epochs.
+That guess is right for [a bootstrap](large-bootstrap-causes-takeover.md), whose first batch has the rules inline.

@@ -10,5 +10,15 @@
 
 **Test.** `RestartTest.AStopOfAllNodesDuringOneFetchLeavesThreeCleanDisks` fails without the fix. The tester's script passes.
 
-**Cost.** That stop takes as long as the fetch. A fetching node that is stopped before its peers still exits at once, and counts as the one disk that may be empty.
-That stays open, as `RestartTest.ExpectedFailureAFetchingNodeThatStopsFirstLeavesNoCleanDisk` shows. Waiting always would delay each stop of a fetching node by up to 20 s, and was not tried.
+**Cost.** That stop takes as long as the fetch.
+
+## A fetching node that stopped first
+
+**Symptom.** The same, if the fetching node was stopped before its peers, as in a rolling stop just after a start.
+
+**Fix.** A voter waits for its own fetch whenever both peers have the state, since it gave up a clean disk or a valid state for that fetch. A node that joins after a crash or with an empty disk
+still exits at once: its disk is the one that may be faulty.
+
+**Test.** `RestartTest.AFetchingNodeThatStopsFirstLeavesACleanDisk` fails without the fix.
+
+**Cost.** That stop too takes as long as the fetch, up to 20 s.

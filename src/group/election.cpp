@@ -15,7 +15,8 @@ constexpr MonotonicNs kMaxCommitMarginNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kMaxCommitGraceNs = 4 * kSecondNs;
 constexpr MonotonicNs kCommitBackoffResetNs = 250 * kMillisecondNs;
 constexpr int kFirstCommitsRoundTripCount = 6;
-// A new primary can restart a fetch, so a fetching node waits longer for one that may only be late.
+// A new primary can restart a fetch, so a fetching node waits longer for one that may only be late. So does a
+// new group's replica: the first batch has all rules, and the primary's link task copies it in one step.
 constexpr MonotonicNs kFetchingVoteDelayNs = 500 * kMillisecondNs;
 
 // Among equal logs, a trusted one has the traffic counts, and the node that wrote the last batch has nothing
@@ -49,10 +50,13 @@ std::optional<Epoch> Election::advance(bool is_recovering, NodeIndex chosen_node
   const bool is_alive = election_state_ != ElectionState::kCandidate && is_primary_alive();
   if (is_alive) primary_alive_ns_ = context_.now_ns;
   const bool has_discarded_log = receiver_.is_fetching() && receiver_.get_vote_position() != LogPosition();
-  if (is_alive || (has_discarded_log && primary_alive_ns_ &&
+  const bool is_in_bootstrap =
+      admission_state == AdmissionState::kVoter && context_.log.get_position().batch <= 1;
+  const bool awaits_peer = awaits_longer_log();
+  if (is_alive || ((has_discarded_log || is_in_bootstrap) && primary_alive_ns_ &&
                    !context_.check_deadline(*primary_alive_ns_ + kFetchingVoteDelayNs))) {
     election_state_ = ElectionState::kFollowing;
-  } else if (admission_state != AdmissionState::kVoter && !is_recovering) {
+  } else if ((admission_state != AdmissionState::kVoter || awaits_peer) && !is_recovering) {
     election_state_ = ElectionState::kIdle;
   } else {
     if (election_state_ != ElectionState::kCandidate) election_state_ = ElectionState::kPreVoting;
@@ -67,6 +71,23 @@ std::optional<Epoch> Election::advance(bool is_recovering, NodeIndex chosen_node
   if (election_state_ != ElectionState::kCandidate) receiver_.advance_session();
   prepare_switchover();
   return std::nullopt;
+}
+
+// Whether a reachable peer has a longer log, and is late for the first election after a start. The node that
+// stopped last has the traffic counts of its last lease in uncommitted batches, which would be discarded.
+bool Election::awaits_longer_log() {
+  const auto is_late = [this](NodeIndex peer) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    const bool is_voter = heartbeat.state.admission_state == AdmissionState::kVoter;
+    return membership_.has_recent_echo(peer) && heartbeat.position > receiver_.get_vote_position() &&
+           (is_voter ? !is_responsive(peer) : heartbeat.has_flag(Heartbeat::kHasCleanDisk));
+  };
+  if (primary_alive_ns_ || context_.committed_batch != 0 ||
+      membership_.get_admission_state() != AdmissionState::kVoter ||
+      std::ranges::none_of(context_.peers, is_late))
+    return false;
+  longer_log_end_ns_ = std::min(longer_log_end_ns_, context_.now_ns + 2 * context_.get_peer_timeout_ns());
+  return !context_.check_deadline(longer_log_end_ns_);
 }
 
 bool Election::has_candidate() const {

@@ -48,6 +48,7 @@ class Election {
 
   void follow_primary();
   void update_commit_lag();
+  [[nodiscard]] bool awaits_longer_log();
   [[nodiscard]] bool has_candidate() const;
   [[nodiscard]] bool is_responsive(NodeIndex peer) const;
   [[nodiscard]] bool is_primary_alive() const;
@@ -76,6 +77,7 @@ class Election {
   MonotonicNs first_commits_ns_ = 0;  // The epoch's log may lag until then too.
   MonotonicNs backoff_end_ns_ = 0;
   std::optional<MonotonicNs> primary_alive_ns_;  // When a primary was last alive.
+  MonotonicNs longer_log_end_ns_ = kNeverNs;     // A process waits for such a peer only once.
   bool is_eligible_ = false;
   std::optional<std::uint64_t> stalled_replay_progress_;
   Epoch candidate_epoch_ = 0;  // Of the last candidacy.

@@ -150,13 +150,43 @@ bool Member::Protocol::awaits_third_voter() const {
   return fetching_count == 1;
 }
 
-// Whether this node fetches the state while both peers stop too, which they announce as a fault. They wait
-// for that fetch, and without it the group would have only two clean disks.
+// Whether this node fetches the state, without which the group would have only two clean disks. A voter has
+// given up its own state for that fetch. Another node waits only if both peers stop too, which they announce
+// as a fault.
 bool Member::Protocol::awaits_own_fetch() const {
-  return receiver_.is_fetching() && receiver_.get_primary() &&
-         std::ranges::all_of(context_.peers, [this](NodeIndex peer) {
+  if (!receiver_.is_fetching()) return false;
+  const auto has_state = [this](NodeIndex peer) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    return membership_.is_accepted(peer) && heartbeat.state.admission_state == AdmissionState::kVoter &&
+           heartbeat.has_flag(Heartbeat::kHasState) &&
+           membership_.get_silence_ns(peer) < context_.options.limits.read_lease_ns;
+  };
+  if (membership_.get_admission_state() == AdmissionState::kVoter &&
+      std::ranges::all_of(context_.peers, has_state))
+    return true;
+  return receiver_.get_primary() && std::ranges::all_of(context_.peers, [this](NodeIndex peer) {
            return membership_.is_live_member(peer) && membership_.get_heartbeat(peer).state.has_fault;
          });
+}
+
+// Whether only one voter keeps running, and has yet to commit an epoch of its own. It emits until its lease
+// ends, and can log the counts of those packets, for its clean stop, only as a serving primary.
+bool Member::Protocol::awaits_last_primary() const {
+  const auto keeps_running = [this](NodeIndex peer) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    return membership_.is_live_member(peer) && heartbeat.state.admission_state == AdmissionState::kVoter &&
+           heartbeat.has_flag(Heartbeat::kHasState) && !heartbeat.state.has_fault;
+  };
+  const auto [first, second] = context_.peers;
+  if (membership_.get_admission_state() != AdmissionState::kVoter || !receiver_.is_ready() ||
+      keeps_running(first) == keeps_running(second))
+    return false;
+  const Heartbeat& heartbeat = membership_.get_heartbeat(keeps_running(first) ? first : second);
+  // With wait_for_disk, its workers learn of the epoch from a durable batch.
+  const BatchIndex durable_batch = std::min(heartbeat.durable_batch, context_.committed_batch);
+  return !heartbeat.state.is_serving ||
+         (heartbeat.has_flag(Heartbeat::kWaitsForDisk) &&
+          context_.log.find_position(durable_batch).epoch < heartbeat.state.claimed_epoch);
 }
 
 void Member::Protocol::advance_drain() {
@@ -174,8 +204,8 @@ void Member::Protocol::advance_drain() {
     return membership_.has_recent_echo(peer) &&
            membership_.get_heartbeat(peer).has_flag(Heartbeat::kIsDraining);
   });
-  const bool has_drained =
-      (!is_draining_ && !has_draining_peer) || context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs);
+  const bool has_drained = (!is_draining_ && !has_draining_peer && !awaits_last_primary()) ||
+                           context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs);
   // A peer that has only just failed must count as down when the witness is chosen.
   is_stopping_ = has_drained && membership_.has_polled_peers(stop_request_ns_);
 }

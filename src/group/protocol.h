@@ -48,6 +48,7 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] bool awaits_second_voter() const;
   [[nodiscard]] bool awaits_third_voter() const;
   [[nodiscard]] bool awaits_own_fetch() const;
+  [[nodiscard]] bool awaits_last_primary() const;
   void advance_drain();
   [[nodiscard]] std::uint32_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;

@@ -1,6 +1,4 @@
 // Restarts that must resume without an operator. The checker would report any lost record.
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
@@ -202,11 +200,38 @@ TEST_F(RestartTest, AStopOfAllNodesDuringOneFetchLeavesThreeCleanDisks) {
   wait_for_protection(world_);
 }
 
-TEST_F(RestartTest, ExpectedFailureAFetchingNodeThatStopsFirstLeavesNoCleanDisk) {
+TEST_F(RestartTest, AFetchingNodeThatStopsFirstLeavesACleanDisk) {
   begin_fetch_after_clean_stop();
   for (const NodeIndex node : {2, 1, 0}) stop_node(node);
-  ASSERT_TRUE(world_.machines[0].disk.contains("clean-stop"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world_.machines[2].disk.contains("clean-stop")), "clean-stop");
+  EXPECT_TRUE(world_.machines[2].disk.contains("clean-stop"));
+  world_.machines[0].disk.clear();
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  wait_for_protection(world_);
+}
+
+TEST_F(RestartTest, AFetchingNodeDoesNotWaitForCrashedPeers) {
+  begin_fetch_after_clean_stop();
+  get_process(2).stall_tasks("fetch", 20 * kSecondNs);
+  for (const NodeIndex node : {0, 1}) get_process(node).crash();
+  get_process(2).stop_cleanly();
+  const auto has_stopped = [&] {
+    return !world_.machines[2].process || get_process(2).get_member().has_stopped();
+  };
+  EXPECT_TRUE(world_.run_until(has_stopped, 6 * kSecondNs));
+}
+
+// The link task copies a first batch with the largest rule set for that long.
+TEST_F(RestartTest, ASlowFirstBatchCausesNoTakeover) {
+  world_.start({});
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node, /*bootstrap=*/true);
+  get_process(0).stall_tasks("replay", 15 * kMillisecondNs);  // It encodes that batch.
+  const log::BatchLog& log = get_process(0).get_components().log;
+  for (int step = 0; step < 100'000 && log.get_last_batch() == 0; ++step)
+    world_.scheduler.run_for(5 * kMicrosecondNs);
+  ASSERT_EQ(log.get_last_batch(), 1);
+  get_process(0).stall_tasks("link", 200 * kMillisecondNs);
+  wait_for_protection(world_);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1U);
 }
 
 // Whether the primary stops too.

@@ -88,6 +88,43 @@ TEST_F(FirstTrafficCountTest, ItSurvivesAFetchInALaterEpoch) {
   check_traffic_counts(world_);
 }
 
+// The two nodes that stop first, the delay between their stops in ms, and wait_for_disk.
+class LastNodeCountTest
+    : public MemberTest,
+      public testing::WithParamInterface<std::tuple<std::array<NodeIndex, 2>, int, bool>> {};
+
+// The last node emits until its lease ends. At the next start it is late for the first election.
+TEST_P(LastNodeCountTest, ThoseWithoutAQuorumSurviveACleanStop) {
+  const auto [nodes, delay_ms, waits_for_disk] = GetParam();
+  const NodeIndex last_node = kGroupSize - nodes[0] - nodes[1];
+  start_group({.delay_ns = 2 * kMillisecondNs, .log_bytes = 1 << 20, .waits_for_disk = waits_for_disk});
+  check_traffic_counts(world_);
+  run_rounds(2);
+  get_process(nodes[0]).stop_cleanly();
+  world_.scheduler.run_for(delay_ms * kMillisecondNs);
+  get_process(nodes[1]).stop_cleanly();
+  for (const NodeIndex node : nodes) wait_for_exit(world_, node);
+  const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
+  world_.scheduler.run_for(700 * kMillisecondNs);
+  ASSERT_GT(world_.packet_checker.get_emitted_count(), emitted_count);
+  get_process(last_node).stop_cleanly();
+  wait_for_exit(world_, last_node);
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  for (int step = 0; step < 1000 && get_process(last_node).get_member().get_adopted_epoch() == 0; ++step)
+    world_.scheduler.run_for(100 * kMicrosecondNs);
+  world_.scheduler.run_for(4 * kMillisecondNs);
+  get_process(last_node).pause(30 * kMillisecondNs);
+  wait_for_protection(world_);
+  world_.count_checker.forbid_loss();
+  check_traffic_counts(world_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, LastNodeCountTest,
+                         testing::Combine(testing::Values(std::array<NodeIndex, 2>{0, 1},
+                                                          std::array<NodeIndex, 2>{1, 0},
+                                                          std::array<NodeIndex, 2>{1, 2}),
+                                          testing::Values(0, 10, 100), testing::Bool()));
+
 TEST_F(TrafficCountTest, ARecoveryFromTheDisksHasThoseSinceTheLastSnapshot) {
   const auto count_packets = [&] {
     std::uint64_t count = 0;
