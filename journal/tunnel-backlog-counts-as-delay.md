@@ -21,4 +21,4 @@ No segment or routed node was ever impaired. The tunnel's nodes all reported `th
 
 **Tests.** `DataSocketTest`. With the gateway stopped for 4 ms of every 4.3, in five periods of 2 s, the nodes logged ten impairments and five new epochs before, and none now. As many packets are late as before, since the gateway is too slow.
 
-**Cost and limits.** A throttled link goes unnoticed while a socket's backlog lasts.
+**Cost and limits.** A throttled link goes unnoticed while a socket's backlog lasts. The slow gateway [now reports itself](slow-gateway-is-protected.md).

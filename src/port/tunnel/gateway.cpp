@@ -12,6 +12,8 @@ constexpr MonotonicNs kGatewayHeartbeatIntervalNs = 2 * kMillisecondNs;
 constexpr MonotonicNs kGatewayHeartbeatTimeoutNs = 15 * kMillisecondNs;
 constexpr MonotonicNs kSteeringLogIntervalNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kLongSleepDelayNs = 100 * kMillisecondNs;
+constexpr std::string_view kOverloadImpairment =
+    "the gateway drops frames because a thread does not keep up; give it more CPU time";
 
 // The sleep of a thread without traffic, which is also the delay of the network port's next frame.
 std::uint32_t get_sleep_us(MonotonicNs idle_ns, std::uint32_t busy_poll_us) {
@@ -278,12 +280,15 @@ std::string_view Gateway::find_impairment() const {
   if (max_mtus[0] < required_mtus_[0]) return "the inside interface has an MTU below the group's inside_mtu";
   if (max_mtus[1] < required_mtus_[1])
     return "the outside interface has an MTU below the group's outside_mtu";
-  return network_.steering->get_path_quality().impairment;
+  const std::string_view impairment = network_.steering->get_path_quality().impairment;
+  return impairment.empty() ? overload_hold_down_.get_impairment() : impairment;
 }
 
 void Gateway::update_steering(MonotonicNs now_ns) {
   const ForwarderSet forwarders = router_.update_forwarders(now_ns);
   if (forwarders != forwarders_) forwarders_ = forwarders;
+  const bool is_overloaded = std::ranges::any_of(queues_, &GatewayQueue::is_overloaded);
+  overload_hold_down_.update_impairment(is_overloaded ? kOverloadImpairment : std::string_view(), now_ns);
   send_network_heartbeat(now_ns);
   if (forwarders == logged_forwarders_ || now_ns < next_steering_log_ns_) return;
   logged_forwarders_ = forwarders;

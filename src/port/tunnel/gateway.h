@@ -81,6 +81,7 @@ class Gateway {
   ForwarderState reported_state_;  // In the last heartbeat to the network port.
   MonotonicNs next_heartbeat_ns_ = 0;
   SideMtus required_mtus_{};  // Of the nodes' policy, which may differ from the gateway's file.
+  HoldDownTimer overload_hold_down_;
   std::string_view logged_impairment_;
   ForwarderSet logged_forwarders_;
   MonotonicNs next_steering_log_ns_ = 0;

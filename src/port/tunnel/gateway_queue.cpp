@@ -40,6 +40,7 @@ void GatewayQueue::set_paths(const NodePaths& paths) {
 
 bool GatewayQueue::forward_to_nodes(ForwarderSet forwarders, MonotonicNs now_ns) {
   pause_counter_.count_pauses(now_ns);
+  if (drop_monitor_.is_sample_due(now_ns)) sample_drops(now_ns);
   const std::span<const Frame> frames(frames_.data(), network_.receive(frames_));
   if (!frames.empty()) {
     if (forwarders.is_empty()) {
@@ -70,6 +71,14 @@ void GatewayQueue::flush_frames(MonotonicNs now_ns) {
         socket_.flush_frames(*channels_[node], create_header(node, now_ns)));
     next_flush_ns_ = now_ns + batch_ns_;
   }
+}
+
+void GatewayQueue::sample_drops(MonotonicNs now_ns) {
+  drop_monitor_.add_sample({.overflow_count = network_.count_overflow_frames() + socket_.count_drops(),
+                            .fenced_count = counters_.fenced_datagrams.get(),
+                            .host_fault_count = socket_.count_host_faults()},
+                           now_ns);
+  is_overloaded_.set(drop_monitor_.is_overloaded());
 }
 
 DataHeader GatewayQueue::create_header(NodeIndex node, MonotonicNs now_ns) const {

@@ -5,6 +5,7 @@
 #include "port/path_monitor.h"
 #include "port/router.h"
 #include "port/tunnel/data_socket.h"
+#include "port/tunnel/drop_monitor.h"
 
 namespace ftnat::port {
 
@@ -48,11 +49,14 @@ class GatewayQueue {
 
   [[nodiscard]] const DataSocket& get_socket() const { return socket_; }
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
+  // Any thread. See DropMonitor.
+  [[nodiscard]] bool is_overloaded() const { return is_overloaded_.get(); }
 
  private:
   bool accept_datagram(const DataHeader& header, MutableBytes datagram);
   void send_frames(std::span<const Frame> frames, NodeIndex node, MonotonicNs now_ns);
   void flush_frames(MonotonicNs now_ns);
+  void sample_drops(MonotonicNs now_ns);
   [[nodiscard]] DataHeader create_header(NodeIndex node, MonotonicNs now_ns) const;
 
   PortQueue& network_;
@@ -65,6 +69,8 @@ class GatewayQueue {
   std::array<std::uint32_t, kGroupSize> received_sequences_{};
   MonotonicNs oldest_token_ns_ = 0;  // Of the accepted datagrams of the socket's last read.
   PauseCounter pause_counter_;
+  DropMonitor drop_monitor_;
+  Relaxed<bool> is_overloaded_;
   MonotonicNs next_flush_ns_ = 0;
   std::array<Frame, 128> frames_;
   GatewayCounters counters_;
