@@ -1,15 +1,18 @@
-# Without reflected probes, a standby gateway's IPv4 fault still takes the traffic
+# Without reflected probes, a standby gateway's IPv4 fault took the traffic
 
 **Found by** an independent tester (a model), area `links`. It is the rest of [that bug](standby-gateway-fault-takes-traffic.md), and so a regression from 9639e88.
 
-**Symptom.** The router drops packets whose source equals their destination. A standby that loses 15% of the IPv4 packets that it sends gets all traffic. An owner that loses all of them is `protected`.
+**Symptom.** The router drops packets whose source equals their destination. A standby that lost 15% of the IPv4 packets that it sent got all traffic. So did one of two nodes whose third was down, behind any router.
 
-**Cause.** No third host then receives IPv4 from either gateway. The sender's fault and the receiver's look the same, and the receiver takes the blame.
+**Cause.** No third host then receives IPv4 from either end. The sender's fault and the receiver's look the same, and [the receiver took the blame](k68-one-of-two-gateways.md) because the sender's ARP probes passed.
 
-**Fix.** None; the bug is open. One option was considered but not built: blaming the receiver only for lost probes that are not IPv4. It would leave the traffic on an owner whose own port loses incoming IPv4, which moves today.
-ICMP echo requests from the owner to the router could be a second source of evidence.
+**Fix.** That rule compares like with like. With a single peer it counts only copies of the probes that are not IPv4, which a node sends while the path fails and its ARP probes pass.
+Two gateways with an impaired path between them are no protection, whoever is blamed, and both log it. Two nodes whose third is silent use reflected probes, as gateways do.
 
-**Why the earlier fix is kept.** The regression comes from the fix of K68 and K69: the probes, and [the rule that blames the receiver](k68-one-of-two-gateways.md). Undoing it would bring both back,
-where an owner's faulty link keeps the traffic for good while `protected`. That is worse: it happens behind any router, and this bug needs one that returns no probe, and a fault of IPv4 alone.
+**Tests.** `tests/known_bugs/run gateway_fault_without_reflection`, which must pass. With two nodes and a loss of 15% of the IPv4 packets that the standby or the owner sends, the loss had no end before, and now lasts 0 and 0.4 s.
 
-**Tests.** `gateway_fault_without_reflection` is expected to fail.
+**Still open.** Behind such a router, an owner whose own port loses IPv4 alone keeps the traffic, as in 9639e88, while the group is not protected. Before this fix a loss of its incoming packets moved it.
+So does an owner with any fault if the router also limits ARP. A port that loses all IPv4 looks like a filter for the probes, and can be `protected`. `owner_fault_without_reflection` is expected to fail.
+
+No rule on these probes can move the traffic for the owner's fault and keep it for the standby's, and a standby's fault that interrupts a working owner is the worse of the two.
+ICMP echo requests to the router could tell them apart. They were not built: routers [drop those at random](random-echo-loss-impairs-all-nodes.md), which would blame a working owner again.

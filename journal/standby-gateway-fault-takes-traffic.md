@@ -16,4 +16,4 @@ The second version sent 10 probes a second, and 400 only while the gateways' pat
 **Tests.** `test_gateway_links.py`. In the tester's script, two faults of the standby lost no packet, and four of the owner's ended within 0.9 s. The test's three cases fail without the fix.
 
 **Cost and limits.** The router forwards 100 probes a second on each side, a quarter of them at the full size. It may answer with ICMP redirects.
-If it does not return them, as behind a filter for protocol 253, ARP decides as before. So it does between two nodes whose third is down.
+If it does not return them, as behind a filter for protocol 253, [a loss of IPv4 alone blames neither](gateway-fault-without-reflection.md).

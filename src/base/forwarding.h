@@ -81,6 +81,8 @@ struct PathQuality {
   bool is_network_unreachable = false;  // With the tunnel: no gateway that answers has a working port.
   // A router has a BGP session without BFD. It is no impairment: on all nodes, that would hide others.
   bool lacks_bfd = false;
+  // On a segment with one other node: the path to it is impaired, whichever end is at fault.
+  bool is_only_peer_path_impaired = false;
 
   [[nodiscard]] bool is_degraded() const { return !impairment.empty() && !should_keep_traffic; }
 };

@@ -73,6 +73,22 @@ TEST_P(ReflectionMonitorTest, IsNotLosslessAfterFewerThanSixtyProbes) {
   EXPECT_FALSE(monitor_.is_lossless());
 }
 
+TEST_P(ReflectionMonitorTest, TheRoutersLimitIsNoFailureThatCouldConfirmArpLosses) {
+  for (int step = 0; step < 3000; ++step) {
+    run_monitor(10, true);
+    ASSERT_FALSE(monitor_.has_recent_failure()) << step;
+  }
+}
+
+TEST_P(ReflectionMonitorTest, AShortLossIsAFailureButNoImpairment) {
+  run_monitor(30'000, false);
+  is_router_down_ = true;
+  run_monitor(GetParam() < 25 ? 160 : 40, false);
+  is_router_down_ = false;
+  EXPECT_FALSE(run_monitor(600, false));
+  EXPECT_TRUE(monitor_.has_recent_failure());
+}
+
 INSTANTIATE_TEST_SUITE_P(, ReflectionMonitorTest, testing::Values(10, 30, 50, 80, 150, 400, 5000));
 
 }  // namespace

@@ -64,11 +64,13 @@ ControlFrame build_tagged_frame(port::EthernetHeader header, Message message, co
 }
 
 template <class Probe>
-std::optional<Probe> parse_probe_or_answer(const port::EthernetFrame& frame, std::uint8_t probe_operation,
-                                           std::uint8_t answer_operation, std::uint8_t group_id,
-                                           const peer::SharedKey& key) {
-  std::optional<Probe> probe = parse_probe<Probe>(frame, probe_operation, group_id);
-  if (!probe) probe = parse_probe<Probe>(frame, answer_operation, group_id);
+std::optional<Probe> parse_probe_or_answer(const port::EthernetFrame& frame,
+                                           std::initializer_list<std::uint8_t> operations,
+                                           std::uint8_t group_id, const peer::SharedKey& key) {
+  std::optional<Probe> probe;
+  for (const std::uint8_t operation : operations) {
+    if (!probe) probe = parse_probe<Probe>(frame, operation, group_id);
+  }
   const bool is_valid = probe && probe->header.node < kGroupSize &&
                         probe->tag == compute_message_tag(frame.header.source, *probe, key);
   return is_valid ? probe : std::nullopt;
@@ -129,7 +131,7 @@ ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, cons
 
 std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
                                           const peer::SharedKey& key) {
-  return parse_probe_or_answer<PathProbe>(frame, kPathProbe, kPathAnswer, group_id, key);
+  return parse_probe_or_answer<PathProbe>(frame, {kPathProbe, kPathAnswer, kPathProbeCopy}, group_id, key);
 }
 
 ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::SharedKey& key) {
@@ -138,7 +140,7 @@ ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, cons
 
 std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
                                           const peer::SharedKey& key) {
-  return parse_probe_or_answer<VlanProbe>(frame, kVlanProbe, kVlanAnswer, group_id, key);
+  return parse_probe_or_answer<VlanProbe>(frame, {kVlanProbe, kVlanAnswer}, group_id, key);
 }
 
 ControlFrame build_neighbour_list(port::EthernetHeader header, const NeighbourList& list,

@@ -38,7 +38,8 @@ std::optional<ArpPacket> parse_arp(const port::EthernetFrame& frame);
 // Sets the EtherType of `header`.
 ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packet);
 
-// What ARP probes show, or for the last two, reflected IPv4 probes. See PeerPathProber.
+// What ARP probes show, or for the last two, reflected IPv4 probes: the sender's own, or a peer's that a
+// FaultLatch has kept. See PeerPathProber.
 enum class GatewayPath : std::uint32_t { kUnknown, kImpaired, kLossless, kIpImpaired, kIpLossless };
 
 // The payload of a frame with kEtherTypeProbe, in the nodes' byte order.
@@ -78,7 +79,7 @@ struct PathProbe {
 static_assert(std::has_unique_object_representations_v<PathProbe>);
 
 ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, const peer::SharedKey& key);
-// Empty unless `frame` is an authentic kPathProbe or kPathAnswer of this group.
+// Empty unless `frame` is an authentic kPathProbe, kPathAnswer or kPathProbeCopy of this group.
 std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
                                           const peer::SharedKey& key);
 

@@ -33,6 +33,8 @@ void PeerPathProber::refresh_peer(const SegmentHeartbeat& heartbeat, const port:
                                   MonotonicNs expiry_ns) {
   Peer& peer = peers_[heartbeat.header.node];
   peer.gateway_path = heartbeat.gateway_path;
+  // The copies of its probes may pause meanwhile, which is no loss.
+  if (has_single_peer_ && !is_lossless(peer.gateway_path)) peer.inbound_monitor = {};
   peer.monitor.record_heartbeat();
   peer.mac = mac;
   peer.expiry_ns = expiry_ns;
@@ -51,9 +53,11 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
     start_loss_tests();
   const std::uint32_t host_fault_count = probe->host_fault_count + socket_.count_drops();
   const bool is_ip = frame.header.ether_type == ETHERTYPE_IP;
-  if (probe->header.operation == kPathProbe) {
-    peer.inbound_monitor.handle_probe(probe->sequence, host_fault_count, is_lossless(peer.gateway_path));
-    send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
+  if (probe->header.operation != kPathAnswer) {
+    if (!is_ip || !has_single_peer_)
+      peer.inbound_monitor.handle_probe(probe->sequence, host_fault_count, is_lossless(peer.gateway_path));
+    if (probe->header.operation == kPathProbe)
+      send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
   } else {
     if (is_ip) ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
     peer.monitor.handle_answer(probe->sequence, host_fault_count);
@@ -76,14 +80,21 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
   const bool uses_ip = gets_ip_answers_ || std::ranges::any_of(peers_, [&](const Peer& peer) {
                          return peer.gets_ip_answers && now_ns < peer.expiry_ns;
                        });
+  const auto peer_count =
+      std::ranges::count_if(peers_, [&](const Peer& peer) { return now_ns < peer.expiry_ns; });
+  has_single_peer_ = peer_count == 1;
   bool has_failure = false;
   std::uint64_t loss_test_count = 0;
   for (Peer& peer : peers_) {
     // The monitor of a silent node runs too, so that its impairment expires.
     if (peer.monitor.start_probe(now_ns) && now_ns < peer.expiry_ns) {
+      bool needs_copy = uses_ip && has_single_peer_ && get_gateway_path() == GatewayPath::kLossless;
       peer.monitor.send_probes([&](std::uint64_t sequence) {
-        send_probe(peer, peer.mac, kPathProbe, sequence,
-                   port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, uses_ip);
+        const std::size_t payload_bytes = port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0;
+        // Only of the regular probe. It is first, so that a full queue drops it as often as the probe.
+        if (std::exchange(needs_copy, false))
+          send_probe(peer, peer.mac, kPathProbeCopy, sequence, payload_bytes, false);
+        send_probe(peer, peer.mac, kPathProbe, sequence, payload_bytes, uses_ip);
         if (sequence % kIpTrialInterval != 0) return;
         if (!uses_ip) {
           send_probe(peer, peer.mac, kPathProbe, sequence, 0, true);
@@ -102,9 +113,7 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
   } else {
     gateway_prober_.reset_monitor();
   }
-  const bool has_peer =
-      std::ranges::any_of(peers_, [&](const Peer& peer) { return now_ns < peer.expiry_ns; });
-  if (gateway && reflection_ && has_peer) {
+  if (gateway && reflection_ && peer_count != 0) {
     reflection_->send_due_probes(
         [&](std::uint64_t sequence) {
           send_probe(peers_[self_], gateway->mac, kPathAnswer, sequence,
@@ -114,14 +123,17 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
   } else {
     reflection_.reset();
   }
+  update_fault_latch(gateway ? gateway->reply_count : 0, now_ns);
   update_impairment(now_ns);
 }
 
 GatewayPath PeerPathProber::get_gateway_path() const {
+  if (fault_latch_.is_at_fault()) return GatewayPath::kIpImpaired;
   if (has_reflection()) {
     if (reflection_->is_impaired()) return GatewayPath::kIpImpaired;
-    // Slowed probes take seconds to show a loss.
-    if (!reflection_->is_full_rate() && gateway_prober_.is_impaired()) return GatewayPath::kImpaired;
+    // Slowed probes take seconds to show an impairment, and ARP alone may show only the router's limit.
+    if (!reflection_->is_full_rate() && reflection_->has_recent_failure() && gateway_prober_.is_impaired())
+      return GatewayPath::kImpaired;
     return reflection_->is_lossless() ? GatewayPath::kIpLossless : GatewayPath::kUnknown;
   }
   if (gateway_prober_.is_impaired()) return GatewayPath::kImpaired;
@@ -135,8 +147,35 @@ void PeerPathProber::start_loss_tests() {
   for (Peer& peer : peers_) peer.monitor.start_loss_test();
 }
 
+bool PeerPathProber::has_impaired_path() const {
+  return std::ranges::any_of(
+      peers_, [](const Peer& peer) { return peer.monitor.get_impairment() != port::Impairment::kNone; });
+}
+
+bool PeerPathProber::has_working_peer() const {
+  return std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
+}
+
+void PeerPathProber::update_fault_latch(std::uint64_t router_reply_count, MonotonicNs now_ns) {
+  FaultLatch::Evidence evidence{.is_path_impaired = has_impaired_path() && !has_working_peer(),
+                                .is_self_lossless = has_reflection() && reflection_->is_lossless(),
+                                .router_reply_count = router_reply_count};
+  for (const Peer& peer : peers_) {
+    if (peer.monitor.get_impairment() == port::Impairment::kNone) continue;
+    evidence.is_peer_lossless |= peer.gateway_path == GatewayPath::kIpLossless && !has_reflection();
+    evidence.is_peer_impaired |=
+        peer.gateway_path == GatewayPath::kIpImpaired ||
+        (peer.gateway_path == GatewayPath::kImpaired && gateway_prober_.is_working());
+  }
+  fault_latch_.update_verdict(evidence, now_ns);
+}
+
 void PeerPathProber::update_impairment(MonotonicNs now_ns) {
-  const bool has_working_peer = std::ranges::any_of(peers_, &port::PathMonitor::is_working, &Peer::monitor);
+  if (fault_latch_.is_at_fault()) {
+    impairment_ = port::Impairment::kNone;
+    for (const Peer& peer : peers_) impairment_ = std::max(impairment_, peer.monitor.get_impairment());
+    return;
+  }
   const GatewayPath gateway_path = get_gateway_path();
   const bool has_working_gateway =
       gateway_prober_.is_working() || (has_reflection() && gateway_path != GatewayPath::kIpImpaired &&
@@ -148,7 +187,7 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
   std::size_t failed_test_count = 0;
   for (const Peer& peer : peers_) {
     if (peer.gateway_path == GatewayPath::kIpImpaired) continue;
-    if (peer.gateway_path == GatewayPath::kImpaired && (has_working_peer || has_working_gateway)) continue;
+    if (peer.gateway_path == GatewayPath::kImpaired && (has_working_peer() || has_working_gateway)) continue;
     // A loss test ends before the ARP probes have a verdict, so their first loss decides.
     const bool has_better_gateway_path = is_lossless(gateway_path) && !is_lossless(peer.gateway_path);
     if (has_better_gateway_path && peer.monitor.has_only_failed_loss_test() &&
@@ -157,19 +196,19 @@ void PeerPathProber::update_impairment(MonotonicNs now_ns) {
     failed_test_count += !has_better_gateway_path && peer.monitor.has_failed_loss_test();
     impairment = std::max(impairment, peer.monitor.get_impairment());
     if (peer.monitor.get_impairment() == port::Impairment::kNone) continue;
-    is_at_fault |=
-        !has_working_peer && !has_reflection() &&
-        (peer.gateway_path == GatewayPath::kIpLossless || peer.inbound_monitor.is_receiver_at_fault());
+    is_at_fault |= !has_working_peer() && !has_reflection() && peer.inbound_monitor.is_receiver_at_fault();
     ++impaired_count;
   }
   if (impaired_count < 2) confirmation_deadline_ns_ = now_ns + kConfirmationTimeoutNs;
-  // If the router limits ARP, the faulty node is about to report an impaired gateway path too.
-  const bool needs_confirmation = has_working_gateway || has_working_peer;
+  // If the router limits ARP, the faulty node is about to report an impaired gateway path too. An owner
+  // that has only ARP's verdict waits for that report, so that the traffic stays if both are impaired.
+  const bool needs_confirmation =
+      has_working_gateway || has_working_peer() || (reflection_ && !has_reflection());
   const bool is_confirmed =
       (impaired_count >= 2 && (!needs_confirmation || now_ns >= confirmation_deadline_ns_)) ||
       (failed_test_count >= 2 && now_ns >= gateway_test_end_ns_);
-  const bool is_lasting =
-      impairment_ != port::Impairment::kNone && !has_working_peer && gateway_path != GatewayPath::kIpLossless;
+  const bool is_lasting = impairment_ != port::Impairment::kNone && !has_working_peer() &&
+                          gateway_path != GatewayPath::kIpLossless;
   impairment_ = is_confirmed || is_at_fault || is_lasting ? impairment : port::Impairment::kNone;
 }
 

@@ -11,11 +11,14 @@
 // their way here while its own gateway path loses none, this node is impaired too.
 //
 // The probes are IPv4 packets while those pass between any two nodes. ARP does not test those either, so the
-// gateway that owns the address uses a ReflectionMonitor instead of that last rule. While it loses nothing,
-// the other gateway is at fault.
+// owner of the address, if it is a gateway or has a single peer, uses a ReflectionMonitor instead of that
+// last rule. While it loses nothing, the other end is at fault (FaultLatch). If the router returns no such
+// probe, the last rule counts only copies of the single peer's probes that are not IPv4: a loss of IPv4 alone
+// may be either end's, and blames neither.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
+#include "attach/segment/fault_latch.h"
 #include "attach/segment/inbound_monitor.h"
 #include "attach/segment/reflection_monitor.h"
 #include "base/hash.h"
@@ -45,6 +48,9 @@ class PeerPathProber {
   void send_due_probes(const std::optional<ArpPathProber::Router>& gateway, MonotonicNs now_ns);
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_; }
   [[nodiscard]] GatewayPath get_gateway_path() const;
+  // Whether exactly one other node's heartbeats arrive.
+  [[nodiscard]] bool has_single_peer() const { return has_single_peer_; }
+  [[nodiscard]] bool is_only_peer_path_impaired() const { return has_single_peer_ && has_impaired_path(); }
   // Whether the path between the other two nodes fails too, as when all links are congested.
   [[nodiscard]] bool are_peers_failing() const {
     return std::ranges::any_of(peers_, &Peer::are_all_paths_failing);
@@ -65,8 +71,11 @@ class PeerPathProber {
   };
 
   [[nodiscard]] bool has_reflection() const { return reflection_ && reflection_->is_supported(); }
+  [[nodiscard]] bool has_impaired_path() const;
+  [[nodiscard]] bool has_working_peer() const;
   void handle_reflected_probe(port::EthernetFrame frame);
   void start_loss_tests();
+  void update_fault_latch(std::uint64_t router_reply_count, MonotonicNs now_ns);
   void update_impairment(MonotonicNs now_ns);
   void send_probe(const Peer& peer, const port::MacAddress& destination, std::uint8_t operation,
                   std::uint64_t sequence, std::size_t payload_bytes, bool is_ip);
@@ -79,12 +88,14 @@ class PeerPathProber {
   PaddedFrameSender sender_;
   ArpPathProber gateway_prober_;
   std::optional<ReflectionMonitor> reflection_;
+  FaultLatch fault_latch_;
   MonotonicNs confirmation_deadline_ns_ = 0;
   MonotonicNs gateway_test_end_ns_ = 0;  // The same for loss tests, from the first lost probe.
   Relaxed<std::uint16_t> mtu_;
   std::array<Peer, kGroupSize> peers_;
   MonotonicNs ip_answer_expiry_ns_ = 0;
   bool gets_ip_answers_ = false;
+  bool has_single_peer_ = false;
   port::PauseCounter pause_counter_;
   std::uint64_t loss_test_count_ = 0;  // The sum over the monitors.
   port::Impairment impairment_ = port::Impairment::kNone;

@@ -45,6 +45,8 @@ class ReflectionMonitor {
   // Whether the router returns the probes.
   [[nodiscard]] bool is_supported() const { return has_answer_ && !is_unsupported_; }
   [[nodiscard]] bool is_impaired() const { return is_calibrated() && has_loss(); }
+  // Whether a recent probe was lost or late at a calibrated rate, even if too few were for an impairment.
+  [[nodiscard]] bool has_recent_failure() const { return is_calibrated() && monitor_.has_recent_failure(); }
   // Since the path to the other gateway began to fail, and for long enough to tell.
   [[nodiscard]] bool is_lossless() const {
     return peer_failure_ns_ >= interval_ns_ * kMinLosslessCount && is_passing();

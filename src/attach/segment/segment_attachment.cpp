@@ -61,7 +61,8 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   for (Segment& segment : segments_) segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
   const bool is_gateway = heartbeat.adopted_epoch == 0;
   for (SegmentProber& prober : probers_) {
-    prober.get_path_prober().set_reflection(is_gateway && (claim_mask & 1) != 0);
+    PeerPathProber& path_prober = prober.get_path_prober();
+    path_prober.set_reflection((is_gateway || path_prober.has_single_peer()) && (claim_mask & 1) != 0);
     prober.send_frames({.health = states[self_].health,
                         .claim_mask = claim_mask,
                         .primary_epoch = states[self_].primary_epoch,
@@ -74,6 +75,8 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
 void SegmentAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   hold_down_.update_impairment(find_impairment(), now_ns);
   quality_ = hold_down_.create_quality(heartbeat);
+  quality_.is_only_peer_path_impaired = probers_[0].get_path_prober().is_only_peer_path_impaired() ||
+                                        probers_[1].get_path_prober().is_only_peer_path_impaired();
   if (quality_.impairment.empty()) {
     peer_verdict_deadline_ns_ = now_ns + kPeerVerdictTimeoutNs;
   } else if (!probers_[0].get_path_prober().are_peers_failing() &&

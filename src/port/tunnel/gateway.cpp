@@ -260,7 +260,7 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
                              pool.assembler.get_version(),
                              {subnet.address, subnet.length, network_.get_max_mtus()},
                              !network_.steering->get_path_fault(now_ns).empty(),
-                             !find_impairment().empty()};
+                             !find_possible_impairment().empty()};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
 }
 
@@ -282,6 +282,13 @@ std::string_view Gateway::find_impairment() const {
     return "the outside interface has an MTU below the group's outside_mtu";
   const std::string_view impairment = network_.steering->get_path_quality().impairment;
   return impairment.empty() ? overload_hold_down_.get_impairment() : impairment;
+}
+
+std::string_view Gateway::find_possible_impairment() const {
+  const std::string_view impairment = find_impairment();
+  return impairment.empty() && network_.steering->get_path_quality().is_only_peer_path_impaired
+             ? "probes between this gateway and the other one fail, so the link of either is faulty"
+             : impairment;
 }
 
 void Gateway::update_steering(MonotonicNs now_ns) {
@@ -306,8 +313,8 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
   for (const ForwarderState& node : router_.get_states())
     state.health =
         std::max(state.health, node.is_suspected ? std::min(node.health, Health::kDegraded) : node.health);
-  const std::string_view impairment = find_impairment();
-  if (!impairment.empty()) state.health = std::min(state.health, Health::kDegraded);
+  if (!find_impairment().empty()) state.health = std::min(state.health, Health::kDegraded);
+  const std::string_view impairment = find_possible_impairment();
   if (std::exchange(logged_impairment_, impairment) != impairment && !impairment.empty())
     log_warning("{}", impairment);
   if (!network_.steering->get_path_fault(now_ns).empty()) state.health = Health::kWithdrawn;

@@ -62,6 +62,8 @@ class Gateway {
   void update_required_mtus(MonotonicNs now_ns);
   // Thread 0 calls these.
   [[nodiscard]] std::string_view find_impairment() const;
+  // That, or else a fault that may be the other gateway's. Either ends the group's protection.
+  [[nodiscard]] std::string_view find_possible_impairment() const;
   void update_steering(MonotonicNs now_ns);
   void send_network_heartbeat(MonotonicNs now_ns);
 

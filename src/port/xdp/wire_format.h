@@ -29,6 +29,7 @@ enum {
   kVlanProbe = 7,
   kVlanAnswer = 8,
   kNeighbourList = 9,
+  kPathProbeCopy = 10,  // Of an IPv4 kPathProbe, with kEtherTypeProbe. It gets no answer.
 };
 
 struct __attribute__((packed)) TokenMac {
