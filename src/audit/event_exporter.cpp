@@ -122,6 +122,11 @@ bool EventExporter::lacks_recovered_allocations(Epoch branch_id) const {
   });
 }
 
+bool EventExporter::has_unsettled_events() const {
+  return std::ranges::any_of(
+      queues_, [](const auto& entry) { return !entry.second.copy_batches({}, 1).events.empty(); });
+}
+
 void EventExporter::repeat_migrated_events(WallTimeMs now_ms, bool is_disk_writable) try {
   migrated_time_ms_.set(now_ms);
   if (is_disk_writable && !options_.state_path.empty())

@@ -57,6 +57,8 @@ class EventExporter final : public EventStore {
   [[nodiscard]] std::uint64_t get_write_error_count() const override { return failed_flush_count_; }
   // Whether a collector has had events of an earlier branch, and this node has not got batch 0 of this one.
   [[nodiscard]] bool lacks_recovered_allocations(Epoch branch_id) const;
+  // Whether a queue has events. The trail may have more.
+  [[nodiscard]] bool has_unsettled_events() const;
   // `request` is the channel's first message, which starts with kExportChannelTag.
   void serve_peer(peer::BlockingChannel& channel, Bytes request);
   // Queues the oldest batches of the trail that are due, as far as there is room.

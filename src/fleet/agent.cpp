@@ -13,6 +13,7 @@
 #include "fleet/fleet_file.h"
 #include "fleet/member_runner.h"
 #include "fleet/pending_withdrawals.h"
+#include "fleet/removed_shard_exporter.h"
 #include "fleet/shard_catalog.h"
 
 namespace ftnat::fleet {
@@ -220,14 +221,16 @@ class Supervisor {
     for (auto entry = runners_.begin(); entry != runners_.end();) {
       auto& [shard, runner] = *entry;
       const MemberReport member = runner.get_report();
-      if (members.contains(shard) && desired.placement.shards.at(shard).group_id == member.group_id &&
+      const bool is_group_removed =
+          !desired.is_placed(shard) || desired.placement.shards.at(shard).group_id != member.group_id;
+      if (members.contains(shard) && !is_group_removed &&
           get_local_placement(desired.placement.shards.at(shard), machine_).members[members.at(shard)].id ==
               member.id) {
         ++entry;
         continue;
       }
       log_info("retiring member {} of shard {}: it is no longer placed here", member.id, shard);
-      if (const RouteHook& hook = runner.retire(); !hook.get_error().empty())
+      if (const RouteHook& hook = runner.retire(is_group_removed); !hook.get_error().empty())
         withdrawals_.add_withdrawal(shard, hook.get_last_arguments());
       entry = runners_.erase(entry);
     }
@@ -278,6 +281,7 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
     throw InputError(fmt::format("another agent is running in {}", directory.string()));
   }
 
+  const RemovedShardExportThread export_thread(directory);
   // No shard name starts with a dot.
   EtcdSession session(local_fleet, machine, directory / kDesiredStateName);
   SharedValue<Instructions> instructions(session.get_instructions());

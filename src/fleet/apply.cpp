@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/socket.h"
 #include "fleet/fleet_file.h"
+#include "fleet/member_config.h"
 #include "fleet/size_limits.h"
 #include "fleet/status.h"
 
@@ -69,13 +70,13 @@ bool should_wait_for_moves(const FleetState& state, const std::vector<std::strin
          (is_moving || !std::ranges::all_of(shards, is_protected));
 }
 
-// Only a shard's members export its events. A file without its collectors has given those events up.
+// After a removal its events depend on the agents' machines, which nothing replaces. A file without its
+// collectors has given those events up.
 void check_removed_shards(const DesiredState& current, const FleetState& state, const Fleet& next) {
   for (const auto& [name, placement] : current.placement.shards) {
     if (next.shards.contains(name) || !current.is_placed(name)) continue;
-    const config::TelemetryConfig& telemetry = current.fleet->shards.at(name).config.telemetry;
     const auto is_failing = [](const MemberReport* report) { return report && report->is_export_failing; };
-    if ((telemetry.ipfix_collectors.empty() && telemetry.syslog_collectors.empty()) ||
+    if (!has_collectors(current.fleet->shards.at(name).config) ||
         std::ranges::none_of(get_shard_health(state, name).reports, is_failing))
       continue;
     throw InputError(

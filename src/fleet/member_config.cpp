@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <mutex>
+
+#include "audit/event_exporter.h"
+
 namespace ftnat::fleet {
 
 config::Config make_group_config(const LocalSettings& local, const Fleet& fleet, const std::string& shard,
@@ -25,7 +29,11 @@ config::Config make_group_config(const LocalSettings& local, const Fleet& fleet,
 }
 
 void retire_data_directory(const std::filesystem::path& data_directory) {
+  // A member's runner and the RemovedShardExporter may rename to the same path.
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
   if (!std::filesystem::exists(data_directory)) return;  // The member's node never started.
+  audit::ExportReserve(data_directory / audit::kExportStateName).remove_files();
   const std::filesystem::path retired = data_directory.parent_path() / "retired";
   if (std::filesystem::exists(retired)) {
     const auto get_numbered_path = [&](int number) { return fmt::format("{}-{}", retired.string(), number); };

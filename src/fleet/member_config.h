@@ -2,7 +2,8 @@
 //
 // An agent keeps a shard's files in <data_directory>/<machine>/<shard>/: ftnat.toml, ftnat.key, admin.sock,
 // node.log, the node's data directory member-<id>/, retired/, that of the last member removed from there, and
-// retired-<number>/ with the audit trails of the earlier ones.
+// retired-<number>/ with the audit trails of the earlier ones. RemovedShardExporter describes
+// exporting-<id>/.
 #pragma once
 
 #include "fleet/fleet.h"
@@ -25,6 +26,10 @@ struct StopKeys {
 };
 inline StopKeys get_stop_keys(const config::Config& config) {
   return {config.layout.max_connections, config.tunnel.encrypt_frames};
+}
+
+inline bool has_collectors(const config::Config& config) {
+  return !config.telemetry.ipfix_collectors.empty() || !config.telemetry.syslog_collectors.empty();
 }
 
 // Renames a member's data directory to retired/ beside it. An earlier retired/ becomes retired-1/, retired-2/

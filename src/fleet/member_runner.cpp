@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "base/hash.h"
+#include "fleet/removed_shard_exporter.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -98,12 +99,18 @@ void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   end_process(0);
 }
 
-const RouteHook& MemberRunner::retire() {
+const RouteHook& MemberRunner::retire(bool is_group_removed) {
   stop_node(kRetireTimeoutMs);
   if (config_.nodes.empty()) return route_hook_;
+  // A file without collectors has given the events up. Otherwise they are due to those of the node's start.
+  config::Config config = config_;
+  if (has_started_) config.telemetry = started_telemetry_;
+  const bool has_exports = is_group_removed && has_collectors(config_) && has_collectors(config);
   file_step_.run([&] {
-    DiskTask().run_operation(0,
-                             [path = config_.nodes[index_].data_directory] { retire_data_directory(path); });
+    DiskTask().run_operation(0, [config, has_exports, index = index_, id = report_.id] {
+      has_exports ? hand_over_exports(config, index, id)
+                  : retire_data_directory(config.nodes[index].data_directory);
+    });
   });
   return route_hook_;
 }
@@ -294,6 +301,7 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     has_started_ = true;
     served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);
+    started_telemetry_ = config_.telemetry;
     are_peers_outdated_ = are_foreign_addresses_outdated_ = false;
     report_.generation = config_source_.placement.get_generation();
     log_info("started member {} of shard {} as process {}", report_.id, shard_, process_->get_pid());

@@ -38,7 +38,8 @@ class MemberRunner {
   // Sends SIGTERM without waiting. No process is started afterwards.
   void request_stop();
   // Stops the node for good, and moves its data directory to retired/. The result's last run may have failed.
-  const RouteHook& retire();
+  // With is_group_removed, the RemovedShardExporter gets the directory first.
+  const RouteHook& retire(bool is_group_removed);
 
  private:
   [[nodiscard]] std::filesystem::path find_admin_socket() const;  // Empty without a process.
@@ -91,6 +92,7 @@ class MemberRunner {
   AddressSet last_pool_;                // The last one that was read, in last_pool_epoch_.
   Epoch last_pool_epoch_ = 0;
   StopKeys started_stop_keys_;  // Of process_.
+  config::TelemetryConfig started_telemetry_;
   bool is_file_outdated_ = false;
   bool are_peers_outdated_ = false;  // config_ has changed since the node got its peer addresses.
   Epoch served_epoch_ = 0;           // Not 0 while the node is the primary and has served in its epoch.

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 
@@ -175,6 +176,10 @@ def test_a_removed_shard_keeps_its_addresses_until_it_has_stopped(fleet):
     assert not fleet.find_node_pids(machines, ["s0"])
 
 
+def get_first_shard_table(text):
+    return text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')]
+
+
 def test_a_shard_with_an_unreachable_collector_is_removed_only_once_its_file_has_none():
     with create_fleet() as fleet:
         collector = f'telemetry.syslog_collector = ["{fleet.network}.100:6514"]\n'
@@ -191,7 +196,7 @@ def test_a_shard_with_an_unreachable_collector_is_removed_only_once_its_file_has
         wait_until(is_export_failing, 60)
         path = fleet.directory / "fleet.toml"
         text = path.read_text()
-        shard_table = text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')]
+        shard_table = get_first_shard_table(text)
         path.write_text(text.replace(shard_table, ""))
         assert "removing shard s0 would lose" in run_failing_command(fleet, "apply")
         path.write_text(text.replace(collector, ""))
@@ -199,6 +204,30 @@ def test_a_shard_with_an_unreachable_collector_is_removed_only_once_its_file_has
         path.write_text(text.replace(shard_table, ""))
         fleet.run_command("apply")
         assert list(fleet.get_status()["shards"]) == ["s1"]
+
+
+def test_the_agents_export_the_events_that_a_removed_shards_collector_has_not_read():
+    with create_fleet() as fleet:
+        address = (f"{fleet.network}.100", 6514)
+        collector = f'telemetry.syslog_collector = ["{address[0]}:{address[1]}"]\n'
+        edit_file(fleet, 'name = "s0"\n', f'name = "s0"\n{collector}')
+        # It never reads, so its kernel discards the acknowledged events when it is closed.
+        with socket.create_server(address):
+            fleet.start_all()
+            for shard in SHARDS:
+                fleet.start_generator(shard)
+            fleet.wait_for_traffic("s0")
+            machines = get_machines(fleet.get_status(), "s0")
+            path = fleet.directory / "fleet.toml"
+            text = path.read_text()
+            path.write_text(text.replace(get_first_shard_table(text), ""))
+            fleet.run_command("apply")
+            assert not fleet.find_node_pids(machines, ["s0"])
+        with socket.create_server(address) as server:
+            server.settimeout(60)
+            with server.accept()[0] as connection:
+                connection.settimeout(60)
+                assert b"100.64." in connection.makefile("rb").read(512)
 
 
 def test_a_replacement_joins_while_a_setting_is_refused(fleet):

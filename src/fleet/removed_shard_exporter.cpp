@@ -1,0 +1,95 @@
+#include "fleet/removed_shard_exporter.h"
+
+#include "audit/audit_trail.h"
+#include "base/event.h"
+#include "base/files.h"
+#include "fleet/member_config.h"
+
+namespace ftnat::fleet {
+namespace {
+
+constexpr std::string_view kExportDirectoryPrefix = "exporting-";
+constexpr std::string_view kExportConfigName = "export.toml";
+constexpr std::chrono::seconds kExportStepInterval(2);
+constexpr std::chrono::seconds kExportStopTimeout(3);
+
+// Skips a shard's directory that it cannot read.
+std::vector<std::filesystem::path> list_export_directories(const std::filesystem::path& agent_directory) {
+  std::vector<std::filesystem::path> directories;
+  for (const auto& shard : std::filesystem::directory_iterator(agent_directory)) {
+    std::error_code error;
+    for (const auto& member : std::filesystem::directory_iterator(shard, error)) {
+      if (member.path().filename().string().starts_with(kExportDirectoryPrefix))
+        directories.push_back(member.path());
+    }
+  }
+  return directories;
+}
+
+}  // namespace
+
+void hand_over_exports(const config::Config& config, NodeIndex index, MemberId id) {
+  const std::filesystem::path& directory = config.nodes[index].data_directory;
+  if (!std::filesystem::exists(directory)) return;
+  try {
+    replace_file(directory / kExportConfigName, config::format_config(config));
+  } catch (const std::system_error&) {
+    // A link needs no free space. The member's file differs only if its collectors changed while the node
+    // ran.
+    std::filesystem::remove(directory / kExportConfigName);
+    std::filesystem::create_hard_link(config.path, directory / kExportConfigName);
+  }
+  std::filesystem::rename(directory,
+                          directory.parent_path() / fmt::format("{}{}", kExportDirectoryPrefix, id));
+}
+
+void RemovedShardExporter::run_step() {
+  for (const std::filesystem::path& directory : list_export_directories(agent_directory_))
+    exports_.try_emplace(directory, Export{.step = RetriedStep("export from " + directory.string())});
+  for (auto entry = exports_.begin(); entry != exports_.end();) {
+    bool is_retired = false;
+    entry->second.step.run([&] { is_retired = advance_export(entry->first, entry->second); });
+    entry = is_retired ? exports_.erase(entry) : std::next(entry);
+  }
+}
+
+bool RemovedShardExporter::advance_export(const std::filesystem::path& directory, Export& entry) {
+  if (const std::filesystem::path path = directory / kExportConfigName; std::filesystem::exists(path)) {
+    if (!entry.exporter) {
+      const config::TelemetryConfig telemetry = config::load_config(path).telemetry;
+      log_info("exporting the due events of a removed shard; to give them up, delete {}", path.string());
+      if (telemetry.is_audit_enabled)
+        entry.trail = std::make_unique<audit::AuditStore>(directory / audit::kAuditDirectoryName);
+      entry.exporter = std::make_unique<audit::EventExporter>(
+          telemetry, audit::ExportOptions{.state_path = directory / audit::kExportStateName,
+                                          .has_trail = telemetry.is_audit_enabled});
+      entry.exporter->set_primary(true);
+    }
+    if (entry.trail) entry.exporter->load_from_trail(entry.trail->list_groups());
+    if (entry.exporter->has_unsettled_events()) return false;
+  }
+  entry.exporter.reset();
+  retire_data_directory(directory);
+  log_info("the export from {} has ended", directory.string());
+  return true;
+}
+
+RemovedShardExportThread::RemovedShardExportThread(const std::filesystem::path& agent_directory) {
+  std::packaged_task<void(std::stop_token)> task([agent_directory](const std::stop_token& stop_token) {
+    RemovedShardExporter exporter(agent_directory);
+    RetriedStep step("search for removed shards' due events");
+    Event stop_request;
+    const std::stop_callback on_stop(stop_token, [&] { stop_request.signal(); });
+    for (; !stop_token.stop_requested(); stop_request.wait_for(kExportStepInterval))
+      step.run([&] { exporter.run_step(); });
+  });
+  exit_result_ = task.get_future();
+  thread_ = std::jthread(std::move(task));
+}
+
+RemovedShardExportThread::~RemovedShardExportThread() {
+  thread_.request_stop();
+  if (exit_result_.wait_for(kExportStopTimeout) != std::future_status::ready) thread_.detach();
+}
+
+}  // namespace ftnat::fleet

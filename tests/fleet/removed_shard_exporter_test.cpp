@@ -1,0 +1,64 @@
+#include "fleet/removed_shard_exporter.h"
+
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "base/socket.h"
+#include "tests/base/test_support.h"
+
+namespace ftnat::fleet {
+namespace {
+
+class RemovedShardExporterTest : public testing::Test {
+ protected:
+  // The member's node saves event_count events, which it has not sent, and its shard is removed.
+  void remove_shard(std::size_t event_count) {
+    const config::Config config = config::parse_config(
+        fmt::format("nat.inside_prefixes = ['100.64.0.0/24']\nnat.external_prefixes = ['203.0.113.1']\n"
+                    "replication.enabled = false\n"
+                    "telemetry = {{syslog_collector = ['{}'], syslog_transport = 'udp'}}\n"
+                    "node = [{{name = 'a', address = '127.0.0.1:7000', data_directory = 'member-7'}}]",
+                    to_string(get_local_endpoint(collector_))),
+        shard_directory_ / "ftnat.toml");
+    std::filesystem::create_directories(config.nodes[0].data_directory);
+    const nat::NatEvent allocation{WallTimeMs{1'700'000'000'000}, {0x64400001}, {0xCB007101}, 1024, 1087};
+    audit::EventExporter(config.telemetry,
+                         {.state_path = config.nodes[0].data_directory / audit::kExportStateName})
+        .append({1, 1}, std::vector(event_count, allocation));
+    hand_over_exports(config, 0, 7);
+  }
+  // Empty after 30 s.
+  std::string receive_message() {
+    pollfd descriptor{.fd = collector_.get(), .events = POLLIN};
+    if (!wait_for_events({&descriptor, 1}, 30 * kSecondNs)) return "";
+    std::string message(2000, '\0');
+    message.resize(std::max<ssize_t>(0, recv(collector_.get(), message.data(), message.size(), 0)));
+    return message;
+  }
+
+  const TemporaryDirectory directory_;
+  const std::filesystem::path shard_directory_ = directory_.get_path() / "north";
+  const FileDescriptor collector_ = create_bound_socket(SOCK_DGRAM, *parse_endpoint("127.0.0.1:0"));
+};
+
+TEST_F(RemovedShardExporterTest, EachAgentRepeatsTheUnsettledEventsUntilTheOperatorGivesThemUp) {
+  remove_shard(1);
+  std::optional<RemovedShardExporter> exporter;
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    exporter.emplace(directory_.get_path()).run_step();
+    EXPECT_NE(receive_message().find("100.64.0.1"), std::string::npos);
+    EXPECT_FALSE(std::filesystem::exists(shard_directory_ / "retired"));
+  }
+  ASSERT_TRUE(std::filesystem::remove(shard_directory_ / "exporting-7/export.toml"));
+  exporter->run_step();
+  EXPECT_TRUE(std::filesystem::exists(shard_directory_ / "retired"));
+}
+
+TEST_F(RemovedShardExporterTest, RetiresADirectoryWithoutDueEvents) {
+  remove_shard(0);
+  RemovedShardExporter(directory_.get_path()).run_step();
+  EXPECT_TRUE(std::filesystem::exists(shard_directory_ / "retired"));
+}
+
+}  // namespace
+}  // namespace ftnat::fleet
