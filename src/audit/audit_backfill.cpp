@@ -183,15 +183,20 @@ std::size_t copy_earlier_groups(AuditStore& store, const BackfillOptions& option
     if (summary.end_ms <
         get_archive_horizon_ms(groups[0].coverage, options.retention_ms, options.now_wall_ms))
       continue;
-    const auto local = std::ranges::find_if(groups, [&](const GroupFiles& group) {
+    const auto is_same_group = [&](const GroupFiles& group) {
       return group.id == summary.id || (summary.bootstrap_time != AuditTime() &&
                                         get_bootstrap_time(group.coverage) == summary.bootstrap_time);
-    });
-    // An archive of the current group has nothing that the peer's audit directory lacks.
-    if (local == groups.begin()) continue;
-    const bool is_new = local == groups.end();
-    file_count += copy_group(store, options, {summary.id, kNoLimit}, is_new ? summary.id : local->id.value(),
-                             is_new ? AuditCoverage({}) : local->coverage);
+    };
+    const RequestHeader header{summary.id, kNoLimit};
+    if (const auto local = std::find_if(groups.begin() + 1, groups.end(), is_same_group);
+        local != groups.end()) {
+      file_count += copy_group(store, options, header, local->id.value(), local->coverage);
+    } else {
+      // The audit directory matches an archive of the current group, which adds nothing. But restored from a
+      // backup, it may also begin with a part of an earlier group's files.
+      file_count += copy_group(store, options, header, summary.id,
+                               is_same_group(groups[0]) ? groups[0].coverage : AuditCoverage({}));
+    }
     groups.clear();
   }
   return file_count;

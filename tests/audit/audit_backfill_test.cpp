@@ -42,6 +42,37 @@ TEST_F(AuditBackfill, ArchivesAreCopiedOnceAndNotAfterTheyExpire) {
   EXPECT_THAT(look_up("replacement", 1, kStartMs + 1500).warnings, testing::Not(testing::IsEmpty()));
 }
 
+TEST_F(AuditBackfill, AnArchiveIsCopiedAlthoughARestoredBackupBeginsWithItsFiles) {
+  add_random_batches(20);
+  record_batches("a", 1, 10);
+  const std::filesystem::path backup = make_options("restored").directory;
+  std::filesystem::copy(make_options("a").directory, backup);
+  record_batches("a", 11, 20);
+  const Batch archived = log_[15];
+  bootstrap_group();
+  epoch_ = 100;
+  add_random_batches(20);
+  record_batches("a", 1, 20);
+  // "restored" lacks the archive, like any node that has copied the backup's files from a peer.
+  std::filesystem::remove(backup / "group.json");
+  std::filesystem::copy(make_options("a").directory, backup);
+  for (int pass = 0; pass < 2; ++pass) EXPECT_NE(backfill("restored", "a"), 0U);
+  EXPECT_EQ(backfill("restored", "a"), 0U);
+  const LookupResult result = look_up("restored", 0, archived.header.wall_time_ms + 500);
+  EXPECT_EQ(get_holder(result), archived.holders[0]);
+  EXPECT_THAT(result.warnings, testing::IsEmpty());
+}
+
+TEST_F(AuditBackfill, AnArchiveOfTheCurrentGroupIsNotCopied) {
+  add_random_batches(20);
+  record_batches("a", 1, 10);
+  std::filesystem::remove(make_options("a").directory / "group.json");
+  record_batches("a", 1, 20);
+  ASSERT_EQ(list_group_directories(make_options("a").directory).size(), 2U);
+  backfill("b", "a");
+  EXPECT_EQ(list_group_directories(make_options("b").directory).size(), 1U);
+}
+
 TEST_F(AuditBackfill, PeerOfAnotherGroupAddsNothingToTheCurrentOne) {
   add_random_batches(20);
   record_batches("stale", 1, 20);
