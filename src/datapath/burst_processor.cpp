@@ -327,6 +327,19 @@ bool BurstProcessor::restore_copy(HeldFrame& held) {
   return true;
 }
 
+// The last quarter is for the cached fragments of a released first one, and for frames that are not held.
+std::size_t BurstProcessor::count_free_copies() const {
+  constexpr std::size_t kMaxCount = nat::Translator::kMaxCopyCount / 4 * 3;
+  return kMaxCount -
+         std::min(kMaxCount, translator_.get_added_copy_count() - translator_.get_finished_copy_count());
+}
+
+bool BurstProcessor::may_add_copies(const HeldFrame& held) const {
+  return held.route.drop_reason == packet::DropReason::kNone &&
+         (held.packet.kind == packet::PacketKind::kFirstFragment ||
+          held.packet.ip_length > std::ranges::min(egress_mtus_));
+}
+
 bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   constexpr std::size_t kReleaseGroupSize = 64;  // Prefetched together.
   judge_barrier_waits();
@@ -335,6 +348,10 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   if (translator_.get_added_copy_count() - translator_.get_finished_copy_count() >
       nat::Translator::kMaxCopyCount / 2)
     translator_.emit_copies(GroupTimeMs{convert_to_whole_ms(now_ns_)});
+  for (std::size_t count = std::min(deferred_frames_.size(), count_free_copies()); count > 0; --count) {
+    held_frames_.return_releasable(*deferred_frames_.front());
+    deferred_frames_.pop_front();
+  }
   std::size_t count = 0;
   // More than a burst can add, so that a backlog shrinks.
   for (; count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr; ++count) {
@@ -344,6 +361,9 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
       drop_held_frame(held, held.route.drop_reason);
     } else if (held.arrival_ns < min_arrival_ns) {
       drop_held_frame(held, packet::DropReason::kHoldTimeout);
+    } else if (translator_.has_copies() && count_free_copies() == 0 && may_add_copies(held)) {
+      deferred_frames_.push_back(&held_frames_.take_releasable());  // It delays no other flow.
+      continue;
     } else if (held.is_provisional && !confirm_verdict(held)) {
       continue;  // Before restore_copy(): a frame that waits must not keep one of the port's few own buffers.
     } else if (held.is_copy() && !restore_copy(held)) {
@@ -408,6 +428,9 @@ void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {
     held_frames_.refuse_frame(*barrier_waits_.front(), packet::DropReason::kHoldTimeout);
   for (; !buffer_waits_.empty() && buffer_waits_.front().start_ns < min_arrival_ns; buffer_waits_.pop_front())
     held_frames_.remove_frame(*buffer_waits_.front().placeholder);
+  for (; !deferred_frames_.empty() && deferred_frames_.front()->arrival_ns < min_arrival_ns;
+       deferred_frames_.pop_front())
+    held_frames_.return_releasable(*deferred_frames_.front());
   while (const HeldFrame* const held = held_frames_.get_releasable()) {
     if (held->arrival_ns >= min_arrival_ns) break;
     drop_held_frame(*held, packet::DropReason::kHoldTimeout);

@@ -103,6 +103,9 @@ class BurstProcessor {
                         const nat::LocalVerdict& verdict);
   // Judges the provisional get_releasable() again. Returns false if it now waits for the primary.
   bool confirm_verdict(HeldFrame& held);
+  // How many more copies the release of held frames may add to the Translator.
+  [[nodiscard]] std::size_t count_free_copies() const;
+  [[nodiscard]] bool may_add_copies(const HeldFrame& held) const;
   // Moves a copy into a buffer of the port. Returns false if there is none.
   bool restore_copy(HeldFrame& held);
   void drop_held_frame(const HeldFrame& held, packet::DropReason reason);
@@ -144,6 +147,7 @@ class BurstProcessor {
   MonotonicNs verdict_end_ns_ = 0;
   MonotonicNs copy_verdict_end_ns_ = std::numeric_limits<MonotonicNs>::max();
   std::deque<BufferWait> buffer_waits_;
+  std::deque<HeldFrame*> deferred_frames_;   // Releasable, but for room among the Translator's copies.
   std::deque<HeldFrame*> barrier_waits_;     // Oldest first.
   MonotonicNs restoration_deadline_ns_ = 0;  // 0 unless the next releasable frame waits for a buffer.
   HintLimiter hint_limiter_;

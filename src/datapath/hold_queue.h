@@ -102,6 +102,7 @@ class HoldQueue {
   void pop_releasable() { remove_frame(take_releasable()); }
   // The result is no longer releasable, and blocks its flow until remove_frame().
   HeldFrame& take_releasable();
+  void return_releasable(HeldFrame& taken) { releasable_.push_back(&taken); }
   void remove_frame(HeldFrame& first_of_flow);
   // These two revoke provisional verdicts, and call visit(frame) for each, oldest first.
   // Those between `held`, its flow's last frame, and the previous one that has a request.

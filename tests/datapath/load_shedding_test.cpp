@@ -481,6 +481,21 @@ TEST_F(OverflowRelease, CopiesLeaveBuffersForTheFragmentsOfEarlierOnes) {
   EXPECT_EQ(port_.emitted_counts[kNew], 2 * arrivals.size());
 }
 
+// The last fragment comes first, so each release adds two copies to the Translator.
+TEST_F(OverflowRelease, FragmentsThatMustBeSplitWaitForRoomInTheTranslator) {
+  std::vector<Arrival> arrivals;
+  for (std::uint16_t index = 0; index < 2 * kFlowCount; ++index) {
+    const PacketSpec spec{.source = get_inside_endpoint(index),
+                          .destination = kServer,
+                          .identification = index,
+                          .payload = make_payload(3192)};
+    arrivals.push_back({build_fragment_frame(spec, 1600, SIZE_MAX), Side::kInside, kNew});
+    arrivals.push_back({build_fragment_frame(spec, 0, 1600), Side::kInside, kNew});
+  }
+  send_during_takeover(arrivals);
+  EXPECT_EQ(port_.emitted_counts[kNew], 2 * arrivals.size());
+}
+
 TEST_F(LoadShedding, OverdueAnswersCauseNoRefusal) {
   run_worker({.quiet_rate = 0.05, .heavy_rate = 0.05, .commit_delay = 300'000}, 300'000, [&] {
     return Arrival{make_opening(packet::Protocol::kTcp, 2000).bytes, Side::kInside, kNew};
