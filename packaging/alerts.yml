@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
       - alert: FtnatDegraded
-        expr: max by (job) (ftnat_protected) == 0 and max by (job) (ftnat_forwarding) == 1
+        expr: min by (job) (ftnat_protected) == 0 and max by (job) (ftnat_forwarding) == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -126,6 +126,7 @@ metrics::NodeStatus AdminCommands::get_status() {
   static_cast<group::RoleStatus&>(status) = describe_role(member);
   if (node_.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
     status.reason = metrics::kMissingGatewayReason;
+  status.is_network_unreachable = node_.get_port().is_network_unreachable();
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
   if (member.has_primary() && !is_isolated) {

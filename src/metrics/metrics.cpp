@@ -47,7 +47,8 @@ void add_role_metrics(MetricList& list, const NodeStatus& status) {
                   {"version", status.version}});
   list.add_value("epoch", status.epoch.get_value(), "The newest epoch that the node knows.");
   list.add_value("serving", status.is_serving, "1 on a primary that has a quorum.");
-  list.add_value("forwarding", status.is_forwarding(), "1 if the node accepts traffic.");
+  list.add_value("forwarding", status.is_forwarding() && !status.is_network_unreachable,
+                 "1 if the node accepts traffic, and has a path to the network.");
   list.add_value("health", static_cast<int>(status.health),
                  "0 withdrawn, 1 degraded, 2 recovering, 3 healthy.");
   list.add_value("election_timeout_seconds", status.election_timeout_ms / 1000,

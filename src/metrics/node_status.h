@@ -101,6 +101,7 @@ struct NodeStatus : CommonStatus {
   std::optional<AuditStatus> audit;          // If enabled.
   std::optional<ExportStatus> ipfix;         // If enabled.
   std::optional<ExportStatus> syslog;        // If enabled.
+  bool is_network_unreachable = false;       // See PathQuality. Only for the metrics, so it has no key.
 };
 
 void to_json(nlohmann::json& json, const NodeStatus& status);

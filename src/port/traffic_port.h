@@ -40,10 +40,11 @@ struct TrafficPort {
   // The owner calls it about every 100 ms, on one thread that may block. Throws std::runtime_error if the
   // process must restart, because an interface has changed.
   std::function<void()> refresh_port = [] {};
-  // Any thread calls these two. The MTUs of the port's interfaces, or the least of its gateways'.
+  // Any thread calls these three. The MTUs of the port's interfaces, or the least of its gateways'.
   std::function<SideMtus()> get_max_mtus = [] { return kUnlimitedMtus; };
   // Whether fewer than two gateways could forward although there are several, or the only one cannot.
   std::function<bool()> lacks_gateway = [] { return false; };
+  std::function<bool()> is_network_unreachable = [] { return false; };  // See PathQuality.
   // The pool thread (pool_thread.h) calls it in each iteration. Empty if the port needs no such thread.
   std::function<void()> poll_pool;
   // That thread calls it with the external addresses that are in use.

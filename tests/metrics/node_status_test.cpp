@@ -65,6 +65,12 @@ TEST(NodeStatus, UnknownRoleIsAnError) {
   EXPECT_THROW(status.get<NodeStatus>(), std::runtime_error);
 }
 
+TEST(Metrics, ANodeWithoutAWorkingGatewayPortDoesNotForward) {
+  auto status = kPrimaryStatus.get<NodeStatus>();
+  status.is_network_unreachable = true;
+  EXPECT_THAT(format_metrics(status), HasSubstr("\nftnat_forwarding 0\n"));
+}
+
 TEST(Metrics, EachHasTheValueOfItsStatusMember) {
   EXPECT_EQ(format_samples(kPrimaryStatus), R"(ftnat_node_info{node="a",role="primary",version="1.2.3"} 1
 ftnat_epoch 3

@@ -191,6 +191,27 @@ TEST_F(Operations, UpStartsStopsAndResumesGroup) {
   }
 }
 
+TEST(AlertRules, OneNodesLackOfProtectionFires) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "test.yml";
+  replace_file(path, "rule_files: [" FTNAT_ALERTS_FILE R"(]
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'ftnat_forwarding{job="ftnat", instance="a"}', values: 1x20}
+      - {series: 'ftnat_protected{job="ftnat", instance="a"}', values: 1 0 1 1 0x16}
+      - {series: 'ftnat_protected{job="ftnat", instance="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 1m
+      - expr: count(ALERTS{alertname="FtnatDegraded", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: "{}", value: 1}]
+)");
+  const CommandResult result = run_program({"promtool", "test", "rules", path.string()});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+}
+
 TEST(AlertRules, PromtoolAcceptsThem) {
   const CommandResult result = run_program({"promtool", "check", "rules", FTNAT_ALERTS_FILE});
   EXPECT_EQ(result.exit_code, 0) << result.output;

@@ -49,7 +49,7 @@ class TunnelPort final : public QueueSet, public Steering {
       quality = client.get_path_quality();
       if (quality.impairment.empty()) break;
     }
-    quality.is_network_unreachable = std::ranges::none_of(clients_, &GatewayClient::can_gateway_forward);
+    quality.is_network_unreachable = is_network_unreachable();
     return quality;
   }
 
@@ -75,6 +75,9 @@ class TunnelPort final : public QueueSet, public Steering {
     return mtus;
   }
 
+  [[nodiscard]] bool is_network_unreachable() const {
+    return std::ranges::none_of(clients_, &GatewayClient::can_gateway_forward);
+  }
   [[nodiscard]] bool lacks_gateway() const {
     return std::ranges::count_if(clients_, &GatewayClient::is_gateway_intact) <
            (clients_.size() == 1 ? 1 : 2);
@@ -92,13 +95,15 @@ class TunnelPort final : public QueueSet, public Steering {
 
 TrafficPort create_tunnel_port(const TunnelOptions& options, NodeIndex self, std::size_t max_frame_bytes) {
   const auto port = std::make_shared<TunnelPort>(options, self, max_frame_bytes);
-  return watch_pool_thread({.queues = port,
-                            .steering = port,
-                            .get_max_mtus = std::bind_front(&TunnelPort::get_max_mtus, port),
-                            .lacks_gateway = std::bind_front(&TunnelPort::lacks_gateway, port),
-                            .poll_pool = std::bind_front(&TunnelPort::poll_pool, port),
-                            .set_pool = std::bind_front(&TunnelPort::set_pool, port),
-                            .set_mtus = std::bind_front(&TunnelPort::set_mtus, port)});
+  return watch_pool_thread(
+      {.queues = port,
+       .steering = port,
+       .get_max_mtus = std::bind_front(&TunnelPort::get_max_mtus, port),
+       .lacks_gateway = std::bind_front(&TunnelPort::lacks_gateway, port),
+       .is_network_unreachable = std::bind_front(&TunnelPort::is_network_unreachable, port),
+       .poll_pool = std::bind_front(&TunnelPort::poll_pool, port),
+       .set_pool = std::bind_front(&TunnelPort::set_pool, port),
+       .set_mtus = std::bind_front(&TunnelPort::set_mtus, port)});
 }
 
 }  // namespace ftnat::port
