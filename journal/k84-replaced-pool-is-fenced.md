@@ -6,8 +6,8 @@
 
 **Cause.** [The deferral](k84-added-prefix-is-fenced.md) needs an earlier address that is still active.
 
-**Fix.** None; the bug is open. The nodes would have to announce a prefix before its reload takes effect, or hold its connections.
+**Fix.** Before it applies a reload with new source addresses, the primary has every node announce their prefixes, and waits one second. That also covers a static mapping on an added address, and a full pool.
 
-**Tests.** `routed_reload_loses_first_packets` shows it in some runs.
+**Tests.** `test_a_node_announces_a_reloads_prefixes_before_it_has_the_policy`, and with traffic `tests/known_bugs/routed_reload_loses_first_packets`.
 
-**Cost and limits.** Adding the prefix in one reload and removing the old one in the next avoids it.
+**Cost and limits.** Such a reload takes a second longer. If it is then refused, its prefixes stay announced for up to 11 s. A node of an earlier version announces them only with the policy, so the deferral stays.

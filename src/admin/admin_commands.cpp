@@ -2,6 +2,7 @@
 
 #include "admin/admin_queries.h"
 #include "admin/connection_listing.h"
+#include "admin/early_announcement.h"
 #include "admin/row_removal.h"
 #include "audit/wall_time.h"
 #include "base/address_set.h"
@@ -59,6 +60,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "reload") return reload_config(request, /*is_dry_run=*/false);
   if (command == "reload_dry_run") return reload_config(request, /*is_dry_run=*/true);
   if (command == "check_settings") return reload_check_.answer_request(request);
+  if (command == kAnnouncePrefixesCommand) return answer_announcement_request(node_, request);
   if (command == "limits") return peer_limits_.describe_limits();
   if (command == "compare_settings") return compare_settings(request);
   if (command == "reload_settings") return reload_settings(request);
@@ -170,6 +172,7 @@ bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::Nat
       task.wait_for_change(task.confirm_change(policy->get_batch()));
       return true;
     }
+    announce_added_prefixes(node_, forwarder_, policy->get_settings(), settings);
     wait_for_static_endpoints(node_, policy->get_settings(), settings);
   } catch (const NotPrimaryError&) {
     return false;

@@ -16,6 +16,7 @@ class Attachment : public port::Steering {
   // Whose traffic the node attracts on the outside: by ARP, or by routes. Any thread may call these.
   virtual void set_pool(const AddressSet& /*pool*/) {}
   virtual void set_announced_prefixes(const std::vector<Ipv4Prefix>& /*prefixes*/) {}
+  virtual void set_early_prefixes(const std::vector<Ipv4Prefix>& /*prefixes*/) {}
   // See TrafficPort::set_mtus. Any thread may call it.
   virtual void set_mtus(port::SideMtus mtus) = 0;
 };

@@ -78,6 +78,9 @@ class XdpPort final : public port::QueueSet {
   void set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
     attachment_->set_announced_prefixes(prefixes);
   }
+  void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
+    attachment_->set_early_prefixes(prefixes);
+  }
   void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
@@ -120,7 +123,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
   record_interfaces(datapath.xdp);
   const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key);
   xdp_port->set_pool(AddressSet(nat.external_prefixes));
-  return port::watch_pool_thread(
+  port::TrafficPort port = port::watch_pool_thread(
       {.queues = xdp_port,
        .steering = {xdp_port, &xdp_port->get_steering()},
        .refresh_port = std::bind_front(&XdpPort::refresh_port, xdp_port),
@@ -132,6 +135,9 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
        .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
        .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
        .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)});
+  if (datapath.xdp.attachment == port::AttachmentKind::kRouted)
+    port.set_early_prefixes = std::bind_front(&XdpPort::set_early_prefixes, xdp_port);
+  return port;
 }
 
 }  // namespace ftnat::node

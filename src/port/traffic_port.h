@@ -54,6 +54,8 @@ struct TrafficPort {
   // The pool thread calls it for each new policy. A routed node announces nothing before the first call.
   std::function<void(const std::vector<Ipv4Prefix>& prefixes)> set_announced_prefixes =
       [](const std::vector<Ipv4Prefix>&) {};
+  // Any thread calls it with the prefixes of a reload that is about to be applied. Empty unless it is routed.
+  std::function<void(const std::vector<Ipv4Prefix>& prefixes)> set_early_prefixes;
 };
 
 }  // namespace ftnat::port

@@ -67,6 +67,22 @@ def test_a_node_announces_an_added_prefix_or_gives_up_its_traffic(routed_network
         wait_until(lambda: "203.0.113.64/29" in routed_network.run("a", "ip route show table 102"), "route")
 
 
+def test_a_node_announces_a_reloads_prefixes_before_it_has_the_policy(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    with stall_thread(*list_threads(group.processes["a"].pid, "pool")):
+        group.wait_for_reason("a", "passes the pool")
+        group.wait_for_primary(excluded_name="a")
+        group.edit_config("[nat]", '[nat]\nexempt_destinations = ["192.0.2.99"]')
+        group.reload_pool("203.0.113.64/29")
+
+        def count_added_prefixes() -> int:
+            routes = routed_network.run("a", "ip route show table 102")
+            return ("203.0.113.64/29" in routes) + ("100.64." in routes)
+
+        wait_until(lambda: count_added_prefixes() == 2, "routes to the pool and the subscribers")
+        wait_until(lambda: count_added_prefixes() == 0, "expiry of routes that no policy has confirmed")
+
+
 def test_a_replica_whose_daemon_answers_only_bfd_could_not_forward(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions(standby="cold"))
     primary = group.wait_for_protection()

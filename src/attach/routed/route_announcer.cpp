@@ -17,6 +17,7 @@ namespace {
 constexpr MonotonicNs kRouteRepairIntervalNs = kSecondNs;
 // After the last update that had it. A node that misses the change has withdrawn by then.
 constexpr MonotonicNs kReplacedPrefixLifetimeNs = 3 * kSecondNs;
+constexpr MonotonicNs kEarlyPrefixLifetimeNs = 10 * kSecondNs;  // The reload may be refused.
 constexpr MonotonicNs kAnnouncerStepIntervalNs = 50 * kMillisecondNs;
 
 // Returns its interface index.
@@ -61,6 +62,13 @@ void RouteAnnouncer::set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixe
   wake();
 }
 
+void RouteAnnouncer::set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
+  requested_early_prefixes_.set(prefixes);
+  has_early_request_ = true;
+  has_change_ = true;
+  wake();
+}
+
 MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   progress_count_.add();
   zebra_guard_.check_zebra(transition_.get().is_drain, now_ns);
@@ -73,6 +81,7 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
     routes.insert({inside_table_, {}, metric});
     for (const auto& [prefix, expiry_ns] : prefix_expiries_ns_)
       routes.insert({outside_table_, prefix, metric});
+    for (const Ipv4Prefix& prefix : early_prefixes_) routes.insert({outside_table_, prefix, metric});
   }
   is_failing_.set(!update_step_.run([&] {
     set_link_up(socket_.get(), device_index_);
@@ -95,13 +104,19 @@ void RouteAnnouncer::update_prefixes(MonotonicNs now_ns) {
   const std::vector<Ipv4Prefix> prefixes = outside_prefixes_.get();
   for (const Ipv4Prefix& prefix : prefixes) prefix_expiries_ns_[prefix] = now_ns + kReplacedPrefixLifetimeNs;
   const std::vector<Ipv4Prefix> aggregates = AddressSet(prefixes).get_prefixes();
-  std::erase_if(prefix_expiries_ns_, [&](const auto& entry) {
-    const Ipv4Prefix& prefix = entry.first;
+  const auto is_covered = [&](const Ipv4Prefix& prefix) {
     const auto next = std::ranges::upper_bound(aggregates, prefix.address, {}, &Ipv4Prefix::address);
-    const bool is_covered =
-        next != aggregates.begin() && next[-1].length <= prefix.length && next[-1].contains(prefix.address);
-    return !is_covered || now_ns >= entry.second;
-  });
+    return next != aggregates.begin() && next[-1].length <= prefix.length &&
+           next[-1].contains(prefix.address);
+  };
+  std::erase_if(prefix_expiries_ns_,
+                [&](const auto& entry) { return !is_covered(entry.first) || now_ns >= entry.second; });
+  if (has_early_request_.exchange(false)) {
+    early_prefixes_ = requested_early_prefixes_.get();
+    early_expiry_ns_ = now_ns + kEarlyPrefixLifetimeNs;
+  }
+  std::erase_if(early_prefixes_,
+                [&](const Ipv4Prefix& prefix) { return is_covered(prefix) || now_ns >= early_expiry_ns_; });
 }
 
 // Restores the routes that another program has removed. It tests some of them, and all if one is missing.

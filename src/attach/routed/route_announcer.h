@@ -43,6 +43,8 @@ class RouteAnnouncer final : public Task {
 
   void set_metric(RouteMetric metric);
   void set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes);
+  // Announces those that the outside prefixes do not cover too, for at most ten seconds.
+  void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes);
   [[nodiscard]] bool has_outside_prefixes() const { return has_outside_prefixes_; }
   [[nodiscard]] std::int64_t get_prefix_count() const { return prefix_count_.get(); }
   // The last one that has been written completely.
@@ -77,6 +79,10 @@ class RouteAnnouncer final : public Task {
   SharedValue<std::vector<Ipv4Prefix>> outside_prefixes_;
   std::atomic<bool> has_outside_prefixes_{false};  // Sequentially consistent: it follows outside_prefixes_.
   std::map<Ipv4Prefix, MonotonicNs> prefix_expiries_ns_;  // Of the announced ones.
+  SharedValue<std::vector<Ipv4Prefix>> requested_early_prefixes_;
+  std::atomic<bool> has_early_request_{false};  // Sequentially consistent: it follows those prefixes.
+  std::vector<Ipv4Prefix> early_prefixes_;
+  MonotonicNs early_expiry_ns_ = 0;
   std::atomic<bool> has_change_{false};  // Sequentially consistent: the task sees the metric that set it.
   MonotonicNs next_repair_ns_ = 0;
   std::optional<Route> next_repaired_route_;

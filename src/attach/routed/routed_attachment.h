@@ -30,6 +30,9 @@ class RoutedAttachment final : public Attachment {
   void set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
     announcer_.set_outside_prefixes(prefixes);
   }
+  void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
+    announcer_.set_early_prefixes(prefixes);
+  }
   void set_mtus(port::SideMtus mtus) override;
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
