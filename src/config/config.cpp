@@ -1,6 +1,7 @@
 #include "config/config.h"
 
 #include <algorithm>
+#include <set>
 #include <sstream>
 
 #include "base/errors.h"
@@ -82,10 +83,14 @@ Config read_config(TomlDocument& document, const std::filesystem::path& path) {
 void collect_changed_keys(toml::node_view<const toml::node> before, toml::node_view<const toml::node> after,
                           const std::string& path, std::vector<std::string>& keys) {
   if (before.is_table() && after.is_table()) {
-    for (const auto& [key, node] : *after.as_table()) {
-      collect_changed_keys(before[key], after[key], path + (path.empty() ? "" : ".") + std::string(key),
-                           keys);
+    // A key without a value is left out.
+    std::set<std::string> names;
+    for (const toml::table* table : {before.as_table(), after.as_table()}) {
+      for (const auto& [key, node] : *table) names.emplace(key.str());
     }
+    const std::string prefix = path.empty() ? "" : path + ".";
+    for (const std::string& name : names)
+      collect_changed_keys(before[name], after[name], prefix + name, keys);
   } else if (before.is_array_of_tables() && after.is_array() &&
              before.as_array()->size() == after.as_array()->size()) {
     for (std::size_t index = 0; index < after.as_array()->size(); ++index) {

@@ -67,6 +67,17 @@ TEST(Config, NamesLineKeyAndAllowedValues) {
   EXPECT_THAT(get_error(""), HasSubstr("f.toml:1: nat.inside_prefixes: missing"));
 }
 
+TEST(Config, ARemovedKeyIsAChange) {
+  const std::string text = kMinimalText + std::string(R"(
+      [datapath]
+      port = "xdp"
+      xdp.inside = {interface = "eth1", address = "192.0.2.1/29"}
+      xdp.outside = {interface = "eth2", address = "198.51.100.1/29"})");
+  const std::vector<std::string> overrides = {"datapath.xdp.outside.gateway=198.51.100.2"};
+  EXPECT_THAT(find_changed_keys(parse_config(text, "f.toml", overrides), parse_config(text, "f.toml")),
+              testing::ElementsAre("datapath.xdp.outside.gateway"));
+}
+
 TEST(Config, AppliesAndValidatesOverrides) {
   const std::vector<std::string> overrides = {"replication.standby=hot", "nat.timeouts.dns = 2"};
   const Config config = parse_config(kMinimalText, "f.toml", overrides);
