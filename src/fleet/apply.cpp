@@ -86,6 +86,15 @@ void check_removed_shards(const DesiredState& current, const FleetState& state, 
   }
 }
 
+// A machine is drained before its removal, and a new one of its name must not inherit that.
+void clear_drains_of_new_machines(FleetStore& store, const FleetState& state, const Fleet& next) {
+  const std::shared_ptr<const Fleet>& current = store.get_desired_state().fleet;
+  for (const auto& [machine, drain] : state.drains) {
+    if (current && !current->machines.contains(machine) && next.machines.contains(machine))
+      store.set_drain(machine, std::nullopt);
+  }
+}
+
 bool request_reports(FleetStore& store, const std::vector<std::string>& shards) {
   Placement placement = store.get_desired_state().placement;
   ++placement.last_poll_id;
@@ -297,6 +306,7 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     }
     Placement removed = wait_s == 0U ? Placement() : current.placement;
     std::erase_if(removed.shards, [&](const auto& entry) { return next.shards.contains(entry.first); });
+    clear_drains_of_new_machines(store, state, next);
     if (store.write_file(next, version))
       return wait_until_in_force(store, next, version, shards, removed, wait_s.value_or(kDefaultWaitS));
   }

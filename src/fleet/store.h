@@ -9,6 +9,7 @@
 //   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
 //   live/gateways/<shard>/<index>  The last ShardPlacement::poll_id that this gateway has read.
 //   live/drains/<name>      "safe" or "forced".
+//   drain_writes/<name>     Empty. Written with each change of that drain.
 //   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
 #pragma once
 

@@ -11,6 +11,7 @@
 #include "base/child_process.h"
 #include "base/files.h"
 #include "base/socket.h"
+#include "fleet/apply.h"
 #include "fleet/fleet_file.h"
 #include "fleet/shard_gateway.h"
 #include "tests/base/free_port.h"
@@ -217,6 +218,17 @@ TEST_F(FleetStoreTest, ADelayedDrainDoesNotUndoALaterUndrain) {
   const httplib::Result result = post_to_etcd("/v3/kv/txn", delayed_body.get());
   ASSERT_TRUE(result && result->status == 200 && !delayed_body.get().empty());
   EXPECT_TRUE(store.read_state().drains.empty());
+}
+
+TEST_F(FleetStoreTest, AnAddedMachineDoesNotInheritTheDrainOfARemovedOne) {
+  fleet_.local.machine_timeout_s = 60;
+  FleetStore store(fleet_);
+  for (const char* machine : {"m1", "m2", "m3"}) store.set_drain(machine, Drain::kForced);
+  apply_file(store,
+             parse_fleet("machine = [{name = 'm1', host = 'h1'}, {name = 'm2', host = 'h2'}]", "fleet.toml"),
+             /*may_restart=*/false, /*wait_s=*/0);
+  const std::map<std::string, Drain> expected = {{"m1", Drain::kForced}, {"m3", Drain::kForced}};
+  EXPECT_EQ(store.read_state().drains, expected);
 }
 
 TEST_F(FleetStoreTest, AWriteBackRevokesTheBackupsDeclarationsOfDeath) {
