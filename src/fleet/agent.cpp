@@ -12,6 +12,7 @@
 #include "fleet/desired_state.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_runner.h"
+#include "fleet/other_fleet_archive.h"
 #include "fleet/pending_withdrawals.h"
 #include "fleet/removed_shard_exporter.h"
 #include "fleet/shard_catalog.h"
@@ -118,11 +119,12 @@ class EtcdSession {
       instructions_.has_members_of_other_fleet =
           !find_local_members(*instructions_.desired, machine_).empty();
       if (instructions_.has_members_of_other_fleet) return;
-      log_warning("ignoring {}, which is from another fleet", cache_path_.string());
+      // Once the copy is replaced, nothing could tell whose trails and catalog these are.
+      archive_task_.run_operation(0,
+                                  [directory = cache_path_.parent_path(), desired = instructions_.desired] {
+                                    archive_other_fleet(directory, *desired);
+                                  });
       instructions_ = {.desired = std::make_shared<DesiredState>(), .was_in_other_fleet = true};
-      // Once the copy is replaced, a restarted agent could not tell whose catalog it has.
-      DiskTask().run_query(
-          [path = cache_path_.parent_path() / kShardCatalogName] { return std::filesystem::remove(path); });
     }
     // A machine that was removed from a fleet looks like one of its spares, until the file has a shard.
     if (find_local_members(*instructions_.desired, machine_).empty() &&
@@ -185,6 +187,7 @@ class EtcdSession {
   RetriedStep step_{"exchange with etcd"};
   RetriedStep save_step_{"copy of the desired state"};
   DiskTask save_task_;
+  DiskTask archive_task_;
   std::uint64_t desired_version_ = 0;  // Counts the changes of instructions_.desired.
   Instructions instructions_;
   bool has_joined_ = false;

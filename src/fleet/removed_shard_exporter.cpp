@@ -4,6 +4,7 @@
 #include "base/event.h"
 #include "base/files.h"
 #include "fleet/member_config.h"
+#include "fleet/other_fleet_archive.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -13,11 +14,16 @@ constexpr std::string_view kExportConfigName = "export.toml";
 constexpr std::chrono::seconds kExportStepInterval(2);
 constexpr std::chrono::seconds kExportStopTimeout(3);
 
-// Skips a shard's directory that it cannot read.
+// Includes those of an earlier fleet. Skips a shard's directory that it cannot read.
 std::vector<std::filesystem::path> list_export_directories(const std::filesystem::path& agent_directory) {
   std::vector<std::filesystem::path> directories;
   for (const auto& shard : std::filesystem::directory_iterator(agent_directory)) {
     std::error_code error;
+    if (const std::filesystem::path archive = shard / agent_directory.filename();
+        shard.path().filename().string().starts_with(kOtherFleetPrefix) &&
+        std::filesystem::exists(archive, error)) {
+      std::ranges::copy(list_export_directories(archive), std::back_inserter(directories));
+    }
     for (const auto& member : std::filesystem::directory_iterator(shard, error)) {
       if (member.path().filename().string().starts_with(kExportDirectoryPrefix))
         directories.push_back(member.path());

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "base/socket.h"
+#include "fleet/other_fleet_archive.h"
 #include "tests/base/test_support.h"
 
 namespace ftnat::fleet {
@@ -52,6 +53,16 @@ TEST_F(RemovedShardExporterTest, EachAgentRepeatsTheUnsettledEventsUntilTheOpera
   ASSERT_TRUE(std::filesystem::remove(shard_directory_ / "exporting-7/export.toml"));
   exporter->run_step();
   EXPECT_TRUE(std::filesystem::exists(shard_directory_ / "retired"));
+}
+
+TEST_F(RemovedShardExporterTest, ContinuesAfterItsMachineHasJoinedAnotherFleet) {
+  remove_shard(1);
+  replace_file(shard_directory_ / "ftnat.toml", "");
+  archive_other_fleet(directory_.get_path(), {.fleet = std::make_shared<Fleet>()});
+  ASSERT_FALSE(std::filesystem::exists(shard_directory_));
+  RemovedShardExporter exporter(directory_.get_path());
+  exporter.run_step();
+  EXPECT_NE(receive_message().find("100.64.0.1"), std::string::npos);
 }
 
 TEST_F(RemovedShardExporterTest, RetiresADirectoryWithoutDueEvents) {

@@ -60,9 +60,14 @@ def test_a_machine_from_another_fleet_changes_nothing():
         catalog_path = moved_directory / ".shards.json"
         catalog_path.write_text(json.dumps({"version": 1, "removal_times_ms": {"staging": 2**63 - 1},
                                             "complete_from_ms": 0, "complete_until_ms": 1}))
+        (moved_directory / "s0/retired/audit").mkdir(parents=True)
+        (moved_directory / "s0/ftnat.toml").touch()
         production.start_agent("m4")
         wait_until(lambda: '"s0"' in subprocess.getoutput(f"cat {catalog_path}"))
         assert "staging" not in catalog_path.read_text()
+        assert not (moved_directory / "s0/retired").exists(), "`lookup` would take it for this fleet's s0"
+        archive, = moved_directory.glob(".fleet-*/m4")
+        assert (archive / "s0/retired/audit").exists() and "staging" in (archive / ".shards.json").read_text()
         wait_until(lambda: production.network + "." in (moved_directory / ".desired.json").read_text())
         assert read_stored_file(production) == (production.directory / "fleet.toml").read_text()
         after = production.wait_for_balance()
