@@ -230,7 +230,7 @@ class XdpPortTest : public testing::Test {
     const NodeIndex index = node_index.value_or(node[0] - 'a');
     config::DatapathConfig datapath;
     datapath.worker_count = worker_count;
-    datapath.steering = SteeringMode::kSpread;
+    datapath.steering = steering;
     datapath.xdp = settings;
     return std::make_unique<TestNode>(node::open_xdp_port(datapath, {}, nat, index, key), index);
   }
@@ -264,6 +264,21 @@ class XdpPortTest : public testing::Test {
     if (reply_mac != mac || server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs))
       return testing::AssertionFailure() << "another node answers";
     return testing::AssertionSuccess();
+  }
+
+  // Whether the node names[i] alone answers for the outside address i.
+  bool wait_for_owners(std::string_view names) {
+    const std::vector<Ipv4Address>& addresses = settings.segments[1].addresses;
+    return poll_until([&] {
+      for (std::size_t index = 0; index < addresses.size(); ++index) {
+        server->send_arp(true, kGateway, addresses[index]);
+        std::vector<port::MacAddress> macs;
+        while (const auto mac = server->receive_arp(false, addresses[index], kGateway, 30))
+          macs.push_back(*mac);
+        if (macs != std::vector{read_interface(fmt::format("{}-out", names[index])).mac}) return false;
+      }
+      return true;
+    });
   }
 
   std::unique_ptr<TestNode> open_replica(const std::string& node) {
@@ -304,6 +319,7 @@ class XdpPortTest : public testing::Test {
   port::XdpSettings settings{.segments = {{{"", {{0x64400001}}, {{0x64400000}, 24}},
                                            {"", {kOutsideAddress}, {{0xC6336400}, 24}, kGateway}}},
                              .group_id = kGroupId};
+  SteeringMode steering = SteeringMode::kSpread;
   nat::NatSettings nat{.external_prefixes = {{kOnLinkPoolAddress, 31}, {{0xCB007100}, 24}}};
   std::unique_ptr<Host> client;
   std::unique_ptr<Host> server;
@@ -840,27 +856,24 @@ TEST_F(XdpPortTest, EachSourceAddressBelongsToOneNodeAndDiffersFromTheDestinatio
 }
 
 TEST_F(XdpPortTest, TheLossOfANodeMovesOnlyItsOwnAddress) {
-  const std::vector<Ipv4Address> addresses = {kOutsideAddress, {0xC6336405}, {0xC6336406}};
-  settings.segments[1].addresses = addresses;
+  settings.segments[1].addresses = {kOutsideAddress, {0xC6336405}, {0xC6336406}};
   const std::array nodes = {open_primary("a", 3), open_replica("b"), open_replica("c")};
-  const auto wait_for_owners = [&](std::string_view names) {
-    return poll_until([&] {
-      for (std::size_t index = 0; index < addresses.size(); ++index) {
-        server->send_arp(true, kGateway, addresses[index]);
-        std::vector<port::MacAddress> macs;
-        while (const auto mac = server->receive_arp(false, addresses[index], kGateway, 30))
-          macs.push_back(*mac);
-        if (macs != std::vector{read_interface(fmt::format("{}-out", names[index])).mac}) return false;
-      }
-      return true;
-    });
-  };
   EXPECT_TRUE(wait_for_owners("abc"));
   nodes[1]->pause();
   EXPECT_TRUE(wait_for_owners("acc"));
   nodes[1]->resume();
   nodes[2]->set_state(Health::kDegraded);
   EXPECT_TRUE(wait_for_owners("aba"));
+}
+
+TEST_F(XdpPortTest, ThePrimaryClaimsEveryAddressWhileTheNodesSteeringDiffers) {
+  settings.segments[1].addresses = {kOutsideAddress, {0xC6336405}, {0xC6336406}};
+  const std::array nodes = {open_primary("b", 3), open_replica("c")};
+  steering = SteeringMode::kPrimary;
+  auto restarted_node = open_replica("a");
+  EXPECT_TRUE(wait_for_owners("bbb"));
+  restarted_node.reset();
+  EXPECT_TRUE(wait_for_owners("cbc"));
 }
 
 TEST_F(XdpPortTest, IgnoresHeartbeatsWithAnotherKeyAndFenceRepliesWithAnotherNonce) {

@@ -46,8 +46,9 @@ enum class GatewayPath : std::uint32_t { kUnknown, kImpaired, kLossless, kIpImpa
 struct SegmentHeartbeat {
   ProbeHeader header{};
   Health health = Health::kWithdrawn;
-  std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
-  std::uint16_t side = 0;       // The index of the sender's Side.
+  std::uint8_t claim_mask = 0;    // Bit i: the sender claims the group's address i.
+  std::uint8_t side = 0;          // The index of the sender's Side.
+  std::uint8_t spread_count = 0;  // With SteeringMode::kSpread, the number of outside addresses. Otherwise 0.
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
   GatewayPath gateway_path = GatewayPath::kUnknown;
   NeighbourEntry neighbour;

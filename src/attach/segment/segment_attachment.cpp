@@ -22,9 +22,10 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
                                      const peer::SharedKey& key, const Clock& clock)
     : clock_(clock),
       self_(self),
-      mode_(settings.segments[0].addresses.size() + settings.segments[1].addresses.size() > 2
-                ? mode
-                : SteeringMode::kPrimary),
+      spread_count_(mode == SteeringMode::kSpread &&
+                            settings.segments[0].addresses.size() + settings.segments[1].addresses.size() > 2
+                        ? settings.segments[to_index(Side::kOutside)].addresses.size()
+                        : 0),
       segments_{Segment(interfaces[0], settings, Side::kInside, self, key, clock),
                 Segment(interfaces[1], settings, Side::kOutside, self, key, clock)},
       probers_{SegmentProber(interfaces[0], settings, Side::kInside, self, session_id_, key, segments_[0]),
@@ -65,6 +66,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
     path_prober.set_reflection((is_gateway || path_prober.has_single_peer()) && (claim_mask & 1) != 0);
     prober.send_frames({.health = states[self_].health,
                         .claim_mask = claim_mask,
+                        .spread_count = spread_count_,
                         .primary_epoch = states[self_].primary_epoch,
                         .timeout_ns = heartbeat.timeout_ns},
                        now_ns);
@@ -153,6 +155,17 @@ bool SegmentAttachment::may_claim_while_withdrawn(const ForwarderState& own_stat
          std::ranges::none_of(probers_, &SegmentProber::has_own_fault);
 }
 
+// During a rolling restart the nodes' settings may differ. Each would then leave addresses to another that
+// does not claim them, so one node takes all.
+SteeringMode SegmentAttachment::choose_mode() const {
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (segment_router_.get_states()[node] != port::kAbsentForwarder &&
+        newest_heartbeats_[node].spread_count != spread_count_)
+      return SteeringMode::kPrimary;
+  }
+  return spread_count_ != 0 ? SteeringMode::kSpread : SteeringMode::kPrimary;
+}
+
 bool SegmentAttachment::should_claim(std::size_t address_index, port::ForwarderStates states) const {
   port::ForwarderSet claimants;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
@@ -166,7 +179,7 @@ bool SegmentAttachment::should_claim(std::size_t address_index, port::ForwarderS
       states[node] = port::kAbsentForwarder;
     }
   }
-  const port::ForwarderSet forwarders = port::choose_forwarders(states, mode_, claimants);
+  const port::ForwarderSet forwarders = port::choose_forwarders(states, choose_mode(), claimants);
   for (const NodeIndex node : kClaimantOrders[address_index]) {
     if (forwarders.contains(node)) return node == self_;
   }

@@ -35,11 +35,12 @@ class SegmentAttachment final : public Attachment {
   [[nodiscard]] bool may_claim_while_withdrawn(const ForwarderState& own_state) const;
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   void receive_heartbeats(MonotonicNs now_ns);
+  [[nodiscard]] SteeringMode choose_mode() const;
   [[nodiscard]] bool should_claim(std::size_t address_index, port::ForwarderStates states) const;
 
   const Clock& clock_;
   const NodeIndex self_;
-  const SteeringMode mode_;
+  const std::uint8_t spread_count_;  // See SegmentHeartbeat.
   const std::uint64_t session_id_ = ReplayFilter::generate_session_id();
   std::array<Segment, 2> segments_;
   std::array<SegmentProber, 2> probers_;
