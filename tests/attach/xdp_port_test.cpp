@@ -836,6 +836,20 @@ TEST_F(XdpPortTest, AnOwnerThatOnlySendsStopsAnnouncingTheAddresses) {
   EXPECT_FALSE(wait_for_announcement("b", 2000));
 }
 
+TEST_F(XdpPortTest, AGatewayThatHasNeverReceivedAFrameDoesNotAnnounceTheAddresses) {
+  settings.requires_switch_filter = false;
+  settings.has_other_gateways = true;
+  run_shell(R"(
+    nft add table bridge faults
+    nft add chain bridge faults output '{ type filter hook postrouting priority 0; }'
+    nft add rule bridge faults output oifname '{ to-b-in, to-b-out }' drop)");
+  const auto gateway = open_port("b");
+  gateway->set_state(Health::kHealthy, 3);
+  EXPECT_FALSE(wait_for_announcement("b", 1000));
+  run_shell("nft delete table bridge faults");
+  EXPECT_TRUE(wait_for_sole_claim("b"));
+}
+
 TEST_F(XdpPortTest, EachSourceAddressBelongsToOneNodeAndDiffersFromTheDestination) {
   std::vector<std::pair<char, ControlSocket>> taps;
   for (const char node : {'a', 'b'}) {

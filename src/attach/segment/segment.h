@@ -62,6 +62,10 @@ class Segment final : public Task, public port::NextHopResolver {
   // Empty until the gateway has answered in the first VLAN.
   [[nodiscard]] std::optional<ArpPathProber::Router> get_gateway() const;
   [[nodiscard]] bool is_gateway_silent() const;
+  // Whether a neighbour has ever answered, and there is a gateway that is not silent.
+  [[nodiscard]] bool has_answering_gateway() const {
+    return link_.gateway && get_arp_reply_count() != 0 && !is_gateway_silent();
+  }
   // By index in XdpSettings::vlans.
   [[nodiscard]] std::span<const Counter> get_gateway_reply_counts() const { return gateway_reply_counts_; }
   [[nodiscard]] std::uint64_t get_arp_reply_count() const { return arp_reply_count_.get(); }

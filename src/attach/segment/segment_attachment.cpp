@@ -26,6 +26,8 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
                             settings.segments[0].addresses.size() + settings.segments[1].addresses.size() > 2
                         ? settings.segments[to_index(Side::kOutside)].addresses.size()
                         : 0),
+      can_detect_isolation_(settings.has_other_gateways &&
+                            (settings.segments[0].gateway || settings.segments[1].gateway)),
       segments_{Segment(interfaces[0], settings, Side::kInside, self, key, clock),
                 Segment(interfaces[1], settings, Side::kOutside, self, key, clock)},
       probers_{SegmentProber(interfaces[0], settings, Side::kInside, self, session_id_, key, segments_[0]),
@@ -52,7 +54,10 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   }
   // A cold replica is withdrawn, but echoes.
   const bool is_echo_expected = heartbeat.can_peer_forward || should_expect_echo(states, now_ns);
-  for (SegmentProber& prober : probers_) prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
+  for (SegmentProber& prober : probers_) {
+    prober.set_isolated(is_isolated());
+    prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
+  }
   update_quality(heartbeat, now_ns);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
   drop_stale_claims(heartbeat, now_ns);
@@ -131,6 +136,13 @@ bool SegmentAttachment::should_expect_echo(const port::ForwarderStates& states, 
     return true;
   }
   return !is_receiving && now_ns < self_test_end_ns_;
+}
+
+// A gateway has no peer network. So one that hears neither another nor a router may be receiving nothing,
+// while another serves.
+bool SegmentAttachment::is_isolated() const {
+  return can_detect_isolation_ && std::ranges::none_of(segments_, &Segment::has_answering_gateway) &&
+         std::ranges::all_of(segment_router_.get_states(), &ForwarderState::is_suspected);
 }
 
 // A member that was cut from both peers, or paused, for a read lease may have been replaced. It ignores the

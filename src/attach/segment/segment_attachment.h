@@ -30,6 +30,7 @@ class SegmentAttachment final : public Attachment {
 
  private:
   [[nodiscard]] bool should_expect_echo(const port::ForwarderStates& states, MonotonicNs now_ns);
+  [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] std::string_view find_impairment();
   void drop_stale_claims(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   [[nodiscard]] bool may_claim_while_withdrawn(const ForwarderState& own_state) const;
@@ -41,6 +42,7 @@ class SegmentAttachment final : public Attachment {
   const Clock& clock_;
   const NodeIndex self_;
   const std::uint8_t spread_count_;  // See SegmentHeartbeat.
+  const bool can_detect_isolation_;
   const std::uint64_t session_id_ = ReplayFilter::generate_session_id();
   std::array<Segment, 2> segments_;
   std::array<SegmentProber, 2> probers_;

@@ -158,7 +158,7 @@ void SegmentProber::update_fault(bool is_echo_expected, MonotonicNs suspicion_ti
       suspicion_timeout_ns = std::max(suspicion_timeout_ns, peer.heartbeat.timeout_ns);
   }
   update_echo_timer(is_echo_expected, std::max(kMinEchoTimeoutNs, 2 * suspicion_timeout_ns), now_ns);
-  segment_.set_port_silent(is_port_silent_);
+  segment_.set_port_silent(is_port_silent_ || is_isolated_);
   filter_silence_.advance_to(now_ns, kMaxHeartbeatIntervalNs);
   if (is_filter_optional_ && filter_silence_.get_silence_ns() > kFilterTimeoutNs)
     segment_.get_source_mac().clear_token();

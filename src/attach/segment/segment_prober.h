@@ -31,6 +31,9 @@ class SegmentProber {
   // is_echo_expected: another node is alive and could forward. It may have been dead for
   // suspicion_timeout_ns.
   void update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns, MonotonicNs now_ns);
+  // From the next update_fault() on, an isolated node only answers for its claims, as if its port were
+  // silent.
+  void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
 
   [[nodiscard]] std::string_view get_fault() const { return fault_; }
   // Whether a neighbour's ARP reply stands in for the missing echoes.
@@ -99,6 +102,7 @@ class SegmentProber {
   port::SilenceTimer echo_silence_;
   port::SilenceTimer port_silence_;  // Without an echo or an ARP reply.
   bool is_port_silent_ = false;
+  bool is_isolated_ = false;
   std::uint64_t arp_reply_count_ = 0;
   MonotonicNs arp_reply_expiry_ns_ = 0;
   MonotonicNs next_arp_probe_ns_ = 0;

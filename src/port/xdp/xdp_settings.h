@@ -42,6 +42,7 @@ struct XdpSettings {
   std::uint8_t group_id = 1;               // Unique among the groups on a segment.
   bool requires_switch_filter = true;      // A node forwards only while the filter answers.
   bool is_switch_filter_optional = false;  // A gateway uses the filter only while it answers.
+  bool has_other_gateways = false;         // Of a gateway: tunnel.gateway lists several.
   bool allows_zero_copy = true;
 };
 
