@@ -114,19 +114,25 @@ void CollectorSender::handle_failure() {
     max_connection_age_ns_ = std::max(std::exchange(failed_connection_age_ns_, age_ns), age_ns) / 2;
     age_limit_end_ns_ = now_ns + kAgeLimitDurationNs;
   }
-  connection_ = {};
-  connection_batches_ = {};
-  closing_.reset();
-  is_replacing_ = false;
+  close_connections();
   queue_.reset_connection();
   ++statistics_.error_count;
 }
 
+void CollectorSender::close_connections() {
+  connection_ = {};
+  connection_batches_ = {};
+  closing_.reset();
+  is_replacing_ = false;
+}
+
 bool CollectorSender::run_round(const std::stop_token& stop_token) {
   const MonotonicNs now_ns = clock_.get_monotonic_ns();
+  const bool is_exporting = now_ns < export_end_ns_.get();
+  if (!is_exporting && queue_.are_sent_batches_settled()) close_connections();
   poll_closing_connection();
   if (connection_.is_open()) check_connection();
-  if (is_replacement_due(now_ns)) shut_down_connection();
+  if (is_replacement_due(now_ns, is_exporting)) shut_down_connection();
   if (is_replacing_) {
     // A short wait keeps the events of the two connections in order.
     if (closing_ && now_ns - closing_->start_ns < kMaxAbortiveCloseNs && !stop_token.stop_requested())
@@ -135,7 +141,7 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
     is_replacing_ = false;
     open_connection();
   }
-  if (now_ns >= export_end_ns_.get()) return false;
+  if (!is_exporting) return false;
   const ExportBatches round = queue_.copy_due_batches(kMaxRoundEventCount);
   if (!round.events.empty()) send_events(round.events, stop_token);
   if (const MonotonicNs end_ns = clock_.get_monotonic_ns(); end_ns - now_ns > kMaxPromptCloseNs)
@@ -161,10 +167,12 @@ void CollectorSender::check_connection() {
   if (length == 0) throw std::runtime_error("the collector closed the connection");
 }
 
-bool CollectorSender::is_replacement_due(MonotonicNs now_ns) {
+bool CollectorSender::is_replacement_due(MonotonicNs now_ns, bool is_exporting) {
   const MonotonicNs age_ns = now_ns - connection_start_ns_;
   const bool has_unread_batches = queue_.settle_batches(now_ns);
   if (!connection_.is_open() || closing_) return false;
+  if (!is_exporting && format_.transport == config::ExportTransport::kTcp && !connection_batches_.is_empty())
+    return true;
   return (has_unread_batches && std::min(age_ns, now_ns - backlog_end_ns_) >= min_connection_age_ns_) ||
          (now_ns < age_limit_end_ns_ && age_ns >= max_connection_age_ns_);
 }

@@ -10,6 +10,9 @@
 //
 // A collector that limits a connection's age or idle time looks like one that keeps crashing. After two short
 // connections the sender therefore replaces each in half that time, which only the first kind survives.
+//
+// A collector may read one connection at a time. So a former primary ends the connection that carried its
+// events at once, and closes the replacement when they are settled.
 #pragma once
 
 #include "audit/event_encoder.h"
@@ -60,9 +63,10 @@ class CollectorSender {
   // Returns whether it sent any event.
   bool run_round(const std::stop_token& stop_token);
   void handle_failure();
+  void close_connections();
   void open_connection();
   void check_connection();
-  [[nodiscard]] bool is_replacement_due(MonotonicNs now_ns);
+  [[nodiscard]] bool is_replacement_due(MonotonicNs now_ns, bool is_exporting);
   void shut_down_connection();
   void poll_closing_connection();
   void send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token);

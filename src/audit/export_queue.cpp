@@ -144,6 +144,11 @@ bool ExportQueue::settle_batches(MonotonicNs now_ns) {
   return !(batches - progress_.settled).is_empty();
 }
 
+bool ExportQueue::are_sent_batches_settled() const {
+  const std::scoped_lock lock(mutex_);
+  return (sent_ - progress_.settled).is_empty();
+}
+
 void ExportQueue::reset_connection() {
   const std::scoped_lock lock(mutex_);
   sent_ = read_ = {};

@@ -85,6 +85,7 @@ class ExportQueue {
   // The connection, if there is one, has not failed until now_ns. Returns whether a batch would be settled if
   // it were read.
   bool settle_batches(MonotonicNs now_ns);
+  [[nodiscard]] bool are_sent_batches_settled() const;
   void reset_connection();
 
  private:

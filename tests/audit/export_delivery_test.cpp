@@ -280,6 +280,24 @@ TEST_F(CollectorSenderTest, ACollectorThatAlwaysClosesLateGetsEverFewerRepetitio
   EXPECT_EQ(statistics_.sent_event_count, 6U);
 }
 
+// A collector may read one connection at a time.
+TEST_F(CollectorSenderTest, AFormerPrimarySettlesItsBatchesAndThenHoldsNoConnection) {
+  Connection connection = accept_connection();
+  sender_.set_primary(false);
+  ASSERT_TRUE(advance_until_shutdown(connection, 2));
+  read_and_close(std::move(connection));
+  connection = accept_connection();
+  advance_time(50);
+  EXPECT_FALSE(is_settled());
+  advance_time(12);
+  EXPECT_TRUE(is_settled());
+  pollfd descriptor{.fd = connection.socket.get(), .events = POLLRDHUP};
+  EXPECT_TRUE(wait_for_events({&descriptor, 1}, 60 * kSecondNs));
+  advance_time(200);
+  EXPECT_FALSE(FileDescriptor(accept(listener_.get(), nullptr, nullptr)).is_open());
+  EXPECT_EQ(statistics_.error_count, 0U);
+}
+
 // TCP does not show whether a peer that answers a FIN with a FIN has read the data.
 TEST_F(CollectorSenderTest, ExpectedFailureAHangThatEndsRightAfterTheShutdownCountsAsRead) {
   Connection connection = accept_connection();
