@@ -22,6 +22,10 @@ class MemoryRegion {
   void prefault(std::size_t size_bytes, std::size_t offset = 0) const;
   // Zeroes the first size_bytes, and commits no page. Uses several threads on a large range.
   void clear(std::size_t size_bytes) const;
+  void swap(MemoryRegion& other) noexcept {
+    std::swap(data_, other.data_);
+    std::swap(size_bytes_, other.size_bytes_);
+  }
 
  private:
   std::uint8_t* data_;
@@ -43,6 +47,10 @@ class LargeArray {
   void prefault() const { prefault(count_); }
   void clear(std::size_t count) const { region_.clear(count * sizeof(Element)); }
   void clear() const { clear(count_); }
+  void swap(LargeArray& other) noexcept {
+    region_.swap(other.region_);
+    std::swap(count_, other.count_);
+  }
 
  private:
   MemoryRegion region_;

@@ -14,6 +14,13 @@ BatchLog::BatchLog(std::size_t capacity_bytes)
     : bytes_(capacity_bytes / kLogWordBytes * kLogWordBytes),
       offsets_(capacity_bytes / kBytesPerIndexElement + 2) {}
 
+void BatchLog::set_capacity_bytes(std::size_t capacity_bytes) {
+  FTNAT_ASSERT(get_appended_bytes() == 0);
+  BatchLog other(capacity_bytes);
+  bytes_.swap(other.bytes_);
+  offsets_.swap(other.offsets_);
+}
+
 void BatchLog::prefault() const {
   bytes_.prefault();
   offsets_.prefault();

@@ -15,6 +15,8 @@ namespace ftnat::log {
 class BatchLog {
  public:
   explicit BatchLog(std::size_t capacity_bytes);
+  // Only before the first batch is appended, and before another thread uses the log.
+  void set_capacity_bytes(std::size_t capacity_bytes);
   void prefault() const;
 
   // Empties the log, so that it ends at `position`. No other thread may be reading a batch.

@@ -1,6 +1,7 @@
 #include "node/node_components.h"
 
 #include "base/logging.h"
+#include "config/log_size.h"
 #include "nat/policy/policy_change.h"
 #include "storage/saved_state.h"
 #include "transfer/snapshot_probe.h"
@@ -12,6 +13,15 @@ namespace {
 audit::EventStore* select_event_store(const NodeEnvironment& environment) {
   if (environment.audit_sink != nullptr) return environment.audit_sink;
   return environment.event_exporter;
+}
+
+// The file's log_buffer_mb is checked against the file's policy, but a recovery appends the saved one.
+void fit_log_to_policy(log::BatchLog& log, const nat::Policy& policy) {
+  const std::size_t required_bytes = config::get_policy_log_bytes(policy.get_settings(), &policy.get_data());
+  if (required_bytes <= log.get_capacity_bytes()) return;
+  log_warning("replication.log_buffer_mb is too small for the saved policy; the log has {} bytes instead",
+              required_bytes);
+  log.set_capacity_bytes(required_bytes);
 }
 
 }  // namespace
@@ -77,6 +87,7 @@ transfer::LogFollower::Options NodeComponents::load_state() {
   // It would start a new group, and replace the files.
   if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())
     throw std::runtime_error("cannot read the saved state: " + disk_store.get_read_error());
+  if (const auto policy = state.share_policy()) fit_log_to_policy(log, *policy);
   recorder.set_snapshot_time(disk_store.get_loaded_commit_time_ms());
   return {.start = start,
           .log_id = disk_store.choose_log_id(environment.random),

@@ -102,6 +102,22 @@ TEST_F(OperationsReloadCheck, ReloadRefusesAPolicyThatExceedsTheLogOfAPeer) {
   EXPECT_THROW(admin::send_admin_request(config_.nodes[0].admin_socket, agent_request, 120'000), InputError);
 }
 
+TEST_F(OperationsReloadCheck, ARecoverySucceedsWithAFileWhoseLogIsTooSmallForTheSavedPolicy) {
+  config_.replication.log_buffer_mb = 64;
+  add_static_mappings(60'000);
+  for (std::uint32_t index = 0; index < 60'000; ++index)
+    config_.nat.exempt_destinations.push_back({{0x0A000000 + (index << 8)}, 25});
+  start_group();
+  for (auto& node : nodes_) node.reset();
+  config_.nat.static_mappings.clear();
+  config_.nat.exempt_destinations.clear();
+  config_.replication.log_buffer_mb = 1;
+  write_config();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  ASSERT_TRUE(wait_until([&] { return run_command({"recover"}).exit_code == 0; }, 60));
+  wait_until_protected();
+}
+
 TEST_F(OperationsReloadCheck, APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLimits) {
   config_.replication.log_buffer_mb = 64;
   start_group();
