@@ -86,8 +86,9 @@ void add_block(const AuditBlock& block, AddressFilter addresses, AuditFile& file
   file.spans.insert(file.spans.end(), block.spans.begin(), block.spans.end());
   std::ranges::copy_if(block.records, std::back_inserter(file.records), [&](const AuditRecord& record) {
     const nat::NatEvent& event = record.event;
-    return event.external_address >= addresses.first && event.external_address <= addresses.last &&
-           (!addresses.subscriber || event.inside_address == *addresses.subscriber) &&
+    if (event.external_address < addresses.first || event.external_address > addresses.last) return false;
+    file.has_filtered_address = true;
+    return (!addresses.subscriber || event.inside_address == *addresses.subscriber) &&
            (!addresses.port || (event.first_port <= *addresses.port && *addresses.port <= event.last_port));
   });
 }

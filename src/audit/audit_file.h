@@ -30,6 +30,8 @@ struct AuditFile {
   FileDefect defect = FileDefect::kNone;
   std::string error;             // Describes `defect`.
   bool has_media_error = false;  // It is unreadable, and the disk or the file system reports corruption.
+  bool has_filtered_address =
+      false;  // It has a record of an address of the filter, for any port or subscriber.
 };
 
 // The records to read: those whose external address is from `first` to `last`, and that match `port` and

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "audit/audit_port_history.h"
+#include "log/batch.h"
 
 namespace ftnat::audit {
 namespace {
@@ -14,6 +16,8 @@ struct GroupTrail {
   AuditGroup group;
   std::vector<AuditFile> files;  // Only those with records that the query needs.
   std::vector<AuditHistory> histories;
+  bool has_queried_address = false;
+  std::set<std::size_t> concurrent_indexes;  // Of the trails of other groups that served at the same time.
 };
 
 // The files that a lookup reads.
@@ -31,6 +35,10 @@ struct Answer {
   WallTimeRange extent;
   WallTimeMs last_service_ms = 0;
   bool is_proven = false;  // It is certain, by clocks whose error was measured.
+  std::size_t trail_index = 0;
+  bool has_gap_at_query = false;
+
+  [[nodiscard]] bool is_certain() const { return result.warnings.empty(); }
 };
 
 // Prefers a certain answer. Otherwise it prefers a history that has the whole query, then one that has part
@@ -42,13 +50,45 @@ auto get_rank(const Answer& answer, const WallTimeRange& time) {
   return extent.last_ms < time.first_ms ? std::pair(4, -extent.last_ms) : std::pair(5, extent.first_ms);
 }
 
-// Two histories never serve at once, so only a wrong clock makes both claim a time.
+// Two histories of one pool never serve at once, so only a wrong clock makes both claim a time.
 bool is_contradicted(const Answer& best, const Answer& other, const WallTimeRange& time) {
   const bool claims_time =
       other.result.warnings.empty() ||
       (other.extent.overlaps(time) && !other.extent.contains(time) && !other.result.holdings.empty());
   return (best.is_proven ? other.is_proven : claims_time) &&
          get_subscribers(other.result.holdings) != get_subscribers(best.result.holdings);
+}
+
+// A disk that comes from an unrelated group brings that group's trail. Its "no subscriber" says nothing about
+// another group's pool, so this removes it wherever another group may have served.
+void discard_unrelated_denials(const std::vector<GroupTrail>& trails, const WallTimeRange& time,
+                               std::vector<Answer>& answers) {
+  std::set<std::size_t> certain_indexes;
+  for (const Answer& answer : answers) {
+    if (answer.is_certain()) certain_indexes.insert(answer.trail_index);
+  }
+  std::set<std::size_t> discarded_indexes;
+  for (Answer& denial : answers) {
+    if (!denial.is_certain() || !denial.result.holdings.empty()) continue;
+    const GroupTrail& trail = trails[denial.trail_index];
+    for (const Answer& other : answers) {
+      // An archive ends when its disk left that group, which must not put the current group's answers in
+      // doubt.
+      const bool is_concurrent =
+          trail.concurrent_indexes.contains(other.trail_index) &&
+          (denial.trail_index == 0 ? other.extent.overlaps(time) : other.extent.first_ms <= time.last_ms);
+      if (!certain_indexes.contains(other.trail_index)) {
+        if (is_concurrent || other.has_gap_at_query) discarded_indexes.insert(denial.trail_index);
+      } else if (is_concurrent && other.is_certain() && !other.result.holdings.empty() &&
+                 !trail.has_queried_address) {
+        // Unless the holder is proven, a wrong clock explains the two answers too.
+        denial.is_proven = false;
+        if (other.is_proven) discarded_indexes.insert(denial.trail_index);
+      }
+    }
+  }
+  std::erase_if(answers,
+                [&](const Answer& answer) { return discarded_indexes.contains(answer.trail_index); });
 }
 
 // A history that ends in a lost tail lacks the later releases.
@@ -110,6 +150,30 @@ void report_defects(const std::vector<AuditFile>& defective_files, const LookupQ
                                               defective_files.size() - 1));
 }
 
+void find_concurrent_trails(std::vector<GroupTrail>& trails) {
+  std::vector<std::pair<const AuditSpan*, std::size_t>> spans;
+  for (std::size_t index = 0; index < trails.size(); ++index) {
+    for (const AuditHistory& history : trails[index].histories) {
+      for (const AuditSpan& span : history.spans) spans.emplace_back(&span, index);
+    }
+  }
+  std::ranges::sort(spans, {}, [](const auto& entry) { return entry.first->first_time.wall_ms; });
+  std::map<std::size_t, const AuditSpan*> last_ending_spans;  // By trail index.
+  for (const auto& [span, index] : spans) {
+    for (const auto& [other_index, other] : last_ending_spans) {
+      // After a restored backup, two directories can have the same branch.
+      const bool is_same_branch =
+          other->last.epoch == span->last.epoch && span->last.epoch >= Epoch{log::kMinBranchId};
+      if (other_index == index || is_same_branch || other->last_time.wall_ms <= span->first_time.wall_ms)
+        continue;
+      trails[index].concurrent_indexes.insert(other_index);
+      trails[other_index].concurrent_indexes.insert(index);
+    }
+    const AuditSpan*& last_ending = last_ending_spans.try_emplace(index, span).first->second;
+    if (span->last_time.wall_ms > last_ending->last_time.wall_ms) last_ending = span;
+  }
+}
+
 std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& filter) {
   std::vector<GroupTrail> trails;
   for (const std::filesystem::path& path : list_group_directories(source.directory)) {
@@ -126,8 +190,10 @@ std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& fi
     }
     trail.group = read_group_label(path).value_or(AuditGroup());
     trail.histories = list_histories(compute_coverage(trail.files));
+    trail.has_queried_address = std::ranges::any_of(trail.files, &AuditFile::has_filtered_address);
     std::erase_if(trail.files, [](const AuditFile& file) { return file.records.empty(); });
   }
+  if (trails.size() > 1) find_concurrent_trails(trails);
   return trails;
 }
 
@@ -154,14 +220,22 @@ std::vector<AuditFile> select_port_records(const std::vector<AuditFile>& files, 
 // Answers for the port query.external, whatever the scope. `trails` has only records of its address.
 LookupResult find_port_holdings(const std::vector<GroupTrail>& trails, const LookupQuery& query) {
   std::vector<Answer> answers;
-  for (const GroupTrail& trail : trails) {
+  const auto overlaps_query = [&](const AuditGap& gap) {
+    return query.time.overlaps({gap.start_ms, gap.end_ms});
+  };
+  for (std::size_t index = 0; index < trails.size(); ++index) {
+    const GroupTrail& trail = trails[index];
     const std::vector<AuditFile> files = select_port_records(trail.files, query.external.port);
     for (const AuditHistory& history : trail.histories) {
       const PortHistory port(files, history, trail.group, query);
-      answers.push_back({port.look_up(), port.get_extent(), port.get_last_service_ms()});
-      answers.back().is_proven = answers.back().result.warnings.empty() && port.has_measured_query();
+      Answer& answer =
+          answers.emplace_back(Answer{port.look_up(), port.get_extent(), port.get_last_service_ms()});
+      answer.is_proven = answer.is_certain() && port.has_measured_query();
+      answer.trail_index = index;
+      answer.has_gap_at_query = std::ranges::any_of(history.find_gaps(), overlaps_query);
     }
   }
+  discard_unrelated_denials(trails, query.time, answers);
   return combine_answers(answers, query);
 }
 

@@ -223,6 +223,52 @@ TEST_F(AuditTest, TimeThatTwoGroupsClaimIsUncertain) {
               testing::ElementsAre(HasSubstr("another bootstrap")));
 }
 
+// Each node has the archive of an unrelated group with another pool, which served for the first 30 s.
+class AuditUnrelatedArchive : public AuditTest {
+ protected:
+  AuditUnrelatedArchive() {
+    log_[0].header.clock_error = ClockError::kNegligible;
+    add_batch({{20, 9}});
+    while (log_.size() <= 30) add_batch();
+    record_batches("a", 1, 30);
+    bootstrap_group();
+    clock_offset_ms_ = 0;
+    add_batch({{0, 1}});
+    while (log_.size() <= 60) add_batch();
+  }
+
+  void expect_answer(std::uint32_t block, int elapsed_ms, std::uint32_t holder, bool is_certain) {
+    const LookupResult result = look_up("a", block, kStartMs + WallTimeMs{elapsed_ms});
+    EXPECT_EQ(get_holder(result), holder) << "at " << elapsed_ms;
+    EXPECT_EQ(result.warnings.empty(), is_certain) << "at " << elapsed_ms;
+  }
+};
+
+TEST_F(AuditUnrelatedArchive, ChangesNoCertainAnswer) {
+  record_batches("a", 1, 60);
+  for (const int elapsed_ms : {15'500, 45'500}) {
+    expect_answer(0, elapsed_ms, 1, /*is_certain=*/true);
+    expect_answer(1, elapsed_ms, kNoSubscriber, /*is_certain=*/true);
+  }
+}
+
+TEST_F(AuditUnrelatedArchive, DoesNotAnswerForAGapOrAfterTheEnd) {
+  record_batches("a", 1, 5);
+  record_batches("a", 10, 20);
+  for (const int elapsed_ms : {7500, 25'500}) expect_answer(0, elapsed_ms, 1, /*is_certain=*/false);
+}
+
+TEST_F(AuditUnrelatedArchive, DoesNotAnswerBeforeTheBackfill) {
+  record_batches("a", 40, 60);
+  expect_answer(0, 15'500, kNoSubscriber, /*is_certain=*/false);
+}
+
+TEST_F(AuditUnrelatedArchive, ContradictsAHolderByUnmeasuredClocks) {
+  for (Batch& batch : log_) batch.header.clock_error = ClockError::kUnmeasured;
+  record_batches("a", 1, 60);
+  expect_answer(0, 15'500, 1, /*is_certain=*/false);
+}
+
 TEST_F(AuditTest, NewGroupDoesNotMixWithArchivedGroup) {
   add_batch({{0, 1}, {1, 1}});
   add_batch();
