@@ -107,7 +107,9 @@ bool NodeComponents::can_fetch_state() {
   if (!config.replication.enabled) return false;
   transfer::SnapshotProbe probe(environment.network, self);
   environment.run_task_until(probe, [&] { return probe.is_finished(); });
-  return probe.can_fetch_snapshot();
+  if (!probe.can_fetch_snapshot()) return false;
+  log_warning("the saved connections exceed nat.max_connections; fetching the primary's state instead");
+  return true;
 }
 
 void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {

@@ -125,7 +125,7 @@ class StateLoader {
       fold_counters(state.counters, batches);
       if (!visit_batch_) return;
       for (const log::BatchView batch : batches)
-        visit_batch_(std::exchange(predecessor, batch.get_header().position), batch);
+        visit_batch_(std::exchange(predecessor, batch.get_header().position), batch, state);
     };
     for (const StateFile& file : state_files_) {
       try {

@@ -20,7 +20,9 @@ struct LoadResult {
   std::string read_error;  // The last I/O error that kept a snapshot from loading, if any.
 };
 
-using BatchVisitor = std::function<void(LogPosition predecessor, log::BatchView batch)>;
+// `rows` has the batch applied. It is a temporary state if the saved table is larger than the configured one.
+using BatchVisitor =
+    std::function<void(LogPosition predecessor, log::BatchView batch, const nat::NatState& rows)>;
 
 // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch applied,
 // with the position before it. Stops at corrupt data. Throws InputError if the state is of another layout, or

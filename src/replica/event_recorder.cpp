@@ -53,9 +53,9 @@ void EventRecorder::skip_to(LogPosition position, bool is_from_disk) {
   if (audit_sink_ != nullptr) audit_sink_->skip_to(trail_position);
 }
 
-void EventRecorder::identify_group(bool is_from_disk) {
+void EventRecorder::identify_group(const nat::NatState& rows, bool is_from_disk) {
   if (audit_sink_ == nullptr || audit_sink_->has_group()) return;
-  if (const auto policy = rows_.share_policy()) {
+  if (const auto policy = rows.share_policy()) {
     audit_sink_->set_group(
         audit::describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
         is_from_disk);

@@ -24,7 +24,8 @@ class EventRecorder {
   // The next batch follows `position`, which is of a peer's snapshot or of this node's saved state.
   void skip_to(LogPosition position, bool is_from_disk = false);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.
-  void identify_group(bool is_from_disk);
+  void identify_group(bool is_from_disk) { identify_group(rows_, is_from_disk); }
+  void identify_group(const nat::NatState& rows, bool is_from_disk);
   // Only the primary exports to the collectors.
   void set_primary(bool is_primary);
   // This node is about to begin `epoch` after a batch of branch_id. It then exports every allocation if

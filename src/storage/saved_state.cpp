@@ -10,11 +10,11 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
                                          const recovery::ReplayOptions& options,
                                          const std::function<bool()>& can_fetch_state,
                                          std::uint16_t format_version) {
-  // Only for the audit records of their logs.
+  // Only for the audit records of their logs, so their connections need not fit.
   store.visit_retained_states([&](recovery::DiskStore& retained) {
     try {
       load_saved_state(
-          retained, rows, log, recorder, options, [] { return false; }, format_version);
+          retained, rows, log, recorder, options, [] { return true; }, format_version);
     } catch (const std::runtime_error& error) {
       log_warning("ignoring a retained state: {}", error.what());
     }
@@ -29,9 +29,10 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
   recovery::StatePosition loaded;
   std::optional<log::BatchHeader> last_held_header;
   try {
-    const auto visit_batch = [&](LogPosition predecessor, log::BatchView batch) {
+    const auto visit_batch = [&](LogPosition predecessor, log::BatchView batch,
+                                 const nat::NatState& loaded_rows) {
       start_at_snapshot(predecessor);
-      recorder.identify_group(/*is_from_disk=*/true);
+      recorder.identify_group(loaded_rows, /*is_from_disk=*/true);
       // Each batch is held until it is known whether a recovery follows it.
       if (batch.get_header().follows_recovery()) {
         recorder.record_batch(batch);
@@ -44,14 +45,13 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
     loaded = store.load(rows, options, visit_batch, format_version);
   } catch (const recovery::TableTooSmallError&) {
     if (!can_fetch_state()) throw;
-    log_warning("the saved connections exceed nat.max_connections; fetching the primary's state instead");
     loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
   }
   if (last_held_header) recorder.record_held_batches(*last_held_header);
   log.reset(loaded.position);
   start_at_snapshot(loaded.position);
   recorder.skip_to(loaded.position, /*is_from_disk=*/true);
-  if (loaded.position.batch != 0) recorder.identify_group(/*is_from_disk=*/true);
+  if (loaded.position.batch != 0) recorder.identify_group(rows, /*is_from_disk=*/true);
   if (const auto policy = rows.share_policy()) {
     log_info("loaded {} connections at batch {} of epoch {}", rows.slots.get_used_count(),
              loaded.position.batch, loaded.position.epoch);

@@ -32,7 +32,7 @@ TEST_P(DiskFormat, OpensWholeWithoutTheRules) {
   std::size_t barrier_count = 0;
   const LoadResult result = load_state(
       *open_directory(directory.get_path()), state, {},
-      [&](LogPosition, log::BatchView batch) {
+      [&](LogPosition, log::BatchView batch, const nat::NatState&) {
         events += describe_events(batch);
         parts |= collect_record_parts(batch);
         barrier_count += batch.get_header().kind == log::BatchKind::kPolicy ? 1 : 0;

@@ -90,10 +90,11 @@ TEST_P(DiskLogTest, LoadsThePrimarysStateAndEventsAtEveryBatch) {
     run.write_batch(batch);
     nat::NatState loaded(run.primary.state.layout, 1);
     std::vector<std::uint8_t> event_bytes;
-    const LoadResult result = load_state(*run.files, loaded, {}, [&](LogPosition, log::BatchView stored) {
-      event_bytes = get_event_bytes(stored);
-      parts |= collect_record_parts(stored);
-    });
+    const LoadResult result =
+        load_state(*run.files, loaded, {}, [&](LogPosition, log::BatchView stored, const nat::NatState&) {
+          event_bytes = get_event_bytes(stored);
+          parts |= collect_record_parts(stored);
+        });
     ASSERT_EQ(result.end.position, position);
     EXPECT_EQ(loaded.compute_digest(), run.primary.state.compute_digest());
     EXPECT_EQ(count_packets(loaded), count_packets(run.primary.state));

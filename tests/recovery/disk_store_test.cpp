@@ -75,9 +75,10 @@ TEST_F(DiskStoreTest, TheFirstReplayedBatchFollowsTheSnapshot) {
   LogPosition expected_predecessor = history_.nat.get_log().get_position();
   write_batches(3);
   nat::NatState state(SampleHistory::get_layout(), 1);
-  DiskStore(*files_).load(state, {}, [&](LogPosition predecessor, log::BatchView batch) {
-    EXPECT_EQ(predecessor, std::exchange(expected_predecessor, batch.get_header().position));
-  });
+  DiskStore(*files_).load(
+      state, {}, [&](LogPosition predecessor, log::BatchView batch, const nat::NatState&) {
+        EXPECT_EQ(predecessor, std::exchange(expected_predecessor, batch.get_header().position));
+      });
   EXPECT_EQ(expected_predecessor.batch, get_last_batch());
 }
 

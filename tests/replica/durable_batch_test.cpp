@@ -149,7 +149,7 @@ class DurableBatchTest : public testing::TestWithParam<config::Standby> {
   void check_restart(PowerLoss& power_loss, const RecordSet& expected_records) {
     simulation::MemoryDisk disk(power_loss.image, [](bool) {});
     nat::NatState state(SampleHistory::get_layout(), 1);
-    const auto visit_batch = [&](LogPosition, log::BatchView batch) {
+    const auto visit_batch = [&](LogPosition, log::BatchView batch, const nat::NatState&) {
       add_records(power_loss.audit_records, batch);
     };
     recovery::DiskStore(disk).visit_retained_states([&](recovery::DiskStore& retained) {

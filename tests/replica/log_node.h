@@ -19,13 +19,16 @@ struct RecordingAuditSink final : audit::AuditSink {
     batches.push_back(header.position.batch);
     branch_ids.push_back(header.get_branch_id());
     event_count += events.size();
+    if (!group) waiting_event_count += events.size();
   }
   void skip_to(LogPosition position) override {
     skipped_position = position;
     group.reset();
+    discarded_event_count += std::exchange(waiting_event_count, 0);
   }
   void set_group(audit::AuditGroup new_group, bool /*is_from_disk*/) override {
     group = std::move(new_group);
+    waiting_event_count = 0;
   }
   [[nodiscard]] bool has_group() const override { return group.has_value(); }
   std::uint64_t request_flush() override { return 0; }
@@ -36,6 +39,8 @@ struct RecordingAuditSink final : audit::AuditSink {
   std::vector<BatchIndex> batches;
   std::vector<std::uint64_t> branch_ids;
   std::size_t event_count = 0;
+  std::size_t waiting_event_count = 0;  // For set_group().
+  std::size_t discarded_event_count = 0;
   std::optional<LogPosition> skipped_position;
   std::optional<audit::AuditGroup> group;
   audit::AuditStatistics statistics;

@@ -128,10 +128,10 @@ void migrate_rows(FileSystem& files, std::uint16_t version, const nat::NatLayout
                   const MigrationOptions& options) {
   nat::NatState state(layout, options.thread_count);
   std::vector<nat::NatEvent> events;
-  const auto append_events = [&](LogPosition predecessor, log::BatchView batch) {
+  const auto append_events = [&](LogPosition predecessor, log::BatchView batch, const nat::NatState& rows) {
     events.clear();
     nat::extract_events(batch, events);
-    options.append_events(predecessor, batch.get_header(), events, state.get_policy().get_data().hash_key);
+    options.append_events(predecessor, batch.get_header(), events, rows.get_policy().get_data().hash_key);
   };
   const StatePosition end =
       version > version2::kVersion && options.load_with_audit_cursor
