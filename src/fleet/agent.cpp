@@ -260,6 +260,13 @@ class Supervisor {
     return report;
   }
 
+  // How far this host's wall clock is ahead of the time in its members' audit trails, or 0.
+  [[nodiscard]] WallTimeMs get_clock_lead_ms() const {
+    WallTimeMs lead_ms = 0;
+    for (const auto& [shard, runner] : runners_) lead_ms = std::max(lead_ms, runner.get_clock_offset_ms());
+    return lead_ms;
+  }
+
  private:
   const LocalSettings& local_;
   const std::string machine_;
@@ -294,9 +301,10 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
     instructions.set(session.get_instructions());
     return session.get_instructions().get_poll_interval_ms(local);
   });
+  SharedValue<WallTimeMs> clock_lead_ms;
   const std::jthread catalog_thread = start_shard_catalog(
       local_fleet, directory, [&] { return instructions.get().is_current; },
-      [&] { return instructions.get().was_in_other_fleet; });
+      [&] { return instructions.get().was_in_other_fleet; }, [&] { return clock_lead_ms.get(); });
   while (!wait_for_stop_signal(instructions.get().get_poll_interval_ms(local) / 2)) {
     const Instructions current = instructions.get();
     if (current.has_members_of_other_fleet) {
@@ -306,6 +314,7 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
                       directory.string()));
     }
     report.set(supervisor.follow_instructions(current));
+    clock_lead_ms.set(supervisor.get_clock_lead_ms());
   }
   etcd_thread.request_stop();
   supervisor.stop_members();

@@ -336,6 +336,7 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   if (status.is_serving || status.role == group::Role::kReplica || status.role == group::Role::kJoining)
     last_quorum_ns_ = status_read_ns_;
   if (reply) report_export_errors(status);
+  if (reply) clock_offset_ms_.set(WallTimeMs{status.wall_clock_offset_ms});
   return reply;
 }
 

@@ -35,6 +35,8 @@ class MemberRunner {
   // The member's own element of assignment.placement must not change.
   void set_assignment(MemberAssignment assignment) { assignment_.set(std::move(assignment)); }
   [[nodiscard]] MemberReport get_report() const { return shared_report_.get(); }
+  // This host's wall clock minus the shard's time, at the node's last status.
+  [[nodiscard]] WallTimeMs get_clock_offset_ms() const { return clock_offset_ms_.get(); }
   // Sends SIGTERM without waiting. No process is started afterwards.
   void request_stop();
   // Stops the node for good, and moves its data directory to retired/. The result's last run may have failed.
@@ -73,6 +75,7 @@ class MemberRunner {
   const NodeIndex index_;
   SharedValue<MemberAssignment> assignment_;
   SharedValue<MemberReport> shared_report_;
+  SharedValue<WallTimeMs> clock_offset_ms_;
 
   // The rest belongs to thread_ until it has been joined.
   bool has_started_ = false;

@@ -66,9 +66,9 @@ class CatalogUpdater {
         client_(local_fleet.local),
         copy_(load_shard_catalog(path_)) {}
 
-  void update_catalog(bool was_in_other_fleet) {
+  void update_catalog(bool was_in_other_fleet, WallTimeMs clock_lead_ms) {
     if (!std::exchange(has_checked_copy_, true) && was_in_other_fleet) copy_ = {};
-    const WallTimeMs start_ms = get_wall_time_ms();
+    const WallTimeMs start_ms = get_wall_time_ms() - clock_lead_ms;
     const EtcdEntry entry = client_.get_entries(key_)[""];
     store_.refresh();
     if (!store_.get_desired_state().fleet) return;  // A new etcd, or one that has lost its data.
@@ -156,13 +156,16 @@ ShardCatalog load_shard_catalog(const std::filesystem::path& path) try {
 
 std::jthread start_shard_catalog(const Fleet& local_fleet, const std::filesystem::path& agent_directory,
                                  std::function<bool()> is_agent_current,
-                                 std::function<bool()> was_in_other_fleet) {
+                                 std::function<bool()> was_in_other_fleet,
+                                 std::function<WallTimeMs()> get_clock_lead_ms) {
   return start_background_loop(
       kCatalogIntervalMs,
       [updater = std::make_shared<CatalogUpdater>(local_fleet, agent_directory / kShardCatalogName),
        step = RetriedStep("update of the shard catalog"), is_agent_current = std::move(is_agent_current),
-       was_in_other_fleet = std::move(was_in_other_fleet)]() mutable {
-        if (is_agent_current()) step.run([&] { updater->update_catalog(was_in_other_fleet()); });
+       was_in_other_fleet = std::move(was_in_other_fleet),
+       get_clock_lead_ms = std::move(get_clock_lead_ms)]() mutable {
+        if (is_agent_current())
+          step.run([&] { updater->update_catalog(was_in_other_fleet(), get_clock_lead_ms()); });
       });
 }
 

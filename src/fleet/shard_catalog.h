@@ -41,10 +41,11 @@ void save_shard_catalog(const std::filesystem::path& path, const ShardCatalog& c
 ShardCatalog load_shard_catalog(const std::filesystem::path& path);
 
 // Keeps the catalog current in etcd and in agent_directory, while is_agent_current(), that is, while the
-// agent agrees with etcd's desired state. It discards the copy if was_in_other_fleet() by then. local_fleet
-// must outlive the thread.
+// agent agrees with etcd's desired state. It discards the copy if was_in_other_fleet() by then. The copy
+// ends get_clock_lead_ms() before this host's time. local_fleet must outlive the thread.
 std::jthread start_shard_catalog(const Fleet& local_fleet, const std::filesystem::path& agent_directory,
                                  std::function<bool()> is_agent_current,
-                                 std::function<bool()> was_in_other_fleet);
+                                 std::function<bool()> was_in_other_fleet,
+                                 std::function<WallTimeMs()> get_clock_lead_ms);
 
 }  // namespace ftnat::fleet

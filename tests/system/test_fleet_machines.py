@@ -75,6 +75,41 @@ def test_a_machine_from_another_fleet_changes_nothing():
         assert all(get_machines(after, shard) == get_machines(before, shard) for shard in SHARDS)
 
 
+# Puts the wall clock of the agent and the nodes of m0 an hour ahead.
+FAST_CLOCK_SOURCE = """
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static int offset_s;
+__attribute__((constructor)) static void set_offset(int count, char** arguments) {
+  for (int index = 0; index < count; ++index)
+    if (strcmp(arguments[index], "m0") == 0 || strstr(arguments[index], "/m0/")) offset_s = 3600;
+}
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += offset_s;
+  return result;
+}
+"""
+
+
+def test_a_fast_clock_does_not_extend_the_shard_catalog():
+    with create_fleet() as fleet:
+        library = fleet.directory / "fast_clock.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAST_CLOCK_SOURCE,
+                       text=True, check=True)
+        fleet.write_file(machine_count=3)  # Each gets a member.
+        fleet.start_process("up", "env", f"LD_PRELOAD={library}", FTNAT, "fleet", "up",
+                            "--config", "fleet.toml")
+        wait_until(lambda: any(fleet.get_node_status("m0", shard).get("wall_clock_offset_ms", 0) > 3_500_000
+                               for shard in SHARDS), 60)
+        catalog_path = fleet.data_directory / "m0/.shards.json"
+        wait_until(catalog_path.exists)
+        wait_until(lambda: abs(json.loads(catalog_path.read_text())["complete_until_ms"] / 1000
+                               - time.time()) < 600)
+
+
 def test_full_disks_delay_neither_a_rule_nor_a_replacement():
     with create_fleet() as fleet:
         fleet.start_all()
