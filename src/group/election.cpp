@@ -65,7 +65,7 @@ std::optional<Epoch> Election::advance(bool is_recovering, NodeIndex chosen_node
   }
   // A deposed primary may still send batches. A voter that stored them would always be ahead of the
   // candidate.
-  receiver_.set_frozen(has_candidate());
+  receiver_.set_frozen(has_candidate() || is_primary_silent());
   // A candidate that truncated its log or fetched a snapshot would no longer have the log that its voter
   // compared.
   if (election_state_ != ElectionState::kCandidate) receiver_.advance_session();
@@ -88,6 +88,14 @@ bool Election::awaits_longer_log() {
     return false;
   longer_log_end_ns_ = std::min(longer_log_end_ns_, context_.now_ns + 2 * context_.get_peer_timeout_ns());
   return !context_.check_deadline(longer_log_end_ns_);
+}
+
+// Leases and synced batches travel in heartbeats. Commits without those would hide the fault from the other
+// replica, and keep the group clock running while no packet passes.
+bool Election::is_primary_silent() const {
+  const std::optional<NodeIndex> primary = receiver_.get_primary();
+  return primary && detector_.get_unanswered_ns(*primary) >
+                        std::max(context_.options.limits.read_lease_ns / 2, context_.get_delay_limit_ns());
 }
 
 bool Election::has_candidate() const {

@@ -49,6 +49,7 @@ class Election {
   void follow_primary();
   void update_commit_lag();
   [[nodiscard]] bool awaits_longer_log();
+  [[nodiscard]] bool is_primary_silent() const;
   [[nodiscard]] bool has_candidate() const;
   [[nodiscard]] bool is_responsive(NodeIndex peer) const;
   [[nodiscard]] bool is_primary_alive() const;

@@ -18,6 +18,10 @@ class FailureDetector {
   [[nodiscard]] bool is_suspected(NodeIndex peer) const { return peers_[peer].is_suspected; }
   // The time since the start, without the time in which this thread was late and could have heard nothing.
   [[nodiscard]] MonotonicNs get_listening_ns() const { return listening_ns_; }
+  // The part of that time since `peer` last answered.
+  [[nodiscard]] MonotonicNs get_unanswered_ns(NodeIndex peer) const {
+    return listening_ns_ - peers_[peer].answer_ns.value_or(listening_ns_);
+  }
   // The silence after which the network should take this node's traffic away.
   [[nodiscard]] MonotonicNs get_steering_timeout_ns() const;
 

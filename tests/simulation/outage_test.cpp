@@ -36,6 +36,14 @@ TEST_F(OutageTest, AllLinksAreCut) {
   check_clock_after_outage();
 }
 
+TEST_F(OutageTest, OnlyTheHeartbeatsAreLost) {
+  for (const NodeIndex node : {0, 1})
+    world_.change_links(node, true, true, [](Link& link) { link.drops_datagrams = true; });
+  world_.scheduler.run_for(kOutageNs);
+  world_.links = {};
+  check_clock_after_outage();
+}
+
 TEST_F(OutageTest, AllNodesArePaused) {
   for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).pause(kOutageNs);
   world_.scheduler.run_for(kOutageNs);
