@@ -34,6 +34,7 @@ struct GroupContext {
   // As of the latest control step.
   HostCondition condition;
   Health health = Health::kWithdrawn;
+  std::array<bool, kGroupSize> is_disk_lagging{};  // By node. Set by the DurabilityTracker.
   bool has_recent_barrier = false;
   bool has_recent_probe = false;  // From the other replica, within the election timeout.
 

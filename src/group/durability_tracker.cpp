@@ -39,6 +39,7 @@ void DurabilityTracker::advance() {
             ? kAwaitedDiskTimeoutNs / divisor
             : convert_ms_to_ns(context_.options.disk_sync_interval_ms) + kDiskTimeoutNs / divisor;
     disk_lags_[node].update_lag(synced_batches[node], committed_batch, context_.running_ns, timeout_ns);
+    context_.is_disk_lagging[node] = disk_lags_[node].is_lagging();
   }
   std::ranges::sort(synced_batches, std::greater());
   BatchIndex stored_batch = synced_batches[context_.options.is_replicated ? kRequiredDiskCount - 1 : 0];

@@ -8,6 +8,8 @@ namespace ftnat::group {
 namespace {
 
 constexpr MonotonicNs kPromotionStallTimeoutNs = 500 * kMillisecondNs;
+// Three times the interval of an idle primary's batches.
+constexpr MonotonicNs kLogProgressTimeoutNs = 300 * kMillisecondNs;
 
 }  // namespace
 
@@ -48,6 +50,7 @@ void Primary::advance_term(bool is_recovering) {
     step_down();
   }
   sender_.check_replicas();
+  for (const NodeIndex peer : context_.peers) record_log_progress(peer);
   const bool is_degraded = is_writable_ && context_.health <= Health::kDegraded;
   degraded_since_ns_ = is_degraded ? std::min(degraded_since_ns_, context_.now_ns) : kNeverNs;
   // First: a stopping node drains in any step that ends without a successor.
@@ -142,9 +145,27 @@ bool Primary::can_take_over(NodeIndex peer) const {
           !context_.condition.path.impairment.empty());
 }
 
+void Primary::record_log_progress(NodeIndex peer) {
+  const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+  const bool is_position_new = std::exchange(peer_positions_[peer], heartbeat.position) != heartbeat.position;
+  const bool misses_batches =
+      heartbeat.has_flag(Heartbeat::kAwaitsLog) && heartbeat.position.batch < context_.committed_batch;
+  const bool is_reached_by_replica =
+      membership_.get_heartbeat(kGroupSize - context_.self - peer).has_flag(Heartbeat::kReachesThirdNode);
+  if (is_position_new || !is_reached_by_replica || (membership_.has_recent_echo(peer) && !misses_batches))
+    log_progress_ns_[peer] = context_.running_ns;
+}
+
+// Whether this node's log reaches fewer than two working disks, and that of `peer` would reach the third.
+bool Primary::reaches_more_disks(NodeIndex peer) const {
+  const NodeIndex third_node = kGroupSize - context_.self - peer;
+  return (context_.is_disk_lagging[context_.self] || context_.is_disk_lagging[peer]) &&
+         context_.running_ns - log_progress_ns_[third_node] > kLogProgressTimeoutNs;
+}
+
 bool Primary::should_hand_over(NodeIndex peer) const {
   if (!can_take_over(peer) || is_target_excluded_[peer] || context_.now_ns > last_attempt_ns_) return false;
-  if (!context_.condition.fault.empty()) return true;
+  if (!context_.condition.fault.empty() || reaches_more_disks(peer)) return true;
   if (!context_.condition.path.impairment.empty() &&
       !membership_.get_heartbeat(peer).has_flag(Heartbeat::kHasImpairedPath))
     return true;

@@ -57,6 +57,8 @@ class Primary {
   // The better successor is first. Of two cold standbys, one may still forward.
   [[nodiscard]] std::array<NodeIndex, 2> sort_peers_by_health() const;
   [[nodiscard]] bool can_take_over(NodeIndex peer) const;
+  void record_log_progress(NodeIndex peer);
+  [[nodiscard]] bool reaches_more_disks(NodeIndex peer) const;
   [[nodiscard]] bool should_hand_over(NodeIndex peer) const;
   void advance_switchover(NodeIndex target);
   void begin_stop();
@@ -79,6 +81,10 @@ class Primary {
   std::array<int, kGroupSize> preparation_timeout_counts_{};  // By target.
   MonotonicNs last_attempt_ns_ = kNeverNs;
   std::array<bool, kGroupSize> is_target_excluded_{};
+  // By peer: the end of its log, and since when it has got no batch although the other replica reaches it.
+  std::array<LogPosition, kGroupSize> peer_positions_{};
+  std::array<MonotonicNs, kGroupSize> log_progress_ns_ = {context_.running_ns, context_.running_ns,
+                                                          context_.running_ns};
 
   std::uint64_t replay_progress_ = 0;
   MonotonicNs replay_progress_ns_ = context_.running_ns;  // When replay_progress_ last changed.

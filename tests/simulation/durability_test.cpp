@@ -43,6 +43,42 @@ TEST_F(DurabilityTest, OneStalledDiskDelaysNothingAndIsReported) {
   EXPECT_FALSE(get_status(1).is_protected);
 }
 
+TEST_F(DurabilityTest, APrimaryWithoutHeartbeatsFromOneReplicaAndMessagesToTheOtherIsReplaced) {
+  start_group({.log_bytes = 1 << 20});
+  world_.links[1][0].drops_datagrams = true;
+  world_.links[0][2].is_stream_stalled = true;
+  run_ms(700);
+  for (int round = 0; round < 5; ++round) expect_progress(1, 200, 2);
+}
+
+// The node whose disk fails, whether the link to node 2 passes heartbeats, and wait_for_disk.
+class UnreachableDiskTest : public DurabilityTest,
+                            public testing::WithParamInterface<std::tuple<NodeIndex, bool, bool>> {};
+
+TEST_P(UnreachableDiskTest, ThePrimaryHandsOverToANodeThatReachesIt) {
+  const auto [node, passes_heartbeats, waits_for_disk] = GetParam();
+  start_group({.log_bytes = 1 << 20, .waits_for_disk = waits_for_disk});
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  get_process(node).fail_disk(EIO, 100, 10 * kSecondNs);
+  world_.links[0][2] = world_.links[2][0] = {.is_cut = !passes_heartbeats, .is_stream_stalled = true};
+  run_ms(800);
+  for (int round = 0; round < 10; ++round) expect_progress(1, 200, 2);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, UnreachableDiskTest,
+                         testing::Combine(testing::Values(0, 1), testing::Bool(), testing::Bool()));
+
+TEST_F(DurabilityTest, AFailedDiskAndACrashedReplicaCauseNoHandover) {
+  start_group({.log_bytes = 1 << 20});
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  get_process(0).fail_disk(EIO, 100, 10 * kSecondNs);
+  run_ms(600);
+  get_process(2).crash();
+  run_ms(2000);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count);
+}
+
 TEST_F(DurabilityTest, StandsStillUntilTwoDisksWorkAgain) {
   start_group();
   for (const NodeIndex node : {0, 2}) get_process(node).stall_disk(2000 * kMillisecondNs);
