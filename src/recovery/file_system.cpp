@@ -71,7 +71,7 @@ class PosixFile : public OutputFile {
  public:
   PosixFile(std::filesystem::path path, SpaceReserve& reserve, FileIdentities& identities)
       : path_(std::move(path)), reserve_(reserve), identities_(identities) {
-    reserve_.run_allocation(0, [this] { file_ = open_file(path_, O_WRONLY | O_CREAT | O_TRUNC, 0600); });
+    reserve_.run_allocation(0, [this] { file_ = reserve_.create_file(path_); });
     identities_.record_file(path_, read_file_status(file_));
   }
 
@@ -229,7 +229,8 @@ class PosixFileSystem : public FileSystem {
 
 bool is_unwritable_disk_error(const std::system_error& error) {
   const int number = error.code().value();
-  return number == EROFS || number == ENOSPC || number == EDQUOT || number == EIO;
+  return number == EROFS || number == ENOSPC || number == EDQUOT || number == EIO || number == EUCLEAN ||
+         number == EBADMSG;  // A corrupt file system reports the last two.
 }
 
 std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory, SyncTimeout sync_timeout) {

@@ -21,6 +21,7 @@ class OutputFile {
 struct ReserveStatus {
   std::uint64_t size_bytes = 0;
   bool is_disk_full = false;  // Until the disk has room to restore the reserve.
+  bool lacks_inodes = false;  // It is full for that reason alone.
 };
 
 class FileSystem {
@@ -36,6 +37,8 @@ class FileSystem {
   virtual void remove_files(std::span<const std::string> names) = 0;
   // Whether another program has removed, replaced or truncated the file since this object wrote or read it.
   virtual bool is_file_replaced(const std::string& /*name*/) { return false; }
+  // Why list_files() shows none of the files that the directory may have. Usually empty.
+  virtual std::string get_listing_error() { return ""; }
   // Keeps up to size_bytes of the disk allocated, less if it is nearly full. On a full disk, writes take
   // their space from this reserve, and removed files return theirs. A disk that cannot fill up needs none. It
   // reports no error.

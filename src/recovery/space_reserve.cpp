@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/file_descriptor.h"
+#include "base/files.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -15,8 +15,40 @@ constexpr std::uint64_t kMinGrowthBytes = 4096;
 constexpr int kMaxAttemptCount = 4;
 // Freed once when the disk fills, so that the audit trail can store the records of the log so far.
 constexpr std::uint64_t kMaxAuditShareBytes = std::uint64_t{16} << 20;
+// For a snapshot, the audit cursor, the clean stop and the log files between two snapshots.
+constexpr int kReservedInodeCount = 16;
+
+bool is_out_of_space(int error_number) { return error_number == ENOSPC || error_number == EDQUOT; }
 
 }  // namespace
+
+std::filesystem::path SpaceReserve::get_inode_path(int index) const {
+  return path_.string() + "." + std::to_string(index);
+}
+
+void SpaceReserve::reserve_inodes() {
+  lacks_inodes_ = false;
+  for (int index = 0; index < kReservedInodeCount; ++index) {
+    const FileDescriptor file(
+        open(get_inode_path(index).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (file.is_open() || errno == EEXIST) continue;
+    lacks_inodes_ = is_out_of_space(errno);
+    return;
+  }
+}
+
+FileDescriptor SpaceReserve::create_file(const std::filesystem::path& path) const {
+  for (int index = kReservedInodeCount;;) {
+    try {
+      return open_file(path, O_WRONLY | O_CREAT | O_TRUNC, 0600);
+    } catch (const std::system_error& error) {
+      if (!is_out_of_space(error.code().value())) throw;
+      do {
+        if (--index < 0) throw;
+      } while (unlink(get_inode_path(index).c_str()) != 0);
+    }
+  }
+}
 
 std::uint64_t SpaceReserve::get_size_bytes() const {
   std::error_code error;
@@ -69,14 +101,16 @@ ReserveStatus SpaceReserve::update_size(std::uint64_t target_bytes) {
     // Under a quota, the free space is not available.
     if (get_size_bytes() + kMinGrowthBytes > restored_bytes) size_before_full_bytes_.reset();
   }
-  return {get_size_bytes(), size_before_full_bytes_.has_value()};
+  reserve_inodes();
+  const bool lacks_bytes = size_before_full_bytes_.has_value();
+  return {get_size_bytes(), lacks_bytes || lacks_inodes_, lacks_inodes_ && !lacks_bytes};
 }
 
 void SpaceReserve::run_allocation(std::uint64_t size_bytes, const std::function<void()>& allocate) {
   try {
     return allocate();
   } catch (const std::system_error& error) {
-    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+    if (!is_out_of_space(error.code().value())) throw;
   }
   const std::lock_guard guard(mutex_);
   mark_disk_full();
@@ -94,6 +128,7 @@ void SpaceReserve::run_allocation(std::uint64_t size_bytes, const std::function<
 
 void SpaceReserve::reclaim_space(std::uint64_t size_bytes) {
   const std::lock_guard guard(mutex_);
+  if (lacks_inodes_) reserve_inodes();
   if (!size_before_full_bytes_) return;
   // No more than it had, or a disk that only a snapshot has filled would stay full.
   const std::uint64_t limit_bytes = *size_before_full_bytes_;

@@ -145,6 +145,8 @@ void DiskWriter::update_reserve(MonotonicNs now_ns) {
     warning = fmt::format(
         "No space left on device: the log and the snapshots use state/reserve, which has {} MiB left",
         reserve_.size_bytes >> 20);
+    if (reserve_.lacks_inodes)
+      warning = "No space left on device: no inode is free, so new files use those of state/reserve.*";
     if (!was_disk_full) log_error("{}", warning);
   }
   const std::lock_guard guard(error_mutex_);

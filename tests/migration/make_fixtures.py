@@ -167,7 +167,7 @@ class Scenario:
 
 def copy_data_directories(source, target):
     for name in NODE_NAMES:
-        shutil.copytree(source / name, target / name, ignore=shutil.ignore_patterns("*.sock", "reserve"))
+        shutil.copytree(source / name, target / name, ignore=shutil.ignore_patterns("*.sock", "reserve*"))
 
 
 def write_fixture(program, output_directory, stop_signal):

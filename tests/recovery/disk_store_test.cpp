@@ -163,11 +163,13 @@ TEST_F(DiskStoreTest, StartsAgainOnADiskThatComesBackEmpty) {
 }
 
 TEST_F(DiskStoreTest, ReservesAndFreesSpace) {
-  store_.reserve_space(65536);
-  ASSERT_EQ(files_->list_files().size(), 1);
-  EXPECT_EQ(file_size(directory_.get_path() / files_->list_files()[0]), 65536);
-  store_.reserve_space(0);
-  EXPECT_EQ(file_size(directory_.get_path() / files_->list_files()[0]), 0);
+  for (const std::uint64_t size_bytes : {65536, 0}) {
+    store_.reserve_space(size_bytes);
+    ASSERT_EQ(files_->list_files().size(), 1 + 16);  // The others reserve inodes.
+    EXPECT_EQ(file_size(directory_.get_path() / "reserve"), size_bytes);
+    for (int index = 0; index < 16; ++index)
+      EXPECT_EQ(file_size(directory_.get_path() / ("reserve." + std::to_string(index))), 0);
+  }
 }
 
 TEST_F(DiskStoreTest, RefusesAStateOfAnotherLayout) {

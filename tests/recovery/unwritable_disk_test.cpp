@@ -59,6 +59,26 @@ TEST_F(UnwritableDiskTest, FilesReplaceEachOtherWithinTheReserveOfAFullDisk) {
   });
 }
 
+TEST_F(UnwritableDiskTest, FilesReplaceEachOtherOnADiskWithoutFreeInodes) {
+  run_on_small_disk([this] {
+    const std::filesystem::path fillers = directory_.get_path() / "fillers";
+    check_system_call(mount("tmpfs", directory_.get_path().c_str(), "tmpfs", 0, "size=40m,nr_inodes=100"),
+                      "mount");
+    std::filesystem::create_directory(fillers);
+    const auto files = open_directory(directory_.get_path() / "state");
+    ASSERT_FALSE(files->reserve_space(kReserveBytes).is_disk_full);
+    for (int round = 0, filler_count = 0; round < 40; ++round) {
+      while (std::ofstream(fillers / std::to_string(filler_count))) ++filler_count;
+      files->create_file("new")->append(std::array<std::uint8_t, 3>{});
+      const ReserveStatus status = files->reserve_space(kReserveBytes);
+      ASSERT_TRUE(status.is_disk_full && status.lacks_inodes);
+      files->rename_file("new", "current");
+    }
+    std::filesystem::remove_all(fillers);
+    EXPECT_FALSE(files->reserve_space(kReserveBytes).is_disk_full);
+  });
+}
+
 TEST_F(UnwritableDiskTest, AFileThatExceedsTheReserveFailsAndReturnsItsSpace) {
   run_on_small_disk([this] {
     const auto files = open_directory(directory_.get_path() / "state");
