@@ -22,3 +22,15 @@ and each change of the directory fail at once. So the node loads its state, star
 | So did one in an upgrade with a collector | `repeat_migrated_events` synced a file with no timeout | A migration in memory no longer writes `export-state.migrated` | `ExportDelivery.AMigrationInMemoryWritesNoFile` |
 
 **Not covered.** A disk whose reads hang, or whose syncs begin to hang between the read and the removal of `clean-stop`, still holds up the load. `tests/known_bugs/hanging_reads_block_start` shows the first.
+A timeout for reads was not built, because it would trade this wait for lost data. After a sync's timeout the node has still read its state, and its peers compare it with theirs. After a read's timeout
+nobody knows what the disk has. If that node ran alone, the peers would resume from their older states, and it would overwrite the newest one as soon as its disk answered. Stopping it and running `ftnat recover` leaves that choice to the operator.
+
+## SIGTERM did not end such a load
+
+**Symptom.** With one peer down, a node whose syncs hung at its start still ran after SIGTERM. So did one whose reads hung, although `ftnat recover` advises stopping it.
+
+**Cause.** The signal was first read after the load.
+
+**Fix.** Until the node joins its group, a thread ends the process with exit code 0 once the signal has been pending for 2 s. The clean stop has not been consumed by then.
+
+**Test.** `StopSignalTest`, for that thread. With hanging syncs and with hanging reads, a real node exited after 2.07 s, and the group then resumed with every connection. Before, it still ran after 8 s.

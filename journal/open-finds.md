@@ -20,7 +20,7 @@ Suspected from reading, or seen once. None has a script in `tests/known_bugs`.
 | Packets | A promise check once lost a last fragment at the node that emitted its first one 100 ms later, around a change of the primary |
 | History | Power losses alone can make `recover` demand `--from`. Wrong wall clocks are untested. On intermediate commits, simulator seed 5000935 failed, and 7005880 lost a later fragment after a pause of all nodes |
 | Core | With a round trip of 150 ms, a switchover once lost 140 packets and a stop 515; none at 100 ms. With `wait_for_disk`, syncs of 100 ms and a round trip of 30 ms, a replica's stop once lost 37. Switchovers on contended CPUs once lost 3 of 18,000 fragmented inbound datagrams, and none of 42,000 in three repeats. A tester's checker reported a violation of the connection rate even without faults, most likely its own error |
-| Disks | With one peer down, a node whose syncs hang at its start once still ran 3 s after SIGTERM. Real ext4 faults are untested, and so is restoring a backup with two groups' files into `audit/` |
+| Disks | Real ext4 faults are tested only at a start |
 | Stalls | A cold increment of over 550 ms may count as a stalled worker. An abandoned handover during a stop starts the drain |
 | Connectors | A routed run lost 25% while other processes kept creating network namespaces. A bond's backup member may forward. A hairpin between VLANs leaves on the sender's. Three gateway pauses in 30 s may impair every node |
 | Links | With two gateways and a router that accepts 20 ARP frames a second, an MTU fault toward the owner once cost 2.4 s, and 0.5 s in four repeats. A router's ICMP redirects for the reflected probes probably count as `unsupported_icmp` (16 in one run). A router without BFD is reported only after about 5 s, which includes BGP's return. With FRR, each of 9 clean stops ended all four BGP sessions |

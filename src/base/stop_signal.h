@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <thread>
+
+#include "base/types.h"
 
 namespace ftnat {
 
@@ -14,5 +17,9 @@ void block_hangup_signal();
 
 // Returns whether one of the signals arrived within timeout_ms, and consumes it.
 bool wait_for_stop_signal(std::uint32_t timeout_ms);
+
+// For a start that may hang, and that may end at any point as in a crash. Until the thread is destroyed, it
+// ends the process with exit code 0 once one of the signals has been pending for timeout_ns.
+[[nodiscard]] std::jthread start_stop_watchdog(MonotonicNs timeout_ns);
 
 }  // namespace ftnat

@@ -19,6 +19,8 @@ namespace {
 
 constexpr std::int64_t kMinLoggedLinkDelayMs = 20;
 constexpr std::uint32_t kSupervisionIntervalMs = 100;
+// A load can wait for a hanging disk without limit, so a stop signal ends it after this time.
+constexpr MonotonicNs kLoadStopTimeoutNs = 2 * kSecondNs;
 
 // Commits the memory of the addresses that a replayed reload has added. That can take seconds, so replay,
 // for which a takeover waits, does not.
@@ -80,6 +82,7 @@ bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
 // Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses,
 // and `options` the last foreign addresses.
 bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& options) {
+  std::jthread stop_watchdog = start_stop_watchdog(kLoadStopTimeoutNs);
   Node node(config, self, options);
   if (!options.agent_socket.empty()) node.set_foreign_addresses(options.foreign_addresses);
   // Destroyed after the admin servers, whose last request may still set them.
@@ -125,6 +128,7 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
         return commands.get_status();
       });
     }
+    stop_watchdog = {};  // The join removes the clean stop.
     join_group();
     join_result.get();
     commands.start_polling_peers();
