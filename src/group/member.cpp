@@ -313,7 +313,7 @@ Epoch Member::Protocol::start_epoch_alone() {
 }
 
 bool Member::Protocol::is_group_empty() const {
-  return receiver_.get_vote_position() == LogPosition() &&
+  return receiver_.get_vote_position() == LogPosition() && membership_.explain_unreadable_states().empty() &&
          std::ranges::all_of(context_.peers, [&](NodeIndex peer) {
            const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
            return membership_.has_recent_echo(peer) && heartbeat.position == LogPosition() &&

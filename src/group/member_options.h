@@ -26,7 +26,8 @@ struct CleanStopState {
   Incarnations incarnations;
   std::uint64_t witness_mask = 0;  // The bit of the one peer whose answer admits the next run, or 0.
   Epoch recovery_epoch = 0;        // See Membership::is_recovery().
-  std::uint64_t node_mask = 0;     // The bit of the node that stopped. A migrated file has all three.
+  // The bit of the node that stopped, and encode_node_names(). A migrated file has all three bits instead.
+  std::uint64_t node_mask = 0;
 };
 static_assert(sizeof(CleanStopState) == 96);
 
@@ -46,11 +47,12 @@ struct MemberOptions {
   // These two are of the loaded state.
   log::History history;
   LogPosition committed_position;
+  bool has_read_error = false;  // An empty log then does not show that the disk is empty.
   std::function<MonotonicNs()> read_clock;
   std::function<WallTimeMs()> read_wall_clock = [] { return WallTimeMs{0}; };
   // When the last batch that the host has loaded or dispatched was sealed, roughly, or 0.
   std::function<WallTimeMs()> read_commit_time = [] { return WallTimeMs{0}; };
-  std::array<std::string, kGroupSize> node_names = {"node 0", "node 1", "node 2"};  // For status texts.
+  std::array<std::string, kGroupSize> node_names = {"node 0", "node 1", "node 2"};
 };
 
 }  // namespace ftnat::group

@@ -76,6 +76,7 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
   has_state |= std::ranges::any_of(membership_.collect_summaries(),
                                    [](const auto& state) { return state && !state->is_empty(); });
   if (!has_state && !is_group_empty()) {
+    if (std::string reason = membership_.explain_unreadable_states(); !reason.empty()) return reason;
     return "no reachable node has a complete state in memory; start all three nodes, and restart those that "
            "were fetching a snapshot, so that they load their disks";
   }
@@ -390,6 +391,8 @@ std::string Member::Protocol::explain_waiting() const {
       reasons.push_back(explain_unreachable(peer));
     }
   }
+  if (std::string reason = membership_.explain_unreadable_states(); !reason.empty())
+    reasons.push_back(std::move(reason));
   if (std::string reason = membership_.explain_later_history(); !reason.empty() && reachable_count >= 2)
     reasons.push_back(std::move(reason));
   // A refused peer may have the state in a later format, and a recovery would discard that.

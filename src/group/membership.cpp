@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "group/node_order.h"
+
 namespace ftnat::group {
 namespace {
 
@@ -27,6 +29,7 @@ bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
 
 Membership::Membership(GroupContext& context) : context_(context), clean_disk_(context.options.clean_stop) {
   incarnations_[context_.self].nonce = context_.create_id();
+  if (clean_disk_) clean_disk_ = apply_node_order(*clean_disk_, context_.options.node_names);
   // Another node's clean stop says nothing of this node's votes and acknowledgements.
   if (!clean_disk_ || clean_disk_->position != context_.log.get_position() ||
       (clean_disk_->node_mask >> context_.self & 1) == 0) {
@@ -334,8 +337,28 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
   state.history_id = context_.history.get_lineage_id();
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
   if (has_seen_log_) heartbeat.state_flags |= Heartbeat::kHasSeenLog;
+  if (has_unreadable_state(context_.self)) heartbeat.state_flags |= Heartbeat::kHasUnreadableState;
   if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
+}
+
+bool Membership::has_unreadable_state(NodeIndex node) const {
+  if (node == context_.self)
+    return context_.options.has_read_error && context_.log.get_position() == LogPosition();
+  return has_recent_echo(node) && get_heartbeat(node).has_flag(Heartbeat::kHasUnreadableState);
+}
+
+std::string Membership::explain_unreadable_states() const {
+  std::vector<std::string_view> names;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (has_unreadable_state(node)) names.push_back(context_.options.node_names[node]);
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "the saved state of {} could not be read, and the node's log has the cause; correct that, or empty "
+      "state/ "
+      "to give it up, and restart the node",
+      fmt::join(names, " and "));
 }
 
 bool Membership::is_accepted(NodeIndex peer) const {
@@ -384,13 +407,10 @@ std::optional<CleanStopState> Membership::get_clean_stop_state() const {
   if (is_superseded_ || is_retired_) return std::nullopt;
   if (admission_state_ == AdmissionState::kQueryingPeers) return clean_disk_;
   if (admission_state_ != AdmissionState::kVoter && !clean_disk_) return std::nullopt;
-  return CleanStopState{adopted_epoch_,
-                        context_.log.get_position(),
-                        incarnations_,
-                        choose_witness(),
-                        recovery_epoch_,
-
-                        std::uint64_t{1} << context_.self};
+  return CleanStopState{
+      adopted_epoch_,  context_.log.get_position(),
+      incarnations_,   choose_witness(),
+      recovery_epoch_, std::uint64_t{1} << context_.self | encode_node_names(context_.options.node_names)};
 }
 
 void Membership::retire_absent_peers(Epoch epoch) {

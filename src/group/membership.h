@@ -106,6 +106,8 @@ class Membership {
   [[nodiscard]] const Incarnation& get_incarnation() const { return incarnations_[context_.self]; }
   [[nodiscard]] bool is_superseded() const { return is_superseded_; }
 
+  // Names the reachable nodes that are empty only because a read failed. Empty if there is none.
+  [[nodiscard]] std::string explain_unreadable_states() const;
   // Whether this node has heard that the group once had a log, even if every copy is now lost.
   [[nodiscard]] bool has_seen_log() const { return has_seen_log_; }
 
@@ -139,6 +141,7 @@ class Membership {
 
   void handle_refused_retirement(NodeIndex peer);
   [[nodiscard]] std::uint64_t choose_witness() const;
+  [[nodiscard]] bool has_unreadable_state(NodeIndex node) const;
   [[nodiscard]] bool is_witness(NodeIndex peer) const;
   [[nodiscard]] bool knows_incarnations(NodeIndex peer) const;
   [[nodiscard]] bool has_started_from_clean_disk(NodeIndex peer) const;

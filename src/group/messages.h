@@ -117,6 +117,8 @@ struct Heartbeat {
   static constexpr std::uint32_t kHasLossyConnection = 1048576;
   static constexpr std::uint32_t kWaitsForDisk = 2097152;  // The sender has wait_for_disk.
   static constexpr std::uint32_t kLacksBfd = 4194304;      // See PathQuality::lacks_bfd.
+  // The sender's log is empty, but it could not read its disk.
+  static constexpr std::uint32_t kHasUnreadableState = 8388608;
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 

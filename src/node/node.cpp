@@ -17,6 +17,7 @@
 #include "node/task_thread.h"
 #include "peer/shared_key.h"
 #include "recovery/migration/migration.h"
+#include "recovery/unreadable_directory.h"
 #include "storage/state_migration.h"
 
 namespace ftnat::node {
@@ -64,6 +65,8 @@ std::unique_ptr<recovery::MemoryOverlay> open_state_directory(const config::Conf
   };
   auto files =
       recovery::open_directory(config.nodes[self].data_directory / "state", {.may_expire = may_expire});
+  // Without peers, an empty state would start a new group.
+  if (config.replication.enabled) files = recovery::hide_unreadable_directory(std::move(files));
   recovery::check_format_versions(*files);
   return std::make_unique<recovery::MemoryOverlay>(std::move(files));
 }

@@ -24,6 +24,7 @@ class MemoryOverlay final : public FileSystem {
   void rename_file(const std::string& name, const std::string& new_name) override;
   void remove_files(std::span<const std::string> names) override;
   bool is_file_replaced(const std::string& name) override { return !files_ && disk_->is_file_replaced(name); }
+  std::string get_listing_error() override { return disk_->get_listing_error(); }
   ReserveStatus reserve_space(std::uint64_t size_bytes) override {
     return files_ ? ReserveStatus() : disk_->reserve_space(size_bytes);
   }

@@ -165,7 +165,7 @@ class StateLoader {
   const std::uint16_t format_version_;
   std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
   bool has_damage_ = false;
-  std::string read_error_;
+  std::string read_error_ = files_.get_listing_error();
 };
 
 }  // namespace

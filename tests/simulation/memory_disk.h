@@ -12,6 +12,7 @@ namespace ftnat::simulation {
 struct DiskFile {
   std::vector<std::uint8_t> bytes;
   std::size_t synced_bytes = 0;
+  bool is_readable = true;
 };
 using DiskImage = std::map<std::string, DiskFile>;
 
@@ -44,6 +45,7 @@ class MemoryDisk final : public recovery::FileSystem {
     return names;
   }
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
+    if (!image_.at(name).is_readable) throw std::system_error(EACCES, std::generic_category(), name);
     consume(image_.at(name).bytes);
   }
   std::unique_ptr<recovery::OutputFile> create_file(const std::string& name) override {

@@ -220,6 +220,31 @@ TEST_F(RestartTest, AFetchingNodeDoesNotWaitForCrashedPeers) {
   EXPECT_TRUE(world_.run_until(has_stopped, 6 * kSecondNs));
 }
 
+TEST_F(RestartTest, UnreadableStatesDoNotCountAsEmpty) {
+  start_group();
+  for (const NodeIndex node : {2, 1, 0}) stop_node(node);
+  world_.machines[2].disk.clear();
+  for (const NodeIndex node : {0, 1, 2}) {
+    for (auto& [name, file] : world_.machines[node].disk) file.is_readable = false;
+    world_.start_process(node, /*bootstrap=*/true);
+  }
+  run_rounds(20);
+  ASSERT_EQ(world_.find_primary(), nullptr);
+  for (const NodeIndex node : {0, 1, 2}) {
+    const auto has_cause = testing::HasSubstr("the saved state of node 0 and node 1 could not be read");
+    EXPECT_THAT(get_status(node).reason, has_cause);
+    EXPECT_THAT(get_process(node).request_recover().value_or(""), has_cause);
+  }
+}
+
+TEST_F(RestartTest, OneUnreadableStateIsFetched) {
+  start_group();
+  for (const NodeIndex node : {2, 1, 0}) stop_node(node);
+  for (auto& [name, file] : world_.machines[2].disk) file.is_readable = false;
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  wait_for_protection(world_);
+}
+
 // The link task copies a first batch with the largest rule set for that long.
 TEST_F(RestartTest, ASlowFirstBatchCausesNoTakeover) {
   world_.start({});
