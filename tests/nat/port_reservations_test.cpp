@@ -40,6 +40,31 @@ TEST_F(PortReservations, ANewStaticMappingWaitsForItsReload) {
   EXPECT_EQ(send(0, 53).drop_reason, packet::DropReason::kNone);
 }
 
+TEST_F(PortReservations, AStaticMappingWaitsOnlyForTheReloadThatAddedIt) {
+  const auto add_mapping = [&](std::uint16_t port) {
+    settings_.static_mappings.push_back(
+        {packet::Protocol::kUdp, {{kFirstInside}, port}, {{kFirstExternal}, port}});
+  };
+  for (const std::uint16_t port : {50, 51, 52}) add_mapping(port);
+  start_nat();
+  add_mapping(53);
+  nat_->reload(settings_);
+  sync_disks();
+
+  add_mapping(54);
+  settings_.static_mappings[2].inside.port = 62;
+  nat_->reload(settings_);
+  EXPECT_EQ(send(0, 50).drop_reason, packet::DropReason::kNone);
+  --settings_.outside_mtu;
+  nat_->reload(settings_);
+  add_mapping(55);
+  nat_->reload(settings_);
+  for (const std::uint16_t port : {51, 53})
+    EXPECT_EQ(send(0, port).drop_reason, packet::DropReason::kNone) << port;
+  for (const std::uint16_t port : {54, 55, 62})
+    EXPECT_EQ(send(0, port).drop_reason, packet::DropReason::kDiskWait) << port;
+}
+
 TEST_F(PortReservations, IdleSubscribersDoNotWaitBeforeOrAfterTheirBlockIsReleased) {
   start_nat();
   run_idle(100);

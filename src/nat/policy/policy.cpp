@@ -90,14 +90,41 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
 
 void Policy::set_batch(BatchIndex batch, const Policy* previous) {
   constexpr std::size_t kMaxReplacedLimitsCount = 16;
-  batch_ = last_unknown_batch_ = batch;
+  batch_ = last_unknown_batch_ = default_mapping_batch_ = batch;
+  mapping_batches_.reset();
   if (previous == nullptr) return;
+  if (previous->get_recovery().generation == get_recovery().generation) inherit_mapping_batches(*previous);
   last_unknown_batch_ = previous->last_unknown_batch_;
   replaced_limits_ = previous->replaced_limits_;
   if (previous->get_egress_mtus() != get_egress_mtus() ||
       previous->timeouts_.steady_margins_ms != timeouts_.steady_margins_ms)
     replaced_limits_.push_back({batch, previous->get_egress_mtus(), previous->timeouts_});
   if (replaced_limits_.size() > kMaxReplacedLimitsCount) merge_oldest_limits(replaced_limits_);
+}
+
+void Policy::inherit_mapping_batches(const Policy& previous) {
+  default_mapping_batch_ = previous.default_mapping_batch_;
+  if (data_.settings.static_mappings == previous.data_.settings.static_mappings) {
+    mapping_batches_ = previous.mapping_batches_;
+    return;
+  }
+  MappingBatches batches;
+  for (const StaticMapping& mapping : data_.settings.static_mappings) {
+    const StaticMapping* earlier =
+        previous.find_static_mapping(Side::kOutside, mapping.protocol, mapping.external);
+    const BatchIndex batch = earlier != nullptr && *earlier == mapping
+                                 ? previous.get_mapping_batch(mapping.protocol, mapping.external)
+                                 : batch_;
+    if (batch != default_mapping_batch_)
+      batches[pack_static_key(Side::kOutside, mapping.protocol, mapping.external)] = batch;
+  }
+  mapping_batches_ = std::make_shared<const MappingBatches>(std::move(batches));
+}
+
+BatchIndex Policy::get_mapping_batch(packet::Protocol protocol, Endpoint external) const {
+  if (!mapping_batches_) return default_mapping_batch_;
+  const auto entry = mapping_batches_->find(pack_static_key(Side::kOutside, protocol, external));
+  return entry == mapping_batches_->end() ? default_mapping_batch_ : entry->second;
 }
 
 std::optional<std::span<const ReplacedLimits>> Policy::find_limits_replaced_after(BatchIndex batch) const {

@@ -161,6 +161,8 @@ class Policy {
   // The static mapping whose endpoint on `side` is `endpoint`, or null.
   [[nodiscard]] const StaticMapping* find_static_mapping(Side side, packet::Protocol protocol,
                                                          Endpoint endpoint) const;
+  // A batch that is not before the one that added the static mapping of `external`.
+  [[nodiscard]] BatchIndex get_mapping_batch(packet::Protocol protocol, Endpoint external) const;
   // The index of the external address of a static mapping of inside_address, with which it should be paired.
   [[nodiscard]] std::optional<std::uint32_t> find_static_address_index(Ipv4Address inside_address) const;
 
@@ -168,6 +170,11 @@ class Policy {
   [[nodiscard]] std::uint64_t compute_keyed_hash(std::uint64_t first, std::uint64_t second) const;
 
  private:
+  using MappingBatches =
+      std::unordered_map<std::uint64_t, BatchIndex>;  // By the key of the external endpoint.
+
+  void inherit_mapping_batches(const Policy& previous);
+
   PolicyData data_;
   BatchIndex batch_ = 0;
   TimeoutTable timeouts_;
@@ -180,6 +187,8 @@ class Policy {
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
   std::vector<ReplacedLimits> replaced_limits_;  // All of those after last_unknown_batch_, in log order.
   BatchIndex last_unknown_batch_ = 0;
+  BatchIndex default_mapping_batch_ = 0;
+  std::shared_ptr<const MappingBatches> mapping_batches_;  // Those after the default. May be null.
 };
 
 }  // namespace ftnat::nat

@@ -262,7 +262,8 @@ packet::DropReason Transaction::plan_mapping() {
 
 // A batch that is not before the one that set the new connection's external port aside for its subscriber.
 BatchIndex Transaction::get_port_batch() const {
-  if (changes_.connection.has_flag(Connection::kStatic)) return policy_.get_batch();
+  if (const Connection& row = changes_.connection; row.has_flag(Connection::kStatic))
+    return policy_.get_mapping_batch(row.protocol, row.get_local_endpoint(Side::kOutside));
   if (ports_.has_bound_port()) return ports_.get_reservation_batch();
   // An inbound connection needs a permission, which a connection that waits does not give.
   if (record_.input.key.side == Side::kOutside || changes_.connection.has_flag(Connection::kExempt)) return 0;
