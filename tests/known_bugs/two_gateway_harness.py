@@ -15,10 +15,13 @@ class TwoGatewayNetwork(Network):
         self.run("switch", "nft --file -", f"""table bridge {table} {{ chain forward {{
             type filter hook forward priority 0; {rules} }}; }}""")
 
-    def start_traffic(self):
+    def start_traffic(self, gateway_count=2):
         """Starts the group first."""
-        self.group = Group(self, GroupOptions(gateway_count=2))
+        self.group = Group(self, GroupOptions(gateway_count=gateway_count))
         return FullSizeTraffic(self)
+
+    def is_protected(self):
+        return self.group.get_status(self.group.wait_for_primary())["is_protected"]
 
     def find_gateway(self, is_owner):
         neighbour = self.run("access", f"ip neighbour show {INSIDE_ADDRESS}")

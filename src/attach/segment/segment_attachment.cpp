@@ -61,11 +61,16 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   update_quality(heartbeat, now_ns);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
   drop_stale_claims(heartbeat, now_ns);
+  const bool is_gateway = heartbeat.adopted_epoch == 0;
+  if (is_gateway && (!quality_.impairment.empty() || quality_.is_only_peer_path_impaired)) {
+    // Its own link may have lost the late heartbeats, and no peer network says so. It waits until the other
+    // gateway is absent.
+    for (ForwarderState& state : states) state.is_suspected = state == port::kAbsentForwarder;
+  }
   std::uint8_t claim_mask = 0;
   for (std::size_t index = 0; index < kGroupSize; ++index) claim_mask |= should_claim(index, states) << index;
   claim_mask_ = claim_mask;
   for (Segment& segment : segments_) segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
-  const bool is_gateway = heartbeat.adopted_epoch == 0;
   for (SegmentProber& prober : probers_) {
     PeerPathProber& path_prober = prober.get_path_prober();
     path_prober.set_reflection((is_gateway || path_prober.has_single_peer()) && (claim_mask & 1) != 0);
