@@ -74,7 +74,8 @@ struct PathProbe {
   std::uint64_t sequence = 0;
   std::uint32_t loss_test_count = 0;        // Of the sender's monitor of this path.
   std::uint16_t are_all_paths_failing = 0;  // Not 0: those from the sender to both other nodes.
-  std::uint16_t gets_ip_answers = 0;        // Not 0: a node answers the sender's IPv4 probes.
+  std::uint8_t gets_ip_answers = 0;         // Not 0: a node answers the sender's IPv4 probes.
+  std::uint8_t had_reflection = 0;          // Not 0: the router returned them while the sender was the owner.
   std::uint64_t tag = 0;                    // As in a SegmentHeartbeat.
 };
 static_assert(std::has_unique_object_representations_v<PathProbe>);

@@ -49,6 +49,7 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
   Peer& peer = peers_[probe->header.node];
   peer.are_all_paths_failing = probe->are_all_paths_failing != 0;
   peer.gets_ip_answers = probe->gets_ip_answers != 0;
+  peer.had_reflection = probe->had_reflection != 0;
   if (probe->loss_test_count > std::exchange(peer.loss_test_count, probe->loss_test_count))
     start_loss_tests();
   const std::uint32_t host_fault_count = probe->host_fault_count + socket_.count_drops();
@@ -60,6 +61,7 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
       send_probe(peer, frame.header.source, kPathAnswer, probe->sequence, frame.payload.size(), is_ip);
   } else {
     if (is_ip) ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
+    if (is_ip) had_reflection_ = false;
     peer.monitor.handle_answer(probe->sequence, host_fault_count);
   }
 }
@@ -70,19 +72,22 @@ void PeerPathProber::handle_reflected_probe(port::EthernetFrame frame) {
   const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
   if (!probe) return;
   ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
+  had_reflection_ = true;
   reflection_->handle_answer(probe->sequence, socket_.count_drops());
 }
 
 void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>& gateway,
                                      MonotonicNs now_ns) {
   pause_counter_.count_pauses(now_ns);
-  gets_ip_answers_ = now_ns < ip_answer_expiry_ns_;
-  const bool uses_ip = gets_ip_answers_ || std::ranges::any_of(peers_, [&](const Peer& peer) {
-                         return peer.gets_ip_answers && now_ns < peer.expiry_ns;
-                       });
   const auto peer_count =
       std::ranges::count_if(peers_, [&](const Peer& peer) { return now_ns < peer.expiry_ns; });
   has_single_peer_ = peer_count == 1;
+  if (peer_count > 1 || fault_latch_.is_at_fault() || (reflection_ && reflection_->is_silent()))
+    had_reflection_ = false;
+  gets_ip_answers_ = now_ns < ip_answer_expiry_ns_ || had_reflection_;
+  const bool uses_ip = gets_ip_answers_ || std::ranges::any_of(peers_, [&](const Peer& peer) {
+                         return peer.gets_ip_answers && now_ns < peer.expiry_ns;
+                       });
   bool has_failure = false;
   std::uint64_t loss_test_count = 0;
   for (Peer& peer : peers_) {
@@ -129,6 +134,11 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
 
 GatewayPath PeerPathProber::get_gateway_path() const {
   if (fault_latch_.is_at_fault()) return GatewayPath::kIpImpaired;
+  const auto had_reflection = [](const Peer& peer) {
+    return peer.had_reflection && peer.monitor.get_impairment() != port::Impairment::kNone;
+  };
+  if (reflection_ && reflection_->is_silent() && std::ranges::any_of(peers_, had_reflection))
+    return GatewayPath::kIpImpaired;
   if (has_reflection()) {
     if (reflection_->is_impaired()) return GatewayPath::kIpImpaired;
     // Slowed probes take seconds to show an impairment, and ARP alone may show only the router's limit.
@@ -224,7 +234,8 @@ void PeerPathProber::send_probe(const Peer& peer, const port::MacAddress& destin
                                                sequence,
                                                static_cast<std::uint32_t>(peer.monitor.get_loss_test_count()),
                                                are_all_paths_failing,
-                                               gets_ip_answers_},
+                                               gets_ip_answers_,
+                                               had_reflection_},
                                               key_);
   payload_bytes =
       std::clamp(payload_bytes, sizeof(iphdr) + sizeof(PathProbe), sender_.get_max_payload_bytes());

@@ -64,10 +64,11 @@ class PeerPathProber {
     MonotonicNs expiry_ns = 0;
     std::uint64_t session_id = 0;
     GatewayPath gateway_path = GatewayPath::kUnknown;
-    // These three are from its last probe or answer.
+    // These four are from its last probe or answer.
     std::uint32_t loss_test_count = 0;
     bool are_all_paths_failing = false;
     bool gets_ip_answers = false;
+    bool had_reflection = false;
   };
 
   [[nodiscard]] bool has_reflection() const { return reflection_ && reflection_->is_supported(); }
@@ -95,6 +96,9 @@ class PeerPathProber {
   std::array<Peer, kGroupSize> peers_;
   MonotonicNs ip_answer_expiry_ns_ = 0;
   bool gets_ip_answers_ = false;
+  // An owner whose port passes no IPv4 cannot tell that from a filter for the probes. So the previous owner
+  // keeps this until the new one answers an IPv4 probe, or its own reflected probes have stopped returning.
+  bool had_reflection_ = false;
   bool has_single_peer_ = false;
   port::PauseCounter pause_counter_;
   std::uint64_t loss_test_count_ = 0;  // The sum over the monitors.

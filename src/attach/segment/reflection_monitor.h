@@ -44,6 +44,8 @@ class ReflectionMonitor {
   [[nodiscard]] bool is_full_rate() const { return interval_ns_ == port::PathMonitor::kProbeIntervalNs; }
   // Whether the router returns the probes.
   [[nodiscard]] bool is_supported() const { return has_answer_ && !is_unsupported_; }
+  // At any rate, calibrated or not.
+  [[nodiscard]] bool is_silent() const { return silence_ns_ - interval_ns_ > kSilenceTimeoutNs; }
   [[nodiscard]] bool is_impaired() const { return is_calibrated() && has_loss(); }
   // Whether a recent probe was lost or late at a calibrated rate, even if too few were for an impairment.
   [[nodiscard]] bool has_recent_failure() const { return is_calibrated() && monitor_.has_recent_failure(); }
