@@ -25,6 +25,17 @@ and each change of the directory fail at once. So the node loads its state, star
 A timeout for reads was not built, because it would trade this wait for lost data. After a sync's timeout the node has still read its state, and its peers compare it with theirs. After a read's timeout
 nobody knows what the disk has. If that node ran alone, the peers would resume from their older states, and it would overwrite the newest one as soon as its disk answered. Stopping it and running `ftnat recover` leaves that choice to the operator.
 
+## A disk whose writes hang, and a slow one
+
+Found by an independent tester (a model), area core.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| With one ext4 disk frozen, a cleanly stopped group stayed down, and `recover` refused | Syncs of clean files returned, and the first removal blocked | The start first updates the directory's access time, with the same timeout. While that hangs, it removes no export state and opens no admin socket on that disk | `HangingDiskTest.TheDirectoryFailsWhileOnlyItsWritesHang`, `tests/known_bugs/frozen_disk_blocks_start` |
+| With syncs of 1 s and nine snapshots, the group resumed after 107 s | Each of about five reads of a file synced it and the directory | Each version of either is synced once: 14 s. One deadline for all syncs was rejected, since a merely slow disk would give up its clean stop | `HangingDiskTest.ReadsSyncEachVersionOfAFileOrTheDirectoryOnce` |
+
+Writes that begin to hang after that first one, and before the node has joined, still hold up the start.
+
 ## SIGTERM did not end such a load
 
 **Symptom.** With one peer down, a node whose syncs hung at its start still ran after SIGTERM. So did one whose reads hung, although `ftnat recover` advises stopping it.

@@ -362,6 +362,7 @@ std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConf
                                                      ExportOptions options) {
   if (!config.ipfix_collectors.empty() || !config.syslog_collectors.empty())
     return std::make_unique<EventExporter>(config, std::move(options));
+  if (options.is_disk_hanging) return nullptr;
   std::error_code error;  // A read-only disk must not prevent the start.
   std::filesystem::remove(options.state_path, error);
   ExportReserve(options.state_path).remove_files();

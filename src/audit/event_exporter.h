@@ -31,6 +31,7 @@ struct ExportOptions {
   std::uint32_t interval_ms =
       1000;  // Of the exchanges with each peer, and the shortest one between two saves.
   std::size_t queue_capacity = ExportQueue::kDefaultCapacity;
+  bool is_disk_hanging = false;  // At the start, which must then write nothing.
 };
 
 class EventExporter final : public EventStore {

@@ -11,7 +11,8 @@ std::vector<NodeIndex> list_audit_peers(const config::Config& config, NodeIndex 
 }  // namespace
 
 std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
-                                                            group::PeerNetwork& network) {
+                                                            group::PeerNetwork& network,
+                                                            bool is_disk_hanging) {
   const auto open_channel = [&network](NodeIndex peer, const std::stop_token& stop_token) {
     return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer), [stop_token] {
       if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");
@@ -22,7 +23,8 @@ std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config
       config.telemetry, {.state_path = config.nodes[self].data_directory / audit::kExportStateName,
                          .has_trail = config.telemetry.is_audit_enabled,
                          .peers = list_audit_peers(config, self),
-                         .open_channel = open_channel});
+                         .open_channel = open_channel,
+                         .is_disk_hanging = is_disk_hanging});
 }
 
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,

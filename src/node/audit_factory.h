@@ -9,7 +9,8 @@ namespace ftnat::node {
 
 // Null without a collector.
 std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
-                                                            group::PeerNetwork& network);
+                                                            group::PeerNetwork& network,
+                                                            bool is_disk_hanging);
 // Null if the trail is disabled. `exporter` may be null, and must outlive the result.
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
                                                       group::PeerNetwork& network, const Clock& clock,

@@ -91,7 +91,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       loading_thread_(start_task_thread(loading_announcer_, "loading")),
       files_(open_state_directory(config, self, loading_announcer_)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
-      event_exporter_(create_event_exporter(config, self, *network_)),
+      event_exporter_(create_event_exporter(config, self, *network_, files_->is_hanging())),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
       components_(config, self, prepare_environment(config, self)) {
   files_->discard_overlay();

@@ -37,6 +37,7 @@ class Node final : public admin::NodeControl {
     return components_.recorder.get_last_wall_time_ms();
   }
   [[nodiscard]] BatchIndex get_synced_batch() override;
+  [[nodiscard]] bool is_disk_hanging() const { return files_->is_hanging(); }
   void run_on_link_task(const std::function<void(group::Member&)>& function) override;
   [[nodiscard]] group::PeerNetwork& get_network() const override { return *network_; }
   void set_own_addresses(std::vector<Ipv4Address> addresses) override {

@@ -1,5 +1,7 @@
 #include "node/run_node.h"
 
+#include <sys/stat.h>
+
 #include <future>
 
 #include "admin/admin_commands.h"
@@ -79,6 +81,13 @@ bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
   return false;
 }
 
+bool have_same_device(const std::filesystem::path& first, const std::filesystem::path& second) {
+  struct stat first_status {};
+  struct stat second_status {};
+  return stat(first.c_str(), &first_status) == 0 && stat(second.c_str(), &second_status) == 0 &&
+         first_status.st_dev == second_status.st_dev;
+}
+
 // Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses,
 // and `options` the last foreign addresses.
 bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& options) {
@@ -113,7 +122,10 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     const auto open_admin_socket = [&] {
       if (admin) return;
       try {
-        admin.emplace(config.nodes[self].admin_socket, handle_request);
+        const std::filesystem::path& path = config.nodes[self].admin_socket;
+        if (node.is_disk_hanging() && have_same_device(path.parent_path(), config.nodes[self].data_directory))
+          throw std::system_error(EIO, std::generic_category(), "the disk of " + path.string() + " hangs");
+        admin.emplace(path, handle_request);
       } catch (const std::system_error& error) {
         if (std::exchange(has_socket_error, true)) return;
         if (!recovery::is_unwritable_disk_error(error)) throw;

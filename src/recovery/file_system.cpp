@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <future>
+#include <set>
 #include <thread>
 
 #include "base/errors.h"
@@ -65,6 +66,14 @@ struct stat read_file_status(const FileDescriptor& file) {
   return status;
 }
 
+// Any change of a file or a directory changes this.
+using FileVersion = std::tuple<dev_t, ino_t, off_t, time_t, std::int64_t>;
+
+FileVersion read_file_version(const FileDescriptor& file) {
+  const struct stat status = read_file_status(file);
+  return {status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
 // Writes back as it goes, with at most two ranges in flight, since a sync of the log queues behind whatever a
 // snapshot has submitted (journal/disk-writers.md). Written pages are dropped from the page cache.
 class PosixFile : public OutputFile {
@@ -121,10 +130,19 @@ class PosixFileSystem : public FileSystem {
   PosixFileSystem(std::filesystem::path directory, SyncTimeout sync_timeout)
       : directory_(std::move(directory)), sync_timeout_(std::move(sync_timeout)) {}
 
+  // A frozen file system, or one whose journal is stuck, syncs clean files and blocks every write.
+  void test_writes() {
+    std::packaged_task<void()> write([directory = directory_] {
+      const std::array<timespec, 2> times = {{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
+      if (utimensat(AT_FDCWD, directory.c_str(), times.data(), 0) != 0 && errno == ENOENT)
+        utimensat(AT_FDCWD, directory.parent_path().c_str(), times.data(), 0);
+    });
+    run_with_timeout(std::move(write), sync_timeout_.write_duration_ns);
+  }
   void create_directory() {
     if (create_private_directory(directory_))
-      sync_with_timeout(std::packaged_task<void()>([parent = directory_ / ".."] { sync_directory(parent); }),
-                        0);
+      run_with_timeout(std::packaged_task<void()>([parent = directory_ / ".."] { sync_directory(parent); }),
+                       sync_timeout_.duration_ns);
   }
 
   std::vector<std::string> list_files() override {
@@ -140,12 +158,7 @@ class PosixFileSystem : public FileSystem {
     const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
     identities_.record_file(directory_ / name, read_file_status(file));
     try {
-      FileDescriptor copy(check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "duplication of " + name));
-      std::packaged_task<void()> sync([copy = std::move(copy), name, directory = directory_] {
-        check_system_call(fdatasync(copy.get()), "fdatasync of " + name);
-        sync_directory(directory);
-      });
-      sync_with_timeout(std::move(sync), size_bytes);
+      sync_new_versions(file, name, size_bytes);
     } catch (const std::system_error& error) {
       log_warning("{}", error.what());
       identities_.record_failed_sync(directory_ / name);
@@ -159,6 +172,7 @@ class PosixFileSystem : public FileSystem {
   }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
     check_overdue_sync();
+    forget_synced_versions();  // The new file can have an earlier one's inode, within one tick of its clock.
     // The disk may have been replaced.
     if (create_private_directory(directory_)) sync_directory(directory_ / "..");
     auto file = std::make_unique<PosixFile>(directory_ / name, reserve_, identities_);
@@ -186,15 +200,43 @@ class PosixFileSystem : public FileSystem {
   bool is_file_replaced(const std::string& name) override {
     return identities_.is_replaced(directory_ / name);
   }
+  bool is_hanging() override {
+    const std::lock_guard guard(mutex_);
+    return overdue_sync_.valid() &&
+           overdue_sync_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+  }
   ReserveStatus reserve_space(std::uint64_t size_bytes) override { return reserve_.update_size(size_bytes); }
 
  private:
+  // A start reads each file several times, and a slow disk takes its time even for a sync of clean pages.
+  void sync_new_versions(const FileDescriptor& file, const std::string& name, std::size_t size_bytes) {
+    const std::array versions = {read_file_version(file),
+                                 read_file_version(open_file(directory_, O_RDONLY | O_DIRECTORY))};
+    const bool is_file_synced = is_synced(versions[0]);
+    const bool is_directory_synced = is_synced(versions[1]);
+    if (is_file_synced && is_directory_synced) return;
+    FileDescriptor copy(check_system_call(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "duplication of " + name));
+    std::packaged_task<void()> sync([=, copy = std::move(copy), directory = directory_] {
+      if (!is_file_synced) check_system_call(fdatasync(copy.get()), "fdatasync of " + name);
+      if (!is_directory_synced) sync_directory(directory);
+    });
+    run_with_timeout(std::move(sync), sync_timeout_.duration_ns + size_bytes * kSyncByteNs);
+    const std::lock_guard guard(mutex_);
+    synced_versions_.insert(versions.begin(), versions.end());
+  }
+  bool is_synced(const FileVersion& version) {
+    const std::lock_guard guard(mutex_);
+    return synced_versions_.contains(version);
+  }
+  void forget_synced_versions() {
+    const std::lock_guard guard(mutex_);
+    synced_versions_.clear();
+  }
   // A start reads the files, and must not wait for a hanging disk. The thread may outlive this object.
-  void sync_with_timeout(std::packaged_task<void()> sync, std::size_t size_bytes) {
+  void run_with_timeout(std::packaged_task<void()> sync, MonotonicNs wait_ns) {
     check_overdue_sync();
     std::future<void> result = sync.get_future();
     std::thread thread(std::move(sync));
-    MonotonicNs wait_ns = sync_timeout_.duration_ns + size_bytes * kSyncByteNs;
     do {
       if (result.wait_for(std::chrono::nanoseconds(wait_ns.get_value())) == std::future_status::ready) {
         thread.join();
@@ -209,18 +251,17 @@ class PosixFileSystem : public FileSystem {
   }
   // The disk counts as failing until that sync returns.
   void check_overdue_sync() {
-    const std::lock_guard guard(mutex_);
-    if (overdue_sync_.valid() && overdue_sync_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
-      throw describe_overdue_sync();
+    if (is_hanging()) throw describe_overdue_sync();
   }
   [[nodiscard]] std::system_error describe_overdue_sync() const {
-    return {EIO, std::generic_category(), "a sync in " + directory_.string() + " does not return"};
+    return {EIO, std::generic_category(), "a sync or write in " + directory_.string() + " does not return"};
   }
 
   std::filesystem::path directory_;
   const SyncTimeout sync_timeout_;
   std::mutex mutex_;
   std::future<void> overdue_sync_ GUARDED_BY(mutex_);
+  std::set<FileVersion> synced_versions_ GUARDED_BY(mutex_);
   SpaceReserve reserve_{directory_};
   FileIdentities identities_;
 };
@@ -236,6 +277,7 @@ bool is_unwritable_disk_error(const std::system_error& error) {
 std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory, SyncTimeout sync_timeout) {
   auto files = std::make_unique<PosixFileSystem>(directory, std::move(sync_timeout));
   try {
+    files->test_writes();
     files->create_directory();
   } catch (const std::system_error& error) {
     if (!is_unwritable_disk_error(error)) throw;

@@ -39,6 +39,8 @@ class FileSystem {
   virtual bool is_file_replaced(const std::string& /*name*/) { return false; }
   // Why list_files() shows none of the files that the directory may have. Usually empty.
   virtual std::string get_listing_error() { return ""; }
+  // Whether a sync or a write of the start has exceeded its SyncTimeout, and has still not returned.
+  virtual bool is_hanging() { return false; }
   // Keeps up to size_bytes of the disk allocated, less if it is nearly full. On a full disk, writes take
   // their space from this reserve, and removed files return theirs. A disk that cannot fill up needs none. It
   // reports no error.
@@ -53,6 +55,8 @@ bool is_unwritable_disk_error(const std::system_error& error);
 struct SyncTimeout {
   MonotonicNs duration_ns = 10 * kSecondNs;
   std::function<bool()> may_expire = [] { return true; };  // The wait continues while it returns false.
+  MonotonicNs write_duration_ns =
+      10 * kSecondNs;  // For the write with which open_directory() tests the disk.
 };
 
 // Creates `directory`, readable only by its owner, if it is missing. On an unwritable disk, the first write

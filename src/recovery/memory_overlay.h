@@ -25,6 +25,7 @@ class MemoryOverlay final : public FileSystem {
   void remove_files(std::span<const std::string> names) override;
   bool is_file_replaced(const std::string& name) override { return !files_ && disk_->is_file_replaced(name); }
   std::string get_listing_error() override { return disk_->get_listing_error(); }
+  bool is_hanging() override { return disk_->is_hanging(); }
   ReserveStatus reserve_space(std::uint64_t size_bytes) override {
     return files_ ? ReserveStatus() : disk_->reserve_space(size_bytes);
   }

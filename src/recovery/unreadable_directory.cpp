@@ -28,6 +28,7 @@ class UnreadableDirectory final : public FileSystem {
   void remove_files(std::span<const std::string> names) override { get_empty_disk().remove_files(names); }
   bool is_file_replaced(const std::string& name) override { return disk_->is_file_replaced(name); }
   std::string get_listing_error() override { return is_hidden_ ? error_ : ""; }
+  bool is_hanging() override { return disk_->is_hanging(); }
   ReserveStatus reserve_space(std::uint64_t size_bytes) override {
     return is_hidden_ ? ReserveStatus() : disk_->reserve_space(size_bytes);
   }

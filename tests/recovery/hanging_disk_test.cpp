@@ -1,5 +1,6 @@
 // A state directory whose syncs do not return.
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -11,19 +12,29 @@
 
 namespace {
 std::atomic<bool> are_syncs_blocked{false};
+std::atomic<bool> are_writes_blocked{false};
+std::atomic<int> sync_count{0};
 }  // namespace
 
 // These replace the C library's functions in this program.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
+  ++sync_count;
   are_syncs_blocked.wait(true);
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
 }
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fsync(int descriptor) {
+  ++sync_count;
   are_syncs_blocked.wait(true);
   return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int utimensat(int directory, const char* path, const timespec times[2], int flags) noexcept {
+  are_writes_blocked.wait(true);
+  return static_cast<int>(syscall(SYS_utimensat, directory, path, times, flags));
 }
 
 namespace ftnat::recovery {
@@ -78,6 +89,35 @@ TEST(HangingDiskTest, ASyncIsAwaitedWhileItsTimeoutMayNotExpire) {
   files->read_file("first", [](Bytes) {});
   EXPECT_FALSE(files->is_file_replaced("first"));
   set_syncs_blocked(false);
+}
+
+TEST(HangingDiskTest, TheDirectoryFailsWhileOnlyItsWritesHang) {
+  const TemporaryDirectory directory;
+  are_writes_blocked = true;
+  const auto files = open_directory(directory.get_path(), {.write_duration_ns = kMillisecondNs});
+  EXPECT_TRUE(files->is_hanging());
+  EXPECT_THROW(files->remove_files(std::array{std::string("first")}), std::system_error);
+  are_writes_blocked = false;
+  are_writes_blocked.notify_all();
+  wait_until_writable(*files);
+  EXPECT_FALSE(files->is_hanging());
+}
+
+TEST(HangingDiskTest, ReadsSyncEachVersionOfAFileOrTheDirectoryOnce) {
+  const TemporaryDirectory directory;
+  const auto files = open_directory(directory.get_path(), {.may_expire = [] { return false; }});
+  const auto first_file = files->create_file("first");
+  first_file->append(std::array<std::uint8_t, 3>{});
+  files->create_file("second")->append(std::array<std::uint8_t, 3>{});
+  const auto count_syncs = [&] {
+    sync_count = 0;
+    for (const char* name : {"first", "second", "first", "second"}) files->read_file(name, [](Bytes) {});
+    return sync_count.load();
+  };
+  EXPECT_EQ(count_syncs(), 3);
+  EXPECT_EQ(count_syncs(), 0);
+  first_file->append(std::array<std::uint8_t, 3>{});
+  EXPECT_EQ(count_syncs(), 1);
 }
 
 TEST(HangingDiskTest, AMissingDirectoryIsOpened) {
