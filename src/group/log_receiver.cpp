@@ -29,7 +29,7 @@ void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
 void LogReceiver::start_session() {
   session_ = context_.create_id();
   is_snapshot_requested_ = needs_snapshot();
-
+  has_full_packet_ = false;
   is_ack_due_ = true;
   next_request_ns_ = context_.now_ns + context_.heartbeat_interval_ns;
 }
@@ -78,6 +78,8 @@ void LogReceiver::advance_session() {
   const NodeIndex primary = *primary_;
   const SessionState state = get_session_state();
   if (state == SessionState::kNeedsSnapshot) {
+    // Over a link with a low MTU the fetch would never end, and the group may need this state instead.
+    if (is_storing() && !has_full_packet_) return;
     if (!keeps_state_ || !is_storing() || needs_snapshot()) fetch_snapshot(primary);
     return;
   }
@@ -132,6 +134,12 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   context_.committed_batch = 0;
   membership_.trust_log();
   start_session();
+}
+
+void LogReceiver::handle_padding(NodeIndex peer) {
+  if (peer != primary_) return;
+  has_full_packet_ = true;
+  if (get_session_state() == SessionState::kNeedsSnapshot) context_.request_control_step();
 }
 
 void LogReceiver::set_frozen(bool is_frozen) {

@@ -21,6 +21,7 @@ class LogReceiver {
   void set_frozen(bool is_frozen);
   // For a stop: a voter no longer discards a state that it can save, only because it is behind.
   void keep_state() { keeps_state_ = true; }
+  void handle_padding(NodeIndex peer);
   void handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches);
   // Sends one Ack for all that was stored since the last call. Returns whether there was any.
   bool acknowledge_batches();
@@ -56,6 +57,7 @@ class LogReceiver {
   Epoch epoch_ = 0;
   std::uint64_t session_ = 0;  // 0: suspended, after a batch that was missing, malformed or did not fit.
   bool is_snapshot_requested_ = false;  // In this session.
+  bool has_full_packet_ = false;        // From the primary, in this session.
   std::size_t refused_bytes_ = 0;       // Of the batch that did not fit.
   bool is_log_unusable_ = false;  // It diverges from the primary's before any batch that can be truncated.
   bool is_frozen_ = false;

@@ -176,9 +176,12 @@ void LogSender::check_replicas() {
 
 void LogSender::send_padding_if_due(NodeIndex peer) {
   ReplicaProgress& replica = replicas_[peer];
-  // A link that is behind needs its bandwidth for the log.
-  if (replica.state != SessionState::kStreaming || replica.received_batch < overdue_batch_ ||
-      context_.now_ns - replica.long_message_ns < kPaddingIntervalNs)
+  // A link that is behind needs its bandwidth for the log. A voter starts no fetch without a full packet.
+  const bool is_current =
+      replica.state == SessionState::kStreaming && replica.received_batch >= overdue_batch_;
+  const bool awaits_padding = replica.state == SessionState::kNeedsSnapshot &&
+                              membership_.get_heartbeat(peer).state.admission_state == AdmissionState::kVoter;
+  if ((!is_current && !awaits_padding) || context_.now_ns - replica.long_message_ns < kPaddingIntervalNs)
     return;
   context_.network.send_message(peer, get_object_bytes(kPadding), {});
   replica.long_message_ns = context_.now_ns;

@@ -35,6 +35,7 @@ void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
     context_.host.handle_fragment_reports(peer, payload.subspan(sizeof(FragmentsHeader)));
   } else if (const auto padding = parse_padding(payload)) {
     link_monitor_.handle_padding(peer, padding->probe_number);
+    receiver_.handle_padding(peer);
   } else if (primary_) {
     if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
     if (!parse_requests_header(payload)) return;

@@ -72,6 +72,9 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
     if (is_refused) return;  // This node's heartbeats tell it so.
     merge_incarnations(heartbeat.state.incarnations);
   }
+  const bool is_distant = context_.now_ns - heartbeat.echo_sent_ns >= context_.get_peer_timeout_ns();
+  if (heartbeat.echo_sent_ns != last.echo_sent_ns)
+    distant_echo_end_ns_[peer] = is_distant ? context_.now_ns + context_.get_peer_timeout_ns() : 0;
   last = heartbeat;
   if (heartbeat.has_flag(Heartbeat::kHasCleanDisk)) clean_disk_nonces_[peer] = sender.nonce;
   summaries_[peer] = summary;
@@ -379,7 +382,10 @@ bool Membership::is_in_same_epoch(NodeIndex peer) const {
 }
 
 bool Membership::has_recent_echo(NodeIndex peer) const {
-  return get_silence_ns(peer) < context_.get_peer_timeout_ns();
+  const bool accepts_distant_echo =
+      admission_state_ == AdmissionState::kQueryingPeers && context_.polled_ns < distant_echo_end_ns_[peer];
+  return get_silence_ns(peer) < std::max(context_.get_peer_timeout_ns(),
+                                         accepts_distant_echo ? context_.options.limits.read_lease_ns : 0);
 }
 
 Epoch Membership::get_highest_epoch() const {

@@ -48,7 +48,8 @@ class Membership {
   [[nodiscard]] bool has_echo(NodeIndex peer) const;
   // Whether its sender is admitted too, and has adopted the same epoch as this node.
   [[nodiscard]] bool is_in_same_epoch(NodeIndex peer) const;
-  // Whether it answers one that this node sent within the peer timeout.
+  // Whether it answers one that this node sent within the peer timeout. A node that needs the answers for
+  // its incarnation number accepts a round trip of up to a read lease, while they keep arriving.
   [[nodiscard]] bool has_recent_echo(NodeIndex peer) const;
   // The age of the last heartbeat that `peer` has answered, or kNeverNs unless has_echo().
   [[nodiscard]] MonotonicNs get_silence_ns(NodeIndex peer) const {
@@ -162,6 +163,8 @@ class Membership {
   std::array<Heartbeat, kGroupSize> heartbeats_;
   StateSummaries summaries_;
   std::array<MonotonicNs, kGroupSize> loading_end_ns_{};  // In GroupContext::running_ns.
+  // Until when an answer counts that took longer than the peer timeout.
+  std::array<MonotonicNs, kGroupSize> distant_echo_end_ns_{};
   std::array<std::optional<std::uint64_t>, kGroupSize>
       clean_disk_nonces_;  // Of the peers that announced one.
   Incarnations incarnations_;

@@ -48,7 +48,8 @@ TEST_F(DurabilityTest, APrimaryWithoutHeartbeatsFromOneReplicaAndMessagesToTheOt
   world_.links[1][0].drops_datagrams = true;
   world_.links[0][2].is_stream_stalled = true;
   run_ms(700);
-  for (int round = 0; round < 5; ++round) expect_progress(1, 200, 2);
+  ASSERT_NE(world_.find_primary(), nullptr);
+  for (int round = 0; round < 5; ++round) expect_progress(world_.find_primary()->get_node(), 200, 2);
 }
 
 // The node whose disk fails, whether the link to node 2 passes heartbeats, and wait_for_disk.

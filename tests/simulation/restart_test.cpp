@@ -245,6 +245,34 @@ TEST_F(RestartTest, OneUnreadableStateIsFetched) {
   wait_for_protection(world_);
 }
 
+// The node with the faulty links. The nodes stop in turn, so each log has another length.
+class FaultyLinkRestartTest : public RestartTest, public testing::WithParamInterface<NodeIndex> {
+ protected:
+  void check_restart(const std::function<void(Link&)>& impair_link) {
+    start_group({.log_bytes = 1 << 20});
+    for (const NodeIndex node : {2, 1, 0}) {
+      stop_node(node);
+      run_rounds(4);
+    }
+    world_.change_links(GetParam(), true, true, impair_link);
+    for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+    world_.scheduler.run_for(2 * kSecondNs);
+    EXPECT_TRUE(wait_for_new_commit()) << world_.describe_nodes();
+    world_.links = {};
+    wait_for_protection(world_);
+  }
+};
+
+TEST_P(FaultyLinkRestartTest, ALowMtuDoesNotKeepTheGroupDown) {
+  check_restart([](Link& link) { link.max_message_bytes = 300; });
+}
+
+TEST_P(FaultyLinkRestartTest, ALongRoundTripDoesNotKeepTheGroupDown) {
+  check_restart([](Link& link) { link.extra_delay_ns = 100 * kMillisecondNs; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, FaultyLinkRestartTest, testing::Values(0, 1, 2));
+
 // The link task copies a first batch with the largest rule set for that long.
 TEST_F(RestartTest, ASlowFirstBatchCausesNoTakeover) {
   world_.start({});
