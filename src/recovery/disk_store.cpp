@@ -36,6 +36,24 @@ std::vector<std::uint8_t> read_chunk_file(FileSystem& files, const std::string& 
   return contents;
 }
 
+// One file with a corrupt or immutable inode must not keep the others. Erases such files from `names`, and
+// returns the first error. Throws an error of the whole disk.
+std::exception_ptr remove_removable_files(FileSystem& files, std::vector<std::string>& names) try {
+  files.remove_files(names);
+  return nullptr;
+} catch (const std::system_error& error) {
+  if (const int number = error.code().value(); number == EIO || number == EROFS || number == ENOSPC) throw;
+  std::erase_if(names, [&](const std::string& name) {
+    try {
+      files.remove_files({&name, 1});
+      return false;
+    } catch (const std::system_error&) {
+      return true;
+    }
+  });
+  return std::current_exception();
+}
+
 }  // namespace
 
 DiskStore::DiskStore(FileSystem& files) : files_(files) {
@@ -238,10 +256,11 @@ void DiskStore::remove_files_if(std::unique_lock<std::mutex>& lock,
     if (is_obsolete(file)) names.push_back(file.name);
   }
   lock.unlock();
-  files_.remove_files(names);
+  const std::exception_ptr error = remove_removable_files(files_, names);
   lock = acquire_lock();
   std::erase_if(stored_files_,
                 [&](const StoredFile& file) { return std::ranges::count(names, file.name) != 0; });
+  if (error) std::rethrow_exception(error);
 }
 
 std::vector<std::string> DiskStore::list_retention_markers() const {

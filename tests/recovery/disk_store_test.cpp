@@ -69,6 +69,17 @@ TEST_F(DiskStoreTest, LoadsSnapshotsAndLogAndTruncatesBehindThem) {
   }
 }
 
+TEST_F(DiskStoreTest, AFileThatCannotBeRemovedKeepsNoOther) {
+  std::filesystem::create_directories(directory_.get_path() / StateFile::create(1, 7, true).name / "entry");
+  DiskStore store(*files_);
+  for (int round = 0; round < 12; ++round) {
+    store_batch(store, history_.run_batch());
+    const log::BatchView batch = history_.nat.get_log().get_batch(get_last_batch());
+    EXPECT_THROW(store_snapshot(store, history_.nat.get_state(), batch), std::system_error);
+  }
+  EXPECT_LE(files_->list_files().size(), 5);
+}
+
 TEST_F(DiskStoreTest, TheFirstReplayedBatchFollowsTheSnapshot) {
   write_batches(2);
   write_snapshot();
