@@ -11,3 +11,6 @@
 **Test.** `UnreachableDiskTest`, which also allows only one election. The tester's script opens 2,001 connections.
 
 **Cost.** One switchover.
+
+**A regression,** found by an independent tester (a model), area core. With a lagging disk and a third node whose inbound MTU was low, the role moved 22 to 25 times in 8 s. A replica's flag only says that the third node's probes arrive,
+and the log travels the other way. While the third node answers, its own flag is now required too, and a large policy in transit is no fault. `DurabilityTest.AFailedDiskAndAReplicaThatNoLogReachesCauseNoHandover` shows it.

@@ -10,4 +10,4 @@
 
 **Tests.** `CleanDiskTest.FollowsItsNodeToAnotherIndex` and `CleanDiskTest.IsNotThatOfThePeerWhichTookItsIndex`. The tester's script resumes with every connection.
 
-**Cost.** Two machines that exchange their names now count as having each other's disks. Changing a name and the order at once still needs `recover`.
+**Cost.** Two machines that exchange their names now count as having each other's disks, which another tester (a model) showed with `exchanged_names_need_recovery`, an expected failure. The names cannot tell that from a new order with two exchanged disks. Changing a name and the order at once still needs `recover`.

@@ -148,8 +148,11 @@ bool Primary::can_take_over(NodeIndex peer) const {
 void Primary::record_log_progress(NodeIndex peer) {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   const bool is_position_new = std::exchange(peer_positions_[peer], heartbeat.position) != heartbeat.position;
-  const bool misses_batches =
-      heartbeat.has_flag(Heartbeat::kAwaitsLog) && heartbeat.position.batch < context_.committed_batch;
+  // The flag says that probes arrive at its sender, so only that of `peer` shows the log's direction.
+  const bool misses_batches = heartbeat.has_flag(Heartbeat::kAwaitsLog) &&
+                              heartbeat.has_flag(Heartbeat::kReachesThirdNode) &&
+                              heartbeat.position.batch < context_.committed_batch &&
+                              !sender_.is_policy_in_transit(heartbeat.position.batch);
   const bool is_reached_by_replica =
       membership_.get_heartbeat(kGroupSize - context_.self - peer).has_flag(Heartbeat::kReachesThirdNode);
   if (is_position_new || !is_reached_by_replica || (membership_.has_recent_echo(peer) && !misses_batches))

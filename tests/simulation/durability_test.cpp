@@ -70,6 +70,15 @@ TEST_P(UnreachableDiskTest, ThePrimaryHandsOverToANodeThatReachesIt) {
 INSTANTIATE_TEST_SUITE_P(Simulation, UnreachableDiskTest,
                          testing::Combine(testing::Values(0, 1), testing::Bool(), testing::Bool()));
 
+TEST_F(DurabilityTest, AFailedDiskAndAReplicaThatNoLogReachesCauseNoHandover) {
+  start_group({.log_bytes = 1 << 20});
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  get_process(0).fail_disk(EIO, 100, 10 * kSecondNs);
+  world_.change_links(2, false, true, [](Link& link) { link.max_message_bytes = 1200; });
+  run_ms(3000);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count);
+}
+
 TEST_F(DurabilityTest, AFailedDiskAndACrashedReplicaCauseNoHandover) {
   start_group({.log_bytes = 1 << 20});
   const std::size_t epoch_count = world_.log_checker.get_epoch_count();
