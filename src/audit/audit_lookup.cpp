@@ -174,9 +174,25 @@ void find_concurrent_trails(std::vector<GroupTrail>& trails) {
   }
 }
 
+// A backup that spans a bootstrap has the earlier group's files at its top level too. Those without branch
+// IDs would pass for the current group's batches.
+void discard_archived_copies(const std::vector<std::filesystem::path>& directories, GroupTrail& current) {
+  std::set<std::filesystem::path> archived_names;
+  for (const std::filesystem::path& archive : std::span(directories).subspan(1)) {
+    if (const auto label = read_group_label(archive); label && label->id == current.group.id) continue;
+    for (const std::filesystem::path& path : list_audit_files(archive))
+      archived_names.insert(path.filename());
+  }
+  std::erase_if(current.files, [&](const AuditFile& file) {
+    return !file.spans.empty() && file.spans[0].last.epoch < Epoch{log::kMinBranchId} &&
+           archived_names.contains(file.path.filename());
+  });
+}
+
 std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& filter) {
   std::vector<GroupTrail> trails;
-  for (const std::filesystem::path& path : list_group_directories(source.directory)) {
+  const std::vector<std::filesystem::path> directories = list_group_directories(source.directory);
+  for (const std::filesystem::path& path : directories) {
     GroupTrail& trail = trails.emplace_back();
     trail.files = read_audit_directory(path, filter);
     for (AuditFile& file : trail.files) {
@@ -189,6 +205,7 @@ std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& fi
       if (end_ms > source.max_baseline_end_ms) file = {};
     }
     trail.group = read_group_label(path).value_or(AuditGroup());
+    if (trails.size() == 1) discard_archived_copies(directories, trail);
     trail.histories = list_histories(compute_coverage(trail.files));
     trail.has_queried_address = std::ranges::any_of(trail.files, &AuditFile::has_filtered_address);
     std::erase_if(trail.files, [](const AuditFile& file) { return file.records.empty(); });
@@ -286,6 +303,7 @@ void add_to_listing(const LookupResult& port_result, const LookupQuery& query, L
     if (std::ranges::count(listing.warnings, warning) == 0) listing.warnings.push_back(warning);
   }
   listing.is_after_end |= port_result.is_after_end;
+  listing.is_before_start |= port_result.is_before_start;
 }
 
 // A listing is the union of the answers for its ports, so it has every warning that one of them has.

@@ -31,6 +31,7 @@ struct LookupResult {
   // One of the warnings says so for each of these.
   bool is_after_end = false;  // The trail has not reached the end of the query's time.
   bool has_unreadable_file = false;
+  bool is_before_start = false;  // The group was bootstrapped after the query's time.
 };
 
 // Also searches the directory's archives. Throws std::runtime_error if a directory is unreadable.

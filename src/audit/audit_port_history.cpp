@@ -142,8 +142,10 @@ void PortHistory::check_ends(LookupResult& result) const {
   const WallTimeMs start_ms = timeline_.get_first_bounds(first).last_ms;
   // If the trail starts with a gap, check_gaps() reports that.
   if (first.predecessor.batch == 0 && query_.time.first_ms < start_ms &&
-      (query_.is_listing() || result.holdings.empty()))
+      (query_.is_listing() || result.holdings.empty())) {
     result.warnings.push_back("the audit trail starts at " + format_wall_time(start_ms));
+    result.is_before_start = query_.time.last_ms < timeline_.get_first_bounds(first).first_ms;
+  }
   const WallTimeMs end_ms = timeline_.get_last_bounds(history_.spans.back()).first_ms;
   result.is_after_end = query_.time.last_ms > end_ms;
   if (result.is_after_end) result.warnings.push_back("the audit trail ends at " + format_wall_time(end_ms));

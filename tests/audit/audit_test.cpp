@@ -269,6 +269,18 @@ TEST_F(AuditUnrelatedArchive, ContradictsAHolderByUnmeasuredClocks) {
   expect_answer(0, 15'500, 1, /*is_certain=*/false);
 }
 
+TEST_F(AuditTest, ABackupThatSpansABootstrapDoesNotMixGroupsWithoutBranchIds) {
+  add_random_batches(20);
+  record_batches("a", 1, 20);
+  bootstrap_group();
+  add_random_batches(60);
+  record_batches("a", 1, 60);
+  const std::filesystem::path directory = make_options("a").directory;
+  for (const std::filesystem::path& path : list_audit_files(list_group_directories(directory).at(1)))
+    std::filesystem::copy(path, directory);
+  EXPECT_EQ(check_lookups("a"), 0U);
+}
+
 TEST_F(AuditTest, NewGroupDoesNotMixWithArchivedGroup) {
   add_batch({{0, 1}, {1, 1}});
   add_batch();
