@@ -140,6 +140,15 @@ TEST_F(LookupCommand, TheListOfAnAgentInAnotherFleetProvesNothing) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "3");
 }
 
+TEST_F(LookupCommand, TheTrailsOfAMachineInAnotherFleetProveNothing) {
+  std::filesystem::remove_all(data_directory_ / "m2");
+  write_trail("m8/north/retired", 0x64400200, 100, 60);
+  const auto other =
+      std::make_shared<fleet::Fleet>(fleet::Fleet{.text = "machine = [{name = 'm8', host = 'h'}]"});
+  fleet::save_desired_state(data_directory_ / "m8/.desired.json", {.fleet = other});
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "3 north:100.64.0.0");
+}
+
 TEST_F(LookupCommand, AnUnwritableStandardErrorChangesNoExitCode) {
   for (const auto& [arguments, exit_code] :
        {std::pair("--version", 1), std::pair(R"(lookup --fleet "$1" 203.0.113.0:1 --at @1700000015)", 4)}) {
