@@ -18,6 +18,13 @@ struct Holding {
   [[nodiscard]] bool is_reserved() const { return allocation.kind == nat::NatEventKind::kPortsReserved; }
 };
 
+// Equal for the copies of a holding from several ports, histories or trails.
+inline auto get_holding_key(const Holding& holding) {
+  const nat::NatEvent& event = holding.allocation;
+  return std::tuple(holding.start_ms, event.external_address, event.first_port, event.protocol,
+                    event.inside_address);
+}
+
 // The records of `history` in `files`, without duplicates. They are grouped by port range and protocol, and
 // each group is in log order.
 std::vector<AuditRecord> collect_records(const std::vector<AuditFile>& files, const AuditHistory& history);

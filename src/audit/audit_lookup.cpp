@@ -280,15 +280,11 @@ std::set<std::uint16_t> select_representative_ports(const std::vector<GroupTrail
 
 // Of the copies of a holding from several ports or histories, keeps the one with the earliest release.
 void sort_and_deduplicate(std::vector<Holding>& holdings) {
-  const auto get_key = [](const Holding& holding) {
-    const nat::NatEvent& event = holding.allocation;
-    return std::tuple(holding.start_ms, event.external_address, event.first_port, event.protocol,
-                      event.inside_address);
-  };
-  std::ranges::sort(holdings, {},
-                    [&](const Holding& holding) { return std::pair(get_key(holding), holding.end_ms); });
-  const auto is_copy = [&](const Holding& left, const Holding& right) {
-    return get_key(left) == get_key(right);
+  std::ranges::sort(holdings, {}, [](const Holding& holding) {
+    return std::pair(get_holding_key(holding), holding.end_ms);
+  });
+  const auto is_copy = [](const Holding& left, const Holding& right) {
+    return get_holding_key(left) == get_holding_key(right);
   };
   holdings.erase(std::unique(holdings.begin(), holdings.end(), is_copy), holdings.end());
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "audit/audit_group.h"
 #include "audit/audit_lookup.h"
 #include "base/clock.h"
 #include "base/errors.h"
@@ -64,6 +65,30 @@ audit::LookupResult look_up_in_directory(const std::filesystem::path& directory,
   return {.warnings = {error.what()}, .has_unreadable_file = true};
 }
 
+std::optional<audit::GroupId> find_group_id(const std::filesystem::path& directory) try {
+  const std::optional<audit::AuditGroup> label = audit::read_group_label(directory);
+  return label ? std::optional(label->id) : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+// A machine keeps the trail of a group that it has left. So one group's certain "no subscriber" or listing
+// does not settle the answer if another group, whose answer is `other`, served at that time.
+void add_other_groups_answer(const audit::LookupResult& other, audit::LookupResult& result) {
+  if (other.is_after_end || other.is_before_start) return;
+  std::ranges::copy(other.warnings, std::back_inserter(result.warnings));
+  result.has_unreadable_file |= other.has_unreadable_file;
+  const std::vector<audit::Holding> known_holdings = result.holdings;
+  std::ranges::copy_if(other.holdings, std::back_inserter(result.holdings),
+                       [&](const audit::Holding& holding) {
+                         return std::ranges::none_of(known_holdings, [&](const audit::Holding& known) {
+                           return audit::get_holding_key(known) == audit::get_holding_key(holding);
+                         });
+                       });
+  if (result.warnings.empty() && result.holdings.size() != known_holdings.size())
+    result.warnings.emplace_back("this host has the trails of several groups; --directory selects one");
+}
+
 // The answer with the fewest warnings, preferring a readable trail that has reached the query's time. Of
 // uncertain listings, the longest. Of other uncertain answers, one from such a trail that names a holder.
 audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
@@ -75,13 +100,24 @@ audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
                       result.holdings.empty() || result.is_after_end, result.warnings.size(),
                       result.is_after_end);
   };
-  std::optional<audit::LookupResult> best;
+  std::map<std::optional<audit::GroupId>, audit::LookupResult> group_results;
   for (const std::filesystem::path& directory : directories) {
+    const auto [entry, is_new] = group_results.try_emplace(find_group_id(directory));
+    audit::LookupResult& best = entry->second;
+    if (!is_new && best.warnings.empty()) continue;
     audit::LookupResult result = look_up_in_directory(directory, query);
-    if (!best || get_rank(result) < get_rank(*best)) best = std::move(result);
-    if (best->warnings.empty()) break;
+    if (result.warnings.empty() && !result.holdings.empty() && !query.is_listing()) return result;
+    if (is_new || get_rank(result) < get_rank(best)) best = std::move(result);
   }
-  return best.value();
+  const auto best =
+      std::ranges::min_element(group_results, {}, [&](const auto& entry) { return get_rank(entry.second); });
+  audit::LookupResult result = best->second;
+  if (!result.warnings.empty()) return result;
+  for (const auto& [id, other] : group_results) {
+    // A trail without a label may be of any group.
+    if (id && id != best->first) add_other_groups_answer(other, result);
+  }
+  return result;
 }
 
 // Sleeps and returns true if a running process may be about to write what covers the query's time.

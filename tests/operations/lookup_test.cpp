@@ -177,6 +177,17 @@ TEST_F(LookupCommand, ATrailOfAnotherTimeHidesNoUncertainHolder) {
             "3 north:100.64.0.0 north:100.64.0.1 south:100.64.1.0");
 }
 
+TEST_F(LookupCommand, TheTrailOfAMachinesEarlierGroupDeniesNoHolder) {
+  write_trail("m0/north/member-9", 0x64400200, 100, 60);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 north:100.64.0.1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1700000015"}), "0 north:100.64.0.1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "1");
+  // The shard's own trail has a gap from second 5 to 55.
+  std::filesystem::remove_all(data_directory_ / "m2");
+  write_trail("m1/north/retired", 0x64400000, 0, 60, 55);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000008"}), "3 north:100.64.0.0");
+}
+
 TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
   write_trail("m3/removed/retired-1", 0x64400200, 0, 60);
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}),
