@@ -6,8 +6,8 @@
 
 **Cause.** Each node computed all claims with its own mode. The others left an address to the restarted node, and that one left it to the primary.
 
-**Fix.** The segment's heartbeats carry the mode and the number of outside addresses, which divides an on-link pool among the claims. While a node that is heard differs in either, all use `"primary"`.
+**Fix.** The segment's heartbeats carry the mode and a hash of the addresses, since another order or number of those had the same effect. While a node that is heard differs in either, all use `"primary"`.
 
-**Tests.** `XdpPortTest.ThePrimaryClaimsEveryAddressWhileTheNodesSteeringDiffers`. The tester's script loses no packet, with or without a crash.
+**Tests.** `XdpPortTest.ThePrimaryClaimsEveryAddressWhileTheNodesSteeringDiffers` and `ThePrimaryClaimsEveryAddressWhileTheirOrderDiffers`. The tester's script loses no packet, with or without a crash.
 
 **Cost.** One node has all traffic until the last has restarted.

@@ -890,6 +890,14 @@ TEST_F(XdpPortTest, ThePrimaryClaimsEveryAddressWhileTheNodesSteeringDiffers) {
   EXPECT_TRUE(wait_for_owners("cbc"));
 }
 
+TEST_F(XdpPortTest, ThePrimaryClaimsEveryAddressWhileTheirOrderDiffers) {
+  settings.segments[1].addresses = {kOutsideAddress, {0xC6336405}, {0xC6336406}};
+  const std::array nodes = {open_primary("a", 3), open_replica("b")};
+  std::swap(settings.segments[1].addresses[1], settings.segments[1].addresses[2]);
+  const auto restarted_node = open_replica("c");
+  EXPECT_TRUE(wait_for_owners("aaa"));
+}
+
 TEST_F(XdpPortTest, IgnoresHeartbeatsWithAnotherKeyAndFenceRepliesWithAnotherNonce) {
   settings.requires_switch_filter = false;
   const auto port = open_primary("a", 1);

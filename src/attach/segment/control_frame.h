@@ -40,17 +40,17 @@ ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packe
 
 // What ARP probes show, or for the last two, reflected IPv4 probes: the sender's own, or a peer's that a
 // FaultLatch has kept. See PeerPathProber.
-enum class GatewayPath : std::uint32_t { kUnknown, kImpaired, kLossless, kIpImpaired, kIpLossless };
+enum class GatewayPath : std::uint8_t { kUnknown, kImpaired, kLossless, kIpImpaired, kIpLossless };
 
 // The payload of a frame with kEtherTypeProbe, in the nodes' byte order.
 struct SegmentHeartbeat {
   ProbeHeader header{};
   Health health = Health::kWithdrawn;
-  std::uint8_t claim_mask = 0;    // Bit i: the sender claims the group's address i.
-  std::uint8_t side = 0;          // The index of the sender's Side.
-  std::uint8_t spread_count = 0;  // With SteeringMode::kSpread, the number of outside addresses. Otherwise 0.
-  std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
+  std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
+  std::uint8_t side = 0;        // The index of the sender's Side.
   GatewayPath gateway_path = GatewayPath::kUnknown;
+  std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
+  std::uint32_t spread_hash = 0;  // With SteeringMode::kSpread, of the group's addresses. Otherwise 0.
   NeighbourEntry neighbour;
   std::uint64_t session_id = 0;  // Of the sender's process. See ReplayFilter.
   // By node: the sender's sequence number, and the last one that it has received from each other node.

@@ -15,6 +15,19 @@ constexpr MonotonicNs kSelfTestDurationNs = 2 * kSecondNs;
 // addresses to the idle node.
 constexpr NodeIndex kClaimantOrders[kGroupSize][kGroupSize] = {{0, 2, 1}, {1, 2, 0}, {2, 0, 1}};
 
+// See SegmentHeartbeat::spread_hash. With one address on each side there is nothing to spread.
+std::uint32_t compute_spread_hash(const port::XdpSettings& settings, SteeringMode mode) {
+  constexpr std::uint32_t kMultiplier = 16'777'619;  // The prime of FNV.
+  if (mode != SteeringMode::kSpread ||
+      settings.segments[0].addresses.size() + settings.segments[1].addresses.size() <= 2)
+    return 0;
+  std::uint32_t hash = 0;
+  for (const port::SegmentSettings& segment : settings.segments) {
+    for (const Ipv4Address address : segment.addresses) hash = (hash + address.value) * kMultiplier;
+  }
+  return std::max(hash, 1U);
+}
+
 }  // namespace
 
 SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& interfaces,
@@ -22,10 +35,7 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
                                      const peer::SharedKey& key, const Clock& clock)
     : clock_(clock),
       self_(self),
-      spread_count_(mode == SteeringMode::kSpread &&
-                            settings.segments[0].addresses.size() + settings.segments[1].addresses.size() > 2
-                        ? settings.segments[to_index(Side::kOutside)].addresses.size()
-                        : 0),
+      spread_hash_(compute_spread_hash(settings, mode)),
       can_detect_isolation_(settings.has_other_gateways &&
                             (settings.segments[0].gateway || settings.segments[1].gateway)),
       segments_{Segment(interfaces[0], settings, Side::kInside, self, key, clock),
@@ -76,7 +86,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
     path_prober.set_reflection((is_gateway || path_prober.has_single_peer()) && (claim_mask & 1) != 0);
     prober.send_frames({.health = states[self_].health,
                         .claim_mask = claim_mask,
-                        .spread_count = spread_count_,
+                        .spread_hash = spread_hash_,
                         .primary_epoch = states[self_].primary_epoch,
                         .timeout_ns = heartbeat.timeout_ns},
                        now_ns);
@@ -177,10 +187,10 @@ bool SegmentAttachment::may_claim_while_withdrawn(const ForwarderState& own_stat
 SteeringMode SegmentAttachment::choose_mode() const {
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     if (segment_router_.get_states()[node] != port::kAbsentForwarder &&
-        newest_heartbeats_[node].spread_count != spread_count_)
+        newest_heartbeats_[node].spread_hash != spread_hash_)
       return SteeringMode::kPrimary;
   }
-  return spread_count_ != 0 ? SteeringMode::kSpread : SteeringMode::kPrimary;
+  return spread_hash_ != 0 ? SteeringMode::kSpread : SteeringMode::kPrimary;
 }
 
 bool SegmentAttachment::should_claim(std::size_t address_index, port::ForwarderStates states) const {

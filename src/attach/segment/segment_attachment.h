@@ -41,7 +41,7 @@ class SegmentAttachment final : public Attachment {
 
   const Clock& clock_;
   const NodeIndex self_;
-  const std::uint8_t spread_count_;  // See SegmentHeartbeat.
+  const std::uint32_t spread_hash_;  // See SegmentHeartbeat.
   const bool can_detect_isolation_;
   const std::uint64_t session_id_ = ReplayFilter::generate_session_id();
   std::array<Segment, 2> segments_;
