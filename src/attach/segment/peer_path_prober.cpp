@@ -71,8 +71,11 @@ void PeerPathProber::handle_reflected_probe(port::EthernetFrame frame) {
   frame.header.source = sender_.create_header({}).source;  // The router has replaced it.
   const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
   if (!probe) return;
-  ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
-  had_reflection_ = true;
+  // Nodes that do without IPv4 probes, as behind a filter, go on so while the third is down.
+  if (is_gateway_ || gets_ip_answers_) {
+    ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
+    had_reflection_ = true;
+  }
   reflection_->handle_answer(probe->sequence, socket_.count_drops());
 }
 

@@ -35,8 +35,10 @@ class PeerPathProber {
 
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
   [[nodiscard]] std::uint16_t get_mtu() const { return mtu_.get(); }
-  // Only for the owner of the first address.
-  void set_reflection(bool is_enabled) {
+  // is_owner: of the first address.
+  void set_reflection(bool is_owner, bool is_gateway) {
+    is_gateway_ = is_gateway;
+    const bool is_enabled = is_owner && (is_gateway || has_single_peer_);
     if (is_enabled != reflection_.has_value())
       reflection_ = is_enabled ? std::optional(ReflectionMonitor()) : std::nullopt;
   }
@@ -48,8 +50,6 @@ class PeerPathProber {
   void send_due_probes(const std::optional<ArpPathProber::Router>& gateway, MonotonicNs now_ns);
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_; }
   [[nodiscard]] GatewayPath get_gateway_path() const;
-  // Whether exactly one other node's heartbeats arrive.
-  [[nodiscard]] bool has_single_peer() const { return has_single_peer_; }
   [[nodiscard]] bool is_only_peer_path_impaired() const { return has_single_peer_ && has_impaired_path(); }
   // Whether the path between the other two nodes fails too, as when all links are congested.
   [[nodiscard]] bool are_peers_failing() const {
@@ -99,7 +99,8 @@ class PeerPathProber {
   // An owner whose port passes no IPv4 cannot tell that from a filter for the probes. So the previous owner
   // keeps this until the new one answers an IPv4 probe, or its own reflected probes have stopped returning.
   bool had_reflection_ = false;
-  bool has_single_peer_ = false;
+  bool has_single_peer_ = false;  // Exactly one other node's heartbeats arrive.
+  bool is_gateway_ = false;
   port::PauseCounter pause_counter_;
   std::uint64_t loss_test_count_ = 0;  // The sum over the monitors.
   port::Impairment impairment_ = port::Impairment::kNone;

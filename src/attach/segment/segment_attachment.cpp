@@ -82,8 +82,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   claim_mask_ = claim_mask;
   for (Segment& segment : segments_) segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
   for (SegmentProber& prober : probers_) {
-    PeerPathProber& path_prober = prober.get_path_prober();
-    path_prober.set_reflection((is_gateway || path_prober.has_single_peer()) && (claim_mask & 1) != 0);
+    prober.get_path_prober().set_reflection((claim_mask & 1) != 0, is_gateway);
     prober.send_frames({.health = states[self_].health,
                         .claim_mask = claim_mask,
                         .spread_hash = spread_hash_,
