@@ -72,7 +72,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
   drop_stale_claims(heartbeat, now_ns);
   const bool is_gateway = heartbeat.adopted_epoch == 0;
-  if (is_gateway && (!quality_.impairment.empty() || quality_.is_only_peer_path_impaired)) {
+  if (is_gateway && !quality_.impairment.empty()) {
     // Its own link may have lost the late heartbeats, and no peer network says so. It waits until the other
     // gateway is absent.
     for (ForwarderState& state : states) state.is_suspected = state == port::kAbsentForwarder;
