@@ -14,3 +14,4 @@
 They now go on for the 30 s in which interruptions are counted, and their pause after many losses counts as a failure. `EchoMonitor.ArpProbesConfirmInterruptionsThatAreSecondsApart` covers the first.
 
 **Cost and limits.** 100 ARP requests a second to that router, for 30 s after an interruption. Interruptions of IPv4 alone still look like a router that skips echo requests.
+The node is tried again between them until its hold-down has grown: of twelve interruptions, the first five lost packets.
