@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "config/host_check.h"
+#include "config/validation.h"
 #include "peer/shared_key.h"
 
 namespace ftnat::cli {
@@ -20,6 +21,7 @@ const CommandRegistration kCheckConfigCommand([](CLI::App& app) {
   command->add_flag("--print", options->should_print, "Print every key with its effective value");
   command->callback([options] {
     const config::Config config = config::load_config(options->config_path);
+    config::check_collector_addresses(config);
     peer::check_key_file_mode(config.replication.key_file);
     try {
       config::check_memory(config);

@@ -134,6 +134,18 @@ void validate_group(const TomlTable& root, const Config& config) {
   if (config.datapath.port == PortKind::kXdp || has_xdp_gateway(config)) check_xdp_settings(root, config);
 }
 
+void check_collector_addresses(const Config& config) {
+  const auto check_collectors = [](const char* format, const std::vector<std::string>& collectors) {
+    for (const std::string& collector : collectors) {
+      if (std::ranges::count(collector, ':') == 1) continue;
+      throw InputError(fmt::format(
+          "telemetry.{}_collector: expected an IPv4 address or a host name, found {}", format, collector));
+    }
+  };
+  check_collectors("ipfix", config.telemetry.ipfix_collectors);
+  check_collectors("syslog", config.telemetry.syslog_collectors);
+}
+
 void validate_nodes(const TomlTable& root, const Config& config) {
   const std::size_t node_count = config.nodes.size();
   if (node_count > kGroupSize || (config.replication.enabled && node_count != kGroupSize)) {

@@ -18,4 +18,8 @@ bool is_same_endpoint(const HostPort& first, const HostPort& second);
 void validate_group(const TomlTable& root, const Config& config);
 void validate_nodes(const TomlTable& root, const Config& config);
 
+// Throws InputError if a collector has an IPv6 address. Only new files are checked, since a node translates
+// all the same, and an upgrade must not keep it down.
+void check_collector_addresses(const Config& config);
+
 }  // namespace ftnat::config

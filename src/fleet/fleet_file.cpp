@@ -367,6 +367,7 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
   for (const Entry<Shard>& shard : shards) {
     check_gateway_ports(fleet, shard);
     check_default_interfaces(fleet, shard);
+    config::check_collector_addresses(shard.value.config);
   }
   check_size_limits(fleet, {});
   return fleet;

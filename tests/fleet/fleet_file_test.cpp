@@ -144,6 +144,12 @@ void expect_refusal_as_new_file(const std::string& text, const std::string& mess
   EXPECT_NO_THROW(parse_fleet(text, "fleet.toml", FileUse::kInUse));
 }
 
+TEST(FleetFile, RejectsAnIpv6Collector) {
+  expect_refusal_as_new_file(
+      std::string(kFile) + "telemetry.syslog_collector = ['192.0.2.7:514', '[::1]:514']",
+      "telemetry.syslog_collector: expected an IPv4 address or a host name, found [::1]");
+}
+
 TEST(FleetFile, RejectsTwoShardsThatAnswerArpForOneAddress) {
   const auto make_file = [](const char* inside, const char* outside) {
     return fmt::format(
