@@ -158,6 +158,16 @@ std::optional<std::string> explain_unknown_shards(const fleet::Fleet& fleet,
   return std::nullopt;
 }
 
+// A shard that neither `catalog` nor the file has was removed before the catalog became complete.
+WallTimeMs get_latest_removal_ms(const fleet::Fleet& fleet, const fleet::ShardCatalog& catalog,
+                                 const std::string& shard) {
+  if (const auto removal = catalog.removal_times_ms.find(shard); removal != catalog.removal_times_ms.end())
+    return removal->second;
+  const WallTimeMs complete_from_ms = std::max(catalog.complete_from_ms, catalog.gap_end_ms);
+  return fleet.shards.contains(shard) || complete_from_ms == INT64_MIN ? fleet::ShardCatalog::kNotRemovedMs
+                                                                       : complete_from_ms;
+}
+
 ShardResults look_up_in_fleet(const LookupArguments& options, const audit::LookupQuery& query) {
   const fleet::Fleet fleet = fleet::load_fleet(options.fleet_path, fleet::FileUse::kInUse);
   const std::filesystem::path data_directory =
@@ -169,9 +179,8 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
   for (const auto& [shard, removal_ms] : catalog.removal_times_ms) trails.try_emplace(shard);
   ShardResults results;
   for (const auto& [shard, directories] : trails) {
-    const auto removal = catalog.removal_times_ms.find(shard);
-    const bool was_removed = removal != catalog.removal_times_ms.end() &&
-                             removal->second < query.time.first_ms - kShardRemovalMarginMs;
+    const bool was_removed =
+        get_latest_removal_ms(fleet, catalog, shard) < query.time.first_ms - kShardRemovalMarginMs;
     const auto addition = catalog.addition_times_ms.find(shard);
     const bool is_newer = addition != catalog.addition_times_ms.end() &&
                           addition->second > query.time.last_ms + kShardRemovalMarginMs;

@@ -117,6 +117,16 @@ TEST_F(LookupCommand, ARemovedShardMattersOnlyUntilItsRemoval) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000035"}), "0 south:100.64.1.0");
 }
 
+TEST_F(LookupCommand, AShardThatWasRemovedBeforeTheListBeganDoesNotMatterAfterwards) {
+  write_trail("m3/removed/retired", 0x64400200, 22, 26);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000055"}), "3 removed:100.64.2.0")
+      << "the list denies a removal";
+  catalog_.complete_from_ms = WallTimeMs{1'700'000'027'000};
+  write_catalog();
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000055"}), "1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "0 removed:100.64.2.0");
+}
+
 TEST_F(LookupCommand, AnAddedShardMattersOnlyFromItsAddition) {
   catalog_.removal_times_ms["north"] = catalog_.removal_times_ms["added"] =
       fleet::ShardCatalog::kNotRemovedMs;
