@@ -8,3 +8,6 @@
   It contradicts no proven holder of a concurrent group unless it has a record of the address. Then, or with unmeasured clocks, a wrong clock is as likely, and the answer is uncertain.
 - **Tests.** The four `AuditUnrelatedArchive` tests fail without the fix. The tester's script gets the same answers before and after the move.
 - **Cost.** With archives, a lookup sorts all spans once. "No subscriber" for an archive's time is uncertain while a later group's trail lacks its start.
+- **Regressions,** found by another independent tester (a model). Both made a right "no subscriber" uncertain. A baseline made a backup's two copies of one group seem concurrent; now trails that share a branch never are.
+  And the end of the unrelated archive put the group's own earlier archive in doubt; now an ended archive counts only if it has the address.
+  See `AuditTest.ABackupsPartialCopyOfAnArchivePutsItInNoDoubt` and `AuditUnrelatedArchive.ItsEndPutsNoOtherArchiveInDoubt`.

@@ -72,11 +72,12 @@ void discard_unrelated_denials(const std::vector<GroupTrail>& trails, const Wall
     if (!denial.is_certain() || !denial.result.holdings.empty()) continue;
     const GroupTrail& trail = trails[denial.trail_index];
     for (const Answer& other : answers) {
-      // An archive ends when its disk left that group, which must not put the current group's answers in
-      // doubt.
+      // An unrelated archive ends when its disk left that group, which must not put later answers in doubt.
+      const bool counts_after_end = denial.trail_index != 0 &&
+                                    (other.trail_index == 0 || trails[other.trail_index].has_queried_address);
       const bool is_concurrent =
           trail.concurrent_indexes.contains(other.trail_index) &&
-          (denial.trail_index == 0 ? other.extent.overlaps(time) : other.extent.first_ms <= time.last_ms);
+          (counts_after_end ? other.extent.first_ms <= time.last_ms : other.extent.overlaps(time));
       if (!certain_indexes.contains(other.trail_index)) {
         if (is_concurrent || other.has_gap_at_query) discarded_indexes.insert(denial.trail_index);
       } else if (is_concurrent && other.is_certain() && !other.result.holdings.empty() &&
@@ -161,16 +162,22 @@ void find_concurrent_trails(std::vector<GroupTrail>& trails) {
   std::map<std::size_t, const AuditSpan*> last_ending_spans;  // By trail index.
   for (const auto& [span, index] : spans) {
     for (const auto& [other_index, other] : last_ending_spans) {
-      // After a restored backup, two directories can have the same branch.
-      const bool is_same_branch =
-          other->last.epoch == span->last.epoch && span->last.epoch >= Epoch{log::kMinBranchId};
-      if (other_index == index || is_same_branch || other->last_time.wall_ms <= span->first_time.wall_ms)
-        continue;
+      if (other_index == index || other->last_time.wall_ms <= span->first_time.wall_ms) continue;
       trails[index].concurrent_indexes.insert(other_index);
       trails[other_index].concurrent_indexes.insert(index);
     }
     const AuditSpan*& last_ending = last_ending_spans.try_emplace(index, span).first->second;
     if (span->last_time.wall_ms > last_ending->last_time.wall_ms) last_ending = span;
+  }
+  // In a backup, two directories can have files of one group. They then share a branch.
+  std::map<Epoch, std::set<std::size_t>> indexes_by_branch;
+  for (const auto& [span, index] : spans) {
+    if (span->last.epoch >= Epoch{log::kMinBranchId}) indexes_by_branch[span->last.epoch].insert(index);
+  }
+  for (const auto& [branch_id, indexes] : indexes_by_branch) {
+    for (const std::size_t index : indexes) {
+      for (const std::size_t other_index : indexes) trails[index].concurrent_indexes.erase(other_index);
+    }
   }
 }
 

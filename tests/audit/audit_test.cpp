@@ -258,6 +258,34 @@ TEST_F(AuditUnrelatedArchive, DoesNotAnswerForAGapOrAfterTheEnd) {
   for (const int elapsed_ms : {7500, 25'500}) expect_answer(0, elapsed_ms, 1, /*is_certain=*/false);
 }
 
+TEST_F(AuditUnrelatedArchive, ItsEndPutsNoOtherArchiveInDoubt) {
+  record_batches("a", 1, 60);
+  bootstrap_group();
+  add_batch();
+  record_batches("a", 1, 1);
+  expect_answer(1, 45'500, kNoSubscriber, /*is_certain=*/true);
+}
+
+TEST_F(AuditTest, ABackupsPartialCopyOfAnArchivePutsItInNoDoubt) {
+  // The fixture's epochs stand for branch IDs.
+  epoch_ = Epoch{log::kMinBranchId};
+  while (log_.size() <= 10) add_batch();
+  ++epoch_;
+  while (log_.size() <= 60) add_batch();
+  record_batches("a", 1, 20);
+  const std::filesystem::path directory = make_options("a").directory;
+  std::filesystem::copy(directory, make_options("backup").directory);
+  record_batches("a", 21, 60);
+  apply_retention("a", 30'000);
+  bootstrap_group();
+  epoch_ = Epoch{log::kMinBranchId + 2};
+  add_batch();
+  record_batches("a", 1, 1);
+  for (const std::filesystem::path& path : list_audit_files(make_options("backup").directory))
+    std::filesystem::copy(path, directory);
+  EXPECT_THAT(look_up("a", 1, kStartMs + 45'500).warnings, testing::IsEmpty());
+}
+
 TEST_F(AuditUnrelatedArchive, DoesNotAnswerBeforeTheBackfill) {
   record_batches("a", 40, 60);
   expect_answer(0, 15'500, kNoSubscriber, /*is_certain=*/false);
