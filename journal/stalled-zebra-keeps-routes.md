@@ -10,6 +10,8 @@
 - **Cost.** Two scans of the TCP sockets a second.
 - **Fix of the stop and of the status.** The node could end the sessions only while its XDP program was attached, and bgpd then opened them again with the old routes. It now reads the backlog of zebra's netlink socket
   in `/proc/net/netlink`, and causes two route events every 250 ms so that an idle zebra has some. A backlog that does not shrink for 500 ms is an impairment. Once the node has withdrawn, policy rules block BGP. They outlive the process.
+- **A regression of that fix,** found by an independent tester (a model), area: links. With every zebra paused, a cut of the peer network for 1 s stopped all traffic until a zebra resumed, since each node stayed withdrawn behind its rules.
+  A node now removes them while it hears a peer and none could forward. The outage is then 2.9 s (`stalled_zebras_prolong_outage`). While a peer forwards, a node that has withdrawn stays out until its zebra resumes.
 - **Rejected.** A pinned XDP program would keep 0.3.0 from attaching. A prefix that is announced only as a probe would cause endless BGP updates, and the operator's filters may drop it.
 - **Tests.** `ZebraMonitor`, `test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events`, and with FRR `tests/known_bugs/stalled_zebra_keeps_routes`.
 - **A zebra that has ended** has no socket, and its node's clean stop lost traffic in the same way. So a node that has seen a zebra also leaves the rules if its last drain was not sent (`failed_zebra_keeps_routes --stop`).

@@ -54,8 +54,20 @@ void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monoto
   });
   const RouteMetric metric = choose_metric(heartbeat.nodes[self_].health, has_healthy_peer, now_ns);
   announcer_.set_metric(metric);
+  update_node_need(heartbeat, now_ns);
   quality_.is_announcing_routes = metric != RouteMetric::kNoRoutes;
   if (now_ns >= next_bfd_update_ns_) update_bfd(heartbeat.nodes[self_].health, now_ns);
+}
+
+// A node that hears no peer must assume that they forward.
+void RoutedAttachment::update_node_need(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  constexpr MonotonicNs kMinOutageNs = 500 * kMillisecondNs;  // Longer than an election.
+  const bool hears_peer = std::ranges::any_of(heartbeat.nodes, [&](const ForwarderState& node) {
+    return &node != &heartbeat.nodes[self_] && !node.is_suspected;
+  });
+  if (!hears_peer || heartbeat.can_peer_forward) peer_outage_.restart(now_ns);
+  announcer_.get_zebra_guard().set_node_needed(peer_outage_.advance_to(now_ns, 2 * kBfdUpdateIntervalNs) >=
+                                               kMinOutageNs);
 }
 
 void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
@@ -111,7 +123,7 @@ void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
   announcer_stall_.record_progress(announcer_.get_progress_count(), now_ns);
   if (get_unsent_change() == UnsentChange::kDrain) announcer_.get_zebra_guard().record_unsent_drain();
   if (health != Health::kWithdrawn ||
-      (!announcer_stall_.is_stalled() && !announcer_.get_zebra_guard().is_stalled() &&
+      (!announcer_stall_.is_stalled() && !announcer_.get_zebra_guard().is_blocking_bgp() &&
        get_unsent_change() != UnsentChange::kDrain))
     devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
   for (const Side side : {Side::kInside, Side::kOutside}) {

@@ -47,6 +47,7 @@ class RoutedAttachment final : public Attachment {
   };
 
   RouteMetric choose_metric(Health health, bool has_healthy_peer, MonotonicNs now_ns);
+  void update_node_need(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   // On both sides, since the daemon may be busy with the large table of one.
   [[nodiscard]] UnsentChange get_unsent_change() const {
@@ -64,6 +65,7 @@ class RoutedAttachment final : public Attachment {
   port::StallTimer announcer_stall_;
   std::array<port::StallTimer, 2> routes_stalls_;
   std::array<port::StallTimer, 2> prober_stalls_;
+  port::SilenceTimer peer_outage_;
   port::HoldDownTimer hold_down_;
   PathQuality quality_;
   MonotonicNs missing_routes_deadline_ns_ = 0;

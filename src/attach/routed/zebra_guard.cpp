@@ -39,8 +39,11 @@ void ZebraGuard::check_zebra(bool is_withdrawn, MonotonicNs now_ns) {
     has_seen_zebra_ |= backlog_bytes.has_value();
     monitor_.record_backlog(backlog_bytes.value_or(0), now_ns);
     is_stalled_.set(monitor_.get_stall_ns() >= kZebraStallTimeoutNs);
-    if (monitor_.has_progress()) set_bgp_blocked(false);
-    if (is_stalled() && (is_withdrawn || !has_rules_.has_value())) set_bgp_blocked(true);
+    if (monitor_.has_progress() || is_node_needed_.get()) {
+      set_bgp_blocked(false);
+    } else if (is_stalled() && (is_withdrawn || !has_rules_.has_value())) {
+      set_bgp_blocked(true);
+    }
     if (backlog_bytes != 0U || now_ns < next_probe_ns_) return;
     next_probe_ns_ = now_ns + kZebraProbeIntervalNs;
     send_probe();

@@ -23,7 +23,9 @@ class ZebraGuard {
   // One thread calls it about every 50 ms. It can block.
   void check_zebra(bool is_withdrawn, MonotonicNs now_ns);
 
-  // Any thread may call these three.
+  // Any thread may call these four.
+  // While no other node could forward, the old routes take no traffic from one, so BGP is not blocked.
+  void set_node_needed(bool is_needed) { is_node_needed_.set(is_needed); }
   void record_unsent_drain() { has_unsent_drain_.set(true); }
   [[nodiscard]] bool is_stalled() const { return is_stalled_.get(); }
   [[nodiscard]] bool is_blocking_bgp() const { return is_blocking_bgp_.get(); }
@@ -43,6 +45,7 @@ class ZebraGuard {
   MonotonicNs next_probe_ns_ = 0;
   bool has_seen_zebra_ = false;
   Relaxed<bool> has_unsent_drain_;
+  Relaxed<bool> is_node_needed_;
   Relaxed<bool> is_stalled_;
   Relaxed<bool> is_blocking_bgp_;
 };
