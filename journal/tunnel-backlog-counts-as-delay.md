@@ -20,5 +20,6 @@ No segment or routed node was ever impaired. The tunnel's nodes all reported `th
 **Fix.** Each 50 ms in which a gateway's data socket is never drained counts as a host fault, like its drops, so the pending probes do not count.
 
 **Tests.** `DataSocketTest`. With the gateway stopped for 4 ms of every 4.3, in five periods of 2 s, the nodes logged ten impairments and five new epochs before, and none now. As many packets are late as before, since the gateway is too slow.
+Later, two runs of ten minutes on the tunnel had no lost or late packet, no election and no unprotected sample: with one gateway at 766e1b08, and with two at 6296f659. Each had four shared CPUs, at load averages of 66 to 281.
 
 **Cost and limits.** A throttled link goes unnoticed while a socket's backlog lasts. The slow gateway [now reports itself](slow-gateway-is-protected.md).
