@@ -189,6 +189,17 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
     if (is_newer && result.holdings.empty()) continue;
     if (!was_removed || (!directories.empty() && !result.is_after_end)) results[shard] = std::move(result);
   }
+  // An outdated file makes this fleet's machines seem foreign too. A port's holder is true in either fleet.
+  for (const auto& [shard, directories] : find_shard_trails(fleet, data_directory, /*is_other_fleet=*/true)) {
+    const auto known = results.find(shard);
+    if (known != results.end() && known->second.warnings.empty()) continue;
+    audit::LookupResult result = wait_for_answer(directories, query);
+    if (query.is_listing())
+      result.warnings.emplace_back("its audit trail on this host may be of another fleet");
+    const bool is_better = known == results.end() ? !result.is_after_end
+                                                  : result.warnings.empty() || known->second.holdings.empty();
+    if (is_better && !result.holdings.empty()) results[shard] = std::move(result);
+  }
   if (const auto warning = explain_unknown_shards(fleet, catalog, query)) results[""].warnings = {*warning};
   return results;
 }

@@ -25,13 +25,14 @@ std::set<std::filesystem::path> list_subdirectories(const std::filesystem::path&
   return paths;
 }
 
-// Omits the directories that this host had in another fleet.
 std::set<std::filesystem::path> list_machine_directories(const fleet::Fleet& fleet,
-                                                         const std::filesystem::path& data_directory) {
+                                                         const std::filesystem::path& data_directory,
+                                                         bool is_other_fleet) {
   std::set<std::filesystem::path> paths = list_subdirectories(data_directory);
   std::erase_if(paths, [&](const std::filesystem::path& machine) {
     return fleet::is_from_other_fleet(
-        fleet::load_desired_state(machine / fleet::kDesiredStateName, fleet.path), {}, fleet);
+               fleet::load_desired_state(machine / fleet::kDesiredStateName, fleet.path), {}, fleet) !=
+           is_other_fleet;
   });
   return paths;
 }
@@ -52,10 +53,11 @@ TrailDirectories find_node_trails(const OperatorOptions& options) {
 
 // fleet/member_config.h describes the layout.
 std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fleet,
-                                                          const std::filesystem::path& data_directory) {
+                                                          const std::filesystem::path& data_directory,
+                                                          bool is_other_fleet) {
   std::map<std::string, TrailDirectories> trails;
   for (const auto& [name, shard] : fleet.shards) trails[name] = {};
-  for (const auto& machine : list_machine_directories(fleet, data_directory)) {
+  for (const auto& machine : list_machine_directories(fleet, data_directory, is_other_fleet)) {
     for (const auto& shard : list_subdirectories(machine)) {
       for (const auto& member : list_subdirectories(shard)) {
         if (may_have_trail(member)) trails[shard.filename()].push_back(member / audit::kAuditDirectoryName);
@@ -68,7 +70,7 @@ std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fl
 fleet::ShardCatalog read_shard_catalogs(const fleet::Fleet& fleet,
                                         const std::filesystem::path& data_directory) {
   fleet::ShardCatalog newest;
-  for (const auto& machine : list_machine_directories(fleet, data_directory)) {
+  for (const auto& machine : list_machine_directories(fleet, data_directory, /*is_other_fleet=*/false)) {
     fleet::ShardCatalog catalog = fleet::load_shard_catalog(machine / fleet::kShardCatalogName);
     if (catalog.complete_until_ms > newest.complete_until_ms) std::swap(catalog, newest);
     newest.add_older_catalog(catalog);

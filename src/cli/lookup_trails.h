@@ -16,9 +16,10 @@ TrailDirectories find_node_trails(const OperatorOptions& options);
 
 // For these two, data_directory has the agents' directories.
 // By shard name, with removed shards and retired members. A shard of `fleet` has an empty list if it has no
-// trail there.
+// trail there. is_other_fleet selects the machines whose stored file seems to be of another fleet.
 std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fleet,
-                                                          const std::filesystem::path& data_directory);
+                                                          const std::filesystem::path& data_directory,
+                                                          bool is_other_fleet = false);
 // Merges the agents' copies.
 fleet::ShardCatalog read_shard_catalogs(const fleet::Fleet& fleet,
                                         const std::filesystem::path& data_directory);

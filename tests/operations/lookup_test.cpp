@@ -159,6 +159,13 @@ TEST_F(LookupCommand, TheTrailsOfAMachineInAnotherFleetProveNothing) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "3 north:100.64.0.0");
 }
 
+TEST_F(LookupCommand, AMachineThatSeemsToBeOfAnotherFleetStillNamesAHolder) {
+  const auto outdated =
+      std::make_shared<fleet::Fleet>(fleet::Fleet{.text = "machine = [{name = 'm2', host = 'h'}]"});
+  fleet::save_desired_state(data_directory_ / "m2/.desired.json", {.fleet = outdated});
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 north:100.64.0.1");
+}
+
 TEST_F(LookupCommand, AnUnwritableStandardErrorChangesNoExitCode) {
   for (const auto& [arguments, exit_code] :
        {std::pair("--version", 1), std::pair(R"(lookup --fleet "$1" 203.0.113.0:1 --at @1700000015)", 4)}) {
