@@ -6,4 +6,4 @@
 - **Fix.** A lookup ignores a top-level file without a branch ID if another group's archive has a file of that name.
 - **Test.** `AuditTest.ABackupThatSpansABootstrapDoesNotMixGroupsWithoutBranchIds`.
 - **Cost.** One more listing of each archive.
-- **Remains.** Such files still mix if the archive lacks them: retention removed them first, or a peer copied them from a restored backup under a new name.
+- **Remains.** Such files still mix if the archive lacks them: retention removed them first, or a peer copied them from a restored backup under a new name. See `AuditTest.ExpectedFailureGroupsWithoutBranchIdsMixIfTheArchiveLacksTheirFiles`.

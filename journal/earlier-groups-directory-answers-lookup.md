@@ -6,4 +6,4 @@
 - **Fix.** It takes the best answer of each group, by `group.json`. Only a certain holder settles a lookup alone. A certain "no subscriber" or listing also gets the warnings and holdings of every other group whose trail covers the time.
 - **Test.** `LookupCommand.TheTrailOfAMachinesEarlierGroupDeniesNoHolder`.
 - **Cost.** Such a host reads one more trail.
-- **Remains.** If the right group's trail on that host is absent or ends before the time, nothing shows that the other one is foreign.
+- **Remains.** If the right group's trail on that host is absent or ends before the time, nothing shows that the other one is foreign. See `LookupCommand.ExpectedFailureAnotherGroupsTrailDeniesAHolderAfterTheOwnTrailsEnd`.

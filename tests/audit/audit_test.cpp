@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -307,6 +308,25 @@ TEST_F(AuditTest, ABackupThatSpansABootstrapDoesNotMixGroupsWithoutBranchIds) {
   for (const std::filesystem::path& path : list_audit_files(list_group_directories(directory).at(1)))
     std::filesystem::copy(path, directory);
   EXPECT_EQ(check_lookups("a"), 0U);
+}
+
+TEST_F(AuditTest, ExpectedFailureGroupsWithoutBranchIdsMixIfTheArchiveLacksTheirFiles) {
+  add_random_batches(20);
+  record_batches("a", 1, 20);
+  bootstrap_group();
+  add_random_batches(60);
+  record_batches("a", 1, 60);
+  const std::filesystem::path directory = make_options("a").directory;
+  for (const std::filesystem::path& path : list_audit_files(list_group_directories(directory).at(1)))
+    std::filesystem::rename(path, directory / path.filename());
+  std::size_t wrong_answer_count = 0;
+  for (const Batch& batch : std::span(log_).subspan(1, 59)) {
+    for (std::uint32_t block = 0; block < kBlockCount; ++block) {
+      const LookupResult result = look_up("a", block, batch.header.wall_time_ms + 500);
+      wrong_answer_count += result.warnings.empty() && get_holder(result) != batch.holders[block] ? 1 : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_answer_count, 0U), "wrong_answer_count");
 }
 
 TEST_F(AuditTest, NewGroupDoesNotMixWithArchivedGroup) {

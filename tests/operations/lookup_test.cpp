@@ -1,5 +1,6 @@
 // The forms of `ftnat lookup`, on the trails of a fleet in which 203.0.113.0 moves from shard north to south.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "audit/audit_trail.h"
 #include "base/files.h"
@@ -203,6 +204,16 @@ TEST_F(LookupCommand, TheTrailOfAMachinesEarlierGroupDeniesNoHolder) {
   std::filesystem::remove_all(data_directory_ / "m2");
   write_trail("m1/north/retired", 0x64400000, 0, 60, 55);
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000008"}), "3 north:100.64.0.0");
+}
+
+// Nothing on this host shows which of the two groups served at that time.
+TEST_F(LookupCommand, ExpectedFailureAnotherGroupsTrailDeniesAHolderAfterTheOwnTrailsEnd) {
+  std::filesystem::remove_all(data_directory_ / "m2");
+  const std::vector<std::string> arguments{"203.0.113.0:1030", "--at", "@1700000015"};
+  ASSERT_THAT(summarize_lookup(arguments), testing::StartsWith("3"));
+  write_trail("m0/north/member-9", 0x64400200, 100, 60);
+  const std::string summary = summarize_lookup(arguments);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, testing::StartsWith("3")), "Actual: \"1\"");
 }
 
 TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
