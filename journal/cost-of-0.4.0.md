@@ -67,6 +67,19 @@ A fifth series adds the hold queue's overflow and the heartbeat's flag for a cle
 | 9639e88 | 0 s | 2.8 and 8.8 ms | 1,601 and 1,766 | 81 s |
 | deeb030 | 0 s | 2.8 and 2.9 ms | 1,713 and 1,488 | 81 s |
 
+A sixth series adds the wait for the longer log at a start, and the later fixes of fetches, held fragments and probes. All six runs passed.
+
+| Commit | Withheld | Outages of the two crashes | Median latency; of first packets |
+| --- | --- | --- | --- |
+| 9639e88 | 15 s | 3.8 and 2.8 ms | 2.9 us; 64 us |
+| 42677b9 | 6 s | 3.8 and 3.7 ms | 3.1 us; 63 us |
+| 9639e88 | 2 s | 3.8 and 13.8 ms | 2.8 us; 50 us |
+| 42677b9 | 2 s | 3.8 and 2.8 ms | 3.1 us; 60 us |
+| 9639e88 | 2 s | 2.9 and 2.8 ms | 2.6 us; 53 us |
+| 42677b9 | 0 s | 3.7 and 2.8 ms | 2.8 us; 48 us |
+
+The median latency is about 0.2 us higher, and the highest latency was 32 to 53 ms against 24 to 35 ms. The cause was not traced.
+
 ## Other workloads
 
 Three runs each, alternated, on a quiet host except for the first run of 9639e88.
