@@ -12,5 +12,4 @@
 **Cost.** The primary also sends its full packet every 100 ms to a replica that has yet to start its fetch.
 
 **Open.** With an MTU of 576, such a node counts as unreachable at a start, as `tiny_mtu_blocks_group_start` shows.
-A link that is policed to 300 kB/s passes the full packet, so both peers still discard their states, and their fetches keep failing: no service after 40 s in 2 of 2 starts, as `throttled_node_blocks_group_start` shows.
-Before [the wait for the longer log](last-node-to-stop-loses-counts.md), that node sometimes lost the election (1 of 2). Letting only one voter fetch until the epoch commits might fix it. That changes every restart, and was not tried.
+A link that is policed passes the full packet, and has [its own fix](throttled-node-blocks-a-start.md).

@@ -18,6 +18,10 @@ constexpr int kFirstCommitsRoundTripCount = 6;
 // A new primary can restart a fetch, so a fetching node waits longer for one that may only be late. So does a
 // new group's replica: the first batch has all rules, and the primary's link task copies it in one step.
 constexpr MonotonicNs kFetchingVoteDelayNs = 500 * kMillisecondNs;
+// For this long, a voter whose fetch has failed takes the other replica's suspicion for a false alarm.
+constexpr MonotonicNs kFailedFetchVoteDelayNs = kSecondNs;
+// Two voters without a state wait this long for their primary, since a load takes longer than most pauses.
+constexpr MonotonicNs kCleanRestartDelayNs = kSecondNs;
 
 // Among equal logs, a trusted one has the traffic counts, and the node that wrote the last batch has nothing
 // to replay.
@@ -45,6 +49,7 @@ std::optional<Epoch> Election::advance(bool is_recovering, NodeIndex chosen_node
   if (election_state_ == ElectionState::kCandidate && is_eligible_ && has_vote()) return win_election();
   follow_primary();
   update_commit_lag();
+  update_replica_suspicion();
   const AdmissionState admission_state = membership_.get_admission_state();
   // A vote may be on its way, and deposes the primary even if its candidate has withdrawn.
   const bool is_alive = election_state_ != ElectionState::kCandidate && is_primary_alive();
@@ -70,7 +75,48 @@ std::optional<Epoch> Election::advance(bool is_recovering, NodeIndex chosen_node
   // compared.
   if (election_state_ != ElectionState::kCandidate) receiver_.advance_session();
   prepare_switchover();
+  stateless_since_ns_ = !is_recovering && find_stateless_voter()
+                            ? std::min(stateless_since_ns_, context_.running_ns)
+                            : kNeverNs;
   return std::nullopt;
+}
+
+// A peer that would elect this node if it loaded its disk, and that cannot become a better candidate itself.
+std::optional<NodeIndex> Election::find_stateless_voter() const {
+  if (election_state_ != ElectionState::kPreVoting || !receiver_.has_state_on_disk()) return std::nullopt;
+  const LogPosition position = receiver_.get_vote_position();
+  for (const NodeIndex peer : context_.peers) {
+    const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
+    const bool wins_tie = context_.self < peer || !heartbeat.has_flag(Heartbeat::kHasStateOnDisk);
+    if (membership_.is_live_member(peer) && heartbeat.state.admission_state == AdmissionState::kVoter &&
+        heartbeat.state.election_state == ElectionState::kPreVoting &&
+        !heartbeat.has_flag(Heartbeat::kHasState) &&
+        (heartbeat.position < position || (heartbeat.position == position && wins_tie)))
+      return peer;
+  }
+  return std::nullopt;
+}
+
+std::optional<NodeIndex> Election::find_restart_witness() const {
+  return stateless_since_ns_ <= context_.running_ns - kCleanRestartDelayNs ? find_stateless_voter()
+                                                                           : std::nullopt;
+}
+
+void Election::update_replica_suspicion() {
+  const bool is_suspected = std::ranges::any_of(context_.peers, [this](NodeIndex peer) {
+    const Announcement& state = membership_.get_heartbeat(peer).state;
+    return membership_.is_live_member(peer) && state.is_eligible &&
+           is_electing(state, membership_.get_adopted_epoch());
+  });
+  suspected_since_ns_ = is_suspected ? std::min(suspected_since_ns_, context_.running_ns) : kNeverNs;
+}
+
+// A fetching voter cannot judge the primary by its commits. A failed fetch may be the voter's own fault, so
+// it counts only if the primary does not serve through the other replica either.
+bool Election::is_fetch_source_faulty(NodeIndex primary) const {
+  return receiver_.has_failed_fetch() &&
+         (membership_.get_heartbeat(primary).committed_batch == 0 ||
+          suspected_since_ns_ <= context_.running_ns - kFailedFetchVoteDelayNs);
 }
 
 // Whether a reachable peer has a longer log, and is late for the first election after a start. The node that
@@ -115,7 +161,8 @@ bool Election::is_responsive(NodeIndex peer) const {
 bool Election::is_primary_alive() const {
   const Epoch epoch = membership_.get_adopted_epoch();
   const NodeIndex owner = get_epoch_owner(epoch);
-  if (epoch == 0 || owner == context_.self || !is_responsive(owner)) return false;
+  if (epoch == 0 || owner == context_.self || !is_responsive(owner) || is_fetch_source_faulty(owner))
+    return false;
   const Announcement& state = membership_.get_heartbeat(owner).state;
   // A successor that cannot commit either would grant no read lease, and so stop the steady packets too.
   const bool is_replaceable = has_probe_since_lag_ || !state.is_serving;

@@ -38,6 +38,8 @@ class Election {
     return (sources_.disk_node_mask >> context_.self & 1) != 0 &&
            election_state_ != ElectionState::kFollowing;
   }
+  // If only a clean restart of this node gives the group a candidate: the peer that must then admit it.
+  [[nodiscard]] std::optional<NodeIndex> find_restart_witness() const;
   [[nodiscard]] ElectionState get_election_state() const { return election_state_; }
 
  private:
@@ -48,6 +50,9 @@ class Election {
 
   void follow_primary();
   void update_commit_lag();
+  void update_replica_suspicion();
+  [[nodiscard]] bool is_fetch_source_faulty(NodeIndex primary) const;
+  [[nodiscard]] std::optional<NodeIndex> find_stateless_voter() const;
   [[nodiscard]] bool awaits_longer_log();
   [[nodiscard]] bool is_primary_silent() const;
   [[nodiscard]] bool has_candidate() const;
@@ -79,6 +84,10 @@ class Election {
   MonotonicNs backoff_end_ns_ = 0;
   std::optional<MonotonicNs> primary_alive_ns_;  // When a primary was last alive.
   MonotonicNs longer_log_end_ns_ = kNeverNs;     // A process waits for such a peer only once.
+  // In GroupContext::running_ns: since when an eligible peer has been electing, and since when
+  // find_stateless_voter() has had a result.
+  MonotonicNs suspected_since_ns_ = kNeverNs;
+  MonotonicNs stateless_since_ns_ = kNeverNs;
   bool is_eligible_ = false;
   std::optional<std::uint64_t> stalled_replay_progress_;
   Epoch candidate_epoch_ = 0;  // Of the last candidacy.

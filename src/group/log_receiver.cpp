@@ -73,13 +73,17 @@ void LogReceiver::advance_session() {
   if (is_fetching() && context_.host.get_state_status() == StateStatus::kReady) {
     discarded_position_.reset();
     context_.discarded_state.reset();
+    failed_fetch_epoch_ = 0;
   }
   if (!primary_) return;
   const NodeIndex primary = *primary_;
+  if (is_fetching() && fetch_source_ == primary && context_.committed_batch == 0 &&
+      context_.host.get_backlog().is_fetch_slow)
+    failed_fetch_epoch_ = epoch_;
   const SessionState state = get_session_state();
   if (state == SessionState::kNeedsSnapshot) {
-    // Over a link with a low MTU the fetch would never end, and the group may need this state instead.
-    if (is_storing() && !has_full_packet_) return;
+    // Over a faulty link of the primary the fetch would never end, and the group may need this state instead.
+    if (is_storing() && (!has_full_packet_ || has_other_replica_failed_fetch(primary))) return;
     if (!keeps_state_ || !is_storing() || needs_snapshot()) fetch_snapshot(primary);
     return;
   }
@@ -118,11 +122,17 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   if (!primary_state || !context_.check_deadline(next_fetch_ns_)) return;
   const StateSummary own_state = context_.get_state_summary();
   const LogPosition position = get_vote_position();
+  const bool is_retry =
+      is_fetching() && fetch_epoch_ == epoch_ && context_.host.get_state_status() == StateStatus::kMissing;
   if (!context_.schedule_retry_unless(
           context_.host.fetch_state(primary, membership_.get_heartbeat(primary).position))) {
     return;
   }
   discarded_position_ = position;
+  fetch_source_ = primary;
+  fetch_epoch_ = epoch_;
+  if (is_retry && !context_.host.get_backlog().has_fetch_outlasted_log) failed_fetch_epoch_ = epoch_;
+  is_disk_outdated_ = !has_state_on_disk();
   // A log that has committed nothing in this run is on the disk as a whole.
   if (!context_.discarded_state)
     context_.discarded_state = context_.committed_batch == 0 ? own_state : own_state.get_committed_prefix();
@@ -134,6 +144,28 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   context_.committed_batch = 0;
   membership_.trust_log();
   start_session();
+}
+
+bool LogReceiver::has_state_on_disk() const {
+  const std::optional<CleanStopState>& saved = context_.options.clean_stop;
+  return saved && discarded_position_ == saved->position && !is_disk_outdated_ &&
+         context_.committed_batch == 0 && membership_.is_log_trusted() &&
+         membership_.get_admission_state() == AdmissionState::kVoter &&
+         saved->position.epoch >= membership_.get_recovery_epoch();
+}
+
+bool LogReceiver::has_failed_fetch() const {
+  return primary_ && failed_fetch_epoch_ == epoch_ && get_vote_position() != LogPosition() &&
+         membership_.get_admission_state() == AdmissionState::kVoter;
+}
+
+// Only before the first commit after a start, and only if that replica would vote for this node.
+bool LogReceiver::has_other_replica_failed_fetch(NodeIndex primary) const {
+  const NodeIndex replica = kGroupSize - context_.self - primary;
+  const Heartbeat& heartbeat = membership_.get_heartbeat(replica);
+  return membership_.get_heartbeat(primary).committed_batch == 0 && membership_.is_live_member(replica) &&
+         heartbeat.has_flag(Heartbeat::kHasFailedFetch) && heartbeat.state.adopted_epoch == epoch_ &&
+         heartbeat.position <= get_vote_position();
 }
 
 void LogReceiver::handle_padding(NodeIndex peer) {

@@ -35,6 +35,12 @@ class LogReceiver {
   [[nodiscard]] bool is_ready() const {
     return !is_fetching() && context_.host.get_state_status() == StateStatus::kReady;
   }
+  // Whether this node is a fetching voter whose disk still has the state of its vote position: that of its
+  // last clean stop. Nothing is written to the disk before a commit.
+  [[nodiscard]] bool has_state_on_disk() const;
+  // Whether this node is a voter that has discarded a log, and whose fetch from this epoch's primary has
+  // failed. Before the first commit, a slow fetch counts too.
+  [[nodiscard]] bool has_failed_fetch() const;
   // Whether a batch from `peer` would be stored, and its Ack would count.
   [[nodiscard]] bool awaits_log(NodeIndex peer) const {
     return primary_ == peer && session_ != 0 && is_storing();
@@ -50,6 +56,7 @@ class LogReceiver {
   void fetch_snapshot(NodeIndex primary);
   [[nodiscard]] bool needs_snapshot() const;
   [[nodiscard]] bool is_storing() const;
+  [[nodiscard]] bool has_other_replica_failed_fetch(NodeIndex primary) const;
 
   GroupContext& context_;
   Membership& membership_;
@@ -70,6 +77,10 @@ class LogReceiver {
   std::optional<LogPosition> discarded_position_;
   std::uint64_t received_bytes_ = 0;
   MonotonicNs next_fetch_ns_ = 0;
+  NodeIndex fetch_source_ = kNoNode;  // Of the last fetch.
+  Epoch fetch_epoch_ = 0;             // In which the last fetch began.
+  Epoch failed_fetch_epoch_ = 0;      // In which a fetch last failed. 0 once one has completed.
+  bool is_disk_outdated_ = false;     // A discarded state had commits of this run, or was not a voter's.
 };
 
 }  // namespace ftnat::group

@@ -192,7 +192,7 @@ bool Member::Protocol::awaits_last_primary() const {
 
 void Member::Protocol::advance_drain() {
   if ((awaits_second_voter() || awaits_third_voter() || awaits_own_fetch()) &&
-      context_.now_ns < fetch_wait_end_ns_) {
+      context_.now_ns < fetch_wait_end_ns_ && !(restart_witness_ && receiver_.has_state_on_disk())) {
     stop_request_ns_ = handover_start_ns_ = context_.now_ns;
     return;
   }
@@ -271,6 +271,10 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   if (is_stopping_ || membership_.is_superseded()) {
     if (!receiver_.is_fetching() && context_.host.get_state_status() != StateStatus::kMissing) {
       clean_stop_state_ = membership_.get_clean_stop_state();
+    } else if (auto state = membership_.get_clean_stop_state(); state && receiver_.has_state_on_disk()) {
+      state->position = receiver_.get_vote_position();
+      if (restart_witness_) state->witness_mask = std::uint64_t{1} << *restart_witness_;
+      clean_stop_state_ = state;
     }
     membership_.set_admission_state(AdmissionState::kStopped);
     receiver_.follow_primary(std::nullopt);
@@ -280,8 +284,10 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   std::optional<Epoch> epoch;
   if (context_.options.is_replicated) {
     epoch = election_.advance(is_recovering, get_recovery_source());
+    if (!must_load_disk_ && stop_request_ns_ == kNeverNs && !membership_.is_leaving())
+      restart_witness_ = election_.find_restart_witness();
     // The peers must learn of the load before it interrupts the heartbeats.
-    if (election_.needs_own_disk() && !std::exchange(must_load_disk_, true)) {
+    if ((election_.needs_own_disk() || restart_witness_) && !std::exchange(must_load_disk_, true)) {
       for (SentHeartbeat& sent : sent_heartbeats_) sent.due_ns = 0;
     }
   } else if (receiver_.is_ready()) {
@@ -416,7 +422,9 @@ void Member::Protocol::send_heartbeats() {
       heartbeat.sequence = ++heartbeat_sequences_[peer];
       link_monitor_.fill_heartbeat(peer, heartbeat);
       heartbeat.state_flags |= get_state_flags(peer) | (reaches_primary() ? Heartbeat::kReachesPrimary : 0) |
-                               (must_load_disk_ ? Heartbeat::kMustLoadDisk : 0);
+                               (must_load_disk_ ? Heartbeat::kMustLoadDisk : 0) |
+                               (receiver_.has_state_on_disk() ? Heartbeat::kHasStateOnDisk : 0) |
+                               (receiver_.has_failed_fetch() ? Heartbeat::kHasFailedFetch : 0);
       send_heartbeat(peer, heartbeat);
       if (should_probe_link(peer)) context_.network.send_message(peer, get_object_bytes(kPadding), {});
       sent = {heartbeat.state, heartbeat.echo_sent_ns,
@@ -504,6 +512,8 @@ bool Member::has_stopped() const {
 }
 
 std::optional<CleanStopState> Member::get_clean_stop_state() const { return protocol_->clean_stop_state_; }
+
+bool Member::is_fetching() const { return protocol_->receiver_.is_fetching(); }
 
 LogPosition Member::get_committed_position() const {
   return protocol_->context_.get_state_summary().committed_position;

@@ -61,6 +61,8 @@ class Member {
   // After has_stopped(): what to save once the whole log is on disk. Empty if this node's state is not a
   // complete replica. The host deletes the saved copy at the next start, just before the first step().
   [[nodiscard]] std::optional<CleanStopState> get_clean_stop_state() const;
+  // With such a state: the disk has its position already, and the host must write no snapshot.
+  [[nodiscard]] bool is_fetching() const;
   // The last position of the log that is known to be committed.
   [[nodiscard]] LogPosition get_committed_position() const;
 

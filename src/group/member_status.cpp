@@ -216,7 +216,8 @@ MemberStatus Member::Protocol::get_status() const {
                       .committed_batch = context_.committed_batch,
                       .election_timeout_ns = context_.election_timeout_ns,
                       .operation = operation_,
-                      .must_load_disk = must_load_disk_};
+                      .must_load_disk = must_load_disk_,
+                      .must_stop_cleanly = restart_witness_.has_value()};
   static_cast<RoleStatus&>(status) = {.role = get_role(),
                                       .epoch = epoch,
                                       .is_serving = primary_ && primary_->is_serving(),

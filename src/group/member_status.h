@@ -62,7 +62,7 @@ struct RoleStatus {
 };
 
 // RoleStatus::reason with MemberStatus::must_load_disk.
-constexpr std::string_view kMustLoadDiskReason = "the node starts again, to load its disk for a recovery";
+constexpr std::string_view kMustLoadDiskReason = "the node starts again, to load its disk for an election";
 
 struct MemberStatus : RoleStatus {
   NodeIndex primary = 0;  // The node that is or was the primary of `epoch`, unless that is 0.
@@ -73,9 +73,11 @@ struct MemberStatus : RoleStatus {
   MonotonicNs election_timeout_ns = 0;
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   OperationStatus operation;
-  // A recovery needs the state that a fetch has left only on this node's disk. The host must start the node
-  // again, as after a crash. The peers wait for that.
+  // An election needs the state that a fetch has left only on this node's disk. The host must start the node
+  // again: after a clean stop if must_stop_cleanly, and for a recovery as after a crash. The peers wait for
+  // that.
   bool must_load_disk = false;
+  bool must_stop_cleanly = false;
 
   [[nodiscard]] bool has_primary() const {
     return role == Role::kPrimary || role == Role::kReplica || role == Role::kJoining;

@@ -119,6 +119,9 @@ struct Heartbeat {
   static constexpr std::uint32_t kLacksBfd = 4194304;      // See PathQuality::lacks_bfd.
   // The sender's log is empty, but it could not read its disk.
   static constexpr std::uint32_t kHasUnreadableState = 8388608;
+  // See LogReceiver for these two.
+  static constexpr std::uint32_t kHasStateOnDisk = 16777216;
+  static constexpr std::uint32_t kHasFailedFetch = 33554432;
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 

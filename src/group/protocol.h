@@ -111,6 +111,7 @@ class Member::Protocol final : public PeerListener {
   Epoch max_log_epoch_ = 0;                      // Among the reachable nodes at that request.
   std::optional<Epoch> earlier_recovery_epoch_;  // As of that request. Empty once its election has begun.
   bool must_load_disk_ = false;
+  std::optional<NodeIndex> restart_witness_;  // Present if that load follows a clean stop.
 };
 
 }  // namespace ftnat::group

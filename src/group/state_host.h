@@ -15,7 +15,7 @@ enum class StateStatus : std::uint8_t {
   kReady,    // The node can reach the state at the end of its log by replay.
 };
 
-// Work that a node has not finished. It decides nothing: only the status reads it.
+// Work that a node has not finished.
 struct HostBacklog {
   // True if replaying the pending log would take longer than the 1 s takeover limit.
   bool has_replay_lag = false;
@@ -23,6 +23,8 @@ struct HostBacklog {
   bool lacks_audit_records = false;
   // True if the log has been reset during the running fetch.
   bool has_fetch_outlasted_log = false;
+  // True if the link has held the running fetch below 1 MB/s for seconds.
+  bool is_fetch_slow = false;
 };
 
 // The host's part of the answer to "could this node forward now?".

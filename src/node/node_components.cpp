@@ -161,6 +161,10 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
 
 void NodeComponents::save_clean_stop(const group::CleanStopState& stop_state) {
   if (stop_state.position.batch == 0) return;
+  if (member.value().is_fetching()) {
+    disk_store.save_clean_stop(get_object_bytes(stop_state));
+    return log_info("the disk still has the state at batch {}", stop_state.position.batch);
+  }
   follower.finish();
   snapshot_source.set_last_committed_position(member.value().get_committed_position());
   disk_writer.begin_final_snapshot();

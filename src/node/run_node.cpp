@@ -102,6 +102,7 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
   std::jthread pool_thread;  // Runs during the stop too.
   // It outlives the handover, which must not wait for the disk of its socket file.
   std::optional<admin::AdminServer> admin;
+  bool must_load_disk = false;
   try {
     admin::AdminCommands commands(node, /*is_fleet_member=*/!options.agent_socket.empty());
     const std::shared_ptr<void> admin_guard(nullptr, [&](void* /*unused*/) {
@@ -145,16 +146,17 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     join_result.get();
     commands.start_polling_peers();
     pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
-    if (supervise_node(node, open_admin_socket)) {
+    must_load_disk = supervise_node(node, open_admin_socket);
+    if (must_load_disk) {
       config.nodes = commands.get_nodes();
-      return true;
+      if (!node.get_member_status().must_stop_cleanly) return true;
     }
   } catch (const std::runtime_error&) {
     node.stop();
     throw;
   }
   node.stop();
-  return false;
+  return must_load_disk;
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   if (phase_ == Phase::kReceiving) {
     const std::optional<Bytes> chunk = download_->poll_chunk(now_ns);
     if (chunk) last_chunk_ns_ = now_ns;
+    if (!job_.is_increment && download_->is_slow()) slow_log_id_.set(job_.log_id);
     if (!job_.is_increment) check_deposed_source(now_ns);
     if (chunk && store_chunk(*chunk)) finish_download();
     return chunk ? now_ns : now_ns + kTransferPollIntervalNs;

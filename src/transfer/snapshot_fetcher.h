@@ -40,6 +40,8 @@ class SnapshotFetcher final : public Task {
   void request_state(NodeIndex primary, Epoch epoch, std::uint64_t log_id);
   // For the link task. Whether the log was reset during the running fetch of a whole state.
   [[nodiscard]] bool has_outlasted_log() const { return has_outlasted_log_; }
+  // Whether the download for the current log has been slow. See SnapshotDownload::is_slow().
+  [[nodiscard]] bool is_slow() const { return slow_log_id_.get() == follower_.state.get_identity().log_id; }
 
  private:
   static constexpr MonotonicNs kFirstHandoverTimeoutNs = 2 * kSecondNs;
@@ -90,6 +92,7 @@ class SnapshotFetcher final : public Task {
   const Options options_;
 
   Relaxed<NodeIndex> primary_;
+  Relaxed<std::uint64_t> slow_log_id_;
   bool has_outlasted_log_ = false;  // Of the link task.
   WatchedMutex mutex_;
   std::optional<Job> requested_job_ GUARDED_BY(mutex_);

@@ -129,7 +129,10 @@ Process::Refusal Process::request_recover() {
   return call_member([](group::Member& member) { return member.request_recover(); });
 }
 
-void Process::stop_cleanly() { post_to_member(&group::Member::request_stop); }
+void Process::stop_cleanly() {
+  has_stop_signal_ = true;
+  post_to_member(&group::Member::request_stop);
+}
 
 void Process::change_settings(nat::NatSettings settings, std::function<void(Refusal)> on_end) {
   start_operation(
@@ -238,9 +241,12 @@ void Process::run_periodic_work() {
   while (!has_exited()) {
     network_->connect_peers();
     if (world_.scheduler.draw_percent(5) && world_.settings.are_hosts_observed) host_->check_replayed_state();
-    if (host_->get_state_status() != group::StateStatus::kReady && components_->member &&
-        get_status().must_load_disk) {
-      // As run_node() does.
+    const bool must_load_disk = host_->get_state_status() != group::StateStatus::kReady &&
+                                components_->member && get_status().must_load_disk;
+    // As run_node() does.
+    if (must_load_disk && get_status().must_stop_cleanly) {
+      if (!std::exchange(is_restarting_, true)) post_to_member(&group::Member::request_stop);
+    } else if (must_load_disk) {
       world_.scheduler.schedule(0, [&world = world_, node = self_, process = weak_from_this()] {
         if (process.expired() || world.machines[node].process != process.lock()) return;
         ++world.disk_load_count;
@@ -262,6 +268,12 @@ void Process::save_and_exit() {
     }
   } catch (const std::system_error& error) {
     world_.trace("node {} cannot save its state: {}", self_, error.what());
+  }
+  if (is_restarting_ && !has_stop_signal_ && !has_exited()) {
+    world_.scheduler.schedule(0, [&world = world_, node = self_] {
+      ++world.disk_load_count;
+      if (!world.machines[node].process) world.start_process(node);
+    });
   }
   crash();
 }

@@ -103,6 +103,8 @@ class Process : public std::enable_shared_from_this<Process> {
   MonotonicNs replay_resume_ns_ = 0;
   bool has_lost_power_ = false;
   bool is_computing_digest_ = false;
+  bool has_stop_signal_ = false;
+  bool is_restarting_ = false;  // For MemberStatus::must_stop_cleanly.
   bool is_stopping_ = false;
   std::string traced_state_;
   std::vector<MonotonicNs> count_times_ns_;  // Of the counts whose loss is not allowed.

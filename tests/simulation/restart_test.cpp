@@ -273,6 +273,88 @@ TEST_P(FaultyLinkRestartTest, ALongRoundTripDoesNotKeepTheGroupDown) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, FaultyLinkRestartTest, testing::Values(0, 1, 2));
 
+// Node 0 has stopped last, and both peers have discarded their states for fetches that take seconds. The
+// parameter is the number of rounds between their stops.
+class SlowFirstFetchTest : public RestartTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start_group({.log_bytes = 1 << 20});
+    get_process(2).stop_cleanly();
+    run_rounds(GetParam());
+    stop_node(1);
+    wait_for_exit(world_, 2);
+    run_rounds(6);
+    stop_node(0);
+    world_.change_links(0, true, true, [](Link& link) { link.is_bulk_stalled = true; });
+    for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+    run_rounds(12);
+    for (const NodeIndex node : {1, 2}) ASSERT_THAT(get_status(node).reason, testing::StartsWith("fetching"));
+  }
+  void check_service_after(MonotonicNs delay_ns) {
+    world_.scheduler.run_for(delay_ns);
+    ASSERT_TRUE(wait_for_new_commit()) << world_.describe_nodes();
+    world_.links = {};
+    if (!world_.machines[0].process) world_.start_process(0);
+    wait_for_protection(world_);
+  }
+};
+
+TEST_P(SlowFirstFetchTest, TheReplicasResumeAfterThePrimaryCrashes) {
+  get_process(0).crash();
+  check_service_after(3 * kSecondNs);
+  EXPECT_EQ(world_.disk_load_count, 1U);
+}
+
+TEST_P(SlowFirstFetchTest, TheReplicasResumeAfterThePrimaryRestarts) {
+  restart_node(0);
+  check_service_after(3 * kSecondNs);
+}
+
+TEST_P(SlowFirstFetchTest, TheReplicasResumeWhileThePrimaryIsCutOff) {
+  world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+  check_service_after(3 * kSecondNs);
+}
+
+TEST_P(SlowFirstFetchTest, TheReplicasResumeAfterBothFetchesFail) { check_service_after(6 * kSecondNs); }
+
+TEST_P(SlowFirstFetchTest, TheReplicasResumeWhileBothFetchesAreSlow) {
+  world_.change_links(0, true, true, [](Link& link) { link = {.byte_ns = 1300 * kMicrosecondNs}; });
+  check_service_after(6 * kSecondNs);
+  EXPECT_EQ(world_.disk_load_count, 1U);
+}
+
+TEST_P(SlowFirstFetchTest, AReplicaWhoseFetchFailsHelpsToReplaceAStalledPrimary) {
+  world_.links[0][1] = world_.links[1][0] = {};
+  ASSERT_TRUE(wait_for_new_commit());
+  world_.links[0][1].is_stream_stalled = true;
+  check_service_after(4 * kSecondNs);
+}
+
+TEST_P(SlowFirstFetchTest, OneFailedFetchCausesNoElection) {
+  world_.links[0][2] = world_.links[2][0] = {};
+  get_process(2).stall_tasks("replay", 4 * kSecondNs);
+  const Epoch epoch = get_status(0).epoch;
+  check_service_after(6 * kSecondNs);
+  EXPECT_EQ(get_status(0).epoch, epoch);
+  EXPECT_EQ(world_.disk_load_count, 0U);
+}
+
+TEST_P(SlowFirstFetchTest, AStopDuringTheFetchesLeavesCleanDisks) {
+  get_process(0).crash();
+  for (const NodeIndex node : {1, 2}) get_process(node).stop_cleanly();
+  world_.scheduler.run_for(6 * kSecondNs);
+  for (const NodeIndex node : {1, 2}) wait_for_exit(world_, node);
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  check_service_after(kSecondNs);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, SlowFirstFetchTest, testing::Values(0, 4));
+
+TEST(SimulationStarts, KeepEveryPromise) {
+  for (std::uint64_t seed = kFirstStartSeed; seed < kFirstStartSeed + 20; ++seed)
+    EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
+}
+
 // The link task copies a first batch with the largest rule set for that long.
 TEST_F(RestartTest, ASlowFirstBatchCausesNoTakeover) {
   world_.start({});

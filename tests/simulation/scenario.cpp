@@ -285,7 +285,11 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,
         run_power_losses};
-    (seed >= kFirstHistorySeed ? run_history_faults : kSchedules.at(seed % kScheduleCount))(world, result);
+    if (seed >= kFirstStartSeed) {
+      run_start_faults(world, result);
+    } else {
+      (seed >= kFirstHistorySeed ? run_history_faults : kSchedules.at(seed % kScheduleCount))(world, result);
+    }
   } catch (const Violation& violation) {
     result.violation = violation.what();
   }

@@ -15,8 +15,9 @@ enum class Schedule : std::uint8_t {
   kPowerLosses
 };
 constexpr std::uint64_t kScheduleCount = 5;
-// Every seed from this one on has the schedule run_history_faults().
+// The seeds from these on have the schedules run_history_faults() and run_start_faults().
 constexpr std::uint64_t kFirstHistorySeed = 1'000'000'000'000;
+constexpr std::uint64_t kFirstStartSeed = 9'000'000'000'000;
 
 struct SeedSequence {
   std::uint64_t first_seed = 0;
@@ -71,6 +72,9 @@ void run_power_losses(World& world, RunResult& result);
 
 // Nodes start from stale and foreign disks. Checks that the last confirmed reload survives.
 void run_history_faults(World& world, RunResult& result);
+
+// A cleanly stopped group starts with stalled fetches and further faults. It must need no recovery.
+void run_start_faults(World& world, RunResult& result);
 
 // The faults of a link whose heartbeats still pass.
 enum class LinkFault : std::uint8_t { kLoss, kSmallMtu, kThrottle };

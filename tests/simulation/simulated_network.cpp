@@ -49,7 +49,7 @@ class SimulatedNetwork::Channel final : public group::BulkChannel {
     if (network_.process_.has_exited()) throw std::runtime_error("the process has exited");
     if (connection_.outgoing) return true;
     if (!network_.can_connect(peer_)) return false;
-    connection_ = network_.create_connection(peer_);
+    connection_ = network_.create_connection(peer_, /*is_bulk=*/true);
     SimulatedNetwork& remote = network_.world_.machines[peer_].process->get_network();
     remote.accepted_channels_.push_back(std::make_unique<Channel>(
         remote, network_.self_, Connection{connection_.incoming, connection_.outgoing}));
@@ -87,9 +87,9 @@ bool SimulatedNetwork::can_connect(NodeIndex peer) const {
          !world_.links[self_][peer].is_cut && !world_.links[peer][self_].is_cut;
 }
 
-SimulatedNetwork::Connection SimulatedNetwork::create_connection(NodeIndex peer) const {
+SimulatedNetwork::Connection SimulatedNetwork::create_connection(NodeIndex peer, bool is_bulk) const {
   const auto create_stream = [&](const Link& link) {
-    return std::make_shared<SimulatedStream>(world_.scheduler, link, world_.settings.delay_ns);
+    return std::make_shared<SimulatedStream>(world_.scheduler, link, world_.settings.delay_ns, is_bulk);
   };
   return {create_stream(world_.links[self_][peer]), create_stream(world_.links[peer][self_])};
 }
@@ -112,7 +112,7 @@ void SimulatedNetwork::connect_peers() {
     SimulatedNetwork& remote = world_.machines[peer].process->get_network();
     if (connections_[peer].outgoing && connections_[peer].outgoing == remote.connections_[self_].incoming)
       continue;
-    const Connection connection = create_connection(peer);
+    const Connection connection = create_connection(peer, /*is_bulk=*/false);
     replace_connection(peer, connection);
     remote.replace_connection(self_, {connection.incoming, connection.outgoing});
   }

@@ -48,7 +48,7 @@ class SimulatedNetwork final : public group::PeerNetwork {
   };
 
   [[nodiscard]] bool can_connect(NodeIndex peer) const;
-  [[nodiscard]] Connection create_connection(NodeIndex peer) const;
+  [[nodiscard]] Connection create_connection(NodeIndex peer, bool is_bulk) const;
   void replace_connection(NodeIndex peer, Connection connection);
   void add_arrival(Arrival arrival);
 

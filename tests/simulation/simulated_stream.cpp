@@ -46,7 +46,8 @@ MonotonicNs SimulatedStream::advance_first_message() {
   const MonotonicNs now_ns = scheduler_.get_time_ns();
   const auto& [message, arrival_ns] = in_flight_.front();
   if (now_ns < arrival_ns) return arrival_ns - now_ns;
-  if (link_.is_cut || link_.is_stream_stalled || message.size() > link_.max_message_bytes)
+  if (link_.is_cut || link_.is_stream_stalled || (is_bulk_ && link_.is_bulk_stalled) ||
+      message.size() > link_.max_message_bytes)
     return scheduler_.draw_scale(kMillisecondNs / 4, kMaxRetryNs);
   if (!transit_end_ns_) {
     transit_end_ns_ = now_ns + message.size() * link_.byte_ns;

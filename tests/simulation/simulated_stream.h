@@ -12,6 +12,7 @@ namespace ftnat::simulation {
 struct Link {
   bool is_cut = false;
   bool is_stream_stalled = false;  // Datagrams pass, but messages wait, as when TCP backs off.
+  bool is_bulk_stalled = false;    // The same for bulk channels alone, as behind a policer.
   bool drops_datagrams = false;    // Messages pass, but heartbeats do not.
   std::uint32_t loss_percent = 0;
   std::uint32_t long_loss_percent =
@@ -33,8 +34,8 @@ using Message = std::vector<std::uint8_t>;
 // Both ends share it. Messages arrive in order and without gaps, until the receiver closes it.
 class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
  public:
-  SimulatedStream(Scheduler& scheduler, const Link& link, MonotonicNs base_delay_ns)
-      : scheduler_(scheduler), link_(link), base_delay_ns_(base_delay_ns) {}
+  SimulatedStream(Scheduler& scheduler, const Link& link, MonotonicNs base_delay_ns, bool is_bulk)
+      : scheduler_(scheduler), link_(link), base_delay_ns_(base_delay_ns), is_bulk_(is_bulk) {}
 
   // For the sender.
   [[nodiscard]] bool is_full() const { return unread_bytes_ > kWindowBytes; }
@@ -66,6 +67,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   Scheduler& scheduler_;
   const Link& link_;
   const MonotonicNs base_delay_ns_;
+  const bool is_bulk_;
   std::function<void()> on_arrival_ = [] {};
   std::deque<SentMessage> in_flight_;
   std::deque<Message> arrived_;

@@ -112,7 +112,7 @@ class World {
   MonotonicNs max_log_blocked_ns = 0;  // For how long another task has kept a primary from sealing.
   std::array<std::uint64_t, kGroupSize> fetch_counts{};  // Of whole snapshots, by node.
   std::uint64_t truncation_count = 0;
-  std::uint64_t disk_load_count = 0;        // Of the nodes that a recovery has started again.
+  std::uint64_t disk_load_count = 0;        // Of the nodes that an election has started again.
   std::weak_ptr<Process> operated_process;  // Runs a reload or a termination.
   // Called when a node wins an epoch or starts a fetch, so that faults can aim at those moments.
   std::function<void(NodeIndex)> handle_transition = [](NodeIndex) {};
