@@ -6,4 +6,12 @@
 - **Fix.** A lookup ignores a top-level file without a branch ID if another group's archive has a file of that name.
 - **Test.** `AuditTest.ABackupThatSpansABootstrapDoesNotMixGroupsWithoutBranchIds`.
 - **Cost.** One more listing of each archive.
-- **Remains.** Such files still mix if the archive lacks them: retention removed them first, or a peer copied them from a restored backup under a new name. See `AuditTest.ExpectedFailureGroupsWithoutBranchIdsMixIfTheArchiveLacksTheirFiles`.
+
+## The archive lacked those files
+
+- **Symptom.** They still mixed if retention had removed them from the archive, or if a peer had copied them from a restored backup under a new name.
+- **Fix.** Two first batches, or one batch at two times, show that the spans without a branch ID are of several logs. They then count as a gap: only a later record with a branch ID makes an answer certain.
+  Retention marks their baseline as incomplete, since it removes the evidence.
+- **Not chosen.** Assigning the files to groups by their times, which would trust the single clock of 0.1.0.
+- **Tests.** `AuditTest.GroupsWithoutBranchIdsGiveNoWrongAnswerIfTheArchiveLacksTheirFiles` and both tests of `AuditMixedGroups` fail without the fix.
+- **Cost.** In such a directory, right answers for those times are uncertain too.

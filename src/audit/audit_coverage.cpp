@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
 namespace ftnat::audit {
@@ -76,6 +77,30 @@ bool is_replaced_by(const AuditSpan& span, const AuditSpan& baseline) {
   return span != baseline && span.last.batch <= baseline.last.batch &&
          (span.last.epoch == baseline.last.epoch ||
           span.last_time.wall_ms + error_ms <= baseline.last_time.wall_ms);
+}
+
+bool has_conflicting_spans(std::vector<AuditSpan> spans) {
+  // The first_time of an incomplete baseline need not be that of the first batch.
+  std::erase_if(spans, [](const AuditSpan& span) {
+    return is_branch_id(span.last.epoch) || span.has_flag(AuditSpan::kIncomplete);
+  });
+  std::set<WallTimeMs> bootstrap_times_ms;
+  for (const AuditSpan& span : spans) {
+    if (span.predecessor.batch == 0) bootstrap_times_ms.insert(span.first_time.wall_ms);
+  }
+  if (bootstrap_times_ms.size() > 1) return true;
+  // A baseline may contain a clock step.
+  std::erase_if(spans, [](const AuditSpan& span) { return span.has_flag(AuditSpan::kBaseline); });
+  std::ranges::sort(spans, {}, &AuditSpan::get_first);
+  const AuditSpan* last_ending = nullptr;
+  for (const AuditSpan& span : spans) {
+    if (last_ending != nullptr && span.get_first() <= last_ending->last &&
+        std::max(span.first_time.wall_ms, last_ending->first_time.wall_ms) >
+            std::min(span.last_time.wall_ms, last_ending->last_time.wall_ms) + kClockToleranceMs)
+      return true;
+    if (last_ending == nullptr || span.last > last_ending->last) last_ending = &span;
+  }
+  return false;
 }
 
 AuditCoverage::AuditCoverage(std::vector<AuditSpan> spans) {

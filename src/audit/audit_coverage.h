@@ -17,6 +17,10 @@ bool try_merge_spans(AuditSpan& span, const AuditSpan& next);
 // Whether retention removes `span` once it has written `baseline`.
 bool is_replaced_by(const AuditSpan& span, const AuditSpan& baseline);
 
+// Whether the spans without a branch ID cannot all be of one log: they have two first batches, or one batch
+// at two times. Every group before release 0.3.0 used the same positions, so nothing assigns them to a group.
+bool has_conflicting_spans(std::vector<AuditSpan> spans);
+
 class AuditCoverage {
  public:
   // The spans may overlap and be in any order.

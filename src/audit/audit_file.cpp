@@ -201,10 +201,14 @@ std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directo
   return files;
 }
 
-AuditCoverage compute_coverage(const std::vector<AuditFile>& files) {
+std::vector<AuditSpan> collect_spans(const std::vector<AuditFile>& files) {
   std::vector<AuditSpan> spans;
   for (const AuditFile& file : files) spans.insert(spans.end(), file.spans.begin(), file.spans.end());
-  return AuditCoverage(std::move(spans));
+  return spans;
+}
+
+AuditCoverage compute_coverage(const std::vector<AuditFile>& files) {
+  return AuditCoverage(collect_spans(files));
 }
 
 std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span) {

@@ -53,6 +53,7 @@ std::size_t find_journal_end(const std::filesystem::path& path);
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
 std::vector<std::filesystem::path> list_damaged_files(const std::filesystem::path& directory);
 std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses);
+std::vector<AuditSpan> collect_spans(const std::vector<AuditFile>& files);
 AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
 
 // An unused path for a file that starts with `span`. Creates the directory.

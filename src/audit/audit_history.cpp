@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/batch.h"
+
 namespace ftnat::audit {
 namespace {
 
@@ -31,6 +33,13 @@ const AuditSpan* AuditHistory::find_span(BatchIndex batch) const {
   const auto span =
       std::ranges::lower_bound(spans, batch, {}, [](const AuditSpan& entry) { return entry.last.batch; });
   return span == spans.end() ? nullptr : &*span;
+}
+
+const AuditSpan* AuditHistory::find_last_span_without_branch_id() const {
+  const auto span = std::find_if(spans.rbegin(), spans.rend(), [](const AuditSpan& entry) {
+    return entry.last.epoch < Epoch{log::kMinBranchId};
+  });
+  return span == spans.rend() ? nullptr : &*span;
 }
 
 std::vector<AuditGap> AuditHistory::find_gaps() const {

@@ -26,6 +26,8 @@ struct AuditHistory {
   [[nodiscard]] const AuditSpan* find_baseline() const;
   // The first span that ends at or after `batch`, or null.
   [[nodiscard]] const AuditSpan* find_span(BatchIndex batch) const;
+  // Null if no release before 0.3.0 wrote a span.
+  [[nodiscard]] const AuditSpan* find_last_span_without_branch_id() const;
   [[nodiscard]] std::vector<AuditGap> find_gaps() const;
   // False for the batches that the baseline replaces.
   [[nodiscard]] bool contains(LogPosition position) const;

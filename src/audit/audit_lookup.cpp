@@ -6,6 +6,7 @@
 #include <map>
 
 #include "audit/audit_port_history.h"
+#include "base/address_set.h"
 #include "log/batch.h"
 
 namespace ftnat::audit {
@@ -17,6 +18,7 @@ struct GroupTrail {
   std::vector<AuditFile> files;  // Only those with records that the query needs.
   std::vector<AuditHistory> histories;
   bool has_queried_address = false;
+  bool has_conflicts = false;                // See has_conflicting_spans().
   std::set<std::size_t> concurrent_indexes;  // Of the trails of other groups that served at the same time.
 };
 
@@ -214,6 +216,7 @@ std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& fi
     trail.group = read_group_label(path).value_or(AuditGroup());
     if (trails.size() == 1) discard_archived_copies(directories, trail);
     trail.histories = list_histories(compute_coverage(trail.files));
+    trail.has_conflicts = has_conflicting_spans(collect_spans(trail.files));
     trail.has_queried_address = std::ranges::any_of(trail.files, &AuditFile::has_filtered_address);
     std::erase_if(trail.files, [](const AuditFile& file) { return file.records.empty(); });
   }
@@ -252,10 +255,14 @@ LookupResult find_port_holdings(const std::vector<GroupTrail>& trails, const Loo
     const std::vector<AuditFile> files = select_port_records(trail.files, query.external.port);
     for (const AuditHistory& history : trail.histories) {
       const PortHistory port(files, history, trail.group, query);
-      Answer& answer =
-          answers.emplace_back(Answer{port.look_up(), port.get_extent(), port.get_last_service_ms()});
+      Answer& answer = answers.emplace_back(
+          Answer{port.look_up(trail.has_conflicts), port.get_extent(), port.get_last_service_ms()});
       answer.is_proven = answer.is_certain() && port.has_measured_query();
       answer.trail_index = index;
+      answer.result.source = {
+          trail.group.id,
+          {history.spans.front().first_time.wall_ms, history.spans.back().last_time.wall_ms},
+          trail.has_queried_address};
       answer.has_gap_at_query = std::ranges::any_of(history.find_gaps(), overlaps_query);
     }
   }
@@ -307,6 +314,8 @@ void add_to_listing(const LookupResult& port_result, const LookupQuery& query, L
   }
   listing.is_after_end |= port_result.is_after_end;
   listing.is_before_start |= port_result.is_before_start;
+  if (query.scope != LookupScope::kSubscriber || query.external.address == Ipv4Address{})
+    listing.source = port_result.source;
 }
 
 // A listing is the union of the answers for its ports, so it has every warning that one of them has.
@@ -352,6 +361,28 @@ LookupResult look_up_port(const std::filesystem::path& directory, const LookupQu
   LookupResult unfolded = look_up_in_source(source, query);
   const bool is_better = unfolded.warnings.empty() || (result.holdings.empty() && !unfolded.holdings.empty());
   return is_better ? unfolded : result;
+}
+
+bool has_only_other_addresses(const std::filesystem::path& directory, const std::vector<Ipv4Prefix>& pool) {
+  const std::vector<Ipv4Prefix> prefixes = AddressSet(pool).get_prefixes();
+  if (prefixes.empty()) return false;
+  const Ipv4Prefix& last = prefixes.back();
+  const AddressFilter filter{prefixes.front().address,
+                             {static_cast<std::uint32_t>(last.address.value + last.get_address_count() - 1)}};
+  const auto is_in_pool = [&](const AuditRecord& record) {
+    const Ipv4Address address = record.event.external_address;
+    return std::prev(std::ranges::upper_bound(prefixes, address, {}, &Ipv4Prefix::address))
+        ->contains(address);
+  };
+  const std::vector<std::filesystem::path> paths = list_audit_files(directory);
+  // The newest files are the likeliest to have the present pool.
+  return std::none_of(paths.rbegin(), paths.rend(),
+                      [&](const std::filesystem::path& path) {
+                        return std::ranges::any_of(read_audit_file(path, filter).records, is_in_pool);
+                      }) &&
+         std::ranges::any_of(paths, [](const std::filesystem::path& path) {
+           return read_audit_file(path, kAllAddresses).has_filtered_address;
+         });
 }
 
 }  // namespace ftnat::audit

@@ -1,6 +1,7 @@
 // Answers "which subscriber held this external port at this time" from the files of an audit directory.
 #pragma once
 
+#include "audit/audit_group.h"
 #include "audit/audit_holdings.h"
 #include "audit/wall_time.h"
 
@@ -23,6 +24,13 @@ struct LookupQuery {
   [[nodiscard]] bool is_listing() const { return scope != LookupScope::kHolder; }
 };
 
+// The history that gave an answer.
+struct AnswerSource {
+  GroupId group_id = 0;
+  WallTimeRange recorded_time;       // Of its first and its last batch.
+  bool has_queried_address = false;  // The group has a record of it. False for LookupScope::kSubscriber.
+};
+
 struct LookupResult {
   std::vector<Holding> holdings;
   // Why `holdings` may be wrong or incomplete. If empty, a listing is complete, and otherwise all holdings
@@ -32,9 +40,14 @@ struct LookupResult {
   bool is_after_end = false;  // The trail has not reached the end of the query's time.
   bool has_unreadable_file = false;
   bool is_before_start = false;  // The group was bootstrapped after the query's time.
+  AnswerSource source;
 };
 
 // Also searches the directory's archives. Throws std::runtime_error if a directory is unreadable.
 LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query);
+
+// Whether the directory's current group has records, and none of an address in `pool`. False if `pool` is
+// empty. Throws std::runtime_error if the directory is unreadable.
+bool has_only_other_addresses(const std::filesystem::path& directory, const std::vector<Ipv4Prefix>& pool);
 
 }  // namespace ftnat::audit

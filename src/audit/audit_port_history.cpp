@@ -72,11 +72,12 @@ WallTimeMs PortHistory::get_last_service_ms() const {
   return time_ms;
 }
 
-LookupResult PortHistory::look_up() const {
+LookupResult PortHistory::look_up(bool has_conflicts) const {
   LookupResult result{.holdings = find_holdings({})};
   check_ends(result);
   check_baseline(result);
   check_gaps(result);
+  if (has_conflicts) check_conflicts(result);
   check_removed_mappings(result);
   check_branches(result);
   check_clock_errors(result);
@@ -182,6 +183,17 @@ void PortHistory::check_gaps(LookupResult& result) const {
                                           start_ms == INT64_MIN ? "its start" : format_wall_time(start_ms),
                                           format_wall_time(end_ms)));
   }
+}
+
+// Any span without a branch ID may be another group's, so they count as a gap.
+void PortHistory::check_conflicts(LookupResult& result) const {
+  const AuditSpan* last = history_.find_last_span_without_branch_id();
+  if (last == nullptr) return;
+  const WallTimeMs end_ms = timeline_.get_last_bounds(*last).last_ms;
+  if (end_ms + kRemovalDelayMs < query_.time.first_ms && is_determined_after(last->last.batch, result))
+    return;
+  result.warnings.push_back("the directory mixes the files of several groups until " +
+                            format_wall_time(end_ms));
 }
 
 // Unlike a block, a static mapping has no quarantine in which its last packets leave.

@@ -25,7 +25,8 @@ class PortHistory {
   [[nodiscard]] bool has_measured_query() const;
   // The end of the last span that starts before the query, or INT64_MIN.
   [[nodiscard]] WallTimeMs get_last_service_ms() const;
-  [[nodiscard]] LookupResult look_up() const;
+  // has_conflicts is the result of has_conflicting_spans() for the history's directory.
+  [[nodiscard]] LookupResult look_up(bool has_conflicts = false) const;
 
  private:
   // The assumption that the clock of the segments from first_index to before end_index was ahead by error_ms.
@@ -43,6 +44,7 @@ class PortHistory {
   void check_ends(LookupResult& result) const;
   void check_baseline(LookupResult& result) const;
   void check_gaps(LookupResult& result) const;
+  void check_conflicts(LookupResult& result) const;
   void check_removed_mappings(LookupResult& result) const;
   void check_branches(LookupResult& result) const;
   void check_reservations(const WallTimeRange& tail, LookupResult& result) const;

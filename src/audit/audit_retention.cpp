@@ -49,6 +49,9 @@ void write_baseline(const GroupFiles& group, AuditHistory history, AuditSpan bas
     }
   }
   if (!history.find_gaps().empty()) baseline.flags |= AuditSpan::kIncomplete;
+  if (history.find_last_span_without_branch_id() != nullptr &&
+      has_conflicting_spans(collect_spans(group.files)))
+    baseline.flags |= AuditSpan::kIncomplete | AuditSpan::kLossy;
   if (const AuditSpan* previous = history.find_baseline()) baseline.flags |= previous->flags;
   std::vector<AuditRecord> records = collect_records(files, history);
   std::erase_if(records, [&](const AuditRecord& record) { return record.batch > baseline.last.batch; });

@@ -36,6 +36,9 @@ struct LookupArguments {
 // By shard name. The name "" stands for a group outside a fleet, or for the unknown shards of one.
 using ShardResults = std::map<std::string, audit::LookupResult>;
 
+// The result of read_file_pool(). Nothing for a shard, or with --directory.
+using FilePool = std::optional<std::vector<Ipv4Prefix>>;
+
 audit::LookupQuery parse_lookup_query(const LookupArguments& options) {
   audit::LookupQuery query{.protocol = options.protocol, .time = audit::parse_wall_time(options.time)};
   if (options.end_time) {
@@ -72,10 +75,34 @@ std::optional<audit::GroupId> find_group_id(const std::filesystem::path& directo
   return std::nullopt;
 }
 
+// The best answer from the directories of one group.
+struct GroupAnswer {
+  audit::LookupResult result;
+  std::filesystem::path directory;
+  bool is_foreign = false;  // It has records, but none of the queried address or of the file's pool.
+};
+
+bool is_foreign_trail(const GroupAnswer& answer, const std::vector<Ipv4Prefix>& pool) {
+  return !answer.result.has_unreadable_file && !answer.result.source.has_queried_address &&
+         audit::has_only_other_addresses(answer.directory, pool);
+}
+
+// Whether the group of `other` may have holdings that the certain answer `best` lacks. A trail ends when its
+// node stops, which does not show that its group has stopped.
+bool may_have_served(const GroupAnswer& other, const GroupAnswer& best, bool is_shard) {
+  if (!other.result.is_after_end) return !other.result.is_before_start;
+  const audit::AnswerSource& ended = other.result.source;
+  const audit::AnswerSource& certain = best.result.source;
+  if (other.is_foreign || ended.group_id == certain.group_id) return false;
+  const bool is_concurrent = certain.recorded_time.first_ms < ended.recorded_time.last_ms;
+  // Otherwise the later group has taken over the address, or the shard's name.
+  return certain.has_queried_address ? is_concurrent && ended.has_queried_address
+                                     : is_concurrent || !is_shard;
+}
+
 // A machine keeps the trail of a group that it has left. So one group's certain "no subscriber" or listing
-// does not settle the answer if another group, whose answer is `other`, served at that time.
+// does not settle the answer if another group, whose answer is `other`, may have served at that time.
 void add_other_groups_answer(const audit::LookupResult& other, audit::LookupResult& result) {
-  if (other.is_after_end || other.is_before_start) return;
   std::ranges::copy(other.warnings, std::back_inserter(result.warnings));
   result.has_unreadable_file |= other.has_unreadable_file;
   const std::vector<audit::Holding> known_holdings = result.holdings;
@@ -92,30 +119,40 @@ void add_other_groups_answer(const audit::LookupResult& other, audit::LookupResu
 // The answer with the fewest warnings, preferring a readable trail that has reached the query's time. Of
 // uncertain listings, the longest. Of other uncertain answers, one from such a trail that names a holder.
 audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
-                                           const audit::LookupQuery& query) {
+                                           const audit::LookupQuery& query, const FilePool& pool = {}) {
   if (directories.empty()) return {.warnings = {"its audit trail is not on this host"}};
-  const auto get_rank = [&](const audit::LookupResult& result) {
-    return std::tuple(result.has_unreadable_file, !result.warnings.empty(),
+  const auto get_rank = [&](const GroupAnswer& answer) {
+    const audit::LookupResult& result = answer.result;
+    return std::tuple(result.has_unreadable_file, !result.warnings.empty(), answer.is_foreign,
                       query.is_listing() ? -std::ssize(result.holdings) : 0,
                       result.holdings.empty() || result.is_after_end, result.warnings.size(),
                       result.is_after_end);
   };
-  std::map<std::optional<audit::GroupId>, audit::LookupResult> group_results;
+  std::map<std::optional<audit::GroupId>, GroupAnswer> answers;
   for (const std::filesystem::path& directory : directories) {
-    const auto [entry, is_new] = group_results.try_emplace(find_group_id(directory));
-    audit::LookupResult& best = entry->second;
-    if (!is_new && best.warnings.empty()) continue;
-    audit::LookupResult result = look_up_in_directory(directory, query);
-    if (result.warnings.empty() && !result.holdings.empty() && !query.is_listing()) return result;
-    if (is_new || get_rank(result) < get_rank(best)) best = std::move(result);
+    const auto [entry, is_new] = answers.try_emplace(find_group_id(directory));
+    GroupAnswer& best = entry->second;
+    if (!is_new && best.result.warnings.empty()) continue;
+    GroupAnswer answer{look_up_in_directory(directory, query), directory};
+    if (answer.result.warnings.empty() && !answer.result.holdings.empty() && !query.is_listing())
+      return answer.result;
+    if (is_new || get_rank(answer) < get_rank(best)) best = std::move(answer);
   }
-  const auto best =
-      std::ranges::min_element(group_results, {}, [&](const auto& entry) { return get_rank(entry.second); });
-  audit::LookupResult result = best->second;
+  for (auto& [id, answer] : answers) answer.is_foreign = pool && is_foreign_trail(answer, *pool);
+  const auto& [best_id, best] =
+      *std::ranges::min_element(answers, {}, [&](const auto& entry) { return get_rank(entry.second); });
+  audit::LookupResult result = best.result;
   if (!result.warnings.empty()) return result;
-  for (const auto& [id, other] : group_results) {
+  if (best.is_foreign) {
+    result.warnings.push_back(fmt::format(
+        "{} has only records of addresses outside nat.external_prefixes, so it may be another group's; "
+        "--directory reads it all the same",
+        best.directory.string()));
+  }
+  for (const auto& [id, other] : answers) {
     // A trail without a label may be of any group.
-    if (id && id != best->first) add_other_groups_answer(other, result);
+    if (id && id != best_id && may_have_served(other, best, /*is_shard=*/!pool))
+      add_other_groups_answer(other.result, result);
   }
   return result;
 }
@@ -127,10 +164,11 @@ bool wait_for_recent_records(const audit::LookupQuery& query) {
   return true;
 }
 
-audit::LookupResult wait_for_answer(const TrailDirectories& directories, const audit::LookupQuery& query) {
-  audit::LookupResult result = look_up_in_directories(directories, query);
+audit::LookupResult wait_for_answer(const TrailDirectories& directories, const audit::LookupQuery& query,
+                                    const FilePool& pool = {}) {
+  audit::LookupResult result = look_up_in_directories(directories, query, pool);
   while (result.is_after_end && wait_for_recent_records(query))
-    result = look_up_in_directories(directories, query);
+    result = look_up_in_directories(directories, query, pool);
   return result;
 }
 
@@ -206,9 +244,9 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
 
 ShardResults look_up_in_trails(const LookupArguments& options, const audit::LookupQuery& query) {
   if (!options.fleet_path.empty()) return look_up_in_fleet(options, query);
-  const TrailDirectories directories =
-      options.directory.empty() ? find_node_trails(options.common) : TrailDirectories{options.directory};
-  return {{"", wait_for_answer(directories, query)}};
+  if (!options.directory.empty()) return {{"", wait_for_answer({options.directory}, query)}};
+  const TrailDirectories directories = find_node_trails(options.common);
+  return {{"", wait_for_answer(directories, query, read_file_pool(options.common))}};
 }
 
 // An address is in one shard's pool at a time, so a certain holder for the whole time of the query makes the

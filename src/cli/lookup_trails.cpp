@@ -51,6 +51,13 @@ TrailDirectories find_node_trails(const OperatorOptions& options) {
   return directories;
 }
 
+std::vector<Ipv4Prefix> read_file_pool(const OperatorOptions& options) try {
+  if (std::filesystem::is_fifo(options.config_path)) return {};  // A pipe can be read only once.
+  return config::load_nat_config(options.config_path).nat.external_prefixes;
+} catch (const InputError&) {
+  return {};
+}
+
 // fleet/member_config.h describes the layout.
 std::map<std::string, TrailDirectories> find_shard_trails(const fleet::Fleet& fleet,
                                                           const std::filesystem::path& data_directory,

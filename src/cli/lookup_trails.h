@@ -13,6 +13,8 @@ using TrailDirectories = std::vector<std::filesystem::path>;
 
 // Those of the selected nodes. Throws InputError if this host has none.
 TrailDirectories find_node_trails(const OperatorOptions& options);
+// The file's nat.external_prefixes. Empty if its settings are invalid, which must not prevent a lookup.
+std::vector<Ipv4Prefix> read_file_pool(const OperatorOptions& options);
 
 // For these two, data_directory has the agents' directories.
 // By shard name, with removed shards and retired members. A shard of `fleet` has an empty list if it has no

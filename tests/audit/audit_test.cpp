@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -310,7 +309,7 @@ TEST_F(AuditTest, ABackupThatSpansABootstrapDoesNotMixGroupsWithoutBranchIds) {
   EXPECT_EQ(check_lookups("a"), 0U);
 }
 
-TEST_F(AuditTest, ExpectedFailureGroupsWithoutBranchIdsMixIfTheArchiveLacksTheirFiles) {
+TEST_F(AuditTest, GroupsWithoutBranchIdsGiveNoWrongAnswerIfTheArchiveLacksTheirFiles) {
   add_random_batches(20);
   record_batches("a", 1, 20);
   bootstrap_group();
@@ -319,14 +318,51 @@ TEST_F(AuditTest, ExpectedFailureGroupsWithoutBranchIdsMixIfTheArchiveLacksTheir
   const std::filesystem::path directory = make_options("a").directory;
   for (const std::filesystem::path& path : list_audit_files(list_group_directories(directory).at(1)))
     std::filesystem::rename(path, directory / path.filename());
-  std::size_t wrong_answer_count = 0;
   for (const Batch& batch : std::span(log_).subspan(1, 59)) {
     for (std::uint32_t block = 0; block < kBlockCount; ++block) {
       const LookupResult result = look_up("a", block, batch.header.wall_time_ms + 500);
-      wrong_answer_count += result.warnings.empty() && get_holder(result) != batch.holders[block] ? 1 : 0;
+      ASSERT_TRUE(!result.warnings.empty() || get_holder(result) == batch.holders[block]);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_answer_count, 0U), "wrong_answer_count");
+}
+
+// The earlier group gives block 0 to subscriber 1 in batch 15. The current one never allocates it, has branch
+// IDs from batch 41, and gives block 1 to subscriber 2 in batch 50.
+class AuditMixedGroups : public AuditTest {
+ protected:
+  void mix_groups(std::size_t first_earlier_batch) {
+    while (log_.size() < 15) add_batch();
+    add_batch({{0, 1}});
+    record_batches("backup", first_earlier_batch, 15);
+    bootstrap_group();
+    while (log_.size() <= 40) add_batch();
+    epoch_ = Epoch{log::kMinBranchId};
+    while (log_.size() < 50) add_batch();
+    add_batch({{1, 2}});
+    while (log_.size() <= 60) add_batch();
+    record_batches("a", 1, 60);
+    for (const std::filesystem::path& path : list_audit_files(make_options("backup").directory))
+      std::filesystem::copy(path, make_options("a").directory);
+  }
+
+  void expect_only_later_records_to_be_certain() {
+    const WallTimeMs time_ms = log_[55].header.wall_time_ms;
+    EXPECT_THAT(look_up("a", 0, time_ms).warnings, testing::Not(testing::IsEmpty()));
+    EXPECT_THAT(look_up("a", 1, time_ms).warnings, testing::IsEmpty());
+    EXPECT_EQ(get_holder(look_up("a", 1, time_ms)), 2U);
+  }
+};
+
+TEST_F(AuditMixedGroups, AreDetectedWithoutTheEarlierGroupsFirstBatch) {
+  mix_groups(10);
+  expect_only_later_records_to_be_certain();
+}
+
+TEST_F(AuditMixedGroups, StayUncertainAfterRetention) {
+  mix_groups(1);
+  apply_retention("a", 15'000);
+  ASSERT_EQ(list_audit_files(make_options("a").directory).size(), 2U);
+  expect_only_later_records_to_be_certain();
 }
 
 TEST_F(AuditTest, NewGroupDoesNotMixWithArchivedGroup) {

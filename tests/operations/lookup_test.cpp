@@ -1,6 +1,5 @@
 // The forms of `ftnat lookup`, on the trails of a fleet in which 203.0.113.0 moves from shard north to south.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "audit/audit_trail.h"
 #include "base/files.h"
@@ -48,14 +47,14 @@ tunnel.gateway = "127.0.0.4:2"
       log::BatchHeader header{};
       header.position = {1, BatchIndex{time_s + 1}};
       header.group_time_ms = GroupTimeMs{time_s * 1000UL};
-      header.wall_time_ms = WallTimeMs{1'700'000'000'000 + time_s * 1000L};
+      header.wall_time_ms = WallTimeMs{bootstrap_ms_ + time_s * 1000L};
       std::vector<nat::NatEvent> events;
       for (const std::uint32_t index : {0, 1}) {
         const std::uint32_t allocation_s = start_s + 10 * index;
         if (time_s != allocation_s && time_s != allocation_s + 10) continue;
         events.push_back({header.wall_time_ms,
                           {first_subscriber + index},
-                          {0xCB007100},
+                          external_address_,
                           1024,
                           1087,
                           time_s == allocation_s ? nat::NatEventKind::kPortsAllocated
@@ -67,7 +66,7 @@ tunnel.gateway = "127.0.0.4:2"
 
   [[nodiscard]] CommandResult run_lookup(std::vector<std::string> arguments) const {
     arguments.insert(arguments.begin(),
-                     {FTNAT_PROGRAM, "lookup", "--fleet", directory_.get_path() / "fleet.toml"});
+                     {FTNAT_PROGRAM, "lookup", file_option_, directory_.get_path() / "fleet.toml"});
     return run_program(arguments);
   }
 
@@ -83,6 +82,10 @@ tunnel.gateway = "127.0.0.4:2"
     return summary;
   }
 
+  std::string file_option_ = "--fleet";
+  // Of the next trail.
+  std::int64_t bootstrap_ms_ = 1'700'000'000'000;
+  Ipv4Address external_address_{0xCB007100};
   TemporaryDirectory directory_;
   std::filesystem::path data_directory_ = directory_.get_path() / "fleet-data";
   fleet::ShardCatalog catalog_{.complete_from_ms = WallTimeMs{INT64_MIN},
@@ -206,14 +209,68 @@ TEST_F(LookupCommand, TheTrailOfAMachinesEarlierGroupDeniesNoHolder) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000008"}), "3 north:100.64.0.0");
 }
 
-// Nothing on this host shows which of the two groups served at that time.
-TEST_F(LookupCommand, ExpectedFailureAnotherGroupsTrailDeniesAHolderAfterTheOwnTrailsEnd) {
+TEST_F(LookupCommand, AnotherGroupsTrailDeniesNoHolderAfterTheOwnTrailsEnd) {
   std::filesystem::remove_all(data_directory_ / "m2");
-  const std::vector<std::string> arguments{"203.0.113.0:1030", "--at", "@1700000015"};
-  ASSERT_THAT(summarize_lookup(arguments), testing::StartsWith("3"));
   write_trail("m0/north/member-9", 0x64400200, 100, 60);
-  const std::string summary = summarize_lookup(arguments);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, testing::StartsWith("3")), "Actual: \"1\"");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "3 north:100.64.0.0");
+  EXPECT_EQ(summarize_lookup({"--subscriber", "100.64.0.1", "--at", "@1700000015"}), "3");
+}
+
+TEST_F(LookupCommand, AShardsEarlierGroupDoesNotMatterAfterTheNextOnesStart) {
+  bootstrap_ms_ -= 100'000;
+  write_trail("m1/north/retired-1", 0x64400200, 0, 5);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.1:1030", "--at", "@1700000025"}), "1");
+}
+
+// A host outside a fleet, with the data directories of nodes a and c. The file's pool is 203.0.113.0/31.
+class LookupWithoutFleet : public LookupCommand {
+ protected:
+  LookupWithoutFleet() {
+    file_option_ = "--config";
+    std::string text = "nat = {inside_prefixes = '100.64.0.0/16', external_prefixes = '203.0.113.0/31'}\n";
+    for (const char name : {'a', 'b', 'c'}) {
+      text += fmt::format("[[node]]\nname = '{0}'\naddress = '127.0.0.1:{1}'\ndata_directory = '{2}/{0}'\n",
+                          name, int{name}, data_directory_.string());
+    }
+    replace_file(directory_.get_path() / "fleet.toml", text);
+  }
+
+  void write_other_pools_trail(std::uint32_t end_s) {
+    external_address_ = {0xC6336400};
+    write_trail("a", 0x64400200, 0, end_s);
+  }
+};
+
+TEST_F(LookupWithoutFleet, TheTrailOfAnotherPoolDeniesNoHolder) {
+  write_other_pools_trail(60);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "3");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1700000015"}), "3");
+  EXPECT_EQ(summarize_lookup({"--subscriber", "100.64.0.1", "--at", "@1700000015"}), "3");
+  EXPECT_EQ(summarize_lookup({"198.51.100.0:1030", "--at", "@1700000015"}), "0 :100.64.2.1");
+  EXPECT_EQ(summarize_lookup({"198.51.100.0:1030", "--at", "@1700000025"}), "1");
+}
+
+TEST_F(LookupWithoutFleet, TheEndOfAnotherPoolsTrailLeavesAnswersCertain) {
+  write_trail("c", 0x64400000, 0, 60);
+  write_other_pools_trail(5);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000025"}), "1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.1:1030", "--at", "@1700000025"}), "1");
+  EXPECT_EQ(summarize_lookup({"--subscriber", "100.64.0.1", "--at", "@1700000015"}), "0 :100.64.0.1");
+}
+
+TEST_F(LookupWithoutFleet, AConcurrentGroupWithTheSameAddressDeniesNoHolder) {
+  write_trail("c", 0x64400000, 0, 5);
+  write_trail("a", 0x64400200, 30, 60);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "3 :100.64.0.0");
+}
+
+TEST_F(LookupWithoutFleet, ALaterGroupAnswersOnlyForAnAddressThatItHasUsed) {
+  write_trail("c", 0x64400000, 0, 5);
+  bootstrap_ms_ += 10'000;
+  write_trail("a", 0x64400200, 0, 60);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000045"}), "1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.1:1030", "--at", "@1700000045"}), "3");
 }
 
 TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
