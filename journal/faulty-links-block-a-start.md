@@ -11,5 +11,18 @@
 
 **Cost.** The primary also sends its full packet every 100 ms to a replica that has yet to start its fetch.
 
-**Open.** With an MTU of 576, such a node counts as unreachable at a start, as `tiny_mtu_blocks_group_start` shows.
 A link that is policed passes the full packet, and has [its own fix](throttled-node-blocks-a-start.md).
+
+## An MTU of 576
+
+**Symptom.** Such a node counted as unreachable at a start, so its peers waited for it.
+
+**Cause.** During a start each heartbeat has a state summary, which made a packet of 588 bytes.
+
+**Fix.** The summary is sent without its zero bytes. Even with eight recorded recoveries, the packet then fits.
+A second datagram was not chosen, since a heartbeat that arrived without its summary would hide a newer state.
+
+**Test.** Two of the three cases of `FaultyLinkRestartTest.AnMtuOf576DoesNotKeepTheGroupDown` failed without the fix. The simulator's MTU had not applied to datagrams.
+`tiny_mtu_blocks_group_start` failed before, and passed in 3 of 3 runs.
+
+**Cost.** Another encoding within protocol version 4, which no release has yet. A link that loses even the shorter packets is a cut one, and a start waits for that node.

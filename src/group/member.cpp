@@ -436,7 +436,7 @@ void Member::Protocol::send_heartbeats() {
 }
 
 void Member::Protocol::send_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
-  static_assert(sizeof(HeartbeatWithSummary) <= kMaxDatagramBytes);
+  static_assert(HeartbeatWithSummary::kMaxBytes <= kMaxDatagramBytes);
   const Announcement& own = heartbeat.state;
   const Announcement& other = membership_.get_heartbeat(peer).state;
   const bool needs_summary =
@@ -445,9 +445,9 @@ void Member::Protocol::send_heartbeat(NodeIndex peer, const Heartbeat& heartbeat
       own.history_id != other.history_id || own.session_state == SessionState::kNeedsSnapshot ||
       is_recovering();
   if (!needs_summary) return context_.network.send_datagram(peer, get_object_bytes(heartbeat));
-  HeartbeatWithSummary message{heartbeat, context_.get_state_summary()};
-  message.summary.fence_epoch = context_.host.get_fence_epoch();
-  context_.network.send_datagram(peer, get_object_bytes(message));
+  StateSummary summary = context_.get_state_summary();
+  summary.fence_epoch = context_.host.get_fence_epoch();
+  context_.network.send_datagram(peer, HeartbeatWithSummary(heartbeat, summary).get_bytes());
 }
 
 void Member::Protocol::send_steering_heartbeat() {

@@ -48,9 +48,18 @@ std::optional<Message> parse_message(Bytes payload) {
 
 }  // namespace
 
+HeartbeatWithSummary::HeartbeatWithSummary(const Heartbeat& heartbeat, const StateSummary& summary) {
+  std::ranges::copy(get_object_bytes(heartbeat), bytes_.begin());
+  const Bytes summary_bytes = get_object_bytes(summary);
+  for (std::size_t index = 0; index < summary_bytes.size(); ++index) {
+    if (summary_bytes[index] == 0) continue;
+    bytes_[sizeof(Heartbeat) + index / 8] |= 1U << index % 8;
+    bytes_[size_bytes_++] = summary_bytes[index];
+  }
+}
+
 std::optional<Heartbeat> parse_heartbeat(Bytes payload) {
-  if (payload.size() != sizeof(Heartbeat) && payload.size() != sizeof(HeartbeatWithSummary))
-    return std::nullopt;
+  if (payload.size() != sizeof(Heartbeat) && !parse_state_summary(payload)) return std::nullopt;
   payload = payload.first(sizeof(Heartbeat));
   if (!std::ranges::equal(payload.last(kMaxByteValues.size()), kMaxByteValues, std::less_equal())) {
     return std::nullopt;
@@ -61,8 +70,16 @@ std::optional<Heartbeat> parse_heartbeat(Bytes payload) {
 }
 
 std::optional<StateSummary> parse_state_summary(Bytes heartbeat_payload) {
-  if (heartbeat_payload.size() != sizeof(HeartbeatWithSummary)) return std::nullopt;
-  return load_unaligned<StateSummary>(&heartbeat_payload[offsetof(HeartbeatWithSummary, summary)]);
+  std::size_t offset = HeartbeatWithSummary::kMinBytes;
+  if (heartbeat_payload.size() < offset) return std::nullopt;
+  std::array<std::uint8_t, sizeof(StateSummary)> summary_bytes{};
+  for (std::size_t index = 0; index < summary_bytes.size(); ++index) {
+    if ((heartbeat_payload[sizeof(Heartbeat) + index / 8] >> index % 8 & 1) == 0) continue;
+    if (offset == heartbeat_payload.size()) return std::nullopt;
+    summary_bytes[index] = heartbeat_payload[offset++];
+  }
+  if (offset != heartbeat_payload.size()) return std::nullopt;
+  return load_unaligned<StateSummary>(summary_bytes.data());
 }
 
 std::optional<LoadingNotice> parse_loading_notice(Bytes payload) {

@@ -204,9 +204,19 @@ struct LoadingNotice {
   MessageKind kind = MessageKind::kLoading;
 };
 
-struct HeartbeatWithSummary {
-  Heartbeat heartbeat;
-  StateSummary summary;
+// The summary is a bitmap of its bytes that are not 0, and then those bytes. So the packet fits an MTU of
+// 576, and a node whose links pass no more can still take part in a start.
+class HeartbeatWithSummary {
+ public:
+  static constexpr std::size_t kMinBytes = sizeof(Heartbeat) + sizeof(StateSummary) / 8;
+  static constexpr std::size_t kMaxBytes = kMinBytes + sizeof(StateSummary);
+
+  HeartbeatWithSummary(const Heartbeat& heartbeat, const StateSummary& summary);
+  [[nodiscard]] Bytes get_bytes() const { return {bytes_.data(), size_bytes_}; }
+
+ private:
+  std::array<std::uint8_t, kMaxBytes> bytes_{};
+  std::size_t size_bytes_ = kMinBytes;
 };
 
 // Each returns nothing for another kind, version or size, or for a field that is out of range.

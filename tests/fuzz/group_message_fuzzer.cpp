@@ -112,7 +112,7 @@ class Environment final : public group::PeerNetwork, public test::IdleHost {
     group::StateSummary summary{{heartbeat.state.history_id}, heartbeat.position, draw_position()};
     for (std::uint64_t count = draw_below(12); count > 0; --count)
       summary.history.add_recovery({draw_below(3), draw_position()}, 0, draw_below(8));
-    return copy_bytes(get_object_bytes(group::HeartbeatWithSummary{heartbeat, summary}));
+    return copy_bytes(group::HeartbeatWithSummary(heartbeat, summary).get_bytes());
   }
 
   std::vector<std::uint8_t> build_ack(NodeIndex peer) {

@@ -267,6 +267,11 @@ TEST_P(FaultyLinkRestartTest, ALowMtuDoesNotKeepTheGroupDown) {
   check_restart([](Link& link) { link.max_message_bytes = 300; });
 }
 
+// The headers of IP, UDP and the encryption have 60 bytes.
+TEST_P(FaultyLinkRestartTest, AnMtuOf576DoesNotKeepTheGroupDown) {
+  check_restart([](Link& link) { link.max_message_bytes = link.max_datagram_bytes = 576 - 60; });
+}
+
 TEST_P(FaultyLinkRestartTest, ALongRoundTripDoesNotKeepTheGroupDown) {
   check_restart([](Link& link) { link.extra_delay_ns = 100 * kMillisecondNs; });
 }

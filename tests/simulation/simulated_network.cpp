@@ -126,7 +126,8 @@ void SimulatedNetwork::send_datagram(NodeIndex peer, Bytes payload) {
   const bool has_own_link = own_machine.replaced.get() == &process_ && own_machine.replaced_peer;
   const bool is_cut = has_own_link ? own_machine.replaced_peer != peer : link.is_cut || link.drops_datagrams;
   const bool reaches_replaced = world_.machines[peer].replaced_peer == self_;
-  if (process_.has_exited() || (is_cut && !reaches_replaced) || scheduler.draw_percent(link.loss_percent))
+  if (process_.has_exited() || (is_cut && !reaches_replaced) || payload.size() > link.max_datagram_bytes ||
+      scheduler.draw_percent(link.loss_percent))
     return;
   last_sent_ns_ = scheduler.get_time_ns();
   auto deliver = [&machine = world_.machines[peer], is_cut, reaches_replaced,

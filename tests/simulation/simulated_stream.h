@@ -20,8 +20,9 @@ struct Link {
   std::uint32_t duplicate_percent = 0;  // A duplicate may be very late.
   MonotonicNs extra_delay_ns = 0;
   MonotonicNs jitter_ns = 0;
-  std::size_t max_message_bytes = SIZE_MAX;  // A longer message stalls its stream, as a too small MTU does.
-  MonotonicNs byte_ns = 0;                   // What each byte of a message takes on a throttled link.
+  std::size_t max_message_bytes = SIZE_MAX;   // A longer message stalls its stream, as a too small MTU does.
+  std::size_t max_datagram_bytes = SIZE_MAX;  // A longer datagram is lost.
+  MonotonicNs byte_ns = 0;                    // What each byte of a message takes on a throttled link.
 
   // base_delay_ns is the one-way delay of a healthy link.
   MonotonicNs draw_delay_ns(Scheduler& scheduler, MonotonicNs base_delay_ns) const {

@@ -1,0 +1,34 @@
+#include "group/messages.h"
+
+#include <gtest/gtest.h>
+
+namespace ftnat::group {
+namespace {
+
+TEST(HeartbeatWithSummaryTest, TheLargestSummaryFitsAnMtuOf576) {
+  const LogPosition position{Epoch{(std::uint64_t{1} << 40) - 1}, BatchIndex{(std::uint64_t{1} << 48) - 1}};
+  const WallTimeMs time_ms{(std::int64_t{1} << 48) - 1};
+  StateSummary summary{{UINT64_MAX, time_ms}, position, position, time_ms, position.epoch};
+  for (int count = 0; count < 1000; ++count)
+    summary.history.add_recovery({UINT64_MAX, position}, time_ms, 7, true);
+  const HeartbeatWithSummary message({.sequence = 7}, summary);
+  const Bytes payload = message.get_bytes();
+  EXPECT_LE(payload.size(), 576U - 60);  // The headers of IP, UDP and the encryption.
+  EXPECT_EQ(parse_heartbeat(payload).value_or(Heartbeat()).sequence, 7U);
+  const StateSummary parsed = parse_state_summary(payload).value_or(StateSummary());
+  EXPECT_TRUE(std::ranges::equal(get_object_bytes(parsed), get_object_bytes(summary)));
+}
+
+TEST(HeartbeatWithSummaryTest, AnotherSizeIsRefused) {
+  const HeartbeatWithSummary message({}, {.position = {3, 500}});
+  const Bytes payload = message.get_bytes();
+  for (std::size_t size_bytes = 0; size_bytes <= HeartbeatWithSummary::kMaxBytes; ++size_bytes) {
+    std::vector resized(payload.begin(), payload.end());
+    resized.resize(size_bytes);
+    EXPECT_EQ(parse_heartbeat(resized).has_value(),
+              size_bytes == payload.size() || size_bytes == sizeof(Heartbeat));
+  }
+}
+
+}  // namespace
+}  // namespace ftnat::group
