@@ -54,6 +54,13 @@ TEST_P(ReflectionMonitorTest, FindsAnMtuLimitThatPrecedesTheCalibration) {
   EXPECT_TRUE(run_monitor(10'000, true, false));
 }
 
+TEST_P(ReflectionMonitorTest, ANewOwnerReportsAnMtuLimitBeforeTheLowestRateAndUntilItsRepair) {
+  EXPECT_TRUE(run_monitor(400, true, false));
+  for (int step = 0; step < 200; ++step) ASSERT_TRUE(run_monitor(10, true, false)) << step;
+  run_monitor(1000, true);
+  EXPECT_FALSE(run_monitor(5000, true));
+}
+
 TEST_P(ReflectionMonitorTest, FindsASilentPortAfterAnOutageOfTheRouter) {
   for (const int outage_ms : {1500, 2000, 4000, 100'000}) {
     run_monitor(30'000, false);

@@ -7,6 +7,9 @@
 // The router may limit such packets, or drop all. So a loss counts only at a rate that is calibrated: it has
 // passed while the path to the other gateway worked. Any other loss slows the probes down, until a
 // minute has passed or an outage of the router has ended.
+//
+// A limit on the rate passes some full-size probes. So an MTU limit needs no calibration if none has
+// returned.
 #pragma once
 
 #include "base/hash.h"
@@ -26,6 +29,8 @@ class ReflectionMonitor {
     silence_ns_ += interval_ns_;
     peer_failure_ns_ = is_peer_failing ? peer_failure_ns_ + interval_ns_ : 0;
     unexplained_loss_ns_ = has_loss() && !is_peer_failing ? unexplained_loss_ns_ + interval_ns_ : 0;
+    has_mtu_limit_ = is_peer_failing && !has_full_size_answer_ &&
+                     (has_mtu_limit_ || monitor_.get_impairment() == port::Impairment::kMtu);
     if (!is_unsupported_ && has_loss() && (!is_calibrated() || unexplained_loss_ns_ >= kMaxUnexplainedLossNs))
       return slow_down(now_ns);
     if (!is_calibrated()) passed_ns_ = !is_peer_failing && is_passing() ? passed_ns_ + interval_ns_ : 0;
@@ -38,6 +43,7 @@ class ReflectionMonitor {
     silence_ns_ = 0;
     unanswered_count_ = 0;
     has_answer_ = true;
+    has_full_size_answer_ |= port::PathMonitor::is_full_size(sequence);
     monitor_.handle_answer(sequence, host_fault_count);
   }
 
@@ -46,7 +52,7 @@ class ReflectionMonitor {
   [[nodiscard]] bool is_supported() const { return has_answer_ && !is_unsupported_; }
   // At any rate, calibrated or not.
   [[nodiscard]] bool is_silent() const { return silence_ns_ - interval_ns_ > kSilenceTimeoutNs; }
-  [[nodiscard]] bool is_impaired() const { return is_calibrated() && has_loss(); }
+  [[nodiscard]] bool is_impaired() const { return has_mtu_limit_ || (is_calibrated() && has_loss()); }
   // Whether a recent probe was lost or late at a calibrated rate, even if too few were for an impairment.
   [[nodiscard]] bool has_recent_failure() const { return is_calibrated() && monitor_.has_recent_failure(); }
   // Since the path to the other gateway began to fail, and for long enough to tell.
@@ -79,6 +85,8 @@ class ReflectionMonitor {
     slower.silence_ns_ = silence_ns_;
     slower.retry_ns_ = now_ns + kSlowDurationNs;
     slower.has_answer_ = has_answer_;
+    slower.has_full_size_answer_ = has_full_size_answer_;
+    slower.has_mtu_limit_ = has_mtu_limit_;
     *this = slower;
   }
 
@@ -92,6 +100,8 @@ class ReflectionMonitor {
   MonotonicNs unexplained_loss_ns_ = 0;
   std::int64_t unanswered_count_ = 0;
   bool has_answer_ = false;
+  bool has_full_size_answer_ = false;
+  bool has_mtu_limit_ = false;
   bool is_unsupported_ = false;  // Even the lowest rate has had unexplained losses.
 };
 
