@@ -23,3 +23,11 @@ def test_of_two_gateways_only_the_one_that_loses_ipv4_packets_is_impaired(
     wait_until(lambda: "the inside link" in network.read_log(f"node-{name}"), "faulty gateway's warning")
     wait_until(lambda: traffic.measure_disruption_s(time.time(), 1) == 0, "intact traffic")
     group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")
+
+
+def test_the_group_is_not_protected_while_its_only_gateway_has_a_low_mtu(network: Network) -> None:
+    group = Group(network, GroupOptions(gateway_count=1))
+    [name] = group.gateways
+    network.configure("switch", f"link set {name}-outside mtu 1400")
+    wait_until(lambda: "the outside link has an MTU" in network.read_log(f"node-{name}"), "gateway's warning")
+    group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")

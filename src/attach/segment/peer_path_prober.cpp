@@ -22,6 +22,7 @@ PeerPathProber::PeerPathProber(const port::Interface& interface, const port::Xdp
                                NodeIndex self, const peer::SharedKey& key, const ControlSocket& socket)
     : group_id_(settings.group_id),
       self_(self),
+      has_other_gateways_(settings.has_other_gateways),
       group_address_(settings.segments[to_index(side)].addresses.at(0)),
       key_(key),
       socket_(socket),
@@ -67,10 +68,12 @@ void PeerPathProber::handle_frame(const port::EthernetFrame& frame) {
 }
 
 void PeerPathProber::handle_reflected_probe(port::EthernetFrame frame) {
-  if (!reflection_ || frame.header.ether_type != ETHERTYPE_IP) return;
+  if ((!reflection_ && !single_gateway_monitor_) || frame.header.ether_type != ETHERTYPE_IP) return;
   frame.header.source = sender_.create_header({}).source;  // The router has replaced it.
   const std::optional<PathProbe> probe = parse_path_probe(decapsulate_probe(frame), group_id_, key_);
   if (!probe) return;
+  if (single_gateway_monitor_) single_gateway_monitor_->handle_answer(probe->sequence, socket_.count_drops());
+  if (!reflection_) return;
   // Nodes that do without IPv4 probes, as behind a filter, go on so while the third is down.
   if (is_gateway_ || gets_ip_answers_) {
     ip_answer_expiry_ns_ = get_monotonic_ns() + kIpAnswerLifetimeNs;
@@ -121,13 +124,16 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
   } else {
     gateway_prober_.reset_monitor();
   }
+  if (gateway && reflection_ && peer_count == 0 && is_gateway_ && !has_other_gateways_) {
+    if (!single_gateway_monitor_) single_gateway_monitor_ = SingleGatewayMonitor();
+    if (const auto sequence = single_gateway_monitor_->start_probe(now_ns))
+      send_reflected_probe(gateway->mac, *sequence);
+  } else {
+    single_gateway_monitor_.reset();
+  }
   if (gateway && reflection_ && peer_count != 0) {
     reflection_->send_due_probes(
-        [&](std::uint64_t sequence) {
-          send_probe(peers_[self_], gateway->mac, kPathAnswer, sequence,
-                     port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, true);
-        },
-        has_failure, now_ns);
+        [&](std::uint64_t sequence) { send_reflected_probe(gateway->mac, sequence); }, has_failure, now_ns);
   } else {
     reflection_.reset();
   }
@@ -154,6 +160,11 @@ GatewayPath PeerPathProber::get_gateway_path() const {
   return monitor.is_working() && !monitor.has_recent_failure() && !monitor.has_lost_full_size_probe()
              ? GatewayPath::kLossless
              : GatewayPath::kUnknown;
+}
+
+void PeerPathProber::send_reflected_probe(const port::MacAddress& router_mac, std::uint64_t sequence) {
+  send_probe(peers_[self_], router_mac, kPathAnswer, sequence,
+             port::PathMonitor::is_full_size(sequence) ? mtu_.get() : 0, true);
 }
 
 void PeerPathProber::start_loss_tests() {

@@ -15,12 +15,15 @@
 // last rule. While it loses nothing, the other end is at fault (FaultLatch). If the router returns no such
 // probe, the last rule counts only copies of the single peer's probes that are not IPv4: a loss of IPv4 alone
 // may be either end's, and blames neither.
+//
+// A group's only gateway has no such paths, and uses a SingleGatewayMonitor.
 #pragma once
 
 #include "attach/segment/arp_path_prober.h"
 #include "attach/segment/fault_latch.h"
 #include "attach/segment/inbound_monitor.h"
 #include "attach/segment/reflection_monitor.h"
+#include "attach/segment/single_gateway_monitor.h"
 #include "base/hash.h"
 #include "base/threads.h"
 #include "port/path_monitor.h"
@@ -48,7 +51,9 @@ class PeerPathProber {
   void handle_frame(const port::EthernetFrame& frame);
   // Also updates the impairment.
   void send_due_probes(const std::optional<ArpPathProber::Router>& gateway, MonotonicNs now_ns);
-  [[nodiscard]] port::Impairment get_impairment() const { return impairment_; }
+  [[nodiscard]] port::Impairment get_impairment() const {
+    return single_gateway_monitor_ ? single_gateway_monitor_->get_impairment() : impairment_;
+  }
   [[nodiscard]] GatewayPath get_gateway_path() const;
   [[nodiscard]] bool is_only_peer_path_impaired() const { return has_single_peer_ && has_impaired_path(); }
   // Whether the path between the other two nodes fails too, as when all links are congested.
@@ -75,6 +80,7 @@ class PeerPathProber {
   [[nodiscard]] bool has_impaired_path() const;
   [[nodiscard]] bool has_working_peer() const;
   void handle_reflected_probe(port::EthernetFrame frame);
+  void send_reflected_probe(const port::MacAddress& router_mac, std::uint64_t sequence);
   void start_loss_tests();
   void update_fault_latch(std::uint64_t router_reply_count, MonotonicNs now_ns);
   void update_impairment(MonotonicNs now_ns);
@@ -83,12 +89,14 @@ class PeerPathProber {
 
   const std::uint8_t group_id_;
   const std::uint8_t self_;
+  const bool has_other_gateways_;
   const Ipv4Address group_address_;
   const peer::SharedKey key_;
   const ControlSocket& socket_;
   PaddedFrameSender sender_;
   ArpPathProber gateway_prober_;
   std::optional<ReflectionMonitor> reflection_;
+  std::optional<SingleGatewayMonitor> single_gateway_monitor_;
   FaultLatch fault_latch_;
   MonotonicNs confirmation_deadline_ns_ = 0;
   MonotonicNs gateway_test_end_ns_ = 0;  // The same for loss tests, from the first lost probe.

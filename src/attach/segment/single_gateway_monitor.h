@@ -1,0 +1,49 @@
+// Judges a link of a group's only gateway by reflected probes (see ReflectionMonitor). No I/O and no clock.
+//
+// No path to another gateway can confirm a loss, and only the status depends on the verdict. So the probes
+// have a rate that stays below a router's limits. A router that has never returned one impairs nothing.
+#pragma once
+
+#include "base/hash.h"
+#include "port/path_monitor.h"
+
+namespace ftnat::attach {
+
+class SingleGatewayMonitor {
+ public:
+  // The sequence number of the probe to send, if one is due.
+  std::optional<std::uint64_t> start_probe(MonotonicNs now_ns) {
+    const std::optional<std::uint64_t> sequence = monitor_.start_probe(now_ns, kIntervalNs);
+    if (!sequence) return std::nullopt;
+    if (!is_calibrated())
+      passed_count_ = unanswered_count_ <= 1 && !monitor_.has_recent_failure() ? passed_count_ + 1 : 0;
+    ++unanswered_count_;
+    return sequence;
+  }
+  void handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count) {
+    unanswered_count_ = 0;
+    has_answer_ = true;
+    monitor_.handle_answer(sequence, host_fault_count);
+  }
+
+  [[nodiscard]] port::Impairment get_impairment() const {
+    if (has_answer_ && unanswered_count_ > kMaxUnansweredCount) return port::Impairment::kLoss;
+    const port::Impairment impairment = monitor_.get_impairment();
+    return is_calibrated() || impairment == port::Impairment::kMtu ? impairment : port::Impairment::kNone;
+  }
+
+ private:
+  static constexpr MonotonicNs kIntervalNs = 160 * kMillisecondNs;
+  static constexpr std::uint64_t kCalibrationProbeCount = 32;
+  static constexpr std::uint64_t kMaxUnansweredCount = 12;  // Longer than a limit's window.
+
+  // Until then, a partial loss may be the router's limit.
+  [[nodiscard]] bool is_calibrated() const { return passed_count_ >= kCalibrationProbeCount; }
+
+  port::PathMonitor monitor_{generate_random_word()};
+  std::uint64_t passed_count_ = 0;
+  std::uint64_t unanswered_count_ = 0;
+  bool has_answer_ = false;
+};
+
+}  // namespace ftnat::attach
