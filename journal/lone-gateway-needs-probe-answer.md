@@ -1,4 +1,4 @@
-# One of two gateways that starts alone needs an answer to an ARP probe (open)
+# One of two gateways that starts alone needed an answer to an ARP probe
 
 **Found by** an independent tester (a model), area `links`. Rank 3. It is a regression of [the fix for a gateway that receives nothing](deaf-gateway-takes-addresses.md).
 
@@ -6,7 +6,12 @@
 
 **Cause.** An isolated gateway sends only such probes, and only an answer or another gateway's heartbeat ends its isolation.
 
-**Fix.** None was built. A request from the group's address would get an answer, but is what lets a gateway that receives nothing take the traffic.
-The earlier fix is kept: its bug needs one fault on any network, whereas behind such routers a standby is always withdrawn, so the group is never `protected`.
+**Fix.** An announcement does harm only while another gateway serves, and the nodes know whether one does. Each report now says whether no other gateway has been able to forward for 500 ms.
+If every forwarding node says so, the gateway is not isolated. It announces the addresses and asks the routers from them.
 
-**Test.** `lone_gateway_needs_probe_answer` is expected to fail.
+A first version lost traffic for 0.8 s after a cut of the healthy owner's tunnel, since a gateway that received nothing had announced meanwhile. So a gateway also repeats its announcements when its withdrawal ends.
+
+**Tests.** `TunnelTest.AGatewayLearnsFromForwardingNodesWhetherAnotherCanForward`, `XdpPortTest.TheOnlyGatewayThatCanForwardAnnouncesWithoutAnArpReply`, and `lone_gateway_needs_probe_answer`, whose losses after the start fell from 3.3 s to none.
+`XdpPortTest.AGatewayRepeatsItsAnnouncementsWhenItsWithdrawalEnds` covers the cut, and `isolated_gateway_takes_addresses` the earlier bug too.
+
+**Cost and limits.** A reserved byte of `NodeReport`, which 0.3.0 sends as 0 and ignores. Behind such routers a running standby is still withdrawn, so the group is not `protected`, and that standby did not take over within 5 s of the owner's crash.

@@ -67,6 +67,8 @@ struct SteeringHeartbeat {
   // The number of those peers that are not impaired, and their greatest PathQuality::routed_address_count.
   std::size_t unimpaired_peer_count = 0;
   std::uint64_t peer_routed_address_count = 0;
+  // Of a gateway: every node that forwards says that no other gateway can.
+  bool is_only_gateway = false;
 };
 
 // What a node's traffic port knows about a path that passes frames.

@@ -85,6 +85,10 @@ class TestNode {
     const std::lock_guard lock(mutex_);
     heartbeat_.can_peer_forward = true;
   }
+  void set_only_gateway(bool is_only_gateway) {
+    const std::lock_guard lock(mutex_);
+    heartbeat_.is_only_gateway = is_only_gateway;
+  }
   void adopt_epoch(Epoch epoch) {
     const std::lock_guard lock(mutex_);
     heartbeat_.adopted_epoch = epoch;
@@ -848,6 +852,27 @@ TEST_F(XdpPortTest, AGatewayThatHasNeverReceivedAFrameDoesNotAnnounceTheAddresse
   EXPECT_FALSE(wait_for_announcement("b", 1000));
   run_shell("nft delete table bridge faults");
   EXPECT_TRUE(wait_for_sole_claim("b"));
+}
+
+TEST_F(XdpPortTest, TheOnlyGatewayThatCanForwardAnnouncesWithoutAnArpReply) {
+  settings.requires_switch_filter = false;
+  settings.has_other_gateways = true;
+  gateway_thread = {};
+  const auto gateway = open_port("b");
+  gateway->set_state(Health::kHealthy, 3);
+  EXPECT_FALSE(wait_for_announcement("b", kSilenceMs));
+  gateway->set_only_gateway(true);
+  EXPECT_TRUE(wait_for_announcement("b"));
+}
+
+TEST_F(XdpPortTest, AGatewayRepeatsItsAnnouncementsWhenItsWithdrawalEnds) {
+  settings.has_other_gateways = true;
+  const auto gateway = open_primary("a", 3);
+  gateway->set_state(Health::kWithdrawn, 3);
+  ASSERT_TRUE(poll_until([&] { return !receive_announcement(300); }));
+  gateway->set_state(Health::kHealthy, 3);
+  // Without a restart, the third interval is 2 s.
+  for (int index = 0; index < 4; ++index) ASSERT_TRUE(receive_announcement(1800)) << index;
 }
 
 TEST_F(XdpPortTest, EachSourceAddressBelongsToOneNodeAndDiffersFromTheDestination) {

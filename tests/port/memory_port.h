@@ -88,6 +88,7 @@ struct MemoryPort final : port::QueueSet, port::Steering {
   MemoryQueue& get_queue(std::size_t worker_index) override { return queues.at(worker_index); }
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs) override {
     health = std::ranges::max(heartbeat.nodes, {}, &ForwarderState::health).health;
+    is_only_gateway = heartbeat.is_only_gateway;
   }
   std::string_view get_path_fault(MonotonicNs) override { return has_carrier ? "" : "no carrier"; }
   Epoch get_fence_epoch() override { return 0; }
@@ -95,6 +96,7 @@ struct MemoryPort final : port::QueueSet, port::Steering {
   std::array<MemoryQueue, 2> queues;
   std::atomic<bool> has_carrier{true};
   std::atomic<Health> health{Health::kWithdrawn};  // The best in the last heartbeat.
+  std::atomic<bool> is_only_gateway{false};
 };
 
 }  // namespace ftnat

@@ -230,6 +230,17 @@ TEST_F(TunnelTest, TheNetworkIsUnreachableWhileNoGatewaysPortWorks) {
   EXPECT_TRUE(run_until(std::not_fn(is_unreachable)));
 }
 
+TEST_F(TunnelTest, AGatewayLearnsFromForwardingNodesWhetherAnotherCanForward) {
+  options_.gateways.push_back(find_free_address());
+  start_group();
+  gateways_[1].network->has_carrier = false;
+  ASSERT_TRUE(run_until(
+      [&] { return gateways_[0].network->is_only_gateway && !gateways_[1].network->is_only_gateway; }));
+  gateways_[1].network->has_carrier = true;
+  nodes_[0].is_paused = nodes_[1].is_paused = true;  // One node's report suffices.
+  EXPECT_TRUE(run_until([&] { return !gateways_[0].network->is_only_gateway; }));
+}
+
 TEST_F(TunnelTest, AGatewayBelowThePolicysMtuYieldsAndProtectsNothing) {
   options_.gateways.push_back(find_free_address());
   gateways_[1].max_mtus = {1400, 1450};

@@ -64,6 +64,8 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   }
   // A cold replica is withdrawn, but echoes.
   const bool is_echo_expected = heartbeat.can_peer_forward || should_expect_echo(states, now_ns);
+  const bool was_isolated = is_isolated();
+  is_only_gateway_ = heartbeat.is_only_gateway;
   for (SegmentProber& prober : probers_) {
     prober.set_isolated(is_isolated());
     prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
@@ -80,7 +82,13 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   std::uint8_t claim_mask = 0;
   for (std::size_t index = 0; index < kGroupSize; ++index) claim_mask |= should_claim(index, states) << index;
   claim_mask_ = claim_mask;
-  for (Segment& segment : segments_) segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
+  const bool was_withdrawn = std::exchange(is_withdrawn_, states[self_].health == Health::kWithdrawn);
+  for (Segment& segment : segments_) {
+    segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
+    if (was_isolated && is_only_gateway_) segment.probe_neighbour();  // Now from the group's address.
+    // Meanwhile the nodes may have let a gateway that receives nothing announce the addresses.
+    if (can_detect_isolation_ && was_withdrawn && !is_withdrawn_) segment.repeat_announcements(claim_mask);
+  }
   for (SegmentProber& prober : probers_) {
     prober.get_path_prober().set_reflection((claim_mask & 1) != 0, is_gateway);
     prober.send_frames({.health = states[self_].health,
@@ -153,9 +161,10 @@ bool SegmentAttachment::should_expect_echo(const port::ForwarderStates& states, 
 }
 
 // A gateway has no peer network. So one that hears neither another nor a router may be receiving nothing,
-// while another serves.
+// while another serves. If the nodes say that none does, its announcements take no traffic from one.
 bool SegmentAttachment::is_isolated() const {
-  return can_detect_isolation_ && std::ranges::none_of(segments_, &Segment::has_answering_gateway) &&
+  return can_detect_isolation_ && !is_only_gateway_ &&
+         std::ranges::none_of(segments_, &Segment::has_answering_gateway) &&
          std::ranges::all_of(segment_router_.get_states(), &ForwarderState::is_suspected);
 }
 

@@ -54,6 +54,9 @@ class SegmentAttachment final : public Attachment {
   MonotonicNs self_test_end_ns_ = 0;
   MonotonicNs last_heartbeat_ns_ = 0;
   std::uint8_t claim_mask_ = 0;
+  // These two are from the last heartbeat.
+  bool is_only_gateway_ = false;
+  bool is_withdrawn_ = true;
 };
 
 }  // namespace ftnat::attach

@@ -254,6 +254,8 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   if (report->health != Health::kWithdrawn) pool.expiry_ns = now_ns + ForwardingLimits().read_lease_ns;
   node_mtus_[*node] = report->mtus;
   update_required_mtus(now_ns);
+  has_other_gateway_[*node] = report->is_only_gateway == 0;
+  update_only_gateway(now_ns);
   const Ipv4Prefix subnet = options_.outside_subnet.value_or(Ipv4Prefix{{}, 32});
   const GatewayStatus status{report->counter,
                              std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch()),
@@ -262,6 +264,14 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
                              !network_.steering->get_path_fault(now_ns).empty(),
                              !find_possible_impairment().empty()};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
+}
+
+// A node that is cut off together with this gateway is withdrawn, and does not count.
+void Gateway::update_only_gateway(MonotonicNs now_ns) {
+  only_gateway_end_ns_ = std::ranges::max(forwarding_end_ns_);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (now_ns < forwarding_end_ns_[node] && has_other_gateway_[node]) only_gateway_end_ns_ = 0;
+  }
 }
 
 // Only a node that forwards is known to have a recent policy.
@@ -322,7 +332,8 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
       state.primary_epoch == reported_state_.primary_epoch)
     return;
   next_heartbeat_ns_ = now_ns + kGatewayHeartbeatIntervalNs;
-  SteeringHeartbeat heartbeat{.timeout_ns = kGatewayHeartbeatTimeoutNs};
+  SteeringHeartbeat heartbeat{.timeout_ns = kGatewayHeartbeatTimeoutNs,
+                              .is_only_gateway = now_ns < only_gateway_end_ns_};
   heartbeat.nodes.fill(kAbsentForwarder);
   heartbeat.nodes[gateway_index_] = reported_state_ = state;
   network_.steering->send_heartbeat(heartbeat, now_ns);

@@ -59,6 +59,7 @@ class Gateway {
   void replace_session(NodeIndex node, std::optional<TunnelSession> session);
   void receive_reports(MonotonicNs now_ns);
   void handle_report(MutableBytes datagram, MonotonicNs now_ns);
+  void update_only_gateway(MonotonicNs now_ns);
   void update_required_mtus(MonotonicNs now_ns);
   // Thread 0 calls these.
   [[nodiscard]] std::string_view find_impairment() const;
@@ -82,7 +83,8 @@ class Gateway {
   Router router_;
   ForwarderState reported_state_;  // In the last heartbeat to the network port.
   MonotonicNs next_heartbeat_ns_ = 0;
-  SideMtus required_mtus_{};  // Of the nodes' policy, which may differ from the gateway's file.
+  MonotonicNs only_gateway_end_ns_ = 0;  // SteeringHeartbeat::is_only_gateway is true until then.
+  SideMtus required_mtus_{};             // Of the nodes' policy, which may differ from the gateway's file.
   HoldDownTimer overload_hold_down_;
   std::string_view logged_impairment_;
   ForwarderSet logged_forwarders_;
@@ -104,8 +106,9 @@ class Gateway {
   // The same for a process that runs, and for one that the group has admitted.
   std::array<MonotonicNs, kGroupSize> running_end_ns_ GUARDED_BY(mutex_) = {};
   std::array<MonotonicNs, kGroupSize> membership_end_ns_ GUARDED_BY(mutex_) = {};
-  Epoch highest_epoch_ GUARDED_BY(mutex_) = 0;  // Of router_.
-  std::optional<peer::Acceptor> acceptor_;      // Last: its thread uses the members above.
+  std::array<bool, kGroupSize> has_other_gateway_ GUARDED_BY(mutex_) = {};  // By each node's last report.
+  Epoch highest_epoch_ GUARDED_BY(mutex_) = 0;                              // Of router_.
+  std::optional<peer::Acceptor> acceptor_;  // Last: its thread uses the members above.
 };
 
 }  // namespace ftnat::port

@@ -12,6 +12,7 @@ constexpr MonotonicNs kRedialSilenceNs = 10 * kMillisecondNs;
 // node.
 constexpr int kDegradedSilenceDivisor = 8;
 constexpr MonotonicNs kMaxReportIntervalNs = 5 * kMillisecondNs;
+constexpr MonotonicNs kMaxOutageStepNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kPoolResendIntervalNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kFaultWarningDelayNs = kSecondNs;
 constexpr ImpairmentTexts kTunnelImpairments{
@@ -40,19 +41,24 @@ GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_i
   max_mtus_.set(kUnlimitedMtus);
 }
 
-void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, bool can_other_gateway_forward,
+                                   MonotonicNs now_ns) {
   update_session(now_ns);
   receive_statuses();
   update_impairment(heartbeat, now_ns);
   send_pool_if_due(now_ns);
   if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
   const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
+  if (can_other_gateway_forward) other_gateways_outage_.restart(now_ns);
+  const bool is_only_gateway =
+      other_gateways_outage_.advance_to(now_ns, kMaxOutageStepNs) >= ForwardingLimits().read_lease_ns;
   const ForwarderState& state = heartbeat.nodes[self_];
   const NodeReport report{.counter = ++report_count_,
                           .primary_epoch = state.primary_epoch,
                           .timeout_ns = heartbeat.timeout_ns,
                           .health = std::min(state.health, get_path_health()),
                           .is_member = get_member_epoch(heartbeat) != 0,
+                          .is_only_gateway = is_only_gateway,
                           .mtus = policy_mtus_.get()};
   if (session_) session_->send_message(socket_, self_, get_object_bytes(report));
   dialer_.set_gateway_silent(!session_ || std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs,

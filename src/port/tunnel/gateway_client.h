@@ -15,7 +15,7 @@ class GatewayClient {
                 std::vector<QueueConnection*> connections);
 
   // Reports a lower health than `heartbeat` has if the path to this gateway is late, impaired or faulty.
-  void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  void send_heartbeat(const SteeringHeartbeat& heartbeat, bool can_other_gateway_forward, MonotonicNs now_ns);
   // The pool thread calls it in each iteration. policy_count changes with `pool`.
   void update_pool(const AddressSet& pool, std::uint64_t policy_count);
   // The same thread calls it with the policy's MTUs, which each report states.
@@ -51,6 +51,7 @@ class GatewayClient {
   bool was_answered_ = false;
   bool is_report_pending_ = false;
   SilenceTimer silence_;  // Since the first unanswered report.
+  SilenceTimer other_gateways_outage_;
   HoldDownTimer hold_down_;
   PathQuality quality_;
   SharedValue<std::vector<PoolChunk>> pool_chunks_;

@@ -23,7 +23,12 @@ class TunnelPort final : public QueueSet, public Steering {
   PortQueue& get_queue(std::size_t worker_index) override { return queues_.at(worker_index); }
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
-    for (GatewayClient& client : clients_) client.send_heartbeat(heartbeat, now_ns);
+    for (GatewayClient& client : clients_) {
+      const bool can_other_gateway_forward = std::ranges::any_of(clients_, [&](const GatewayClient& other) {
+        return &other != &client && other.can_gateway_forward();
+      });
+      client.send_heartbeat(heartbeat, can_other_gateway_forward, now_ns);
+    }
   }
 
   // One gateway is enough.
