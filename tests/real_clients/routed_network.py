@@ -48,7 +48,7 @@ class RoutedNetwork(Network):
                            f" net.ipv4.fib_multipath_hash_fields=55 net.ipv4.fib_multipath_hash_seed={seed}")
         for name in ROUTER_NAMES:
             self.configure(name, *(f"rule add fwmark {table} table {table}"
-                                   for table in (FENCE_TABLE, *range(1001, 1006))))
+                                   for table in (FENCE_TABLE, *range(1001, 1007))))
             self.run(name, "nft --define 'node_interfaces={ node-a, node-b, node-c }'"
                            f" --file {CONFIG_DIRECTORY}/fence.nft")
         self._write_bird_configs()

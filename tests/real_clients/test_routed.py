@@ -6,7 +6,7 @@ import pytest
 
 from flows import Flows, open_connection
 from group import PAUSING_NODE, Group, GroupOptions
-from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
+from network import ACCESS_ADDRESS, EXTERNAL_PREFIX, NODE_NAMES, SERVER_ADDRESS, wait_until
 from routed_network import FENCE_TABLE, ROUTER_NAMES, ROUTERS, RoutedNetwork, get_link_address
 from servers import WebServer
 from test_crashes import (check_echo, check_new_connections, get_tcp_counter, open_idle_connections,
@@ -44,6 +44,19 @@ def test_clients_survive_the_crash_of_each_machine(routed_network: RoutedNetwork
 def count_fenced_packets(network: RoutedNetwork) -> int:
     return sum(int(network.run(name, "nft list table ip ftnat_fence").split("counter packets ")[1].split()[0])
                for name in ROUTER_NAMES)
+
+
+def test_the_fence_passes_a_source_that_an_inside_router_has_a_longer_route_to(
+        routed_network: RoutedNetwork) -> None:
+    Group(routed_network, GroupOptions())
+    _, inbound = open_connection(routed_network)
+    for name in ROUTERS["inside"]:
+        with open(routed_network.log_directory / f"bird-{name}.conf", "a") as config:
+            config.write(f"protocol static {{ ipv4; route {SERVER_ADDRESS}/32 via {ACCESS_ADDRESS}; }}\n")
+        routed_network.signal_bird(name, signal.SIGHUP)
+        wait_until(lambda: routed_network.run(name, f"ip route show {SERVER_ADDRESS} table {FENCE_TABLE}"),
+                   "static route")
+    inbound.deliver_payload(b"inbound")
 
 
 # The node's BIRD keeps running. The stall timeout is too long to make the node withdraw.
