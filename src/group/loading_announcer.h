@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "base/task.h"
 #include "group/messages.h"
@@ -16,24 +17,43 @@ class LoadingAnnouncer final : public Task, private PeerListener {
 
   MonotonicNs step(MonotonicNs now_ns) override {
     now_ns_ = now_ns;
+    if (!start_ns_) start_ns_ = now_ns;
     network_.poll(*this, 0);
     bool have_peers_loaded = true;
+    bool awaits_peer = false;
     for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
       if (peer == self_) continue;
-      network_.send_datagram(peer, get_object_bytes(LoadingNotice()));
+      if (!has_load_failed_) network_.send_datagram(peer, get_object_bytes(LoadingNotice()));
       have_peers_loaded &= now_ns < heartbeat_end_ns_[peer];
+      if (now_ns < heartbeat_end_ns_[peer]) continue;
+      summaries_[peer].reset();
+      awaits_peer |= now_ns < std::max(*start_ns_, notice_ns_[peer]) + kSilenceTimeoutNs;
     }
     have_peers_loaded_ = have_peers_loaded;
+    const std::lock_guard guard(mutex_);
+    peer_states_ = awaits_peer ? std::nullopt : std::optional(summaries_);
     return now_ns + kIntervalNs;
   }
   // Whether both peers run and have loaded their states. Any thread may call it.
   [[nodiscard]] bool have_peers_loaded() const { return have_peers_loaded_; }
+  // For a node that cannot load its state: those that its peers announce, or nothing while one may still be
+  // loading. It ends this node's notices, so that two such nodes do not wait for each other. Any thread may
+  // call it.
+  std::optional<StateSummaries> poll_peer_states() {
+    has_load_failed_ = true;
+    const std::lock_guard guard(mutex_);
+    return peer_states_;
+  }
 
  private:
   static constexpr MonotonicNs kIntervalNs = 5 * kMillisecondNs;
+  static constexpr MonotonicNs kSilenceTimeoutNs = kSecondNs;
 
   void handle_datagram(NodeIndex peer, Bytes payload) override {
-    if (parse_heartbeat(payload)) heartbeat_end_ns_[peer] = now_ns_ + kSecondNs;
+    if (parse_loading_notice(payload)) notice_ns_[peer] = now_ns_;
+    if (!parse_heartbeat(payload)) return;
+    heartbeat_end_ns_[peer] = now_ns_ + kSilenceTimeoutNs;
+    summaries_[peer] = parse_state_summary(payload);
   }
   void handle_message(NodeIndex /*peer*/, Bytes /*payload*/) override {}
   void handle_connection_reset(NodeIndex /*peer*/) override {}
@@ -42,7 +62,13 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   const NodeIndex self_;
   MonotonicNs now_ns_ = 0;
   std::array<MonotonicNs, kGroupSize> heartbeat_end_ns_{};
+  std::optional<MonotonicNs> start_ns_;
+  std::array<MonotonicNs, kGroupSize> notice_ns_{};
+  StateSummaries summaries_;
   std::atomic<bool> have_peers_loaded_{false};
+  std::atomic<bool> has_load_failed_{false};
+  std::mutex mutex_;
+  std::optional<StateSummaries> peer_states_ GUARDED_BY(mutex_);
 };
 
 }  // namespace ftnat::group

@@ -127,6 +127,13 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .read_operator_cpu_ns = [this] { return operator_cpu_clock_.read_ns(); },
       .measure_lock_stall_ns = WatchedMutex::measure_stall_ns,
       .run_task_until = run_task_until,
+      .wait_for_peer_states =
+          [this] {
+            while (true) {
+              if (const auto states = loading_announcer_.poll_peer_states()) return *states;
+              std::this_thread::sleep_for(std::chrono::milliseconds(5));
+            }
+          },
       .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
   peer::fill_random_bytes(environment.hash_key);
   log_info("committing {} MiB of tables and log", config::check_memory(config) >> 20);

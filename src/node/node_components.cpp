@@ -83,7 +83,8 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
 
 transfer::LogFollower::Options NodeComponents::load_state() {
   const recovery::StatePosition start = storage::load_saved_state(
-      disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); });
+      disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); },
+      recovery::kSnapshotFormatVersion, std::bind_front(&NodeComponents::is_state_outvoted, this));
   // It would start a new group, and replace the files.
   if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())
     throw std::runtime_error("cannot read the saved state: " + disk_store.get_read_error());
@@ -109,6 +110,15 @@ bool NodeComponents::can_fetch_state() {
   environment.run_task_until(probe, [&] { return probe.is_finished(); });
   if (!probe.can_fetch_snapshot()) return false;
   log_warning("the saved connections exceed nat.max_connections; fetching the primary's state instead");
+  return true;
+}
+
+bool NodeComponents::is_state_outvoted(const recovery::OtherLayoutError& saved) const {
+  if (!config.replication.enabled) return false;
+  group::StateSummaries summaries = environment.wait_for_peer_states();
+  summaries[self] = {saved.history, saved.position, saved.position, saved.change_time_ms};
+  if (!group::is_state_outvoted(summaries, self)) return false;
+  log_warning("the saved state is another group's, and older than those of the peers; starting without it");
   return true;
 }
 

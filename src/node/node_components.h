@@ -44,6 +44,8 @@ struct NodeEnvironment {
   primary::Host::LockStallMeter measure_lock_stall_ns = [](MonotonicNs) { return MonotonicNs{0}; };
   // Steps a task on the calling thread until the predicate is true.
   std::function<void(Task&, const std::function<bool()>&)> run_task_until;
+  // Waits for the states of the peers that run. See LoadingAnnouncer::poll_peer_states().
+  std::function<group::StateSummaries()> wait_for_peer_states = [] { return group::StateSummaries(); };
   BufferSizes sizes;
   ForwardingLimits limits;
 };
@@ -105,6 +107,7 @@ class NodeComponents {
   std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
   bool can_fetch_state();
+  [[nodiscard]] bool is_state_outvoted(const recovery::OtherLayoutError& saved) const;
   // A primary::Host::ServiceStallFinder.
   std::string_view find_service_stall(MonotonicNs now_ns);
 

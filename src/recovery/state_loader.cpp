@@ -24,10 +24,7 @@ class StateLoader {
   LoadResult load(nat::NatState& state) {
     find_snapshot_chain();
     if (!chain_.empty() && chain_[0].info.layout_hash != compute_layout_hash(state.layout)) {
-      throw InputError(fmt::format(
-          "the saved state {} has other nat.inside_prefixes or nat.port_block_size; restore those keys, "
-          "or remove the directory \"state\" in the data directory to start without its connections",
-          chain_[0].file.name));
+      throw describe_other_layout();
     }
     if (chain_.empty() || chain_[0].info.max_connections <= state.layout.max_connections)
       return load_files(state);
@@ -70,6 +67,38 @@ class StateLoader {
         chain_.push_back({file, *info});
       }
     }
+  }
+
+  OtherLayoutError describe_other_layout() {
+    OtherLayoutError error(fmt::format(
+        "the saved state {} has other nat.inside_prefixes or nat.port_block_size; restore those keys, "
+        "or remove the directory \"state\" in the data directory to start without its connections",
+        chain_[0].file.name));
+    error.position = chain_.back().info.position;
+    WallTimeMs time_ms = chain_.back().info.commit_time_ms;
+    if (has_damage_ || time_ms == 0) return error;
+    const auto read_history = [&](Bytes bytes) {
+      const auto chunk = parse_chunk(bytes);
+      if (!chunk) return;
+      if (const auto data = nat::decode_policy(chunk->payload.subspan(sizeof(SnapshotInfo))))
+        error.history = data->history;
+    };
+    const auto read_batch_times = [&](Bytes bytes) {
+      while (const auto batch = log::BatchView::parse(bytes)) {
+        time_ms = std::max<WallTimeMs>(time_ms, batch->get_header().wall_time_ms);
+        bytes = bytes.subspan(batch->get_header().size_bytes);
+      }
+    };
+    try {
+      files_.read_file(chain_[0].file.name, read_history);
+      for (const StateFile& file : state_files_) {
+        if (file.is_log) files_.read_file(file.name, read_batch_times);
+      }
+      if (error.history.group_id != 0) error.change_time_ms = time_ms;
+    } catch (const std::system_error& read_error) {
+      report_damage(read_error.what());
+    }
+    return error;
   }
 
   // After a failure the state is unusable, so each attempt starts again, with less.

@@ -2,6 +2,8 @@
 // runs no rule of the NAT, so a release with other rules opens the same files to the same state.
 #pragma once
 
+#include "base/errors.h"
+#include "log/history.h"
 #include "recovery/file_system.h"
 #include "recovery/log_applier.h"
 #include "recovery/snapshot_format.h"
@@ -20,12 +22,21 @@ struct LoadResult {
   std::string read_error;  // The last I/O error that kept a snapshot from loading, if any.
 };
 
+// A saved state has other inside prefixes or another block size, so only this much of it can be read.
+struct OtherLayoutError : InputError {
+  using InputError::InputError;
+
+  log::History history;           // Of its full snapshot.
+  LogPosition position;           // Of its last snapshot.
+  WallTimeMs change_time_ms = 0;  // Of its last snapshot or batch. 0 if it is unknown, or a file is damaged.
+};
+
 // `rows` has the batch applied. It is a temporary state if the saved table is larger than the configured one.
 using BatchVisitor =
     std::function<void(LogPosition predecessor, log::BatchView batch, const nat::NatState& rows)>;
 
 // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch applied,
-// with the position before it. Stops at corrupt data. Throws InputError if the state is of another layout, or
+// with the position before it. Stops at corrupt data. Throws OtherLayoutError or
 // TableTooSmallError. Ignores snapshots of any version but format_version, and converts no row.
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options = {},
                       const BatchVisitor& visit_batch = {},

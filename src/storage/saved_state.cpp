@@ -5,11 +5,10 @@
 
 namespace ftnat::storage {
 
-recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log,
-                                         replica::EventRecorder& recorder,
-                                         const recovery::ReplayOptions& options,
-                                         const std::function<bool()>& can_fetch_state,
-                                         std::uint16_t format_version) {
+recovery::StatePosition load_saved_state(
+    recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log, replica::EventRecorder& recorder,
+    const recovery::ReplayOptions& options, const std::function<bool()>& can_fetch_state,
+    std::uint16_t format_version, const std::function<bool(const recovery::OtherLayoutError&)>& is_outvoted) {
   // Only for the audit records of their logs, so their connections need not fit.
   store.visit_retained_states([&](recovery::DiskStore& retained) {
     try {
@@ -46,6 +45,9 @@ recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatSta
   } catch (const recovery::TableTooSmallError&) {
     if (!can_fetch_state()) throw;
     loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
+  } catch (const recovery::OtherLayoutError& error) {
+    if (!is_outvoted || !is_outvoted(error)) throw;
+    loaded = {};
   }
   if (last_held_header) recorder.record_held_batches(*last_held_header);
   log.reset(loaded.position);

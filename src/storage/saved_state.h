@@ -9,11 +9,11 @@ namespace ftnat::storage {
 
 // Loads `rows` from `store`, reports the stored log to `recorder`, and makes `log` end at the position that
 // it returns. If the saved connections do not fit `rows`, the node starts empty if can_fetch_state();
-// otherwise the function throws TableTooSmallError.
-recovery::StatePosition load_saved_state(recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log,
-                                         replica::EventRecorder& recorder,
-                                         const recovery::ReplayOptions& options,
-                                         const std::function<bool()>& can_fetch_state,
-                                         std::uint16_t format_version = recovery::kSnapshotFormatVersion);
+// otherwise the function throws TableTooSmallError. The same holds for is_outvoted() and OtherLayoutError.
+recovery::StatePosition load_saved_state(
+    recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log, replica::EventRecorder& recorder,
+    const recovery::ReplayOptions& options, const std::function<bool()>& can_fetch_state,
+    std::uint16_t format_version = recovery::kSnapshotFormatVersion,
+    const std::function<bool(const recovery::OtherLayoutError&)>& is_outvoted = {});
 
 }  // namespace ftnat::storage

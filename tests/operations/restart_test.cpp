@@ -33,6 +33,11 @@ class OperationsRestart : public RunningGroup {
       EXPECT_THAT(node->wait_for_exit(kExitTimeoutMs), testing::Optional(testing::AnyOf(1, 2)));
   }
 
+  void wait_for_load(NodeIndex index) {
+    ASSERT_TRUE(wait_until(
+        [&] { return admin::try_get_node_status(config_.nodes[index].admin_socket).has_value(); }, 60));
+  }
+
   void restart_group() {
     write_config();
     for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
@@ -77,6 +82,76 @@ TEST_F(OperationsRestart, GroupResumesAfterItsAdminSocketsCouldNotBeOpened) {
   config_.nodes = nodes;
   restart_group();
   check_connections();
+}
+
+TEST_F(OperationsRestart, AReplicaLoadsItsDiskAgainWhenTheFirstPrimaryCrashes) {
+  for (const NodeIndex index : {2, 1, 0}) {
+    ASSERT_EQ(nodes_[index]->stop(kExitTimeoutMs), 0);
+    send_datagrams(make_requests(200 + index, 1), Side::kInside, 300);  // Extends the remaining logs.
+  }
+  start_node(0);
+  wait_for_load(0);
+  for (const NodeIndex index : {1, 2}) {
+    nodes_[index] = std::make_unique<ChildProcess>(
+        std::vector<std::string>{FTNAT_BULKLESS_NODE, config_.path, config_.nodes[index].name},
+        directory_.get_path() / "nodes.log");
+  }
+  ASSERT_TRUE(wait_until(
+      [&] {
+        const auto status = admin::try_get_node_status(config_.nodes[2].admin_socket);
+        const auto other = admin::try_get_node_status(config_.nodes[1].admin_socket);
+        return status && status->snapshot_fetches > 0 && other && other->role != group::Role::kWaiting;
+      },
+      60));
+  nodes_[0].reset();
+  start_node(0);
+  ASSERT_TRUE(
+      wait_until([&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 100).empty(); }, 60));
+  check_connections();
+}
+
+class OperationsForeignDisk : public OperationsRestart {
+ protected:
+  // Stops the group, renames each state/ to `name`, and doubles the block size.
+  void archive_group(const std::string& name) {
+    stop_group();
+    for (const config::NodeConfig& node : config_.nodes)
+      std::filesystem::rename(node.data_directory / "state", node.data_directory / name);
+    config_.layout.port_block_size *= 2;
+  }
+  void SetUp() override {
+    start_group();
+    archive_group("older");
+    restart_group();
+    translations_ = send_datagrams(make_requests(0, 100), Side::kInside);
+    ASSERT_EQ(translations_.size(), 100);
+    archive_group("newer");
+  }
+  void start_from(const std::string& own_name, const std::string& foreign_name) {
+    write_config();
+    for (const NodeIndex index : {2, 1, 0}) {
+      const std::filesystem::path& directory = config_.nodes[index].data_directory;
+      std::filesystem::rename(directory / (index == 0 ? foreign_name : own_name), directory / "state");
+      start_node(index);
+      if (index != 0) wait_for_load(index);
+    }
+  }
+};
+
+TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplaced) {
+  config_.layout.port_block_size /= 2;
+  start_from("newer", "older");
+  wait_until_protected();
+  check_connections();
+  stop_group();
+  restart_group();
+  check_connections();
+}
+
+TEST_F(OperationsForeignDisk, ANewerStateOfAnotherLayoutIsKept) {
+  config_.layout.port_block_size /= 4;
+  start_from("older", "newer");
+  EXPECT_EQ(nodes_[0]->wait_for_exit(kExitTimeoutMs), 2);
 }
 
 using OperationsSingleNode = RunningGroup;
