@@ -25,6 +25,9 @@ and each change of the directory fail at once. So the node loads its state, star
 A timeout for reads was not built, because it would trade this wait for lost data. After a sync's timeout the node has still read its state, and its peers compare it with theirs. After a read's timeout
 nobody knows what the disk has. If that node ran alone, the peers would resume from their older states, and it would overwrite the newest one as soon as its disk answered. Stopping it and running `ftnat recover` leaves that choice to the operator.
 
+Nor can a fence that kept running rule that out, since the primary can go on with one restarted replica within one epoch. That was tried on real processes, with that replica's disk restored from its
+earlier clean stop. While the last primary's reads hung, the group waited, and it kept all 200 flows once they returned. With that disk empty, which is what a timeout would report, it resumed and lost all 200.
+
 ## A disk whose writes hang, and a slow one
 
 Found by an independent tester (a model), area core.

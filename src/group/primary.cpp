@@ -147,7 +147,13 @@ bool Primary::can_take_over(NodeIndex peer) const {
 
 void Primary::record_log_progress(NodeIndex peer) {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-  const bool is_position_new = std::exchange(peer_positions_[peer], heartbeat.position) != heartbeat.position;
+  // It has got what was committed then, or as many batches as have been committed since.
+  const BatchIndex earlier_committed_batch = progress_committed_batches_[peer];
+  const BatchIndex expected_batch =
+      std::min(earlier_committed_batch,
+               peer_positions_[peer].batch + (context_.committed_batch - earlier_committed_batch));
+  const bool keeps_up =
+      heartbeat.position != peer_positions_[peer] && heartbeat.position.batch >= expected_batch;
   // The flag says that probes arrive at its sender, so only that of `peer` shows the log's direction.
   const bool misses_batches = heartbeat.has_flag(Heartbeat::kAwaitsLog) &&
                               heartbeat.has_flag(Heartbeat::kReachesThirdNode) &&
@@ -155,8 +161,11 @@ void Primary::record_log_progress(NodeIndex peer) {
                               !sender_.is_policy_in_transit(heartbeat.position.batch);
   const bool is_reached_by_replica =
       membership_.get_heartbeat(kGroupSize - context_.self - peer).has_flag(Heartbeat::kReachesThirdNode);
-  if (is_position_new || !is_reached_by_replica || (membership_.has_recent_echo(peer) && !misses_batches))
+  if (keeps_up || !is_reached_by_replica || (membership_.has_recent_echo(peer) && !misses_batches)) {
+    peer_positions_[peer] = heartbeat.position;
+    progress_committed_batches_[peer] = context_.committed_batch;
     log_progress_ns_[peer] = context_.running_ns;
+  }
 }
 
 // Whether this node's log reaches fewer than two working disks, and that of `peer` would reach the third.

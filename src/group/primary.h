@@ -81,8 +81,10 @@ class Primary {
   std::array<int, kGroupSize> preparation_timeout_counts_{};  // By target.
   MonotonicNs last_attempt_ns_ = kNeverNs;
   std::array<bool, kGroupSize> is_target_excluded_{};
-  // By peer: the end of its log, and since when it has got no batch although the other replica reaches it.
+  // By peer: the end of its log and the commit index when it last kept up with the log, or the other replica
+  // did not reach it either, and that time.
   std::array<LogPosition, kGroupSize> peer_positions_{};
+  std::array<BatchIndex, kGroupSize> progress_committed_batches_{};
   std::array<MonotonicNs, kGroupSize> log_progress_ns_ = {context_.running_ns, context_.running_ns,
                                                           context_.running_ns};
 

@@ -70,6 +70,31 @@ TEST_P(UnreachableDiskTest, ThePrimaryHandsOverToANodeThatReachesIt) {
 INSTANTIATE_TEST_SUITE_P(Simulation, UnreachableDiskTest,
                          testing::Combine(testing::Values(0, 1), testing::Bool(), testing::Bool()));
 
+// The parameter is the node whose disk fails.
+class ThrottledDiskTest : public DurabilityTest, public testing::WithParamInterface<NodeIndex> {};
+
+TEST_P(ThrottledDiskTest, ThePrimaryHandsOverToANodeThatReachesItInTime) {
+  start_group({.log_bytes = 1 << 20});
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  get_process(GetParam()).fail_disk(EIO, 100, 10 * kSecondNs);
+  world_.links[0][2].byte_ns = 20 * kMicrosecondNs;
+  run_ms(2000);
+  for (int round = 0; round < 10; ++round) expect_progress(1, 200, 2);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count + 1);
+}
+
+TEST_P(ThrottledDiskTest, AConstantDelayCausesNoHandover) {
+  start_group({.log_bytes = 1 << 20});
+  world_.links[0][2].extra_delay_ns = 10 * kMillisecondNs;
+  run_ms(500);
+  const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+  get_process(GetParam()).fail_disk(EIO, 100, 10 * kSecondNs);
+  run_ms(3000);
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), epoch_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, ThrottledDiskTest, testing::Values(0, 1));
+
 TEST_F(DurabilityTest, AFailedDiskAndAReplicaThatNoLogReachesCauseNoHandover) {
   start_group({.log_bytes = 1 << 20});
   const std::size_t epoch_count = world_.log_checker.get_epoch_count();
