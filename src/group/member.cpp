@@ -205,8 +205,12 @@ void Member::Protocol::advance_drain() {
     return membership_.has_recent_echo(peer) &&
            membership_.get_heartbeat(peer).has_flag(Heartbeat::kIsDraining);
   });
+  // With a primary, a frame that waits for slow disks may still leave until its hold limit.
+  const bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
+  const MonotonicNs timeout_ns =
+      std::max(kDrainTimeoutNs, has_primary ? context_.options.limits.hold_limit_ns : 0);
   const bool has_drained = (!is_draining_ && !has_draining_peer && !awaits_last_primary()) ||
-                           context_.check_deadline(stop_request_ns_ + kDrainTimeoutNs);
+                           context_.check_deadline(stop_request_ns_ + timeout_ns);
   // A peer that has only just failed must count as down when the witness is chosen.
   is_stopping_ = has_drained && membership_.has_polled_peers(stop_request_ns_);
 }

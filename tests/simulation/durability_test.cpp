@@ -153,6 +153,30 @@ TEST_F(DurabilityTest, ThreeFullDisksCostNoPacket) {
   expect_progress(0, 50, 2);
 }
 
+// The parameter is the node that stops.
+class StopDuringSyncTest : public DurabilityTest, public testing::WithParamInterface<NodeIndex> {};
+
+TEST_P(StopDuringSyncTest, FramesThatWaitForDisksLeave) {
+  start_group({.log_bytes = 1 << 20, .steering = SteeringMode::kSpread, .waits_for_disk = true});
+  run_ms(1000);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).stall_disk(550 * kMillisecondNs);
+  const PacketId first_id = world_.packet_checker.get_next_packet_id();
+  run_ms(80);
+  world_.is_traffic_paused = true;
+  const MonotonicNs stop_ns = world_.scheduler.get_time_ns();
+  get_process(GetParam()).stop_cleanly();
+  wait_for_exit(world_, GetParam());
+  int late_count = 0;
+  for (PacketId id = first_id; id < world_.packet_checker.get_next_packet_id(); ++id) {
+    const PacketOutcome& outcome = world_.packet_checker.get_outcome(id);
+    late_count += outcome.node == GetParam() && outcome.end_ns != kNeverNs &&
+                  outcome.end_ns > stop_ns + 450 * kMillisecondNs;
+  }
+  EXPECT_GT(late_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, StopDuringSyncTest, testing::Values(0, 1));
+
 TEST_F(DurabilityTest, AReloadReturnsOnceTwoSlowDisksHaveIt) {
   start_group({.log_bytes = 1 << 20});
   world_.sync_delay_ns = 2 * kSecondNs;
