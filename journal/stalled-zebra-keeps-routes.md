@@ -15,7 +15,9 @@
 - **Rejected.** A pinned XDP program would keep 0.3.0 from attaching. A prefix that is announced only as a probe would cause endless BGP updates, and the operator's filters may drop it.
 - **Tests.** `ZebraMonitor`, `test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events`, and with FRR `tests/known_bugs/stalled_zebra_keeps_routes`.
 - **A zebra that has ended** has no socket, and its node's clean stop lost traffic in the same way. So a node that has seen a zebra also leaves the rules if its last drain was not sent (`failed_zebra_keeps_routes --stop`).
-  Taking the missing socket for a stall was rejected: stopping an unused FRR beside BIRD would impair the node for good.
+  Such a node still counted as protection. The missing socket is now a stall while `/proc/net/unix` lists bgpd's VTY socket, so stopping an unused FRR beside BIRD impairs nothing
+  (`test_a_node_is_no_protection_while_bgpd_runs_without_its_zebra`). With cold standbys, the primary's handover after its zebra's end cost 13 packets in one run, and with hot ones none.
+  A restart of zebra alone then cost 35 packets, against 8 before, in one run each.
 - **Cost and limits.** The socket is recognized by its subscriptions, which were checked with FRR 8.4. The rules were tested without VRFs, and 0.3.0 does not remove them. The sessions' end cost 13 packets in one run.
-- **Still open.** A node whose zebra has ended counts as protection until `watchfrr` restarts the daemons, and a start in that time removes the rules. A process that is killed while it forwards leaves no rules.
+- **Still open.** A node that starts after its zebra has ended removes the rules. A process that is killed while it forwards leaves no rules.
   `tests/known_bugs/failed_zebra_keeps_routes` shows the latter.

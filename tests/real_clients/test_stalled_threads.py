@@ -128,6 +128,22 @@ def test_a_daemon_gets_time_to_remove_thousands_of_routes(routed_network: Routed
     assert time.monotonic() - start_time > 1.5
 
 
+def test_a_node_is_no_protection_while_bgpd_runs_without_its_zebra(routed_network: RoutedNetwork) -> None:
+    """Their sockets stand for the two daemons."""
+    group = Group(routed_network, GroupOptions())
+    with routed_network.enter("a"):
+        events = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE)
+        vty = socket.socket(socket.AF_UNIX)
+    with events, vty:
+        vty.bind("\0/run/frr/bgpd.vty")
+        events.bind((0, ZEBRA_NETLINK_GROUPS))
+        group.wait_for_reason("a", "zebra is stalled")
+        events.close()
+        time.sleep(1)
+        group.wait_for_reason("a", "zebra is stalled")
+    group.wait_for_protection()
+
+
 def test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events(routed_network: RoutedNetwork) -> None:
     """A socket with zebra's subscriptions stands for it. tests/known_bugs has the test with FRR."""
     group = Group(routed_network, GroupOptions())

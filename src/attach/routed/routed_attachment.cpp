@@ -25,7 +25,7 @@ constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
 constexpr std::string_view kStaleRoutesFault =
     "the routing daemon keeps the routes of a BGP session that has ended";
-constexpr std::string_view kStalledZebraFault = "the routing daemon's zebra is stalled";
+constexpr std::string_view kStalledZebraFault = "the routing daemon's zebra is stalled or has ended";
 
 }  // namespace
 

@@ -33,8 +33,12 @@ void ZebraGuard::check_zebra(bool is_withdrawn, MonotonicNs now_ns) {
   check_step_.run([&] {
     constexpr std::size_t kMaxTableBytes = 16 << 20;
     next_check_ns_ = now_ns + kZebraSearchIntervalNs;
-    const std::optional<std::uint64_t> backlog_bytes =
+    std::optional<std::uint64_t> backlog_bytes =
         find_zebra_backlog_bytes(read_input_file("/proc/thread-self/net/netlink", kMaxTableBytes));
+    // A bgpd that has outlived its zebra gets no events either.
+    if (!backlog_bytes && has_seen_zebra_ &&
+        has_bgpd_socket(read_input_file("/proc/thread-self/net/unix", kMaxTableBytes)))
+      backlog_bytes = UINT64_MAX;
     if (backlog_bytes) next_check_ns_ = now_ns;
     has_seen_zebra_ |= backlog_bytes.has_value();
     monitor_.record_backlog(backlog_bytes.value_or(0), now_ns);

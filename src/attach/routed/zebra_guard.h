@@ -1,4 +1,5 @@
-// Keeps bgpd from announcing routes that this node has withdrawn, while FRR's zebra is stalled.
+// Keeps bgpd from announcing routes that this node has withdrawn, while FRR's zebra is stalled. One
+// that has ended counts as stalled while bgpd runs.
 //
 // bgpd would announce them again in each new session, also after this process has ended. So policy rules of
 // the kernel, which outlive the process, block BGP on the traffic interfaces. This process or the next one
@@ -16,8 +17,7 @@ namespace ftnat::attach {
 class ZebraGuard {
  public:
   explicit ZebraGuard(const std::array<port::Interface, 2>& interfaces);
-  // The routes end with the process, so a shorter stall suffices for the rules. So does an unsent drain,
-  // which is the only evidence of a zebra that has ended.
+  // The routes end with the process, so a shorter stall suffices for the rules. So does an unsent drain.
   ~ZebraGuard();
 
   // One thread calls it about every 50 ms. It can block.

@@ -36,6 +36,8 @@ std::optional<std::uint64_t> find_zebra_backlog_bytes(const std::string& table) 
   return backlog_bytes;
 }
 
+bool has_bgpd_socket(const std::string& table) { return table.find("/bgpd.vty\n") != std::string::npos; }
+
 void ZebraMonitor::record_backlog(std::uint64_t backlog_bytes, MonotonicNs now_ns) {
   constexpr MonotonicNs kMaxStepNs = 100 * kMillisecondNs;
   const std::uint64_t previous_bytes = std::exchange(backlog_bytes_, backlog_bytes);

@@ -13,6 +13,8 @@ namespace ftnat::attach {
 // The unread bytes of zebra's socket in `table`, the text of /proc/net/netlink. Empty if it has no such
 // socket.
 std::optional<std::uint64_t> find_zebra_backlog_bytes(const std::string& table);
+// Whether `table`, the text of /proc/net/unix, has the VTY socket of FRR's bgpd.
+bool has_bgpd_socket(const std::string& table);
 
 class ZebraMonitor {
  public:
