@@ -12,6 +12,7 @@
 
 #include <fstream>
 #include <mutex>
+#include <set>
 
 #include "attach/routed/kernel_routes.h"
 #include "attach/routed/routed_attachment.h"
@@ -967,6 +968,27 @@ TEST_F(XdpPortTest, AReplayedHeartbeatDoesNotKeepADeadNodesAddress) {
   replica.reset();
   replica = open_replica("c");  // It has never received the original.
   EXPECT_TRUE(wait_for_sole_claim("c"));
+}
+
+TEST_F(XdpPortTest, AnnouncesAWholePoolThroughAnArpLimit) {
+  run_shell(R"(
+    nft add table bridge faults
+    nft add chain bridge faults output '{ type filter hook postrouting priority 0; }'
+    nft add rule bridge faults output oifname to-host-out ether type arp \
+      limit rate over 500/second burst 10 packets drop)");
+  nat.external_prefixes = {{{0xC6336480}, 25}};
+  const auto port = open_port("a");
+  port->set_state(Health::kHealthy, 1);
+  std::set<Ipv4Address> addresses;
+  server->receive_matching(
+      [&](const port::EthernetFrame& frame) {
+        const std::optional<ArpPacket> packet = parse_arp(frame);
+        if (packet && nat.external_prefixes[0].contains(packet->sender_address))
+          addresses.insert(packet->sender_address);
+        return addresses.size() == 128;
+      },
+      4 * kTimeoutMs);
+  EXPECT_EQ(addresses.size(), 128);
 }
 
 TEST_F(XdpPortTest, AnswersArpForTheCurrentPool) {

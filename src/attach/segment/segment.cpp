@@ -117,6 +117,7 @@ MonotonicNs Segment::step(MonotonicNs now_ns) {
   const std::optional<port::EthernetFrame> frame = socket_.receive();
   const std::lock_guard lock(mutex_);
   const MonotonicNs announcement_ns = send_due_announcements(now_ns);
+  const MonotonicNs paced_announcement_ns = send_paced_announcements(now_ns);
   if (frame) {
     if (const std::optional<ArpPacket> packet = parse_arp(*frame)) handle_arp(frame->header, *packet, now_ns);
     sharer_.handle_frame(*frame, neighbours_, now_ns);
@@ -130,7 +131,7 @@ MonotonicNs Segment::step(MonotonicNs now_ns) {
   const MonotonicNs request_ns = send_queued_requests(now_ns);
   const MonotonicNs share_ns = sharer_.send_queued_entries(now_ns);
   progress_count_.add();
-  return frame ? now_ns : std::min({announcement_ns, request_ns, share_ns});
+  return frame ? now_ns : std::min({announcement_ns, paced_announcement_ns, request_ns, share_ns});
 }
 
 void Segment::wait_for_work(MonotonicNs timeout_ns) {
@@ -214,7 +215,12 @@ MonotonicNs Segment::send_due_announcements(MonotonicNs now_ns) {
   const std::uint8_t restart_mask = announcement_mask_.exchange(0);
   for (std::size_t index = 0; index < announcement_timers_.size(); ++index) {
     AnnouncementTimer& timer = announcement_timers_[index];
-    if ((restart_mask >> index & 1) != 0) timer = {};
+    if ((restart_mask >> index & 1) != 0) {
+      timer = {};
+      const std::size_t address_count =
+          std::ranges::count_if(claim_indexes_, [&](const auto& entry) { return entry.second == index; });
+      timer.pacer.start_passes(address_count * settings_.vlans.size(), now_ns);
+    }
     if (now_ns < timer.deadline_ns) continue;
     const auto announce_address = [&](Ipv4Address address) {
       for (const port::VlanTags& tags : settings_.vlans)
@@ -227,8 +233,26 @@ MonotonicNs Segment::send_due_announcements(MonotonicNs now_ns) {
     timer.interval_ns =
         std::clamp(2 * timer.interval_ns, kMinAnnouncementIntervalNs, kMaxAnnouncementIntervalNs);
     timer.deadline_ns = now_ns + timer.interval_ns;
+    timer.pacer.record_burst(clock_.get_monotonic_ns());
   }
   return std::ranges::min(announcement_timers_, {}, &AnnouncementTimer::deadline_ns).deadline_ns;
+}
+
+MonotonicNs Segment::send_paced_announcements(MonotonicNs now_ns) {
+  MonotonicNs deadline_ns = now_ns + kIdleStepIntervalNs;
+  for (std::size_t index = 0; index < announcement_timers_.size(); ++index) {
+    AnnouncementPacer& pacer = announcement_timers_[index].pacer;
+    const std::optional<std::size_t> frame_index = pacer.take_due_index(now_ns);
+    if (pacer.is_active()) deadline_ns = std::min(deadline_ns, pacer.get_deadline_ns());
+    if (!frame_index) continue;
+    const port::VlanTags& tags = settings_.vlans[*frame_index % settings_.vlans.size()];
+    std::size_t address_index = 0;
+    for (const auto& [address, claim_index] : claim_indexes_) {
+      if (claim_index == index && address_index++ == *frame_index / settings_.vlans.size())
+        send_steering_packet(kBroadcastMac, tags, {true, interface_.mac, address, {}, address});
+    }
+  }
+  return deadline_ns;
 }
 
 bool Segment::send_steering_packet(const port::MacAddress& destination, const port::VlanTags& tags,

@@ -8,6 +8,7 @@
 
 #include <mutex>
 
+#include "attach/segment/announcement_pacer.h"
 #include "attach/segment/arp_path_prober.h"
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
@@ -74,6 +75,7 @@ class Segment final : public Task, public port::NextHopResolver {
   struct AnnouncementTimer {
     MonotonicNs interval_ns = 0;
     MonotonicNs deadline_ns = 0;
+    AnnouncementPacer pacer;
   };
 
   // The caller of these holds mutex_.
@@ -82,8 +84,9 @@ class Segment final : public Task, public port::NextHopResolver {
   void run_timers(MonotonicNs now_ns);
   // Returns the time of the next call.
   MonotonicNs send_queued_requests(MonotonicNs now_ns);
-  // Returns the time of the next announcement.
+  // These two return the time of the next announcement.
   MonotonicNs send_due_announcements(MonotonicNs now_ns);
+  MonotonicNs send_paced_announcements(MonotonicNs now_ns);
   // Returns false, and sends nothing, unless the node claims the packet's sender address.
   bool send_steering_packet(const port::MacAddress& destination, const port::VlanTags& tags,
                             const ArpPacket& packet);
