@@ -119,7 +119,10 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
                                  port::read_interface(datapath.xdp.segments[1].interface)};
   port::check_interface(interfaces[0], datapath.xdp, datapath.worker_count, nat.inside_mtu);
   port::check_interface(interfaces[1], datapath.xdp, datapath.worker_count, nat.outside_mtu);
-  for (const port::Interface& interface : interfaces) port::disable_kernel_forwarding(interface.name);
+  for (const port::Interface& interface : interfaces) {
+    port::disable_kernel_forwarding(interface.name);
+    port::restrict_kernel_arp(interface.name);
+  }
   record_interfaces(datapath.xdp);
   const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key);
   xdp_port->set_pool(AddressSet(nat.external_prefixes));

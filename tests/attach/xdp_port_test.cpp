@@ -1046,6 +1046,13 @@ TEST_F(XdpPortTest, KernelForwardingStaysDisabledOnTheTrafficInterfacesAlone) {
   run_shell(check);
 }
 
+TEST_F(XdpPortTest, TheKernelAnswersNoArpForAnotherInterfacesAddress) {
+  run_shell("sysctl --quiet net.ipv4.conf.a-in.arp_ignore=2 net.ipv4.conf.a-out.arp_ignore=0");
+  open_port("a");
+  run_shell(
+      "test $(sysctl -n net.ipv4.conf.a-in.arp_ignore net.ipv4.conf.a-out.arp_ignore | paste -sd,) = 2,1");
+}
+
 TEST_F(XdpPortTest, StartUpErrorsSayWhatToChange) {
   // systemd does not restart a node after an InputError.
   const auto expect_error = [&](const std::string& node, std::uint32_t worker_count, const std::string& text,

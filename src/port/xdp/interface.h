@@ -48,6 +48,10 @@ void check_interface(const Interface& interface, const XdpSettings& settings, st
 // fails.
 void disable_kernel_forwarding(const std::string& name);
 
+// Sets net.ipv4.conf.NAME.arp_ignore to 1 if it is 0. Otherwise the kernel answers there for the addresses of
+// other interfaces, whose packets would then go to the workers. Logs a failure.
+void restrict_kernel_arp(const std::string& name);
+
 // The members of a bond on which it transmits now.
 std::vector<std::string> list_active_members(const std::string& bond_name);
 
