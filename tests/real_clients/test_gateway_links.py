@@ -5,7 +5,7 @@ import pytest
 
 from group import Group, GroupOptions
 from link_faults import FullSizeTraffic
-from network import INSIDE_ADDRESS, Network, wait_until
+from network import INSIDE_ADDRESS, NODE_NAMES, Network, wait_until
 
 
 @pytest.mark.parametrize("is_owner, match", [(False, "iifname {} ip length > 1000"),
@@ -31,3 +31,15 @@ def test_the_group_is_not_protected_while_its_only_gateway_has_a_low_mtu(network
     network.configure("switch", f"link set {name}-outside mtu 1400")
     wait_until(lambda: "the outside link has an MTU" in network.read_log(f"node-{name}"), "gateway's warning")
     group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")
+
+
+def test_a_gateway_with_a_lossy_tunnel_yields_while_a_node_is_down(network: Network) -> None:
+    group = Group(network, GroupOptions(gateway_count=2))
+    primary = group.wait_for_primary()
+    group.crash_machine(next(name for name in NODE_NAMES if name != primary))
+    traffic = FullSizeTraffic(network)
+    neighbour = network.run("access", f"ip neighbour show {INSIDE_ADDRESS}")
+    owner = next(name for name in group.gateways if network.get_mac(name, "inside") in neighbour)
+    network.run("switch", "nft --file -", f"""table bridge fault {{ chain forward {{
+        type filter hook forward priority 0; oifname {owner}-peers numgen random mod 5 == 0 drop; }}; }}""")
+    wait_until(lambda: traffic.measure_disruption_s(time.time(), 1) == 0, "intact traffic")

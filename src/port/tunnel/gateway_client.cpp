@@ -41,15 +41,17 @@ GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_i
   max_mtus_.set(kUnlimitedMtus);
 }
 
-void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, bool can_other_gateway_forward,
+void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, OtherGateways others,
                                    MonotonicNs now_ns) {
   update_session(now_ns);
   receive_statuses();
   update_impairment(heartbeat, now_ns);
+  // The traffic can then move to that gateway, and needs no other node.
+  if (others.is_intact) quality_.should_keep_traffic = false;
   send_pool_if_due(now_ns);
   if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
   const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
-  if (can_other_gateway_forward) other_gateways_outage_.restart(now_ns);
+  if (others.can_forward) other_gateways_outage_.restart(now_ns);
   const bool is_only_gateway =
       other_gateways_outage_.advance_to(now_ns, kMaxOutageStepNs) >= ForwardingLimits().read_lease_ns;
   const ForwarderState& state = heartbeat.nodes[self_];

@@ -10,12 +10,18 @@ namespace ftnat::port {
 
 class GatewayClient {
  public:
+  // Whether can_gateway_forward() and is_gateway_intact() are true for any other gateway.
+  struct OtherGateways {
+    bool can_forward = false;
+    bool is_intact = false;
+  };
+
   // `connections` has each queue's connection to that gateway.
   GatewayClient(const TunnelOptions& options, std::size_t gateway_index, NodeIndex self,
                 std::vector<QueueConnection*> connections);
 
   // Reports a lower health than `heartbeat` has if the path to this gateway is late, impaired or faulty.
-  void send_heartbeat(const SteeringHeartbeat& heartbeat, bool can_other_gateway_forward, MonotonicNs now_ns);
+  void send_heartbeat(const SteeringHeartbeat& heartbeat, OtherGateways others, MonotonicNs now_ns);
   // The pool thread calls it in each iteration. policy_count changes with `pool`.
   void update_pool(const AddressSet& pool, std::uint64_t policy_count);
   // The same thread calls it with the policy's MTUs, which each report states.

@@ -24,10 +24,13 @@ class TunnelPort final : public QueueSet, public Steering {
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
     for (GatewayClient& client : clients_) {
-      const bool can_other_gateway_forward = std::ranges::any_of(clients_, [&](const GatewayClient& other) {
-        return &other != &client && other.can_gateway_forward();
-      });
-      client.send_heartbeat(heartbeat, can_other_gateway_forward, now_ns);
+      GatewayClient::OtherGateways others;
+      for (const GatewayClient& other : clients_) {
+        if (&other == &client) continue;
+        others.can_forward |= other.can_gateway_forward();
+        others.is_intact |= other.is_gateway_intact();
+      }
+      client.send_heartbeat(heartbeat, others, now_ns);
     }
   }
 
