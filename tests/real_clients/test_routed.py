@@ -7,7 +7,8 @@ import pytest
 from flows import Flows, open_connection
 from group import PAUSING_NODE, Group, GroupOptions
 from network import ACCESS_ADDRESS, EXTERNAL_PREFIX, NODE_NAMES, SERVER_ADDRESS, wait_until
-from routed_network import FENCE_TABLE, ROUTER_NAMES, ROUTERS, RoutedNetwork, get_link_address
+from routed_network import (CONFIG_DIRECTORY, FENCE_TABLE, ROUTER_NAMES, ROUTERS, RoutedNetwork,
+                            get_link_address)
 from servers import WebServer
 from test_crashes import (check_echo, check_new_connections, get_tcp_counter, open_idle_connections,
                           run_downloads)
@@ -57,6 +58,16 @@ def test_the_fence_passes_a_source_that_an_inside_router_has_a_longer_route_to(
         wait_until(lambda: routed_network.run(name, f"ip route show {SERVER_ADDRESS} table {FENCE_TABLE}"),
                    "static route")
     inbound.deliver_payload(b"inbound")
+
+
+def test_the_routers_use_a_node_whose_routes_have_another_origin(routed_network: RoutedNetwork) -> None:
+    path, include_path = routed_network.log_directory / "bird-a.conf", CONFIG_DIRECTORY / "node.conf"
+    node_config = include_path.read_text().replace("bgp_med =", "bgp_origin = ORIGIN_INCOMPLETE; bgp_med =")
+    routed_network.kill_bird("a")
+    path.write_text(path.read_text().replace(f'include "{include_path}";', node_config))
+    routed_network.start_bird("a")
+    Group(routed_network, GroupOptions())
+    routed_network.wait_for_next_hops(set(NODE_NAMES))
 
 
 # The node's BIRD keeps running. The stall timeout is too long to make the node withdraw.
