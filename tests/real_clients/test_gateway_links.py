@@ -43,3 +43,17 @@ def test_a_gateway_with_a_lossy_tunnel_yields_while_a_node_is_down(network: Netw
     network.run("switch", "nft --file -", f"""table bridge fault {{ chain forward {{
         type filter hook forward priority 0; oifname {owner}-peers numgen random mod 5 == 0 drop; }}; }}""")
     wait_until(lambda: traffic.measure_disruption_s(time.time(), 1) == 0, "intact traffic")
+
+
+def test_a_gateway_calibrates_its_probes_while_the_other_is_down(network: Network) -> None:
+    group = Group(network, GroupOptions(gateway_count=2))
+    for name in group.gateways:
+        group.crash_gateway(name)
+    network.run("switch", "nft --file -", """table bridge probes { chain forward {
+        type filter hook forward priority 0; iifname access-inside ip protocol 253 counter; }; }""")
+    group.start_gateway(name)
+
+    def count_probes() -> int:
+        return int(network.run("switch", "nft list table bridge probes").split("packets ")[1].split()[0])
+
+    wait_until(lambda: count_probes() > 50, "reflected probes")

@@ -131,7 +131,11 @@ void PeerPathProber::send_due_probes(const std::optional<ArpPathProber::Router>&
   } else {
     single_gateway_monitor_.reset();
   }
-  if (gateway && reflection_ && peer_count != 0) {
+  // One of several gateways calibrates its probes while it is alone. If they have slowed down meanwhile, its
+  // own link may be the cause, so they start again.
+  if (!std::exchange(has_peer_, peer_count != 0) && has_peer_ && reflection_ && !reflection_->is_full_rate())
+    reflection_ = ReflectionMonitor();
+  if (gateway && reflection_ && (has_peer_ || has_other_gateways_)) {
     reflection_->send_due_probes(
         [&](std::uint64_t sequence) { send_reflected_probe(gateway->mac, sequence); }, has_failure, now_ns);
   } else {

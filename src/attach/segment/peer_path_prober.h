@@ -108,6 +108,7 @@ class PeerPathProber {
   // keeps this until the new one answers an IPv4 probe, or its own reflected probes have stopped returning.
   bool had_reflection_ = false;
   bool has_single_peer_ = false;  // Exactly one other node's heartbeats arrive.
+  bool has_peer_ = false;
   bool is_gateway_ = false;
   port::PauseCounter pause_counter_;
   std::uint64_t loss_test_count_ = 0;  // The sum over the monitors.
