@@ -223,10 +223,18 @@ void PortHistory::check_branches(LookupResult& result) const {
     const bool is_truncated = previous.has_flag(AuditSpan::kTruncated);
     const bool has_lost_tail = is_truncated || span.has_flag(AuditSpan::kFollowsRecovery);
     // The history that has all of a truncated span answers for it.
-    const WallTimeMs first_ms = is_truncated ? timeline_.get_first_bounds(previous).first_ms
-                                             : start_ms + (has_lost_tail ? 0 : kMaxEmissionDelayMs + 1);
+    WallTimeMs first_ms = is_truncated ? timeline_.get_first_bounds(previous).first_ms
+                                       : start_ms + (has_lost_tail ? 0 : kMaxEmissionDelayMs + 1);
     if (has_lost_tail) check_reservations({first_ms, end_ms + nat::kRecoveryOverlapMs}, result);
-    if (first_ms >= end_ms || !query_.time.overlaps({first_ms, end_ms - 1})) continue;
+    if (first_ms >= end_ms) continue;
+    // Another branch may have begun even while the last packets could leave. It had the same holders, until
+    // they could expire.
+    const auto is_continuing = [&](const Holding& holding) {
+      return holding.end_ms > end_ms + kMaxEmissionDelayMs;
+    };
+    if (query_.is_listing() || std::ranges::none_of(result.holdings, is_continuing))
+      first_ms = std::min(first_ms, start_ms + 1);
+    if (!query_.time.overlaps({first_ms, end_ms - 1})) continue;
     const std::string start = format_wall_time(start_ms);
     const std::string end = format_wall_time(end_ms);
     result.warnings.push_back(

@@ -90,6 +90,29 @@ TEST_F(AuditFork, ATrailIsIncompleteUntilItHasStoredARecovery) {
   EXPECT_FALSE(trail.lacks_records());
 }
 
+// A discarded copy of the saved state may have served as soon as the group had stopped.
+TEST_F(AuditFork, AtTheStartOfALongStopOnlyAContinuingHolderIsCertain) {
+  add_batch({{0, 1}, {1, 1}});
+  const WallTimeMs stop_ms = log_.back().header.wall_time_ms;
+  clock_offset_ms_ += 60'000;
+  ++epoch_;
+  add_batch();
+  add_batch({{1, kNoSubscriber}});
+  while (log_.size() < 10) add_batch();
+  for (Batch& batch : log_) batch.header.clock_error = ClockError::kNegligible;
+  record_batches("a", 1, 9);
+  for (const std::uint32_t block : {0, 1, 2}) {
+    EXPECT_THAT(look_up("a", block, stop_ms).warnings, testing::IsEmpty());
+    const LookupResult result = look_up("a", block, stop_ms + 1100);
+    EXPECT_EQ(get_holder(result), block == 2 ? kNoSubscriber : 1);
+    EXPECT_EQ(result.warnings.empty(), block == 0) << block;
+  }
+  const LookupQuery listing{
+      .time = {stop_ms + 1100, stop_ms + 1100}, .scope = LookupScope::kSubscriber, .subscriber = {2}};
+  EXPECT_THAT(look_up_port(make_options("a").directory, listing).warnings,
+              testing::ElementsAre(testing::HasSubstr("the group was stopped")));
+}
+
 TEST_F(AuditFork, ReleaseTimeIsExactOnlyWithoutAGap) {
   add_batch({{0, 1}, {1, 1}, {2, 1}, {3, 1}});
   add_batch({{3, kNoSubscriber}});
