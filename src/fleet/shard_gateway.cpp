@@ -41,6 +41,7 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   }
   const config::Config config = make_config();
   encrypt_frames_ = config.tunnel.encrypt_frames;
+  group_id_ = desired_.placement.shards.at(shard).group_id;
   gateway_index_ = gateway::find_gateway_index(config, address);
   const port::GatewayOptions options = gateway::make_gateway_options(config, key, gateway_index_);
   const port::TrafficPort network = create_port_with_any_mtu(create_port, config, options);
@@ -102,7 +103,9 @@ void ShardGateway::follow_placement(FleetStore& store) {
     for (NodeIndex index = 0; gateway_ && index < kGroupSize; ++index) {
       gateway_->set_node_address(index, {config.nodes[index].host, config.nodes[index].port});
     }
-    if (gateway_ && (is_other_fleet || config.tunnel.encrypt_frames != encrypt_frames_))
+    // A shard that was removed and added again may differ in every setting.
+    const bool is_other_group = desired_.placement.shards.at(shard_).group_id != group_id_;
+    if (gateway_ && (is_other_fleet || is_other_group || config.tunnel.encrypt_frames != encrypt_frames_))
       needs_restart_ = true;
     save_desired_state(copy_path_, desired_);
   });

@@ -41,6 +41,7 @@ class ShardGateway {
   DesiredState desired_;
   bool has_joined_ = false;      // desired_ has been compared with etcd.
   bool encrypt_frames_ = false;  // Of gateway_.
+  GroupId group_id_ = 0;         // For which gateway_ was started.
   std::atomic<bool> needs_restart_ = false;
   std::optional<port::Gateway> gateway_;
   std::vector<std::jthread> threads_;
