@@ -11,8 +11,6 @@
 namespace ftnat::config {
 namespace {
 
-std::size_t read_memory_bytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
-
 std::uint32_t read_interface_mtu(const std::string& name) try {
   return port::read_interface(name).mtu;
 } catch (const std::runtime_error&) {
@@ -20,6 +18,13 @@ std::uint32_t read_interface_mtu(const std::string& name) try {
 }
 
 }  // namespace
+
+std::size_t read_memory_bytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
+
+std::size_t estimate_memory_bytes(const Config& config) {
+  return check_memory({SIZE_MAX, get_log_bytes(config)}, config.layout,
+                      nat::AddressNumbering(config.nat.external_prefixes).get_count());
+}
 
 NodeLimits read_node_limits(const Config& config, NodeIndex self) {
   NodeLimits limits{read_memory_bytes(), get_log_bytes(config)};

@@ -14,7 +14,11 @@ struct NodeLimits {
   std::array<std::uint32_t, 2> interface_mtus{};
 };
 
+// Of the tables and the log of one node.
+std::size_t estimate_memory_bytes(const Config& config);
+
 // Of this machine.
+std::size_t read_memory_bytes();
 NodeLimits read_node_limits(const Config& config, NodeIndex self);
 
 // Returns the bytes of the tables and the log.

@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
+#include "config/host_check.h"
 #include "fleet/controller.h"
 #include "fleet/desired_state.h"
 #include "fleet/fleet_file.h"
@@ -256,6 +257,7 @@ class Supervisor {
       runner.set_assignment(assignment);
       report.members[shard] = runner.get_report();
       report.members[shard].silence_timeout_s = get_silence_timeout_s(local_);
+      report.members[shard].memory_bytes = memory_bytes_;
     }
     return report;
   }
@@ -271,6 +273,8 @@ class Supervisor {
   const LocalSettings& local_;
   const std::string machine_;
   const peer::SharedKey key_;
+  // Read once, since a balloon driver changes it, and each change would be a write to etcd.
+  const std::size_t memory_bytes_ = config::read_memory_bytes();
   std::map<std::string, MemberRunner> runners_;
   PendingWithdrawals withdrawals_;
 };

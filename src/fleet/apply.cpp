@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/socket.h"
+#include "config/host_check.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_config.h"
 #include "fleet/size_limits.h"
@@ -83,6 +84,31 @@ void check_removed_shards(const DesiredState& current, const FleetState& state, 
         fmt::format("{}: removing shard {} would lose the events that a failing collector has not received; "
                     "repair it and wait 35 s, or first apply a file in which the shard has no collector",
                     next.path.string(), name));
+  }
+}
+
+// A node that does not fit into its machine's memory cannot start. A machine that is overcommitted already
+// must not block a file that needs no more of it.
+void check_machine_memory(const DesiredState& current, const FleetState& state, const Fleet& next) {
+  std::map<std::string, std::size_t> current_bytes;  // By machine name.
+  std::map<std::string, std::size_t> next_bytes;
+  for (const auto& [name, placement] : current.placement.shards) {
+    if (!current.is_placed(name) || !next.shards.contains(name)) continue;
+    const std::size_t current_member_bytes =
+        config::estimate_memory_bytes(current.fleet->shards.at(name).config);
+    const std::size_t next_member_bytes = config::estimate_memory_bytes(next.shards.at(name).config);
+    for (const MemberPlacement& member : placement.list_slot_owners()) {
+      current_bytes[member.machine] += current_member_bytes;
+      next_bytes[member.machine] += next_member_bytes;
+    }
+  }
+  for (const auto& [machine, report] : state.reports) {
+    const std::uint64_t memory_bytes = report.empty() ? 0 : report.begin()->second.memory_bytes;
+    if (memory_bytes == 0 || next_bytes[machine] <= std::max(memory_bytes, current_bytes[machine])) continue;
+    throw InputError(fmt::format(
+        "{}: the members on {} would need {} MiB, and that machine has {} MiB; reduce nat.max_connections, "
+        "nat.external_prefixes or replication.log_buffer_mb",
+        next.path.string(), machine, next_bytes[machine] >> 20, memory_bytes >> 20));
   }
 }
 
@@ -275,6 +301,7 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     if (current.fleet) check_fleet_change(*current.fleet, current.placement, next);
     check_size_limits(next, current.ledger);
     check_removed_shards(current, state, next);
+    check_machine_memory(current, state, next);
     if (const std::vector<std::string> restarted = find_restarted_shards(current, next); !restarted.empty()) {
       if (!may_restart) refuse_restart(next, restarted.front(), "add --restart");
       if (should_wait_for_moves(state, restarted, move_deadline_ns)) {

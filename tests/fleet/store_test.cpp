@@ -2,15 +2,17 @@
 #include "fleet/store.h"
 
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <httplib.h>
 
 #include <thread>
 
 #include "base/background_loop.h"
 #include "base/child_process.h"
+#include "base/errors.h"
 #include "base/files.h"
 #include "base/socket.h"
+#include "config/host_check.h"
 #include "fleet/apply.h"
 #include "fleet/fleet_file.h"
 #include "fleet/shard_gateway.h"
@@ -124,11 +126,13 @@ class FleetGatewayTest : public FleetStoreTest {
   }
 
   // claim_id identifies the fleet.
-  static void store_fleet(const Fleet& fleet, std::int64_t file_version, LedgerEntryId claim_id = 1) {
+  static void store_fleet(const Fleet& fleet, std::int64_t file_version, LedgerEntryId claim_id = 1,
+                          GroupId group_id = 0) {
     const DesiredState desired{
         std::make_shared<Fleet>(fleet),
         file_version,
-        {3, {{"north", {.members = {{{1, "m1"}, {2, "m2"}, {3, "m3"}}}, .poll_id = 7}}}},
+        {3,
+         {{"north", {.members = {{{1, "m1"}, {2, "m2"}, {3, "m3"}}}, .group_id = group_id, .poll_id = 7}}}},
         {.claims = {{claim_id, {.shard = "north", .is_granted = true}}}}};
     FleetStore store(fleet);
     ASSERT_TRUE(wait_until([&] {
@@ -170,6 +174,20 @@ TEST_F(FleetGatewayTest, RestartsForARebuiltFleetWithALowerFileVersion) {
   }));
   EXPECT_FALSE(gateway.needs_restart());
   store_fleet(fleet, 0, 2);
+  EXPECT_TRUE(wait_until([&] { return gateway.needs_restart(); }));
+}
+
+TEST_F(FleetGatewayTest, RestartsForANewGroupOfItsShardWithoutHavingSeenTheRemoval) {
+  Fleet fleet = create_fleet(fmt::format("'{}'", to_string(find_free_address())));
+  store_fleet(fleet, 2, 1, /*group_id=*/5);
+  const ShardGateway gateway(fleet, "north", create_port);
+  fleet.text += "\n# Version 3";
+  store_fleet(fleet, 3, 1, /*group_id=*/5);
+  const std::filesystem::path copy_path = fleet.local.data_directory / ".gateways/north.json";
+  ASSERT_TRUE(wait_until([&] { return load_desired_state(copy_path, fleet.path).file_version == 3; }));
+  EXPECT_FALSE(gateway.needs_restart());
+  fleet.text += "\n# Version 4";
+  store_fleet(fleet, 4, 1, /*group_id=*/6);
   EXPECT_TRUE(wait_until([&] { return gateway.needs_restart(); }));
 }
 
@@ -229,6 +247,60 @@ TEST_F(FleetStoreTest, AnAddedMachineDoesNotInheritTheDrainOfARemovedOne) {
              /*may_restart=*/false, /*wait_s=*/0);
   const std::map<std::string, Drain> expected = {{"m1", Drain::kForced}, {"m3", Drain::kForced}};
   EXPECT_EQ(store.read_state().drains, expected);
+}
+
+// Each of three machines has a member of both shards.
+class FleetMemoryTest : public FleetStoreTest {
+ protected:
+  Fleet create_fleet(const std::string& north_setting) {
+    std::string text =
+        "machine = [{name = 'm1', host = 'h1'}, {name = 'm2', host = 'h2'}, {name = 'm3', host = 'h3'}]\n"
+        "fleet.machine_timeout_s = 60\n";
+    for (const int index : {0, 1}) {
+      text += fmt::format(
+          "[[shard]]\nname = '{0}'\nnat.inside_prefixes = '100.64.{1}.0/24'\n"
+          "nat.external_prefixes = '198.18.0.{1}'\ntunnel.gateway = 'h4:750{1}'\n",
+          index == 0 ? "south" : "north", index);
+    }
+    Fleet fleet = parse_fleet(text + north_setting, directory_ / "fleet.toml");
+    fleet.local.etcd_endpoints = fleet_.local.etcd_endpoints;
+    return fleet;
+  }
+
+  // Machine m2 has memory for member_count members with the default settings. Returns the refusal, or "".
+  std::string apply_setting(double member_count, const std::string& north_setting) {
+    const Fleet current = create_fleet("");
+    const ShardPlacement north{.members = {{{1, "m1"}, {2, "m2"}, {3, "m3"}}}};
+    const ShardPlacement south{.members = {{{4, "m1", 1}, {5, "m2", 1}, {6, "m3", 1}}}};
+    FleetStore store(current);
+    store.refresh();
+    EXPECT_TRUE(store.restore_desired_state(
+        {std::make_shared<Fleet>(current), 1, {6, {{"north", north}, {"south", south}}}}));
+    store.renew_lease();
+    const auto member_bytes = static_cast<double>(config::check_memory(current.shards.at("north").config));
+    store.write_report(
+        "m2",
+        {.members = {
+             {"north", {.id = 2, .memory_bytes = static_cast<std::uint64_t>(member_count * member_bytes)}}}});
+    try {
+      apply_file(store, create_fleet(north_setting), /*may_restart=*/true, /*wait_s=*/0);
+    } catch (const InputError& error) {
+      return error.what();
+    }
+    return "";
+  }
+};
+
+TEST_F(FleetMemoryTest, ApplyRefusesSettingsThatExceedAMachinesMemory) {
+  for (const char* setting : {"nat.max_connections = 100000000", "replication.log_buffer_mb = 128"})
+    EXPECT_THAT(apply_setting(2.01, setting), testing::HasSubstr("members on m2 would need")) << setting;
+}
+
+TEST_F(FleetMemoryTest, ApplyAcceptsSettingsThatFitOrNeedNoMore) {
+  EXPECT_EQ(apply_setting(3, "replication.log_buffer_mb = 128"), "");
+  EXPECT_EQ(apply_setting(0, "replication.log_buffer_mb = 128"), "") << "the memory is unknown";
+  EXPECT_EQ(apply_setting(1, "replication.log_buffer_mb = 32"), "");
+  EXPECT_EQ(apply_setting(1, "nat.inside_mtu = 1400"), "");
 }
 
 TEST_F(FleetStoreTest, AWriteBackRevokesTheBackupsDeclarationsOfDeath) {
