@@ -15,3 +15,14 @@
 - **Tests.** `test_the_agents_export_the_events_that_a_removed_shards_collector_has_not_read`, which times out without the fix, and `RemovedShardExporterTest`. The tester's script got 3 copies of its event instead of none.
 - **Cost.** Each of the three machines repeats the unsettled events. One that was down at the removal repeats its own when it returns, after newer ones. Until the export ends, an agent holds up to 160 MiB for each collector.
 - **Limit.** Nothing replaces a machine that exports, so the events are lost with all three.
+
+## Events that were only in the log
+
+- **Found by** an independent tester (a model), area: operator, as a lead from reading.
+- **Symptom.** The collector and all three nodes hung at the removal, so the agents killed the nodes. Of 200 allocations, 2 and 12 were never exported with `audit = false`, and 1 and 2 with the trail.
+- **Cause.** The export state and the trail lag the log. A node's next start makes up for that, but a removed shard has none.
+- **Fix.** The agent's exporter also reads the events of the log files, which needs no table.
+- **Not chosen.** A longer timeout for the node, which helps neither one that hangs nor a machine that was down.
+- **Test.** `RemovedShardExporterTest.ExportsTheEventsThatAreOnlyInTheLog` fails without the fix. On real processes, all 200 then arrived in both cases, with as many duplicates as after a clean stop.
+- **Cost.** Each start of that export reads the log once.
+- **Limit.** It skips a log of an earlier format, and does not extend the trail, after whose end lookups are uncertain.

@@ -1,10 +1,13 @@
 #include "fleet/removed_shard_exporter.h"
 
+#include "audit/audit_cursor.h"
 #include "audit/audit_trail.h"
 #include "base/event.h"
 #include "base/files.h"
 #include "fleet/member_config.h"
 #include "fleet/other_fleet_archive.h"
+#include "nat/records.h"
+#include "recovery/state_files.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -30,6 +33,32 @@ std::vector<std::filesystem::path> list_export_directories(const std::filesystem
     }
   }
   return directories;
+}
+
+// A node that crashed has its newest events only in its log, which a start would have given to the exporter.
+// That ignores the batches that it has or has settled.
+void append_logged_events(const std::filesystem::path& state_directory, const config::Config& config,
+                          audit::EventExporter& exporter) try {
+  if (!std::filesystem::exists(state_directory)) return;
+  const audit::QuotaLimits limits{config.layout.max_connections, config.nat.max_ports_per_subscriber,
+                                  config.nat.max_connections_per_subscriber};
+  const auto append_file = [&](Bytes bytes) {
+    for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
+      const log::BatchHeader header = batch->get_header();
+      if (header.version != log::kLogFormatVersion) return;
+      bytes = bytes.subspan(header.size_bytes);
+      std::vector<nat::NatEvent> events;
+      nat::extract_events(*batch, events);
+      exporter.append(audit::get_trail_position(header.position, header.get_branch_id()), events, limits);
+    }
+  };
+  const std::unique_ptr<recovery::FileSystem> files = recovery::open_directory(state_directory);
+  for (const recovery::StateFile& file : recovery::list_state_files(*files)) {
+    if (file.is_log) files->read_file(file.name, append_file);
+  }
+} catch (const std::runtime_error& error) {
+  // The other events must be exported all the same.
+  log_error("cannot export the events of the log in {}: {}", state_directory.string(), error.what());
 }
 
 }  // namespace
@@ -62,13 +91,15 @@ void RemovedShardExporter::run_step() {
 bool RemovedShardExporter::advance_export(const std::filesystem::path& directory, Export& entry) {
   if (const std::filesystem::path path = directory / kExportConfigName; std::filesystem::exists(path)) {
     if (!entry.exporter) {
-      const config::TelemetryConfig telemetry = config::load_config(path).telemetry;
+      const config::Config config = config::load_config(path);
+      const config::TelemetryConfig& telemetry = config.telemetry;
       log_info("exporting the due events of a removed shard; to give them up, delete {}", path.string());
       if (telemetry.is_audit_enabled)
         entry.trail = std::make_unique<audit::AuditStore>(directory / audit::kAuditDirectoryName);
       entry.exporter = std::make_unique<audit::EventExporter>(
           telemetry, audit::ExportOptions{.state_path = directory / audit::kExportStateName,
                                           .has_trail = telemetry.is_audit_enabled});
+      append_logged_events(directory / "state", config, *entry.exporter);
       entry.exporter->set_primary(true);
     }
     if (entry.trail) entry.exporter->load_from_trail(entry.trail->list_groups());

@@ -5,6 +5,7 @@
 #include "base/files.h"
 #include "base/socket.h"
 #include "fleet/other_fleet_archive.h"
+#include "recovery/snapshot_format.h"
 #include "tests/base/test_support.h"
 
 namespace ftnat::fleet {
@@ -63,6 +64,17 @@ TEST_F(RemovedShardExporterTest, ContinuesAfterItsMachineHasJoinedAnotherFleet) 
   RemovedShardExporter exporter(directory_.get_path());
   exporter.run_step();
   EXPECT_NE(receive_message().find("100.64.0.1"), std::string::npos);
+}
+
+// The node crashed, and no later process has loaded its log.
+TEST_F(RemovedShardExporterTest, ExportsTheEventsThatAreOnlyInTheLog) {
+  remove_shard(0);
+  std::filesystem::copy(fmt::format("{}/version{}/state", FTNAT_FIXTURES, recovery::kSnapshotFormatVersion),
+                        shard_directory_ / "exporting-7/state");
+  RemovedShardExporter exporter(directory_.get_path());
+  exporter.run_step();
+  ASSERT_FALSE(std::filesystem::exists(shard_directory_ / "retired"));
+  EXPECT_NE(receive_message().find("external_address=198.18.0."), std::string::npos);
 }
 
 TEST_F(RemovedShardExporterTest, RetiresADirectoryWithoutDueEvents) {
