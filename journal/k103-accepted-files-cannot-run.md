@@ -20,7 +20,16 @@ Peers get the requirements, not the file, so that none parses a large one again.
 - **Not chosen.** Refusing every reload that needs more while a node is down: adding pool addresses must work then.
 - **Test.** `OperationsReloadCheck.APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLimits`.
 - **Cost.** One thread, and one bulk connection to each peer every 10 s. A dead node's limits hold until it returns or gets another address.
-- **Remains.** The limits are in memory, so a node that has been away since both peers started is not checked. The command names it.
-  `tests/known_bugs/reload_skips_cut_off_node` shows it. Its first version passed for a wrong reason: its static mappings collided with spare blocks.
 - **Checked.** The test fails when the last known limits are ignored.
   The testers' four scripts pass too.
+
+## A node that had been away since both peers started
+
+- **Symptom.** It was not checked, since the limits were in memory. `tests/known_bugs/reload_skips_cut_off_node` showed it. Its first version passed for a wrong reason: its static mappings collided with spare blocks.
+- **Fix.** Each node saves the limits in `peer-limits`, on a thread for which no stop waits. They have the time of their node's clock, so that a saved value gives way to a newer one from the other peer.
+- **First attempts.** With only that, the script failed 2 of 4 runs: the node had restarted with a smaller log just before the cut, and its peers had not polled it yet. So a node now sends its own limits with each poll.
+  That still failed 3 of 8, and none of 10 once a node looked for reachable peers every 5 ms in its first second.
+- **Tests.** `OperationsReloadCheck.APeersLastKnownLimitsSurviveARestartOfTheOtherNodes` fails without the fix. `OperationsReloadCheck.SavedLimitsGiveWayToNewerOnesFromTheOtherPeer` guards against an outdated file.
+- **Cost.** One small write for each change of a peer's limits. A restart no longer clears a dead node's limits; deleting the file on both stopped peers does.
+- **Limit.** No node can know limits that changed while their node was cut off. The command names each node that it could not ask.
+

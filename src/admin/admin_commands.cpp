@@ -61,7 +61,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "reload_dry_run") return reload_config(request, /*is_dry_run=*/true);
   if (command == "check_settings") return reload_check_.answer_request(request);
   if (command == kAnnouncePrefixesCommand) return answer_announcement_request(node_, request);
-  if (command == "limits") return peer_limits_.describe_limits();
+  if (command == "limits") return peer_limits_.answer_request(request);
   if (command == "compare_settings") return compare_settings(request);
   if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_pool") return reload_pool(request);

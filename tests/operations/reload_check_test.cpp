@@ -44,6 +44,21 @@ class OperationsReloadCheck : public RunningGroup {
         30);
   }
 
+  // Node 2 runs with log_buffer_mb = 1, and node 0 knows that.
+  void start_group_with_small_last_log() {
+    config_.replication.log_buffer_mb = 64;
+    start_group();
+    config_.replication.log_buffer_mb = 1;
+    write_config();
+    give_last_node_own_file();
+    const auto knows_small_log = [&] {
+      nlohmann::json reply =
+          admin::send_admin_request(config_.nodes[0].admin_socket, {{"command", "limits"}}, 60'000);
+      return reply["limits"][config_.nodes[2].name]["log_bytes"] == 1 << 20;
+    };
+    ASSERT_TRUE(wait_until(knows_small_log, 60));
+  }
+
   std::filesystem::path own_path_ = directory_.get_path() / "other-host.toml";
 };
 
@@ -119,17 +134,7 @@ TEST_F(OperationsReloadCheck, ARecoverySucceedsWithAFileWhoseLogIsTooSmallForThe
 }
 
 TEST_F(OperationsReloadCheck, APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLimits) {
-  config_.replication.log_buffer_mb = 64;
-  start_group();
-  config_.replication.log_buffer_mb = 1;
-  write_config();
-  give_last_node_own_file();
-  const auto knows_small_log = [&] {
-    nlohmann::json reply =
-        admin::send_admin_request(config_.nodes[0].admin_socket, {{"command", "limits"}}, 60'000);
-    return reply["limits"][config_.nodes[2].name]["log_bytes"] == 1 << 20;
-  };
-  ASSERT_TRUE(wait_until(knows_small_log, 60));
+  ASSERT_NO_FATAL_FAILURE(start_group_with_small_last_log());
   nodes_[2]->send_signal(SIGSTOP);
   config_.replication.log_buffer_mb = 64;
   add_static_mappings(45'000);
@@ -140,6 +145,47 @@ TEST_F(OperationsReloadCheck, APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLim
   config_.nodes[2].host = "127.0.0.2";  // Its replacement.
   const CommandResult replacement_result = reload_first_node();
   EXPECT_EQ(replacement_result.exit_code, 0) << replacement_result.output;
+}
+
+TEST_F(OperationsReloadCheck, APeersLastKnownLimitsSurviveARestartOfTheOtherNodes) {
+  ASSERT_NO_FATAL_FAILURE(start_group_with_small_last_log());
+  const auto is_saved = [path = config_.nodes[0].data_directory / "peer-limits"] {
+    return std::filesystem::exists(path) &&
+           read_input_file(path, 1 << 16).find(R"("log_bytes":1048576,)") != std::string::npos;
+  };
+  EXPECT_TRUE(wait_until(is_saved, 60));
+  for (auto& node : nodes_) node->send_signal(SIGTERM);
+  for (auto& node : nodes_) ASSERT_TRUE(node->wait_for_exit(60'000));
+  config_.replication.log_buffer_mb = 64;
+  write_config();
+  start_node(0);
+  ASSERT_TRUE(
+      wait_until([&] { return admin::try_get_node_status(config_.nodes[0].admin_socket).has_value(); }, 60));
+  add_static_mappings(45'000);
+  const CommandResult result = reload_first_node();
+  EXPECT_EQ(result.exit_code, 2);
+  EXPECT_THAT(result.output, testing::HasSubstr("when it last answered: these settings need"));
+}
+
+TEST_F(OperationsReloadCheck, SavedLimitsGiveWayToNewerOnesFromTheOtherPeer) {
+  ASSERT_NO_FATAL_FAILURE(start_group_with_small_last_log());
+  const auto knows_log_size = [&](NodeIndex node, int size_mb) {
+    const std::filesystem::path& socket = config_.nodes[node].admin_socket;
+    return admin::try_get_node_status(socket) &&
+           admin::send_admin_request(socket, {{"command", "limits"}},
+                                     60'000)["limits"][config_.nodes[2].name]["log_bytes"] == size_mb << 20;
+  };
+  for (auto& node : nodes_) node->send_signal(SIGTERM);
+  for (auto& node : nodes_) ASSERT_TRUE(node->wait_for_exit(60'000));
+  config_.replication.log_buffer_mb = 64;
+  write_config();
+  start_node(1);
+  start_node(2);
+  ASSERT_TRUE(wait_until([&] { return knows_log_size(1, 64); }, 60));
+  nodes_[2]->send_signal(SIGKILL);
+  ASSERT_TRUE(nodes_[2]->wait_for_exit(60'000));
+  start_node(0);
+  EXPECT_TRUE(wait_until([&] { return knows_log_size(0, 64); }, 60));
 }
 
 TEST_F(OperationsReloadCheck, AKeyThatNeedsAStopIsRefusedAndReported) {
