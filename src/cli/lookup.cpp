@@ -142,7 +142,15 @@ audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
   const auto& [best_id, best] =
       *std::ranges::min_element(answers, {}, [&](const auto& entry) { return get_rank(entry.second); });
   audit::LookupResult result = best.result;
-  if (!result.warnings.empty()) return result;
+  if (!result.warnings.empty()) {
+    // The query may span the end of one group and the start of the next.
+    for (const auto& [id, other] : answers) {
+      if (id && id != best_id && !other.is_foreign && !other.result.has_unreadable_file &&
+          !other.result.holdings.empty() && other.result.source.recorded_time.overlaps(query.time))
+        add_other_groups_answer(other.result, result);
+    }
+    return result;
+  }
   if (best.is_foreign) {
     result.warnings.push_back(fmt::format(
         "{} has only records of addresses outside nat.external_prefixes, so it may be another group's; "

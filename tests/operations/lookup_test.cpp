@@ -223,6 +223,13 @@ TEST_F(LookupCommand, AShardsEarlierGroupDoesNotMatterAfterTheNextOnesStart) {
   EXPECT_EQ(summarize_lookup({"203.0.113.1:1030", "--at", "@1700000025"}), "1");
 }
 
+TEST_F(LookupCommand, AnUncertainListingHasTheHoldingsOfEachGroupOfAShard) {
+  bootstrap_ms_ -= 100'000;
+  write_trail("m1/north/retired-1", 0x64400200, 0, 5);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1699999901", "--until", "@1700000015"}),
+            "3 north:100.64.0.0 north:100.64.0.1 north:100.64.2.0");
+}
+
 // A host outside a fleet, with the data directories of nodes a and c. The file's pool is 203.0.113.0/31.
 class LookupWithoutFleet : public LookupCommand {
  protected:
