@@ -10,4 +10,4 @@
 
 **Tests.** `XdpPortTest.AGatewayThatHasNeverReceivedAFrameDoesNotAnnounceTheAddresses`. The tester's script loses 4 packets, as its control loses 3.
 
-**Cost and limits.** The first announcement [waits for a router's ARP reply](lone-gateway-needs-probe-answer.md) while another gateway can forward. It needs a `gateway` on at least one side.
+**Cost and limits.** The first announcement [waits for a router's ARP reply](lone-gateway-needs-probe-answer.md) while another gateway answers the nodes. It needs a `gateway` on at least one side.

@@ -67,7 +67,7 @@ struct SteeringHeartbeat {
   // The number of those peers that are not impaired, and their greatest PathQuality::routed_address_count.
   std::size_t unimpaired_peer_count = 0;
   std::uint64_t peer_routed_address_count = 0;
-  // Of a gateway: every node that forwards says that no other gateway can.
+  // Of a gateway: every node that forwards says that no other gateway answers.
   bool is_only_gateway = false;
 };
 

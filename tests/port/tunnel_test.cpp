@@ -230,14 +230,13 @@ TEST_F(TunnelTest, TheNetworkIsUnreachableWhileNoGatewaysPortWorks) {
   EXPECT_TRUE(run_until(std::not_fn(is_unreachable)));
 }
 
-TEST_F(TunnelTest, AGatewayLearnsFromForwardingNodesWhetherAnotherCanForward) {
+TEST_F(TunnelTest, AGatewayLearnsFromForwardingNodesWhetherAnotherAnswers) {
   options_.gateways.push_back(find_free_address());
-  start_group();
+  start_gateway(0);
+  start_node(0, 3);
+  ASSERT_TRUE(run_until([&] { return gateways_[0].network->is_only_gateway.load(); }));
   gateways_[1].network->has_carrier = false;
-  ASSERT_TRUE(run_until(
-      [&] { return gateways_[0].network->is_only_gateway && !gateways_[1].network->is_only_gateway; }));
-  gateways_[1].network->has_carrier = true;
-  nodes_[0].is_paused = nodes_[1].is_paused = true;  // One node's report suffices.
+  start_gateway(1);
   EXPECT_TRUE(run_until([&] { return !gateways_[0].network->is_only_gateway; }));
 }
 

@@ -51,7 +51,7 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, OtherGate
   send_pool_if_due(now_ns);
   if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
   const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
-  if (others.can_forward) other_gateways_outage_.restart(now_ns);
+  if (others.is_answering) other_gateways_outage_.restart(now_ns);
   const bool is_only_gateway =
       other_gateways_outage_.advance_to(now_ns, kMaxOutageStepNs) >= ForwardingLimits().read_lease_ns;
   const ForwarderState& state = heartbeat.nodes[self_];

@@ -10,9 +10,9 @@ namespace ftnat::port {
 
 class GatewayClient {
  public:
-  // Whether can_gateway_forward() and is_gateway_intact() are true for any other gateway.
+  // Each is true if it is for any other gateway. One whose port has a fault may still serve on-link hosts.
   struct OtherGateways {
-    bool can_forward = false;
+    bool is_answering = false;
     bool is_intact = false;
   };
 

@@ -46,7 +46,7 @@ struct NodeReport {
   MonotonicNs timeout_ns = 0;
   Health health = Health::kWithdrawn;
   std::uint8_t is_member = 0;  // Not 0: it has a TunnelParameters::member_epoch.
-  // Not 0: no other gateway has been able to forward for this node for a read lease.
+  // Not 0: no other gateway has answered this node for a read lease.
   std::uint8_t is_only_gateway = 0;
   std::uint8_t reserved = 0;
   SideMtus mtus{};  // Of the node's policy. Zeroes if it has none, and from earlier releases.

@@ -27,7 +27,7 @@ class TunnelPort final : public QueueSet, public Steering {
       GatewayClient::OtherGateways others;
       for (const GatewayClient& other : clients_) {
         if (&other == &client) continue;
-        others.can_forward |= other.can_gateway_forward();
+        others.is_answering |= other.get_path_fault().empty();
         others.is_intact |= other.is_gateway_intact();
       }
       client.send_heartbeat(heartbeat, others, now_ns);
