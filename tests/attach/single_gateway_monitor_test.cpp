@@ -41,7 +41,7 @@ TEST_F(SingleGatewayMonitorTest, ReportsAnMtuLimitUntilItsRepair) {
 
 TEST_F(SingleGatewayMonitorTest, FindsAPartialLossAfterTheCalibration) {
   run_without_loss(6000);
-  EXPECT_EQ(run_monitor(4000, [](std::uint64_t sequence) { return sequence % 5 == 0; }),
+  EXPECT_EQ(run_monitor(30'000, [](std::uint64_t sequence) { return sequence % 5 == 0; }),
             port::Impairment::kLoss);
 }
 
@@ -56,6 +56,18 @@ TEST_F(SingleGatewayMonitorTest, ReportsOnlyALongSilenceAndOnlyWhileItLasts) {
 
 TEST_F(SingleGatewayMonitorTest, ARouterThatReturnsNoProbeIsNoImpairment) {
   EXPECT_EQ(run_without_answers(100'000), port::Impairment::kNone);
+}
+
+TEST_F(SingleGatewayMonitorTest, ARoutersTokenBucketIsNoImpairment) {
+  MonotonicNs empty_ns = 0;  // 5 packets a second, with a burst of 10.
+  now_ns_ = 10 * kSecondNs;
+  const auto is_lost = [&](std::uint64_t) {
+    const MonotonicNs next_empty_ns = std::max(empty_ns, now_ns_ - 2 * kSecondNs) + 200 * kMillisecondNs;
+    if (next_empty_ns > now_ns_) return true;
+    empty_ns = next_empty_ns;
+    return false;
+  };
+  EXPECT_EQ(run_monitor(1'000'000, is_lost), port::Impairment::kNone);
 }
 
 TEST_F(SingleGatewayMonitorTest, ARoutersRateLimitIsNoImpairment) {

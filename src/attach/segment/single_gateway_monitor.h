@@ -13,8 +13,14 @@ class SingleGatewayMonitor {
  public:
   // The sequence number of the probe to send, if one is due.
   std::optional<std::uint64_t> start_probe(MonotonicNs now_ns) {
-    const std::optional<std::uint64_t> sequence = monitor_.start_probe(now_ns, kIntervalNs);
+    if (slow_probe_count_ == 0 && is_calibrated() && monitor_.get_impairment() == port::Impairment::kLoss) {
+      monitor_ = port::PathMonitor(generate_random_word());
+      slow_probe_count_ = kConfirmationProbeCount;
+    }
+    const std::optional<std::uint64_t> sequence =
+        monitor_.start_probe(now_ns, slow_probe_count_ == 0 ? kIntervalNs : kSecondNs);
     if (!sequence) return std::nullopt;
+    if (slow_probe_count_ != 0 && monitor_.get_impairment() == port::Impairment::kNone) --slow_probe_count_;
     if (!is_calibrated())
       passed_count_ = unanswered_count_ <= 1 && !monitor_.has_recent_failure() ? passed_count_ + 1 : 0;
     ++unanswered_count_;
@@ -29,12 +35,14 @@ class SingleGatewayMonitor {
   [[nodiscard]] port::Impairment get_impairment() const {
     if (has_answer_ && unanswered_count_ > kMaxUnansweredCount) return port::Impairment::kLoss;
     const port::Impairment impairment = monitor_.get_impairment();
-    return is_calibrated() || impairment == port::Impairment::kMtu ? impairment : port::Impairment::kNone;
+    return slow_probe_count_ != 0 || impairment == port::Impairment::kMtu ? impairment
+                                                                          : port::Impairment::kNone;
   }
 
  private:
   static constexpr MonotonicNs kIntervalNs = 160 * kMillisecondNs;
   static constexpr std::uint64_t kCalibrationProbeCount = 32;
+  static constexpr std::uint64_t kConfirmationProbeCount = 128;
   static constexpr std::uint64_t kMaxUnansweredCount = 12;  // Longer than a limit's window.
 
   // Until then, a partial loss may be the router's limit.
@@ -43,6 +51,8 @@ class SingleGatewayMonitor {
   port::PathMonitor monitor_{generate_random_word()};
   std::uint64_t passed_count_ = 0;
   std::uint64_t unanswered_count_ = 0;
+  // The remaining ones. A token bucket's burst can cover the calibration, so slower probes confirm a loss.
+  std::uint64_t slow_probe_count_ = 0;
   bool has_answer_ = false;
 };
 
