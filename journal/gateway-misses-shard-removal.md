@@ -6,3 +6,6 @@
 - **Fix.** It also restarts if the shard's group ID differs from that of its start.
 - **Test.** `FleetGatewayTest.RestartsForANewGroupOfItsShardWithoutHavingSeenTheRemoval` fails without the fix. The tester's script passes.
 - **Cost.** Such a gateway restarts even if the settings are the same.
+
+The same tester also showed it without a fault. A gateway on Linux interfaces missed a removal that the next `apply` followed at once. It never answered ARP for the new group's address,
+although the shard was `protected`. That script now passes all four rounds.
