@@ -27,5 +27,5 @@ Suspected from reading, or seen once. None has a script in `tests/known_bugs`.
 | Fleet | An agent's clean stop once took 1.84 s of outage, and [a machine's crash 2.25 s](fleet-load-runs.md). With six fleets on four CPUs, a new shard once emitted nothing in a warm-up of 14 s. A node that is down for 25 s of every 35 fires no alert |
 | Tests | `XdpPortTest.TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` failed 4 of 60 runs on starved CPUs (18 of 120 at 9639e88). An independent tester (a model) found three changed tests weaker: `DurableBatchTest` for audit records while a retained state exists, the `draining_blocks` allowance of `test_upgrade.py` for version 3, and `--from` in `scenario.cpp`. For a fault without an outage, the bench's own verdict leaves a survivor's loss out of that fault's figures; `test_faults.py` checks it |
 | Operator | The fast clock of a machine without members extends its shard catalog. An agent's reload can delay its hook by 10 s. `undrain` writes a key, so it probably fails while etcd is over its quota |
-| Rows | `check-record` found a connection `established` after its RST in two runs, under overlapping faults: with `"spread"` and a segment 13 ms before the RST, and with `"primary"`, cold standbys and 3 ms. Both look like the known race across a takeover. A removed static mapping's block has no quarantine. A request that waits for the disks can open a connection after its frame has expired |
+| Rows | `check-record` found a connection `established` after its RST in two runs, under overlapping faults: with `"spread"` and a segment 13 ms before the RST, and with `"primary"`, cold standbys and 3 ms. Both look like the known race across a takeover |
 | Gateways | On a loaded host, an intact owner once took its standby's fault for its own. Two cuts of a peer link for about 0.3 s each lost one or two first packets. A stop of the primary while the router is dead loses about 35 packets of on-link subscribers |

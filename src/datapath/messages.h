@@ -140,14 +140,20 @@ class MessageQueue {
     return {header, get_bytes().subspan(sizeof header, header.body_bytes)};
   }
   void pop_message() { pop_bytes(sizeof(MessageHeader) + get_first().header.body_bytes); }
-  void pop_bytes(std::size_t size_bytes) { first_byte_ += size_bytes; }
-  void clear() { first_byte_ = bytes_.size(); }
+  void pop_bytes(std::size_t size_bytes) {
+    first_byte_ += size_bytes;
+    popped_bytes_ += size_bytes;
+  }
+  void clear() { pop_bytes(get_bytes().size()); }
+  // Since construction.
+  [[nodiscard]] std::uint64_t get_popped_bytes() const { return popped_bytes_; }
   [[nodiscard]] Bytes get_bytes() const { return Bytes(bytes_).subspan(first_byte_); }
   [[nodiscard]] bool is_empty() const { return first_byte_ == bytes_.size(); }
 
  private:
   std::vector<std::uint8_t> bytes_;
   std::size_t first_byte_ = 0;
+  std::uint64_t popped_bytes_ = 0;
   bool is_stalled_ = false;
 };
 

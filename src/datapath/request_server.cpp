@@ -36,6 +36,7 @@ RequestServer::RequestServer(const WorkerEnvironment& environment, nat::Identifi
     : self_(environment.self),
       max_disk_wait_count_(environment.queues.get_queue(worker_index).get_buffer_count() / 4),
       waits_for_disk_(environment.config.replication.wait_for_disk),
+      hold_limit_ns_(environment.limits.hold_limit_ns),
       permission_(environment.permission),
       group_clock_(environment.group_clock),
       identifications_(identifications),
@@ -62,6 +63,7 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   // Every answer would have to be kept for as long as the disks fail. The backlog has a limit instead.
   awaits_release_ = waits_for_disk_ && group_clock_.is_stopped(now_ns);
   backlog_.set_stalled(awaits_release_);
+  record_backlog_arrival();
   const bool has_worked = run_waiting_requests(now_ms);
   const auto measure_backlog = [this] {
     return static_cast<double>(backlog_.get_bytes().size()) / kMaxBacklogBytes;
@@ -70,6 +72,22 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
       detector_.update(now_ns, !backlog_.is_empty(), measure_backlog) || permission_.is_log_overloaded();
   is_overloaded_ = refuses_connections_ || detector_.is_overloaded(now_ns);
   return run_background_work(now_ms) || has_worked;
+}
+
+void RequestServer::record_backlog_arrival() {
+  const std::uint64_t start_offset = backlog_.get_popped_bytes();
+  while (!backlog_arrivals_.empty() && backlog_arrivals_.front().end_offset <= start_offset)
+    backlog_arrivals_.pop_front();
+  const std::uint64_t end_offset = start_offset + backlog_.get_bytes().size();
+  if (end_offset > (backlog_arrivals_.empty() ? start_offset : backlog_arrivals_.back().end_offset))
+    backlog_arrivals_.push_back({end_offset, step_ns_});
+}
+
+MonotonicNs RequestServer::find_first_arrival_ns() const {
+  for (const BacklogArrival& arrival : backlog_arrivals_) {
+    if (arrival.end_offset > backlog_.get_popped_bytes()) return arrival.time_ns;
+  }
+  return step_ns_;
 }
 
 bool RequestServer::has_space() {
@@ -99,7 +117,7 @@ bool RequestServer::run_disk_waits(GroupTimeMs now_ms) {
     const DiskWait wait = disk_waits_.extract(disk_waits_.begin()).mapped();
     --disk_wait_counts_.at(wait.holder.node);
     requests_ = {wait.request};
-    run_requests(wait.holder, now_ms);
+    run_requests(wait.holder, wait.arrival_ns, now_ms);
   }
   return request_count > 0;
 }
@@ -134,7 +152,7 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
     if (refuses_connections_) route_request.flags &= ~nat::RouteRequest::kMayCreate;
   });
   if (holder.node != self_) remote_request_count_.add(requests_.size());
-  run_requests(holder, now_ms);
+  run_requests(holder, find_first_arrival_ns(), now_ms);
 }
 
 void RequestServer::prefetch_requests(std::span<const Request> requests) {
@@ -166,7 +184,21 @@ bool RequestServer::may_follow_reset(const Request& request) const {
          !reset_times_.emitted.has_reset_after(slot, input, time_ns);
 }
 
-void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
+// A hint's packet was emitted. A dropped segment after a RST still shows that the RST was a stray one, and a
+// challenge ACK is not retransmitted.
+bool RequestServer::may_expire(const Request& request) const {
+  if (is_hint(request)) return false;
+  const packet::FlowInput& input = request.route_request.input;
+  if (input.key.protocol != packet::Protocol::kTcp ||
+      (input.tcp.flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) != 0)
+    return true;
+  const auto [slot, version] = executor_.get_state().find_connection(input.key);
+  return slot == nat::kNoSlot || !version.row.tcp.is_reset();
+}
+
+void RequestServer::run_requests(const Holder& holder, MonotonicNs arrival_ns, GroupTimeMs now_ms) {
+  if (step_ns_ - arrival_ns > hold_limit_ns_)
+    std::erase_if(requests_, [this](const Request& request) { return may_expire(request); });
   const log::Stream& stream = executor_.get_stream();
   const std::uint64_t start_bytes = stream.get_appended_bytes();
   BatchIndex dependency = 0;
@@ -186,7 +218,7 @@ void RequestServer::run_requests(const Holder& holder, GroupTimeMs now_ms) {
     if (route.drop_reason == packet::DropReason::kDiskWait &&
         disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
       ++disk_wait_counts_.at(holder.node);
-      disk_waits_.emplace(route.required_batch, DiskWait{holder, request});
+      disk_waits_.emplace(route.required_batch, DiskWait{holder, request, arrival_ns});
       continue;
     }
     if (answers_.size() + kMaxAnswerPartCount > kMaxAnswersPerRecord) log_answers(holder, {}, dependency);

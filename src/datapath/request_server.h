@@ -4,6 +4,9 @@
 // An answer takes effect when its batch is released. That includes a refusal, so a primary that was deposed
 // without knowing it refuses nothing. An answer to another node is a log record. One to this worker stays in
 // memory, since the two cannot fail apart.
+//
+// A request that has waited here for longer than the hold limit is *expired*: its holder has dropped the
+// frame. It is neither run nor answered, and no frame with a request leaves without an answer.
 #pragma once
 
 #include <deque>
@@ -54,6 +57,12 @@ class RequestServer {
   struct DiskWait {
     Holder holder;
     Request request;
+    MonotonicNs arrival_ns;
+  };
+  // The first run_step() that found backlog_'s messages up to end_offset, which counts the popped bytes too.
+  struct BacklogArrival {
+    std::uint64_t end_offset;
+    MonotonicNs time_ns;
   };
   // What a holder has had run in this epoch, by MessageKind.
   using LastSequences = std::array<std::optional<RequestSequence>, 2>;
@@ -69,8 +78,12 @@ class RequestServer {
   void prefetch_requests(std::span<const Request> requests);
   // For a report of the SegmentVerifier.
   [[nodiscard]] bool may_follow_reset(const Request& request) const;
-  // Runs and answers requests_.
-  void run_requests(const Holder& holder, GroupTimeMs now_ms);
+  void record_backlog_arrival();
+  // Of backlog_'s first message. It is not before the arrival of that message's frames at their holder.
+  [[nodiscard]] MonotonicNs find_first_arrival_ns() const;
+  [[nodiscard]] bool may_expire(const Request& request) const;
+  // Runs and answers requests_, unless they are expired.
+  void run_requests(const Holder& holder, MonotonicNs arrival_ns, GroupTimeMs now_ms);
   void run_counts(const MessageHeader& header, Bytes entries);
   void add_answer(RequestSequence sequence, const nat::Route& route);
   // Gives answers_ a batch at or after `dependency` that was open after their requests arrived. `record`, if
@@ -83,6 +96,7 @@ class RequestServer {
   // For each node: half of a HoldQueue, so that slow disks leave room for the other requests.
   const std::size_t max_disk_wait_count_;
   const bool waits_for_disk_;
+  const MonotonicNs hold_limit_ns_;
   const EmitPermission& permission_;
   const GroupClock& group_clock_;
   nat::IdentificationTable& identifications_;
@@ -100,6 +114,7 @@ class RequestServer {
   bool awaits_release_ = false;         // Likewise. No batch has been released for a read lease.
   GroupTimeMs trimmed_ms_ = 0;
   MessageQueue backlog_;
+  std::deque<BacklogArrival> backlog_arrivals_;
   OverloadDetector detector_;
   bool refuses_connections_ = false;
   bool is_overloaded_ = false;

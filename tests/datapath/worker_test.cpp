@@ -233,6 +233,24 @@ TEST_P(WorkerTest, PacketsThatWaitForTheDisksLeaveHalfOfTheHoldQueue) {
   EXPECT_EQ(queue_.get_owned_count(), capacity / 2);
 }
 
+TEST_P(WorkerTest, AnExpiredDiskWaitDoesNotReopenATerminatedConnection) {
+  node_.controller.set_durable_batch(0);
+  node_.run_until_idle();
+  commit_batch();
+  advance_time(kSecondNs);
+  ASSERT_EQ(count_drops(packet::DropReason::kHoldTimeout), 1U);
+  const packet::FlowKey key =
+      packet::make_flow_key({kSubscriber, 1000}, {{0xC0000201}, 1000}, packet::Protocol::kUdp, Side::kInside);
+  const GroupTimeMs now_ms = node_.group_clock.get_time(clock_.now_ns);
+  node_.worker.get_server().get_executor().execute(
+      {.type = nat::RecordType::kTermination, .subscriber = 0, .input = {key}, .time_ms = now_ms});
+  commit_batch();
+  node_.controller.set_durable_batch(kMaxBatchIndex);
+  node_.run_until_idle();
+  EXPECT_FALSE(node_.worker.get_server().has_waiting_requests());
+  EXPECT_FALSE(state_.find_connection(key).version.row.is_live(now_ms));
+}
+
 TEST_P(WorkerTest, JudgesNoFrameDuringAPause) {
   {
     const log::WorkerPause pause(state_.worker_gate);
@@ -341,6 +359,75 @@ TEST_P(UnreleasedPolicyTest, TheTimeoutOfTheOldestOfManyReloadsStillCounts) {
 
 INSTANTIATE_TEST_SUITE_P(Dependency, UnreleasedPolicyTest,
                          testing::Values(config::OutputCommit::kDependency));
+
+// With wait_for_disk and one established TCP connection.
+class StalledBacklogTest : public WorkerTest {
+ protected:
+  StalledBacklogTest() : WorkerTest(/*waits_for_disk=*/true) { establish_connection(); }
+
+  // The server runs no request while the group clock is stopped.
+  void stall_backlog() {
+    node_.group_clock.continue_after(node_.group_clock.get_time(clock_.now_ns), clock_.now_ns);
+  }
+  void resume_backlog_after(MonotonicNs delay_ns) {
+    node_.run_until_idle();
+    for (int half = 0; half < 2; ++half) advance_time(delay_ns / 2);
+    ASSERT_TRUE(node_.worker.get_server().has_waiting_requests());
+    node_.group_clock.extend_limit(clock_.now_ns, kSecondNs);
+    send_segments({});
+    ASSERT_FALSE(node_.worker.get_server().has_waiting_requests());
+  }
+};
+
+TEST_P(StalledBacklogTest, AnExpiredResetHasNoEffect) {
+  stall_backlog();
+  send_segments({packet::kTcpRst});
+  resume_backlog_after(kSecondNs);
+  EXPECT_EQ(count_drops(packet::DropReason::kHoldTimeout), 1U);
+  EXPECT_FALSE(find_tcp_row().tcp.is_reset());
+}
+
+TEST_P(StalledBacklogTest, AHeldResetBehindAnExpiredRequestIsAppliedAndEmitted) {
+  const std::size_t frame_count = queue_.get_output().size();
+  const std::uint64_t connection_count = node_.workers.get_statistics().created_connection_count;
+  stall_backlog();
+  add_packet(1001);
+  node_.run_until_idle();
+  advance_time(kHoldLimitNs / 2);
+  send_segments({packet::kTcpRst});
+  resume_backlog_after(kHoldLimitNs - kMillisecondNs);
+  EXPECT_EQ(node_.workers.get_statistics().created_connection_count, connection_count);
+  EXPECT_EQ(queue_.get_output().size(), frame_count + 1);
+  EXPECT_TRUE(find_tcp_row().tcp.is_reset());
+}
+
+TEST_P(StalledBacklogTest, AnExpiredSegmentUndoesAnEarlierReset) {
+  send_segments({packet::kTcpRst});
+  ASSERT_TRUE(find_tcp_row().tcp.is_reset());
+  stall_backlog();
+  send_segments({packet::kTcpAck});
+  resume_backlog_after(kSecondNs);
+  EXPECT_EQ(count_drops(packet::DropReason::kHoldTimeout), 1U);
+  EXPECT_FALSE(find_tcp_row().tcp.is_reset());
+}
+
+TEST_P(StalledBacklogTest, AReportOfAnEmittedSegmentDoesNotExpire) {
+  send_segments({packet::kTcpRst});
+  ASSERT_TRUE(find_tcp_row().tcp.is_reset());
+  advance_time(kHoldLimitNs / 2);
+  stall_backlog();
+  HoldQueue held_frames(1);
+  MessageQueue outbox;
+  RequestClient client({.node_id = 7}, held_frames, node_.worker.get_server().get_backlog(), outbox);
+  client.handle_epoch({.epoch = 3}, {});
+  client.add_emitted_segment({find_tcp_row().get_key(Side::kInside), {101, 501, 0, packet::kTcpAck}},
+                             node_.group_clock.get_time_ns(clock_.now_ns));
+  client.send_requests(clock_.now_ns);
+  resume_backlog_after(kSecondNs);
+  EXPECT_FALSE(find_tcp_row().tcp.is_reset());
+}
+
+INSTANTIATE_TEST_SUITE_P(Dependency, StalledBacklogTest, testing::Values(config::OutputCommit::kDependency));
 
 TEST(WorkerGate, APauseWaitsForTheRunningBurst) {
   log::WorkerGate gate(2);
