@@ -13,5 +13,5 @@ An independent tester (a model), area `links`, found that a token bucket's burst
 
 **Tests.** `SingleGatewayMonitorTest`, `test_the_group_is_not_protected_while_its_only_gateway_has_a_low_mtu`, and `lone_gateway_link_is_not_probed`.
 
-**Cost and limits.** A verdict takes seconds, and outlasts an MTU limit by 20 s and a partial loss by 128 s. A filter for the probes that is added later makes the group `degraded` until the gateway restarts.
+**Cost and limits.** A verdict takes seconds, and outlasts an MTU limit by 20 s and a partial loss by [about 30 s](lone-gateway-status-is-late.md). A filter for the probes that is added later makes the group `degraded` until the gateway restarts.
 Nothing is found behind a router that has never returned a probe, nor a partial loss that precedes the gateway's start.

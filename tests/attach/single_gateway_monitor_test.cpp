@@ -26,8 +26,16 @@ class SingleGatewayMonitorTest : public testing::Test {
   port::Impairment run_without_answers(int duration_ms) {
     return run_monitor(duration_ms, [](std::uint64_t) { return true; });
   }
+  // From a bucket for 5 packets a second, with a burst of 10.
+  bool take_token() {
+    const MonotonicNs next_empty_ns = std::max(empty_ns_, now_ns_ - 2 * kSecondNs) + 200 * kMillisecondNs;
+    if (next_empty_ns > now_ns_) return false;
+    empty_ns_ = next_empty_ns;
+    return true;
+  }
 
   SingleGatewayMonitor monitor_;
+  MonotonicNs empty_ns_ = -2 * kSecondNs;
   MonotonicNs now_ns_ = 0;
 };
 
@@ -59,15 +67,35 @@ TEST_F(SingleGatewayMonitorTest, ARouterThatReturnsNoProbeIsNoImpairment) {
 }
 
 TEST_F(SingleGatewayMonitorTest, ARoutersTokenBucketIsNoImpairment) {
-  MonotonicNs empty_ns = 0;  // 5 packets a second, with a burst of 10.
   now_ns_ = 10 * kSecondNs;
-  const auto is_lost = [&](std::uint64_t) {
-    const MonotonicNs next_empty_ns = std::max(empty_ns, now_ns_ - 2 * kSecondNs) + 200 * kMillisecondNs;
-    if (next_empty_ns > now_ns_) return true;
-    empty_ns = next_empty_ns;
-    return false;
-  };
-  EXPECT_EQ(run_monitor(1'000'000, is_lost), port::Impairment::kNone);
+  EXPECT_EQ(run_monitor(1'000'000, [&](std::uint64_t) { return !take_token(); }), port::Impairment::kNone);
+}
+
+TEST_F(SingleGatewayMonitorTest, ReportsAPartialLossUntilSoonAfterItsRepair) {
+  for (const int loss_period : {5, 15, 25, 30}) {
+    monitor_ = {};
+    int probe_count = 0;
+    const auto is_lost = [&](std::uint64_t) { return ++probe_count % loss_period == 0; };
+    run_without_loss(6000);
+    run_monitor(200'000, is_lost);
+    for (int step = 0; step < 5000; ++step)
+      ASSERT_EQ(run_monitor(100, is_lost), port::Impairment::kLoss) << loss_period;
+    run_without_loss(loss_period == 5 ? 33'000 : 63'000);
+    EXPECT_EQ(run_without_loss(200'000), port::Impairment::kNone) << loss_period;
+  }
+}
+
+TEST_F(SingleGatewayMonitorTest, ATokenBucketDoesNotPerpetuateARepairedLoss) {
+  run_monitor(60'000, [&](std::uint64_t) { return !take_token(); });
+  ASSERT_EQ(run_monitor(60'000, [&](std::uint64_t sequence) { return !take_token() || sequence % 5 == 0; }),
+            port::Impairment::kLoss);
+  run_monitor(170'000, [&](std::uint64_t) { return !take_token(); });
+  EXPECT_EQ(run_monitor(1'000'000, [&](std::uint64_t) { return !take_token(); }), port::Impairment::kNone);
+}
+
+TEST_F(SingleGatewayMonitorTest, ReportsASilenceSoonAtTheLowerRate) {
+  run_monitor(60'000, [&](std::uint64_t) { return !take_token(); });
+  EXPECT_EQ(run_without_answers(3100), port::Impairment::kLoss);
 }
 
 TEST_F(SingleGatewayMonitorTest, ARoutersRateLimitIsNoImpairment) {
