@@ -1,5 +1,6 @@
 #include "audit/audit_cursor.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "audit/audit_format.h"
@@ -15,6 +16,17 @@ void move_to_branch(BatchEvents& batch, log::BatchHeader branch_start) {
   branch_start.position = batch.header.position;
   branch_start.kind = batch.header.kind;
   batch.header = branch_start;
+}
+
+std::vector<BatchEvents> decode_batches(Bytes bytes, LogPosition last_position) {
+  std::vector<BatchEvents> batches;
+  while (bytes.size() >= sizeof(log::BatchHeader) + sizeof(std::uint64_t)) {
+    const log::BatchHeader header = consume_elements<log::BatchHeader>(bytes, 1)[0];
+    const std::uint64_t event_count = consume_elements<std::uint64_t>(bytes, 1)[0];
+    if (event_count > bytes.size() / sizeof(nat::NatEvent) || header.position > last_position) break;
+    batches.push_back({header, consume_elements<nat::NatEvent>(bytes, event_count)});
+  }
+  return batches;
 }
 
 }  // namespace
@@ -55,29 +67,47 @@ LogPosition AuditCursor::skip_to(LogPosition position, bool is_from_disk) {
   return get_trail_position(range_.last, range_.branch_id);
 }
 
+std::optional<LogPosition> AuditCursor::adopt_held_batches(Bytes bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (bytes.size() < sizeof(BranchRange) || range_.first != range_.last || range_.branch_id != 0 ||
+      !held_batches_.empty())
+    return std::nullopt;
+  BranchRange range = consume_elements<BranchRange>(bytes, 1)[0];
+  std::vector<BatchEvents> batches = decode_batches(bytes, range_.last);
+  if (batches.empty() || batches.back().header.position != range_.last) return std::nullopt;
+  // For a recovery among them, this does what infer_predecessor_branch() and advance_to() do on the sender.
+  for (auto batch = batches.rbegin(); batch + 1 != batches.rend(); ++batch) {
+    if (!batch->header.follows_recovery()) continue;
+    if (range.branch_id == 0 && batches.front().header.position.epoch == range.last.epoch)
+      range.branch_id = batches.front().header.get_branch_id();
+    std::for_each(batch + 1, batches.rend(), [&](BatchEvents& held) { move_to_branch(held, batch->header); });
+    break;
+  }
+  range_.last = range.last;
+  range_.branch_id = range.branch_id;
+  held_batches_ = std::move(batches);
+  return get_trail_position(range_.last, range_.branch_id);
+}
+
 // BranchRange | for each held batch: BatchHeader | event count | NatEvent...
-std::vector<std::uint8_t> AuditCursor::encode_state() const {
+std::vector<std::uint8_t> AuditCursor::encode_state(std::span<const BatchEvents> later_batches) const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::uint8_t> bytes;
   append_elements(std::vector{range_}, bytes);
-  for (const BatchEvents& batch : held_batches_) {
+  const auto append_batch = [&bytes](const BatchEvents& batch) {
     append_elements(std::vector{batch.header}, bytes);
     append_elements(std::vector<std::uint64_t>{batch.events.size()}, bytes);
     append_elements(batch.events, bytes);
-  }
+  };
+  std::ranges::for_each(held_batches_, append_batch);
+  std::ranges::for_each(later_batches, append_batch);
   return bytes;
 }
 
 void AuditCursor::restore_state(Bytes bytes, LogPosition position) {
   if (bytes.size() < sizeof(BranchRange)) return;
   BranchRange range = consume_elements<BranchRange>(bytes, 1)[0];
-  std::vector<BatchEvents> batches;
-  while (bytes.size() >= sizeof(log::BatchHeader) + sizeof(std::uint64_t)) {
-    const log::BatchHeader header = consume_elements<log::BatchHeader>(bytes, 1)[0];
-    const std::uint64_t event_count = consume_elements<std::uint64_t>(bytes, 1)[0];
-    if (event_count > bytes.size() / sizeof(nat::NatEvent) || header.position > position) break;
-    batches.push_back({header, consume_elements<nat::NatEvent>(bytes, event_count)});
-  }
+  std::vector<BatchEvents> batches = decode_batches(bytes, position);
   // A periodic snapshot is older than the cursor that was saved with it.
   if (range.first <= position && position <= range.last) range.last = position;
   const std::scoped_lock lock(mutex_);

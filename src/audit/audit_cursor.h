@@ -35,7 +35,12 @@ class AuditCursor {
   // another branch.
   LogPosition skip_to(LogPosition position, bool is_from_disk);
 
-  [[nodiscard]] std::vector<std::uint8_t> encode_state() const;
+  // later_batches follow the held ones, and are encoded as if they were held too.
+  [[nodiscard]] std::vector<std::uint8_t> encode_state(std::span<const BatchEvents> later_batches = {}) const;
+  // `bytes` are from encode_state() of a snapshot's sender. Holds its batches up to the position of
+  // skip_to(), if one of them has that position and no batch has followed it here. Then returns the new
+  // argument for AuditSink::skip_to().
+  std::optional<LogPosition> adopt_held_batches(Bytes bytes);
   // Takes from `bytes` what applies to a snapshot at `position`. Ignores them if they are invalid.
   void restore_state(Bytes bytes, LogPosition position);
 

@@ -17,7 +17,8 @@ namespace ftnat::recovery {
 
 constexpr std::uint16_t kSnapshotFormatVersion = 4;
 
-enum class ChunkKind : std::uint16_t { kStart = 1, kRows = 2, kEnd = 3 };
+// kAuditCursor is in no file: see transfer/snapshot_request.h.
+enum class ChunkKind : std::uint16_t { kStart = 1, kRows = 2, kEnd = 3, kAuditCursor = 4 };
 
 struct ChunkHeader {
   std::uint64_t checksum = 0;    // XXH3 of the rest of the chunk.

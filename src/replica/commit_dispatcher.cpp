@@ -89,6 +89,24 @@ void CommitDispatcher::skip_folding_to(BatchIndex cut) {
   folded_batch_ = cut;
 }
 
+void CommitDispatcher::adopt_held_batches(Bytes encoded_cursor) {
+  const std::lock_guard guard(mutex_);
+  recorder_.adopt_held_batches(encoded_cursor);
+}
+
+std::optional<std::vector<std::uint8_t>> CommitDispatcher::try_encode_held_batches(BatchIndex cut) {
+  if (get_committed_batch() >= cut) return std::vector<std::uint8_t>();
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return std::nullopt;
+  std::vector<audit::BatchEvents> batches;
+  for (BatchIndex index = get_delivered_batch() + 1; index <= std::min(cut, log_.get_last_batch()); ++index) {
+    const log::BatchView batch = log_.get_batch(index);
+    batches.push_back({batch.get_header()});
+    nat::extract_events(batch, batches.back().events);
+  }
+  return recorder_.get_cursor().encode_state(batches);
+}
+
 std::size_t CommitDispatcher::fold_batches() {
   progress_count_.add();
   if (!state_.has_valid_rows()) return 0;

@@ -48,8 +48,13 @@ class CommitDispatcher final : public Task {
   void fold_applied_batches();
   // A snapshot has supplied the counters up to `cut`.
   void skip_folding_to(BatchIndex cut);
+  // `encoded_cursor` came with the snapshot of a whole state. See AuditCursor::adopt_held_batches().
+  void adopt_held_batches(Bytes encoded_cursor);
 
   // Any thread calls the rest.
+  // For the receiver of a snapshot, which may commit its batches without this node: the audit cursor with the
+  // events of every unrecorded batch up to `cut`. Empty if `cut` is committed. Returns nothing during a step.
+  std::optional<std::vector<std::uint8_t>> try_encode_held_batches(BatchIndex cut);
   [[nodiscard]] BatchIndex get_committed_batch() const { return committed_batch_; }
   [[nodiscard]] BatchIndex get_folded_batch() const { return folded_batch_; }
   [[nodiscard]] BatchIndex get_delivered_batch() const { return delivered_batch_; }

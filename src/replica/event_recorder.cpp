@@ -53,6 +53,11 @@ void EventRecorder::skip_to(LogPosition position, bool is_from_disk) {
   if (audit_sink_ != nullptr) audit_sink_->skip_to(trail_position);
 }
 
+void EventRecorder::adopt_held_batches(Bytes encoded_cursor) {
+  const std::optional<LogPosition> trail_position = cursor_.adopt_held_batches(encoded_cursor);
+  if (trail_position && audit_sink_ != nullptr) audit_sink_->skip_to(*trail_position);
+}
+
 void EventRecorder::identify_group(const nat::NatState& rows, bool is_from_disk) {
   if (audit_sink_ == nullptr || audit_sink_->has_group()) return;
   if (const auto policy = rows.share_policy()) {

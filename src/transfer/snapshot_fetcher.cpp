@@ -170,6 +170,8 @@ void SnapshotFetcher::start_download(MonotonicNs now_ns) {
     // Before the primary starts to queue pre-images.
     if (!loaded_base_) write_rows([this] { rows_.clear(); });
     loader_ = std::make_unique<recovery::SnapshotLoader>(rows_);
+    request.needs_audit_cursor = 1;
+    audit_cursor_.clear();
   }
   if (const auto base = job_.is_increment ? follower_.installer.get_held_snapshot() : loaded_base_) {
     request.slot_layout_id = base->slot_layout_id;
@@ -185,6 +187,13 @@ void SnapshotFetcher::start_download(MonotonicNs now_ns) {
 
 bool SnapshotFetcher::store_chunk(Bytes chunk) {
   if (!job_.is_increment) {
+    if (chunk.size() >= sizeof(recovery::ChunkHeader) &&
+        load_unaligned<recovery::ChunkHeader>(chunk.data()).kind == recovery::ChunkKind::kAuditCursor) {
+      const auto parsed = recovery::parse_chunk(chunk);
+      if (!parsed) throw recovery::SnapshotError("a chunk is corrupt");
+      audit_cursor_.insert(audit_cursor_.end(), parsed->payload.begin(), parsed->payload.end());
+      return false;
+    }
     bool is_last = false;
     write_rows([&] { is_last = loader_->load_chunk(chunk); });
     return is_last;
@@ -249,7 +258,7 @@ void SnapshotFetcher::install_snapshot() {
     log_debug("fetched {} bytes of snapshot in {} ms and applied them in {} ms", staged_bytes_, download_ms,
               measure_install_ms());
   } else {
-    if (!follower_.installer.adopt_state(job_.log_id, info_))
+    if (!follower_.installer.adopt_state(job_.log_id, info_, std::exchange(audit_cursor_, {})))
       throw recovery::SnapshotError("its cut is not in this node's log");
     handover_timeout_ns_ = kFirstHandoverTimeoutNs;
     log_info("fetched the state at batch {} in {} ms and rebuilt its indexes in {} ms", info_.position.batch,

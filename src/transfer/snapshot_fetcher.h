@@ -115,6 +115,7 @@ class SnapshotFetcher final : public Task {
   std::unique_ptr<SnapshotDownload> download_;
   std::unique_ptr<recovery::SnapshotLoader> loader_;  // Of a whole state.
   recovery::SnapshotInfo info_;                       // Of the downloaded snapshot.
+  std::vector<std::uint8_t> audit_cursor_;            // See SnapshotRequest::needs_audit_cursor.
   // A cold replica keeps its last snapshot usable until the next one is complete.
   LargeArray<std::uint8_t> staging_;
   std::size_t staged_bytes_ = 0;

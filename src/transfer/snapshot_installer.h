@@ -27,8 +27,8 @@ class SnapshotInstaller {
   // reading the log.
   bool try_truncate(BatchIndex last_batch);
   // Validates the rows that write_rows() has loaded and linked, once the log has reached their cut. Returns
-  // false if the snapshot does not fit the log or the node's role any more.
-  bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info);
+  // false if the snapshot does not fit the log or the node's role any more. audit_cursor came with it.
+  bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info, Bytes audit_cursor = {});
   void report_failed_fetch(std::uint64_t log_id);
 
   // The info of the primary's snapshot that equals the rows, on which the next one can build.

@@ -15,7 +15,9 @@ constexpr MonotonicNs kTransferPollIntervalNs = kMillisecondNs;
 
 struct SnapshotRequest {
   std::uint8_t tag = kSnapshotChannelTag;
-  std::uint8_t reserved = 0;
+  // Not 0: chunks of kind kAuditCursor follow the first one, with the result of
+  // CommitDispatcher::try_encode_held_batches().
+  std::uint8_t needs_audit_cursor = 0;
   std::uint16_t version = recovery::kSnapshotFormatVersion;
   NodeIndex receiver = 0;
   // The snapshot that the receiver holds; base_batch is 0 if it has none.

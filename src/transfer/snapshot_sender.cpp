@@ -64,9 +64,32 @@ std::optional<Bytes> SnapshotSender::poll_chunk(Transfer& transfer, MonotonicNs 
     };
     transfer.snapshot = source_.start_snapshot({receiver_, get_base, /*needs_primary=*/true});
   }
-  if (transfer.snapshot) return transfer.snapshot->poll_chunk();
+  if (transfer.has_sent_start && transfer.request.needs_audit_cursor != 0) {
+    // The snapshot's next chunk throws if the log has lost these batches meanwhile.
+    if (const std::optional<Bytes> chunk = poll_cursor_chunk(transfer); !chunk || !chunk->empty())
+      return chunk;
+  }
+  if (transfer.snapshot) {
+    const std::optional<Bytes> chunk = transfer.snapshot->poll_chunk();
+    transfer.has_sent_start |= chunk.has_value();
+    return chunk;
+  }
   if (now_ns >= transfer.start_deadline_ns) throw recovery::SnapshotError("this node is not the primary");
   return std::nullopt;
+}
+
+std::optional<Bytes> SnapshotSender::poll_cursor_chunk(Transfer& transfer) {
+  if (!transfer.audit_cursor)
+    transfer.audit_cursor = source_.try_encode_held_batches(transfer.snapshot->get_info().position.batch);
+  if (!transfer.audit_cursor) return std::nullopt;
+  Bytes payload = Bytes(*transfer.audit_cursor).subspan(transfer.sent_cursor_bytes);
+  if (payload.empty()) return Bytes();
+  payload = payload.first(std::min(payload.size(), source_.get_chunk_entry_count() * sizeof(nat::NatEvent)));
+  transfer.sent_cursor_bytes += payload.size();
+  transfer.cursor_chunk.resize(sizeof(recovery::ChunkHeader));
+  transfer.cursor_chunk.insert(transfer.cursor_chunk.end(), payload.begin(), payload.end());
+  recovery::finish_chunk(recovery::ChunkKind::kAuditCursor, 0, transfer.cursor_chunk);
+  return transfer.cursor_chunk;
 }
 
 }  // namespace ftnat::transfer

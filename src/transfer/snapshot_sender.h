@@ -29,12 +29,18 @@ class SnapshotSender final : public Task {
     MonotonicNs next_keepalive_ns = 0;
     group::BulkTimeout timeout;
     std::unique_ptr<RunningSnapshot> snapshot;
+    bool has_sent_start = false;
+    std::optional<std::vector<std::uint8_t>> audit_cursor;
+    std::size_t sent_cursor_bytes = 0;
+    std::vector<std::uint8_t> cursor_chunk;
   };
   enum class Outcome : std::uint8_t { kSentChunk, kAwaitsChannel, kAwaitsSnapshot, kEnded };
 
   Outcome advance_transfer(Transfer& transfer, MonotonicNs now_ns);
   // See RunningSnapshot::poll_chunk(). It also starts the snapshot.
   std::optional<Bytes> poll_chunk(Transfer& transfer, MonotonicNs now_ns);
+  // The same for the chunks of the audit cursor.
+  std::optional<Bytes> poll_cursor_chunk(Transfer& transfer);
 
   SnapshotSource& source_;
   const NodeIndex receiver_;

@@ -63,6 +63,11 @@ class SnapshotSource {
 
   // Null if the node has no state to offer now.
   std::unique_ptr<RunningSnapshot> start_snapshot(const Request& request);
+  [[nodiscard]] std::size_t get_chunk_entry_count() const { return chunk_entry_count_; }
+  // See CommitDispatcher.
+  std::optional<std::vector<std::uint8_t>> try_encode_held_batches(BatchIndex cut) {
+    return follower_.dispatcher.try_encode_held_batches(cut);
+  }
   // 0 if the node has no state.
   [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const {
     std::uint64_t size_bytes = 0;

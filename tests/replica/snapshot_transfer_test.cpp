@@ -1,6 +1,7 @@
 // Drives the fetcher of node 1 and the bulk server of node 0, the primary, step by step.
 #include <gtest/gtest.h>
 
+#include "tests/replica/log_node.h"
 #include "tests/replica/memory_bulk_network.h"
 #include "tests/replica/stepped_replica.h"
 #include "transfer/bulk_server.h"
@@ -94,7 +95,9 @@ class SnapshotTransferTest : public testing::Test {
   SampleHistory history_;
   config::ReplicationConfig config_;
   SteppedReplica primary_{runner_, {.chunk_entry_count = 4}};
-  SteppedReplica replica_{runner_, {.standby = config::Standby::kCold, .random_seed = 2}};
+  RecordingAuditSink audit_sink_;
+  SteppedReplica replica_{runner_,
+                          {.standby = config::Standby::kCold, .audit_sink = &audit_sink_, .random_seed = 2}};
   transfer::BulkServer server_{network_, primary_.source, 0, [this](auto, Bytes request) {
                                  other_requests_.emplace_back(request.begin(), request.end());
                                }};
@@ -119,6 +122,65 @@ TEST_F(SnapshotTransferTest, FetchesTheStateAndThenIncrementsAtTheInterval) {
     EXPECT_EQ(base_batches_.back(), held_batch);
   }
   EXPECT_EQ(base_batches_.size(), 4);
+}
+
+// The primary has one batch that a clean stop has held, and one more in its log. Neither is committed.
+class UncommittedTailTransferTest : public SnapshotTransferTest {
+ protected:
+  void SetUp() override {
+    nat::extract_events(append_uncommitted_batch(), tail_events_);
+    primary_.follower.dispatcher.dispatch_to_end();
+    nat::extract_events(append_uncommitted_batch(), tail_events_);
+    fetcher_.request_state(0, primary_.log.get_position().epoch,
+                           replica_.follower.installer.try_reset(primary_.log.get_position()).value());
+    const log::BatchView cut = append_uncommitted_batch();
+    nat::extract_events(cut, tail_events_);
+    ASSERT_TRUE(replica_.log.append(cut));
+  }
+  log::BatchView append_uncommitted_batch() {
+    const log::BatchView batch = history_.run_batch();
+    primary_.follower.state.demote(std::nullopt);
+    EXPECT_TRUE(primary_.log.append(batch));
+    EXPECT_TRUE(primary_.follower.replay.replay_to_end());
+    primary_.step_follower();
+    primary_.follower.state.request_promotion();
+    return batch;
+  }
+  void commit_replica_log() {
+    replica_.store_batches(history_);
+    runner_.run_for(20);
+  }
+
+  const BatchIndex first_batch_ = primary_.log.get_last_batch() + 1;
+  std::vector<nat::NatEvent> tail_events_;
+};
+
+TEST_F(UncommittedTailTransferTest, TheReceiverRecordsTheTailOnceItCommits) {
+  ASSERT_TRUE(run_until_status(StateStatus::kReady));
+  runner_.run_for(20);
+  EXPECT_TRUE(audit_sink_.batches.empty());
+  commit_replica_log();
+  EXPECT_EQ(audit_sink_.skipped_position.value_or(LogPosition()).batch + 1, first_batch_);
+  EXPECT_EQ(audit_sink_.batches, (std::vector{first_batch_, first_batch_ + 1, first_batch_ + 2}));
+  EXPECT_EQ(audit_sink_.event_count, tail_events_.size());
+}
+
+TEST_F(UncommittedTailTransferTest, TheEventsMayTakeSeveralChunks) {
+  audit::AuditCursor& cursor = primary_.recorder.get_cursor();
+  cursor.skip_to(primary_.log.find_position(first_batch_ - 1), /*is_from_disk=*/false);
+  cursor.hold_batch({primary_.log.get_batch(first_batch_).get_header(), std::vector<nat::NatEvent>(1000)});
+  ASSERT_TRUE(run_until_status(StateStatus::kReady));
+  commit_replica_log();
+  EXPECT_GE(audit_sink_.event_count, 1000U);
+}
+
+TEST_F(UncommittedTailTransferTest, AReceiverThatHasRecordedALaterBatchIgnoresTheTail) {
+  replica_.store_batches(history_);
+  replica_.step_follower();
+  ASSERT_TRUE(run_until_status(StateStatus::kReady));
+  append_uncommitted_batch();
+  commit_replica_log();
+  EXPECT_EQ(audit_sink_.batches, (std::vector{first_batch_ + 2, first_batch_ + 3}));
 }
 
 TEST_F(SnapshotTransferTest, FetchesAnIncrementAtOnceIfTheDiskRequiresOne) {
