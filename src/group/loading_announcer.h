@@ -23,9 +23,12 @@ class LoadingAnnouncer final : public Task, private PeerListener {
     bool awaits_peer = false;
     for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
       if (peer == self_) continue;
-      if (!has_load_failed_) network_.send_datagram(peer, get_object_bytes(LoadingNotice()));
-      have_peers_loaded &= now_ns < heartbeat_end_ns_[peer];
-      if (now_ns < heartbeat_end_ns_[peer]) continue;
+      const bool has_loaded = now_ns < heartbeat_end_ns_[peer];
+      // A peer that knew this node's last process sends its summary only in answer to a notice.
+      if (!has_load_failed_ || (has_loaded && !summaries_[peer]))
+        network_.send_datagram(peer, get_object_bytes(LoadingNotice()));
+      have_peers_loaded &= has_loaded;
+      if (has_loaded && summaries_[peer]) continue;
       summaries_[peer].reset();
       awaits_peer |= now_ns < std::max(*start_ns_, notice_ns_[peer]) + kSilenceTimeoutNs;
     }
@@ -37,8 +40,8 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   // Whether both peers run and have loaded their states. Any thread may call it.
   [[nodiscard]] bool have_peers_loaded() const { return have_peers_loaded_; }
   // For a node that cannot load its state: those that its peers announce, or nothing while one may still be
-  // loading. It ends this node's notices, so that two such nodes do not wait for each other. Any thread may
-  // call it.
+  // loading. It ends this node's notices to loading peers, so that two such nodes do not wait for each other.
+  // Any thread may call it.
   std::optional<StateSummaries> poll_peer_states() {
     has_load_failed_ = true;
     const std::lock_guard guard(mutex_);

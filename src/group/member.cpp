@@ -447,7 +447,7 @@ void Member::Protocol::send_heartbeat(NodeIndex peer, const Heartbeat& heartbeat
       !is_admitted(own.admission_state) || other.admission_state < AdmissionState::kJoining ||
       own.election_state == ElectionState::kIdle || own.election_state == ElectionState::kPreVoting ||
       own.history_id != other.history_id || own.session_state == SessionState::kNeedsSnapshot ||
-      is_recovering();
+      is_recovering() || membership_.is_loading(peer);
   if (!needs_summary) return context_.network.send_datagram(peer, get_object_bytes(heartbeat));
   StateSummary summary = context_.get_state_summary();
   summary.fence_epoch = context_.host.get_fence_epoch();

@@ -148,6 +148,19 @@ TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplaced) {
   check_connections();
 }
 
+TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplacedWhileThePeersServe) {
+  config_.layout.port_block_size /= 2;
+  start_from("newer", "newer");
+  wait_until_protected();
+  ASSERT_EQ(nodes_[0]->stop(kExitTimeoutMs), 0);
+  const std::filesystem::path& directory = config_.nodes[0].data_directory;
+  std::filesystem::remove_all(directory / "state");
+  std::filesystem::rename(directory / "older", directory / "state");
+  start_node(0);
+  wait_until_protected();
+  check_connections();
+}
+
 TEST_F(OperationsForeignDisk, ANewerStateOfAnotherLayoutIsKept) {
   config_.layout.port_block_size /= 4;
   start_from("older", "newer");
