@@ -87,10 +87,10 @@ std::optional<NodeIndex> Election::find_stateless_voter() const {
   const LogPosition position = receiver_.get_vote_position();
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-    const bool wins_tie = context_.self < peer || !heartbeat.has_flag(Heartbeat::kHasStateOnDisk);
+    const bool wins_tie = !heartbeat.has_flag(Heartbeat::kHasState) &&
+                          (context_.self < peer || !heartbeat.has_flag(Heartbeat::kHasStateOnDisk));
     if (membership_.is_live_member(peer) && heartbeat.state.admission_state == AdmissionState::kVoter &&
         heartbeat.state.election_state == ElectionState::kPreVoting &&
-        !heartbeat.has_flag(Heartbeat::kHasState) &&
         (heartbeat.position < position || (heartbeat.position == position && wins_tie)))
       return peer;
   }

@@ -355,6 +355,26 @@ TEST_P(SlowFirstFetchTest, AStopDuringTheFetchesLeavesCleanDisks) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, SlowFirstFetchTest, testing::Values(0, 4));
 
+TEST_F(RestartTest, TheGroupResumesIfTheFirstPrimaryCrashesBeforeTheShortestLogIsDiscarded) {
+  start_group({.log_bytes = 1 << 20});
+  for (const NodeIndex node : {2, 1, 0}) {
+    stop_node(node);
+    run_rounds(6);
+  }
+  world_.links[0][1].is_bulk_stalled = true;
+  world_.links[0][2].is_stream_stalled = true;
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  run_rounds(12);
+  ASSERT_THAT(get_status(1).reason, testing::StartsWith("fetching"));
+  ASSERT_THAT(get_status(2).reason, testing::Not(testing::StartsWith("fetching")));
+  get_process(0).crash();
+  world_.scheduler.run_for(3 * kSecondNs);
+  ASSERT_TRUE(wait_for_new_commit()) << world_.describe_nodes();
+  world_.links = {};
+  world_.start_process(0);
+  wait_for_protection(world_);
+}
+
 TEST(SimulationStarts, KeepEveryPromise) {
   for (std::uint64_t seed = kFirstStartSeed; seed < kFirstStartSeed + 20; ++seed)
     EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
