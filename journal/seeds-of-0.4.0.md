@@ -16,3 +16,7 @@ A stall outside the lock, or in a hot group, is judged as before, and a loss or 
 Later runs, over all five schedules, had no failure: 18,000 seeds from 51000000 at 9aa123f, and 24,000 from 52000000 after the fix of [the shared witness](shared-witness-blocks-a-restart.md).
 Nor had 18,000 from 53000000, after the fix of [an interrupted start](stop-at-the-start-of-a-fetch.md).
 Each was six runs whose first seeds are 100,000 apart. So were 9,000 seeds of schedule 0 from 54000000, with the tighter check, and 2,700 from 55000000 at f250b4aa. None failed.
+
+Seed 1000077000258 failed because of the simulated operator. A node accepted `recover`, and the operation then ended with the demand for `--from`, which is right for two histories.
+The operator followed that message only in an immediate refusal. It now follows both, and any other error still fails the run.
+`SingleSeed.ARecoveryThatEndsWithTheDemandForASourceSucceedsWithOne` runs that seed.

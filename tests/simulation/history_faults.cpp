@@ -243,7 +243,13 @@ class HistoryFaults {
         if (!holder) ++version_;  // The operator has accepted the loss.
         return false;
       }
-      expect(wait_for_primary(3 * kSecondNs), "P5: a recovery fails");
+      if (!wait_for_primary(3 * kSecondNs)) {
+        // An accepted request can end with the demand for --from too.
+        const std::string error = find_process(order[0])->get_status().operation.error;
+        expect(
+            demands_source(error) && !recover_from_newest_version(order) && wait_for_primary(3 * kSecondNs),
+            "P5: a recovery fails: " + error);
+      }
       world_.links = {};
     }
     expect(!holder || get_version(*world_.find_primary()) == version_,
@@ -263,15 +269,19 @@ class HistoryFaults {
     Process& process = *find_process(order[0]);
     Process::Refusal refusal = process.request_recover();
     world_.trace("recover on node {}: {}", order[0], refusal.value_or("accepted"));
-    if (refusal && refusal->find("--from") != std::string::npos) {
-      const auto get_node_version = [&](NodeIndex node) {
-        return find_process(node) == nullptr ? -1 : get_version(*find_process(node));
-      };
-      const NodeIndex source = std::ranges::max(order, {}, get_node_version);
-      refusal =
-          process.call_member([source](group::Member& member) { return member.request_recover(source); });
-    }
+    if (refusal && demands_source(*refusal)) refusal = recover_from_newest_version(order);
     expect(!refusal, "P5: a recovery is refused: " + refusal.value_or(""));
+  }
+
+  static bool demands_source(const std::string& error) { return error.find("--from") != std::string::npos; }
+
+  Process::Refusal recover_from_newest_version(const std::array<NodeIndex, kGroupSize>& order) {
+    const auto get_node_version = [&](NodeIndex node) {
+      return find_process(node) == nullptr ? -1 : get_version(*find_process(node));
+    };
+    const NodeIndex source = std::ranges::max(order, {}, get_node_version);
+    return find_process(order[0])->call_member(
+        [source](group::Member& member) { return member.request_recover(source); });
   }
 
   // Neither a node nor the fence had a trace of the last version, so nothing marks it as superseded.

@@ -39,6 +39,10 @@ TEST_P(SimulationTest, ReplaysASeedExactly) {
 // The bulk thread of a cold group's primary stalls within the lock that sealing needs.
 TEST(SingleSeed, AStallAtASnapshotsCutStaysWithinItsBound) { EXPECT_EQ(run_seed(45020640).violation, ""); }
 
+TEST(SingleSeed, ARecoveryThatEndsWithTheDemandForASourceSucceedsWithOne) {
+  EXPECT_EQ(run_seed(1000077000258).violation, "");
+}
+
 std::string get_schedule_name(const testing::TestParamInfo<Schedule>& test) {
   return std::array{"SingleFaults", "OverlappingFaults", "PartitionRounds", "ScriptedFaults", "PowerLosses"}
       .at(test.index);
