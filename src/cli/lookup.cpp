@@ -103,7 +103,9 @@ bool may_have_served(const GroupAnswer& other, const GroupAnswer& best, bool is_
 // A machine keeps the trail of a group that it has left. So one group's certain "no subscriber" or listing
 // does not settle the answer if another group, whose answer is `other`, may have served at that time.
 void add_other_groups_answer(const audit::LookupResult& other, audit::LookupResult& result) {
-  std::ranges::copy(other.warnings, std::back_inserter(result.warnings));
+  for (const std::string& warning : other.warnings) {
+    if (std::ranges::count(result.warnings, warning) == 0) result.warnings.push_back(warning);
+  }
   result.has_unreadable_file |= other.has_unreadable_file;
   const std::vector<audit::Holding> known_holdings = result.holdings;
   std::ranges::copy_if(other.holdings, std::back_inserter(result.holdings),

@@ -1,5 +1,6 @@
 // The forms of `ftnat lookup`, on the trails of a fleet in which 203.0.113.0 moves from shard north to south.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "audit/audit_trail.h"
 #include "base/files.h"
@@ -278,6 +279,24 @@ TEST_F(LookupWithoutFleet, ALaterGroupAnswersOnlyForAnAddressThatItHasUsed) {
   write_trail("a", 0x64400200, 0, 60);
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000045"}), "1");
   EXPECT_EQ(summarize_lookup({"203.0.113.1:1030", "--at", "@1700000045"}), "3");
+}
+
+TEST_F(LookupWithoutFleet, AWarningOfTwoGroupsAppearsOnce) {
+  write_trail("c", 0x64400000, 0, 60);
+  write_trail("a", 0x64400200, 0, 60);
+  const CommandResult result =
+      run_lookup({"203.0.113.0", "--at", "@1700000015", "--until", "@1700000100", "--json"});
+  EXPECT_EQ(nlohmann::json::parse(result.output).at("warnings").size(), 1) << result.output;
+}
+
+// The file does not identify its group, whose trail is absent.
+TEST_F(LookupWithoutFleet, ExpectedFailureTheOnlyTrailPassesForTheFilesIfItHasItsPool) {
+  write_trail("c", 0x64400000, 0, 60);
+  ASSERT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 :100.64.0.1");
+  std::filesystem::remove_all(data_directory_ / "c");
+  write_trail("c", 0x64400200, 30, 60);
+  const std::string summary = summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(summary, "1"), "summary");
 }
 
 TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
