@@ -80,6 +80,13 @@ A sixth series adds the wait for the longer log at a start, and the later fixes 
 
 The median latency is about 0.2 us higher, and the highest latency was 32 to 53 ms against 24 to 35 ms. The cause was not traced.
 
+A seventh series, at e1d28a6, had a contended host and resolves no cost.
+
+| Commit | Withheld | Verdicts | Longest outages |
+| --- | --- | --- | --- |
+| 9639e88 | 173, 232 and 201 s | All passed | 190.8, 14.4 and 20.1 ms |
+| e1d28a6 | 379, 110 and 246 s | The first failed: the generator fell 519 ms behind, and 69,368 packets were lost outside the outages | 46.2 and 7.8 ms in the other two |
+
 ## Other workloads
 
 Three runs each, alternated, on a quiet host except for the first run of 9639e88.

@@ -1,6 +1,6 @@
 # New simulator seeds with the restored checks
 
-The goal of 100,000 was not reached. A seed takes 0.12 to 0.45 CPU-seconds, by its schedule. All runs precede the heartbeat's durable batch.
+A seed takes 0.12 to 0.45 CPU-seconds, by its schedule. This table's runs precede the heartbeat's durable batch.
 
 | Seeds | Schedule | Failures |
 | --- | --- | --- |
@@ -19,4 +19,16 @@ Each was six runs whose first seeds are 100,000 apart. So were 9,000 seeds of sc
 
 Seed 1000077000258 failed because of the simulated operator. A node accepted `recover`, and the operation then ended with the demand for `--from`, which is right for two histories.
 The operator followed that message only in an immediate refusal. It now follows both, and any other error still fails the run.
-`SingleSeed.ARecoveryThatEndsWithTheDemandForASourceSucceedsWithOne` runs that seed.
+`SingleSeed.ARecoveryThatEndsWithTheDemandForASourceSucceedsWithOne` runs seed 1000077000306, which an independent tester (a model) saw fail without that at e1d28a6.
+
+## 100,000 seeds from 70000000, at e1d28a6
+
+Four failed, and so did 77300345 of another run. All are open. The first three pass at 42677b9, whose runs differ, so a regression is not excluded.
+
+| Seed | Violation | From the trace |
+| --- | --- | --- |
+| 70003556 | The group does not become protected | Two disks are corrupt and the third is new, so all nodes are empty |
+| 70019026 | The same | Both replicas restart without a state, and ask for `ftnat recover` |
+| 70043251 | The log counts 294 packets, and 291 were emitted | With `wait_for_disk`, three packets of a node with stalled links have not left when the primary crashes |
+| 70061210 | A packet takes 115 ms on impaired links, against 77 ms | Not examined |
+| 77300345 | A packet goes to a node whose `link` thread was stalled | It arrives as the stall ends, before the node's withdrawal takes effect. Fails at 42677b9 too |

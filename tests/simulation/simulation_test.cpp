@@ -40,7 +40,7 @@ TEST_P(SimulationTest, ReplaysASeedExactly) {
 TEST(SingleSeed, AStallAtASnapshotsCutStaysWithinItsBound) { EXPECT_EQ(run_seed(45020640).violation, ""); }
 
 TEST(SingleSeed, ARecoveryThatEndsWithTheDemandForASourceSucceedsWithOne) {
-  EXPECT_EQ(run_seed(1000077000258).violation, "");
+  EXPECT_EQ(run_seed(1000077000306).violation, "");
 }
 
 std::string get_schedule_name(const testing::TestParamInfo<Schedule>& test) {
