@@ -4,6 +4,6 @@
 
 **Symptom.** With `wait_for_disk`, all disks hang for 1.5 s, and 100 SYNs are dropped at the hold limit. A reload then denies their port and exits with 0. All 100 retransmissions leave; without the earlier SYNs, none does.
 
-**Cause, from reading.** A SYN with a reserved port inserts a row without `kWaitsForDisk`. The row commits although the frame has expired, and is not judged again.
+**Cause, from reading.** A SYN with a reserved port inserts a row without `kWaitsForDisk`. The row commits although the frame has expired, and only rows with that flag are judged again.
 
 **Test.** `tests/known_bugs/unreleased_row_escapes_deny_rule`.

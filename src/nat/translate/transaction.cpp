@@ -84,6 +84,15 @@ ConnectionChange Transaction::plan_packet() {
       dependency_ = batch;
       return ConnectionChange::kNone;
     }
+    // The refusal is logged as a termination, so replay needs no check. Logs up to 0.3.0 would fail it.
+    if (mode_ != CreationMode::kReplay && before.is_live(record_.time_ms)) {
+      drop_reason_ = judge_waiting_row();
+      if (drop_reason_ != packet::DropReason::kNone) {
+        record_.type = RecordType::kTermination;
+        record_.input = {before.get_key(Side::kInside)};
+        return plan_termination();
+      }
+    }
     after.flags &= ~Connection::kWaitsForDisk;
   }
   if (exists && before.is_live(record_.time_ms)) {
@@ -97,6 +106,17 @@ ConnectionChange Transaction::plan_packet() {
   if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   return exists ? ConnectionChange::kUpdate : ConnectionChange::kInsert;
+}
+
+// No packet of the row has left, so the policy in force must admit it too.
+packet::DropReason Transaction::judge_waiting_row() {
+  const Connection& row = changes_.connection;
+  const Side opener = row.has_flag(Connection::kHasOutbound) ? Side::kInside : Side::kOutside;
+  if (opener == Side::kInside && policy_.is_exempt(row.remote_address) != row.has_flag(Connection::kExempt))
+    return packet::DropReason::kInvalidDestination;
+  const packet::DropReason reason = check_firewall(opener);
+  if (reason == packet::DropReason::kNone) rule_ = kNoIndex;  // The insertion has counted the hit.
+  return reason;
 }
 
 // A new connection inherits the row's translation only if the policy in force would give it the same one.
@@ -144,7 +164,7 @@ bool Transaction::would_keep_address_from_draining() const {
 
 packet::DropReason Transaction::judge_first_packet() {
   if (mode_ == CreationMode::kRefused) return packet::DropReason::kOverload;
-  const packet::DropReason reason = check_firewall();
+  const packet::DropReason reason = check_firewall(record_.input.key.side);
   return reason != packet::DropReason::kNone ? reason : charge_connection_rate();
 }
 
@@ -188,9 +208,8 @@ packet::DropReason Transaction::admit_inbound() {
                                                          : packet::DropReason::kNone;
 }
 
-packet::DropReason Transaction::check_firewall() {
+packet::DropReason Transaction::check_firewall(Side side) {
   const Connection& after = changes_.connection;
-  const Side side = record_.input.key.side;
   Endpoint source = after.get_local_endpoint(Side::kInside);
   Endpoint destination{after.remote_address, after.remote_port};
   if (side == Side::kOutside) std::swap(source, destination);

@@ -25,7 +25,7 @@ class Transaction {
               BatchIndex durable_batch = kMaxBatchIndex);
 
   // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
-  // must call apply() or discard the state.
+  // must call apply() or discard the state. A refused packet may turn the record into a kTermination.
   bool plan(CreationMode mode);
   Bytes encode_record(StateRecordBuffer& buffer) const {
     return encode_state_record(record_, changes_, state_.layout.port_block_size, buffer);
@@ -53,8 +53,9 @@ class Transaction {
   [[nodiscard]] bool would_keep_address_from_draining() const;
   // What applies to every new connection, also to one that needs no new row.
   packet::DropReason judge_first_packet();
+  packet::DropReason judge_waiting_row();
   [[nodiscard]] bool is_within_connection_quota() const;
-  packet::DropReason check_firewall();
+  packet::DropReason check_firewall(Side side);  // `side` sent the first packet.
   packet::DropReason charge_connection_rate();
   packet::DropReason plan_insertion();
   packet::DropReason plan_mapping();
