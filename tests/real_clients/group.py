@@ -5,10 +5,12 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Callable
 
+from host_delays import was_disturbed
 from network import (ACCESS_ADDRESS, EXTERNAL_PREFIX, INSIDE_ADDRESSES, NODE_NAMES, NODE_PORTS,
                      OUTSIDE_ADDRESSES, BORDER_ADDRESS, GATEWAY_NAMES, Network, get_peer_address, wait_until)
 
@@ -17,6 +19,8 @@ FTNAT = BUILD_DIRECTORY / "ftnat"
 PAUSING_NODE = str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")
 # The capabilities of packaging/ftnat@.service, and one to reach a checkout in another user's home directory.
 DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+perfmon,+net_admin,+net_raw,+ipc_lock,+dac_read_search"
+SWITCHOVER_RACE_ERRORS = ("no replica is caught up", "the primary is not serving", "was abandoned",
+                          "the target was not elected")
 
 
 def get_gateway_address(name: str) -> str:
@@ -135,12 +139,16 @@ class Group:
                 return {}
         return status
 
-    def wait_for_primary(self, excluded_name: str = "") -> str:
+    def wait_for_status(self, name: str) -> dict[str, Any]:
+        return wait_until(lambda: status if "role" in (status := self.get_status(name)) else None,
+                          f"status of {name}")
+
+    def wait_for_primary(self, excluded_name: str = "", timeout_s: float = 20) -> str:
         def find_primary() -> str:
             names = (name for name in self.processes if name != excluded_name)
             return next((name for name in names if self.get_status(name).get("is_serving")), "")
 
-        return wait_until(find_primary, "serving primary")
+        return wait_until(find_primary, "serving primary", timeout_s)
 
     def wait_for_protection(self) -> str:
         """Returns the primary's name."""
@@ -154,6 +162,27 @@ class Group:
 
     def wait_for_reason(self, name: str, text: str) -> None:
         wait_until(lambda: text in self.get_status(name).get("reason", ""), f"`{text}` in {name}'s status")
+
+    def wait_for_primary_reason(self, text: str) -> None:
+        wait_until(lambda: text in self.get_status(self.wait_for_primary()).get("reason", ""),
+                   f"`{text}` in the primary's status")
+
+    def switch_over(self) -> None:
+        """A replica may lag or an election intervene only if the host has delayed the nodes."""
+        def request_switchover() -> bool:
+            start_time = time.time() - 2  # A replica is no target until one second after its last lag.
+            old_name = self.wait_for_primary()
+            try:
+                self.run_command("switchover")
+            except RuntimeError as error:
+                if any(text in str(error) for text in SWITCHOVER_RACE_ERRORS) and was_disturbed(start_time):
+                    return False
+                raise
+            has_moved = self.wait_for_primary() != old_name
+            assert has_moved or was_disturbed(start_time)
+            return has_moved
+
+        wait_until(request_switchover, "switchover")
 
     def reload_pool(self, prefix: str, old_prefix: str = EXTERNAL_PREFIX) -> None:
         self.reload_config(old_prefix, prefix)
@@ -196,11 +225,11 @@ class Group:
         process.wait()
         shutil.rmtree(self._get_data_directory(name))
 
-    def crash_primary(self) -> str:
+    def crash_primary(self, takeover_timeout_s: float = 20) -> str:
         """Returns the primary's name once another node serves."""
         name = self.wait_for_protection()
         self.crash_machine(name)
-        self.wait_for_primary()
+        self.wait_for_primary(timeout_s=takeover_timeout_s)
         return name
 
     def start_machine(self, name: str) -> None:

@@ -22,6 +22,7 @@ USAGE = f"""This shell is the subscriber {FAR_ADDRESS}. Its directory has the co
 SHELL_FUNCTIONS = """
 PS1='subscriber$ '
 HISTFILE=
+trap 'kill -KILL $(jobs -p) 2> /dev/null' EXIT
 send_request() { echo "$*" > "$LAB_DIRECTORY/request" && cat "$LAB_DIRECTORY/response"; }
 crash() { send_request crash "$@"; }
 restart() { send_request restart "$@"; }

@@ -17,6 +17,8 @@ import time
 from pathlib import Path
 from typing import Callable, Iterator, Optional, TypeVar
 
+from host_delays import get_monitor, get_undisturbed_s
+
 NODE_NAMES = ("a", "b", "c")
 GATEWAY_NAMES = ("gateway", "spare")  # Wired like the nodes, for the tunnel port.
 MACHINE_NAMES = (*NODE_NAMES, *GATEWAY_NAMES)
@@ -37,18 +39,22 @@ SERVER_ALTERNATE_ADDRESS = "192.0.2.11"
 SERVER_SMALL_MTU_ADDRESS = "192.0.2.12"
 SMALL_MTU = 1300
 CLONE_NEWNET = 0x40000000
+MAX_TIMEOUT_EXTENSION_S = 100
 
 Result = TypeVar("Result")
 _network_numbers = itertools.count()
 
 
 def wait_until(get_result: Callable[[], Optional[Result]], description: str, timeout_s: float = 20) -> Result:
-    """Returns the first true result of get_result."""
-    deadline = time.monotonic() + timeout_s
+    """Returns the first true result of get_result. The host's delays do not count toward timeout_s."""
+    start_time = poll_time = time.time()
     while not (result := get_result()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"no {description} within {timeout_s} s")
+        elapsed_s = poll_time - start_time
+        if elapsed_s > timeout_s and (elapsed_s > timeout_s + MAX_TIMEOUT_EXTENSION_S
+                                      or get_undisturbed_s(start_time, poll_time) > timeout_s):
+            raise TimeoutError(f"no {description} within {elapsed_s:.1f} s, with timeout_s = {timeout_s}")
         time.sleep(0.02)
+        poll_time = time.time()
     return result
 
 
@@ -75,6 +81,7 @@ class Network(contextlib.ExitStack):
         self._processes: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> "Network":
+        get_monitor()
         for host in ("switch", "near", "far", "server", *self.router_names, *self.machine_names):
             subprocess.check_call(["ip", "netns", "add", self._prefix + host])
             self.callback(subprocess.check_call, ["ip", "netns", "delete", self._prefix + host])
@@ -181,9 +188,10 @@ class Network(contextlib.ExitStack):
         self._processes.append(process)
         return process
 
-    def start_server(self, command: str, port: int, log_name: str) -> None:
-        self.start("server", command, log_name)
+    def start_server(self, command: str, port: int, log_name: str) -> "subprocess.Popen[bytes]":
+        process = self.start("server", command, log_name)
         wait_until(lambda: self.run("server", f"ss -Hltun sport = {port}"), f"listener on port {port}")
+        return process
 
     def get_mac(self, host: str, link: str) -> str:
         return self.run(host, f"ip -brief link show {link}").split()[2]

@@ -4,8 +4,8 @@ import socket
 import pytest
 
 from group import Group, GroupOptions
-from network import (BORDER_ADDRESS, EXTERNAL_PREFIX, FAR_ADDRESS, INSIDE_ADDRESS, OUTSIDE_ADDRESS,
-                     SERVER_ADDRESS, Network, get_peer_address, wait_until)
+from network import (BORDER_ADDRESS, EXTERNAL_PREFIX, FAR_ADDRESS, INSIDE_ADDRESS, NODE_NAMES,
+                     OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, get_peer_address, wait_until)
 from servers import FILE_CONTENTS, WebServer
 
 PPPOE_MTU = 1492
@@ -48,6 +48,5 @@ def test_packets_to_own_addresses_are_not_translated(network: Network, group: Gr
         sender.bind((FAR_ADDRESS, 0))
         for address in own_addresses:
             sender.sendto(b"x", (address, 9))
-    primary = group.wait_for_primary()
-    wait_until(lambda: group.get_status(primary)["drops"].get("invalid_destination") == len(own_addresses),
-               "invalid_destination drop for each address", timeout_s=5)
+    wait_until(lambda: sum(group.wait_for_status(name)["drops"]["invalid_destination"] for name in NODE_NAMES)
+               == len(own_addresses), "invalid_destination drop for each address", timeout_s=5)

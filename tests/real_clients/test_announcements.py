@@ -60,8 +60,8 @@ def test_one_nodes_longer_prefixes_do_not_fence_the_others(
     for router in ROUTERS["outside"]:
         command = f"ip -oneline route show table {FENCE_TABLE} root {EXTERNAL_PREFIX}"
         wait_until(lambda: len(routed_network.run(router, command).splitlines()) > len(prefixes), "routes")
-    outbound_paths = Flows(routed_network, 32).trace_paths()[::2]
-    assert any("a" not in path for path in outbound_paths)
+    flows = Flows(routed_network, 32)
+    wait_until(lambda: any("a" not in path for path in flows.trace_paths()[::2]), "outbound flow on b or c")
 
 
 def test_bird_buffers_a_burst_of_routes(routed_network: RoutedNetwork) -> None:

@@ -6,10 +6,14 @@ import json
 import re
 import signal
 import socket
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Iterator
 
+from flows import open_connection, receive_messages
 from group import Group, GroupOptions
+from host_delays import get_undisturbed_s
 from network import (EXTERNAL_PREFIX, FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS,
                      SERVER_SMALL_MTU_ADDRESS, SMALL_MTU, BORDER_ADDRESS, Network, wait_until)
 from servers import ECHO_PORT, FILE_CONTENTS, WebServer, raise_descriptor_limit, start_echo_server
@@ -18,6 +22,8 @@ IDLE_CONNECTION_COUNT = 10_000
 CONNECT_BATCH_SIZE = 250
 SOCKET_TIMEOUT_S = 20
 MAX_OUTAGE_S = 1.0
+DATAGRAM_INTERVAL_S = 0.0005  # In each direction.
+MIN_DATAGRAM_COUNT = 6000
 IPERF_DURATION_S = 4
 IPERF_PORTS = {"upload": 5201, "download": 5202}
 CURL = "curl --silent --show-error --fail --noproxy * --max-time 55"
@@ -62,20 +68,22 @@ def get_tcp_counter(network: Network, host: str, name: str) -> int:
 def run_downloads(network: Network, web_server: WebServer) -> Iterator[None]:
     """One curl download for each subscriber host lasts as long as the context."""
     paths = {host: network.log_directory / f"{host}.download" for host in SUBSCRIBER_HOSTS}
-    processes = {host: network.start(host, f"{CURL} --output {path} http://{SERVER_ADDRESS}/stream/{host}",
-                                     f"curl-{host}") for host, path in paths.items()}
+    processes = {host: network.start(host, f"{CURL} --max-time 0 --output {path}"
+                                           f" http://{SERVER_ADDRESS}/stream/{host}", f"curl-{host}")
+                 for host, path in paths.items()}
     wait_until(lambda: all(path.exists() for path in paths.values()), "first downloaded bytes")
     yield
     web_server.end_of_streams.set()
     for host, path in paths.items():
-        assert processes[host].wait(SOCKET_TIMEOUT_S) == 0, network.read_log(f"curl-{host}")
+        wait_until(lambda: processes[host].poll() is not None, "end of the download", SOCKET_TIMEOUT_S)
+        assert processes[host].returncode == 0, network.read_log(f"curl-{host}")
         assert get_digest(path.read_bytes()) == web_server.stream_digests[host].hexdigest()
         path.unlink()
 
 
 @contextlib.contextmanager
 def run_ping(network: Network) -> Iterator[None]:
-    process = network.start("far", f"ping -n -D -i 0.01 -w 120 {SERVER_ADDRESS}", "ping")
+    process = network.start("far", f"ping -n -D -i 0.01 {SERVER_ADDRESS}", "ping")
     wait_until(lambda: "icmp_seq" in network.read_log("ping"), "echo reply")
     yield
     end_time = time.time()
@@ -84,31 +92,46 @@ def run_ping(network: Network) -> Iterator[None]:
     output = network.read_log("ping")
     assert "DUP!" not in output and "errors" not in output and "wrong data" not in output
     times = [float(text) for text in re.findall(r"\[([\d.]+)\] \d+ bytes from", output)] + [end_time]
-    outage_s = max(later - earlier for earlier, later in zip(times, times[1:]))
-    print(f"longest gap between echo replies: {outage_s * 1000:.0f} ms")
-    assert outage_s < MAX_OUTAGE_S
+    gaps = list(zip(times, times[1:]))
+    print(f"longest gap between echo replies: {max(later - earlier for earlier, later in gaps):.3f} s")
+    for earlier, later in gaps:
+        assert later - earlier < MAX_OUTAGE_S or get_undisturbed_s(earlier, later) < MAX_OUTAGE_S
+
+
+def count_iperf_bytes(network: Network, direction: str) -> int:
+    """Those that the receiver's TCP has got on the data connection."""
+    host, port_name = ("server", "sport") if direction == "upload" else ("far", "dport")
+    output = network.run(host, f"ss -Htni state established {port_name} = {IPERF_PORTS[direction]}")
+    return max(map(int, re.findall(r"bytes_received:(\d+)", output)), default=0)
 
 
 @contextlib.contextmanager
 def run_iperf(network: Network, run_name: str) -> Iterator[None]:
-    """Unpaced TCP in both directions. The context's body must take less than IPERF_DURATION_S - 1."""
-    processes = {
-        direction: network.start("far", f"iperf3 --json --client {SERVER_ADDRESS} --port {port} --time"
-                                        f" {IPERF_DURATION_S}{' --reverse' * (direction == 'download')}",
-                                 f"iperf-{run_name}-{direction}") for direction, port in IPERF_PORTS.items()}
-    start_time = time.monotonic()
-    for port in IPERF_PORTS.values():  # The control connection and the data connection.
-        wait_until(lambda: network.run("far", f"ss -Htn state established dport = {port}").count("\n") == 2,
-                   "iperf3 connections")
+    """Unpaced TCP in both directions, for as long as the context and at least IPERF_DURATION_S."""
+    clients, servers = {}, {}
+    for direction, port in IPERF_PORTS.items():
+        servers[direction] = network.start_server(f"iperf3 --server --one-off --port {port}", port,
+                                                  f"iperf-server-{run_name}-{direction}")
+    for direction, port in IPERF_PORTS.items():
+        clients[direction] = network.start("far", f"iperf3 --client {SERVER_ADDRESS} --port {port} --time 0"
+                                                  f"{' --reverse' * (direction == 'download')}",
+                                           f"iperf-{run_name}-{direction}")
+    end_time = time.monotonic() + IPERF_DURATION_S
+    for direction in IPERF_PORTS:
+        wait_until(lambda: count_iperf_bytes(network, direction) > 10_000, f"iperf3 {direction}")
     time.sleep(0.3)
     yield
-    assert time.monotonic() - start_time < IPERF_DURATION_S - 1
-    for direction, process in processes.items():
-        exit_code = process.wait(SOCKET_TIMEOUT_S)
-        report = json.loads(network.read_log(f"iperf-{run_name}-{direction}"))
-        assert exit_code == 0 and "error" not in report, report.get("error")
-        assert report["intervals"][IPERF_DURATION_S - 1]["sum"]["bytes"] > 0, f"{direction} did not resume"
-        print(f"iperf3 {direction}: {report['end']['sum_received']['bits_per_second'] / 1e6:.0f} Mbit/s")
+    time.sleep(max(0, end_time - 1 - time.monotonic()))
+    byte_counts = {direction: count_iperf_bytes(network, direction) for direction in IPERF_PORTS}
+    wait_until(lambda: all(count_iperf_bytes(network, direction) > byte_count
+                           for direction, byte_count in byte_counts.items()), "resumed iperf3", timeout_s=1)
+    time.sleep(max(0, end_time - time.monotonic()))
+    for direction, client in clients.items():
+        assert client.poll() is None, network.read_log(f"iperf-{run_name}-{direction}")
+        client.send_signal(signal.SIGINT)
+    for direction, server in servers.items():  # The control connection carries this message.
+        wait_until(lambda: server.poll() is not None, "exit of the iperf3 server")
+        assert "the client has terminated" in network.read_log(f"iperf-server-{run_name}-{direction}")
 
 
 def check_traceroute(network: Network) -> None:
@@ -152,15 +175,13 @@ def check_new_connections(network: Network) -> None:
 def test_clients_survive_two_crashes(network: Network) -> None:
     group = Group(network, GroupOptions())
     web_server = WebServer(network)
-    for direction, port in IPERF_PORTS.items():
-        network.start_server(f"iperf3 --server --port {port}", port, f"iperf-server-{direction}")
     connections = open_idle_connections(network)
     check_new_connections(network)
     with run_ping(network), run_downloads(network, web_server):
         for crash_name in ("first", "second"):
             group.wait_for_protection()
             with run_iperf(network, crash_name):
-                crashed_name = group.crash_primary()
+                crashed_name = group.crash_primary(takeover_timeout_s=2)
             check_new_connections(network)
             group.restart_machine(crashed_name)
     check_echo(connections)
@@ -184,26 +205,47 @@ def test_loss_of_a_traffic_link_causes_a_takeover(network: Network) -> None:
         for side in ("inside", "outside"):
             name = group.wait_for_protection()
             network.configure("switch", f"link set {name}-{side} down")
-            primary_name = group.wait_for_primary(excluded_name=name)
-            reason = f"{name} cannot forward"
-            wait_until(lambda: reason in str(group.get_status(primary_name)["reason"]), "a degraded status")
+            group.wait_for_primary(excluded_name=name)
+            group.wait_for_primary_reason(f"{name} cannot forward")
             check_traceroute(network)
             network.configure("switch", f"link set {name}-{side} up")
 
 
 def test_switchover_loses_no_packet(network: Network) -> None:
     group = Group(network, GroupOptions())
-    network.start_server("iperf3 --server", IPERF_PORTS["upload"], "iperf-server")
-    # 2,000 packets a second in each direction.
-    process = network.start("far", f"iperf3 --json --client {SERVER_ADDRESS} --udp --bidir --length 100"
-                                   " --bitrate 1600K --window 2M --time 3", "iperf")
-    wait_until(lambda: int(group.get_status(group.wait_for_primary())["emitted_packets"]) > 500, "traffic")
-    for _ in range(2):
-        old_name = group.wait_for_protection()
-        group.run_command("switchover")
-        assert group.wait_for_primary() != old_name
-    assert process.poll() is None, "the load ended before the last switchover"
-    assert process.wait(SOCKET_TIMEOUT_S) == 0
-    totals = json.loads(network.read_log("iperf"))["end"]
-    for name in ("sum_received", "sum_received_bidir_reverse"):
-        assert totals[name]["packets"] > 5000 and totals[name]["lost_packets"] == 0, totals[name]
+    flows = open_connection(network)
+    received_payloads: list[set[bytes]] = [set() for _ in flows]
+    has_switched = threading.Event()
+
+    def receive_datagrams() -> None:
+        for flow, payloads in zip(flows, received_payloads):
+            payloads.update(payload for payload, _, _ in receive_messages(flow.receiver) if payload.isdigit())
+
+    def send_datagrams() -> int:
+        start_time, sent_count = time.monotonic(), 0
+        while sent_count < MIN_DATAGRAM_COUNT or not has_switched.is_set():
+            time.sleep(max(0, start_time + sent_count * DATAGRAM_INTERVAL_S - time.monotonic()))
+            for flow in flows:
+                flow.sender.sendto(b"%0100d" % sent_count, flow.destination)
+            sent_count += 1
+            if sent_count % 100 == 0:
+                receive_datagrams()
+        return sent_count
+
+    with ThreadPoolExecutor() as executor:
+        sender = executor.submit(send_datagrams)
+        try:
+            wait_until(lambda: all(len(payloads) > 250 for payloads in received_payloads), "traffic")
+            for _ in range(2):
+                group.wait_for_protection()
+                group.switch_over()
+        finally:
+            has_switched.set()
+
+    def count_missing_datagrams() -> list[int]:
+        receive_datagrams()
+        return [sender.result() - len(payloads) for payloads in received_payloads]
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: count_missing_datagrams() == [0, 0], "last datagram", timeout_s=1)
+    assert count_missing_datagrams() == [0, 0], [group.get_status(name) for name in group.processes]

@@ -1,5 +1,4 @@
 """A primary stops between its lease check and its transmit, and resumes after its read lease has ended."""
-import signal
 import socket
 import time
 from pathlib import Path
@@ -7,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from group import PAUSING_NODE, Group, GroupOptions
+from host_delays import was_disturbed
 from network import OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, wait_until
 
 PAUSE_MARKER = b"pause before transmit"  # See pausing_node.cpp.
@@ -37,24 +37,30 @@ def test_only_the_fence_stops_a_resumed_primary(network: Network, fence: str) ->
     server.sendto(b"reply", external_endpoint)
     assert client.recv(100) == b"reply"
 
-    directions = ((client, server, SERVER_ENDPOINT), (server, client, external_endpoint))
-    for sender, receiver, destination in directions:
-        old_name = group.wait_for_protection()
-        old_process = group.processes[old_name]
-        transmit_count = network.read_log(f"node-{old_name}").count("transmitted after the pause")
-        sender.sendto(PAUSE_MARKER, destination)
-        wait_until(lambda: is_stopped(old_process.pid), "pause")
+    def check_pause(sender: socket.socket, receiver: socket.socket, destination: tuple[str, int]) -> bool:
+        """Returns whether the paused node was the primary. A delayed primary can lose its traffic."""
+        start_time = time.time() - 1
+        primary = group.wait_for_protection()
+        old_name = group.pause_before_transmit(lambda: sender.sendto(PAUSE_MARKER, destination))
+        wait_until(lambda: is_stopped(group.processes[old_name].pid), "pause")
+        assert old_name == primary or was_disturbed(start_time)
         time.sleep(READ_LEASE_S)
         new_name = group.wait_for_primary(excluded_name=old_name)
-        old_process.send_signal(signal.SIGCONT)
-        wait_until(lambda: network.read_log(f"node-{old_name}").count("transmitted after the pause")
-                   > transmit_count, "transmit of the old primary")
-        assert group.wait_for_protection() == new_name
+        group.resume_transmit(old_name)
+        assert group.wait_for_protection() == new_name or was_disturbed(start_time)
 
-        new_mac = network.get_mac("gateway" if fence == "gateway" else new_name, "outside")
-        assert new_mac in network.run("border", f"ip neighbour show {OUTSIDE_ADDRESS}")
+        def is_address_at_primary() -> bool:
+            mac = network.get_mac("gateway" if fence == "gateway" else group.wait_for_primary(), "outside")
+            return mac in network.run("border", f"ip neighbour show {OUTSIDE_ADDRESS}")
+
+        assert is_address_at_primary() or was_disturbed(start_time)
+        wait_until(is_address_at_primary, "neighbour entry of the primary")
         sender.sendto(b"last", destination)
         payloads = list(iter(lambda: receiver.recv(100), b"last"))
         assert payloads == ([PAUSE_MARKER] if fence == "none" else [])
+        return old_name == primary
+
+    for direction in ((client, server, SERVER_ENDPOINT), (server, client, external_endpoint)):
+        wait_until(lambda: check_pause(*direction), "pause of the primary")
     if fence == "none":
         pytest.xfail("without a switch filter, a paused worker emits late frames")

@@ -22,7 +22,7 @@ def test_of_two_gateways_only_the_one_that_loses_ipv4_packets_is_impaired(
         type filter hook forward priority 0; {match.format(f"{name}-inside")} drop; }}; }}""")
     wait_until(lambda: "the inside link" in network.read_log(f"node-{name}"), "faulty gateway's warning")
     wait_until(lambda: traffic.measure_disruption_s(time.time(), 1) == 0, "intact traffic")
-    group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")
+    group.wait_for_primary_reason("its interface is faulty")
 
 
 def test_the_group_is_not_protected_while_its_only_gateway_has_a_low_mtu(network: Network) -> None:
@@ -30,7 +30,7 @@ def test_the_group_is_not_protected_while_its_only_gateway_has_a_low_mtu(network
     [name] = group.gateways
     network.configure("switch", f"link set {name}-outside mtu 1400")
     wait_until(lambda: "the outside link has an MTU" in network.read_log(f"node-{name}"), "gateway's warning")
-    group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")
+    group.wait_for_primary_reason("its interface is faulty")
 
 
 def test_a_gateway_with_a_lossy_tunnel_yields_while_a_node_is_down(network: Network) -> None:

@@ -68,5 +68,5 @@ def test_a_group_is_not_protected_while_its_standby_gateway_could_not_forward(ne
     primary = group.wait_for_protection()
     group.crash_gateway("spare")
     group.wait_for_reason(primary, "a gateway")
-    assert not group.get_status(primary)["is_protected"]
-    group.run_command("switchover")
+    assert not group.wait_for_status(primary)["is_protected"]
+    group.switch_over()

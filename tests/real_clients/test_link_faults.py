@@ -136,7 +136,7 @@ def test_an_impaired_gateway_protects_nothing(network: Network) -> None:
     for name in group.gateways:
         network.configure("switch", f"link set {name}-outside mtu 1400")
         wait_until(lambda: "has an MTU below" in network.read_log(f"node-{name}"), "gateway's warning")
-        group.wait_for_reason(group.wait_for_primary(), "its interface is faulty")
+        group.wait_for_primary_reason("its interface is faulty")
         network.configure("switch", f"link set {name}-outside mtu 1500")
         group.wait_for_protection()
 
@@ -193,7 +193,7 @@ def test_two_impaired_nodes_do_not_leave_all_traffic_to_the_third(routed_network
         routed_network.wait_for_next_hops(expected_names)
     routed_network.configure("switch", "link set c-inside mtu 1400")
     group.wait_for_reason("c", "MTU")
-    group.run_command("switchover")
+    group.switch_over()
 
 
 @pytest.mark.parametrize("missing_prefix", ["100.64.2.0/24", "100.64.1.0/24"], ids=["disjoint", "specific"])
@@ -227,8 +227,9 @@ def test_a_router_without_bfd_is_reported_and_hides_no_impairment(routed_network
     routed_network.run("inside1", "nft --file -", f"""table ip acl {{ chain input {{
         type filter hook input priority 0; iifname node-{replica} udp dport 3784 drop; }}; }}""")
     wait_until(lambda: "degraded: a router has a BGP session" in group.run_command("status"), "summary")
-    group.wait_for_reason(primary, f"without BFD with node {replica}")
-    wait_until(lambda: not any(group.get_status(name)["is_protected"] for name in NODE_NAMES), "agreement")
+    group.wait_for_primary_reason(f"without BFD with node {replica}")
+    wait_until(lambda: not any(group.wait_for_status(name)["is_protected"] for name in NODE_NAMES),
+               "agreement")
     routed_network.run("inside1", "nft add rule ip acl input iifname != edge udp dport 3784 drop")
     for name in NODE_NAMES:
         group.wait_for_reason(name, "BGP session without BFD")

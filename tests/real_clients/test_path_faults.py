@@ -39,10 +39,9 @@ NODE_FAULTS = [(remove_filter, 0), (block_switch_port, 0), (block_data_sockets, 
 
 def find_address_owners(network: Network, names: tuple[str, ...]) -> set[str]:
     """The machines to which the two routers send the group's traffic."""
-    return {name for name in names
-            for router, side, address in (("access", "inside", INSIDE_ADDRESS),
-                                          ("border", "outside", OUTSIDE_ADDRESS))
-            if network.get_mac(name, side) in network.run(router, f"ip neighbour show {address}")}
+    entries = {"inside": network.run("access", f"ip neighbour show {INSIDE_ADDRESS}"),
+               "outside": network.run("border", f"ip neighbour show {OUTSIDE_ADDRESS}")}
+    return {name for name in names for side, entry in entries.items() if network.get_mac(name, side) in entry}
 
 
 @pytest.mark.parametrize("inject_fault, gateway_count", [*NODE_FAULTS, (prevent_session, 1)])
@@ -54,6 +53,9 @@ def test_a_replica_that_cannot_forward_never_serves(
     inject_fault(group, faulty_name)
     wait_until(lambda: all(group.get_status(name).get("is_protected") is False for name in NODE_NAMES),
                "unprotected status")
+    group.wait_for_primary_reason(f"{faulty_name} cannot forward")
+    wait_until(lambda: any(group.get_status(name).get("can_take_over") for name in NODE_NAMES
+                           if name != faulty_name), "replica that could take over")
     with pytest.raises(RuntimeError, match="exited with"):
         group.run_command(f"switchover --to {faulty_name}")
     with run_ping(network):

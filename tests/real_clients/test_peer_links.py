@@ -6,6 +6,7 @@ import time
 import pytest
 
 from group import Group, GroupOptions
+from host_delays import get_undisturbed_s
 from network import NEAR_ADDRESSES, NODE_NAMES, SERVER_ADDRESS, Network, get_peer_address
 
 SERVER_PORT = 5300
@@ -29,28 +30,30 @@ def impair_peer_link(network: Network, name: str, condition: str) -> None:
 
 
 def open_flows(network: Network, group: Group, primary: str) -> tuple[float, list[bool]]:
-    """Returns the longest time in which no new flow passed, and is_protected of `primary` at each burst."""
+    """Returns the longest undisturbed time without a new flow, and is_protected of `primary` per burst."""
     with network.enter("server"):
         server = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
     server.bind((SERVER_ADDRESS, SERVER_PORT))
     server.setblocking(False)
-    passed_s = start_s = time.monotonic()
-    longest_outage_s = 0.0
+    passed_s = start_s = time.time()
+    outages = {}  # The end for each start.
     protection = []
     flow_count = 0
-    while time.monotonic() < start_s + FAULT_DURATION_S:
+    while time.time() < start_s + FAULT_DURATION_S:
+        # A late burst is larger, or the log's rate could fall below that of "rate_limit".
+        due_count = BURST_FLOW_COUNT * (1 + int((time.time() - start_s) / BURST_INTERVAL_S))
         with network.enter("near"):
-            for flow_count in range(flow_count + 1, flow_count + 1 + BURST_FLOW_COUNT):
+            for flow_count in range(flow_count + 1, due_count + 1):
                 with socket.socket(type=socket.SOCK_DGRAM) as client:
                     client.bind((NEAR_ADDRESSES[flow_count % len(NEAR_ADDRESSES)], 10_000 + flow_count))
                     client.sendto(b"x", (SERVER_ADDRESS, SERVER_PORT))
         time.sleep(BURST_INTERVAL_S)
         protection.append(bool(group.get_status(primary).get("is_protected")))
-        longest_outage_s = max(longest_outage_s, time.monotonic() - passed_s)
+        outages[passed_s] = time.time()
         with contextlib.suppress(BlockingIOError):
             while server.recv(1):
-                passed_s = time.monotonic()
-    return longest_outage_s, protection
+                passed_s = time.time()
+    return max(get_undisturbed_s(*outage) for outage in outages.items()), protection
 
 
 @pytest.mark.parametrize("is_primary", [True, False], ids=["primary", "replica"])

@@ -89,7 +89,7 @@ def test_a_replica_whose_daemon_answers_only_bfd_could_not_forward(routed_networ
     replica = next(name for name in NODE_NAMES if name != primary)
     with stall_thread(routed_network.get_bird_process_id(replica)):
         group.wait_for_reason(replica, "a BGP session that has ended")
-        assert not group.get_status(replica)["is_protected"]
+        assert not group.wait_for_status(replica)["is_protected"]
     group.wait_for_protection()
 
 
@@ -103,17 +103,25 @@ def test_a_switchover_finds_a_stalled_daemon_before_the_hold_time_ends(
     with contextlib.contextmanager(run_network)(RoutedNetwork, tmp_path_factory) as network:
         assert isinstance(network, RoutedNetwork)
         group = Group(network, GroupOptions(standby="cold"))
+
+        def wait_for_routes_to_primary(table: str = "main", excluded_name: str = "") -> str:
+            def find_routed_primary() -> str:
+                name = group.wait_for_primary(excluded_name)
+                return name if all(hops == {name} for hops in network.find_next_hops(table)) else ""
+
+            return wait_until(find_routed_primary, f"routes through exactly the primary in table {table}")
+
         for is_target_stalled in (True, False):
-            primary = group.wait_for_protection()
+            group.wait_for_protection()
+            primary = wait_for_routes_to_primary(FENCE_TABLE)
             target = next(name for name in NODE_NAMES if name != primary)
-            network.wait_for_next_hops({primary}, FENCE_TABLE)
             stalled_name = target if is_target_stalled else primary
             with stall_thread(network.get_bird_process_id(stalled_name)):
                 time.sleep(0.3)  # The routers acknowledge the daemon's last message.
                 with contextlib.suppress(RuntimeError):  # The target may already have handed over again.
                     group.run_command(f"switchover --to {target}")
                 group.wait_for_reason(stalled_name, "the routing daemon")
-                network.wait_for_next_hops({group.wait_for_primary(excluded_name=stalled_name)})
+                wait_for_routes_to_primary(excluded_name=stalled_name)
 
 
 def test_a_daemon_gets_time_to_remove_thousands_of_routes(routed_network: RoutedNetwork) -> None:

@@ -1,10 +1,11 @@
 """coturn's RFC 5780 client and server classify the NAT, before and after a takeover."""
+import itertools
 import re
 
 import pytest
 
 from group import Group, GroupOptions
-from network import FAR_ADDRESS, SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS, Network
+from network import FAR_ADDRESS, SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS, Network, wait_until
 
 STUN_PORT = 3478
 MAPPING_TEST_PORT = 40000
@@ -33,6 +34,9 @@ def test_stun_reports_the_configured_behavior(network: Network, filtering: str) 
         f" --pidfile {network.log_directory}/turnserver.pid --userdb {network.log_directory}/turnserver.db"
         f" --listening-ip {SERVER_ADDRESS} --listening-ip {SERVER_ALTERNATE_ADDRESS}",
         STUN_PORT, "turnserver")
+    for address, port in itertools.product((SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS),
+                                           (STUN_PORT, STUN_PORT + 1)):
+        wait_until(lambda: network.run("server", f"ss -Hlun src {address}:{port}"), "STUN listener")
 
     def check_filtering() -> None:
         output = network.run("far", f"turnutils_natdiscovery -f {SERVER_ADDRESS}")
