@@ -42,7 +42,9 @@ ForwarderSet choose_forwarders(const ForwarderStates& nodes, SteeringMode mode, 
 
 void Router::handle_heartbeat(NodeIndex node, const ForwarderState& state, MonotonicNs timeout_ns,
                               MonotonicNs arrival_ns) {
-  states_.at(node) = {.health = state.health, .primary_epoch = state.primary_epoch};
+  const bool has_returned = timers_.at(node).timeout_ns != 0 && get_rank(states_[node]) == Rank::kAbsent;
+  states_[node] = {.health = has_returned ? Health::kWithdrawn : state.health,
+                   .primary_epoch = state.primary_epoch};
   timers_[node] = {.arrival_ns = arrival_ns, .timeout_ns = timeout_ns};
   timers_[node].silence.restart(arrival_ns);
   highest_epoch_ = std::max(highest_epoch_, state.primary_epoch);

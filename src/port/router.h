@@ -62,7 +62,8 @@ class Router {
   explicit Router(SteeringMode mode, const ForwardingLimits& limits = {})
       : mode_(mode), read_lease_ns_(limits.read_lease_ns) {}
 
-  // `state` is what `node` says of itself.
+  // `state` is what `node` says of itself. The heartbeat that ends an absence counts as withdrawn, since the
+  // node may have created it before a pause that has outlasted its lease.
   void handle_heartbeat(NodeIndex node, const ForwarderState& state, MonotonicNs timeout_ns,
                         MonotonicNs arrival_ns);
   // Call it after the heartbeats that have arrived. The interval between two calls counts for at most a third

@@ -120,5 +120,12 @@ TEST_F(RouterTest, ANodeWhoseLeaseHasEndedRanksBelowAWithdrawnOne) {
   EXPECT_EQ(router_.get_highest_epoch(), 7);
 }
 
+TEST_F(RouterTest, AHeartbeatFromBeforeALongPauseAttractsNoTraffic) {
+  run_step(1, "012");
+  for (int step = 0; step < 2000; ++step) run_step(1, "12");
+  EXPECT_EQ(run_step(1, "012"), create_set("12"));
+  EXPECT_EQ(run_step(1, "012"), create_set("012"));
+}
+
 }  // namespace
 }  // namespace ftnat::port
