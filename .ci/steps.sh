@@ -28,16 +28,3 @@ check_steps() {
   cat "$log_directory/results"
   ! grep --quiet FAILED "$log_directory/results"
 }
-
-list_allowed_cpus() {
-  local range
-  awk '$1 == "Cpus_allowed_list:" { print $2 }' /proc/self/status | tr , '\n' |
-    while read -r range; do seq "${range%-*}" "${range#*-}"; done
-}
-
-# Usage: pin_shell CPU...
-# Confines the calling shell or subshell, and the processes that it starts later.
-pin_shell() {
-  local IFS=, process_id=$BASHPID
-  taskset --cpu-list --pid "$*" "$process_id" > /dev/null
-}
