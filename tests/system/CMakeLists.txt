@@ -17,7 +17,7 @@ foreach(script ${scripts})
     "FTNAT=$<TARGET_FILE:ftnat>;FTNAT_MUTANT=$<TARGET_FILE:ftnat_mutant>;PYTHONDONTWRITEBYTECODE=1")
 endforeach()
 
-# These run five to eight groups at once. A group keeps a CPU busy, and its timeouts of 2 ms need one to spare.
-set_tests_properties(System.faults PROPERTIES PROCESSORS 16 COST 100)
-set_tests_properties(System.broken_builds System.group_failures PROPERTIES PROCESSORS 14 COST 90)
+# This one runs three groups at once. A group keeps a CPU busy, and its timeouts of 2 ms need one to spare.
+set_tests_properties(System.faults PROPERTIES PROCESSORS 8 COST 100 TIMEOUT 1200)
+set_tests_properties(System.broken_builds System.group_failures PROPERTIES COST 60)
 set_tests_properties(System.Fleet_changes PROPERTIES PROCESSORS 5 COST 70)

@@ -1,5 +1,6 @@
 """Runs `ftnat bench` in the background at a scale that two shared cores carry."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -73,7 +74,7 @@ class BenchRun:
         self.process.wait(TIMEOUT_S)
         return json.loads((self.directory / "report.json").read_text())
 
-    def wait_for_report(self, expected_exit_codes=(0,)):
+    def wait_for_report(self, expected_exit_codes=(0,), has_split_datagrams=False):
         """Exit code 0 also stands for a run whose waits for CPUs explain all of its failures."""
         exit_code = self.process.wait(TIMEOUT_S)
         # pytest shows this if the test fails.
@@ -86,7 +87,20 @@ class BenchRun:
                                                in enumerate(series.get("lost_packets", [])) if count})
         assert exit_code == (0 if report["passed"] else 1)
         if 0 in expected_exit_codes:
-            assert list_unexplained_failures(report, self.cpu_waits) == []
+            assert list_unexplained_failures(report, self.cpu_waits, has_split_datagrams) == []
         else:
             assert exit_code in expected_exit_codes
         return report
+
+
+class LazyRuns(contextlib.ExitStack):
+    """Starts each run at its first lookup. A contended host cannot carry many runs at once."""
+
+    def __init__(self, create_run):
+        super().__init__()
+        self._create_run, self._runs = create_run, {}
+
+    def __getitem__(self, key):
+        if key not in self._runs:
+            self._runs[key] = self.enter_context(self._create_run(key))
+        return self._runs[key]

@@ -1,5 +1,6 @@
 """Separates the failures of a bench run that its measured waits for CPUs explain from the others."""
 
+import functools
 import math
 
 from cpu_waits import get_undisturbed_s, sum_waits_s
@@ -10,6 +11,9 @@ IN_FLIGHT_MS = 50  # The bench attributes the losses of this time before a fault
 MIN_BACKLOG_S = 0.01  # After a shorter wait no node has a reason to refuse connections.
 MAX_DEGRADATION_S = 1.5  # A late link or node is distrusted for up to 1 s after its recovery.
 DETECTION_MARGIN_S = 0.1  # An election is logged when it ends.
+FRAGMENT_REPORT_TIMEOUT_S = 0.25
+LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
+DISK_ACTIONS = ("full_disk", "slow_disk")
 LATE_COUNTS = "the counters lack more packets than a node with free CPUs may lose"
 
 
@@ -89,19 +93,53 @@ def are_counters_explained(report, waits):
             and are_late_counts_explained(report, waits))
 
 
-def is_loss_explained(report, waits):
-    """A node refuses new connections while it works off a backlog."""
-    refusal_count = report["nodes"]["drops"].get("overload", 0)
-    return (0 < report["lost_packets"] == report["lost_first_packets"] <= refusal_count
-            and sum_waits_s(waits, -MAX_OUTAGE_S, math.inf) >= MIN_BACKLOG_S)
+def list_losses_outside_outages(report):
+    """The send time of each packet in lost_packets. The intervals at the ends of an outage may add a few."""
+    series = report["time_series"]
+    interval_s = series["interval_ms"] / 1000
+    outages = [(fault["at_s"] - IN_FLIGHT_MS / 1000, fault["at_s"] + fault["outage_ms"] / 1000)
+               for fault in report["faults"]]
+    return [index * interval_s for index, count in enumerate(series["lost_packets"]) for _ in range(count)
+            if not any(start_s <= index * interval_s <= end_s - interval_s for start_s, end_s in outages)]
 
 
-EXPLANATIONS = {
-    "ms to resume after": is_outage_explained,
-    "counters on node": are_counters_explained,
-    LATE_COUNTS: are_late_counts_explained,
-    "outages, above": is_loss_explained,
-}
+def was_in_flight_at_failure(report, waits, sent_s):
+    """Waits keep a packet in flight for longer than the bench assumes."""
+    failure_times_s = [fault["at_s"] for fault in report["faults"]
+                       if fault["action"] not in LOSSLESS_ACTIONS + DISK_ACTIONS
+                       and (fault["target"] in ("primary", "gateway") or fault["lost_packets"] > 0)]
+    return any(sum_waits_s(waits, sent_s, at_s) >= max(at_s - sent_s - IN_FLIGHT_MS / 1000, MIN_BACKLOG_S)
+               for at_s in failure_times_s if 0 < at_s - sent_s <= HOLD_LIMIT_MS / 1000)
+
+
+def may_fragment_report_be_late(waits, sent_s):
+    return sum_waits_s(waits, sent_s, sent_s + 2 * FRAGMENT_REPORT_TIMEOUT_S) >= FRAGMENT_REPORT_TIMEOUT_S
+
+
+def may_disk_wait_be_prolonged(report, waits, sent_s):
+    """Waits delay the disks' return, so a first packet from the end of their fault reaches the hold limit."""
+    expiry_s = sent_s + HOLD_LIMIT_MS / 1000
+    for fault in report["faults"]:
+        if fault["target"] == "all" and fault["action"] in DISK_ACTIONS and report["nodes"]["disk_waits"] > 0:
+            end_s = fault["at_s"] + fault["duration_s"]
+            if (fault["at_s"] <= sent_s and expiry_s <= fault["at_s"] + (fault["redundancy_restored_s"] or 0)
+                    and sum_waits_s(waits, end_s, expiry_s) >= expiry_s - end_s):
+                return True
+    return False
+
+
+def is_loss_explained(report, waits, has_split_datagrams=False):
+    """Each lost packet needs a cause. A node refuses new connections while it works off a backlog."""
+    if sum_waits_s(waits, -MAX_OUTAGE_S, math.inf) < MIN_BACKLOG_S:
+        return False
+    first_packet_count, other_count = report["nodes"]["drops"].get("overload", 0), 0
+    for sent_s in list_losses_outside_outages(report):
+        if was_in_flight_at_failure(report, waits, sent_s) or (
+                has_split_datagrams and may_fragment_report_be_late(waits, sent_s)):
+            other_count += 1
+        elif may_disk_wait_be_prolonged(report, waits, sent_s):
+            first_packet_count += 1
+    return 0 < report["lost_packets"] <= other_count + min(first_packet_count, report["lost_first_packets"])
 
 
 def convert_to_period_time(report, wall_time_waits):
@@ -109,7 +147,13 @@ def convert_to_period_time(report, wall_time_waits):
     return [(first_s - start_s, last_s - start_s, wait_s) for first_s, last_s, wait_s in wall_time_waits]
 
 
-def list_unexplained_failures(report, wall_time_waits):
+def list_unexplained_failures(report, wall_time_waits, has_split_datagrams=False):
+    explanations = {
+        "ms to resume after": is_outage_explained,
+        "counters on node": are_counters_explained,
+        LATE_COUNTS: are_late_counts_explained,
+        "outages, above": functools.partial(is_loss_explained, has_split_datagrams=has_split_datagrams),
+    }
     waits = convert_to_period_time(report, wall_time_waits)
     failures = list(report["failures"])
     # The bench does not measure waits, so it allows an unpinned node to lose more counts.
@@ -117,4 +161,4 @@ def list_unexplained_failures(report, wall_time_waits):
         failures.append(LATE_COUNTS)
     return [failure for failure in failures
             if not any(text in failure and is_explained(report, waits)
-                       for text, is_explained in EXPLANATIONS.items())]
+                       for text, is_explained in explanations.items())]

@@ -15,6 +15,7 @@ def make_report(output_commit="dependency", extra_count=0, loss_ms=5):
             "faults": [{"action": "kill", "at_s": 1, "outage_ms": 1500, "loss_ms": loss_ms}],
             "unplanned_outages": [], "is_overloaded_on_purpose": False, "offered_pps": 5000,
             "lost_packets": 4, "lost_first_packets": 4, "nodes": {"drops": {"overload": 4}},
+            "time_series": {"interval_ms": 1, "lost_packets": []},
             "failed_checks": ["outage", "counters", "loss"], "setup": {"output_commit": output_commit},
             "counters": {"missing_packets": 150, "allowed_missing_packets": 60, "extra_packets": extra_count,
                          "allowed_extra_packets": 0, "unpinned_allowance_packets": 10}}
@@ -69,3 +70,43 @@ def test_only_a_late_election_excuses_a_late_loss(latency_ms, election_s, expect
     report = {"time_series": {"interval_ms": 1, "max_latency_us": [100] * 2200 + [latency_ms * 1000]},
               "elections": [{"at_s": election_s}]}
     assert get_max_stall_ms(report, {"at_s": 1, "outage_ms": 1500, "loss_ms": 450}) == expected_ms
+
+
+def make_loss_report(sent_ms, first_packet_count=0, **fault_fields):
+    """One packet is lost outside the outage of a fault at 1 s."""
+    fault = {"action": "kill", "target": "primary", "at_s": 1, "duration_s": 1.2, "outage_ms": 5,
+             "lost_packets": 0, **fault_fields}
+    return {"start_wall_time_ms": 0, "failures": [LOSS], "faults": [fault],
+            "lost_packets": 1, "lost_first_packets": first_packet_count,
+            "nodes": {"drops": {}, "disk_waits": 1},
+            "time_series": {"interval_ms": 1, "lost_packets": [0] * sent_ms + [1]}}
+
+
+@pytest.mark.parametrize("report, waits, expected_failures", [
+    (make_loss_report(900), [(0.9, 1, 0.06)], []),
+    (make_loss_report(900), [(0.9, 1, 0.04)], [LOSS]),
+    (make_loss_report(900), [(0.5, 0.8, 0.3)], [LOSS]),
+    (make_loss_report(200), [(0, 1, 1)], [LOSS]),
+    (make_loss_report(1100), [(0, 2, 2)], [LOSS]),
+    (make_loss_report(900, action="switchover"), [(0.9, 1, 0.06)], [LOSS]),
+    (make_loss_report(900, target="replica"), [(0.9, 1, 0.06)], [LOSS]),
+])
+def test_only_waits_keep_a_packet_in_flight_until_a_failure(report, waits, expected_failures):
+    assert list_unexplained_failures(report, waits) == expected_failures
+
+
+@pytest.mark.parametrize("wait_s, has_split_datagrams, expected_failures", [
+    (0.26, True, []), (0.24, True, [LOSS]), (0.26, False, [LOSS])])
+def test_only_a_wait_beyond_the_report_timeout_loses_a_datagram(wait_s, has_split_datagrams,
+                                                                expected_failures):
+    waits = [(2, 2.3, wait_s)]
+    assert list_unexplained_failures(make_loss_report(2000), waits, has_split_datagrams) == expected_failures
+
+
+@pytest.mark.parametrize("fields, wait_s, expected_failures", [
+    ({}, 0.7, []), ({}, 0.6, [LOSS]), ({"first_packet_count": 0}, 0.7, [LOSS]),
+    ({"target": "primary"}, 0.7, [LOSS]), ({"redundancy_restored_s": 1.5}, 0.7, [LOSS])])
+def test_only_waits_prolong_a_first_packets_wait_for_the_disks(fields, wait_s, expected_failures):
+    defaults = {"first_packet_count": 1, "redundancy_restored_s": 2, "target": "all"}
+    report = make_loss_report(2100, action="full_disk", **defaults | fields)
+    assert list_unexplained_failures(report, [(2.2, 2.9, wait_s)]) == expected_failures

@@ -1,9 +1,7 @@
 """The bench fails each build with a defect, and names the defect."""
 
-from contextlib import ExitStack
-
 import pytest
-from bench_process import FTNAT_MUTANT, BenchRun
+from bench_process import FTNAT_MUTANT, BenchRun, LazyRuns
 
 STEADY_LOAD = "duration_s = 1.5"
 SMALL_BURST = """
@@ -34,12 +32,14 @@ RUNS = {
 }
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def runs():
-    with ExitStack() as stack:
-        yield {name: stack.enter_context(
-                   BenchRun(workload, program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation}))
-               for name, (mutation, workload) in RUNS.items()}
+    def start_run(name):
+        mutation, workload = RUNS[name]
+        return BenchRun(workload, program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
+
+    with LazyRuns(start_run) as lazy_runs:
+        yield lazy_runs
 
 
 def wait_for_failure(run, check, reason):

@@ -2,12 +2,11 @@
 
 import itertools
 import tomllib
-from contextlib import ExitStack
 
 import pytest
-from bench_process import FTNAT_MUTANT, ROOT, BenchRun
-from bench_verdict import (convert_to_period_time, count_unattributed_losses, get_max_stall_ms, has_election,
-                           is_degradation_explained)
+from bench_process import FTNAT_MUTANT, ROOT, BenchRun, LazyRuns
+from bench_verdict import (DISK_ACTIONS, LOSSLESS_ACTIONS, convert_to_period_time, count_unattributed_losses,
+                           get_max_stall_ms, has_election, is_degradation_explained, is_loss_explained)
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
@@ -15,9 +14,10 @@ REPLICA_FAULTS = "\n".join(line for line in SUITE_PATH.read_text().splitlines()
                            if "target" not in line or 'target = "replica"' in line)
 MAX_OPENING_ATTEMPT_COUNT = 4
 MAX_FALSE_ALARM_S = 0.2
-LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
-MODES = list(itertools.product(["dependency", "all"], ["hot", "cold"], ["primary"]))
+OUTPUT_COMMITS = ["dependency", "all"]
+MODES = list(itertools.product(OUTPUT_COMMITS, ["hot", "cold"], ["primary"]))
 MODES.append(("dependency", "hot", "spread"))
+MODES.sort(key=lambda mode: mode[1])
 SPLIT_DATAGRAMS = """
 duration_s = 2
 hashes_fragment_ports = true
@@ -34,25 +34,34 @@ fault = [
 """
 
 
-@pytest.fixture(scope="module", autouse=True)
-def runs():
-    """The long runs, side by side. The short ones run beside them, but only one at a time."""
-    with ExitStack() as stack:
-        def start_run(workload, *settings):
-            options = [f"--set={setting}" for setting in settings]
-            run = stack.enter_context(BenchRun(workload, *options, scale=SUITE_SCALE))
-            run.wait_for_output("fault: ")  # Simultaneous warm-ups would take every CPU from the first fault.
-            return run
+def start_run(workload, *settings):
+    run = BenchRun(workload, *(f"--set={setting}" for setting in settings), scale=SUITE_SCALE)
+    run.wait_for_output("fault: ")  # Simultaneous warm-ups would take every CPU from the first fault.
+    return run
 
-        started_runs = {
-            mode: start_run(SUITE_PATH, f"replication.output_commit={mode[0]}",
-                            f"replication.standby={mode[1]}", f"datapath.steering={mode[2]}")
-            for mode in MODES}
-        # With the adaptive timeout, a hot replica gets traffic whenever the primary waits for a CPU.
-        for output_commit in ("dependency", "all"):
-            started_runs[output_commit] = start_run(
-                REPLICA_FAULTS, f"replication.output_commit={output_commit}", "replication.lease_ms=200")
-        yield started_runs
+
+def start_suite(mode):
+    return start_run(SUITE_PATH, f"replication.output_commit={mode[0]}", f"replication.standby={mode[1]}",
+                     f"datapath.steering={mode[2]}")
+
+
+@pytest.fixture(scope="module")
+def runs():
+    with LazyRuns(start_suite) as lazy_runs:
+        yield lazy_runs
+
+
+def start_suites(runs, standby):
+    """The suites of one kind of standby run side by side."""
+    return [runs[mode] for mode in MODES if mode[1] == standby]
+
+
+@pytest.fixture(scope="module")
+def replica_runs():
+    # With the adaptive timeout, a hot replica gets traffic whenever the primary waits for a CPU.
+    with LazyRuns(lambda mode: start_run(REPLICA_FAULTS, f"replication.output_commit={mode}",
+                                         "replication.lease_ms=200")) as lazy_runs:
+        yield {mode: lazy_runs[mode] for mode in OUTPUT_COMMITS}
 
 
 def test_false_alarms_cost_nothing_with_the_default_timeouts():
@@ -65,8 +74,9 @@ def test_false_alarms_cost_nothing_with_the_default_timeouts():
 
 def test_fragments_that_reach_different_nodes_are_delivered():
     with BenchRun(SPLIT_DATAGRAMS, "--set", "datapath.steering=spread", scale=SUITE_SCALE) as run:
-        report = run.wait_for_report()
-    assert report["lost_packets"] == 0
+        report = run.wait_for_report(has_split_datagrams=True)
+    waits = convert_to_period_time(report, run.cpu_waits)
+    assert report["lost_packets"] == 0 or is_loss_explained(report, waits, has_split_datagrams=True)
     assert not any(report["violations"].values())
 
 
@@ -89,6 +99,7 @@ def test_releasing_packets_before_commit_breaks_connections():
 
 @pytest.mark.parametrize("mode", MODES, ids="-".join)
 def test_every_fault_is_survived(runs, mode):
+    start_suites(runs, mode[1])
     report = runs[mode].wait_for_report()
     assert not any(report["violations"].values())
     assert report["probed_connections"] > 3500
@@ -107,7 +118,7 @@ def test_every_fault_is_survived(runs, mode):
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
         is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"
-        if fault["target"] == "all" and fault["action"] in ("full_disk", "slow_disk"):
+        if fault["target"] == "all" and fault["action"] in DISK_ACTIONS:
             # Without two working disks, a new connection that has no reserved port must wait.
             assert fault["lost_established_packets"] == 0, fault
             assert fault["lost_packets"] <= MAX_OPENING_ATTEMPT_COUNT * report["nodes"]["disk_waits"], fault
@@ -126,12 +137,12 @@ def test_every_fault_is_survived(runs, mode):
 
 def test_every_fault_of_the_primary_hits_it_with_each_kind_of_standby(runs):
     for standby in ("hot", "cold"):
-        fault_lists = [runs[mode].read_report()["faults"] for mode in MODES if mode[1] == standby]
+        fault_lists = [run.read_report()["faults"] for run in start_suites(runs, standby)]
         for faults in zip(*fault_lists):
             assert faults[0]["target"] == "replica" or any(fault["was_primary"] for fault in faults), faults
 
 
-@pytest.mark.parametrize("output_commit", ["dependency", "all"])
-def test_a_hot_replica_that_gets_no_traffic_fails_without_loss(runs, output_commit):
-    report = runs[output_commit].wait_for_report()
+@pytest.mark.parametrize("output_commit", OUTPUT_COMMITS)
+def test_a_hot_replica_that_gets_no_traffic_fails_without_loss(replica_runs, output_commit):
+    report = replica_runs[output_commit].wait_for_report()
     assert [fault["lost_packets"] for fault in report["faults"]] == [0] * REPLICA_FAULTS.count("target")

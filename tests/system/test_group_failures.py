@@ -2,10 +2,9 @@
 
 import json
 import time
-from contextlib import ExitStack
 
 import pytest
-from bench_process import BenchRun, wait_until
+from bench_process import BenchRun, LazyRuns, wait_until
 
 WORKLOADS = {
     "clean_restart": """
@@ -53,12 +52,11 @@ OPTIONS = {"unprotected": ("--set", "replication.enabled=false"),
 PARENT_DIRECTORIES = {"wait_for_full_disk": "/dev/shm"}
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def runs():
-    with ExitStack() as stack:
-        yield {name: stack.enter_context(BenchRun(workload, *OPTIONS.get(name, ()),
-                                                  parent_directory=PARENT_DIRECTORIES.get(name)))
-               for name, workload in WORKLOADS.items()}
+    with LazyRuns(lambda name: BenchRun(WORKLOADS[name], *OPTIONS.get(name, ()),
+                                        parent_directory=PARENT_DIRECTORIES.get(name))) as lazy_runs:
+        yield lazy_runs
 
 
 def get_node_statuses(run):
