@@ -45,6 +45,13 @@ void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& poo
     }
     if (link.gateway && prefix.contains(*link.gateway))
       throw InputError(fmt::format("the gateway {} is in external_prefixes", to_string(*link.gateway)));
+    const Ipv4Address broadcast_address{
+        static_cast<std::uint32_t>(link.subnet.address.value + link.subnet.get_address_count() - 1)};
+    // A /31 has no broadcast address (RFC 3021).
+    if (link.subnet.length < 31 && prefix.contains(broadcast_address)) {
+      throw InputError(fmt::format("the broadcast address {} of the outside subnet is in external_prefixes",
+                                   to_string(broadcast_address)));
+    }
   }
 }
 

@@ -22,7 +22,7 @@
 namespace ftnat::attach {
 
 // Throws InputError if too many addresses of `pool` are in the outside subnet to announce, or if one is the
-// gateway.
+// gateway or the broadcast address.
 void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& pool);
 
 // As a task it reads the control socket and runs the timers. Any thread may call the other methods. Only
