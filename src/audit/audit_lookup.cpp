@@ -263,6 +263,10 @@ LookupResult find_port_holdings(const std::vector<GroupTrail>& trails, const Loo
           trail.group.id,
           {history.spans.front().first_time.wall_ms, history.spans.back().last_time.wall_ms},
           trail.has_queried_address};
+      for (const AuditSpan& span : history.spans) {
+        if (span.has_flag(AuditSpan::kFollowsRecovery) && span.first_time.wall_ms <= query.time.last_ms)
+          answer.result.source.recovery_ms = span.first_time.wall_ms;
+      }
       answer.has_gap_at_query = std::ranges::any_of(history.find_gaps(), overlaps_query);
     }
   }

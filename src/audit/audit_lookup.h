@@ -27,8 +27,9 @@ struct LookupQuery {
 // The history that gave an answer.
 struct AnswerSource {
   GroupId group_id = 0;
-  WallTimeRange recorded_time;       // Of its first and its last batch.
-  bool has_queried_address = false;  // The group has a record of it. False for LookupScope::kSubscriber.
+  WallTimeRange recorded_time;            // Of its first and its last batch.
+  bool has_queried_address = false;       // The group has a record of it. False for LookupScope::kSubscriber.
+  std::optional<WallTimeMs> recovery_ms;  // Of its last recovery before the end of the query.
 };
 
 struct LookupResult {

@@ -21,6 +21,8 @@ constexpr int kUnreadableExitCode = 4;
 constexpr WallTimeMs kMaxTrailDelayMs = 2500;
 // The times of a shard's addition and removal are from the machines' own clocks.
 constexpr WallTimeMs kShardRemovalMarginMs = 5000;
+// How long an agent may take to remove another shard's addresses from a recovered pool.
+constexpr WallTimeMs kPoolCorrectionMarginMs = 60'000;
 
 struct LookupArguments {
   OperatorOptions common;
@@ -260,7 +262,8 @@ ShardResults look_up_in_trails(const LookupArguments& options, const audit::Look
 }
 
 // An address is in one shard's pool at a time, so a certain holder for the whole time of the query makes the
-// warnings of the shards that name nobody irrelevant.
+// warnings of the shards that name nobody irrelevant. But a recovery can restore the holdings of an address
+// that has moved to another shard.
 audit::LookupResult combine_shard_results(const ShardResults& results, const audit::LookupQuery& query) {
   audit::LookupResult combined;
   std::vector<const audit::LookupResult*> matches;
@@ -273,7 +276,9 @@ audit::LookupResult combine_shard_results(const ShardResults& results, const aud
   }
   if (query.is_listing() || matches.empty()) return combined;
   const auto covers_query = [&](const audit::Holding& holding) {
-    return audit::WallTimeRange{holding.start_ms, holding.end_ms}.contains(query.time);
+    const std::optional<WallTimeMs>& recovery_ms = matches[0]->source.recovery_ms;
+    return audit::WallTimeRange{holding.start_ms, holding.end_ms}.contains(query.time) &&
+           (!recovery_ms || holding.start_ms > *recovery_ms + kPoolCorrectionMarginMs);
   };
   if (matches.size() > 1) {
     combined.warnings.emplace_back("several shards name a subscriber");

@@ -46,7 +46,8 @@ tunnel.gateway = "127.0.0.4:2"
     trail.set_group({.id = first_subscriber}, false);
     for (std::uint32_t time_s = first_s; time_s <= end_s; ++time_s) {
       log::BatchHeader header{};
-      header.position = {1, BatchIndex{time_s + 1}};
+      header.position = {Epoch{time_s < recovery_s_ ? 1U : 2U}, BatchIndex{time_s + 1}};
+      if (time_s == recovery_s_) header.flags = log::BatchHeader::kFollowsRecovery;
       header.group_time_ms = GroupTimeMs{time_s * 1000UL};
       header.wall_time_ms = WallTimeMs{bootstrap_ms_ + time_s * 1000L};
       std::vector<nat::NatEvent> events;
@@ -86,6 +87,7 @@ tunnel.gateway = "127.0.0.4:2"
   std::string file_option_ = "--fleet";
   // Of the next trail.
   std::int64_t bootstrap_ms_ = 1'700'000'000'000;
+  std::uint32_t recovery_s_ = UINT32_MAX;
   Ipv4Address external_address_{0xCB007100};
   TemporaryDirectory directory_;
   std::filesystem::path data_directory_ = directory_.get_path() / "fleet-data";
@@ -109,6 +111,21 @@ TEST_F(LookupCommand, AMissingShardMakesEveryAnswerUncertainExceptAHolder) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1700000015"}), "3 north:100.64.0.1");
   EXPECT_THAT(run_lookup({"203.0.113.0:1030", "--at", "@1700000035"}).output,
               testing::HasSubstr("Uncertain: shard south: its audit trail is not on this host"));
+}
+
+TEST_F(LookupCommand, AHolderThatARecoveryHasRestoredNeedsTheOtherShards) {
+  std::filesystem::remove_all(data_directory_ / "m1/north");
+  std::filesystem::remove_all(data_directory_ / "m2/north");
+  recovery_s_ = 14;
+  write_trail("m2/north/member-4", 0x64400000, 0, 60);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000017"}), "0 north:100.64.0.1");
+  std::filesystem::remove_all(data_directory_ / "m1/south");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000017"}), "3 north:100.64.0.1");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000005"}), "0 north:100.64.0.0");
+
+  std::filesystem::remove_all(data_directory_ / "m2/north");
+  write_trail("m2/north/member-4", 0x64400000, 80, 110);
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000085"}), "0 north:100.64.0.0");
 }
 
 TEST_F(LookupCommand, ARemovedShardMattersOnlyUntilItsRemoval) {
