@@ -32,6 +32,7 @@ bool is_valid_request(NodeIndex peer, const MessageHeader& header) {
 RequestRelay::RequestRelay(const WorkerEnvironment& environment, WorkerPool& workers,
                            const log::BatchLog& log)
     : self_(environment.self),
+      permission_(environment.permission),
       network_(environment.network),
       workers_(workers),
       log_(log),
@@ -93,6 +94,7 @@ bool RequestRelay::send_requests() {
 }
 
 void RequestRelay::read_answers(BatchIndex committed_batch) {
+  if (const Epoch epoch = permission_.get_writable_epoch(); epoch != 0) written_epoch_ = epoch;
   while (read_batch_ < committed_batch) {
     const log::BatchView batch = log_.get_batch(++read_batch_);
     const LogPosition position = batch.get_header().position;
@@ -110,7 +112,8 @@ void RequestRelay::read_answers(BatchIndex committed_batch) {
         unreleased_batches_.rbegin()[1].position.epoch == position.epoch)
       unreleased_batches_.pop_back();
     CommittedBatch& committed = unreleased_batches_.emplace_back(CommittedBatch{position});
-    if (group::get_epoch_owner(committed.position.epoch) == self_) continue;
+    // An earlier incarnation's epochs have this node's index too, but received_sequences_ lacks their counts.
+    if (position.epoch == written_epoch_) continue;
     batch.visit_segments([&](Bytes segment) {
       log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
         if (type == static_cast<std::uint8_t>(nat::RecordType::kAnswers))

@@ -51,6 +51,7 @@ class RequestRelay {
   }
 
   const NodeIndex self_;
+  const EmitPermission& permission_;
   group::PeerNetwork& network_;
   WorkerPool& workers_;
   const log::BatchLog& log_;
@@ -58,13 +59,14 @@ class RequestRelay {
   LogPosition released_position_;  // The workers have been sent the answers up to here.
   std::deque<CommittedBatch> unreleased_batches_;
   MessageQueue unreleased_answers_;
-  // No committed batch has later counts of these holders. The batches of this node's own epochs are not read,
-  // so received_sequences_ stands in for them at their end.
+  // No committed batch has later counts of these holders. The batches of written_epoch_ are not read, so
+  // received_sequences_ stands in for them at its end.
   CountSequences count_sequences_;
   CountSequences received_sequences_;
   Epoch last_unread_epoch_;        // A holder without an entry has no counts in any later epoch.
   Epoch first_skipped_epoch_ = 0;  // To which this node sent its requests before it first skipped batches.
   Epoch read_epoch_ = 0;           // Of read_batch_.
+  Epoch written_epoch_ = 0;        // The last one in which this process has run requests.
   Epoch epoch_ = 0;
   std::uint32_t generation_ = 0;
   MessageQueue unsent_requests_;

@@ -88,6 +88,35 @@ TEST_F(FirstTrafficCountTest, ItSurvivesAFetchInALaterEpoch) {
   check_traffic_counts(world_);
 }
 
+using RestartedPrimaryCountTest = MemberTest;
+
+// Node 0 logs counts whose answers node 2 misses. It then restarts empty, and receives the whole log.
+TEST_F(RestartedPrimaryCountTest, ThoseThatItsEarlierIncarnationLoggedAreNotRepeated) {
+  start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 1 << 20, .stray_percent = 100});
+  check_traffic_counts(world_);
+  world_.change_links(2, false, true, [](Link& link) { link.is_cut = true; });
+  run_rounds(2);
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
+  run_rounds(1);
+  // Node 0 needs the heartbeats of node 2 for its admission.
+  world_.change_links(2, true, true, [](Link& link) { link = {.is_stream_stalled = true}; });
+  get_process(0).stop_cleanly();
+  wait_for_exit(world_, 0);
+  world_.machines[0].disk.clear();
+  world_.start_process(0);
+  run_rounds(8);
+  ASSERT_EQ(world_.fetch_counts[0], 0);
+  ASSERT_EQ(get_process(1).request_switchover(0), std::nullopt);
+  world_.change_links(2, true, true, [](Link& link) { link.is_cut = true; });
+  world_.scheduler.run_for(3 * kSecondNs);
+  world_.links = {};
+  wait_for_protection(world_);
+  ASSERT_EQ(world_.find_primary(), &get_process(0));
+  ASSERT_GT(world_.fetch_counts[2], 0);
+  world_.count_checker.forbid_loss();
+  check_traffic_counts(world_);
+}
+
 // The two nodes that stop first, the delay between their stops in ms, and wait_for_disk.
 class LastNodeCountTest
     : public MemberTest,
