@@ -72,6 +72,20 @@ TEST_F(WaitingRow, ANewExemptionApplies) {
   expect_identical_replay();
 }
 
+// Such a row equals one whose SYN expired at its holder, so a repeated SYN is no reason to judge it again.
+TEST_F(WaitingRow, AnEmittedSynIsRepeatedDespiteANewDenyRule) {
+  start_nat();
+  const packet::FlowInput syn{.key = {{kFirstInside}, {0xC6130001}, 1000, 80, packet::Protocol::kTcp},
+                              .tcp = {.flags = packet::kTcpSyn}};
+  const auto send_syn = [&] { return nat_->get_executor().process(syn, now_, true).drop_reason; };
+  ASSERT_EQ(send_syn(), packet::DropReason::kDiskWait);
+  sync_disks();
+  ASSERT_EQ(send_syn(), packet::DropReason::kNone);
+  settings_.firewall_rules = {FirewallRule{}};
+  reload_settings();
+  EXPECT_EQ(send_syn(), packet::DropReason::kNone);
+}
+
 // Versions up to 0.3.0 log such a record.
 TEST_F(WaitingRow, ALoggedPacketThatPassedAgainstADenyRuleReplays) {
   start_nat();
