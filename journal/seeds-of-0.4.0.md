@@ -23,12 +23,19 @@ The operator followed that message only in an immediate refusal. It now follows 
 
 ## 100,000 seeds from 70000000, at e1d28a6
 
-Four failed, and so did 77300345 of another run. All are open. The first three pass at 42677b9, whose runs differ, so a regression is not excluded.
+Four failed, and so did 77300345 of another run. One is open.
 
-| Seed | Violation | From the trace |
-| --- | --- | --- |
-| 70003556 | The group does not become protected | Two disks are corrupt and the third is new, so all nodes are empty |
-| 70019026 | The same | Both replicas restart without a state, and ask for `ftnat recover` |
-| 70043251 | The log counts 294 packets, and 291 were emitted | With `wait_for_disk`, three packets of a node with stalled links have not left when the primary crashes |
-| 70061210 | A packet takes 115 ms on impaired links, against 77 ms | Not examined |
-| 77300345 | A packet goes to a node whose `link` thread was stalled | It arrives as the stall ends, before the node's withdrawal takes effect. Fails at 42677b9 too |
+| Seed | Violation | Cause | Result |
+| --- | --- | --- | --- |
+| 70043251 | The log counts 294 packets, and 291 were emitted | [Three counts were added twice](restarted-primary-doubles-counts.md) | Fixed |
+| 77300345 | A packet goes to a node whose `link` thread was stalled | [A heartbeat from before the stall](stale-heartbeat-attracts-traffic.md) | Fixed. `SingleSeed.AStaleHeartbeatAttractsNoPacket`, `LatentStallTest.ANodeWhoseLeaseEndedDuringAPollGetsNoTraffic` |
+| 70003556, 70019026 | The group does not become protected | The simulated operator left before the last fault | Schedule corrected. `SingleSeed.DisksThatAreLostAfterALongDrainGetTheirRecovery` |
+| 70061210 | A packet takes 115 ms on impaired links, against 77 ms plus a commit timeout of 37 ms | Uneven loss | Open. `MemberTest.ExpectedFailureUnevenLossAtThePrimaryDelaysOneReplicasPackets` |
+
+**The operator.** Schedule 1 looked for a primary 425 ms after its last injection, and ran `ftnat recover` only if it found none. Since 92a3d03 a stop can drain for 750 ms.
+So it found one, and only then did two or three stopping nodes exit and lose their disks. Their statuses rightly asked for a recovery.
+The schedule now waits for the requested stops, and fails if one takes another second. The recovery must then succeed, as in any other run. 1,500 seeds from 81000001, in steps of 5, passed.
+
+**Uneven loss.** With 20% loss towards the primary, one replica's stream was blocked for 115 ms. The other's gaps were up to about 40 ms, so commits continued,
+and the election came only after 124 ms. The packet was a stray one, at a node that had reported itself `degraded`, and was not lost.
+No fix was tried: the nodes cannot tell this from a fault of that replica's own link, which must depose no primary.

@@ -1,4 +1,6 @@
 // Links on which heartbeats pass while the log does not, and the delays that must not be taken for one.
+#include <gtest/gtest-spi.h>
+
 #include "group/messages.h"
 #include "tests/simulation/member_fixture.h"
 
@@ -44,6 +46,34 @@ INSTANTIATE_TEST_SUITE_P(
     Simulation, HalfWorkingLinkTest,
     testing::Combine(testing::Values(LinkFault::kLoss, LinkFault::kSmallMtu, LinkFault::kThrottle),
                      testing::Values(std::pair(true, false), std::pair(false, true), std::pair(true, true))));
+
+// Loss on the primary's link can block one replica's stream for a whole retransmission timeout, while each
+// gap in the other's stays below the commit timeout of 37 ms. Nothing then deposes the primary.
+TEST_F(MemberTest, ExpectedFailureUnevenLossAtThePrimaryDelaysOneReplicasPackets) {
+  start_group({.log_bytes = 1 << 20, .election_timeout_ms = 9, .holds_all_packets = true});
+  world_.stray_node = 1;
+  const PacketChecker& checker = world_.packet_checker;
+  const PacketId first_id = checker.get_next_packet_id();
+  world_.links[1][0].is_stream_stalled = true;
+  for (int round = 0; round < 8; ++round) {
+    world_.links[2][0].is_stream_stalled = true;
+    world_.scheduler.run_for(2 * kMillisecondNs);
+    world_.links[2][0].is_stream_stalled = false;
+    world_.scheduler.run_for(kRoundNs - 2 * kMillisecondNs);
+  }
+  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
+  EXPECT_FALSE(world_.far_end.update_forwarders().contains(1));
+  world_.links = {};
+  run_rounds(4);
+  MonotonicNs delay_ns = 0;
+  for (PacketId id = first_id; id < checker.get_next_packet_id(); ++id) {
+    const PacketOutcome& outcome = checker.get_outcome(id);
+    if (outcome.end_ns != kNeverNs && checker.get_packet(id).part == DatagramPart::kWhole)
+      delay_ns = std::max(delay_ns, outcome.end_ns - outcome.arrival_ns);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ns, 114 * kMillisecondNs), "delay_ns");  // ServiceChecker's bound.
+  EXPECT_LT(delay_ns, 250 * kMillisecondNs);
+}
 
 TEST_F(MemberTest, AReplicaOnASlowLinkStaysDegraded) {
   start_group({.log_bytes = 4 << 20});

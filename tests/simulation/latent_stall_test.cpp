@@ -31,5 +31,18 @@ TEST_F(LatentStallTest, APrimaryThatCannotRunCommandsHandsOver) {
   wait_for_protection(world_);
 }
 
+// An idle link task stalls within its poll, so its first step afterwards began before the stall.
+TEST_F(LatentStallTest, ANodeWhoseLeaseEndedDuringAPollGetsNoTraffic) {
+  start_group({.steering = SteeringMode::kSpread});
+  world_.is_traffic_paused = true;
+  world_.scheduler.run_for(kSecondNs);
+  const auto is_forwarder = [&] { return world_.far_end.update_forwarders().contains(2); };
+  ASSERT_TRUE(is_forwarder());
+  get_process(2).stall_tasks("link", kSecondNs);
+  world_.change_links(2, true, true, [](Link& link) { link.is_cut = true; });  // It gets no new lease.
+  world_.scheduler.run_for(kSecondNs - kMillisecondNs);
+  EXPECT_FALSE(world_.run_until(is_forwarder, kRoundNs, 10 * kMicrosecondNs));
+}
+
 }  // namespace
 }  // namespace ftnat::simulation

@@ -56,6 +56,7 @@ class Process : public std::enable_shared_from_this<Process> {
 
   [[nodiscard]] bool is_paused() const { return runner_.is_paused(); }
   [[nodiscard]] bool has_exited() const { return runner_.has_exited(); }
+  [[nodiscard]] bool has_stop_signal() const { return has_stop_signal_; }
   // Then its peers see none of its connections close.
   [[nodiscard]] bool has_lost_power() const { return has_lost_power_; }
   [[nodiscard]] NodeIndex get_node() const { return self_; }

@@ -43,6 +43,14 @@ TEST(SingleSeed, ARecoveryThatEndsWithTheDemandForASourceSucceedsWithOne) {
   EXPECT_EQ(run_seed(1000077000306).violation, "");
 }
 
+// The last stops drain for the hold limit, and their nodes then restart with damaged disks.
+TEST(SingleSeed, DisksThatAreLostAfterALongDrainGetTheirRecovery) {
+  for (const std::uint64_t seed : {70003556, 70019026}) EXPECT_EQ(run_seed(seed).violation, "") << seed;
+}
+
+// A link thread stalls for 1.5 s between creating a steering heartbeat and sending it.
+TEST(SingleSeed, AStaleHeartbeatAttractsNoPacket) { EXPECT_EQ(run_seed(77300345).violation, ""); }
+
 std::string get_schedule_name(const testing::TestParamInfo<Schedule>& test) {
   return std::array{"SingleFaults", "OverlappingFaults", "PartitionRounds", "ScriptedFaults", "PowerLosses"}
       .at(test.index);
