@@ -11,5 +11,7 @@ The failures below are from repeating the bench's system tests on that host, wit
 | Packets sent 50 to 200 ms before a kill or a pause were lost "outside the outages" | The check assumed that no packet is in flight for over 50 ms | The measured waits between the packet and the fault extend the 50 ms, up to the hold limit |
 | First packets were lost at the end of a fault of all disks | The test allows that loss, but the bench attributes it only if it starts within 1 s. Waiting packets left up to 1.6 s after the fault's end | It counts toward the fault if the waits cover the time from the fault's end to the packet's expiry, and the group was not protected by then |
 | Two or three datagrams whose fragments reached different nodes were lost | Inferred from latencies of 236 ms or more: a report that is 250 ms late is void, as the manual says | That test accepts a loss that 250 ms of measured waits follow |
+| The kill of a cold replica lost 55 packets | Inferred: a false alarm had just elected it | It may lose packets if 10 ms of waits precede the fault, and it was the primary or an election follows |
+| First packets were lost while a node restarted, with `disk_waits` | Inferred: the host's one disk stalled for all nodes | The suites of `System.faults` keep their files on a tmpfs. Their disk faults are injected |
 
 Without measured waits, each check is as it was. Steal time is summed over all CPUs, so on a contended host these waits overstate those of any one thread.

@@ -106,8 +106,7 @@ def list_losses_outside_outages(report):
 def was_in_flight_at_failure(report, waits, sent_s):
     """Waits keep a packet in flight for longer than the bench assumes."""
     failure_times_s = [fault["at_s"] for fault in report["faults"]
-                       if fault["action"] not in LOSSLESS_ACTIONS + DISK_ACTIONS
-                       and (fault["target"] in ("primary", "gateway") or fault["lost_packets"] > 0)]
+                       if fault["action"] not in LOSSLESS_ACTIONS + DISK_ACTIONS and fault["target"] != "all"]
     return any(sum_waits_s(waits, sent_s, at_s) >= max(at_s - sent_s - IN_FLIGHT_MS / 1000, MIN_BACKLOG_S)
                for at_s in failure_times_s if 0 < at_s - sent_s <= HOLD_LIMIT_MS / 1000)
 

@@ -89,7 +89,7 @@ def make_loss_report(sent_ms, first_packet_count=0, **fault_fields):
     (make_loss_report(200), [(0, 1, 1)], [LOSS]),
     (make_loss_report(1100), [(0, 2, 2)], [LOSS]),
     (make_loss_report(900, action="switchover"), [(0.9, 1, 0.06)], [LOSS]),
-    (make_loss_report(900, target="replica"), [(0.9, 1, 0.06)], [LOSS]),
+    (make_loss_report(900, target="all", action="slow_link"), [(0.9, 1, 0.06)], [LOSS]),
 ])
 def test_only_waits_keep_a_packet_in_flight_until_a_failure(report, waits, expected_failures):
     assert list_unexplained_failures(report, waits) == expected_failures

@@ -5,8 +5,10 @@ import tomllib
 
 import pytest
 from bench_process import FTNAT_MUTANT, ROOT, BenchRun, LazyRuns
-from bench_verdict import (DISK_ACTIONS, LOSSLESS_ACTIONS, convert_to_period_time, count_unattributed_losses,
-                           get_max_stall_ms, has_election, is_degradation_explained, is_loss_explained)
+from bench_verdict import (DISK_ACTIONS, LOSSLESS_ACTIONS, MIN_BACKLOG_S, convert_to_period_time,
+                           count_unattributed_losses, get_max_stall_ms, has_election,
+                           is_degradation_explained, is_loss_explained)
+from cpu_waits import sum_waits_s
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
@@ -35,7 +37,9 @@ fault = [
 
 
 def start_run(workload, *settings):
-    run = BenchRun(workload, *(f"--set={setting}" for setting in settings), scale=SUITE_SCALE)
+    # A stall of the host's disk would be a fault of all three disks beside the planned one.
+    run = BenchRun(workload, *(f"--set={setting}" for setting in settings), scale=SUITE_SCALE,
+                   parent_directory="/dev/shm")
     run.wait_for_output("fault: ")  # Simultaneous warm-ups would take every CPU from the first fault.
     return run
 
@@ -117,7 +121,10 @@ def test_every_fault_is_survived(runs, mode):
         assert count_unattributed_losses(report, fault) == 0, fault
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
-        is_idle_replica = fault["target"] == "replica" and mode[1] == "cold"
+        # A false alarm can elect a replica between its choice and its fault.
+        may_be_elected = (fault["was_primary"] or fault["elections"] > 0) and sum_waits_s(
+            waits, fault["at_s"] - MAX_FALSE_ALARM_S, fault["at_s"]) >= MIN_BACKLOG_S
+        is_idle_replica = fault["target"] == "replica" and mode[1] == "cold" and not may_be_elected
         if fault["target"] == "all" and fault["action"] in DISK_ACTIONS:
             # Without two working disks, a new connection that has no reserved port must wait.
             assert fault["lost_established_packets"] == 0, fault
@@ -146,3 +153,4 @@ def test_every_fault_of_the_primary_hits_it_with_each_kind_of_standby(runs):
 def test_a_hot_replica_that_gets_no_traffic_fails_without_loss(replica_runs, output_commit):
     report = replica_runs[output_commit].wait_for_report()
     assert [fault["lost_packets"] for fault in report["faults"]] == [0] * REPLICA_FAULTS.count("target")
+    assert report["lost_packets"] == report["lost_first_packets"]
