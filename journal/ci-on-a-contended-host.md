@@ -13,5 +13,6 @@ The failures below are from repeating the bench's system tests on that host, wit
 | Two or three datagrams whose fragments reached different nodes were lost | Inferred from latencies of 236 ms or more: a report that is 250 ms late is void, as the manual says | That test accepts a loss that 250 ms of measured waits follow |
 | The kill of a cold replica lost 55 packets | Inferred: a false alarm had just elected it | It may lose packets if 10 ms of waits precede the fault, and it was the primary or an election follows |
 | First packets were lost while a node restarted, with `disk_waits` | Inferred: the host's one disk stalled for all nodes | The suites of `System.faults` keep their files on a tmpfs. Their disk faults are injected |
+| The generator fell 799 ms behind in a run of one group | Inferred: the hypervisor withheld its CPU | Waits that add up to the lag within twice that time explain it |
 
 Without measured waits, each check is as it was. Steal time is summed over all CPUs, so on a contended host these waits overstate those of any one thread.

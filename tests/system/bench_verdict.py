@@ -141,6 +141,13 @@ def is_loss_explained(report, waits, has_split_datagrams=False):
     return 0 < report["lost_packets"] <= other_count + min(first_packet_count, report["lost_first_packets"])
 
 
+def is_generator_lag_explained(report, waits):
+    """The waits must add up to the lag within twice that time."""
+    lag_s = report["max_generator_lag_ms"] / 1000
+    return any(sum_waits_s(waits, start_s, start_s + 2 * lag_s) >= lag_s
+               for start_s, _, _ in waits if start_s >= 0)
+
+
 def convert_to_period_time(report, wall_time_waits):
     start_s = report["start_wall_time_ms"] / 1000
     return [(first_s - start_s, last_s - start_s, wait_s) for first_s, last_s, wait_s in wall_time_waits]
@@ -150,6 +157,7 @@ def list_unexplained_failures(report, wall_time_waits, has_split_datagrams=False
     explanations = {
         "ms to resume after": is_outage_explained,
         "counters on node": are_counters_explained,
+        "the generator fell": is_generator_lag_explained,
         LATE_COUNTS: are_late_counts_explained,
         "outages, above": functools.partial(is_loss_explained, has_split_datagrams=has_split_datagrams),
     }

@@ -110,3 +110,12 @@ def test_only_waits_prolong_a_first_packets_wait_for_the_disks(fields, wait_s, e
     defaults = {"first_packet_count": 1, "redundancy_restored_s": 2, "target": "all"}
     report = make_loss_report(2100, action="full_disk", **defaults | fields)
     assert list_unexplained_failures(report, [(2.2, 2.9, wait_s)]) == expected_failures
+
+
+@pytest.mark.parametrize("waits, is_explained", [
+    ([(1, 2, 0.8)], True), ([(1, 2, 0.7)], False), ([(1, 2, 0.5), (3, 4, 0.5)], False),
+    ([(-2, -1, 0.8)], False)])
+def test_only_waits_of_its_length_explain_the_generators_lag(waits, is_explained):
+    report = {"start_wall_time_ms": 0, "failures": ["the generator fell 799 ms behind"],
+              "max_generator_lag_ms": 799}
+    assert (list_unexplained_failures(report, waits) == []) == is_explained
