@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -18,10 +19,14 @@ from bench_process import FTNAT, ROOT, wait_until
 KEY_PREFIX = "/ftnat/ftnat/v1/"
 SHARDS = ("s0", "s1")
 WORKLOAD = (ROOT / "workloads/kenmare.toml", "--scale", "0.0004", "--workers", "1", "--duration", "240")
+# A change of the setting does not shorten a running quarantine, and the first one starts after about 10 s.
+NO_QUARANTINE = ("--set", "workload.nat.timeouts.port_block_quarantine=0")
+MIN_TMPFS_FREE_BYTES = 8 << 30  # A fleet needs about 0.5 GB, and several run at once.
+MACHINE_TIMEOUT_S = 6  # A request to etcd fails after a third of it.
 SETTINGS = """
 [fleet]
 etcd_endpoints = ["http://{network}.100:23790"]
-machine_timeout_s = 2
+machine_timeout_s = {machine_timeout_s}
 poll_interval_ms = 100
 route_hook = ["sh", "-c", 'echo "$PPID $*" >> "$0"', "{directory}/routes"]
 [controller]
@@ -52,22 +57,36 @@ def kill_process(pid):
     wait_until(lambda: has_exited(pid))
 
 
+def is_thread_stopped(directory):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return "State:\tT" in (directory / "status").read_text()
+    return True
+
+
+def suspend_process(pid):
+    """Sends SIGSTOP and waits for it to take effect, which needs each thread to get a CPU."""
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(map(is_thread_stopped, Path(f"/proc/{pid}/task").iterdir())))
+
+
 class LocalFleet:
     """`ftnat fleet up` on its own loopback addresses, and the processes that a test starts beside it."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, workload_options):
+        self.workload = (*WORKLOAD, *workload_options)
         self.directory = directory
         self.data_directory = directory / "fleet-data"
         self.network = f"127.{random.randrange(10, 250)}.{random.randrange(250)}"
         self.processes = []
         self.shard_tables = self.run_ftnat(
-            "bench", *WORKLOAD, "--print-shards", "2", "--gateway-hosts", f"{self.network}.100")
+            "bench", *self.workload, "--print-shards", "2", "--gateway-hosts", f"{self.network}.100")
         self.write_file(machine_count=4)
 
     def write_file(self, machine_count):
         machines = "".join(f'[[machine]]\nname = "m{index}"\nhost = "{self.network}.{index + 1}"\n'
                            for index in range(machine_count))
-        settings = SETTINGS.format(network=self.network, directory=self.directory)
+        settings = SETTINGS.format(network=self.network, directory=self.directory,
+                                   machine_timeout_s=MACHINE_TIMEOUT_S)
         (self.directory / "fleet.toml").write_text(settings + machines + self.shard_tables)
 
     def run_ftnat(self, *arguments):
@@ -94,7 +113,7 @@ class LocalFleet:
         wait_until((self.data_directory / "agent-m3.pid").exists)
 
     def start_generator(self, shard, *options):
-        return self.start_process(shard, FTNAT, "bench", *WORKLOAD, "--fleet", "fleet.toml",
+        return self.start_process(shard, FTNAT, "bench", *self.workload, "--fleet", "fleet.toml",
                                   "--shards", shard, *options)
 
     def wait_for_traffic(self, shard):
@@ -138,16 +157,27 @@ class LocalFleet:
         for process in self.processes:
             process.kill()
             process.wait()
-        for pattern in ("*.log", "fleet-data/agent-*.log", "fleet-data/*/*/node.log"):
+        for pattern in ("*.log", "fleet-data/*.log", "fleet-data/*/*/node.log"):
             for log_path in filter(Path.is_file, sorted(self.directory.glob(pattern))):
-                print(f"== {log_path}", *log_path.read_text().splitlines()[-40:], sep="\n")
+                lines = [line for line in log_path.read_text().splitlines() if "was delayed for" not in line]
+                print(f"== {log_path}", *lines[-40:], sep="\n")
+
+
+def find_tmpfs_directory():
+    """Returns None if /dev/shm is too small, or cannot hold programs.
+
+    On one disk, each sync of etcd would wait for the writes of all nodes, and of the other tests.
+    """
+    statistics = os.statvfs("/dev/shm")
+    has_space = statistics.f_bavail * statistics.f_frsize >= MIN_TMPFS_FREE_BYTES
+    return "/dev/shm" if has_space and not statistics.f_flag & os.ST_NOEXEC else None
 
 
 @contextlib.contextmanager
-def create_fleet():
+def create_fleet(*workload_options):
     """Yields a LocalFleet that has not been started."""
-    directory = Path(tempfile.mkdtemp(prefix="ftnat-fleet-"))
-    fleet = LocalFleet(directory)
+    directory = Path(tempfile.mkdtemp(prefix="ftnat-fleet-", dir=find_tmpfs_directory()))
+    fleet = LocalFleet(directory, workload_options)
     try:
         yield fleet
     finally:
@@ -173,10 +203,22 @@ def edit_file(fleet, original, replacement):
     path.write_text(path.read_text().replace(original, replacement))
 
 
+def replace_setting(fleet, name, value):
+    """For an integer setting that occurs once in the file."""
+    line, = re.findall(f"^{name} = [0-9]+$", (fleet.directory / "fleet.toml").read_text(), re.MULTILINE)
+    edit_file(fleet, line, f"{name} = {value}")
+
+
 def find_primary(fleet, shard):
     """Returns the machine and the status of the node, or None. Does not need etcd."""
     statuses = {machine: fleet.get_node_status(machine, shard) for machine in ("m0", "m1", "m2", "m3")}
     return next(((machine, status) for machine, status in statuses.items() if "pool" in status), None)
+
+
+def request_switchover(fleet, machine, *options):
+    """Returns whether s0 switched over. It refuses while a replica is behind, as after a wait for a CPU."""
+    command = [FTNAT, "switchover", *options, "--socket", fleet.data_directory / machine / "s0/admin.sock"]
+    return subprocess.run(command, timeout=90).returncode == 0
 
 
 def encode_base64(text):

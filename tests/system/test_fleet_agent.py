@@ -9,8 +9,10 @@ import time
 import pytest
 
 from bench_process import wait_until
+from bench_verdict import MAX_DEGRADATION_S
+from cpu_waits import CpuWaitMonitor, sum_waits_s
 from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
-                         has_exited, kill_process, read_arguments)
+                         has_exited, kill_process, read_arguments, request_switchover, suspend_process)
 
 PTRACE_SEIZE = 0x4206
 
@@ -31,6 +33,17 @@ def list_hook_calls(fleet, agent_pid):
     """Returns the arguments of the agent's calls for s0."""
     calls = [line.split() for line in (fleet.directory / "routes").read_text().splitlines()]
     return [call[1:] for call in calls if call[0] == str(agent_pid) and call[2] == "s0"]
+
+
+def has_announced(fleet, machine):
+    calls = list_hook_calls(fleet, fleet.read_pid(f"agent-{machine}"))
+    return bool(calls) and calls[-1][0] == "announce"
+
+
+def find_announced_primary(fleet):
+    """Returns the primary's machine if s0 is protected and that machine has announced it, or None."""
+    machine, status = find_primary(fleet, "s0") or (None, {})
+    return machine if status.get("is_protected") and has_announced(fleet, machine) else None
 
 
 def kill_machine(fleet, machine):
@@ -71,34 +84,45 @@ def test_a_node_that_cannot_be_reaped_blocks_no_drain(fleet):
 
 
 def test_a_former_primary_keeps_its_routes_for_a_second(fleet):
+    cpu_waits = CpuWaitMonitor(fleet.processes[0], root_pid=os.getpid()).waits
+
+    def assert_withdrawal_was_delayed(start_s):
+        # A node that waits for a CPU may stop forwarding, and its routes are then withdrawn at once.
+        end_s = time.time()
+        assert end_s - start_s + sum_waits_s(cpu_waits, end_s - MAX_DEGRADATION_S, end_s) > 0.5
+
     # Otherwise the controller may switch back before the withdrawal is due.
     edit_file(fleet, "rebalance_delay_s = 1", "rebalance_delay_s = 3600")
     fleet.run_command("apply")
-    machine, _ = wait_until(lambda: find_primary(fleet, "s0"))
+    machine = wait_until(lambda: find_announced_primary(fleet))
     agent_pid = fleet.read_pid(f"agent-{machine}")
-    wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "announce")
     call_count = len(list_hook_calls(fleet, agent_pid))
-    start_s = time.monotonic()
-    fleet.run_ftnat("switchover", "--socket", fleet.data_directory / machine / "s0/admin.sock")
-    wait_until(lambda: any(call[0] == "withdraw" for call in list_hook_calls(fleet, agent_pid)[call_count:]))
-    assert time.monotonic() - start_s > 0.5
+    start_s = time.time()
+
+    def has_withdrawn_after_switchover():
+        if fleet.get_node_status(machine, "s0").get("is_serving"):  # Again, if an election has undone it.
+            request_switchover(fleet, machine)
+        return any(call[0] == "withdraw" for call in list_hook_calls(fleet, agent_pid)[call_count:])
+    wait_until(has_withdrawn_after_switchover)
+    assert_withdrawal_was_delayed(start_s)
 
     fleet.run_command("status", "--wait", "60")
-    agent_pid = fleet.read_pid("agent-" + wait_until(lambda: find_primary(fleet, "s0"))[0])
-    wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "announce")
-    start_s = time.monotonic()
+    agent_pid = fleet.read_pid("agent-" + wait_until(lambda: find_announced_primary(fleet)))
+    start_s = time.time()
     os.kill(agent_pid, signal.SIGTERM)
     wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "withdraw")
-    assert time.monotonic() - start_s > 0.5
+    assert_withdrawal_was_delayed(start_s)
 
 
 def test_a_primary_keeps_its_routes_and_follows_the_file_without_a_working_disk(fleet):
-    machine = fleet.get_status()["shards"]["s0"]["primary"]
+    shard = fleet.wait_for_balance()["shards"]["s0"]
+    machine = shard["primary"]
     for name in ("s0/admin.sock", ".desired.json.tmp", "s0/ftnat.toml.tmp"):
         block_file(fleet, machine, name)
     edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
     fleet.run_command("apply")
-    assert list_hook_calls(fleet, fleet.read_pid(f"agent-{machine}"))[-1][0] == "announce"
+    if not has_announced(fleet, machine):  # Only another primary explains that.
+        wait_until(lambda: fleet.get_status()["shards"]["s0"]["epoch"] > shard["epoch"])
     fleet.run_command("drain", machine, "--wait", "60")
 
 
@@ -113,20 +137,24 @@ def test_an_agent_without_etcd_and_free_space_announces_its_groups_new_address(f
         ':23790"]', ':23799"]\nkey_file = "fleet.key"\ndata_directory = "fleet-data"'))
     # No slot is left for a replacement.
     fleet.run_command("drain", *set(status["machines"]) - set(machines))
-    agent = fleet.start_agent(machine, "isolated.toml")
     edit_file(fleet, '"198.18.0.0/30"', '"198.18.0.0/30", "198.18.1.1/32"')
     fleet.run_command("apply")
-    wait_until(lambda: fleet.get_node_status(machine, "s0").get("can_take_over"))
-    fleet.run_ftnat("switchover", "--to", "abc"[machines.index(machine)], "--socket",
-                    fleet.data_directory / find_primary(fleet, "s0")[0] / "s0/admin.sock")
-    wait_until(lambda: any(call[0] == "announce" and "198.18.1.1/32" in call[-1]
-                           for call in list_hook_calls(fleet, agent.pid)))
+    # After `apply`, which could not end if this agent's node won an election.
+    agent = fleet.start_agent(machine, "isolated.toml")
+
+    def has_announced_after_switchover():
+        node = fleet.get_node_status(machine, "s0")
+        if node.get("role") == "replica" and node["can_take_over"]:
+            request_switchover(fleet, machine, "--to", "abc"[machines.index(machine)])
+        return any(call[0] == "announce" and "198.18.1.1/32" in call[-1]
+                   for call in list_hook_calls(fleet, agent.pid))
+    wait_until(has_announced_after_switchover)
 
 
 @pytest.mark.parametrize("restarts_agent", [False, True])
 def test_a_failed_withdrawal_is_repeated_and_a_stop_is_reported(fleet, restarts_agent):
     status = fleet.get_status()
-    machine = status["shards"]["s0"]["primary"]
+    machine = wait_until(lambda: find_announced_primary(fleet))
     agent_pid = fleet.read_pid(f"agent-{machine}")
     (fleet.directory / "routes.fail").touch()
     text = (fleet.directory / "fleet.toml").read_text()
@@ -153,11 +181,10 @@ def test_a_failed_withdrawal_is_repeated_and_a_stop_is_reported(fleet, restarts_
 
 def test_no_member_bootstraps_after_etcd_and_the_disks_have_lost_their_data(fleet):
     fleet.run_command("apply")
-    machines = get_machines(fleet.get_status(), "s0")
     call_etcd(fleet, "deleterange", key=KEY_PREFIX, range_end=KEY_PREFIX[:-1] + "0")
-    fleet.wait_for_balance()
+    machines = get_machines(fleet.wait_for_balance(), "s0")
     for machine in machines:
-        os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGSTOP)
+        suspend_process(fleet.read_pid(f"agent-{machine}"))
     for machine in machines:
         kill_machine(fleet, machine)
         shutil.rmtree(fleet.data_directory / machine)

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -12,8 +13,9 @@ import time
 import pytest
 
 from bench_process import FTNAT, ROOT, wait_until
-from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
-                         kill_process, read_arguments, read_stored_file, run_failing_command)
+from local_fleet import (KEY_PREFIX, MACHINE_TIMEOUT_S, NO_QUARANTINE, SHARDS, call_etcd, create_fleet,
+                         edit_file, find_primary, get_machines, kill_process, read_arguments,
+                         read_stored_file, replace_setting, run_failing_command, suspend_process)
 
 MOVED_PREFIX = "198.18.0.0/30"
 S1_PREFIXES = '"198.18.0.7/32", "198.18.0.8/30", "198.18.0.12/31"'
@@ -24,14 +26,14 @@ OBSERVATION_S = 3
 @pytest.fixture
 def fleet():
     """Two protected shards under traffic, with 7 external addresses each. MOVED_PREFIX is in s0."""
-    with create_fleet() as local_fleet:
+    with create_fleet(*NO_QUARANTINE) as local_fleet:
         local_fleet.start_all()
         for shard in SHARDS:
             local_fleet.start_generator(shard)
         for shard in SHARDS:
             local_fleet.wait_for_traffic(shard)
         local_fleet.wait_for_balance()
-        remove_quarantine(local_fleet)
+        local_fleet.run_command("apply")
         assert get_pool_sizes(local_fleet) == [7, 7]
         yield local_fleet
 
@@ -91,7 +93,7 @@ class EtcdBackup:
         self.pid = fleet.read_pid("etcd-0")
         self.arguments = read_arguments(self.pid)
         self.data_directory = fleet.data_directory / ".etcd-0"
-        os.kill(self.pid, signal.SIGSTOP)
+        suspend_process(self.pid)
         shutil.copytree(self.data_directory, fleet.directory / "backup",
                         ignore=shutil.ignore_patterns("*.tmp"))
         os.kill(self.pid, signal.SIGCONT)
@@ -109,9 +111,10 @@ def test_an_address_moves_only_after_its_shard_has_retired_it(fleet):
     add_prefix_to_s1(fleet)
     wait_until(lambda: get_pool(fleet, "s0")["draining_addresses"] == 4)
     assert_pool_sizes_stay(fleet, [3, 7])
-    reason = fleet.get_status()["shards"]["s1"]["reason"]
-    assert reason == f"{MOVED_PREFIX} is not used until shard s0 has retired it"
-    assert f"s1 ({reason})" in run_failing_command(fleet, "apply", "--wait", "3")
+    reason = f"{MOVED_PREFIX} is not used until shard s0 has retired it"
+    wait_until(lambda: fleet.get_status()["shards"]["s1"]["reason"] == reason)
+    error = run_failing_command(fleet, "apply", "--wait", "3")
+    assert reason in re.search(r"s1 \((.*)\)", error)[1].split("; ")
     routes_path = fleet.directory / "routes"
     assert not any(" s1 " in line and "198.18.0.0/" in line for line in routes_path.read_text().splitlines())
     finish_draining(fleet)
@@ -146,7 +149,7 @@ def test_a_file_applied_to_a_restored_etcd_takes_no_address_in_use(fleet):
     # The agents cannot repair etcd before the command, so it finds the prefix unused.
     agent_pids = [fleet.read_pid(f"agent-m{index}") for index in range(4)]
     for pid in agent_pids:
-        os.kill(pid, signal.SIGSTOP)
+        suspend_process(pid)
     backup.restore()
     edit_file(fleet, f'"{MOVED_PREFIX}"', S1_PREFIXES)
     edit_file(fleet, '"198.18.0.4/31"', f'"{MOVED_PREFIX}", "198.18.0.4/31"')
@@ -162,11 +165,15 @@ def test_a_removed_shard_keeps_its_addresses_until_it_has_stopped(fleet):
     status = fleet.get_status()
     machines = [name for name in get_machines(status, "s0") if name != status["shards"]["s1"]["primary"]][:2]
     for machine in machines:
-        os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGSTOP)
+        suspend_process(fleet.read_pid(f"agent-{machine}"))
     text = (fleet.directory / "fleet.toml").read_text()
     edit_file(fleet, text[text.index('[[shard]]\nname = "s0"'):text.index('[[shard]]\nname = "s1"')], "")
     for _ in range(2):
         assert "s0 (removed, but may still run)" in run_failing_command(fleet, "apply", "--wait", "1")
+    for machine in machines:
+        wait_until(lambda: fleet.get_status()["machines"][machine]["state"] == "lost")
+    wait_until(lambda: fleet.get_status()["controller"])
+    assert "s0 (removed, but may still run)" in run_failing_command(fleet, "apply", "--wait", "1")
     add_prefix_to_s1(fleet)
     assert_pool_sizes_stay(fleet, [7, 7])
     wait_until(lambda: "the removed shard s0 has stopped" in fleet.get_status()["shards"]["s1"]["reason"])
@@ -278,6 +285,7 @@ def test_keys_written_by_a_release_open(commit):
             call_etcd(fleet, "put", key=key, value=value)
         new_file = (fleet.directory / "fleet.toml").read_text()
         (fleet.directory / "fleet.toml").write_text(keys[KEY_PREFIX + "desired/file"])
+        replace_setting(fleet, "machine_timeout_s", MACHINE_TIMEOUT_S)  # Only in the local file.
         expected_status = json.loads(read_fixture("status.json"))
         assert fleet.get_status() == expected_status
 

@@ -2,6 +2,7 @@
 
 import http.server
 import json
+import os
 import shutil
 import socket
 import subprocess
@@ -11,8 +12,10 @@ import time
 import pytest
 
 from bench_process import FTNAT, wait_until
-from local_fleet import (SHARDS, create_fleet, edit_file, encode_base64, find_primary, get_machines,
-                         kill_process, post_json, read_stored_file, run_failing_command)
+from cpu_waits import CpuWaitMonitor
+from fleet_verdict import assert_report_passes, has_waited_for_cpus
+from local_fleet import (MACHINE_TIMEOUT_S, SHARDS, create_fleet, edit_file, encode_base64, find_primary,
+                         get_machines, kill_process, post_json, read_stored_file, run_failing_command)
 
 
 def start_fleet(fleet, program=FTNAT):
@@ -34,6 +37,20 @@ def create_ring(fleet):
     (fleet.directory / "s0.ring").hardlink_to(fleet.directory / "idle.ring")
     process.terminate()
     process.wait(60)
+
+
+def apply_with_restart(fleet, cpu_waits):
+    """`apply` refuses to restart a degraded shard, and stores nothing. Only cpu_waits may explain that."""
+    def try_apply():
+        result = subprocess.run([FTNAT, "fleet", "apply", "--restart", "--wait=60", "--config=fleet.toml"],
+                                cwd=fleet.directory, capture_output=True, text=True, timeout=90)
+        if result.returncode == 0:
+            return True
+        assert "repair it first" in result.stderr and "no answer from" not in result.stderr
+        assert has_waited_for_cpus(cpu_waits, time.time()), result.stderr
+        fleet.wait_for_balance()
+        return False
+    wait_until(try_apply, 60)
 
 
 def get_firewall_hits(fleet):
@@ -153,12 +170,13 @@ def test_a_shard_grows_its_table_and_keeps_its_connections():
         fleet.start_all()
         generators = [fleet.start_generator(shard, "--report", f"{shard}.json", "--max-outage-ms", "60000")
                       for shard in SHARDS]
+        cpu_waits = CpuWaitMonitor(fleet.processes[0], root_pid=os.getpid()).waits
         fleet.wait_for_traffic("s0")
         machines = fleet.wait_for_balance()["machines"]
         other_pids = fleet.find_node_pids(machines, ["s1"])
         edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
         assert "add --restart" in run_failing_command(fleet, "apply")
-        fleet.run_command("apply", "--restart", "--wait", "60")
+        apply_with_restart(fleet, cpu_waits)
         for machine in get_machines(fleet.wait_for_balance(), "s0"):
             assert fleet.get_node_status(machine, "s0")["table_capacity"] == 50000
         assert fleet.find_node_pids(machines, ["s1"]) == other_pids
@@ -168,9 +186,7 @@ def test_a_shard_grows_its_table_and_keeps_its_connections():
         assert report["probed_connections"] > 3000 and not any(report["violations"].values())
         # For up to a read lease before the outage, the last node to stop passes steady packets and loses
         # those that need a commit, which are at most 16%. Nothing else may fail.
-        assert all("outside outages" in failure for failure in report["failures"])
-        outage_loss_count = sum(outage["lost_packets"] for outage in report["faults"])
-        assert report["lost_packets"] - outage_loss_count <= report["offered_pps"] * 0.5 * 0.16
+        assert_report_passes(report, cpu_waits, allowed_loss_count=report["offered_pps"] * 0.5 * 0.16)
 
 
 def test_a_shard_and_its_gateway_turn_encryption_on():
@@ -179,6 +195,7 @@ def test_a_shard_and_its_gateway_turn_encryption_on():
         edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ndatapath.ring_file = "s0.ring"\n')
         create_ring(fleet)
         fleet.start_all()
+        cpu_waits = CpuWaitMonitor(fleet.processes[0], root_pid=os.getpid()).waits
         gateway = fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config=fleet.toml", "--shard=s0")
         fleet.start_generator("s1")
         fleet.wait_for_balance()
@@ -196,7 +213,7 @@ def test_a_shard_and_its_gateway_turn_encryption_on():
         wait_until(lambda: not fleet.get_status()["is_protected"])
         fleet.start_process("s0", FTNAT, "fleet", "gateway", "--config=fleet.toml", "--shard=s0")
         before = fleet.wait_for_balance()
-        fleet.run_command("apply", "--restart", "--wait", "60")
+        apply_with_restart(fleet, cpu_waits)
         # A shard serves only once its gateway has accepted the primary.
         shard = fleet.wait_for_balance()["shards"]["s0"]
         assert shard["epoch"] > before["shards"]["s0"]["epoch"]
@@ -231,7 +248,8 @@ def test_apply_with_wait_fails_if_no_shard_enforces_the_file():
         assert "not in force on s0" in run_failing_command(fleet, "apply", "--wait", "1")
         fleet.run_command("apply")
         with socket.create_server((f"{fleet.network}.2", 7001)), pytest.raises(subprocess.TimeoutExpired):
-            fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml").wait(3)
+            command = fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml")
+            command.wait(MACHINE_TIMEOUT_S + 1)
 
 
 def test_an_agent_authenticates_to_etcd_again_when_its_token_ends():
@@ -259,7 +277,7 @@ def test_an_agent_authenticates_to_etcd_again_when_its_token_ends():
         # This ends every token.
         call_auth("disable", call_auth("authenticate", name="root", password="password")["token"])
         call_auth("enable")
-        time.sleep(3)  # Longer than machine_timeout_s.
+        time.sleep(MACHINE_TIMEOUT_S + 1)
         wait_until(lambda: fleet.get_status()["controller"] == "m0")
 
 

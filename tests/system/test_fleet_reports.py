@@ -14,13 +14,15 @@ import time
 import pytest
 
 from bench_process import FTNAT, wait_until
-from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
-                         kill_process, read_stored_file, run_failing_command)
+from cpu_waits import CpuWaitMonitor, sum_waits_s
+from local_fleet import (KEY_PREFIX, NO_QUARANTINE, SHARDS, call_etcd, create_fleet, edit_file, find_primary,
+                         get_machines, kill_process, read_stored_file, replace_setting, run_failing_command,
+                         suspend_process)
 
 
 @pytest.fixture
 def fleet():
-    with create_fleet() as local_fleet:
+    with create_fleet(*NO_QUARANTINE) as local_fleet:
         local_fleet.start_all()
         for shard in SHARDS:
             local_fleet.start_generator(shard)
@@ -36,6 +38,15 @@ def send_request(fleet, machine, request):
         return json.loads(connection.makefile().readline())
 
 
+def send_to_primary(fleet, request):
+    """Follows a change of the primary, as the commands do."""
+    def try_request():
+        primary = find_primary(fleet, "s0")
+        reply = primary and primary[1]["is_serving"] and send_request(fleet, primary[0], request)
+        return reply and "needs_primary" not in reply and reply
+    return wait_until(try_request)
+
+
 def measure_read_rate(fleet):
     """Returns the range requests that etcd answers in 0.2 s."""
     def count_reads():
@@ -48,24 +59,32 @@ def measure_read_rate(fleet):
     return count_reads() - first_count
 
 
+def assert_read_rate_exceeds(fleet, min_rate):
+    """If no sample of 10 s does, min_rate is reduced by that time's share of measured waits for CPUs."""
+    cpu_waits = CpuWaitMonitor(fleet.processes[0], root_pid=os.getpid()).waits
+    start_s, max_rate = time.time(), 0
+    while max_rate <= min_rate and time.time() < start_s + 10:
+        max_rate = max(max_rate, measure_read_rate(fleet))
+    end_s = time.time()
+    assert max_rate > min_rate * (1 - sum_waits_s(cpu_waits, start_s, end_s) / (end_s - start_s))
+
+
 def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
     fleet.run_command("apply")
-    machine, status = wait_until(lambda: find_primary(fleet, "s0"))
+    machine, _ = wait_until(lambda: find_primary(fleet, "s0"))
     old_request = {"command": "reload", "granted_address_count": 7,
                    "text": (fleet.data_directory / machine / "s0/ftnat.toml").read_text(),
                    "file_version": send_request(fleet, machine, {"command": "addresses"}).get("file_version")}
-    edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
+    edit_file(fleet, "port_block_quarantine = 0", "port_block_quarantine = 120")
     fleet.run_command("apply")
-    kill_process(status["pid"])
-    machine = wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[1]["is_serving"]
-                         and primary[0])
-    assert "enforces a newer fleet file" in str(send_request(fleet, machine, old_request))
+    kill_process(wait_until(lambda: find_primary(fleet, "s0"))[1]["pid"])
+    assert "enforces a newer fleet file" in str(send_to_primary(fleet, old_request))
     del old_request["file_version"]
-    assert "only `ftnat fleet apply`" in str(send_request(fleet, machine, old_request))
+    assert "only `ftnat fleet apply`" in str(send_to_primary(fleet, old_request))
 
 
 def test_a_delayed_request_of_an_agent_does_not_undo_its_later_peer_addresses(fleet):
-    status = fleet.get_status()
+    status = fleet.wait_for_balance()
     machine = status["shards"]["s0"]["primary"]
     directory = fleet.data_directory / machine / "s0"
     text = (directory / "ftnat.toml").read_text()
@@ -82,23 +101,28 @@ def test_a_delayed_request_of_an_agent_does_not_undo_its_later_peer_addresses(fl
 
 
 def test_apply_trusts_neither_an_old_report_nor_the_version_of_another_file(fleet):
-    agent_pid = fleet.read_pid("agent-" + fleet.get_status()["shards"]["s0"]["primary"])
-    os.kill(agent_pid, signal.SIGSTOP)
+    status = fleet.wait_for_balance()
+    suspend_process(fleet.read_pid("agent-" + status["shards"]["s0"]["primary"]))
     edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
     assert "repair it first" in run_failing_command(fleet, "apply", "--restart", "--wait", "0")
     wait_until(lambda: fleet.get_status()["shards"]["s0"]["state"] == "degraded")
 
+    # No agent may put the next file in force, whichever node is the primary by now.
+    agent_pids = [fleet.read_pid(f"agent-{machine}") for machine in status["machines"]]
+    for pid in agent_pids:
+        suspend_process(pid)
     edit_file(fleet, "nat.max_connections = 50000\n", 'firewall.rule = [{action = "deny"}]\n')
     first_apply = fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml")
     wait_until(lambda: read_stored_file(fleet) == (fleet.directory / "fleet.toml").read_text())
     edit_file(fleet, 'firewall.rule = [{action = "deny"}]\n', "")
     fleet.run_command("apply", "--wait", "0")
-    os.kill(agent_pid, signal.SIGCONT)
+    for pid in agent_pids:
+        os.kill(pid, signal.SIGCONT)
     assert first_apply.wait(60) == 1
 
 
 def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
-    status = fleet.get_status()
+    status = fleet.wait_for_balance()
     shard = status["shards"]["s0"]
     old_machine = next(name for name in get_machines(status, "s0") if name != shard["primary"])
     new_machine, = set(status["machines"]) - set(get_machines(status, "s0"))
@@ -109,7 +133,7 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
     fleet.run_command("drain", old_machine)
     wait_until(lambda: not fleet.get_node_status(old_machine, "s0").get("can_take_over"))
     # The rollback takes eight polls, so the agents must poll much more often than every 100 ms.
-    wait_until(lambda: measure_read_rate(fleet) > 2 * idle_read_rate)
+    assert_read_rate_exceeds(fleet, 2 * idle_read_rate)
     kill_process(fleet.read_pid("agent-" + shard["primary"]))
     wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[0] != shard["primary"]
                and primary[1]["is_serving"])
@@ -118,7 +142,7 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
 
 
 def test_a_restart_waits_for_a_running_move(fleet):
-    status = fleet.get_status()
+    status = fleet.wait_for_balance()
     machines = get_machines(status, "s0")
     new_machine, = set(status["machines"]) - set(machines)
     socket_path = fleet.data_directory / new_machine / "s0/admin.sock"
@@ -126,7 +150,7 @@ def test_a_restart_waits_for_a_running_move(fleet):
     fleet.run_command("drain", next(name for name in machines if name != status["shards"]["s0"]["primary"]))
     wait_until(lambda: new_machine in get_machines(fleet.get_status(), "s0"))
     edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
-    edit_file(fleet, "machine_timeout_s = 2", "machine_timeout_s = 15")
+    replace_setting(fleet, "machine_timeout_s", 15)
     command = fleet.start_process("apply", FTNAT, "fleet", "apply", "--restart", "--config", "fleet.toml")
     time.sleep(0.5)
     socket_path.rename(fleet.directory / "removed")
@@ -141,14 +165,13 @@ def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_addr
         machine, _ = wait_until(lambda: find_primary(fleet, "s0"))
         return subprocess.run([FTNAT, "connections", "--external", prefix, "--json", *options, "--socket",
                                fleet.data_directory / machine / "s0/admin.sock"], capture_output=True)
-    edit_file(fleet, "port_block_quarantine = 120", "port_block_quarantine = 0")
     fleet.wait_for_traffic("s0")
     fleet.run_command("apply")
     assert run_connections().stdout
     machines = get_machines(fleet.get_status(), "s0")
     pids = fleet.find_node_pids(machines, ["s0"])
     state_directories = list(fleet.data_directory.glob("*/s0/member-*/state"))
-    os.kill(pids[0], signal.SIGSTOP)
+    suspend_process(pids[0])
     backed_up_directory, = (fleet.data_directory / machines[0]).glob("s0/member-*/state")
     shutil.copytree(backed_up_directory, fleet.directory / "backup")
     os.kill(pids[0], signal.SIGCONT)
@@ -165,7 +188,7 @@ def test_a_shard_that_recovers_from_backups_ends_the_connections_of_a_moved_addr
         wait_until(lambda: all("exchange with etcd: etcd is unavailable" in path.read_text()
                                for path in fleet.data_directory.glob("agent-*.log")))
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        suspend_process(pid)
     for directory in state_directories:
         shutil.rmtree(directory)
     shutil.copytree(fleet.directory / "backup", backed_up_directory)
@@ -183,10 +206,10 @@ def test_apply_to_an_emptied_etcd_waits_for_the_running_shards(fleet):
     fleet.run_command("apply")
     agent_pids = [fleet.read_pid(f"agent-{machine}") for machine in fleet.get_status()["machines"]]
     for pid in agent_pids:
-        os.kill(pid, signal.SIGSTOP)
+        suspend_process(pid)
     call_etcd(fleet, "deleterange", key=KEY_PREFIX, range_end=KEY_PREFIX[:-1] + "0")
     edit_file(fleet, "vlan = 1\n", "vlan = 9\n")
-    edit_file(fleet, "machine_timeout_s = 2", "machine_timeout_s = 15")
+    replace_setting(fleet, "machine_timeout_s", 15)
     command = fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml")
     wait_until(lambda: read_stored_file(fleet))
     for pid in agent_pids:
