@@ -126,12 +126,14 @@ def run_iperf(network: Network, run_name: str) -> Iterator[None]:
     wait_until(lambda: all(count_iperf_bytes(network, direction) > byte_count
                            for direction, byte_count in byte_counts.items()), "resumed iperf3", timeout_s=1)
     time.sleep(max(0, end_time - time.monotonic()))
-    for direction, client in clients.items():
-        assert client.poll() is None, network.read_log(f"iperf-{run_name}-{direction}")
-        client.send_signal(signal.SIGINT)
-    for direction, server in servers.items():  # The control connection carries this message.
-        wait_until(lambda: server.poll() is not None, "exit of the iperf3 server")
-        assert "the client has terminated" in network.read_log(f"iperf-server-{run_name}-{direction}")
+    # An interrupted receiver would reset the data connection. A sender reports on the control connection.
+    for sender, receiver, log_name in (
+            (clients["upload"], servers["upload"], f"iperf-server-{run_name}-upload"),
+            (servers["download"], clients["download"], f"iperf-{run_name}-download")):
+        assert sender.poll() is None and receiver.poll() is None, network.read_log(log_name)
+        sender.send_signal(signal.SIGINT)
+        wait_until(lambda: None not in (sender.poll(), receiver.poll()), "exit of iperf3")
+        assert "has terminated" in network.read_log(log_name)
 
 
 def check_traceroute(network: Network) -> None:
