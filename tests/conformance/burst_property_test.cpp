@@ -71,9 +71,10 @@ nat::StandaloneNat& resume_on_first_node(nat::StandaloneNat& nat) {
 }
 
 nat::Connection find_outbound_row(nat::StandaloneNat& nat, const PacketSpec& spec) {
-  return nat.get_state()
-      .find_connection(packet::make_flow_key(spec.source, spec.destination, spec.protocol, Side::kInside))
-      .version.row;
+  const auto [slot, version] = nat.get_state().find_connection(
+      packet::make_flow_key(spec.source, spec.destination, spec.protocol, Side::kInside));
+  // After a miss, `version` has the row of any connection whose hash tag collided.
+  return slot == nat::kNoSlot ? nat::Connection() : version.row;
 }
 
 class BurstProperty : public testing::TestWithParam<std::uint64_t> {

@@ -9,7 +9,8 @@ namespace ftnat::nat {
 StandaloneNat::StandaloneNat(const NatLayout& layout) : state_(layout, 1) {}
 
 StandaloneNat::StandaloneNat(const NatLayout& layout, const NatSettings& settings, std::uint64_t seed)
-    : StandaloneNat(layout) {
+    // The tables' hash keys are seeded too, since a collision can change the order of a burst's frames.
+    : state_(layout, 1, std::mt19937_64(seed)) {
   resume({});
   install_policy(derive_policy(state_, settings, std::bit_cast<HashKey>(std::array{seed, ~seed})));
 }
