@@ -160,7 +160,8 @@ void MockNat::emit(port::PortQueue& queue, Frame frame) {
   if (const std::optional<Frame> copy =
           should_inject_defect(Defect::kDuplicates) ? queue.allocate() : std::nullopt) {
     std::copy_n(frame.data, frame.length, copy->data);
-    const Frame duplicate{copy->data, copy->handle, frame.length, frame.side};
+    Frame duplicate{copy->data, copy->handle, frame.length, frame.side};
+    queue.inherit_path(duplicate, frame.handle);  // On another link it could overtake an earlier packet.
     transmit_frames(queue, {&duplicate, 1});
   }
   transmit_frames(queue, {&frame, 1});

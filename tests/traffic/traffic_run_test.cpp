@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "base/clock.h"
+#include "tests/traffic/lockstep_clock.h"
 #include "tests/traffic/mock_nat.h"
 
 namespace ftnat::bench {
@@ -59,11 +60,12 @@ class TrafficRunTest : public testing::Test {
 
   // Returns how long the defect lasted, in milliseconds.
   double inject_defect(Defect defect, std::chrono::milliseconds duration, bool is_marked) {
-    std::this_thread::sleep_for(200ms);
+    const PollingScope scope;
+    poll_clock_for(200ms);
     const MonotonicNs start_ns = get_monotonic_ns();
     if (is_marked) run->mark_fault({start_ns});
     nat->set_defect(defect);
-    std::this_thread::sleep_for(duration);
+    poll_clock_for(duration);
     nat->set_defect(Defect::kNone);
     return static_cast<double>((get_monotonic_ns() - start_ns).get_value()) / 1e6;
   }
@@ -99,7 +101,7 @@ TEST_F(TrafficRunTest, SendsNothingAfterTheFinalProbe) {
   std::uint64_t late_count = 0;
   run->finish_run([&](const Progress&) {
     const std::uint64_t delivered_count = run->get_delivered_count();
-    std::this_thread::sleep_for(800ms);
+    poll_clock_for(800ms);
     late_count = run->get_delivered_count() - delivered_count;
   });
   EXPECT_EQ(late_count, 0U);
@@ -388,7 +390,7 @@ TEST_F(TrafficRunTest, UnreachableRateIsReportedAsBehind) {
 TEST_F(TrafficRunTest, PeriodCanBeStoppedAndAnotherStarted) {
   start();
   run->start_period({.duration_s = 3600, .packets_per_second = 1000});
-  std::this_thread::sleep_for(100ms);
+  poll_clock_for(100ms);
   run->stop_period();
   EXPECT_LT(run->finish_period().duration_s, 60);
   start_period();
