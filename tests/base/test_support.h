@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "tests/base/cpu_waits.h"
 
 namespace ftnat {
 
@@ -28,12 +29,12 @@ class TemporaryDirectory {
   std::filesystem::path path_;
 };
 
-// Returns whether `condition` became true within timeout_s.
+// Returns whether `condition` became true within timeout_s of undisturbed time.
 template <class Condition>
 bool wait_until(Condition condition, std::int64_t timeout_s = 30) {
-  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
+  UndisturbedDeadline deadline(convert_s_to_ns(timeout_s));
   while (!condition()) {
-    if (get_monotonic_ns() > deadline_ns) return false;
+    if (deadline.has_passed()) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   return true;

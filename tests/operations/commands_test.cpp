@@ -26,7 +26,12 @@ class Operations : public RunningGroup {
   }
 
   void expect_valid_metrics(NodeIndex node) const {
-    const CommandResult metrics = fetch_url(node, "/metrics");
+    CommandResult metrics;
+    // A delayed link thread interrupts the protection.
+    wait_until([&] {
+      metrics = fetch_url(node, "/metrics");
+      return metrics.output.find("\nftnat_protected 0\n") == std::string::npos;
+    });
     EXPECT_THAT(metrics.output, HasSubstr("\nftnat_protected 1\n"));
     const std::filesystem::path path = directory_.get_path() / "metrics";
     replace_file(path, metrics.output);
@@ -64,8 +69,10 @@ TEST_F(Operations, ListingReloadAndScrapeLoseNoPacket) {
   EXPECT_THAT(send_datagrams({{make_requests(0, 1)[0].source, {{0x0A000000 + 9999}, 1}}}, Side::kInside, 100),
               testing::IsEmpty());
   EXPECT_TRUE(wait_until([&] { return run_json_command({"status"})["firewall_hits"] == json{{"9999", 1}}; }));
-  EXPECT_THAT(run_command({"status"}).output,
-              AllOf(HasSubstr(": protected"), HasSubstr("firewall_denied  1")));
+  std::string status;
+  wait_until(
+      [&] { return (status = run_command({"status"}).output).find(": degraded: ") == std::string::npos; });
+  EXPECT_THAT(status, AllOf(HasSubstr(": protected"), HasSubstr("firewall_denied  1")));
 }
 
 TEST_F(Operations, ListsAndEndsChosenConnections) {
@@ -92,8 +99,8 @@ TEST_F(Operations, ListsAndEndsChosenConnections) {
   expect_output({"connections", "--node", replica, "--inside", "100.64.0.1", "--end"}, 0,
                 "Connections ended: 1\n");
   expect_output({"switchover"}, 0, "is the primary");
-  const auto replies =
-      send_datagrams({{kServer, external}, {kServer, emitted.at(1).source}}, Side::kOutside, 1000);
+  const auto replies = send_datagrams({{kServer, external}, {kServer, emitted.at(1).source}}, Side::kOutside,
+                                      1000, /*min_count=*/1);
   EXPECT_THAT(replies, testing::ElementsAre(testing::Key(1)));
 }
 

@@ -8,14 +8,14 @@ namespace {
 
 class OperationsElections : public RunningGroup {
  protected:
-  // Each node that is the primary hands over after interval_ms.
-  std::jthread start_elections(std::uint32_t interval_ms) {
-    return std::jthread([this, interval_ms, nodes = config_.nodes](const std::stop_token& stop_token) {
+  // Each node that is the primary hands over after wait_interval().
+  std::jthread start_elections(void (*wait_interval)()) {
+    return std::jthread([this, wait_interval, nodes = config_.nodes](const std::stop_token& stop_token) {
       for (std::size_t index = 0; !stop_token.stop_requested(); ++index) {
         try {
           admin::send_admin_request(nodes[index % kGroupSize].admin_socket, {{"command", "switchover"}});
           ++election_count_;
-          std::this_thread::sleep_for(std::chrono::milliseconds(interval_ms));
+          wait_interval();
         } catch (const std::runtime_error&) {
           std::this_thread::sleep_for(std::chrono::milliseconds(1));
         }
@@ -87,7 +87,8 @@ TEST_P(OperationsForwarding, NoCommandFails) {
   config_.replication.standby = GetParam();
   start_group();
   ASSERT_EQ(send_datagrams(make_requests(0, 200), Side::kInside).size(), 200U);
-  const std::jthread elections = start_elections(20);
+  const std::jthread elections =
+      start_elections([] { std::this_thread::sleep_for(std::chrono::milliseconds(20)); });
   for (std::uint16_t round = 1; round <= 6; ++round) {
     config_.nat.firewall_rules.push_back({.destinations = {{{0xC6130100U + round}, 32}}});
     write_config();
@@ -148,11 +149,12 @@ TEST_F(OperationsElections, ASlowReloadEnds) {
   start_group();
   config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 8);
   write_config();
-  const std::jthread elections = start_elections(1000);
+  // A repeated attempt must fit into one epoch, so each epoch gets a second of undisturbed time.
+  const std::jthread elections = start_elections([] { wait_until([] { return false; }, 1); });
   expect_success({"reload"}, "");
   const Endpoint source = make_requests(0, 1)[0].source;
   const Endpoint denied{kServer.address, config_.nat.firewall_rules.back().destination_ports.back().first};
-  EXPECT_THAT(send_datagrams({{source, denied}, {source, kServer}}, Side::kInside, 1000),
+  EXPECT_THAT(send_datagrams({{source, denied}, {source, kServer}}, Side::kInside, 1000, /*min_count=*/1),
               testing::ElementsAre(testing::Key(1)));
 }
 

@@ -45,7 +45,7 @@ class OperationsLargePolicy : public RunningGroup, public testing::WithParamInte
     ASSERT_TRUE(wait_until([&] {
       return send_datagrams({{source, kServer}}, Side::kInside, 100).size() == 1;
     }));
-    EXPECT_THAT(send_datagrams({denied, {source, kServer}}, Side::kInside, 300),
+    EXPECT_THAT(send_datagrams({denied, {source, kServer}}, Side::kInside, 300, /*min_count=*/1),
                 testing::ElementsAre(testing::Key(1)));
   }
 };

@@ -31,7 +31,9 @@ Datagram parse_datagram(Bytes frame) {
 CommandResult run_program(const std::vector<std::string>& arguments) {
   const TemporaryDirectory directory;
   ChildProcess process(arguments, directory.get_path() / "output");
-  return {process.wait_for_exit(120'000).value_or(-1),
+  UndisturbedDeadline deadline(120 * kSecondNs);
+  while (!process.wait_for_exit(100) && !deadline.has_passed()) continue;
+  return {process.wait_for_exit(0).value_or(-1),
           read_input_file(directory.get_path() / "output", kMaxOutputBytes)};
 }
 
@@ -116,7 +118,8 @@ nlohmann::json RunningGroup::run_json_command(std::vector<std::string> arguments
 }
 
 std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<Datagram>& datagrams,
-                                                             Side side, std::int64_t timeout_ms) {
+                                                             Side side, std::int64_t timeout_ms,
+                                                             std::size_t min_count) {
   // A link gives out no buffer of a node that it has not sent to until it has read that node's completions.
   for (std::size_t poll = 0; poll < kDrainPollCount; ++poll)
     network_->get_link(poll % kWorkerCount).receive();
@@ -133,8 +136,11 @@ std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<D
     link.send({&offered, 1});
   }
   std::map<std::size_t, Datagram> emitted;
-  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(timeout_ms);
-  for (std::size_t poll = 0; emitted.size() < datagrams.size() && get_monotonic_ns() < deadline_ns; ++poll) {
+  const auto has_timed_out = [&, start_ns = get_monotonic_ns()] {
+    return get_monotonic_ns() - start_ns >=
+           convert_ms_to_ns(emitted.size() < min_count ? kEmitTimeoutMs : timeout_ms);
+  };
+  for (std::size_t poll = 0; emitted.size() < datagrams.size() && !has_timed_out(); ++poll) {
     std::this_thread::sleep_for(std::chrono::microseconds(100));
     for (const port::EmittedFrame& output : network_->get_link(poll % kWorkerCount).receive()) {
       const Bytes frame(output.frame.data, output.frame.length);

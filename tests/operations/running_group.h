@@ -37,6 +37,8 @@ inline std::string get_standby_name(const testing::TestParamInfo<config::Standby
 
 class RunningGroup : public testing::Test {
  protected:
+  static constexpr std::int64_t kEmitTimeoutMs = 10'000;
+
   RunningGroup();
   void TearDown() override;
 
@@ -49,9 +51,11 @@ class RunningGroup : public testing::Test {
   [[nodiscard]] CommandResult run_command(std::vector<std::string> arguments) const;
   // The output of a command that must succeed.
   [[nodiscard]] nlohmann::json run_json_command(std::vector<std::string> arguments) const;
-  // Sends at most 256 datagrams, and returns those emitted within timeout_ms, by their index.
+  // Sends at most 256 datagrams, and returns those emitted within timeout_ms, by their index. A timeout
+  // that is meant for dropped datagrams is extended, up to the default, until min_count have been emitted.
   std::map<std::size_t, Datagram> send_datagrams(const std::vector<Datagram>& datagrams, Side side,
-                                                 std::int64_t timeout_ms = 10'000);
+                                                 std::int64_t timeout_ms = kEmitTimeoutMs,
+                                                 std::size_t min_count = 0);
   // Calls `action` while old connections carry traffic both ways and new ones open. Expects no lost packet
   // and no changed translation.
   void run_under_load(const std::function<void()>& action);
