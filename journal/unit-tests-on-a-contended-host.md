@@ -11,5 +11,6 @@ threads that took another 20 to 40% of each CPU. No failure showed a wrong answe
 | `DefectTest.TripsItsCounter`, with duplicates | Misordered packets | From reading: the mock sent a duplicate by another link than its original | It uses the same link |
 | `Operations.ListingReloadAndScrapeLoseNoPacket` | From reading | It required protection in single samples, and a delayed link thread interrupts that | It waits for protection |
 | Three checks that one of two datagrams passes | From reading | The 300 or 1,000 ms for the dropped one also bounded the other | They wait as long as before, and until one has passed |
+| `FleetStoreTest` | From reading | Each request to etcd timed out after 667 ms, for the sake of one test's short lease | Only that lease's holder has the short timeout, and etcd does not sync its disk |
 
 The lockstep clock cannot tell why a thread does not read it. A single step of the generator that took more than 5 ms would count as 5 ms.

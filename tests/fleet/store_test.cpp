@@ -46,14 +46,15 @@ class FleetStoreTest : public testing::Test {
     std::filesystem::create_directories(directory_);
     const std::string url = get_url(reserve_port());
     const std::string peer_url = get_url(reserve_port());
-    etcd_.emplace(std::vector<std::string>{"etcd", "--data-dir=" + (directory_ / "data").string(),
-                                           "--heartbeat-interval=20", "--election-timeout=200",
-                                           "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
-                                           "--listen-peer-urls=" + peer_url},
-                  directory_ / "etcd.log");
+    etcd_.emplace(
+        std::vector<std::string>{"etcd", "--data-dir=" + (directory_ / "data").string(), "--unsafe-no-fsync",
+                                 "--heartbeat-interval=20", "--election-timeout=200",
+                                 "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
+                                 "--listen-peer-urls=" + peer_url},
+        directory_ / "etcd.log");
     // Half of the clients start with an endpoint that refuses connections.
     fleet_ = parse_fleet(fmt::format("machine = [{{name = 'm1', host = 'h1'}}]\n"
-                                     "[fleet]\nmachine_timeout_s = 2\netcd_endpoints = ['{}', '{}']",
+                                     "[fleet]\nmachine_timeout_s = 60\netcd_endpoints = ['{}', '{}']",
                                      get_url(unused_port_), url),
                          "fleet.toml");
     ASSERT_TRUE(wait_until([&] {
@@ -74,7 +75,9 @@ class FleetStoreTest : public testing::Test {
 };
 
 TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
-  FleetStore first(fleet_);
+  Fleet short_lease_fleet = fleet_;
+  short_lease_fleet.local.machine_timeout_s = 2;  // Each request times out after a third of it.
+  FleetStore first(short_lease_fleet);
   FleetStore second(fleet_);
   first.refresh();
   second.refresh();
