@@ -3,7 +3,7 @@
 import functools
 import math
 
-from cpu_waits import get_undisturbed_s, sum_waits_s
+from cpu_waits import get_undisturbed_s, sum_stalls_s, sum_waits_s
 
 MAX_OUTAGE_S = 1
 HOLD_LIMIT_MS = 750
@@ -11,7 +11,7 @@ IN_FLIGHT_MS = 50  # The bench attributes the losses of this time before a fault
 MIN_BACKLOG_S = 0.01  # After a shorter wait no node has a reason to refuse connections.
 MAX_DEGRADATION_S = 1.5  # A late link or node is distrusted for up to 1 s after its recovery.
 DETECTION_MARGIN_S = 0.1  # An election is logged when it ends.
-FRAGMENT_REPORT_TIMEOUT_S = 0.25
+MAX_FALSE_ALARM_S = 0.2
 LOSSLESS_ACTIONS = ("switchover", "stop", "clock_jump", "force_election")
 DISK_ACTIONS = ("full_disk", "slow_disk")
 LATE_COUNTS = "the counters lack more packets than a node with free CPUs may lose"
@@ -103,26 +103,51 @@ def list_losses_outside_outages(report):
             if not any(start_s <= index * interval_s <= end_s - interval_s for start_s, end_s in outages)]
 
 
+def get_max_latency_s(report, start_s, end_s):
+    """Of the delivered packets that were sent between the two."""
+    series = report["time_series"]
+    first_index, last_index = (max(0, int(time_s * 1000 / series["interval_ms"]))
+                               for time_s in (start_s, end_s))
+    return max(series["max_latency_us"][first_index:last_index + 1], default=0) / 1e6
+
+
 def was_in_flight_at_failure(report, waits, sent_s):
-    """Waits keep a packet in flight for longer than the bench assumes."""
-    failure_times_s = [fault["at_s"] for fault in report["faults"]
-                       if fault["action"] not in LOSSLESS_ACTIONS + DISK_ACTIONS and fault["target"] != "all"]
-    return any(sum_waits_s(waits, sent_s, at_s) >= max(at_s - sent_s - IN_FLIGHT_MS / 1000, MIN_BACKLOG_S)
-               for at_s in failure_times_s if 0 < at_s - sent_s <= HOLD_LIMIT_MS / 1000)
+    """Waits keep packets in flight for longer than the bench assumes. Packets that left before the failure,
+    or a stall that lasts until it, show for how long.
+    """
+    for fault in report["faults"]:
+        age_s = fault["at_s"] - sent_s
+        if (fault["action"] in LOSSLESS_ACTIONS + DISK_ACTIONS or fault["target"] == "all"
+                or not 0 < age_s <= HOLD_LIMIT_MS / 1000
+                or fault["action"] not in ("kill", "crash") and fault["duration_s"] <= MAX_FALSE_ALARM_S):
+            continue
+        delay_s = max(get_max_latency_s(report, sent_s - MAX_OUTAGE_S, sent_s - age_s),
+                      sum_stalls_s(waits, sent_s, fault["at_s"]))
+        if min(delay_s, sum_waits_s(waits, sent_s, fault["at_s"])) >= max(age_s - IN_FLIGHT_MS / 1000,
+                                                                          MIN_BACKLOG_S):
+            return True
+    return False
 
 
-def may_fragment_report_be_late(waits, sent_s):
-    return sum_waits_s(waits, sent_s, sent_s + 2 * FRAGMENT_REPORT_TIMEOUT_S) >= FRAGMENT_REPORT_TIMEOUT_S
+def may_fragment_report_be_late(report, waits, sent_s):
+    """A report is void after 250 ms."""
+    return (get_max_latency_s(report, sent_s - 0.5, sent_s + 0.5) >= MAX_FALSE_ALARM_S
+            and sum_stalls_s(waits, sent_s, sent_s + 0.5) > 0)
+
+
+def has_host_fault(waits, start_s, end_s):
+    """Whether packets sent between the two could meet a single wait that is too long for a false alarm."""
+    return sum_stalls_s(waits, start_s, end_s + HOLD_LIMIT_MS / 1000, MAX_FALSE_ALARM_S) > 0
 
 
 def may_disk_wait_be_prolonged(report, waits, sent_s):
-    """Waits delay the disks' return, so a first packet from the end of their fault reaches the hold limit."""
+    """Stalls delay the disks' return, so a first packet from the end of their fault reaches the hold limit."""
     expiry_s = sent_s + HOLD_LIMIT_MS / 1000
     for fault in report["faults"]:
         if fault["target"] == "all" and fault["action"] in DISK_ACTIONS and report["nodes"]["disk_waits"] > 0:
             end_s = fault["at_s"] + fault["duration_s"]
             if (fault["at_s"] <= sent_s and expiry_s <= fault["at_s"] + (fault["redundancy_restored_s"] or 0)
-                    and sum_waits_s(waits, end_s, expiry_s) >= expiry_s - end_s):
+                    and sum_stalls_s(waits, end_s, expiry_s) > 0):
                 return True
     return False
 
@@ -133,8 +158,8 @@ def is_loss_explained(report, waits, has_split_datagrams=False):
         return False
     first_packet_count, other_count = report["nodes"]["drops"].get("overload", 0), 0
     for sent_s in list_losses_outside_outages(report):
-        if was_in_flight_at_failure(report, waits, sent_s) or (
-                has_split_datagrams and may_fragment_report_be_late(waits, sent_s)):
+        if was_in_flight_at_failure(report, waits, sent_s) or has_host_fault(waits, sent_s, sent_s) or (
+                has_split_datagrams and may_fragment_report_be_late(report, waits, sent_s)):
             other_count += 1
         elif may_disk_wait_be_prolonged(report, waits, sent_s):
             first_packet_count += 1
@@ -142,10 +167,10 @@ def is_loss_explained(report, waits, has_split_datagrams=False):
 
 
 def is_generator_lag_explained(report, waits):
-    """The waits must add up to the lag within twice that time."""
+    """Stalls must cover the lag within twice that time."""
     lag_s = report["max_generator_lag_ms"] / 1000
-    return any(sum_waits_s(waits, start_s, start_s + 2 * lag_s) >= lag_s
-               for start_s, _, _ in waits if start_s >= 0)
+    return lag_s <= MAX_OUTAGE_S and any(sum_stalls_s(waits, start_s, start_s + 2 * lag_s) >= lag_s
+                                         for start_s, _, _ in waits if start_s >= 0)
 
 
 def convert_to_period_time(report, wall_time_waits):

@@ -10,6 +10,7 @@ THREAD_NAME_PREFIXES = ("link", "worker-", "replay", "generator-", "gateway-")
 SAMPLE_INTERVAL_S = 0.02
 SAMPLES_PER_SCAN = 10
 MIN_WAIT_S = 0.001  # The latency above which the bench counts a packet toward an outage.
+MIN_STALL_S = 0.045  # On a contended host, some CPU or thread has a shorter wait in almost every sample.
 
 
 def list_thread_directories(pid):
@@ -22,10 +23,11 @@ def list_thread_directories(pid):
                     yield from list_thread_directories(child_pid)
 
 
-def read_steal_s():
-    """The time for which a hypervisor has not run this machine's CPUs."""
-    with open("/proc/stat") as file:
-        return int(file.readline().split()[8]) / os.sysconf("SC_CLK_TCK")
+def read_steal_times_s():
+    """For each allowed CPU, the time for which a hypervisor has not run it."""
+    cpu_names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines() if line.startswith("cpu"))
+    return {row[0]: int(row[8]) / os.sysconf("SC_CLK_TCK") for row in rows if row[0] in cpu_names}
 
 
 class CpuWaitMonitor:
@@ -48,7 +50,7 @@ class CpuWaitMonitor:
                     self._files[directory] = os.open(directory / "schedstat", os.O_RDONLY)
 
     def _read_delays_s(self):
-        delays_s = {"steal": read_steal_s()}
+        delays_s = read_steal_times_s()
         for directory, descriptor in list(self._files.items()):
             try:
                 delays_s[directory] = int(os.pread(descriptor, 100, 0).split()[1]) / 1e9
@@ -82,3 +84,9 @@ def get_undisturbed_s(waits, start_s, end_s):
         undisturbed_s += max(0, min(first_s, end_s) - start_s)
         start_s = max(start_s, last_s)
     return undisturbed_s + max(0, end_s - start_s)
+
+
+def sum_stalls_s(waits, start_s, end_s, min_stall_s=MIN_STALL_S):
+    """The time between the two that single waits of at least min_stall_s cover."""
+    stalls = [(last_s - wait_s, last_s, wait_s) for _, last_s, wait_s in waits if wait_s >= min_stall_s]
+    return round(max(0, end_s - start_s) - get_undisturbed_s(stalls, start_s, end_s), 6)

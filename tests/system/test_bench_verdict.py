@@ -72,50 +72,62 @@ def test_only_a_late_election_excuses_a_late_loss(latency_ms, election_s, expect
     assert get_max_stall_ms(report, {"at_s": 1, "outage_ms": 1500, "loss_ms": 450}) == expected_ms
 
 
-def make_loss_report(sent_ms, first_packet_count=0, **fault_fields):
+def make_loss_report(sent_ms, first_packet_count=0, latency_ms=1, **fault_fields):
     """One packet is lost outside the outage of a fault at 1 s."""
     fault = {"action": "kill", "target": "primary", "at_s": 1, "duration_s": 1.2, "outage_ms": 5,
-             "lost_packets": 0, **fault_fields}
-    return {"start_wall_time_ms": 0, "failures": [LOSS], "faults": [fault],
-            "lost_packets": 1, "lost_first_packets": first_packet_count,
-            "nodes": {"drops": {}, "disk_waits": 1},
-            "time_series": {"interval_ms": 1, "lost_packets": [0] * sent_ms + [1]}}
+             **fault_fields}
+    return {"start_wall_time_ms": 0, "failures": [LOSS], "faults": [fault], "lost_packets": 1,
+            "lost_first_packets": first_packet_count, "nodes": {"drops": {}, "disk_waits": 1},
+            "time_series": {"interval_ms": 1, "lost_packets": [0] * sent_ms + [1],
+                            "max_latency_us": [latency_ms * 1000] * 3000}}
+
+
+SHORT_WAITS = [(index / 50, index / 50 + 0.02, 0.02) for index in range(200)]
 
 
 @pytest.mark.parametrize("report, waits, expected_failures", [
     (make_loss_report(900), [(0.9, 1, 0.06)], []),
-    (make_loss_report(900), [(0.9, 1, 0.04)], [LOSS]),
     (make_loss_report(900), [(0.5, 0.8, 0.3)], [LOSS]),
-    (make_loss_report(200), [(0, 1, 1)], [LOSS]),
-    (make_loss_report(1100), [(0, 2, 2)], [LOSS]),
+    (make_loss_report(900), SHORT_WAITS, [LOSS]),
+    (make_loss_report(900, latency_ms=60), SHORT_WAITS, []),
+    (make_loss_report(900, latency_ms=60), [(0.9, 1, 0.04)], [LOSS]),
+    (make_loss_report(1100, latency_ms=60), SHORT_WAITS, [LOSS]),
     (make_loss_report(900, action="switchover"), [(0.9, 1, 0.06)], [LOSS]),
+    (make_loss_report(900, action="pause", duration_s=0.01), [(0.9, 1, 0.06)], [LOSS]),
     (make_loss_report(900, target="all", action="slow_link"), [(0.9, 1, 0.06)], [LOSS]),
 ])
 def test_only_waits_keep_a_packet_in_flight_until_a_failure(report, waits, expected_failures):
     assert list_unexplained_failures(report, waits) == expected_failures
 
 
-@pytest.mark.parametrize("wait_s, has_split_datagrams, expected_failures", [
-    (0.26, True, []), (0.24, True, [LOSS]), (0.26, False, [LOSS])])
-def test_only_a_wait_beyond_the_report_timeout_loses_a_datagram(wait_s, has_split_datagrams,
-                                                                expected_failures):
-    waits = [(2, 2.3, wait_s)]
-    assert list_unexplained_failures(make_loss_report(2000), waits, has_split_datagrams) == expected_failures
+@pytest.mark.parametrize("waits, expected_failures", [
+    ([(2, 2.3, 0.21)], []), ([(2, 2.3, 0.19), (2.3, 2.5, 0.19)], [LOSS]), ([(3, 3.3, 0.21)], [LOSS])])
+def test_only_a_single_wait_beyond_a_false_alarm_is_a_fault(waits, expected_failures):
+    assert list_unexplained_failures(make_loss_report(2000), waits) == expected_failures
+
+
+@pytest.mark.parametrize("latency_ms, waits, has_split_datagrams, expected_failures", [
+    (230, [(2, 2.1, 0.1)], True, []), (190, [(2, 2.1, 0.1)], True, [LOSS]),
+    (230, SHORT_WAITS, True, [LOSS]), (230, [(2, 2.1, 0.1)], False, [LOSS])])
+def test_only_a_stall_and_a_high_latency_lose_a_datagram(latency_ms, waits, has_split_datagrams,
+                                                         expected_failures):
+    report = make_loss_report(2000, latency_ms=latency_ms)
+    assert list_unexplained_failures(report, waits, has_split_datagrams) == expected_failures
 
 
 @pytest.mark.parametrize("fields, wait_s, expected_failures", [
-    ({}, 0.7, []), ({}, 0.6, [LOSS]), ({"first_packet_count": 0}, 0.7, [LOSS]),
-    ({"target": "primary"}, 0.7, [LOSS]), ({"redundancy_restored_s": 1.5}, 0.7, [LOSS])])
-def test_only_waits_prolong_a_first_packets_wait_for_the_disks(fields, wait_s, expected_failures):
+    ({}, 0.1, []), ({}, 0.04, [LOSS]), ({"first_packet_count": 0}, 0.1, [LOSS]),
+    ({"target": "primary"}, 0.1, [LOSS]), ({"redundancy_restored_s": 1.5}, 0.1, [LOSS])])
+def test_only_stalls_prolong_a_first_packets_wait_for_the_disks(fields, wait_s, expected_failures):
     defaults = {"first_packet_count": 1, "redundancy_restored_s": 2, "target": "all"}
     report = make_loss_report(2100, action="full_disk", **defaults | fields)
-    assert list_unexplained_failures(report, [(2.2, 2.9, wait_s)]) == expected_failures
+    assert list_unexplained_failures(report, [(2.2, 2.4, wait_s)]) == expected_failures
 
 
-@pytest.mark.parametrize("waits, is_explained", [
-    ([(1, 2, 0.8)], True), ([(1, 2, 0.7)], False), ([(1, 2, 0.5), (3, 4, 0.5)], False),
-    ([(-2, -1, 0.8)], False)])
-def test_only_waits_of_its_length_explain_the_generators_lag(waits, is_explained):
-    report = {"start_wall_time_ms": 0, "failures": ["the generator fell 799 ms behind"],
-              "max_generator_lag_ms": 799}
+@pytest.mark.parametrize("lag_ms, waits, is_explained", [
+    (799, [(1, 2, 0.8)], True), (799, [(1, 2, 0.7)], False), (799, [(1, 2, 0.5), (3, 4, 0.5)], False),
+    (799, [(-2, -1, 0.8)], False), (799, SHORT_WAITS, False), (1100, [(1, 3, 2)], False)])
+def test_only_stalls_of_its_length_explain_the_generators_lag(lag_ms, waits, is_explained):
+    report = {"start_wall_time_ms": 0, "failures": ["the generator fell behind"],
+              "max_generator_lag_ms": lag_ms}
     assert (list_unexplained_failures(report, waits) == []) == is_explained

@@ -5,17 +5,15 @@ import tomllib
 
 import pytest
 from bench_process import FTNAT_MUTANT, ROOT, BenchRun, LazyRuns
-from bench_verdict import (DISK_ACTIONS, LOSSLESS_ACTIONS, MIN_BACKLOG_S, convert_to_period_time,
-                           count_unattributed_losses, get_max_stall_ms, has_election,
+from bench_verdict import (DISK_ACTIONS, LOSSLESS_ACTIONS, MAX_FALSE_ALARM_S, convert_to_period_time,
+                           count_unattributed_losses, get_max_stall_ms, has_election, has_host_fault,
                            is_degradation_explained, is_loss_explained)
-from cpu_waits import sum_waits_s
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
 REPLICA_FAULTS = "\n".join(line for line in SUITE_PATH.read_text().splitlines()
                            if "target" not in line or 'target = "replica"' in line)
 MAX_OPENING_ATTEMPT_COUNT = 4
-MAX_FALSE_ALARM_S = 0.2
 OUTPUT_COMMITS = ["dependency", "all"]
 MODES = list(itertools.product(OUTPUT_COMMITS, ["hot", "cold"], ["primary"]))
 MODES.append(("dependency", "hot", "spread"))
@@ -118,12 +116,15 @@ def test_every_fault_is_survived(runs, mode):
         if fault["target"] == "primary" and not fault["was_primary"]:
             assert has_election(report, fault["at_s"] - 1, fault["at_s"] + 1), fault
         assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
+        if fault["lost_packets"] > 0 and has_host_fault(waits, fault["at_s"],
+                                                        fault["at_s"] + fault["loss_ms"] / 1000):
+            continue  # A second fault at the same time may lose packets.
         assert count_unattributed_losses(report, fault) == 0, fault
         if mode[1] == "hot" and fault["is_single_failure"]:
             assert fault["lost_at_survivors"] == 0, fault
         # A false alarm can elect a replica between its choice and its fault.
-        may_be_elected = (fault["was_primary"] or fault["elections"] > 0) and sum_waits_s(
-            waits, fault["at_s"] - MAX_FALSE_ALARM_S, fault["at_s"]) >= MIN_BACKLOG_S
+        may_be_elected = fault["was_primary"] or has_election(report, fault["at_s"] - MAX_FALSE_ALARM_S,
+                                                              fault["at_s"])
         is_idle_replica = fault["target"] == "replica" and mode[1] == "cold" and not may_be_elected
         if fault["target"] == "all" and fault["action"] in DISK_ACTIONS:
             # Without two working disks, a new connection that has no reserved port must wait.
