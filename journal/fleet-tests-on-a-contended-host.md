@@ -24,6 +24,7 @@ In that setting a quarter of the status samples of an idle fleet were `degraded`
 | | Only the two crashes lose packets, and both do | Measured waits are deducted from `loss_ms` and the generator's lag. Losses outside outages are bounded by the packets of the waits of 10 ms or more. An outage during the drain, or a crash without one, needs measured waits. No violation is excused |
 | | Every agent reports to the emptied etcd at once (from reading) | After 1 s of waits, one member of a shard may have been replaced |
 | | The fleet starts and warms up in 20 s | The warm-up alone has 30 s |
+| `a_machine_from_another_fleet` | The CPUs carry two fleets. Beside a third, moves were cancelled for 60 s | The first fleet, which only supplies two files, stops before the second starts |
 | `a_shard_grows_its_table` | No loss but the restart's | The same bounds on losses and lag |
 | That, and `turn_encryption_on` | The shard is still protected at `apply --restart` | A refusal needs measured waits, and must not be for a missing answer. The command is then repeated |
 | `an_address_moves_only_after` | A shard has no second reason | It waits for the exact reason. `apply` must list it among the shard's |

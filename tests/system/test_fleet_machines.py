@@ -58,13 +58,17 @@ def get_firewall_hits(fleet):
 
 
 def test_a_machine_from_another_fleet_changes_nothing():
-    with create_fleet() as staging, create_fleet() as production:
-        before = start_fleet(production)
+    with create_fleet() as staging:
         staging.write_file(machine_count=5)
         start_fleet(staging)
-        moved_directory = production.data_directory / "m4"
-        copy_with_members = (staging.data_directory / "m4/.desired.json").read_text()
+        copy_path = staging.data_directory / "m4/.desired.json"
+        copy_with_members = copy_path.read_text()
         staging.run_command("drain", "m4", "--wait", "60")
+        wait_until(lambda: '"m4"' not in json.dumps(json.loads(copy_path.read_text())["placement"]))
+        copy_without_members = copy_path.read_text()
+    with create_fleet() as production:
+        before = start_fleet(production)
+        moved_directory = production.data_directory / "m4"
         production.write_file(machine_count=5)
         production.run_command("apply")
 
@@ -73,7 +77,7 @@ def test_a_machine_from_another_fleet_changes_nothing():
         assert "another fleet" in run_failing_command(production, "agent", "--machine", "m4")
         assert (moved_directory / ".desired.json").read_text() == copy_with_members
 
-        shutil.copy(staging.data_directory / "m4/.desired.json", moved_directory)
+        (moved_directory / ".desired.json").write_text(copy_without_members)
         catalog_path = moved_directory / ".shards.json"
         catalog_path.write_text(json.dumps({"version": 1, "removal_times_ms": {"staging": 2**63 - 1},
                                             "complete_from_ms": 0, "complete_until_ms": 1}))
