@@ -141,7 +141,7 @@ def has_host_fault(waits, start_s, end_s):
 
 
 def may_disk_wait_be_prolonged(report, waits, sent_s):
-    """Stalls delay the disks' return, so a first packet from the end of their fault reaches the hold limit."""
+    """Stalls delay the disks' return, so a first packet from the end of their fault expires."""
     expiry_s = sent_s + HOLD_LIMIT_MS / 1000
     for fault in report["faults"]:
         if fault["target"] == "all" and fault["action"] in DISK_ACTIONS and report["nodes"]["disk_waits"] > 0:
