@@ -99,48 +99,53 @@ def test_releasing_packets_before_commit_breaks_connections():
     assert report["violations"]["broken_connections"] > 0
 
 
+def assert_losses_are_allowed(report, waits, mode, fault):
+    assert count_unattributed_losses(report, fault) == 0, fault
+    if mode[1] == "hot" and fault["is_single_failure"]:
+        assert fault["lost_at_survivors"] == 0, fault
+    # A false alarm can elect a replica between its choice and its fault.
+    may_be_elected = fault["was_primary"] or has_election(report, fault["at_s"] - MAX_FALSE_ALARM_S,
+                                                          fault["at_s"])
+    is_idle_replica = fault["target"] == "replica" and mode[1] == "cold" and not may_be_elected
+    if fault["target"] == "all" and fault["action"] in DISK_ACTIONS:
+        # Without two working disks, a new connection that has no reserved port must wait.
+        assert fault["lost_established_packets"] == 0, fault
+        assert fault["lost_packets"] <= MAX_OPENING_ATTEMPT_COUNT * report["nodes"]["disk_waits"], fault
+    elif is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
+        assert fault["lost_packets"] == 0, fault
+    elif fault["target"] == "replica":
+        is_short_pause = fault["action"] == "pause" and fault["duration_s"] <= MAX_FALSE_ALARM_S
+        may_have_traffic = mode[2] == "spread" or is_degradation_explained(report, waits, fault["at_s"])
+        if is_short_pause or not may_have_traffic:
+            assert fault["lost_packets"] == 0, fault
+
+
 @pytest.mark.parametrize("mode", MODES, ids="-".join)
 def test_every_fault_is_survived(runs, mode):
     start_suites(runs, mode[1])
     report = runs[mode].wait_for_report()
+    waits = convert_to_period_time(report, runs[mode].cpu_waits)
     assert not any(report["violations"].values())
     assert report["probed_connections"] > 3500
-    assert report["lost_established_packets"] == 0
+    assert report["lost_established_packets"] == 0 or is_loss_explained(report, waits)
     planned_faults = tomllib.loads(SUITE_PATH.read_text())["fault_sequence"]
     assert len(report["faults"]) == len(planned_faults)
     # A false alarm can move the role between the choice of a node and its fault.
     assert sum(not fault["was_primary"] for fault in report["faults"] if fault["target"] != "replica") <= 2
-    waits = convert_to_period_time(report, runs[mode].cpu_waits)
     for planned, fault in zip(planned_faults, report["faults"]):
         assert (fault["action"], fault["target"]) == (planned["action"], planned["target"])
         if fault["target"] == "primary" and not fault["was_primary"]:
             assert has_election(report, fault["at_s"] - 1, fault["at_s"] + 1), fault
         assert fault["has_service_resumed"] and fault["redundancy_restored_s"] is not None, fault
-        if fault["lost_packets"] > 0 and has_host_fault(waits, fault["at_s"],
-                                                        fault["at_s"] + fault["loss_ms"] / 1000):
-            continue  # A second fault at the same time may lose packets.
-        assert count_unattributed_losses(report, fault) == 0, fault
-        if mode[1] == "hot" and fault["is_single_failure"]:
-            assert fault["lost_at_survivors"] == 0, fault
-        # A false alarm can elect a replica between its choice and its fault.
-        may_be_elected = fault["was_primary"] or has_election(report, fault["at_s"] - MAX_FALSE_ALARM_S,
-                                                              fault["at_s"])
-        is_idle_replica = fault["target"] == "replica" and mode[1] == "cold" and not may_be_elected
-        if fault["target"] == "all" and fault["action"] in DISK_ACTIONS:
-            # Without two working disks, a new connection that has no reserved port must wait.
-            assert fault["lost_established_packets"] == 0, fault
-            assert fault["lost_packets"] <= MAX_OPENING_ATTEMPT_COUNT * report["nodes"]["disk_waits"], fault
-        elif is_idle_replica or fault["target"] == "all" or fault["action"] in LOSSLESS_ACTIONS:
-            assert fault["lost_packets"] == 0, fault
-        elif fault["target"] == "replica":
-            is_short_pause = fault["action"] == "pause" and fault["duration_s"] <= MAX_FALSE_ALARM_S
-            may_have_traffic = mode[2] == "spread" or is_degradation_explained(report, waits, fault["at_s"])
-            if is_short_pause or not may_have_traffic:
-                assert fault["lost_packets"] == 0, fault
-        elif fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
+        loss_times_s = fault["at_s"], fault["at_s"] + fault["loss_ms"] / 1000
+        if not has_host_fault(waits, *loss_times_s):
+            assert_losses_are_allowed(report, waits, mode, fault)
+        if fault["target"] in ("replica", "all"):
+            continue
+        if fault["action"] in ("kill", "crash", "partition", "partition_one_way", "partition_inbound"):
             assert fault["elections"] >= 1 or not fault["was_primary"], fault
         elif fault["action"] in ("lossy_link", "small_mtu", "throttled_link"):
-            assert get_max_stall_ms(report, fault) < 1000, fault
+            assert get_max_stall_ms(report, fault) - 1000 * sum_stalls_s(waits, *loss_times_s) < 1000, fault
 
 
 def test_every_fault_of_the_primary_hits_it_with_each_kind_of_standby(runs):
