@@ -8,6 +8,7 @@ from bench_process import FTNAT_MUTANT, ROOT, BenchRun, LazyRuns
 from bench_verdict import (DISK_ACTIONS, LOSSLESS_ACTIONS, MAX_FALSE_ALARM_S, convert_to_period_time,
                            count_unattributed_losses, get_max_stall_ms, has_election, has_host_fault,
                            is_degradation_explained, is_loss_explained)
+from cpu_waits import sum_stalls_s
 
 SUITE_PATH = ROOT / "workloads/fault-suite.toml"
 SUITE_SCALE = ("--scale", "0.0005", "--workers", "2", "--no-pin")
