@@ -12,6 +12,7 @@ import pytest
 
 from conftest import run_network
 from group import Group, GroupOptions
+from host_delays import was_disturbed
 from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
 from routed_network import CONFIG_DIRECTORY, FENCE_TABLE, RoutedNetwork, get_link_address
 
@@ -46,14 +47,27 @@ def list_threads(process_id: int, name: str) -> list[int]:
 def test_the_routers_avoid_a_node_with_a_stalled_attachment_thread(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions())
     thread_ids = list_threads(group.processes["a"].pid, "attachment")
-    for index, reason in ((0, "reads the kernel's routes"), (3, "probes the routers"), (4, "announces")):
+
+    def check_stall(index: int, reason: str) -> bool:
+        """False if a delay made the node withdraw first. That hides `reason` until the announcer resumes."""
+        start_time = time.time() - 1
+
+        def find_reason() -> str:
+            text = str(group.get_status("a").get("reason", ""))
+            has_ended_sessions = reason == "announces" and "no BFD session is up" in text
+            return text if reason in text or (has_ended_sessions and was_disturbed(start_time)) else ""
+
         with stall_thread(thread_ids[index]):
-            group.wait_for_reason("a", reason)
+            has_reason = reason in wait_until(find_reason, f"`{reason}` in a's status")
             if reason == "announces":  # Its routes stay for as long as it can forward.
                 routed_network.configure("switch", "link set a-peers nomaster")
             routed_network.wait_for_next_hops({"b", "c"})
         routed_network.configure("switch", "link set a-peers master peers")
         group.wait_for_protection()
+        return has_reason
+
+    for stall in ((0, "reads the kernel's routes"), (3, "probes the routers"), (4, "announces")):
+        wait_until(lambda: check_stall(*stall), "reported stall")
 
 
 def test_a_node_announces_an_added_prefix_or_gives_up_its_traffic(routed_network: RoutedNetwork) -> None:
