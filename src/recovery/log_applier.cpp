@@ -70,7 +70,6 @@ void LogApplier::compile_policy(log::BatchView batch) {
     return;
   }
   compiled_policy_->set_batch(position.batch, previous.get());
-  state_.pool.prefault(*compiled_policy_);
 }
 
 bool LogApplier::apply_policy_batch(log::BatchView batch) {

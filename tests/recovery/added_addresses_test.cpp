@@ -1,0 +1,38 @@
+#include "base/files.h"
+#include "recovery/replayer.h"
+#include "tests/nat/pool_fixture.h"
+
+namespace ftnat::nat::pool_test {
+namespace {
+
+std::int64_t read_resident_bytes() {
+  std::int64_t page_count = 0;
+  std::istringstream(read_input_file("/proc/self/statm", 4096)) >> page_count >> page_count;
+  return page_count * 4096;
+}
+
+using AddedAddresses = PoolTest;
+
+// A takeover waits for replay.
+TEST_F(AddedAddresses, ReplayDoesNotCommitTheirMemory) {
+  layout_.max_connections = 1000;
+  start_nat();
+  const log::BatchLog& log = nat_->get_log();
+  StandaloneNat replica(layout_);
+  recovery::Replayer replayer(replica.get_state());
+  BatchIndex replayed_batch = 0;
+  const auto replay_log = [&] {
+    while (replayed_batch < log.get_last_batch())
+      ASSERT_TRUE(replayer.replay(std::array{log.get_batch(++replayed_batch)}));
+  };
+  replay_log();
+  settings_.external_prefixes.push_back({Ipv4Address{0x2C000000}, 19});  // 300 MB.
+  nat_->reload(settings_);
+  const std::int64_t start_bytes = read_resident_bytes();
+  replay_log();
+  EXPECT_LT(read_resident_bytes() - start_bytes, std::int64_t{128} << 20);
+  EXPECT_EQ(replica.get_state().pool.get_address_count(), 8 + 8192);
+}
+
+}  // namespace
+}  // namespace ftnat::nat::pool_test
