@@ -47,7 +47,8 @@ struct MemberOptions {
   // These two are of the loaded state.
   log::History history;
   LogPosition committed_position;
-  bool has_read_error = false;  // An empty log then does not show that the disk is empty.
+  bool has_read_error = false;                  // An empty log then does not show that the disk is empty.
+  std::optional<LogPosition> damaged_position;  // The loaded one, if the disk may have lost synced batches.
   std::function<MonotonicNs()> read_clock;
   std::function<WallTimeMs()> read_wall_clock = [] { return WallTimeMs{0}; };
   // When the last batch that the host has loaded or dispatched was sealed, roughly, or 0.

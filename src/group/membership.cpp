@@ -341,8 +341,15 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
   if (has_seen_log_) heartbeat.state_flags |= Heartbeat::kHasSeenLog;
   if (has_unreadable_state(context_.self)) heartbeat.state_flags |= Heartbeat::kHasUnreadableState;
+  if (has_damaged_state(context_.self)) heartbeat.state_flags |= Heartbeat::kHasDamagedState;
   if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
+}
+
+bool Membership::has_damaged_state(NodeIndex node) const {
+  if (node != context_.self) return get_heartbeat(node).has_flag(Heartbeat::kHasDamagedState);
+  return context_.options.damaged_position ==
+         (context_.discarded_state ? context_.discarded_state->position : context_.log.get_position());
 }
 
 bool Membership::has_unreadable_state(NodeIndex node) const {

@@ -30,13 +30,15 @@ void Primary::record_recovery() {
   const StateSummaries summaries = membership_.collect_summaries();
   const StateSummary own = context_.get_state_summary();
   std::uint32_t compared_mask = 0;
-  bool has_one_state = true;
+  int intact_state_count = 0;
   for (NodeIndex node = 0; node < kGroupSize && context_.options.is_replicated; ++node) {
     const std::optional<StateSummary>& state = summaries[node];
     if (!state || !descends_from(own, *state)) continue;
     compared_mask |= 1U << node;
-    if (node != context_.self && !state->is_empty()) has_one_state = false;
+    if (!state->is_empty() && !membership_.has_damaged_state(node)) ++intact_state_count;
   }
+  // Of any two intact disks, one has each durable reservation.
+  const bool has_one_state = intact_state_count < 2;
   // An earlier term may have ended before it logged its recovery.
   context_.history.remove_recoveries_after(own.position.batch, own.position);
   context_.history.add_recovery({context_.create_id(), own.position}, context_.options.read_wall_clock(),

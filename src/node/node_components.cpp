@@ -140,6 +140,7 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
       .history = state.share_policy() ? state.share_policy()->get_data().history : log::History(),
       .committed_position = disk_store.get_loaded_committed_position(),
       .has_read_error = !disk_store.get_read_error().empty(),
+      .damaged_position = disk_store.get_damaged_position(),
       .read_clock = [&clock = environment.clock] { return clock.get_monotonic_ns(); },
       .read_wall_clock =
           [this] { return environment.network.get_time(environment.clock.get_monotonic_ns()).wall_ms; },

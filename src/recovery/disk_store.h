@@ -26,6 +26,8 @@ class DiskStore {
   [[nodiscard]] LogPosition get_loaded_committed_position() const { return loaded_committed_position_; }
   // After load(): LoadResult::read_error.
   [[nodiscard]] const std::string& get_read_error() const { return read_error_; }
+  // After load(): the loaded position, if LoadResult::may_lack_synced_batches.
+  [[nodiscard]] std::optional<LogPosition> get_damaged_position() const { return damaged_position_; }
   // After load(), and before the next snapshot: SnapshotInfo::commit_time_ms of the last loaded one.
   [[nodiscard]] WallTimeMs get_loaded_commit_time_ms() const { return chain_end_.commit_time_ms; }
   // After load(): a log ID for the batches that follow. If it is the loaded one, they need no new snapshot.
@@ -108,6 +110,7 @@ class DiskStore {
   FileSystem& files_;
   LogPosition loaded_committed_position_;
   std::string read_error_;
+  std::optional<LogPosition> damaged_position_;
   mutable std::mutex fairness_mutex_;
   mutable std::mutex mutex_;
   // The logs are in sequence, and so are the snapshots.

@@ -109,7 +109,8 @@ class StateLoader {
       StatePosition end{info.position, info.group_time_ms};
       // Another load might get further in damaged files, and would then join two different logs.
       if (!uses_log || load_log(state, end))
-        return {end, has_damage_ || has_unsynced_file() ? 0 : file.log_id, info, read_error_};
+        return {end, has_damage_ || has_unsynced_file() ? 0 : file.log_id, info, read_error_,
+                has_damage_ || last_seen_batch_ > end.position.batch};
       report_damage(fmt::format("ignoring the log on disk: it does not replay after {}", file.name));
       uses_log = false;
     }
@@ -169,17 +170,31 @@ class StateLoader {
 
   // The batches of a log file that follow `end`, which it advances. A file ends at its first torn or corrupt
   // batch. Batches after a gap never follow `end`.
-  static std::vector<log::BatchView> parse_next_batches(Bytes bytes, StatePosition& end) {
+  std::vector<log::BatchView> parse_next_batches(Bytes bytes, StatePosition& end) {
     std::vector<log::BatchView> batches;
     for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
       const log::BatchHeader header = batch->get_header();
       bytes = bytes.subspan(header.size_bytes);
+      last_seen_batch_ = std::max(last_seen_batch_, header.position.batch);
       if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
         continue;
       batches.push_back(*batch);
       end = {header.position, header.group_time_ms};
     }
+    find_later_batch(bytes, end.position.batch);
     return batches;
+  }
+
+  // `bytes` begin with an invalid batch. It is no torn last write if an intact batch follows it.
+  void find_later_batch(Bytes bytes, BatchIndex end_batch) {
+    constexpr std::uint64_t kMaxGapBatchCount = 1 << 24;  // So that little else needs a checksum.
+    for (; bytes.size() >= sizeof(log::BatchHeader); bytes = bytes.subspan(log::kLogWordBytes)) {
+      const BatchIndex batch = load_unaligned<log::BatchHeader>(bytes.data()).position.batch;
+      if (batch <= end_batch || batch > end_batch + kMaxGapBatchCount || !log::BatchView::parse(bytes))
+        continue;
+      last_seen_batch_ = std::max(last_seen_batch_, batch);
+      return;
+    }
   }
 
   void report_damage(const std::string& message) {
@@ -194,6 +209,7 @@ class StateLoader {
   const std::uint16_t format_version_;
   std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
   bool has_damage_ = false;
+  BatchIndex last_seen_batch_ = 0;  // Of the intact ones in the log files, whether or not they were applied.
   std::string read_error_ = files_.get_listing_error();
 };
 

@@ -19,7 +19,8 @@ struct LoadResult {
   StatePosition end;         // Position (0, 0) if nothing was usable.
   std::uint64_t log_id = 0;  // Of the files that later batches may extend, or 0.
   SnapshotInfo last_snapshot;
-  std::string read_error;  // The last I/O error that kept a snapshot from loading, if any.
+  std::string read_error;                // The last I/O error that kept a snapshot from loading, if any.
+  bool may_lack_synced_batches = false;  // The files have damage that a torn last write does not explain.
 };
 
 // A saved state has other inside prefixes or another block size, so only this much of it can be read.

@@ -253,6 +253,30 @@ TEST_F(HistoryTest, OnlyARecoveryFromOneStateHasUnknownPorts) {
   EXPECT_TRUE(has_unknown_ports(0));
 }
 
+TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
+  start_unobserved_group();
+  world_.scheduler.run_for(2 * kSecondNs);
+  crash_nodes({0, 1, 2});
+  const std::array disks = {world_.machines[0].disk, world_.machines[1].disk, world_.machines[2].disk};
+  const auto has_unknown_ports = [&](Nodes nodes, NodeIndex damaged_node, bool is_torn) {
+    for (const NodeIndex node : nodes) world_.machines[node].disk = disks[node];
+    for (auto& [name, file] : world_.machines[damaged_node].disk) {
+      if (!name.ends_with(".log") || file.bytes.empty()) continue;
+      file.bytes[is_torn ? file.bytes.size() - 1 : file.bytes.size() / 2] ^= 1;
+    }
+    start_nodes(nodes);
+    const nat::NatState& state = get_process(recover_on(0)).get_components().state;
+    const bool result = state.get_policy().get_recovery().has_unknown_ports != 0;
+    crash_nodes(nodes);
+    return result;
+  };
+  for (const NodeIndex node : {0, 1}) {
+    EXPECT_TRUE(has_unknown_ports({0, 1}, node, /*is_torn=*/false));
+    EXPECT_FALSE(has_unknown_ports({0, 1}, node, /*is_torn=*/true));
+    EXPECT_FALSE(has_unknown_ports({0, 1, 2}, node, /*is_torn=*/false));
+  }
+}
+
 TEST_F(HistoryTest, ACrashOfANodeThatAlwaysRanAloneLeavesNoUnknownPorts) {
   world_.is_traffic_paused = true;
   world_.start({.is_replicated = false, .are_hosts_observed = false});
