@@ -15,14 +15,14 @@ of which the hypervisor withheld up to 58% and a real-time process took up to 45
 ## Single tests
 
 In that setting a quarter of the status samples of an idle fleet were `degraded`, and a primary changed every 15 to 20 s, also with `lease_ms = 2000`. So `lease_ms` stays 300.
-"Measured waits" are at least 10 ms of waits for a CPU in the 1.5 s before the event, as in [the other system tests](loosened-checks.md).
+"Measured waits" are at least 10 ms of waits for a CPU in the 1.5 s before the event, as in [the other system tests](loosened-checks.md). They excuse no loss.
+"Stalls" are the time that single waits of 45 ms or more cover. An independent reviewer (a model) rejected a first version, in which the sum of all waits excused losses and delays.
 
 | Test | Assumption | Replacement |
 | --- | --- | --- |
 | `fleet_keeps_every_connection` | The lost primary dials its peers | Node c dials none, so only the other two need a refusal in a peer's log |
-| | No election while the old member returns | The first one needs measured waits |
-| | Only the two crashes lose packets, and both do | Measured waits are deducted from `loss_ms` and the generator's lag. Losses outside outages are bounded by the packets of the waits of 10 ms or more. An outage during the drain, or a crash without one, needs measured waits. No violation is excused |
-| | Every agent reports to the emptied etcd at once (from reading) | After 1 s of waits, one member of a shard may have been replaced |
+| | No election while the old member returns | The first one needs 200 ms of stalls within 1.5 s, the tunnel's silence timeout |
+| | Only the two crashes lose packets, and both do | Stalls are deducted from `loss_ms`, and must cover a lag of the generator, which may be 1 s at most. An outage during the drain needs those 200 ms. Losses outside outages are bounded by the packets of such stalls and by 1%, plus the first packets of any stall. A crash without an outage needs measured waits. No violation is excused |
 | | The fleet starts and warms up in 20 s | The warm-up alone has 30 s |
 | `a_machine_from_another_fleet` | The CPUs carry two fleets. Beside a third, moves were cancelled for 60 s | The first fleet, which only supplies two files, stops before the second starts |
 | `a_shard_grows_its_table` | No loss but the restart's | The same bounds on losses and lag |
@@ -30,12 +30,12 @@ In that setting a quarter of the status samples of an idle fleet were `degraded`
 | `an_address_moves_only_after` | A shard has no second reason | It waits for the exact reason. `apply` must list it among the shard's |
 | `a_removed_shard_keeps_its_addresses` | Two commands outlast the leases | It waits until both machines are lost, and checks a third command |
 | `keys_written_by_a_release_open`, `apply_with_wait_fails`, `authenticates_to_etcd_again` | A timeout of 2 s | They follow the fixture's |
-| `a_former_primary_keeps_its_routes`, `without_etcd_and_free_space` | A switchover is accepted, and lasts | It is requested until it has had its effect. The isolated agent starts after `apply` |
-| The first of those | The node keeps forwarding (from reading) | The waits of the last 1.5 s count toward the delay of 0.5 s |
+| `a_former_primary_keeps_its_routes`, `without_etcd_and_free_space` | A switchover is accepted, and lasts | It is requested until it has had its effect, and only an election's refusals are accepted. The isolated agent starts after `apply` |
+| The first of those | The node keeps forwarding (from reading) | The stalls of the last 1.5 s count toward the delay of 0.5 s |
 | `without_a_working_disk` | The primary stays | A missing announcement needs a later epoch |
 | `a_new_primary_refuses_the_file` | The primary stays | Requests follow `needs_primary` |
-| `outlives_its_primary_machine` | The agents have the CPU time to double their reads | Otherwise the bound is reduced by the share of the time that threads waited |
+| `outlives_its_primary_machine` | The agents have the CPU time to double their reads | Otherwise the bound is reduced by the stalls' share of the time, up to a quarter |
 | `apply_trusts_neither` | The stopped agent's node stays the primary | All agents are stopped for the second half |
 | Several | One status sample names a primary, or the members stay after etcd is emptied | They read a balanced status |
 
-**Limit.** On a heavily contended host the waits cover almost all of the time. The checks that deduct them then catch little, and those of violations, addresses and replies are unchanged.
+**Limit.** On a heavily contended host the stalls cover much of the time: 14 to 28% with one fleet on three CPUs, and 91% with two and the real-time process. The checks that deduct them then catch less, and those of violations, addresses and replies are unchanged.

@@ -23,6 +23,9 @@ WORKLOAD = (ROOT / "workloads/kenmare.toml", "--scale", "0.0004", "--workers", "
 NO_QUARANTINE = ("--set", "workload.nat.timeouts.port_block_quarantine=0")
 MIN_TMPFS_FREE_BYTES = 8 << 30  # A fleet needs about 0.5 GB, and several run at once.
 MACHINE_TIMEOUT_S = 6  # A request to etcd fails after a third of it.
+SWITCHOVER_RACE_ERRORS = ("no replica is caught up", "not a caught-up replica", "the primary is not serving",
+                          "was abandoned", "was not elected", "is the primary already", "no primary is known",
+                          "is not the primary")
 SETTINGS = """
 [fleet]
 etcd_endpoints = ["http://{network}.100:23790"]
@@ -218,7 +221,9 @@ def find_primary(fleet, shard):
 def request_switchover(fleet, machine, *options):
     """Returns whether s0 switched over. It refuses while a replica is behind, as after a wait for a CPU."""
     command = [FTNAT, "switchover", *options, "--socket", fleet.data_directory / machine / "s0/admin.sock"]
-    return subprocess.run(command, timeout=90).returncode == 0
+    result = subprocess.run(command, capture_output=True, text=True, timeout=90)
+    assert result.returncode == 0 or any(map(result.stderr.count, SWITCHOVER_RACE_ERRORS)), result.stderr
+    return result.returncode == 0
 
 
 def encode_base64(text):

@@ -12,8 +12,8 @@ import pytest
 
 from bench_process import FTNAT, wait_until
 from bench_verdict import convert_to_period_time, is_outage_explained
-from cpu_waits import CpuWaitMonitor, sum_waits_s
-from fleet_verdict import assert_report_passes, has_waited_for_cpus
+from cpu_waits import CpuWaitMonitor, sum_stalls_s
+from fleet_verdict import assert_report_passes, has_stalled_for_a_timeout, has_waited_for_cpus
 from local_fleet import SHARDS, create_fleet, get_machines, has_exited, kill_process, read_arguments
 
 # The test shares its cores, so it judges each outage's length itself, with the measured waits for CPUs.
@@ -90,7 +90,7 @@ def lose_and_return_machine(fleet, cpu_waits):
     wait_until((fleet.data_directory / machine / "s0/retired").exists)
     assert not fleet.get_node_status(machine, "s0")
     assert (get_epochs(fleet.wait_for_balance()) == get_epochs(replaced)
-            or has_waited_for_cpus(cpu_waits, find_next_election_time_s(fleet, replaced)))
+            or has_stalled_for_a_timeout(cpu_waits, find_next_election_time_s(fleet, replaced)))
     return machine, crash_time_s
 
 
@@ -107,7 +107,7 @@ def add_and_drain_machines(fleet, empty_machine):
     assert all("m4" in get_machines(status, shard) for shard in SHARDS)
 
 
-def take_over_without_etcd(fleet, cpu_waits):
+def take_over_without_etcd(fleet):
     """Also restarts etcd without its data, which the agents restore. Returns the wall time of the crash."""
     before = fleet.wait_for_balance()
     etcd_pid = fleet.read_pid("etcd-0")
@@ -124,14 +124,9 @@ def take_over_without_etcd(fleet, cpu_waits):
     wait_until(lambda: announcement in (fleet.directory / "routes").read_text())
 
     shutil.rmtree(fleet.data_directory / ".etcd-0")
-    restart_time_s = time.time()
     fleet.start_process("etcd", *etcd_arguments)
     after = fleet.wait_for_balance()
-    # A member that is behind is replaced if its agent reports to the new etcd after the other two.
-    max_change_count = 1 if sum_waits_s(cpu_waits, restart_time_s, time.time()) >= 1 else 0
-    for shard in SHARDS:
-        machine_pairs = zip(get_machines(before, shard), get_machines(after, shard))
-        assert sum(old != new for old, new in machine_pairs) <= max_change_count
+    assert all(get_machines(after, shard) == get_machines(before, shard) for shard in SHARDS)
     return crash_time_s
 
 
@@ -162,7 +157,7 @@ def test_fleet_keeps_every_connection(fleet):
     add_and_drain_machines(fleet, empty_machine)
     time.sleep(0.5)
     drain_end_s = time.time()
-    crash_times_s["s1"] = take_over_without_etcd(fleet, cpu_waits)
+    crash_times_s["s1"] = take_over_without_etcd(fleet)
 
     for generator in generators:
         generator.send_signal(signal.SIGINT)
@@ -184,8 +179,8 @@ def test_fleet_keeps_every_connection(fleet):
     for fault in losses:
         start_s = report["shards"][fault["target"]]["start_wall_time_ms"] / 1000 + fault["at_s"]
         end_s = start_s + fault["outage_ms"] / 1000
-        assert fault["loss_ms"] / 1000 - sum_waits_s(cpu_waits, start_s, end_s) < 1
-        is_explained = has_waited_for_cpus(cpu_waits, start_s)
+        assert fault["loss_ms"] / 1000 - sum_stalls_s(cpu_waits, start_s, end_s) < 1
+        is_explained = has_stalled_for_a_timeout(cpu_waits, start_s)
         assert is_explained or not drain_start_s < start_s < drain_end_s - 0.25
         is_machine_loss = fault["target"] == "s0" and start_s - 0.25 < crash_times_s["s0"] < end_s
         if is_machine_loss or (fault is losses[0] and not is_explained):

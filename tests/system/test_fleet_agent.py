@@ -10,7 +10,7 @@ import pytest
 
 from bench_process import wait_until
 from bench_verdict import MAX_DEGRADATION_S
-from cpu_waits import CpuWaitMonitor, sum_waits_s
+from cpu_waits import CpuWaitMonitor, sum_stalls_s
 from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
                          has_exited, kill_process, read_arguments, request_switchover, suspend_process)
 
@@ -89,7 +89,7 @@ def test_a_former_primary_keeps_its_routes_for_a_second(fleet):
     def assert_withdrawal_was_delayed(start_s):
         # A node that waits for a CPU may stop forwarding, and its routes are then withdrawn at once.
         end_s = time.time()
-        assert end_s - start_s + sum_waits_s(cpu_waits, end_s - MAX_DEGRADATION_S, end_s) > 0.5
+        assert end_s - start_s + sum_stalls_s(cpu_waits, end_s - MAX_DEGRADATION_S, end_s) > 0.5
 
     # Otherwise the controller may switch back before the withdrawal is due.
     edit_file(fleet, "rebalance_delay_s = 1", "rebalance_delay_s = 3600")

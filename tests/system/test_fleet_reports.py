@@ -14,7 +14,7 @@ import time
 import pytest
 
 from bench_process import FTNAT, wait_until
-from cpu_waits import CpuWaitMonitor, sum_waits_s
+from cpu_waits import CpuWaitMonitor, sum_stalls_s
 from local_fleet import (KEY_PREFIX, NO_QUARANTINE, SHARDS, call_etcd, create_fleet, edit_file, find_primary,
                          get_machines, kill_process, read_stored_file, replace_setting, run_failing_command,
                          suspend_process)
@@ -60,13 +60,13 @@ def measure_read_rate(fleet):
 
 
 def assert_read_rate_exceeds(fleet, min_rate):
-    """If no sample of 10 s does, min_rate is reduced by that time's share of measured waits for CPUs."""
+    """If no sample of 30 s does, min_rate is reduced by that time's share of stalls, up to a quarter."""
     cpu_waits = CpuWaitMonitor(fleet.processes[0], root_pid=os.getpid()).waits
     start_s, max_rate = time.time(), 0
-    while max_rate <= min_rate and time.time() < start_s + 10:
+    while max_rate <= min_rate and time.time() < start_s + 30:
         max_rate = max(max_rate, measure_read_rate(fleet))
     end_s = time.time()
-    assert max_rate > min_rate * (1 - sum_waits_s(cpu_waits, start_s, end_s) / (end_s - start_s))
+    assert max_rate > min_rate * max(0.75, 1 - sum_stalls_s(cpu_waits, start_s, end_s) / (end_s - start_s))
 
 
 def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
