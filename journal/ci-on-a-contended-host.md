@@ -7,7 +7,7 @@ The failures below are from repeating the bench's system tests on that host, wit
 
 | Failure | Cause | Change |
 | --- | --- | --- |
-| The generator fell up to 2.3 s behind | The tests overloaded the machine's share, which was 7 to 25 of its 32 CPUs. Pinning does not divide that share | CI's steps no longer overlap. `scripts/run-tests` measures the steal time, and runs fewer tests at once. A system test runs one to three groups at once, not seven or eight |
+| The generator fell up to 2.3 s behind | The tests overloaded the machine's share, which was 7 to 25 of its 32 CPUs. Pinning does not divide that share: 11 busy loops on other CPUs raised a sleeping thread's worst delay in 3 s from 10-32 ms to 44-72 | CI's steps no longer overlap. `scripts/run-tests` measures the steal time, and runs fewer tests at once. A system test runs one to three groups at once, not seven or eight |
 | Packets sent 50 to 200 ms before a kill or a pause were lost "outside the outages" | The check assumed that no packet is in flight for over 50 ms | Before a fault that may lose packets, stalls or the latency of earlier packets extend the 50 ms, as far as waits were measured |
 | First packets were lost at the end of a fault of all disks | The test allows that loss, but the bench attributes it only if it starts within 1 s. Waiting packets left up to 1.6 s after the fault's end | It counts toward the fault if a stall lies between the fault's end and the packet's expiry, and the group was not protected by then |
 | Two or three datagrams whose fragments reached different nodes were lost | Inferred from latencies of 236 ms or more: a report that is 250 ms late is void, as the manual says | That test accepts a loss that a stall follows, if a packet within 0.5 s took 200 ms |

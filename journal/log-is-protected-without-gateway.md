@@ -1,4 +1,4 @@
-# The log says `protected` while a gateway is down (open)
+# The log says `protected` while a gateway is down
 
 **Found by** an independent tester (a model), area `connectors`. Rank 3.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only `AdminCommands::get_status` applies `lacks_gateway`. `supervise_node` logs the status of the member.
 
-**Fix.** None was tried.
+**Fix.** The log line applies it too.
 
-**Test.** `log_is_protected_without_gateway` is expected to fail. It failed 2 of 2 runs, and its control passed 2 of 2.
+**Test.** `log_is_protected_without_gateway` failed 2 of 2 runs without the fix, and passes with it. CI has no test.

@@ -1,4 +1,4 @@
-# A cached path MTU keeps a repaired tunnel impaired (open)
+# A cached path MTU keeps a repaired tunnel impaired
 
 **Found by** an independent tester (a model), area `connectors`. Rank 3.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `DataSocket` sets `IP_PMTUDISC_DO`, so the kernel refuses the full-size probes until its cached path MTU expires, by default after 10 minutes.
 
-**Fix.** None was tried.
+**Fix.** `IP_PMTUDISC_PROBE` ignores that cache. The group was protected 2.3 s after the repair.
 
-**Test.** `path_mtu_outlasts_tunnel_repair` is expected to fail. It failed 2 of 2 runs, and its control passed 2 of 2.
+**Test.** `path_mtu_outlasts_tunnel_repair` failed 2 of 2 runs without the fix, and passes with it. CI has no test.

@@ -1,4 +1,4 @@
-# An on-link pool can have the outside subnet's broadcast address (open)
+# An on-link pool can have the outside subnet's broadcast address
 
 **Found by** an independent tester (a model), area `connectors`. Rank 2.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `check_on_link_pool` refuses only the address of `gateway`. The router forwards nothing from the broadcast address.
 
-**Fix.** None was tried.
+**Fix.** Such a file is refused. That costs an upgrade step.
 
-**Test.** `pool_has_broadcast_address` is expected to fail. It failed 3 of 3 runs, and its control passed 3 of 3.
+**Test.** `Config.RefusesWhatNoNodeCouldStartWith` and `pool_has_broadcast_address` fail without the fix.

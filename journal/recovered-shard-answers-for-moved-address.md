@@ -1,6 +1,6 @@
 # After a recovery from a backup, `lookup --fleet` names the wrong subscriber
 
-**Found by** an independent tester (a model), operator's tools. Rank 2. **Open.**
+**Found by** an independent tester (a model), operator's tools. Rank 2.
 
 **Symptom.** An address moved from north to south, and north then recovered from an earlier backup. 20 s later, on a machine with only north's trail,
 14 to 16 of 20 lookups of south's flows were certain and named a subscriber of north, in 3 of 3 runs. After a recovery from the current disks none did, in 2 runs.
@@ -8,6 +8,7 @@
 **Cause**, from reading. The agent ends the connections on that address, but the recovery quarantine keeps their blocks allocated, by default for 8,370 s.
 `combine_shard_results` assumes that only one shard has holdings on an address, so it drops the warning that south's trail is missing.
 
-**Fix to try.** Release the blocks of another shard's address despite the quarantine, or keep the other shards' warnings for a holding that precedes a recovery.
+**Fix.** The other shards' warnings stay for a holding that began before a recovery, or within 60 s after it. Such a lookup now needs every shard's trail to be certain.
+Without `--fleet`, the recovered shard's own trail still names its subscriber.
 
-**Test.** `tests/known_bugs/recovered_shard_answers_for_moved_address`.
+**Test.** `LookupCommand.AHolderThatARecoveryHasRestoredNeedsTheOtherShards` and `recovered_shard_answers_for_moved_address` fail without the fix.

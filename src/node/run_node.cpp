@@ -62,8 +62,10 @@ bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
   std::string last_description;
   std::weak_ptr<const nat::Policy> prefaulted_policy;
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
-    const group::MemberStatus status = node.get_member_status();
+    group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
+    if (node.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
+      status.reason = metrics::kMissingGatewayReason;
     const std::string description =
         fmt::format("{} in epoch {}, {}", group::get_role_name(status.role), status.epoch,
                     status.is_protected ? "protected" : "not protected: " + status.reason);

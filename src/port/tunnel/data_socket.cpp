@@ -39,7 +39,8 @@ DataSocket::DataSocket(const HostPort& gateway, PortQueue& buffers, DatagramFilt
   }
   set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
   // The kernel does not fragment a train that exceeds the path MTU, so it must not fragment a probe.
-  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  // Its cached path MTU would block the probes for minutes after a repair.
+  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   slot_memory_.prefault(slot_memory_.size());
   for (std::size_t index = 0; index < kSlotCount; ++index) {
     Slot& slot = slots_[index];
