@@ -123,6 +123,9 @@ bool NodeComponents::is_state_outvoted(const recovery::OtherLayoutError& saved) 
 }
 
 void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
+  // No peer has a copy, and a new group would replace the files.
+  if (!config.replication.enabled && !bootstrap && disk_store.get_damaged_position() == LogPosition())
+    throw std::runtime_error("the saved state is corrupt; restore state/, or empty it to start a new group");
   // A false alarm costs a cold standby's whole replay.
   constexpr std::uint32_t kColdElectionTimeoutMs = 25;
   const bool is_cold = config.replication.standby == config::Standby::kCold;

@@ -115,7 +115,7 @@ class StateLoader {
       uses_log = false;
     }
     state.clear();
-    return {.read_error = read_error_};
+    return {.read_error = read_error_, .may_lack_synced_batches = has_damage_};
   }
 
   bool has_unsynced_file() {

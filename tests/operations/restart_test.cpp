@@ -202,6 +202,22 @@ TEST_F(OperationsSingleNode, ANodeWithoutReplicationDoesNotReplaceAStateThatItCa
               testing::HasSubstr("cannot read the saved state"));
 }
 
+TEST_F(OperationsSingleNode, ANodeWithoutReplicationReplacesACorruptStateOnlyWithBootstrap) {
+  config_.replication.enabled = false;
+  write_config();
+  network_ = std::make_unique<port::RingNetwork>(config_.datapath.ring_file,
+                                                 port::RingLayout{.queue_count = 2, .link_count = 2});
+  const std::filesystem::path path = config_.nodes[0].data_directory / "state/1-0000000000000001.snapshot";
+  std::filesystem::create_directories(path.parent_path());
+  replace_file(path, "corrupt");
+  ChildProcess node({FTNAT_PROGRAM, "run", "--config", config_.path, "--node", config_.nodes[0].name},
+                    directory_.get_path() / "nodes.log");
+  ASSERT_EQ(node.wait_for_exit(30'000), 1);
+  EXPECT_TRUE(std::filesystem::exists(path));
+  start_node(0);
+  EXPECT_TRUE(wait_until([&] { return !send_datagrams(make_requests(1, 1), Side::kInside, 100).empty(); }));
+}
+
 // The procedure of docs/operations.md.
 TEST_F(OperationsSingleNode, ASurvivorRunsAloneAndThenRestoresTheGroup) {
   constexpr NodeIndex kSurvivor = 2;
