@@ -9,6 +9,8 @@
 `combine_shard_results` assumes that only one shard has holdings on an address, so it drops the warning that south's trail is missing.
 
 **Fix.** The other shards' warnings stay for a holding that began before a recovery, or within 60 s after it. Such a lookup now needs every shard's trail to be certain.
-Without `--fleet`, the recovered shard's own trail still names its subscriber.
+A second independent tester (a model) paused the agents for 65 s, and got wrong answers again. So the 60 s now apply only to an address that the file lists for that shard.
+
+**Open.** Until the quarantine ends, the restored blocks' ports that nobody uses are attributed to their former subscribers, and so are all of them without `--fleet`. The script's `--unused` shows the former.
 
 **Test.** `LookupCommand.AHolderThatARecoveryHasRestoredNeedsTheOtherShards` and `recovered_shard_answers_for_moved_address` fail without the fix.

@@ -5,6 +5,7 @@
 
 #include "audit/audit_group.h"
 #include "audit/audit_lookup.h"
+#include "base/address_set.h"
 #include "base/clock.h"
 #include "base/errors.h"
 #include "cli/command.h"
@@ -251,6 +252,14 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
     if (is_better && !result.holdings.empty()) results[shard] = std::move(result);
   }
   if (const auto warning = explain_unknown_shards(fleet, catalog, query)) results[""].warnings = {*warning};
+  // An agent that is late lets a recovered shard allocate on a moved address for any length of time.
+  for (auto& [name, result] : results) {
+    const auto shard = fleet.shards.find(name);
+    const bool has_address =
+        shard != fleet.shards.end() && AddressSet(shard->second.config.nat.external_prefixes)
+                                           .contains(AddressSet({{query.external.address, 32}}));
+    if (result.source.recovery_ms && !has_address) result.source.recovery_ms = query.time.last_ms;
+  }
   return results;
 }
 

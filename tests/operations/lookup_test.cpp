@@ -125,7 +125,12 @@ TEST_F(LookupCommand, AHolderThatARecoveryHasRestoredNeedsTheOtherShards) {
 
   std::filesystem::remove_all(data_directory_ / "m2/north");
   write_trail("m2/north/member-4", 0x64400000, 80, 110);
-  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000085"}), "0 north:100.64.0.0");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000085"}), "3 north:100.64.0.0");
+
+  std::filesystem::remove_all(data_directory_ / "m2/north");
+  ++external_address_.value;  // The file gives this one to north.
+  write_trail("m2/north/member-4", 0x64400000, 80, 110);
+  EXPECT_EQ(summarize_lookup({"203.0.113.1:1030", "--at", "@1700000085"}), "0 north:100.64.0.0");
 }
 
 TEST_F(LookupCommand, ARemovedShardMattersOnlyUntilItsRemoval) {
