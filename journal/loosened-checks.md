@@ -120,3 +120,5 @@ The same reviewer found these weaker.
 | `test_operations_under_load.py` | Each scrape may be unprotected for 3 s, with no evidence of a false alarm | Done: an unprotected scrape needs an election, or 10 ms of measured waits, in the 1.5 s before it |
 | `probes_add_to_congestion` was deleted | Only a model bounded the loss that probes cause | Done: it is back, and fails above its old limit of 22%. Above 19% it is an expected failure. One run lost 20.3% |
 | `test_a_routers_limit_on_echo_replies_is_no_impairment` | It lost its case of 50 replies a second. With that case, only 4 of 8 runs ended within 45 s | Done. The case is restored, and its group was protected within 3 s in 20 of 20 runs, eight of them beside ten busy loops on four CPUs. The earlier failures did not recur, so their cause is unknown |
+
+## Changes for a contended host
