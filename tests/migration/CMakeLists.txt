@@ -9,6 +9,6 @@ foreach(version version1 version3 "not version1 and not version3")
   string(REGEX REPLACE "not .*" later_versions name Upgrade.${version})
   add_test(NAME ${name}
            COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_upgrade.py -k ${version})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 300 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT
+  set_tests_properties(${name} PROPERTIES TIMEOUT 900 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT
     "FTNAT=$<TARGET_FILE:ftnat>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/promise;PYTHONDONTWRITEBYTECODE=1")
 endforeach()

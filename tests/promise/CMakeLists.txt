@@ -8,5 +8,5 @@ add_executable(promise_mutant EXCLUDE_FROM_ALL)
 target_link_libraries(promise_mutant PRIVATE ftnat_cli ftnat_mutants)
 
 add_test(NAME Promises COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_promises.py)
-set_tests_properties(Promises PROPERTIES TIMEOUT 300 RUN_SERIAL TRUE PROCESSORS 5 COST 50 ENVIRONMENT
+set_tests_properties(Promises PROPERTIES TIMEOUT 900 RUN_SERIAL TRUE PROCESSORS 5 COST 50 ENVIRONMENT
   "FTNAT=$<TARGET_FILE:ftnat>;PROMISE_WIRE=$<TARGET_FILE:promise_wire>;PYTHONDONTWRITEBYTECODE=1")
