@@ -34,7 +34,6 @@ In that setting a quarter of the status samples of an idle fleet were `degraded`
 | The first of those | The node keeps forwarding (from reading) | The stalls of the last 1.5 s count toward the delay of 0.5 s |
 | `without_a_working_disk` | The primary stays | A missing announcement needs a later epoch |
 | `a_new_primary_refuses_the_file` | The primary stays | Requests follow `needs_primary` |
-| `outlives_its_primary_machine` | The agents have the CPU time to double their reads | Otherwise the bound is reduced by the stalls' share of the time, up to a quarter |
 | `apply_trusts_neither` | The stopped agent's node stays the primary | All agents are stopped for the second half |
 | Several | One status sample names a primary, or the members stay after etcd is emptied | They read a balanced status |
 

@@ -4,7 +4,7 @@
 The other rows come from runs with further, emulated stalls, or from reading.
 
 `host_delays.py` samples each allowed CPU's steal time, and its own thread's run-queue delay, every 20 ms. A sample's delay is the longest of these.
-A period is *disturbed* if one second of it has 100 ms of delays.
+Only delays of 45 ms or more count, except in a `wait_until` of over 2 s. A period is *disturbed* if one second of it has 100 ms of delays.
 
 | Test | Seen | Assumption | Now |
 | --- | --- | --- | --- |

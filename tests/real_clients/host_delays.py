@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 SAMPLE_INTERVAL_S = 0.02
+MIN_STALL_S = 0.045  # On a contended host, some CPU has a shorter delay in almost every sample.
 MIN_DISTURBANCE_S = 0.1  # The shortest timeout of a node with the lease_ms of GroupOptions.
 
 
@@ -36,7 +37,7 @@ class HostDelayMonitor:
                 self._condition.notify_all()
             start_delays_s = end_delays_s
 
-    def get_delay_s(self, start_time: float, end_time: float) -> float:
+    def get_delay_s(self, start_time: float, end_time: float, min_delay_s: float = MIN_STALL_S) -> float:
         """The part of the interval that a delay covers. The kernel counts a delay when it ends."""
         with self._condition:
             self._condition.wait_for(lambda: self._samples and self._samples[-1][0] >= end_time)
@@ -44,6 +45,8 @@ class HostDelayMonitor:
             for sample_time, delay_s in reversed(self._samples):
                 if sample_time <= start_time:
                     break
+                if delay_s < min_delay_s:
+                    continue
                 delay_start_time = max(start_time, sample_time - delay_s)
                 total_s += max(0, min(end_time, sample_time) - delay_start_time)
                 end_time = min(end_time, delay_start_time)  # Overlapping delays count once.
@@ -56,8 +59,8 @@ def get_monitor() -> HostDelayMonitor:
     return HostDelayMonitor()
 
 
-def get_undisturbed_s(start_time: float, end_time: float) -> float:
-    return end_time - start_time - get_monitor().get_delay_s(start_time, end_time)
+def get_undisturbed_s(start_time: float, end_time: float, min_delay_s: float = MIN_STALL_S) -> float:
+    return end_time - start_time - get_monitor().get_delay_s(start_time, end_time, min_delay_s)
 
 
 def was_disturbed(start_time: float) -> bool:

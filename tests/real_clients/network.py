@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 from typing import Callable, Iterator, Optional, TypeVar
 
-from host_delays import get_monitor, get_undisturbed_s
+from host_delays import MIN_STALL_S, get_monitor, get_undisturbed_s
 
 NODE_NAMES = ("a", "b", "c")
 GATEWAY_NAMES = ("gateway", "spare")  # Wired like the nodes, for the tunnel port.
@@ -48,10 +48,12 @@ _network_numbers = itertools.count()
 def wait_until(get_result: Callable[[], Optional[Result]], description: str, timeout_s: float = 20) -> Result:
     """Returns the first true result of get_result. The host's delays do not count toward timeout_s."""
     start_time = poll_time = time.time()
+    # A short timeout checks a promise. A long one only detects a hang, and excludes every delay.
+    min_delay_s = MIN_STALL_S if timeout_s <= 2 else 0
     while not (result := get_result()):
         elapsed_s = poll_time - start_time
         if elapsed_s > timeout_s and (elapsed_s > timeout_s + MAX_TIMEOUT_EXTENSION_S
-                                      or get_undisturbed_s(start_time, poll_time) > timeout_s):
+                                      or get_undisturbed_s(start_time, poll_time, min_delay_s) > timeout_s):
             raise TimeoutError(f"no {description} within {elapsed_s:.1f} s, with timeout_s = {timeout_s}")
         time.sleep(0.02)
         poll_time = time.time()

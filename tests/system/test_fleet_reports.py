@@ -14,7 +14,6 @@ import time
 import pytest
 
 from bench_process import FTNAT, wait_until
-from cpu_waits import CpuWaitMonitor, sum_stalls_s
 from local_fleet import (KEY_PREFIX, NO_QUARANTINE, SHARDS, call_etcd, create_fleet, edit_file, find_primary,
                          get_machines, kill_process, read_stored_file, replace_setting, run_failing_command,
                          suspend_process)
@@ -57,16 +56,6 @@ def measure_read_rate(fleet):
     first_count = count_reads()
     time.sleep(0.2)
     return count_reads() - first_count
-
-
-def assert_read_rate_exceeds(fleet, min_rate):
-    """If no sample of 30 s does, min_rate is reduced by that time's share of stalls, up to a quarter."""
-    cpu_waits = CpuWaitMonitor(fleet.processes[0], root_pid=os.getpid()).waits
-    start_s, max_rate = time.time(), 0
-    while max_rate <= min_rate and time.time() < start_s + 30:
-        max_rate = max(max_rate, measure_read_rate(fleet))
-    end_s = time.time()
-    assert max_rate > min_rate * max(0.75, 1 - sum_stalls_s(cpu_waits, start_s, end_s) / (end_s - start_s))
 
 
 def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
@@ -133,7 +122,7 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
     fleet.run_command("drain", old_machine)
     wait_until(lambda: not fleet.get_node_status(old_machine, "s0").get("can_take_over"))
     # The rollback takes eight polls, so the agents must poll much more often than every 100 ms.
-    assert_read_rate_exceeds(fleet, 2 * idle_read_rate)
+    wait_until(lambda: measure_read_rate(fleet) > 2 * idle_read_rate)
     kill_process(fleet.read_pid("agent-" + shard["primary"]))
     wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[0] != shard["primary"]
                and primary[1]["is_serving"])
