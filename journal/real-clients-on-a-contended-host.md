@@ -22,3 +22,14 @@ Only delays of 45 ms or more count, except in a `wait_until` of over 2 s. A peri
 | A replica that cannot forward | No | `degraded` has no other cause | It also waits for the primary to name that replica, and for the other to be ready |
 | Packets to own addresses; longer prefixes | No | The steering is steady | The drops of all nodes are added; it waits for a flow on another node |
 | STUN | No | One listening socket implies all four | It waits for each |
+
+## Checks
+
+At about 50% steal time the whole suite then passed twice: in 631 s on six CPUs, and in 754 s on five with a quarter of their time taken by emulated stalls.
+Three injected faults each failed their test on that host: one lost datagram around the switchovers, a download that stops after the crash, and `lease_ms = 6000` behind the gateway.
+These runs deducted every delay: in the last, 3.7 s of an outage of 10.9 s counted. With the minimum of 45 ms, 37 of 37 runs of the crash, path and peer-link tests passed.
+
+## Not changed
+
+- The keep-alive test failed once while two runs shared five CPUs. Link threads were delayed for up to 535 ms and the primary lost its quorum, so the only probe was probably dropped.
+- With stalls of 40% beyond the steal time, two gateways twice reported only that the link of either is faulty, and their test failed. That has not recurred since the timeouts exclude the delays.
