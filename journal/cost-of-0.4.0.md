@@ -87,6 +87,19 @@ A seventh series, at e1d28a6, had a contended host and resolves no cost.
 | 9639e88 | 173, 232 and 201 s | All passed | 190.8, 14.4 and 20.1 ms |
 | e1d28a6 | 379, 110 and 246 s | The first failed: the generator fell 519 ms behind, and 69,368 packets were lost outside the outages | 46.2 and 7.8 ms in the other two |
 
+An eighth series, at d1d581c, had a quiet host except for its first run. All six runs passed.
+
+| Commit | Withheld | Outages of the two crashes | Median latency; of first packets |
+| --- | --- | --- | --- |
+| 9639e88 | 38 s | 3.7 and 21.8 ms | 4.0 us; 73 us |
+| d1d581c | 7 s | 3.8 and 3.7 ms | 3.6 us; 66 us |
+| 9639e88 | 2 s | 2.9 and 17.9 ms | 3.3 us; 54 us |
+| d1d581c | 1 s | 4.8 and 19.8 ms | 3.5 us; 71 us |
+| 9639e88 | 2 s | 3.8 and 3.8 ms | 3.2 us; 65 us |
+| d1d581c | 0 s | 2.9 and 9.8 ms | 3.2 us; 57 us |
+
+The highest latency was 29 to 92 ms against 23 to 47 ms.
+
 ## Other workloads
 
 Three runs each, alternated, on a quiet host except for the first run of 9639e88.
