@@ -11,4 +11,4 @@ the router prefers it. Its workers are discarding the frames that waited through
 
 **Test.** `RouterTest.AHeartbeatFromBeforeALongPauseAttractsNoTraffic` fails without the fix. The loss itself was seen once, and was not reproduced.
 
-**Cost.** A node that was absent gets traffic at most one heartbeat later.
+**Cost.** A node that was absent gets traffic at most one heartbeat later. `Fuzz.tunnel_fuzzer` asserted that one heartbeat is enough, and now sends such a node's twice.

@@ -28,14 +28,20 @@ void feed_decoder(Bytes input) {
 }
 
 // Each heartbeat is five bytes of the input. While a healthy node has just been heard, only such nodes get
-// traffic.
+// traffic. A node that returns from an absence needs two heartbeats for that.
 void feed_router(Bytes input, SteeringMode mode) {
   port::Router router(mode);
+  std::array<bool, kGroupSize> was_heard{};
   MonotonicNs now_ns = 0;
   for (; input.size() >= 5; input = input.subspan(5)) {
     now_ns += convert_ms_to_ns(input[0]);
     const ForwarderState state{.health = Health(input[1] % 4), .primary_epoch = Epoch{input[2]}};
-    router.handle_heartbeat(input[3] % kGroupSize, state, convert_ms_to_ns(input[4]), now_ns);
+    const NodeIndex node = input[3] % kGroupSize;
+    const bool has_returned = std::exchange(was_heard[node], true) &&
+                              router.get_states()[node].is_suspected &&
+                              router.get_states()[node].health == Health::kWithdrawn;
+    for (int index = 0; index < (has_returned ? 2 : 1); ++index)
+      router.handle_heartbeat(node, state, convert_ms_to_ns(input[4]), now_ns);
     const ForwarderState& selected =
         router.get_states()[router.update_forwarders(now_ns).select_node(input[0])];
     FTNAT_ASSERT(state.health != Health::kHealthy ||
