@@ -156,7 +156,7 @@ std::size_t copy_group(AuditStore& store, const BackfillOptions& options, Reques
     const AuditCoverage previous = std::exchange(coverage, AuditCoverage(std::move(spans)));
     has_more = reply.status == ReplyStatus::kTruncated && coverage.get_spans() != previous.get_spans();
     file_count += reply.files.size();
-    store.add_files(local_id, std::move(reply.files));
+    store.add_files(local_id, std::move(reply.files), local_id == options.group_id);
     if (reply.status == ReplyStatus::kHasUnwrittenRecords && local_id == options.group_id)
       throw std::runtime_error("the peer has records that its disk has not stored");
   }

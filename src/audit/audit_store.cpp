@@ -63,10 +63,12 @@ void AuditStore::replace_current_group(const std::optional<AuditGroup>& previous
   fs::remove_all(*archive);
 }
 
-void AuditStore::add_files(GroupId id, std::vector<AuditFile> files) {
+void AuditStore::add_files(GroupId id, std::vector<AuditFile> files, bool is_current_group) {
   if (files.empty()) return;
   const std::shared_lock lock(layout_mutex_);
   std::optional<fs::path> directory = find_directory(id);
+  if (is_current_group && directory != directory_)
+    throw std::runtime_error("the audit directory was lost or replaced during the transfer");
   if (!directory)
     directory = create_archive(directory_, {.id = id}, files.back().spans.back().last_time.wall_ms);
   run_file_operations(files.size(), [&](std::size_t index) {

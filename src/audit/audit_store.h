@@ -28,7 +28,8 @@ class AuditStore {
   // One thread calls it.
   void select_group(AuditGroup group, bool owns_unlabeled_files, WallTimeMs now_wall_ms);
   // Stores the files, whose paths are unset, with the other files of their group.
-  void add_files(GroupId id, std::vector<AuditFile> files);
+  // With is_current_group, throws std::runtime_error unless the audit directory still has that label.
+  void add_files(GroupId id, std::vector<AuditFile> files, bool is_current_group = false);
 
   // In the order of list_group_directories(). Opens a sealed file only the first time that it is listed.
   std::vector<GroupFiles> list_groups();

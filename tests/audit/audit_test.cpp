@@ -606,6 +606,26 @@ TEST_F(AuditTest, DirectoryThatIsLostBetweenTwoFilesGetsItsLabelAgain) {
   EXPECT_EQ(read_group_label(options.directory), group_);
 }
 
+TEST_F(AuditTest, DirectoryThatIsLostDuringABackfillGetsNoArchiveOfItsOwnGroup) {
+  add_random_batches(100);
+  record_batches("peer", 1, 100);
+  record_batches("a", 1, 50);
+  const AuditOptions options = make_options_with_peer("a", "peer");
+  AuditStore store(options.directory);
+  BackfillOptions transfer{.group_id = group_.id,
+                           .limit = log_.back().header.position,
+                           .retention_ms = options.retention_ms,
+                           .now_wall_ms = get_wall_time_ms()};
+  transfer.open_channel = [&] {
+    std::filesystem::remove_all(options.directory);
+    std::filesystem::create_directory(options.directory);
+    return options.open_channel(1);
+  };
+  EXPECT_THROW(copy_current_group(store, transfer), std::runtime_error);
+  backfill("a", "peer");
+  EXPECT_EQ(check_lookups("a"), 0U);
+}
+
 TEST_F(AuditTest, DirectoryThatIsLostWhileTheNodeRunsIsCopiedAgain) {
   add_random_batches(100);
   record_batches("peer", 1, 100);
