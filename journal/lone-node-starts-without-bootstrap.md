@@ -7,6 +7,6 @@ and the snapshots were deleted. That showed in 3 of 3 runs. With intact snapshot
 
 **Cause**, from reading. `NodeComponents::load_state` refuses an empty state without replication only after a read error, and nothing then requires `--bootstrap`.
 
-**Fix.** Without replication and without `--bootstrap`, a node exits if it has files but no usable snapshot. It still serves from an empty `state/`, as 0.3.0 does.
+**Fix.** Without replication and without `--bootstrap`, a node exits if it has snapshots and none is usable. It still serves from a `state/` without any, as 0.3.0 does.
 
 **Test.** `OperationsSingleNode.ANodeWithoutReplicationReplacesACorruptStateOnlyWithBootstrap` and `lone_node_starts_without_bootstrap` fail without the fix.

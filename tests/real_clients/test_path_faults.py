@@ -5,6 +5,7 @@ from typing import Callable
 import pytest
 
 from group import FTNAT, Group, GroupOptions
+from host_delays import MIN_DISTURBANCE_S, get_monitor
 from network import (INSIDE_ADDRESS, NODE_NAMES, OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, get_peer_address,
                      wait_until)
 from test_crashes import check_traceroute, run_ping
@@ -84,9 +85,12 @@ def test_a_node_that_is_cut_from_its_peers_leaves_the_addresses(network: Network
         network.configure("switch", f"link set {cut_name}-peers nomaster")
         group.wait_for_primary(excluded_name=cut_name)
         wait_until(lambda: cut_name not in find_address_owners(network, NODE_NAMES), "other owner")
-        end_time = time.monotonic() + 1  # Beyond the end of its read lease.
-        while time.monotonic() < end_time:
-            assert cut_name not in find_address_owners(network, NODE_NAMES)
+        start_time = time.time()
+        while (poll_time := time.time()) < start_time + 2:
+            if cut_name in find_address_owners(network, NODE_NAMES):
+                # While its read lease lasts, it replaces an owner that is late.
+                delay_s = get_monitor().get_delay_s(poll_time - 1, time.time(), min_delay_s=0)
+                assert poll_time < start_time + 1 and delay_s >= MIN_DISTURBANCE_S
         check_traceroute(network)
 
 
