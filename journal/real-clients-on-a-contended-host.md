@@ -12,7 +12,7 @@ Only delays of 45 ms or more count, except in a `wait_until` of over 2 s. A peri
 | Two crashes | Yes | The wait for protection and the takeover fit into 3 s of a 4 s iperf3 run | iperf3 runs until it is interrupted, and at least 4 s. The takeover has 2 s, and both transfers must advance within the next second. The control connections must deliver the end |
 | A router without BFD | Yes | The primary stays the same | It reads the current primary's status. So do the tests of a lost link and of impaired gateways, and that of a stalled daemon follows the primary's routes |
 | A second gateway | Yes | The owner stays the same during four reads of the neighbour tables | Each table is read once |
-| A node that is cut from its peers | Yes | Inferred: the owner is never late while that node's read lease lasts | In the first second it may have an address after 100 ms of delays, short ones included. In a further second it never may |
+| A node that is cut from its peers | Yes | Inferred: the owner is never late while that node's read lease lasts | Within 0.5 s of the cut, a replica may have an address after 100 ms of delays, short ones included. The check lasts 2 s, not 1 |
 | A stalled attachment thread | Yes | The node does not withdraw in the 500 ms before it reports a stalled announcer | If it does in a disturbed period, the thread resumes and is stalled again |
 | Every `wait_until`, and the outage limits of ping and of half-working peer links | No | The host runs the test | The limits are the same, less the measured delays |
 | Downloads and ping in the background | No | The test takes under 55 s and 120 s. One took 47 s | They last as long as the test |
