@@ -17,15 +17,10 @@ MonotonicNs get_grace_ns(const config::Config& config) {
   return convert_s_to_ns(kGraceS + 2 * config.replication.lease_ms / 1000.0);
 }
 
-// A burst that the NAT carried is no overload, and excuses no loss.
 bool is_overloaded_on_purpose(const Workload& workload, const Measurement& measurement) {
-  const bool has_slow_workers = std::ranges::any_of(measurement.faults, [](const FaultRecord& record) {
-    return record.fault.action == FaultAction::kSlowWorkers;
-  });
-  const bool is_overloaded =
-      measurement.usage.drops.contains("overload") || measurement.period.full_queue_packets > 0;
-  return workload.is_overload || has_slow_workers ||
-         (!workload.bursts.empty() && is_overloaded && !workload.is_strict);
+  return workload.is_overload || std::ranges::any_of(measurement.faults, [](const FaultRecord& record) {
+           return record.fault.action == FaultAction::kSlowWorkers;
+         });
 }
 
 // A fault that did not happen as the workload says must not look like one that was survived.
@@ -87,6 +82,8 @@ Report judge_run(const BenchOptions& options, const Workload& workload, Measurem
       count_unplanned_takeovers(takeover_times, measurement.faults, get_grace_ns(config));
   measurement.is_overloaded_on_purpose =
       !options.finds_max_rate && is_overloaded_on_purpose(workload, measurement);
+  measurement.is_rate_search = options.finds_max_rate;
+  measurement.refusals = history.refusals;
   measurement.role_changes = group.list_role_changes();
   for (const config::NodeConfig& node : config.nodes) measurement.node_names.push_back(node.name);
   measurement.is_pinned = !config.nodes.front().link_cpus.empty();

@@ -180,7 +180,6 @@ struct Workload {
   RandomFaults random_faults;
   double fault_interval_s = 1;
 
-  [[nodiscard]] bool may_overload() const { return is_overload || !bursts.empty(); }
   bool operator==(const Workload&) const = default;
 };
 

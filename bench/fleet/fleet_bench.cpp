@@ -85,7 +85,7 @@ class ShardDriver {
     const PeriodResult period = traffic_.finish_period();
     const RunResult totals = traffic_.finish_run(make_progress_printer("probing " + shard_, [] {}));
     report_ = build_shard_report(period, totals, start_wall_time_ms_);
-    report_["is_overloaded_on_purpose"] = workload_.may_overload();
+    report_["is_overloaded_on_purpose"] = workload_.is_overload;
     report_["gateway"] = gateway_.get_gateway().get_counters();
   }
 

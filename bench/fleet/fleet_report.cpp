@@ -12,7 +12,7 @@
 namespace ftnat::bench {
 namespace {
 
-constexpr int kFleetReportFormatVersion = 2;
+constexpr int kFleetReportFormatVersion = 3;
 constexpr std::size_t kMaxReportBytes = std::size_t{1} << 30;
 constexpr std::int64_t kMaxStartSkewMs = 1000;
 constexpr std::array kLatencyKinds = {"all", "first_packet", "established"};
@@ -59,6 +59,7 @@ void add_shard(PeriodResult& period, RunResult& totals, const std::string& name,
   add_figure(totals.checked_packets, shard.at("checked_packets"));
   add_figure(totals.probed_connections, shard.at("probed_connections"));
   add_figure(totals.refused_connections, shard.at("refused_connections"));
+  add_figure(totals.silent_period_refusals, shard.at("unexplained_refused_connections"));
   for (std::size_t index = 0; index < kViolationNames.size(); ++index) {
     add_figure(totals.violations[index], shard.at("violations").at(kViolationNames[index]));
   }

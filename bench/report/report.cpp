@@ -100,8 +100,26 @@ Report describe_fault(const Measurement& measurement, const FaultRecord& record,
   return result;
 }
 
+// A refusal by a quota or the pool shows in an ICMP answer and in a node's counters.
+std::uint64_t count_unexplained_refusals(const Measurement& measurement, const RunResult& totals) {
+  if (measurement.is_rate_search) return totals.silent_warm_up_refusals;
+  const std::uint64_t silent_count = totals.silent_warm_up_refusals + totals.silent_period_refusals;
+  if (!measurement.refusals) return silent_count;
+  std::uint64_t counted_count = 0;
+  bool is_count_complete = true;
+  for (const RefusalWindow& window : *measurement.refusals) {
+    counted_count += window.count.value_or(0);
+    is_count_complete &= window.count.has_value();
+  }
+  // A failed node's last counts are unknown.
+  if (counted_count > 0 && !is_count_complete) return silent_count;
+  return std::max(silent_count,
+                  totals.refused_connections - std::min(totals.refused_connections, counted_count));
+}
+
 Report describe_nodes(const Measurement& measurement) {
   const GroupUsage& usage = measurement.usage;
+  const double connection_rate = measurement.period.connections_per_second;
   return {{"takeovers", measurement.takeover_count},
           {"unplanned_takeovers", measurement.unplanned_takeover_count},
           {"elections", describe_elections(measurement).size()},
@@ -111,6 +129,8 @@ Report describe_nodes(const Measurement& measurement) {
           {"served_requests", usage.served_requests},
           {"max_replay_lag_ms", round_figure(usage.max_replay_lag_ms)},
           {"total_cores", round_figure(usage.total_cores)},
+          {"cpu_us_per_connection",
+           connection_rate > 0 ? Report(round_figure(usage.total_cores / connection_rate * 1e6)) : Report()},
           {"primary_cores", round_figure(usage.primary_cores)},
           {"replica_cores", round_figure(usage.replica_cores)},
           {"table_entries", usage.table_entries},
@@ -176,6 +196,7 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                    {"emitted_packets_by_node", Report::object()},
                    {"refused_packets", period.refusal_packets},
                    {"refused_connections", totals.refused_connections},
+                   {"unexplained_refused_connections", count_unexplained_refusals(measurement, totals)},
                    {"is_overloaded_on_purpose", measurement.is_overloaded_on_purpose},
                    {"slow_threshold_us", period.slow_threshold_us},
                    {"is_generator_behind", period.is_generator_behind},

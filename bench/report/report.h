@@ -23,6 +23,9 @@ struct Measurement {
   std::size_t unplanned_takeover_count = 0;
   MonotonicNs start_ns = 0;
   bool is_overloaded_on_purpose = false;
+  bool is_rate_search = false;  // Its other trials overload the NAT on purpose.
+  // Of the whole run, if the bench reads the nodes' counters.
+  std::optional<std::vector<RefusalWindow>> refusals;
   std::vector<RoleChange> role_changes;  // Of the whole run, in order.
   std::vector<std::string> node_names;
   bool identifies_nodes = false;  // See TrafficOptions.

@@ -176,9 +176,10 @@ std::string format_verdict(const Report& report) {
                         format_value(report["latency_us"]["established"]["p99"]),
                         format_value(report["nodes"].value("max_replay_lag_ms", Report())));
   }
-  // Such a run understates its outages.
-  if (!report["faults"].empty() && report["slow_threshold_us"] > OutageDetector::kMinSlowLatencyUs)
-    text += ", slow_threshold_us " + format_value(report["slow_threshold_us"]);
+  if (report["slow_threshold_us"] > OutageDetector::kMinSlowLatencyUs) {
+    text += fmt::format(", slow_threshold_us rose to {}, so outages are understated",
+                        format_value(report["slow_threshold_us"]));
+  }
   if (!report["faults"].empty()) text += format_fault_costs(report["faults"]);
   if (report["passed"] == true) return "PASSED: no violations, " + text;
   const std::vector<std::string> failures = report["failures"];

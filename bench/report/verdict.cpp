@@ -44,6 +44,13 @@ void check_losses(Failures& failures, const Report& figures, const ServiceRules&
                                     rules.has_external_faults ? "" : "the faults' ", kMaxLossShare * 100));
 }
 
+void check_refusals(Failures& failures, const Report& figures, const ServiceRules& rules) {
+  const double refused_count = figures.at("unexplained_refused_connections");
+  if (refused_count == 0 || figures.at("is_overloaded_on_purpose") == true) return;
+  failures.emplace_back("refusal", fmt::format("{} refused {} connections that no quota or pool explains",
+                                               rules.subject, format_count(refused_count)));
+}
+
 constexpr std::uint64_t kMaxLossesPerDiskWait = 4;  // The generator's attempts to open a connection.
 
 // A new connection must then wait if it has no reserved port.
@@ -67,6 +74,7 @@ void check_service(Report& report, const Report& figures, const ServiceRules& ru
   if (figures.at("is_probe_complete") != true)
     failures.emplace_back("resumption", rules.subject + " was down during the final probe");
   check_losses(failures, figures, rules);
+  check_refusals(failures, figures, rules);
   for (const auto& [check, reason] : failures) add_failure(report, check, reason);
 }
 

@@ -16,8 +16,8 @@ struct ServiceRules {
   std::string subject = "service";  // What the reasons name.
 };
 
-// Adds a failure to `report` for each outage in `figures` that did not end or was too long, and for too many
-// lost packets outside outages. `figures` may be `report` itself.
+// Adds a failure to `report` for each outage in `figures` that did not end or was too long, for too many
+// lost packets outside outages, and for unexplained refusals. `figures` may be `report` itself.
 void check_service(Report& report, const Report& figures, const ServiceRules& rules);
 
 struct LossRules {

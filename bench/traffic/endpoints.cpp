@@ -313,7 +313,7 @@ void Endpoints::run_timers(MonotonicNs now_ns) {
     Connection& connection = *timer.connection;
     if (connection.step == Step::kPunch &&
         get_remaining_ms(connection, timer.due_ns) < get_timeout_ms(connection) / 8) {
-      abandon_opening(connection);  // The mappings that it joins may be gone.
+      abandon_opening(connection, now_ns);  // The mappings that it joins may be gone.
     } else {
       send_step(connection, timer.due_ns);
     }
@@ -438,16 +438,16 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   if (is_closing(connection->step)) return remove_transient(*connection);
   const std::optional<Step> retry = get_rule(connection->step).retry;
   connection->lost_reply_count += connection->step != Step::kSyn && connection->step != Step::kQuery;
-  if (!retry) return abandon_opening(*connection);
+  if (!retry) return abandon_opening(*connection, now_ns);
   const bool may_be_shed = is_warming_up_ && !connection->has_emitted && !checker_.has_seen_unreachable();
   if (++connection->attempt_count >= (may_be_shed ? kMaxWarmUpAttemptCount : kMaxAttemptCount)) {
     const bool was_served = now_ns - checker_.get_last_disruption_ns() > kAttemptWindowNs;
     if (!connection->has_emitted || connection->lost_reply_count != kMaxAttemptCount || !was_served ||
         get_remaining_ms(*connection, now_ns) <= 0)
-      return abandon_opening(*connection);
+      return abandon_opening(*connection, now_ns);
     if (now_ns - last_data_loss_ns_ > kAttemptWindowNs) {
       report_broken(*connection, "its first packet passes, but never the answer");
-      return abandon_opening(*connection);
+      return abandon_opening(*connection, now_ns);
     }
     // Data packets are lost too, so this may be chance. The attempts continue, at most until
     // kAttemptWindowNs after the period's last loss.
@@ -464,8 +464,13 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   retry_timers_.push({std::max(now_ns, record.scheduled_ns + kRetryIntervalNs), connection});
 }
 
-void Endpoints::abandon_opening(Connection& connection) {
-  if (!connection.has_emitted) ++checker_.get_totals().refused_connections;
+void Endpoints::abandon_opening(Connection& connection, MonotonicNs now_ns) {
+  if (!connection.has_emitted) {
+    RunResult& totals = checker_.get_totals();
+    ++totals.refused_connections;
+    if (!checker_.has_seen_unreachable(std::max<MonotonicNs>(0, now_ns - kAttemptWindowNs)))
+      ++(is_warming_up_ ? totals.silent_warm_up_refusals : totals.silent_period_refusals);
+  }
   end_life(connection);
   remove_transient(connection);
 }

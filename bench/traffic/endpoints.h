@@ -95,7 +95,7 @@ class Endpoints {
   void advance_step(Connection& connection, const PacketRecord& record, MonotonicNs now_ns);
   void establish(Connection& connection, MonotonicNs now_ns);
   void handle_loss(const PacketRecord& record, MonotonicNs now_ns);
-  void abandon_opening(Connection& connection);
+  void abandon_opening(Connection& connection, MonotonicNs now_ns);
   void end_timed_out(Connection& slot, MonotonicNs time_ns);
   void report_broken(const Connection& connection, const char* reason);
   void release_bindings(Connection& connection);

@@ -387,7 +387,7 @@ void PacketChecker::check_untagged_frame(Bytes frame, Side side, MonotonicNs now
   const std::uint32_t first_subscriber = scenario_.options.addresses.first_subscriber.value;
   if (destination && side == Side::kInside &&
       destination->value - first_subscriber < scenario_.workload.subscriber_count) {
-    has_seen_unreachable_ = true;
+    last_unreachable_ns_ = now_ns;
     if (recorder_ != nullptr && now_ns >= period_start_ns_) recorder_->record_unreachable(now_ns);
     return;
   }

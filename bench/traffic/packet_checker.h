@@ -102,7 +102,9 @@ class PacketChecker {
   [[nodiscard]] MonotonicNs get_last_disruption_ns() const { return last_disruption_ns_; }
   [[nodiscard]] std::uint64_t get_delivered_count() const { return delivered_count_.get(); }
   // Whether the NAT has answered a connection that a quota or the pool refused.
-  [[nodiscard]] bool has_seen_unreachable() const { return has_seen_unreachable_; }
+  [[nodiscard]] bool has_seen_unreachable(MonotonicNs since_ns = 0) const {
+    return last_unreachable_ns_ > since_ns;
+  }
   RunResult& get_totals() { return totals_; }
 
  private:
@@ -150,7 +152,7 @@ class PacketChecker {
   std::vector<PacketRecord> losses_;
   MonotonicNs optional_delay_ns_ = 0;
   MonotonicNs last_disruption_ns_ = 0;
-  bool has_seen_unreachable_ = false;
+  MonotonicNs last_unreachable_ns_ = 0;
 
   PeriodRecorder* recorder_ = nullptr;
   std::uint8_t period_number_ = 1;

@@ -117,6 +117,9 @@ struct RunResult {
   std::uint64_t probed_connections = 0;
   bool is_probe_complete = true;  // False: the NAT took no packets, so the final probe was abandoned.
   std::uint64_t refused_connections = 0;
+  // Of refused_connections: the NAT sent their thread no ICMP host unreachable during their attempts.
+  std::uint64_t silent_warm_up_refusals = 0;
+  std::uint64_t silent_period_refusals = 0;
   std::vector<PortSample> port_samples;
   std::vector<Ipv4Address> external_addresses;  // Those that were seen in a binding, in order.
   TrafficTotals emitted_traffic;

@@ -57,6 +57,8 @@ void add_totals(RunResult& sum, const RunResult& addend) {
   sum.probed_connections += addend.probed_connections;
   sum.is_probe_complete &= addend.is_probe_complete;
   sum.refused_connections += addend.refused_connections;
+  sum.silent_warm_up_refusals += addend.silent_warm_up_refusals;
+  sum.silent_period_refusals += addend.silent_period_refusals;
   sum.emitted_traffic.merge(addend.emitted_traffic);
   sum.unemitted_count += addend.unemitted_count;
   std::ranges::copy(addend.port_samples, std::back_inserter(sum.port_samples));

@@ -143,7 +143,8 @@ BenchResult run_remote_bench(const BenchOptions& options) {
   std::optional<MaxRateResult> search;
   if (options.finds_max_rate) search = runner.find_max_rate(options.holds_connection_rate);
   Measurement measurement = search ? search->measurement : runner.run_load();
-  measurement.is_overloaded_on_purpose = !search && plan.workload.may_overload();
+  measurement.is_overloaded_on_purpose = !search && plan.workload.is_overload;
+  measurement.is_rate_search = search.has_value();
   RunResult totals = traffic.finish_run(make_progress_printer("probing", check_gateway));
   epoch_recorder = {};
 

@@ -55,6 +55,51 @@ TEST(Verdict, OneLostPacketInAHundredThousandIsTheLimitWithoutOverload) {
   EXPECT_THAT(list_failed_checks(lossy, {}, true, true), IsEmpty());
 }
 
+Names list_refusal_checks(const Measurement& measurement, const RunResult& totals) {
+  Report report = build_report(measurement, totals);
+  check_service(report, report, {});
+  return report["failed_checks"];
+}
+
+TEST(Verdict, ASilentlyRefusedConnectionFailsUnlessTheOverloadIsDeclared) {
+  const RunResult warm_up{.refused_connections = 1, .silent_warm_up_refusals = 1};
+  const RunResult period{.refused_connections = 1, .silent_period_refusals = 1};
+  for (const RunResult& totals : {warm_up, period}) {
+    EXPECT_THAT(list_refusal_checks({}, totals), ElementsAre("refusal"));
+    EXPECT_THAT(list_refusal_checks({.refusals = {{{.count = 100}}}}, totals), ElementsAre("refusal"));
+    EXPECT_THAT(list_refusal_checks({.is_overloaded_on_purpose = true}, totals), IsEmpty());
+  }
+  EXPECT_THAT(list_refusal_checks({.is_rate_search = true}, warm_up), ElementsAre("refusal"));
+  EXPECT_THAT(list_refusal_checks({.is_rate_search = true}, period), IsEmpty());
+}
+
+TEST(Verdict, AnAnsweredRefusalNeedsTheNodesCountOfAQuotaOrThePool) {
+  const auto list_checks = [](std::vector<RefusalWindow> refusals) {
+    return list_refusal_checks({.refusals = std::move(refusals)}, {.refused_connections = 10});
+  };
+  const RefusalWindow failed_node;
+  EXPECT_THAT(list_checks({{.count = 4}, {.count = 6}}), IsEmpty());
+  EXPECT_THAT(list_checks({{.count = 9}}), ElementsAre("refusal"));
+  EXPECT_THAT(list_checks({{.count = 9}, failed_node}), IsEmpty());
+  EXPECT_THAT(list_checks({failed_node}), ElementsAre("refusal"));
+  EXPECT_THAT(list_refusal_checks({}, {.refused_connections = 10}), IsEmpty()) << "the nodes are not read";
+}
+
+TEST(Verdict, TheSummaryNamesARaisedSlowThreshold) {
+  const auto format_run = [](double threshold_us) {
+    return format_verdict(build_report({.period = {.slow_threshold_us = threshold_us}}, {}));
+  };
+  EXPECT_THAT(format_run(6000), HasSubstr("slow_threshold_us rose to 6,000"));
+  EXPECT_THAT(format_run(1000), testing::Not(HasSubstr("slow_threshold_us")));
+}
+
+TEST(Verdict, TheCostOfAConnectionCountsAllNodes) {
+  Measurement measurement{.period = {.connections_per_second = 200'000}};
+  measurement.usage.total_cores = 3;
+  EXPECT_EQ(build_report(measurement, {})["nodes"]["cpu_us_per_connection"], 15);
+  EXPECT_TRUE(build_report({}, {})["nodes"]["cpu_us_per_connection"].is_null());
+}
+
 TEST(Verdict, AnUnplannedOutageExcusesItsLossesOnlyWhereFaultsAreExternal) {
   PeriodResult period{.valid_packets = 1000,
                       .lost_packets = 100,

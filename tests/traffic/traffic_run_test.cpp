@@ -236,6 +236,7 @@ TEST_F(TrafficRunTest, RefusalsAtTheQuotaAreNeitherViolationsNorLosses) {
   expect_no_violation();
   EXPECT_EQ(period.lost_packets, 0U);
   EXPECT_GT(totals.refused_connections, 300U);
+  EXPECT_EQ(totals.silent_period_refusals, totals.refused_connections) << "MockNat sends no ICMP answer";
 }
 
 TEST_F(TrafficRunTest, PortReuseAfterTimeoutsIsNoViolation) {
