@@ -5,12 +5,11 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Callable
 
-from host_delays import was_disturbed
+from deadlines import DEFAULT_TIMEOUT_S, IS_QUIET_HOST
 from network import (ACCESS_ADDRESS, EXTERNAL_PREFIX, INSIDE_ADDRESSES, NODE_NAMES, NODE_PORTS,
                      OUTSIDE_ADDRESSES, BORDER_ADDRESS, GATEWAY_NAMES, Network, get_peer_address, wait_until)
 
@@ -19,6 +18,7 @@ FTNAT = BUILD_DIRECTORY / "ftnat"
 PAUSING_NODE = str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")
 # The capabilities of packaging/ftnat@.service, and one to reach a checkout in another user's home directory.
 DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+perfmon,+net_admin,+net_raw,+ipc_lock,+dac_read_search"
+READ_LEASE_S = 0.5
 SWITCHOVER_RACE_ERRORS = ("no replica is caught up", "the primary is not serving", "was abandoned",
                           "the target was not elected")
 
@@ -143,7 +143,7 @@ class Group:
         return wait_until(lambda: status if "role" in (status := self.get_status(name)) else None,
                           f"status of {name}")
 
-    def wait_for_primary(self, excluded_name: str = "", timeout_s: float = 20) -> str:
+    def wait_for_primary(self, excluded_name: str = "", timeout_s: float = DEFAULT_TIMEOUT_S) -> str:
         def find_primary() -> str:
             names = (name for name in self.processes if name != excluded_name)
             return next((name for name in names if self.get_status(name).get("is_serving")), "")
@@ -168,18 +168,17 @@ class Group:
                    f"`{text}` in the primary's status")
 
     def switch_over(self) -> None:
-        """A replica may lag or an election intervene only if the host has delayed the nodes."""
+        """Repeats the request if a replica lags or an election intervenes, except on a quiet host."""
         def request_switchover() -> bool:
-            start_time = time.time() - 2  # A replica is no target until one second after its last lag.
             old_name = self.wait_for_primary()
             try:
                 self.run_command("switchover")
             except RuntimeError as error:
-                if any(text in str(error) for text in SWITCHOVER_RACE_ERRORS) and was_disturbed(start_time):
+                if any(text in str(error) for text in SWITCHOVER_RACE_ERRORS) and not IS_QUIET_HOST:
                     return False
                 raise
             has_moved = self.wait_for_primary() != old_name
-            assert has_moved or was_disturbed(start_time)
+            assert has_moved or not IS_QUIET_HOST
             return has_moved
 
         wait_until(request_switchover, "switchover")
@@ -225,7 +224,7 @@ class Group:
         process.wait()
         shutil.rmtree(self._get_data_directory(name))
 
-    def crash_primary(self, takeover_timeout_s: float = 20) -> str:
+    def crash_primary(self, takeover_timeout_s: float = DEFAULT_TIMEOUT_S) -> str:
         """Returns the primary's name once another node serves."""
         name = self.wait_for_protection()
         self.crash_machine(name)

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 from typing import Callable, Iterator, Optional, TypeVar
 
-from host_delays import MIN_STALL_S, get_monitor, get_undisturbed_s
+from deadlines import DEFAULT_TIMEOUT_S
 
 NODE_NAMES = ("a", "b", "c")
 GATEWAY_NAMES = ("gateway", "spare")  # Wired like the nodes, for the tunnel port.
@@ -39,24 +39,20 @@ SERVER_ALTERNATE_ADDRESS = "192.0.2.11"
 SERVER_SMALL_MTU_ADDRESS = "192.0.2.12"
 SMALL_MTU = 1300
 CLONE_NEWNET = 0x40000000
-MAX_TIMEOUT_EXTENSION_S = 100
 
 Result = TypeVar("Result")
 _network_numbers = itertools.count()
 
 
-def wait_until(get_result: Callable[[], Optional[Result]], description: str, timeout_s: float = 20) -> Result:
-    """Returns the first true result of get_result. The host's delays do not count toward timeout_s."""
-    start_time = poll_time = time.time()
-    # A short timeout checks a promise. A long one only detects a hang, and excludes every delay.
-    min_delay_s = MIN_STALL_S if timeout_s <= 2 else 0
+def wait_until(get_result: Callable[[], Optional[Result]], description: str,
+               timeout_s: float = DEFAULT_TIMEOUT_S) -> Result:
+    """Returns the first true result of get_result. The last call starts after timeout_s."""
+    start_time = poll_time = time.monotonic()
     while not (result := get_result()):
-        elapsed_s = poll_time - start_time
-        if elapsed_s > timeout_s and (elapsed_s > timeout_s + MAX_TIMEOUT_EXTENSION_S
-                                      or get_undisturbed_s(start_time, poll_time, min_delay_s) > timeout_s):
-            raise TimeoutError(f"no {description} within {elapsed_s:.1f} s, with timeout_s = {timeout_s}")
+        if poll_time - start_time > timeout_s:
+            raise TimeoutError(f"no {description} within {timeout_s} s")
         time.sleep(0.02)
-        poll_time = time.time()
+        poll_time = time.monotonic()
     return result
 
 
@@ -83,7 +79,6 @@ class Network(contextlib.ExitStack):
         self._processes: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> "Network":
-        get_monitor()
         for host in ("switch", "near", "far", "server", *self.router_names, *self.machine_names):
             subprocess.check_call(["ip", "netns", "add", self._prefix + host])
             self.callback(subprocess.check_call, ["ip", "netns", "delete", self._prefix + host])

@@ -3,6 +3,7 @@ import socket
 
 import pytest
 
+from deadlines import select_timeout_s
 from group import Group, GroupOptions
 from network import (BORDER_ADDRESS, EXTERNAL_PREFIX, FAR_ADDRESS, INSIDE_ADDRESS, NODE_NAMES,
                      OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, get_peer_address, wait_until)
@@ -49,4 +50,4 @@ def test_packets_to_own_addresses_are_not_translated(network: Network, group: Gr
         for address in own_addresses:
             sender.sendto(b"x", (address, 9))
     wait_until(lambda: sum(group.wait_for_status(name)["drops"]["invalid_destination"] for name in NODE_NAMES)
-               == len(own_addresses), "invalid_destination drop for each address", timeout_s=5)
+               == len(own_addresses), "invalid_destination drop for each address", select_timeout_s(5))

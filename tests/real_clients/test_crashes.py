@@ -11,16 +11,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Iterator
 
+import pytest
+
+from deadlines import DEFAULT_TIMEOUT_S, IS_QUIET_HOST, select_timeout_s
 from flows import open_connection, receive_messages
 from group import Group, GroupOptions
-from host_delays import get_undisturbed_s
 from network import (EXTERNAL_PREFIX, FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS,
                      SERVER_SMALL_MTU_ADDRESS, SMALL_MTU, BORDER_ADDRESS, Network, wait_until)
 from servers import ECHO_PORT, FILE_CONTENTS, WebServer, raise_descriptor_limit, start_echo_server
 
 IDLE_CONNECTION_COUNT = 10_000
 CONNECT_BATCH_SIZE = 250
-SOCKET_TIMEOUT_S = 20
 MAX_OUTAGE_S = 1.0
 DATAGRAM_INTERVAL_S = 0.0005  # In each direction.
 MIN_DATAGRAM_COUNT = 6000
@@ -54,7 +55,7 @@ def open_idle_connections(network: Network, count: int = IDLE_CONNECTION_COUNT) 
             connection.bind((NEAR_ADDRESSES[index % len(NEAR_ADDRESSES)], 0))
             connection.setblocking(False)
             connection.connect_ex((SERVER_ADDRESS, ECHO_PORT))
-            connection.settimeout(SOCKET_TIMEOUT_S)
+            connection.settimeout(DEFAULT_TIMEOUT_S)
         check_echo(batch)
     return connections
 
@@ -75,7 +76,7 @@ def run_downloads(network: Network, web_server: WebServer) -> Iterator[None]:
     yield
     web_server.end_of_streams.set()
     for host, path in paths.items():
-        wait_until(lambda: processes[host].poll() is not None, "end of the download", SOCKET_TIMEOUT_S)
+        wait_until(lambda: processes[host].poll() is not None, "end of the download")
         assert processes[host].returncode == 0, network.read_log(f"curl-{host}")
         assert get_digest(path.read_bytes()) == web_server.stream_digests[host].hexdigest()
         path.unlink()
@@ -86,16 +87,16 @@ def run_ping(network: Network) -> Iterator[None]:
     process = network.start("far", f"ping -n -D -i 0.01 {SERVER_ADDRESS}", "ping")
     wait_until(lambda: "icmp_seq" in network.read_log("ping"), "echo reply")
     yield
-    end_time = time.time()
+    reply_count = network.read_log("ping").count("bytes from")
+    wait_until(lambda: network.read_log("ping").count("bytes from") > reply_count, "further echo reply")
     process.send_signal(signal.SIGINT)
     process.wait()
     output = network.read_log("ping")
     assert "DUP!" not in output and "errors" not in output and "wrong data" not in output
-    times = [float(text) for text in re.findall(r"\[([\d.]+)\] \d+ bytes from", output)] + [end_time]
-    gaps = list(zip(times, times[1:]))
-    print(f"longest gap between echo replies: {max(later - earlier for earlier, later in gaps):.3f} s")
-    for earlier, later in gaps:
-        assert later - earlier < MAX_OUTAGE_S or get_undisturbed_s(earlier, later) < MAX_OUTAGE_S
+    times = [float(text) for text in re.findall(r"\[([\d.]+)\] \d+ bytes from", output)]
+    max_gap_s = max(later - earlier for earlier, later in zip(times, times[1:]))
+    print(f"longest gap between echo replies: {max_gap_s:.3f} s")
+    assert max_gap_s < MAX_OUTAGE_S or not IS_QUIET_HOST
 
 
 def count_iperf_bytes(network: Network, direction: str) -> int:
@@ -124,7 +125,8 @@ def run_iperf(network: Network, run_name: str) -> Iterator[None]:
     time.sleep(max(0, end_time - 1 - time.monotonic()))
     byte_counts = {direction: count_iperf_bytes(network, direction) for direction in IPERF_PORTS}
     wait_until(lambda: all(count_iperf_bytes(network, direction) > byte_count
-                           for direction, byte_count in byte_counts.items()), "resumed iperf3", timeout_s=1)
+                           for direction, byte_count in byte_counts.items()), "resumed iperf3",
+               select_timeout_s(1))
     time.sleep(max(0, end_time - time.monotonic()))
     # An interrupted receiver would reset the data connection. A sender reports on the control connection.
     for sender, receiver, log_name in (
@@ -183,7 +185,7 @@ def test_clients_survive_two_crashes(network: Network) -> None:
         for crash_name in ("first", "second"):
             group.wait_for_protection()
             with run_iperf(network, crash_name):
-                crashed_name = group.crash_primary(takeover_timeout_s=2)
+                crashed_name = group.crash_primary(takeover_timeout_s=select_timeout_s(2))
             check_new_connections(network)
             group.restart_machine(crashed_name)
     check_echo(connections)
@@ -213,6 +215,7 @@ def test_loss_of_a_traffic_link_causes_a_takeover(network: Network) -> None:
             network.configure("switch", f"link set {name}-{side} up")
 
 
+@pytest.mark.skipif(not IS_QUIET_HOST, reason="a stall can lose a packet; test_real_time.py has the median")
 def test_switchover_loses_no_packet(network: Network) -> None:
     group = Group(network, GroupOptions())
     flows = open_connection(network)

@@ -4,8 +4,8 @@ from typing import Callable
 
 import pytest
 
-from group import FTNAT, Group, GroupOptions
-from host_delays import MIN_DISTURBANCE_S, get_monitor, get_undisturbed_s
+from deadlines import IS_QUIET_HOST
+from group import FTNAT, READ_LEASE_S, Group, GroupOptions
 from network import (INSIDE_ADDRESS, NODE_NAMES, OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, get_peer_address,
                      wait_until)
 from test_crashes import check_traceroute, run_ping
@@ -83,17 +83,13 @@ def test_a_node_that_is_cut_from_its_peers_leaves_the_addresses(network: Network
     cut_name = next(name for name in NODE_NAMES if (name == primary) == is_primary)
     with run_ping(network):
         network.configure("switch", f"link set {cut_name}-peers nomaster")
-        cut_time = time.time()
+        if not is_primary and not IS_QUIET_HOST:
+            time.sleep(READ_LEASE_S)  # While its read lease lasts, a replica replaces an owner that is late.
         group.wait_for_primary(excluded_name=cut_name)
         wait_until(lambda: cut_name not in find_address_owners(network, NODE_NAMES), "other owner")
-        end_time, ownership_times = time.time() + 2, []
-        while (poll_time := time.time()) < end_time:
-            if cut_name in find_address_owners(network, NODE_NAMES):
-                ownership_times.append(poll_time)
-        for poll_time in ownership_times:
-            # While its read lease lasts, a replica replaces an owner that is late.
-            assert not is_primary and get_undisturbed_s(cut_time, poll_time) < 0.5
-            assert get_monitor().get_delay_s(poll_time - 1, poll_time, min_delay_s=0) >= MIN_DISTURBANCE_S
+        end_time = time.monotonic() + 2
+        while time.monotonic() < end_time:
+            assert cut_name not in find_address_owners(network, NODE_NAMES)
         check_traceroute(network)
 
 

@@ -11,8 +11,8 @@ from typing import Iterator
 import pytest
 
 from conftest import run_network
+from deadlines import IS_QUIET_HOST
 from group import Group, GroupOptions
-from host_delays import was_disturbed
 from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
 from routed_network import CONFIG_DIRECTORY, FENCE_TABLE, RoutedNetwork, get_link_address
 
@@ -50,12 +50,10 @@ def test_the_routers_avoid_a_node_with_a_stalled_attachment_thread(routed_networ
 
     def check_stall(index: int, reason: str) -> bool:
         """False if a delay made the node withdraw first. That hides `reason` until the announcer resumes."""
-        start_time = time.time() - 1
-
         def find_reason() -> str:
             text = str(group.get_status("a").get("reason", ""))
             has_ended_sessions = reason == "announces" and "no BFD session is up" in text
-            return text if reason in text or (has_ended_sessions and was_disturbed(start_time)) else ""
+            return text if reason in text or (has_ended_sessions and not IS_QUIET_HOST) else ""
 
         with stall_thread(thread_ids[index]):
             has_reason = reason in wait_until(find_reason, f"`{reason}` in a's status")

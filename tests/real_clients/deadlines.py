@@ -1,0 +1,15 @@
+"""Separates the deadlines, which a stall of the host can break, from the timeouts that only detect a hang.
+
+`.ci/full` sets FTNAT_QUIET_HOST=1 and checks the deadlines too. See docs/testing.md.
+"""
+import os
+
+IS_QUIET_HOST = os.environ.get("FTNAT_QUIET_HOST") == "1"
+HANG_TIMEOUT_S = 120
+
+
+def select_timeout_s(deadline_s: float) -> float:
+    return deadline_s if IS_QUIET_HOST else HANG_TIMEOUT_S
+
+
+DEFAULT_TIMEOUT_S = select_timeout_s(20)
