@@ -2,9 +2,9 @@
 #pragma once
 
 #include "base/task.h"
+#include "port/ethernet/next_hop.h"
 #include "port/path_monitor.h"
 #include "port/traffic_port.h"
-#include "port/xdp/next_hop.h"
 
 namespace ftnat::attach {
 

@@ -4,8 +4,9 @@
 #include "attach/segment/segment_attachment.h"
 #include "base/files.h"
 #include "node/task_thread.h"
+#include "port/ethernet/ethernet_queue.h"
 #include "port/pool_thread.h"
-#include "port/xdp/xdp_queue.h"
+#include "port/xdp/xdp_sockets.h"
 
 namespace ftnat::node {
 namespace {
@@ -58,15 +59,18 @@ class XdpPort final : public port::QueueSet {
                                                                 self, key, kSystemClock);
     }
     set_mtus({nat.inside_mtu, nat.outside_mtu});
+    bool is_zero_copy = false;
     for (std::uint32_t index = 0; index < datapath.worker_count; ++index) {
-      queues_.push_back(std::make_unique<port::XdpQueue>(devices_, attachment_->get_resolvers(), index,
-                                                         datapath.worker_count,
-                                                         datapath.xdp.allows_zero_copy));
+      auto sockets = std::make_unique<port::XdpSockets>(devices_, index, datapath.worker_count,
+                                                        datapath.xdp.allows_zero_copy);
+      is_zero_copy = sockets->is_zero_copy();
+      queues_.push_back(
+          std::make_unique<port::EthernetQueue>(std::move(sockets), attachment_->get_resolvers()));
     }
     for (Task* task : attachment_->get_tasks()) threads_.push_back(start_task_thread(*task, "attachment"));
     for (const port::XdpDevice& device : devices_.get_devices()) {
       log_info("attached to {} ({} queues) in {} mode", device.name, device.queue_count,
-               queues_[0]->is_zero_copy() ? "zero-copy" : "copy");
+               is_zero_copy ? "zero-copy" : "copy");
     }
   }
 
@@ -98,14 +102,14 @@ class XdpPort final : public port::QueueSet {
 
  private:
   [[nodiscard]] MonotonicNs get_oldest_token_ns() const {
-    MonotonicNs oldest_ns = port::XdpQueue::kNoTokenNs;
+    MonotonicNs oldest_ns = port::EthernetQueue::kNoTokenNs;
     for (const auto& queue : queues_) oldest_ns = std::min(oldest_ns, queue->get_token_ns());
     return oldest_ns;
   }
 
   port::XdpDevices devices_;
   std::unique_ptr<attach::Attachment> attachment_;
-  std::vector<std::unique_ptr<port::XdpQueue>> queues_;
+  std::vector<std::unique_ptr<port::EthernetQueue>> queues_;
   std::vector<std::jthread> threads_;
   AddressSet pool_;
   MonotonicNs next_check_ns_ = 0;

@@ -24,8 +24,9 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
-#include "port/xdp/source_mac.h"
-#include "port/xdp/xdp_queue.h"
+#include "port/ethernet/ethernet_queue.h"
+#include "port/ethernet/source_mac.h"
+#include "port/xdp/xdp_sockets.h"
 #include "tests/port/heartbeats.h"
 
 namespace ftnat::attach {
@@ -552,7 +553,7 @@ TEST_F(XdpPortTest, TheRoutedFenceSeesTheTokenOfAFrameThatWaitedForItsNextHop) {
     port::SourceMac source_mac{{}, {}, 0};
   } resolver;
   const port::XdpDevices devices({read_interface("a-in"), read_interface("a-out")});
-  port::XdpQueue queue(devices, {&resolver, &resolver}, 0, 1, false);
+  port::EthernetQueue queue(std::make_unique<port::XdpSockets>(devices, 0, 1, false), {&resolver, &resolver});
   std::optional<MonotonicNs> published_ns;
   MonotonicNs token_ns = 0;
   ASSERT_TRUE(poll_until([&] {
@@ -621,7 +622,7 @@ TEST_F(XdpPortTest, ARoutersBgpHasEndedOnlyWithItsLastSession) {
 
 TEST_F(XdpPortTest, ALargePoolProlongsARoutedNodesDrain) {
   const port::XdpDevices devices({read_interface("a-in"), read_interface("a-out")});
-  RoutedAttachment attachment(devices, {}, {}, 0, [] { return port::XdpQueue::kNoTokenNs; });
+  RoutedAttachment attachment(devices, {}, {}, 0, [] { return port::EthernetQueue::kNoTokenNs; });
   const auto is_announcing = [&](Health health, MonotonicNs now_ns) {
     attachment.send_heartbeat(port::create_heartbeat(0, health), now_ns);
     return attachment.get_path_quality().is_announcing_routes;

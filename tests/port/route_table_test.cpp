@@ -1,4 +1,4 @@
-#include "port/xdp/route_table.h"
+#include "port/ethernet/route_table.h"
 
 #include <gmock/gmock.h>
 

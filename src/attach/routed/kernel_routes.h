@@ -5,9 +5,9 @@
 #include "base/address_set.h"
 #include "base/background_loop.h"
 #include "base/task.h"
+#include "port/ethernet/next_hop.h"
 #include "port/xdp/interface.h"
 #include "port/xdp/netlink.h"
-#include "port/xdp/next_hop.h"
 
 namespace ftnat::attach {
 

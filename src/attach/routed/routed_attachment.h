@@ -18,7 +18,7 @@ namespace ftnat::attach {
 
 class RoutedAttachment final : public Attachment {
  public:
-  // get_oldest_token_ns() is the minimum of the workers' XdpQueue::get_token_ns().
+  // get_oldest_token_ns() is the minimum of the workers' EthernetQueue::get_token_ns().
   RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings,
                    const AddressSet& inside_addresses, NodeIndex self,
                    std::function<MonotonicNs()> get_oldest_token_ns);

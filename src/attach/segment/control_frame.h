@@ -7,8 +7,8 @@
 #include "attach/segment/recent_neighbours.h"
 #include "base/forwarding.h"
 #include "peer/shared_key.h"
-#include "port/xdp/ethernet.h"
-#include "port/xdp/next_hop.h"
+#include "port/ethernet/ethernet.h"
+#include "port/ethernet/next_hop.h"
 #include "port/xdp/wire_format.h"
 
 namespace ftnat::attach {

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <map>
 
-#include "port/xdp/next_hop.h"
+#include "port/ethernet/next_hop.h"
 
 namespace ftnat::attach {
 

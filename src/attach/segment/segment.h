@@ -17,7 +17,7 @@
 #include "base/clock.h"
 #include "base/poll_waker.h"
 #include "base/task.h"
-#include "port/xdp/source_mac.h"
+#include "port/ethernet/source_mac.h"
 
 namespace ftnat::attach {
 

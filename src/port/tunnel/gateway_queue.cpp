@@ -3,7 +3,7 @@
 #include <netinet/ip.h>
 
 #include "base/clock.h"
-#include "port/xdp/ethernet.h"
+#include "port/ethernet/ethernet.h"
 
 namespace ftnat::port {
 namespace {

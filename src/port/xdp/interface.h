@@ -4,7 +4,7 @@
 // parent, or the members of a bond. So bond0.101 has the tag 101, and perhaps the devices eth1 and eth2.
 #pragma once
 
-#include "port/xdp/ethernet.h"
+#include "port/ethernet/ethernet.h"
 #include "port/xdp/steering.h"
 
 namespace ftnat::port {

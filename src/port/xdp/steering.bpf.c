@@ -1,6 +1,5 @@
-// The XDP program on each of a node's devices. Traffic for the node's MAC address goes to the AF_XDP socket
-// of its receive queue. The kernel gets ARP, probes, multicast (such as LACP) and other VLANs. On an
-// interface with addresses, it also gets the packets for those (such as BGP), and all that is not IPv4.
+// The XDP program on each of a node's devices. NAT traffic (classify_frame) goes to the AF_XDP socket of its
+// receive queue. On a TAP interface of the DPDK port there is no socket, and it only filters the sessions.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <linux/in.h>
@@ -12,7 +11,6 @@
 #include <bpf/bpf_helpers.h>
 
 #include "port/xdp/steering.h"
-#include "port/xdp/wire_format.h"
 
 const volatile struct SteeringConstants constants = {};  // Set before the program is loaded.
 
@@ -83,39 +81,18 @@ static __always_inline int filter_sessions(const struct iphdr* ip, const void* e
   return XDP_PASS;
 }
 
-static __always_inline int steer_side(struct xdp_md* context, struct ethhdr* header, void* end, int side) {
-  for (int index = 0; index < ETH_ALEN; ++index) {
-    if (header->h_dest[index] != constants.macs[side][index]) return XDP_DROP;
-  }
-  __be16* ether_type = (__be16*)(header + 1) - 1 + (constants.side_tags[side] != 0 ? 2 : 0);
-  if (constants.host_addresses[side][0] != 0) {
-    const struct iphdr* ip = (void*)(ether_type + 1);
-    if (*ether_type != bpf_htons(ETH_P_IP) || (void*)(ip + 1) > end) return XDP_PASS;
-    for (int index = 0; index < kMaxHostAddressCount; ++index) {
-      if (ip->daddr == constants.host_addresses[side][index]) return filter_sessions(ip, end, side, index);
-    }
-  } else {
-    for (int depth = 0; depth < 2; ++depth) {
-      if (*ether_type == bpf_htons(ETH_P_8021Q) || *ether_type == bpf_htons(ETH_P_8021AD)) ether_type += 2;
-    }
-    if (*ether_type == bpf_htons(ETH_P_ARP) || *ether_type == bpf_htons(kEtherTypeProbe)) return XDP_PASS;
-    const struct iphdr* ip = (void*)(ether_type + 1);
-    if (*ether_type == bpf_htons(ETH_P_IP) && (void*)(ip + 1) <= end && ip->protocol == kIpProtocolProbe && ip->ttl >= kProbeTtl - 1 && ip->saddr == ip->daddr)
-      return XDP_PASS;
-  }
-  const long excess_bytes = end - (void*)header - kMaxXdpFrameBytes;
-  if (excess_bytes > 0) bpf_xdp_adjust_tail(context, -excess_bytes);
-  return bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP);
-}
-
 SEC("xdp")
 int steer_frame(struct xdp_md* context) {
-  struct ethhdr* header = (void*)(long)context->data;
-  void* end = (void*)(long)context->data_end;
-  if ((void*)(header + 1) + 12 > end) return XDP_DROP;  // Three VLAN tags, or part of any payload.
-  if (header->h_dest[0] & 1) return XDP_PASS;
-  const __u32 outer_word = (__u32)bpf_ntohs(header->h_proto) << 16 | bpf_ntohs(*(__be16*)(header + 1));
-  const int side = find_frame_side(outer_word, constants.side_tags[0], constants.side_tags[1]);
-  if (side == kNoSide) return XDP_PASS;
-  return side == 0 ? steer_side(context, header, end, 0) : steer_side(context, header, end, 1);
+  const __u8* frame = (void*)(long)context->data;
+  const __u8* end = (void*)(long)context->data_end;
+  const struct FrameVerdict verdict = classify_frame(&constants, frame, end);
+  if (verdict.kind == kForeignFrame) return XDP_DROP;
+  if (verdict.kind == kKernelFrame) return XDP_PASS;
+  if (verdict.kind == kHostFrame) {
+    const __u32 tag = verdict.side == 0 ? constants.side_tags[0] : constants.side_tags[1];
+    return filter_sessions((const void*)(frame + ETH_HLEN + (tag != 0 ? 4 : 0)), end, verdict.side, verdict.address_index);
+  }
+  const long excess_bytes = end - frame - kMaxXdpFrameBytes;
+  if (excess_bytes > 0) bpf_xdp_adjust_tail(context, -excess_bytes);
+  return bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP);
 }

@@ -1,7 +1,10 @@
-// What the steering program (steering.bpf.c) shares with the port. Valid as C and as C++.
+// What the steering program (steering.bpf.c) shares with the port, and the classification of a received
+// frame, which that program and the DPDK port's workers both run. Valid as C and as C++.
 #pragma once
 
 #include <linux/types.h>
+
+#include "port/xdp/wire_format.h"
 
 enum {
   kMaxQueueCount = 256,
@@ -40,4 +43,71 @@ static inline int find_frame_side(__u32 outer_word, __u32 inside_tag, __u32 outs
   const __u32 tag = outer_word & ~0xF000U;
   if (tag > kAbsentSideTag && (tag == inside_tag || tag == outside_tag)) return tag == outside_tag;
   return inside_tag == 0 ? 0 : outside_tag == 0 ? 1 : kNoSide;
+}
+
+enum FrameKind {
+  kForeignFrame,  // For another MAC address, or too short. It is dropped.
+  kKernelFrame,   // ARP, probes, multicast (such as LACP), other VLANs, and beside host addresses all but
+                  // IPv4.
+  kHostFrame,     // IPv4 for one of host_addresses, such as BGP and BFD. It is for the kernel too.
+  kNatFrame,
+};
+
+struct FrameVerdict {
+  enum FrameKind kind;
+  int side;           // Of a kHostFrame or a kNatFrame.
+  int address_index;  // Of a kHostFrame, in host_addresses.
+};
+
+static inline __attribute__((always_inline)) __u32 load_frame_word(const __u8* bytes) {
+  return (__u32)bytes[0] << 24 | (__u32)bytes[1] << 16 | (__u32)bytes[2] << 8 | bytes[3];
+}
+
+// `side` is a constant in each call, as the BPF verifier needs.
+static inline __attribute__((always_inline)) struct FrameVerdict classify_side_frame(
+    const volatile struct SteeringConstants* constants, const __u8* frame, const __u8* end, int side) {
+  enum { kIpv4 = 0x0800, kArp = 0x0806, kVlan = 0x8100, kServiceVlan = 0x88A8 };
+  // From the EtherType on.
+  enum { kTtlOffset = 10, kProtocolOffset = 11, kSourceOffset = 14, kDestinationOffset = 18, kIpEnd = 22 };
+  struct FrameVerdict verdict = {kForeignFrame, side, 0};
+  for (int index = 0; index < 6; ++index) {
+    if (frame[index] != constants->macs[side][index]) return verdict;
+  }
+  verdict.kind = kKernelFrame;
+  const __u8* type = frame + (constants->side_tags[side] != 0 ? 16 : 12);
+  if (constants->host_addresses[side][0] != 0) {
+    if ((type[0] << 8 | type[1]) != kIpv4 || type + kIpEnd > end) return verdict;
+    const __be32 destination = __builtin_bswap32(load_frame_word(type + kDestinationOffset));
+    for (int index = 0; index < kMaxHostAddressCount; ++index) {
+      if (destination != constants->host_addresses[side][index]) continue;
+      verdict.kind = kHostFrame;
+      verdict.address_index = index;
+      return verdict;
+    }
+  } else {
+    for (int depth = 0; depth < 2; ++depth) {
+      if ((type[0] << 8 | type[1]) == kVlan || (type[0] << 8 | type[1]) == kServiceVlan) type += 4;
+    }
+    const int ether_type = type[0] << 8 | type[1];
+    if (ether_type == kArp || ether_type == kEtherTypeProbe) return verdict;
+    if (ether_type == kIpv4 && type + kIpEnd <= end && type[kProtocolOffset] == kIpProtocolProbe &&
+        type[kTtlOffset] >= kProbeTtl - 1 &&
+        load_frame_word(type + kSourceOffset) == load_frame_word(type + kDestinationOffset))
+      return verdict;
+  }
+  verdict.kind = kNatFrame;
+  return verdict;
+}
+
+static inline __attribute__((always_inline)) struct FrameVerdict classify_frame(
+    const volatile struct SteeringConstants* constants, const __u8* frame, const __u8* end) {
+  struct FrameVerdict verdict = {kForeignFrame, kNoSide, 0};
+  if (frame + 26 > end) return verdict;  // The header, and three VLAN tags or part of any payload.
+  verdict.kind = kKernelFrame;
+  if ((frame[0] & 1) != 0) return verdict;
+  const int side =
+      find_frame_side(load_frame_word(frame + 12), constants->side_tags[0], constants->side_tags[1]);
+  if (side == kNoSide) return verdict;
+  return side == 0 ? classify_side_frame(constants, frame, end, 0)
+                   : classify_side_frame(constants, frame, end, 1);
 }

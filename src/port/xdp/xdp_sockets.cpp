@@ -54,7 +54,7 @@ void shorten_truncated_packet(const Frame& frame) {
 }
 
 // Sets the side of a frame from `device`. Reads the frame only if the device has a VLAN interface.
-void classify_frame(const XdpDevice& device, Frame& frame) {
+void prepare_received_frame(const XdpDevice& device, Frame& frame) {
   const auto [inside_tag, outside_tag] = device.constants.side_tags;
   const bool has_tags = std::max(inside_tag, outside_tag) > kAbsentSideTag;
   const int side =
@@ -171,7 +171,7 @@ std::size_t XdpSockets::receive(std::span<Frame> frames) {
       frames[frame_count] = {memory_.data() + descriptor.addr,
                              static_cast<std::uint32_t>(descriptor.addr >> buffer_shift_),
                              static_cast<std::uint16_t>(descriptor.len)};
-      classify_frame(socket.device, frames[frame_count++]);
+      prepare_received_frame(socket.device, frames[frame_count++]);
     }
     if (count != 0) xsk_ring_cons__release(&socket.receive_ring, count);
     socket.fill_deficit += count;

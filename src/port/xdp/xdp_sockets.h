@@ -6,36 +6,32 @@
 
 #include <memory>
 
-#include "base/frame.h"
 #include "base/memory.h"
 #include "base/poll_waker.h"
+#include "port/ethernet/device_queue.h"
 #include "port/xdp/xdp_devices.h"
 
 namespace ftnat::port {
 
-// A frame's handle is the index of its buffer. The methods have the contracts of PortQueue. A frame
-// has the tag of a VLAN interface only on the wire.
-class XdpSockets {
+// A frame's handle is the index of its buffer.
+class XdpSockets final : public DeviceQueue {
  public:
   // Binds queue q of each device if q % worker_count is worker_index.
   XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, std::uint32_t worker_count,
              bool allows_zero_copy);
 
-  std::size_t receive(std::span<Frame> frames);
-  // Queues the frame for flush(). Returns false if the transmit ring is full. If the frame has not left by
-  // expiry_ns, as on an interface that is down, the next flush() erases it.
-  bool enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expiry_ns);
-  // Hands the queued frames to the drivers, and reclaims the buffers of frames that have left.
-  void flush();
-  void release(const Frame& frame) { free_buffers_.push_back(frame.handle); }
-  std::optional<Frame> allocate();
-  void wait_for_frames(std::uint32_t timeout_us);
-  void wake() { waker_.wake(); }
-  // See PortQueue::measure_backlog().
-  [[nodiscard]] double get_backlog() const { return backlog_; }
-  [[nodiscard]] std::size_t get_buffer_count() const { return buffer_count_; }
-  // Any thread. Frames that the kernel could not put into a receive ring.
-  [[nodiscard]] std::uint64_t count_overflow_frames() const;
+  std::size_t receive(std::span<Frame> frames) override;
+  bool enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expiry_ns) override;
+  void flush() override;
+  void release(std::span<const Frame> frames) override {
+    for (const Frame& frame : frames) free_buffers_.push_back(frame.handle);
+  }
+  std::optional<Frame> allocate() override;
+  void wait_for_frames(std::uint32_t timeout_us) override;
+  void wake() override { waker_.wake(); }
+  [[nodiscard]] double measure_backlog() const override { return backlog_; }
+  [[nodiscard]] std::size_t get_buffer_count() const override { return buffer_count_; }
+  [[nodiscard]] std::uint64_t count_overflow_frames() const override;
   [[nodiscard]] bool is_zero_copy() const { return is_zero_copy_; }
 
  private:

@@ -1,4 +1,4 @@
-#include "port/xdp/xdp_queue.h"
+#include "port/ethernet/ethernet_queue.h"
 
 #include <arpa/inet.h>
 #include <netinet/ip.h>
@@ -21,22 +21,21 @@ using SideTokens = std::array<std::uint32_t, 2>;
 
 }  // namespace
 
-XdpQueue::XdpQueue(const XdpDevices& devices, const NextHopResolvers& resolvers, std::uint32_t worker_index,
-                   std::uint32_t worker_count, bool allows_zero_copy)
+EthernetQueue::EthernetQueue(std::unique_ptr<DeviceQueue> device, const NextHopResolvers& resolvers)
     : sources_{&resolvers[0]->get_source_mac(), &resolvers[1]->get_source_mac()},
-      sockets_(devices, worker_index, worker_count, allows_zero_copy),
+      device_(std::move(device)),
       caches_{{{resolvers[0]}, {resolvers[1]}}} {
   waiting_frames_.reserve(kMaxWaitingFrameCount);
   token_ns_.set(kNoTokenNs);
 }
 
-std::size_t XdpQueue::receive(std::span<Frame> frames) {
+std::size_t EthernetQueue::receive(std::span<Frame> frames) {
   retry_waiting_frames();
   token_ns_.set(kNoTokenNs);
-  return sockets_.receive(frames);
+  return device_->receive(frames);
 }
 
-FenceToken XdpQueue::take_fence_token(MonotonicNs now_ns) {
+FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
   token_ns_.set(now_ns);
   latest_token_ns_ = now_ns;
   const SideTokens tokens = {sources_[0]->get_token(), sources_[1]->get_token()};
@@ -47,7 +46,7 @@ FenceToken XdpQueue::take_fence_token(MonotonicNs now_ns) {
       SideTokens{SourceMac::backdate_token(tokens[0], age_ns), SourceMac::backdate_token(tokens[1], age_ns)});
 }
 
-std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) {
+std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken token) {
   retry_waiting_frames();  // First, so that no frame overtakes an earlier one to the same next hop.
   const auto tokens = std::bit_cast<SideTokens>(token);
   const std::array sources = {sources_[0]->make_address(tokens[0]), sources_[1]->make_address(tokens[1])};
@@ -57,7 +56,7 @@ std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) 
     const std::optional<Path> path = find_path(frame);
     if (path) std::ranges::copy(sources[to_index(frame.side)], frame.data + sizeof(MacAddress));
     if (path && set_destination(frame, path->hop)) {
-      if (!sockets_.enqueue(frame, path->flow_hash, expiry_ns)) break;
+      if (!device_->enqueue(frame, path->flow_hash, expiry_ns)) break;
     } else if (path && waiting_frames_.size() < kMaxWaitingFrameCount) {
       waiting_frames_.push_back({frame, *path, get_monotonic_ns() + kWaitTimeoutNs, latest_token_ns_});
     } else {
@@ -66,21 +65,17 @@ std::size_t XdpQueue::transmit(std::span<const Frame> frames, FenceToken token) 
     ++accepted_count;
   }
   release(frames.subspan(accepted_count));
-  sockets_.flush();
+  device_->flush();
   token_ns_.set(kNoTokenNs);
   return accepted_count;
 }
 
-void XdpQueue::release(std::span<const Frame> frames) {
-  for (const Frame& frame : frames) sockets_.release(frame);
-}
-
-void XdpQueue::wait_for_frames(std::uint32_t timeout_us) {
-  sockets_.wait_for_frames(waiting_frames_.empty() ? timeout_us
+void EthernetQueue::wait_for_frames(std::uint32_t timeout_us) {
+  device_->wait_for_frames(waiting_frames_.empty() ? timeout_us
                                                    : std::min(timeout_us, kWaitingPollIntervalUs));
 }
 
-std::optional<XdpQueue::Path> XdpQueue::find_path(const Frame& frame) const {
+std::optional<EthernetQueue::Path> EthernetQueue::find_path(const Frame& frame) const {
   const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
   if (!parsed || parsed->payload.size() < sizeof(iphdr)) return std::nullopt;
   const auto ip = load_unaligned<iphdr>(parsed->payload.data());
@@ -90,7 +85,7 @@ std::optional<XdpQueue::Path> XdpQueue::find_path(const Frame& frame) const {
   return Path{{*address, parsed->header.tags}, flow_hash};
 }
 
-bool XdpQueue::set_destination(const Frame& frame, const NextHop& hop) {
+bool EthernetQueue::set_destination(const Frame& frame, const NextHop& hop) {
   NeighbourCache& cache = caches_[static_cast<std::size_t>(frame.side)];
   CacheEntry& entry =
       cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
@@ -101,12 +96,12 @@ bool XdpQueue::set_destination(const Frame& frame, const NextHop& hop) {
   return true;
 }
 
-void XdpQueue::drop_frame(const Frame& frame) {
-  sockets_.release(frame);
+void EthernetQueue::drop_frame(const Frame& frame) {
+  release({&frame, 1});
   unresolved_frame_count_.add();
 }
 
-void XdpQueue::retry_waiting_frames() {
+void EthernetQueue::retry_waiting_frames() {
   bool has_new_version = false;
   for (NeighbourCache& cache : caches_) {
     const std::uint64_t version = cache.resolver->get_version();
@@ -122,11 +117,11 @@ void XdpQueue::retry_waiting_frames() {
   std::erase_if(waiting_frames_, [&](const WaitingFrame& waiting) {
     if (now < waiting.deadline)
       return has_new_version && set_destination(waiting.frame, waiting.path.hop) &&
-             sockets_.enqueue(waiting.frame, waiting.path.flow_hash, waiting.token_ns + kTokenLifetimeNs);
+             device_->enqueue(waiting.frame, waiting.path.flow_hash, waiting.token_ns + kTokenLifetimeNs);
     drop_frame(waiting.frame);
     return true;
   });
-  sockets_.flush();
+  device_->flush();
 }
 
 }  // namespace ftnat::port

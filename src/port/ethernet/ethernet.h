@@ -1,4 +1,4 @@
-// Ethernet headers, as the XDP port reads and writes them.
+// Ethernet headers, as the XDP and DPDK ports read and write them.
 #pragma once
 
 #include "base/frame.h"

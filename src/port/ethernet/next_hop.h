@@ -1,10 +1,10 @@
-// How an XDP queue learns the MAC addresses of a frame.
+// How an EthernetQueue learns the MAC addresses of a frame.
 #pragma once
 
 #include <memory>
 
-#include "port/xdp/route_table.h"
-#include "port/xdp/source_mac.h"
+#include "port/ethernet/route_table.h"
+#include "port/ethernet/source_mac.h"
 
 namespace ftnat::port {
 

@@ -6,7 +6,7 @@
 
 #include "base/forwarding.h"
 #include "base/threads.h"
-#include "port/xdp/ethernet.h"
+#include "port/ethernet/ethernet.h"
 #include "port/xdp/wire_format.h"
 
 namespace ftnat::port {

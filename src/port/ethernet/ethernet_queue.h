@@ -1,11 +1,11 @@
-// One worker's queue of the XDP port. It gives each frame its next hop's MAC address as the destination and
-// a SourceMac as the source, and leaves the VLAN tags as they are.
+// One worker's queue on an Ethernet device of any kind. It gives each frame its next hop's MAC address as the
+// destination and a SourceMac as the source, and leaves the VLAN tags as they are.
 #pragma once
 
 #include "base/hash.h"
+#include "port/ethernet/device_queue.h"
+#include "port/ethernet/next_hop.h"
 #include "port/port_queue.h"
-#include "port/xdp/next_hop.h"
-#include "port/xdp/xdp_sockets.h"
 
 namespace ftnat::port {
 
@@ -13,32 +13,33 @@ namespace ftnat::port {
 //
 // The queue itself drops a frame whose token has expired, for networks without a fence. It takes the time of
 // each token from the latest take_fence_token().
-class XdpQueue final : public PortQueue {
+class EthernetQueue final : public PortQueue {
  public:
   static constexpr MonotonicNs kNoTokenNs = std::numeric_limits<MonotonicNs>::max();
 
-  // `devices` and the resolvers outlive the queue.
-  XdpQueue(const XdpDevices& devices, const NextHopResolvers& resolvers, std::uint32_t worker_index,
-           std::uint32_t worker_count, bool allows_zero_copy);
+  // The resolvers outlive the queue.
+  EthernetQueue(std::unique_ptr<DeviceQueue> device, const NextHopResolvers& resolvers);
 
   std::size_t receive(std::span<Frame> frames) override;
   FenceToken take_fence_token(MonotonicNs now_ns) override;
   std::size_t transmit(std::span<const Frame> frames, FenceToken token) override;
-  void release(std::span<const Frame> frames) override;
-  std::optional<Frame> allocate() override { return sockets_.allocate(); }
+  void release(std::span<const Frame> frames) override { device_->release(frames); }
+  std::optional<Frame> allocate() override { return device_->allocate(); }
+  void inherit_path(Frame& buffer, std::uint32_t received_handle) override {
+    device_->inherit_path(buffer, received_handle);
+  }
   void wait_for_frames(std::uint32_t timeout_us) override;
-  void wake() override { sockets_.wake(); }
-  [[nodiscard]] double measure_backlog() const override { return sockets_.get_backlog(); }
-  [[nodiscard]] std::size_t get_buffer_count() const override { return sockets_.get_buffer_count(); }
+  void wake() override { device_->wake(); }
+  [[nodiscard]] double measure_backlog() const override { return device_->measure_backlog(); }
+  [[nodiscard]] std::size_t get_buffer_count() const override { return device_->get_buffer_count(); }
   [[nodiscard]] std::uint64_t get_unresolved_frame_count() const override {
     return unresolved_frame_count_.get();
   }
   [[nodiscard]] std::uint64_t count_overflow_frames() const override {
-    return sockets_.count_overflow_frames();
+    return device_->count_overflow_frames();
   }
   // Any thread. When the worker took the fence token that it may still transmit with, or else kNoTokenNs.
   [[nodiscard]] MonotonicNs get_token_ns() const { return token_ns_.get(); }
-  [[nodiscard]] bool is_zero_copy() const { return sockets_.is_zero_copy(); }
 
  private:
   struct CacheEntry {
@@ -72,7 +73,7 @@ class XdpQueue final : public PortQueue {
 
   const std::array<const SourceMac*, 2> sources_;
   const TableHash flow_hash_;
-  XdpSockets sockets_;
+  const std::unique_ptr<DeviceQueue> device_;
   std::array<NeighbourCache, 2> caches_;
   std::vector<WaitingFrame> waiting_frames_;  // Oldest first.
   Counter unresolved_frame_count_;

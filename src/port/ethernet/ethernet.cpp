@@ -1,4 +1,4 @@
-#include "port/xdp/ethernet.h"
+#include "port/ethernet/ethernet.h"
 
 #include <arpa/inet.h>
 
