@@ -35,10 +35,18 @@ struct FleetArguments {
   std::optional<std::uint32_t> apply_wait_s;
 };
 
-FleetStatus read_fleet_status(fleet::FleetStore& store) {
-  store.refresh();
-  return fleet::make_fleet_status(store.get_fleet(), store.read_state(), store.read_controller().machine,
-                                  store.find_silent_machines());
+// After an election in etcd, this waits until each agent has renewed its lease or has missed that.
+FleetStatus wait_for_renewals(fleet::FleetStore& store) {
+  constexpr std::int64_t kMaxLeaseExtensionS = 60;  // etcd's election timeout is at most 50 s.
+  const MonotonicNs start_ns = get_monotonic_ns();
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    if (const std::optional<FleetStatus> status = fleet::read_fleet_status(store)) return *status;
+    const std::int64_t timeout_s =
+        kMaxLeaseExtensionS + fleet::get_silence_timeout_s(store.get_fleet().local);
+    if (get_monotonic_ns() - start_ns > convert_s_to_ns(timeout_s))
+      throw fleet::EtcdError(
+          fmt::format("etcd has kept electing leaders for {} s, so no report can be trusted", timeout_s));
+  }
 }
 
 // Returns the first status that satisfies is_done, or the last one after wait_s.
@@ -48,7 +56,7 @@ FleetStatus wait_for_status(fleet::FleetStore& store, std::uint32_t wait_s,
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
     const bool is_last_attempt = get_monotonic_ns() >= deadline_ns;
     try {
-      if (FleetStatus status = read_fleet_status(store); is_last_attempt || is_done(status)) return status;
+      if (FleetStatus status = wait_for_renewals(store); is_last_attempt || is_done(status)) return status;
     } catch (const std::runtime_error&) {
       if (is_last_attempt) throw;
     }

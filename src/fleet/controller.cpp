@@ -1,6 +1,5 @@
 #include "fleet/controller.h"
 
-#include "base/clock.h"
 #include "base/hash.h"
 #include "base/logging.h"
 #include "fleet/address_planner.h"
@@ -154,12 +153,13 @@ std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetSt
   return {std::move(placement), plan_addresses(fleet, state, generate_id)};
 }
 
-void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers) {
+void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers,
+                          MonotonicNs now_ns) {
   const Fleet& fleet = store.get_fleet();
   const FleetState state = store.read_state();
   if (is_placement_outdated(state)) return;
   const auto [placement, ledger] =
-      plan_round(fleet, state, timers.update(fleet, state, get_monotonic_ns()), generate_random_word);
+      plan_round(fleet, state, timers.update(fleet, state, now_ns), generate_random_word);
   if ((placement != state.placement || ledger != state.ledger) && store.write_plan(placement, ledger, term)) {
     log_changes(state.placement, placement);
     log_changes(state.ledger, ledger);

@@ -41,7 +41,8 @@ std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetSt
                                                const std::function<std::uint64_t()>& generate_id);
 
 // One round of decisions, from the desired state of the store's last refresh().
-void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers);
+void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers,
+                          MonotonicNs now_ns);
 // Ends the started moves that involve `machine`, so that a rollback does not wait for a crashed controller.
 void advance_local_moves(FleetStore& store, const std::string& machine);
 

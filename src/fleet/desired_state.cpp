@@ -73,6 +73,18 @@ bool may_begin_new_fleet(const DesiredState& known, const DesiredState& stored, 
          2 * list_hosts(file).size() <= list_hosts(*known.fleet).size();
 }
 
+std::map<std::string, NodeIndex> find_local_members(const DesiredState& desired, const std::string& machine) {
+  std::map<std::string, NodeIndex> members;
+  for (const auto& [name, shard] : desired.placement.shards) {
+    const auto* member = std::ranges::find(shard.members, machine, &MemberPlacement::machine);
+    const MemberPlacement* extra = shard.move.find_extra_member();
+    if (!desired.is_placed(name)) continue;
+    if (member != shard.members.end()) members[name] = member - shard.members.begin();
+    if (extra && extra->machine == machine) members[name] = shard.move.index;
+  }
+  return members;
+}
+
 std::vector<std::string> find_restarted_shards(const DesiredState& current, const Fleet& next) {
   std::vector<std::string> shards;
   for (const auto& [name, shard] : next.shards) {

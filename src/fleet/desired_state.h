@@ -21,6 +21,9 @@ struct DesiredState {
   }
 };
 
+// By shard name, the node index of each member on `machine`, the extra members of moves included.
+std::map<std::string, NodeIndex> find_local_members(const DesiredState& desired, const std::string& machine);
+
 // The placed shards that must restart for `next`.
 std::vector<std::string> find_restarted_shards(const DesiredState& current, const Fleet& next);
 

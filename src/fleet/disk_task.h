@@ -10,6 +10,9 @@ namespace ftnat::fleet {
 
 class DiskTask {
  public:
+  // A caller waits for at most `timeout` for each operation.
+  explicit DiskTask(std::chrono::milliseconds timeout = std::chrono::milliseconds(500)) : timeout_(timeout) {}
+
   // Returns if an operation with this `version` has succeeded, now or since the last call. Otherwise it
   // throws std::runtime_error, and the caller repeats the call. `operation` may outlive this object, so it
   // must own what it uses.
@@ -27,7 +30,7 @@ class DiskTask {
           promise.set_value(exception.what());
         }
       }).detach();
-      error_.wait_for(kTimeout);
+      error_.wait_for(timeout_);
     }
     const std::string error =
         version_ == version && is_finished() ? error_.get() : "the disk has not finished a write";
@@ -45,12 +48,11 @@ class DiskTask {
   }
 
  private:
-  static constexpr std::chrono::milliseconds kTimeout{500};
-
   [[nodiscard]] bool is_finished() const {
     return error_.valid() && error_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
   }
 
+  std::chrono::milliseconds timeout_;
   std::future<std::string> error_;  // Of the last operation. Empty if it succeeded.
   std::uint64_t version_ = 0;
 };

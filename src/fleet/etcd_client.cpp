@@ -128,7 +128,7 @@ json EtcdClient::post(const std::string& path, const json& request) {
   throw EtcdError(fmt::format("etcd is unavailable ({})", fmt::join(errors, "; ")));
 }
 
-std::map<std::string, EtcdEntry> EtcdClient::get_entries(const std::string& prefix, bool include_values) {
+std::map<std::string, EtcdEntry> EtcdClient::read_range(const std::string& prefix, bool include_values) {
   std::string range_end = prefix;
   ++range_end.back();
   const json reply = post("kv/range", {{"key", encode_base64(prefix)},
@@ -163,15 +163,16 @@ bool EtcdClient::commit(const EtcdTransaction& transaction) {
   return post("kv/txn", {{"compare", comparisons}, {"success", operations}}).value("succeeded", false);
 }
 
-EtcdLease EtcdClient::grant_lease(std::uint32_t timeout_s) {
-  return get_integer(post("lease/grant", {{"TTL", timeout_s}}), "ID");
+EtcdLease EtcdClient::grant_lease(std::uint32_t timeout_s, EtcdLease lease) {
+  return get_integer(post("lease/grant", {{"TTL", timeout_s}, {"ID", std::to_string(lease)}}), "ID");
 }
 
-std::int64_t EtcdClient::get_min_lease_age_s(EtcdLease lease) {
+std::optional<std::int64_t> EtcdClient::get_lease_age_s(EtcdLease lease) {
   const json reply = post("lease/timetolive", {{"ID", std::to_string(lease)}});
   // TTL is rounded down, and -1 for an expired lease.
   const std::int64_t remaining_s = get_integer(reply, "TTL");
-  return remaining_s < 0 ? INT32_MAX : get_integer(reply, "grantedTTL") - remaining_s - 1;
+  if (remaining_s < 0) return std::nullopt;
+  return get_integer(reply, "grantedTTL") - remaining_s - 1;
 }
 
 bool EtcdClient::renew_lease(EtcdLease lease) {

@@ -51,7 +51,9 @@ struct ControllerSettings {
   std::uint32_t member_timeout_s = 300;
   std::uint32_t max_concurrent_copies = 4;
   std::uint32_t rebalance_delay_s = 10;
-  bool rebalance_members = true;
+  // Evens out the machines' member counts. Off, since a crash during a move stops the shard for seconds. Turn
+  // it on if an even load matters more (journal/fleet-report-trust.md).
+  bool rebalance_members = false;
 };
 
 struct Fleet {

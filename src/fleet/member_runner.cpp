@@ -3,11 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "admin/admin_client.h"
-#include "base/clock.h"
+#include <csignal>
+
 #include "base/errors.h"
 #include "base/files.h"
-#include "base/hash.h"
 #include "fleet/removed_shard_exporter.h"
 
 namespace ftnat::fleet {
@@ -50,9 +49,11 @@ void append_foreign_addresses(std::vector<std::string>& arguments, const nat::Fo
 
 }  // namespace
 
-MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fleet_key,
-                           const std::string& shard, NodeIndex index, const MemberAssignment& assignment)
-    : local_(local),
+MemberRunner::MemberRunner(AgentEnvironment& environment, const LocalSettings& local,
+                           const peer::SharedKey& fleet_key, const std::string& shard, NodeIndex index,
+                           const MemberAssignment& assignment)
+    : environment_(environment),
+      local_(local),
       key_(derive_shard_key(fleet_key, shard)),
       shard_(shard),
       index_(index),
@@ -60,7 +61,7 @@ MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fl
       shared_report_(
           {.id = assignment.placement.members[index].id, .group_id = assignment.placement.group_id}),
       report_(shared_report_.get()),
-      route_hook_(local.route_hook, shard),
+      route_hook_(environment, local.route_hook, shard),
       file_step_("configuration of shard " + shard),
       start_step_("node of shard " + shard),
       peer_step_("peer addresses of shard " + shard),
@@ -70,13 +71,13 @@ MemberRunner::MemberRunner(const LocalSettings& local, const peer::SharedKey& fl
       switchover_step_("switchover of shard " + shard),
       move_step_("move of shard " + shard),
       termination_step_("recovered pool of shard " + shard),
-      thread_(start_background_loop([this] { return run_step(); })) {}
+      loop_(environment.start_loop([this] { return run_step(); })) {}
 
 MemberRunner::~MemberRunner() { stop_node(kCleanStopTimeoutMs); }
 
 void MemberRunner::request_stop() {
-  if (!thread_.joinable()) return;
-  thread_ = {};
+  if (!loop_) return;
+  loop_.reset();
   if (process_) process_->send_signal(SIGTERM);
 }
 
@@ -92,8 +93,8 @@ void MemberRunner::end_process(std::uint32_t timeout_ms) {
 
 void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   request_stop();
-  const std::int64_t delay_ms = convert_to_whole_ms(std::exchange(withdrawal_ns_, {}) - get_monotonic_ns());
-  if (!local_.route_hook.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
+  if (!local_.route_hook.empty()) environment_.sleep_until(withdrawal_ns_);
+  withdrawal_ns_ = 0;
   update_routes(assignment_.get(), 0);
   if (process_) process_->wait_for_exit(timeout_ms);
   end_process(0);
@@ -107,7 +108,7 @@ const RouteHook& MemberRunner::retire(bool is_group_removed) {
   if (has_started_) config.telemetry = started_telemetry_;
   const bool has_exports = is_group_removed && has_collectors(config_) && has_collectors(config);
   file_step_.run([&] {
-    DiskTask().run_operation(0, [config, has_exports, index = index_, id = report_.id] {
+    environment_.create_disk_task().run_operation(0, [config, has_exports, index = index_, id = report_.id] {
       has_exports ? hand_over_exports(config, index, id)
                   : retire_data_directory(config.nodes[index].data_directory);
     });
@@ -115,19 +116,16 @@ const RouteHook& MemberRunner::retire(bool is_group_removed) {
   return route_hook_;
 }
 
-std::filesystem::path MemberRunner::find_admin_socket() const { return process_ ? agent_socket_ : ""; }
-
 std::uint32_t MemberRunner::run_step() {
   MemberAssignment assignment = assignment_.get();
-  assignment.placement =
-      move_participant_.choose_placement(assignment.placement, find_admin_socket(), report_);
+  assignment.placement = move_participant_.choose_placement(assignment.placement, process_.get(), report_);
   derive_config(assignment);
   derive_foreign_addresses(assignment);
   // The disk may have been replaced since the files were written.
-  if (!process_ && has_started_ && get_monotonic_ns() >= next_start_ns_) is_file_outdated_ = true;
+  if (!process_ && has_started_ && get_now_ns() >= next_start_ns_) is_file_outdated_ = true;
   const bool is_file_current = file_step_.run([&] { write_config(); });
   const bool may_start = is_file_current && !assignment.pool.configured.is_empty() &&
-                         get_monotonic_ns() >= next_start_ns_ &&
+                         get_now_ns() >= next_start_ns_ &&
                          MoveParticipant::may_start_node(assignment.placement, report_);
   if (process_ || may_start) start_step_.run([&] { start_node(assignment); });
   foreign_address_step_.run([&] { send_foreign_addresses(); });
@@ -136,17 +134,17 @@ std::uint32_t MemberRunner::run_step() {
   const std::optional<metrics::NodeStatus> status = read_status();
   update_routes(assignment, served_epoch_);
   move_step_.run(
-      [&] { move_participant_.follow_move(assignment.placement, find_admin_socket(), status, report_); });
+      [&] { move_participant_.follow_move(assignment.placement, process_.get(), status, report_); });
   if (report_.is_abandoned) end_process(0);
   if (are_peers_current && pool_step_.run([&] { read_pool(assignment); })) {
     update_routes(assignment, served_epoch_);
     report_.ledger_digest = assignment.ledger_digest;
     // A refusal stays in the report until the next attempt.
-    if (report_.role != "primary" || get_monotonic_ns() >= next_reload_ns_) {
+    if (report_.role != "primary" || get_now_ns() >= next_reload_ns_) {
       reload_step_.run([&] { reload_settings(assignment); });
       pool_step_.run([&] { read_pool(assignment); });
     }
-    if (get_monotonic_ns() >= next_termination_ns_)
+    if (get_now_ns() >= next_termination_ns_)
       termination_step_.run([&] { end_foreign_connections(assignment); });
   } else {
     report_.ledger_digest.clear();
@@ -168,11 +166,11 @@ std::uint32_t MemberRunner::run_step() {
 
   if (assignment.is_current && report_.is_serving &&
       std::ranges::count(report_.is_peer_caught_up, true) == 2 &&
-      report_.epoch == assignment.placement.switchover_epoch && get_monotonic_ns() >= next_switchover_ns_) {
+      report_.epoch == assignment.placement.switchover_epoch && get_now_ns() >= next_switchover_ns_) {
     const json request = {{"command", "switchover"},
                           {"target", config_.nodes[assignment.placement.switchover_target].name}};
-    switchover_step_.run([&] { admin::send_admin_request(agent_socket_, request, kOperationTimeoutMs); });
-    next_switchover_ns_ = get_monotonic_ns() + kRetryIntervalNs;
+    switchover_step_.run([&] { process_->send_request(request, kOperationTimeoutMs); });
+    next_switchover_ns_ = get_now_ns() + kRetryIntervalNs;
   }
   return local_.route_hook.empty() ? assignment.poll_interval_ms : kHookPollIntervalMs;
 }
@@ -238,18 +236,16 @@ void MemberRunner::derive_foreign_addresses(const MemberAssignment& assignment) 
 
 void MemberRunner::send_foreign_addresses() {
   if (!process_ || !are_foreign_addresses_outdated_ || report_.role == "unresponsive") return;
-  admin::send_admin_request(agent_socket_,
-                            {{"command", "set_foreign_addresses"},
-                             {"sequence", ++request_sequence_},
-                             {"addresses", foreign_addresses_.addresses},
-                             {"file_version", foreign_addresses_.version.file_version},
-                             {"granted_address_count", foreign_addresses_.version.granted_address_count}});
+  process_->send_request({{"command", "set_foreign_addresses"},
+                          {"sequence", ++request_sequence_},
+                          {"addresses", foreign_addresses_.addresses},
+                          {"file_version", foreign_addresses_.version.file_version},
+                          {"granted_address_count", foreign_addresses_.version.granted_address_count}});
   are_foreign_addresses_outdated_ = false;
 }
 
 json MemberRunner::send_config(const char* command, const AddressSet& removed) {
-  return admin::send_admin_request(
-      agent_socket_,
+  return process_->send_request(
       {{"command", command},
        {"sequence", ++request_sequence_},
        {"removed", removed},
@@ -287,17 +283,14 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     end_process(kCleanStopTimeoutMs);
   }
   if (!process_) {
-    next_start_ns_ = get_monotonic_ns() + kRetryIntervalNs;
-    agent_socket_ = fmt::format("{}{:016x}", admin::kAgentSocketPrefix, generate_random_word());
-    std::vector<std::string> arguments = {get_executable_path(), "run",        "--config",
-                                          config_.path,          "--node",     config_.nodes[index_].name,
-                                          "--agent-socket",      agent_socket_};
+    next_start_ns_ = get_now_ns() + kRetryIntervalNs;
+    std::vector<std::string> arguments = {"--config", config_.path, "--node", config_.nodes[index_].name};
     has_bootstrap_option_ = assignment.may_bootstrap && !has_seen_epoch_;
     if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
     append_foreign_addresses(arguments, foreign_addresses_);
     // With a read-only or hanging disk, the node logs to this process's standard error.
     const auto open_log = [log_path] { return open_file(log_path, O_WRONLY | O_CREAT | O_APPEND); };
-    process_.emplace(query_task_.run_query(open_log).value_or(FileDescriptor()), arguments);
+    process_ = environment_.start_node(query_task_.run_query(open_log).value_or(FileDescriptor()), arguments);
     has_started_ = true;
     served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);
@@ -312,7 +305,7 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
 }
 
 std::optional<metrics::NodeStatus> MemberRunner::read_status() {
-  auto reply = process_ ? admin::try_get_node_status(agent_socket_) : std::nullopt;
+  auto reply = process_ ? process_->try_get_status() : std::nullopt;
   const metrics::NodeStatus status = reply.value_or(metrics::NodeStatus());
   report_.role = reply ? group::get_role_name(status.role) : process_ ? "unresponsive" : "stopped";
   report_.epoch = status.epoch;
@@ -330,7 +323,7 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   // epoch.
   if (reply ? !status.is_primary() : !process_) served_epoch_ = 0;
   if (report_.is_serving) served_epoch_ = report_.epoch;
-  status_read_ns_ = get_monotonic_ns();
+  status_read_ns_ = get_now_ns();
   if (served_epoch_ != 0) withdrawal_ns_ = status_read_ns_ + kWithdrawalDelayNs;
   if (!reply || !status.is_forwarding()) withdrawal_ns_ = 0;
   if (status.is_serving || status.role == group::Role::kReplica || status.role == group::Role::kJoining)
@@ -354,7 +347,7 @@ void MemberRunner::report_export_errors(const metrics::NodeStatus& status) {
 }
 
 void MemberRunner::update_routes(const MemberAssignment& assignment, Epoch epoch) {
-  if (epoch == 0 && get_monotonic_ns() < withdrawal_ns_) return;
+  if (epoch == 0 && get_now_ns() < withdrawal_ns_) return;
   const Shard& shard = assignment.fleet->shards.at(shard_);
   const std::vector<Ipv4Prefix>& file_prefixes = shard.config.nat.external_prefixes;
   // An agent without etcd may not know every address of its group.
@@ -381,14 +374,14 @@ void MemberRunner::reload_peers() {
 void MemberRunner::read_pool(const MemberAssignment& assignment) {
   const bool is_primary = report_.role == "primary";
   if (is_primary && pool_epoch_ == report_.epoch && report_.ledger_digest == assignment.ledger_digest &&
-      get_monotonic_ns() < next_pool_read_ns_ && !assignment.pool.has_revoked_addresses) {
+      get_now_ns() < next_pool_read_ns_ && !assignment.pool.has_revoked_addresses) {
     return;
   }
   report_.pool = {};
   pool_epoch_ = 0;
   read_synced_policy(assignment);
   if (!is_primary) return;
-  const json reply = admin::send_admin_request(agent_socket_, {{"command", "addresses"}});
+  const json reply = process_->send_request({{"command", "addresses"}});
   if (reply.at("epoch") != report_.epoch.get_value()) return;
   if (reply.at("policy_batch") != report_.synced_policy_batch.get_value()) report_.synced_policy_batch = 0;
   report_.policy_file_version = reply.at("file_version");
@@ -396,14 +389,14 @@ void MemberRunner::read_pool(const MemberAssignment& assignment) {
   report_.pool = reply.at("active").get<AddressSet>() | draining;
   last_pool_ = report_.pool;
   last_pool_epoch_ = pool_epoch_ = report_.epoch;
-  next_pool_read_ns_ = draining.is_empty() ? MonotonicNs{INT64_MAX} : get_monotonic_ns() + kRetryIntervalNs;
+  next_pool_read_ns_ = draining.is_empty() ? MonotonicNs{INT64_MAX} : get_now_ns() + kRetryIntervalNs;
 }
 
 void MemberRunner::read_synced_policy(const MemberAssignment& assignment) {
   report_.synced_policy_batch = 0;
   if (!assignment.pool.has_revoked_addresses || (report_.role != "primary" && report_.role != "replica"))
     return;
-  const json reply = admin::send_admin_request(agent_socket_, {{"command", "synced_policy"}});
+  const json reply = process_->send_request({{"command", "synced_policy"}});
   if (reply.at("epoch") == report_.epoch.get_value())
     reply.at("policy_batch").get_to(report_.synced_policy_batch);
 }
@@ -415,7 +408,7 @@ void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
   if (pool_epoch_ == 0 || (reloaded_epoch_ != pool_epoch_ && !is_policy_outdated(assignment)) ||
       assignment.pool.routed.contains(report_.pool))
     return;
-  next_termination_ns_ = get_monotonic_ns() + kRetryIntervalNs;
+  next_termination_ns_ = get_now_ns() + kRetryIntervalNs;
   const AddressSet addresses =
       find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, report_.pool);
   if (addresses.is_empty()) return;
@@ -424,9 +417,8 @@ void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
     pool_step_.run([&] { send_config("reload_pool", addresses); });
   next_pool_read_ns_ = 0;
   for (const Ipv4Prefix& prefix : addresses.get_prefixes()) {
-    admin::send_admin_request(agent_socket_,
-                              {{"command", "connections"}, {"external", to_string(prefix)}, {"end", true}},
-                              kOperationTimeoutMs, [](std::string_view /*line*/) {});
+    process_->send_request({{"command", "connections"}, {"external", to_string(prefix)}, {"end", true}},
+                           kOperationTimeoutMs);
   }
   throw std::runtime_error(
       fmt::format("another shard holds {}, so its connections here were ended", to_string(addresses)));
@@ -441,7 +433,7 @@ void MemberRunner::reload_settings(const MemberAssignment& assignment) {
   }
   const Epoch epoch = std::exchange(pool_epoch_, {});
   report_.pool = {};
-  next_reload_ns_ = get_monotonic_ns() + kRetryIntervalNs;
+  next_reload_ns_ = get_now_ns() + kRetryIntervalNs;
   try {
     if (send_config("reload").at("is_applied") == true) reloaded_epoch_ = epoch;
   } catch (const NotPrimaryError&) {

@@ -1,9 +1,8 @@
-// Keeps one member's `ftnat run` process running with the current configuration. It has its own thread, so
+// Keeps one member's `ftnat run` process running with the current configuration. It has its own loop, so
 // that a node or a hook that hangs delays no other member.
 #pragma once
 
-#include "base/child_process.h"
-#include "fleet/disk_task.h"
+#include "fleet/agent_environment.h"
 #include "fleet/member_config.h"
 #include "fleet/member_pool.h"
 #include "fleet/move_participant.h"
@@ -26,9 +25,9 @@ struct MemberAssignment {
 
 class MemberRunner {
  public:
-  // `local` outlives the runner.
-  MemberRunner(const LocalSettings& local, const peer::SharedKey& fleet_key, const std::string& shard,
-               NodeIndex index, const MemberAssignment& assignment);
+  // `environment` and `local` outlive the runner.
+  MemberRunner(AgentEnvironment& environment, const LocalSettings& local, const peer::SharedKey& fleet_key,
+               const std::string& shard, NodeIndex index, const MemberAssignment& assignment);
   // Waits for the node to stop cleanly.
   ~MemberRunner();
 
@@ -44,7 +43,7 @@ class MemberRunner {
   const RouteHook& retire(bool is_group_removed);
 
  private:
-  [[nodiscard]] std::filesystem::path find_admin_socket() const;  // Empty without a process.
+  [[nodiscard]] MonotonicNs get_now_ns() const { return environment_.get_monotonic_ns(); }
   // Returns the milliseconds until the next step.
   std::uint32_t run_step();
   void derive_config(const MemberAssignment& assignment);
@@ -69,6 +68,7 @@ class MemberRunner {
   void end_process(std::uint32_t timeout_ms);
   void stop_node(std::uint32_t timeout_ms);
 
+  AgentEnvironment& environment_;
   const LocalSettings& local_;
   const peer::SharedKey key_;
   const std::string shard_;
@@ -77,7 +77,7 @@ class MemberRunner {
   SharedValue<MemberReport> shared_report_;
   SharedValue<WallTimeMs> clock_offset_ms_;
 
-  // The rest belongs to thread_ until it has been joined.
+  // The rest belongs to loop_ until that has ended.
   bool has_started_ = false;
   bool has_bootstrap_option_ = false;  // Of process_.
   bool has_seen_epoch_ = false;        // The group has run, so no process gets --bootstrap.
@@ -89,10 +89,9 @@ class MemberRunner {
   nat::ForeignAddresses foreign_addresses_;
   std::shared_ptr<const AddressLedger> foreign_address_source_;
   bool are_foreign_addresses_outdated_ = false;  // They have changed since the node got them.
-  DiskTask config_task_;
-  DiskTask query_task_;
-  std::filesystem::path agent_socket_;  // Of process_.
-  AddressSet last_pool_;                // The last one that was read, in last_pool_epoch_.
+  DiskTask config_task_ = environment_.create_disk_task();
+  DiskTask query_task_ = environment_.create_disk_task();
+  AddressSet last_pool_;  // The last one that was read, in last_pool_epoch_.
   Epoch last_pool_epoch_ = 0;
   StopKeys started_stop_keys_;  // Of process_.
   config::TelemetryConfig started_telemetry_;
@@ -101,7 +100,7 @@ class MemberRunner {
   Epoch served_epoch_ = 0;           // Not 0 while the node is the primary and has served in its epoch.
   Epoch reloaded_epoch_ = 0;         // In which the node applied config_. 0 if it has not.
   Epoch pool_epoch_ = 0;             // In which report_.pool was read. 0 if it must be read again.
-  std::optional<ChildProcess> process_;
+  std::unique_ptr<NodeProcess> process_;
   MonotonicNs next_start_ns_ = 0;
   MonotonicNs next_reload_ns_ = 0;
   MonotonicNs next_pool_read_ns_ = 0;
@@ -112,7 +111,7 @@ class MemberRunner {
   MonotonicNs last_quorum_ns_ = 0;  // Of the last status in which the node served, or followed a primary.
   std::uint64_t export_error_count_ = 0;
   MonotonicNs export_failure_end_ns_ = 0;
-  MoveParticipant move_participant_;
+  MoveParticipant move_participant_{environment_};
   RouteHook route_hook_;
   RetriedStep file_step_;
   RetriedStep start_step_;
@@ -123,7 +122,7 @@ class MemberRunner {
   RetriedStep switchover_step_;
   RetriedStep move_step_;
   RetriedStep termination_step_;
-  std::jthread thread_;
+  std::unique_ptr<StepLoop> loop_;
 };
 
 }  // namespace ftnat::fleet

@@ -1,7 +1,5 @@
 #include "fleet/move_participant.h"
 
-#include "admin/admin_client.h"
-#include "base/clock.h"
 #include "fleet/member_config.h"
 
 namespace ftnat::fleet {
@@ -27,14 +25,13 @@ bool has_staying_quorum(const MemberMove& move, const metrics::NodeStatus& statu
 
 }  // namespace
 
-ShardPlacement MoveParticipant::choose_placement(ShardPlacement placement,
-                                                 const std::filesystem::path& admin_socket,
+ShardPlacement MoveParticipant::choose_placement(ShardPlacement placement, NodeProcess* process,
                                                  const MemberReport& report) {
   const MemberMove& move = placement.move;
   // A process that starts during the move needs an answer from the member that its peer talks to.
-  if (is_staying(move, report.id) && admin_socket.empty()) reached_member_id_ = move.new_member.id;
+  if (is_staying(move, report.id) && !process) reached_member_id_ = move.new_member.id;
   if (!is_staying(move, report.id) || reached_member_id_ == move.new_member.id) return placement;
-  const std::optional<metrics::NodeStatus> status = admin::try_get_node_status(admin_socket);
+  const std::optional<metrics::NodeStatus> status = process->try_get_status();
   if (!status) return placement;
   const auto is_moved_peer_reachable = [&](const metrics::PeerStatus& peer) {
     return peer.name == get_node_name(move.index) && peer.is_reachable;
@@ -50,7 +47,7 @@ ShardPlacement MoveParticipant::choose_placement(ShardPlacement placement,
 
 // The group stops being protected when the old member withdraws.
 bool MoveParticipant::has_old_member_drained(const MemberMove& move, const metrics::NodeStatus& status) {
-  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
   if (std::exchange(draining_move_id_, move.new_member.id) != move.new_member.id)
     drain_end_ns_ = now_ns + kWithdrawalTimeoutNs;
   if (!status.is_protected) drain_end_ns_ = std::min(drain_end_ns_, now_ns + kFrameDrainNs);
@@ -62,15 +59,14 @@ bool MoveParticipant::may_start_node(const ShardPlacement& placement, const Memb
          (placement.move.new_member.id != report.id || placement.move.phase == MovePhase::kCopying);
 }
 
-void MoveParticipant::follow_move(const ShardPlacement& placement, const std::filesystem::path& admin_socket,
+void MoveParticipant::follow_move(const ShardPlacement& placement, NodeProcess* process,
                                   const std::optional<metrics::NodeStatus>& status, MemberReport& report) {
   const MemberMove& move = placement.move;
   check_quorum(move, status, report);
   const bool is_cancelled = move.phase == MovePhase::kCancelling && move.new_member.id == report.id;
   if (is_cancelled && !report.is_abandoned && !report.may_have_voted) {
-    if (!admin_socket.empty()) {
-      const nlohmann::json reply =
-          admin::send_admin_request(admin_socket, {{"command", "abandon_incarnation"}});
+    if (process) {
+      const nlohmann::json reply = process->send_request({{"command", "abandon_incarnation"}});
       report.may_have_voted = !reply.contains("nonce");
       if (!report.may_have_voted) reply.get_to(report.abandoned_incarnation);
     }
@@ -79,15 +75,15 @@ void MoveParticipant::follow_move(const ShardPlacement& placement, const std::fi
   // A placement from a restored etcd may keep an abandoned member, which must then start again.
   if (!is_cancelled) report.is_abandoned = false;
 
-  if (admin_socket.empty()) {
+  if (!process) {
     may_be_leaving_ = false;
   } else if (status && move.has_started() && move.old_member.id == report.id) {
     may_be_leaving_ = true;
-    admin::send_admin_request(admin_socket, {{"command", "begin_leaving"}});
+    process->send_request({{"command", "begin_leaving"}});
   } else if (status && (may_be_leaving_ || rollback_generation_ != placement.rollback_generation)) {
     nlohmann::json request = placement.abandoned_incarnation;
     request["command"] = "cancel_leaving";
-    admin::send_admin_request(admin_socket, request);
+    process->send_request(request);
     may_be_leaving_ = false;
     rollback_generation_ = placement.rollback_generation;
   }
@@ -96,7 +92,7 @@ void MoveParticipant::follow_move(const ShardPlacement& placement, const std::fi
 void MoveParticipant::check_quorum(const MemberMove& move, const std::optional<metrics::NodeStatus>& status,
                                    MemberReport& report) {
   const bool lacks_quorum = is_staying(move, report.id) && !(status && has_staying_quorum(move, *status));
-  const MonotonicNs now_ns = get_monotonic_ns();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
   const MonotonicNs loss_ns = quorum_loss_ns_.value_or(now_ns);
   quorum_loss_ns_ = lacks_quorum ? std::optional(loss_ns) : std::nullopt;
   report.failed_move_id =

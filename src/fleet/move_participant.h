@@ -1,8 +1,7 @@
 // One member's part in the phases of member_move.h: as the old member, the new one, or one that stays.
 #pragma once
 
-#include <filesystem>
-
+#include "fleet/agent_environment.h"
 #include "fleet/state.h"
 #include "metrics/node_status.h"
 
@@ -10,17 +9,18 @@ namespace ftnat::fleet {
 
 class MoveParticipant {
  public:
+  explicit MoveParticipant(const Clock& clock) : clock_(clock) {}
+
   // Whether the member of `report` may start a process. The new member of a move may only during its copy.
   static bool may_start_node(const ShardPlacement& placement, const MemberReport& report);
 
   // The placement to configure the node with. A member that stays keeps the old member as its peer if the
   // third one fails before the new one has answered, so that the group does not wait for the rollback.
-  ShardPlacement choose_placement(ShardPlacement placement, const std::filesystem::path& admin_socket,
-                                  const MemberReport& report);
+  ShardPlacement choose_placement(ShardPlacement placement, NodeProcess* process, const MemberReport& report);
 
-  // Instructs the node, and updates the move's fields of `report`. admin_socket is empty without a process,
-  // and `status` if the node did not answer. Throws std::runtime_error if a request fails.
-  void follow_move(const ShardPlacement& placement, const std::filesystem::path& admin_socket,
+  // Instructs the node, and updates the move's fields of `report`. `process` is null if none runs,
+  // and `status` is empty if the node did not answer. Throws std::runtime_error if a request fails.
+  void follow_move(const ShardPlacement& placement, NodeProcess* process,
                    const std::optional<metrics::NodeStatus>& status, MemberReport& report);
 
  private:
@@ -29,6 +29,7 @@ class MoveParticipant {
   void check_quorum(const MemberMove& move, const std::optional<metrics::NodeStatus>& status,
                     MemberReport& report);
 
+  const Clock& clock_;
   MemberId draining_move_id_ = 0;  // The new member of the move that drain_end_ns_ is for.
   MonotonicNs drain_end_ns_ = 0;
   MemberId reached_member_id_ = 0;    // The last new member that has answered the node.

@@ -11,10 +11,11 @@ void PendingWithdrawals::add_withdrawal(const std::string& shard, const std::vec
   withdrawals_.erase(shard);
   Withdrawal& withdrawal = withdrawals_[shard];
   withdrawal.arguments = arguments;
-  withdrawal.thread = start_background_loop(
-      local_.poll_interval_ms, [&withdrawal, hook = RouteHook(local_.route_hook, shard)]() mutable {
+  withdrawal.loop = environment_.start_loop(
+      [this, &withdrawal, hook = RouteHook(environment_, local_.route_hook, shard)]() mutable {
         hook.run_with_arguments(withdrawal.arguments);
         withdrawal.has_succeeded = hook.get_error().empty();
+        return local_.poll_interval_ms;
       });
 }
 

@@ -10,9 +10,11 @@ namespace ftnat::fleet {
 
 class PendingWithdrawals {
  public:
-  // `local` outlives this object.
-  PendingWithdrawals(const LocalSettings& local, const std::string& machine)
-      : local_(local), path_(local.data_directory / machine / ".withdrawals.json") {}
+  // `environment` and `local` outlive this object.
+  PendingWithdrawals(AgentEnvironment& environment, const LocalSettings& local, const std::string& machine)
+      : environment_(environment),
+        local_(local),
+        path_(local.data_directory / machine / ".withdrawals.json") {}
 
   // `arguments` is from RouteHook::get_last_arguments().
   void add_withdrawal(const std::string& shard, const std::vector<std::string>& arguments);
@@ -24,18 +26,19 @@ class PendingWithdrawals {
   struct Withdrawal {
     std::vector<std::string> arguments;
     std::atomic<bool> has_succeeded = false;
-    std::jthread thread;
+    std::unique_ptr<StepLoop> loop;
   };
 
   void load_withdrawals();
 
+  AgentEnvironment& environment_;
   const LocalSettings& local_;
   const std::filesystem::path path_;
   std::map<std::string, Withdrawal> withdrawals_;  // By shard name.
   bool is_loaded_ = false;
   std::uint64_t version_ = 0;  // Counts the changes of withdrawals_.
   std::uint64_t saved_version_ = 0;
-  DiskTask save_task_;
+  DiskTask save_task_ = environment_.create_disk_task();
   RetriedStep step_{"file of pending withdrawals"};
 };
 

@@ -1,16 +1,10 @@
 #include "fleet/route_hook.h"
 
-#include <fmt/format.h>
-
 #include <utility>
-
-#include "base/child_process.h"
-#include "base/clock.h"
 
 namespace ftnat::fleet {
 namespace {
 
-constexpr std::uint32_t kHookTimeoutMs = 5000;
 constexpr MonotonicNs kHookRetryIntervalNs = kSecondNs;
 constexpr MonotonicNs kMinHookBackoffNs = 1200 * kSecondNs;
 constexpr MonotonicNs kMaxHookBackoffNs = 86'400 * kSecondNs;
@@ -23,8 +17,12 @@ std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   return text;
 }
 
-RouteHook::RouteHook(std::vector<std::string> command, const std::string& shard_name)
-    : command_(std::move(command)), shard_name_(shard_name), step_("route_hook of shard " + shard_name) {}
+RouteHook::RouteHook(AgentEnvironment& environment, std::vector<std::string> command,
+                     const std::string& shard_name)
+    : environment_(environment),
+      command_(std::move(command)),
+      shard_name_(shard_name),
+      step_("route_hook of shard " + shard_name) {}
 
 void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>& external_prefixes,
                               Epoch epoch) {
@@ -36,7 +34,7 @@ void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>&
 
 void RouteHook::run_with_arguments(const std::vector<std::string>& arguments) {
   const bool is_retry_due =
-      !step_.get_error().empty() && get_monotonic_ns() - last_run_ns_ >= kHookRetryIntervalNs;
+      !step_.get_error().empty() && environment_.get_monotonic_ns() - last_run_ns_ >= kHookRetryIntervalNs;
   if (command_.empty() || (arguments == last_arguments_ && !is_retry_due)) return;
   last_arguments_ = arguments;
   run_program();
@@ -46,16 +44,9 @@ void RouteHook::run_program() {
   step_.run([&] {
     std::vector<std::string> command = command_;
     command.insert(command.end(), last_arguments_.begin(), last_arguments_.end());
-    ChildProcess process(command);
-    const std::optional<int> exit_code = process.wait_for_exit(kHookTimeoutMs);
-    if (!exit_code) {
-      kill(-process.get_pid(), SIGKILL);  // A child of the hook could undo a later run.
-      process.kill_and_detach(kHookTimeoutMs);
-      throw std::runtime_error(fmt::format("killed after {} ms", kHookTimeoutMs));
-    }
-    if (*exit_code != 0) throw std::runtime_error(fmt::format("exit code {}", *exit_code));
+    environment_.run_hook(command);
   });
-  last_run_ns_ = get_monotonic_ns();
+  last_run_ns_ = environment_.get_monotonic_ns();
   const bool is_announce = last_arguments_.at(0) == "announce";
   const bool has_failed = !step_.get_error().empty();
   if (is_announce && !has_failed) backoff_ns_ = backoff_end_ns_ = 0;
@@ -65,6 +56,6 @@ void RouteHook::run_program() {
   }
 }
 
-bool RouteHook::is_failing() const { return get_monotonic_ns() < backoff_end_ns_; }
+bool RouteHook::is_failing() const { return environment_.get_monotonic_ns() < backoff_end_ns_; }
 
 }  // namespace ftnat::fleet

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "base/background_loop.h"
-#include "fleet/fleet.h"
+#include "fleet/agent_environment.h"
 
 namespace ftnat::fleet {
 
@@ -14,7 +14,7 @@ std::string join_prefixes(const std::vector<Ipv4Prefix>& prefixes);
 class RouteHook {
  public:
   // An empty `command` does nothing.
-  RouteHook(std::vector<std::string> command, const std::string& shard_name);
+  RouteHook(AgentEnvironment& environment, std::vector<std::string> command, const std::string& shard_name);
 
   // Runs the program unless its last run succeeded with the same arguments. `epoch` is 0 to withdraw. The
   // first call always runs it, which removes the routes of an agent that crashed.
@@ -32,6 +32,7 @@ class RouteHook {
  private:
   void run_program();
 
+  AgentEnvironment& environment_;
   const std::vector<std::string> command_;
   const std::string shard_name_;
   RetriedStep step_;

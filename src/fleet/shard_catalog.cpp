@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "fleet/disk_task.h"
+#include "fleet/etcd_client.h"
 #include "fleet/store.h"
 
 namespace ftnat::fleet {

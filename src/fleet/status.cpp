@@ -169,4 +169,12 @@ FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const
   return result;
 }
 
+std::optional<FleetStatus> read_fleet_status(FleetStore& store) {
+  store.refresh();
+  const FleetState state = store.read_state();
+  const std::optional<std::set<std::string>> silent_machines = store.find_silent_machines();
+  if (!silent_machines) return std::nullopt;
+  return make_fleet_status(store.get_fleet(), state, store.read_controller().machine, *silent_machines);
+}
+
 }  // namespace ftnat::fleet

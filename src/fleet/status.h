@@ -3,6 +3,7 @@
 
 #include "fleet/fleet.h"
 #include "fleet/state.h"
+#include "fleet/store.h"
 
 namespace ftnat::fleet {
 
@@ -44,6 +45,8 @@ struct FleetStatus {
 // The reports of silent_machines are too old to describe a shard.
 FleetStatus make_fleet_status(const Fleet& fleet, const FleetState& state, const std::string& controller,
                               const std::set<std::string>& silent_machines = {});
+// Returns nothing while FleetStore::find_silent_machines() does.
+std::optional<FleetStatus> read_fleet_status(FleetStore& store);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacedMemberStatus, id, machine, slot, role, is_caught_up)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, state, epoch, primary, members, reason, vlan)

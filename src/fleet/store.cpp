@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/errors.h"
+#include "fleet/etcd_client.h"
 #include "fleet/fleet_file.h"
 
 namespace ftnat::fleet {
@@ -23,6 +24,9 @@ constexpr const char* kWriteKeyPrefix = "write-";
 
 constexpr const char* kGatewayPrefix = "live/gateways/";
 constexpr const char* kControllerKey = "live/controller";
+
+constexpr EtcdLease kReferenceLease = 0x66746e6174;  // "ftnat" in ASCII.
+constexpr std::uint32_t kReferenceLeaseTimeoutS = UINT32_MAX;
 
 std::string make_random_token() {
   std::random_device random;
@@ -59,14 +63,17 @@ std::int64_t get_silence_timeout_s(const LocalSettings& local) {
 }
 
 FleetStore::FleetStore(const Fleet& local_fleet)
+    : FleetStore(local_fleet, std::make_unique<EtcdClient>(local_fleet.local)) {}
+
+FleetStore::FleetStore(const Fleet& local_fleet, std::unique_ptr<Etcd> etcd)
     : path_(local_fleet.path),
       prefix_(fmt::format("/ftnat/{}/v1/", local_fleet.local.name)),
       lease_timeout_s_(local_fleet.local.machine_timeout_s),
-      client_(local_fleet.local) {}
+      etcd_(std::move(etcd)) {}
 
 bool FleetStore::refresh() {
-  if (get_revisions(client_.get_entries(prefix_ + kDesiredPrefix, false)) == revisions_) return false;
-  auto entries = client_.get_entries(prefix_ + kDesiredPrefix);
+  if (get_revisions(etcd_->read_range(prefix_ + kDesiredPrefix, false)) == revisions_) return false;
+  auto entries = etcd_->get_entries(prefix_ + kDesiredPrefix);
   auto revisions = get_revisions(entries);
   const EtcdEntry& file = entries[kFileKey];
   DesiredState desired{.file_version = parse_file_version(entries[kFileVersionKey], file)};
@@ -90,7 +97,7 @@ const Fleet& FleetStore::get_fleet() const {
 
 FleetState FleetStore::read_state() {
   FleetState state{.placement = desired_.placement, .ledger = desired_.ledger};
-  for (const auto& [key, entry] : client_.get_entries(prefix_ + "live/")) {
+  for (const auto& [key, entry] : etcd_->get_entries(prefix_ + "live/")) {
     const std::string machine = key.substr(key.find('/') + 1);
     if (key.starts_with("machines/")) {
       json::parse(entry.value).get_to(state.reports[machine]);
@@ -103,13 +110,24 @@ FleetState FleetStore::read_state() {
   return state;
 }
 
-std::set<std::string> FleetStore::find_silent_machines() {
+std::optional<std::set<std::string>> FleetStore::find_silent_machines() {
+  const auto get_age_s = [&](EtcdLease lease) { return etcd_->get_lease_age_s(lease).value_or(INT64_MAX); };
+  const std::int64_t reference_age_s = get_age_s(kReferenceLease);
+  std::optional<std::int64_t> max_trusted_age_s;
   std::set<std::string> machines;
-  for (const auto& [machine, entry] : client_.get_entries(prefix_ + "live/machines/")) {
+  for (const auto& [machine, entry] : etcd_->get_entries(prefix_ + "live/machines/")) {
     const MachineReport members = json::parse(entry.value);
     const std::int64_t timeout_s = members.empty() ? 0 : members.begin()->second.silence_timeout_s;
-    if (timeout_s != 0 && client_.get_min_lease_age_s(entry.lease) >= timeout_s) machines.insert(machine);
+    if (timeout_s == 0) continue;
+    if (const std::int64_t age_s = get_age_s(entry.lease); age_s >= timeout_s) {
+      machines.insert(machine);
+    } else {
+      max_trusted_age_s = std::max(age_s, max_trusted_age_s.value_or(age_s));
+    }
   }
+  // The second read detects an election during the loop.
+  if (max_trusted_age_s && *max_trusted_age_s >= std::min(reference_age_s, get_age_s(kReferenceLease)))
+    return std::nullopt;
   return machines;
 }
 
@@ -138,7 +156,7 @@ bool FleetStore::commit_desired_state(EtcdTransaction transaction) {
     if (key.starts_with(kWriteKeyPrefix)) transaction.deletes.push_back(prefix + key);
   }
   transaction.puts[prefix + kWriteKeyPrefix + make_random_token()] = "";
-  return client_.commit(transaction);
+  return etcd_->commit(transaction);
 }
 
 bool FleetStore::write_file(const Fleet& fleet, std::int64_t version) {
@@ -171,14 +189,14 @@ bool FleetStore::restore_desired_state(const DesiredState& desired) {
 }
 
 void FleetStore::answer_gateway_poll(const std::string& shard, NodeIndex gateway_index) {
-  client_.commit({.puts = {{fmt::format("{}{}{}/{}", prefix_, kGatewayPrefix, shard, gateway_index),
-                            std::to_string(desired_.placement.shards.at(shard).poll_id)}}});
+  etcd_->commit({.puts = {{fmt::format("{}{}{}/{}", prefix_, kGatewayPrefix, shard, gateway_index),
+                           std::to_string(desired_.placement.shards.at(shard).poll_id)}}});
 }
 
 bool FleetStore::have_gateways_answered_poll(const std::string& shard) {
   const std::string poll_id = std::to_string(desired_.placement.shards.at(shard).poll_id);
   const std::size_t answer_count =
-      std::ranges::count_if(client_.get_entries(prefix_ + kGatewayPrefix + shard + "/"),
+      std::ranges::count_if(etcd_->get_entries(prefix_ + kGatewayPrefix + shard + "/"),
                             [&](const auto& entry) { return entry.second.value == poll_id; });
   return answer_count >= std::min<std::size_t>(2, get_fleet().shards.at(shard).config.tunnel.gateways.size());
 }
@@ -194,20 +212,27 @@ void FleetStore::set_drain(const std::string& machine, std::optional<Drain> drai
   transaction.puts[prefix_ + guard_key] = "";
   do {
     transaction.expected_revisions[prefix_ + guard_key] = read_entry(guard_key).revision;
-  } while (!client_.commit(transaction));
+  } while (!etcd_->commit(transaction));
 }
 
 bool FleetStore::renew_lease() {
-  if (lease_ != 0 && client_.renew_lease(lease_)) return true;
-  lease_ = client_.grant_lease(lease_timeout_s_);
+  if (lease_ != 0 && etcd_->renew_lease(lease_)) return true;
+  create_reference_lease();
+  lease_ = etcd_->grant_lease(lease_timeout_s_, 0);
   return false;
+}
+
+void FleetStore::create_reference_lease() try {
+  if (!etcd_->get_lease_age_s(kReferenceLease)) etcd_->grant_lease(kReferenceLeaseTimeoutS, kReferenceLease);
+} catch (const EtcdError&) {
+  if (!etcd_->get_lease_age_s(kReferenceLease)) throw;  // Otherwise another agent has granted it.
 }
 
 void FleetStore::write_report(const std::string& machine, const AgentReport& report) {
   if (lease_ == 0) throw EtcdError("etcd has refused this agent's reports, and has granted no new lease");
-  client_.commit({.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
-                           {prefix_ + "live/ledgers/" + machine, report.ledger_digest}},
-                  .lease = lease_});
+  etcd_->commit({.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
+                          {prefix_ + "live/ledgers/" + machine, report.ledger_digest}},
+                 .lease = lease_});
 }
 
 bool FleetStore::has_report(const std::string& machine, const AgentReport& report) {
@@ -215,12 +240,12 @@ bool FleetStore::has_report(const std::string& machine, const AgentReport& repor
          read_entry("live/ledgers/" + machine).value == report.ledger_digest;
 }
 
-EtcdEntry FleetStore::read_entry(const std::string& key) { return client_.get_entries(prefix_ + key)[""]; }
+EtcdEntry FleetStore::read_entry(const std::string& key) { return etcd_->get_entries(prefix_ + key)[""]; }
 
 // Returns the entry, whoever created it. Reading it back gives the right answer after a lost reply too.
 EtcdEntry FleetStore::create_entry(const std::string& key, const std::string& value, EtcdLease lease) {
   if (EtcdEntry entry = read_entry(key); entry.revision != 0) return entry;
-  client_.commit(
+  etcd_->commit(
       {.expected_revisions = {{prefix_ + key, 0}}, .puts = {{prefix_ + key, value}}, .lease = lease});
   return read_entry(key);
 }

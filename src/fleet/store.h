@@ -11,11 +11,14 @@
 //   live/drains/<name>      "safe" or "forced".
 //   drain_writes/<name>     Empty. Written with each change of that drain.
 //   live/controller         The name of the machine whose agent is the controller. Owned by its lease.
+//
+// All fleets in one etcd share the *reference lease*, which has no key and which no agent renews. So its age
+// is the time since etcd's leader renewed every lease, and only a younger lease has been renewed by its
+// agent.
 #pragma once
 
-#include "base/clock.h"
 #include "fleet/desired_state.h"
-#include "fleet/etcd_client.h"
+#include "fleet/etcd.h"
 
 namespace ftnat::fleet {
 
@@ -40,6 +43,7 @@ class FleetStore {
  public:
   // Uses the [fleet] table and the path of local_fleet.
   explicit FleetStore(const Fleet& local_fleet);
+  FleetStore(const Fleet& local_fleet, std::unique_ptr<Etcd> etcd);
 
   // Reads the desired state again if it has changed, and returns whether it did.
   bool refresh();
@@ -48,8 +52,9 @@ class FleetStore {
   [[nodiscard]] const Fleet& get_fleet() const;
   // The placement and the ledger of the last refresh(), with the current reports and drains.
   FleetState read_state();
-  // The machines that report a member, but have missed a renewal of its lease.
-  std::set<std::string> find_silent_machines();
+  // The machines that report a member, but have missed a renewal of its lease. Returns nothing while a
+  // lease is too young to tell, which lasts for a few seconds after etcd has elected a leader.
+  std::optional<std::set<std::string>> find_silent_machines();
   ControllerTerm read_controller();
 
   // These four return false, having changed nothing, if the desired state has changed since the last
@@ -80,13 +85,14 @@ class FleetStore {
   void add_file(EtcdTransaction& transaction, const Fleet& fleet, std::int64_t version) const;
   void add_plan(EtcdTransaction& transaction, const Placement& placement, const AddressLedger& ledger) const;
   bool commit_desired_state(EtcdTransaction transaction);
+  void create_reference_lease();
   EtcdEntry read_entry(const std::string& key);
   EtcdEntry create_entry(const std::string& key, const std::string& value, EtcdLease lease);
 
   const std::filesystem::path path_;
   const std::string prefix_;
   const std::uint32_t lease_timeout_s_;
-  EtcdClient client_;
+  const std::unique_ptr<Etcd> etcd_;
   DesiredState desired_;
   std::map<std::string, EtcdRevision> revisions_;  // Of the keys under desired/ at the last refresh().
   EtcdLease lease_ = 0;

@@ -2,11 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "admin/admin_server.h"
 #include "fleet/controller.h"
 #include "fleet/move_participant.h"
 #include "fleet/status.h"
-#include "tests/base/test_support.h"
+#include "tests/base/manual_clock.h"
+#include "tests/fleet/group_model.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -180,15 +180,15 @@ TEST_F(FleetReportsTest, RepairsDoNotAlternateBetweenTwoMachinesWhoseMembersCann
 
 TEST_F(FleetReportsTest, AMemberThatStartsDuringAMoveKeepsTheNewPeer) {
   start_move();
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "admin.sock";
-  const admin::AdminServer waiting_node(path,
-                                        [](const auto&...) { return nlohmann::json(metrics::NodeStatus()); });
-  EXPECT_EQ(MoveParticipant().choose_placement(get_placement(), path, get_report("m1")).members,
+  const ManualClock clock;
+  GroupModel group;
+  NodeModel waiting_node(group, {.nodes = std::vector<config::NodeConfig>(kGroupSize)}, 1, false);
+  EXPECT_EQ(MoveParticipant(clock).choose_placement(get_placement(), &waiting_node, get_report("m1")).members,
             first_members_);
-  MoveParticipant restarted;
-  restarted.choose_placement(get_placement(), "", get_report("m1"));
-  EXPECT_EQ(restarted.choose_placement(get_placement(), path, get_report("m1")).members[2].machine, "m3");
+  MoveParticipant restarted(clock);
+  restarted.choose_placement(get_placement(), nullptr, get_report("m1"));
+  EXPECT_EQ(restarted.choose_placement(get_placement(), &waiting_node, get_report("m1")).members[2].machine,
+            "m3");
 }
 
 TEST_F(FleetReportsTest, TimeInWhichBothReplicasAreBehindStallsNeither) {

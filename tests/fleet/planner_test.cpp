@@ -20,6 +20,7 @@ Fleet make_fleet(std::size_t machine_count, std::size_t domain_count, std::uint3
     fleet.machines[get_machine_name(index)] = {.failure_domain = std::to_string(index % domain_count),
                                                .slot_count = slot_count};
   }
+  fleet.controller.rebalance_members = true;
   for (std::size_t index = 0; index < shard_count; ++index) fleet.shards[fmt::format("s{}", index)] = {};
   return fleet;
 }

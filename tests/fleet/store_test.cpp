@@ -44,24 +44,26 @@ class FleetStoreTest : public testing::Test {
  protected:
   void SetUp() override {
     std::filesystem::create_directories(directory_);
-    const std::string url = get_url(reserve_port());
-    const std::string peer_url = get_url(reserve_port());
-    etcd_.emplace(
-        std::vector<std::string>{"etcd", "--data-dir=" + (directory_ / "data").string(), "--unsafe-no-fsync",
-                                 "--heartbeat-interval=20", "--election-timeout=200",
-                                 "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
-                                 "--listen-peer-urls=" + peer_url},
-        directory_ / "etcd.log");
+    start_etcd();
     // Half of the clients start with an endpoint that refuses connections.
     fleet_ = parse_fleet(fmt::format("machine = [{{name = 'm1', host = 'h1'}}]\n"
                                      "[fleet]\nmachine_timeout_s = 60\netcd_endpoints = ['{}', '{}']",
-                                     get_url(unused_port_), url),
+                                     get_url(unused_port_), url_),
                          "fleet.toml");
     ASSERT_TRUE(wait_until([&] {
       FleetStore store(fleet_);
       store.refresh();  // An attempt that timed out may have taken effect.
       return store.write_file(fleet_, 0);
     }));
+  }
+  // Kills a running one.
+  void start_etcd() {
+    etcd_.emplace(
+        std::vector<std::string>{"etcd", "--data-dir=" + (directory_ / "data").string(), "--unsafe-no-fsync",
+                                 "--heartbeat-interval=20", "--election-timeout=200",
+                                 "--listen-client-urls=" + url_, "--advertise-client-urls=" + url_,
+                                 "--listen-peer-urls=" + peer_url_},
+        directory_ / "etcd.log");
   }
   void TearDown() override {
     etcd_.reset();
@@ -70,6 +72,8 @@ class FleetStoreTest : public testing::Test {
 
   const std::filesystem::path directory_ = testing::TempDir() + fmt::format("ftnat-etcd-{}", getpid());
   const FileDescriptor unused_port_ = reserve_port();
+  const std::string url_ = get_url(reserve_port());
+  const std::string peer_url_ = get_url(reserve_port());
   std::optional<ChildProcess> etcd_;
   Fleet fleet_;
 };
@@ -101,14 +105,23 @@ TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
   EXPECT_EQ(first.get_desired_state().placement.last_member_id, 2);
 }
 
-TEST_F(FleetStoreTest, FindsAMachineThatStopsRenewingLongBeforeItsLeaseExpires) {
+TEST_F(FleetStoreTest, FindsAMachineThatStopsRenewingAlsoAfterARestartOfEtcd) {
   fleet_.local.machine_timeout_s = 600;
   FleetStore store(fleet_);
   store.renew_lease();
   store.write_report("m1",
                      {.members = {{"north", {.silence_timeout_s = get_silence_timeout_s(fleet_.local)}}}});
-  EXPECT_TRUE(wait_until([&] { return store.find_silent_machines().contains("m1"); }));
-  EXPECT_TRUE(wait_until([&] { return store.renew_lease() && store.find_silent_machines().empty(); }));
+  using Machines = std::set<std::string>;
+  EXPECT_TRUE(wait_until([&] { return store.find_silent_machines() == Machines{"m1"}; }));
+
+  // The new leader renews the lease.
+  start_etcd();
+  EXPECT_TRUE(wait_until([&] {
+    const std::optional<Machines> machines = store.find_silent_machines();
+    EXPECT_NE(machines, Machines());
+    return machines.has_value();
+  }));
+  EXPECT_TRUE(wait_until([&] { return store.renew_lease() && store.find_silent_machines() == Machines(); }));
 }
 
 class FleetGatewayTest : public FleetStoreTest {

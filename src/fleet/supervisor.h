@@ -1,0 +1,40 @@
+// Starts and retires a machine's members.
+#pragma once
+
+#include "config/host_check.h"
+#include "fleet/etcd_session.h"
+#include "fleet/member_runner.h"
+#include "fleet/pending_withdrawals.h"
+
+namespace ftnat::fleet {
+
+class Supervisor {
+ public:
+  Supervisor(AgentEnvironment& environment, const LocalSettings& local, std::string machine)
+      : environment_(environment),
+        local_(local),
+        machine_(std::move(machine)),
+        key_(peer::load_shared_key(local.key_file)),
+        withdrawals_(environment, local, machine_) {}
+  ~Supervisor() { stop_members(); }
+
+  // The nodes stop in parallel.
+  void stop_members();
+
+  AgentReport follow_instructions(const Instructions& instructions);
+
+  // How far this host's wall clock is ahead of the time in its members' audit trails, or 0.
+  [[nodiscard]] WallTimeMs get_clock_lead_ms() const;
+
+ private:
+  AgentEnvironment& environment_;
+  const LocalSettings& local_;
+  const std::string machine_;
+  const peer::SharedKey key_;
+  // Read once, since a balloon driver changes it, and each change would be a write to etcd.
+  const std::size_t memory_bytes_ = config::read_memory_bytes();
+  std::map<std::string, MemberRunner> runners_;
+  PendingWithdrawals withdrawals_;
+};
+
+}  // namespace ftnat::fleet

@@ -1,0 +1,173 @@
+// The agents' deadlines of docs/fleet.md, with the default settings, in simulated time.
+#include <gmock/gmock.h>
+
+#include "fleet/fleet_file.h"
+#include "tests/fleet/simulated_fleet.h"
+
+namespace ftnat::fleet {
+namespace {
+
+constexpr MonotonicNs kPollNs = 200 * kMillisecondNs;
+constexpr MonotonicNs kHookPollNs = 10 * kMillisecondNs;
+constexpr MonotonicNs kMachineTimeoutNs = 10 * kSecondNs;
+
+auto is_between(MonotonicNs min_ns, MonotonicNs max_ns) {
+  return testing::AllOf(testing::Ge(min_ns), testing::Le(max_ns));
+}
+
+class FleetAgentTest : public testing::Test {
+ protected:
+  FleetAgentTest() {
+    fleet_.run_until_protected();
+    fleet_.run_for(3 * kSecondNs);
+    fleet_.hook_calls.clear();
+  }
+
+  // Returns the time until the call.
+  MonotonicNs run_until_hook_call(const std::string& action) {
+    const MonotonicNs start_ns = fleet_.get_now_ns();
+    const auto find_call = [&] { return std::ranges::find(fleet_.hook_calls, action, &HookCall::action); };
+    fleet_.run_until([&] { return find_call() != fleet_.hook_calls.end(); });
+    return find_call()->time_ns - start_ns;
+  }
+
+  ShardPlacement read_placement() {
+    fleet_.get_store().refresh();
+    return fleet_.get_store().get_desired_state().placement.shards.at("s0");
+  }
+
+  bool has_member_on(const std::string& machine) {
+    return std::ranges::count(read_placement().members, machine, &MemberPlacement::machine) != 0;
+  }
+
+  NodeIndex find_replica_index() {
+    return read_placement().members[0].machine == fleet_.get_primary_machine() ? 1 : 0;
+  }
+
+  // Null while the command would wait.
+  std::optional<bool> is_protected() {
+    const std::optional<FleetStatus> status = read_fleet_status(fleet_.get_store());
+    return status ? std::optional(status->is_protected) : std::nullopt;
+  }
+
+  SimulatedFleet fleet_{4};
+};
+
+TEST_F(FleetAgentTest, ASteadyFleetWritesNothingAndStaysProtected) {
+  const EtcdRevision revision = fleet_.get_etcd().get_revision();
+  for (int step = 0; step < 300; ++step) {
+    fleet_.run_for(70 * kMillisecondNs);
+    ASSERT_EQ(is_protected(), true);
+  }
+  EXPECT_EQ(fleet_.get_etcd().get_revision(), revision);
+  EXPECT_THAT(fleet_.hook_calls, testing::IsEmpty());
+}
+
+TEST_F(FleetAgentTest, TheStatusIgnoresAnAgentThatHasBeenSilentForTwoSeconds) {
+  for (const MemberPlacement& member : read_placement().members) fleet_.crash_machine(member.machine);
+  EXPECT_THAT(fleet_.run_until([&] { return is_protected() == false; }),
+              is_between(kSecondNs, 2 * kSecondNs));
+}
+
+TEST_F(FleetAgentTest, ANewLeaderOfEtcdDoesNotMakeADeadFleetProtected) {
+  fleet_.get_etcd().stop();
+  for (const char* machine : {"m0", "m1", "m2", "m3"}) fleet_.crash_machine(machine);
+  fleet_.run_for(2 * kMachineTimeoutNs);
+  fleet_.get_etcd().elect_leader();
+  EXPECT_LE(fleet_.run_until([&] { return is_protected().has_value(); }), 3 * kSecondNs);
+  EXPECT_EQ(is_protected(), false);
+}
+
+TEST_F(FleetAgentTest, ANewLeaderOfEtcdDoesNotMakeARunningFleetUnprotected) {
+  fleet_.get_etcd().elect_leader();
+  EXPECT_LE(fleet_.run_until([&] { return is_protected().has_value(); }), 3 * kSecondNs);
+  for (int step = 0; step < 100; ++step, fleet_.run_for(70 * kMillisecondNs))
+    ASSERT_NE(is_protected(), false);
+}
+
+TEST_F(FleetAgentTest, ANewPrimaryAnnouncesWithinOnePollOfTheHookEvenWithoutEtcd) {
+  fleet_.get_etcd().stop();
+  fleet_.crash_machine(fleet_.get_primary_machine());
+  EXPECT_LE(run_until_hook_call("announce"), kHookPollNs);
+  EXPECT_EQ(fleet_.hook_calls.back().machine, fleet_.get_primary_machine());
+}
+
+TEST_F(FleetAgentTest, AFormerPrimaryKeepsItsRoutesForASecond) {
+  const std::string machine = fleet_.get_primary_machine();
+  fleet_.get_group().switch_over(find_replica_index());
+  EXPECT_THAT(run_until_hook_call("withdraw"), is_between(kSecondNs - kHookPollNs, kSecondNs + kHookPollNs));
+  ASSERT_EQ(fleet_.hook_calls.size(), 2);
+  EXPECT_EQ(fleet_.hook_calls[0].action, "announce");
+  EXPECT_EQ(fleet_.hook_calls[1].machine, machine);
+}
+
+TEST_F(FleetAgentTest, AStoppingAgentWithdrawsASecondAfterItsNodeHasHandedOver) {
+  const MonotonicNs start_ns = fleet_.get_now_ns();
+  fleet_.stop_agent(fleet_.get_primary_machine());
+  ASSERT_EQ(fleet_.hook_calls.size(), 2);
+  EXPECT_EQ(fleet_.hook_calls[0].action, "announce");
+  EXPECT_THAT(fleet_.hook_calls[1].time_ns - start_ns, is_between(kSecondNs - kHookPollNs, kSecondNs));
+}
+
+TEST_F(FleetAgentTest, AFailedHookIsRepeatedEverySecondAndThenItsShardSwitchesOver) {
+  fleet_.is_hook_failing = true;
+  fleet_.get_group().switch_over(find_replica_index());
+  const std::string machine = fleet_.get_primary_machine();
+  EXPECT_LE(fleet_.run_until([&] { return fleet_.get_primary_machine() != machine; }),
+            kSecondNs + 4 * kPollNs);
+  std::erase_if(fleet_.hook_calls, [&](const HookCall& call) { return call.machine != machine; });
+  ASSERT_EQ(fleet_.hook_calls.size(), 2);
+  EXPECT_EQ(fleet_.hook_calls[1].time_ns - fleet_.hook_calls[0].time_ns, kSecondNs);
+}
+
+TEST_F(FleetAgentTest, ACrashedNodeRestartsAtOnceAndThenOnceASecond) {
+  const MonotonicNs crash_ns = fleet_.get_now_ns();
+  fleet_.do_nodes_exit_at_start = true;
+  fleet_.node_start_times_ns.clear();
+  fleet_.get_group().find_primary()->crash();
+  fleet_.run_for(3500 * kMillisecondNs);
+  const std::vector<MonotonicNs>& times_ns = fleet_.node_start_times_ns;
+  ASSERT_EQ(times_ns.size(), 4);
+  EXPECT_LE(times_ns[0] - crash_ns, 2 * kHookPollNs);
+  for (std::size_t index = 1; index < times_ns.size(); ++index)
+    EXPECT_EQ(times_ns[index] - times_ns[index - 1], kSecondNs);
+}
+
+// One of these machines is the controller, whose successor needs one more renewal interval.
+TEST_F(FleetAgentTest, ALostMachinesMemberIsReplacedAfterTheMachineTimeout) {
+  for (const MemberPlacement& member : read_placement().members) {
+    fleet_.crash_machine(member.machine);
+    EXPECT_THAT(fleet_.run_until([&] { return !has_member_on(member.machine); }),
+                is_between(kMachineTimeoutNs - kSecondNs, kMachineTimeoutNs + kSecondNs + kPollNs));
+    fleet_.start_agent(member.machine);
+    fleet_.run_until_protected();
+  }
+}
+
+TEST_F(FleetAgentTest, ADrainKeepsAPrimaryAtEveryInstant) {
+  const std::string machine = fleet_.get_primary_machine();
+  fleet_.get_store().set_drain(machine, Drain::kSafe);
+  fleet_.run_until([&] {
+    EXPECT_NE(fleet_.get_primary_machine(), "");
+    return !has_member_on(machine) && read_placement().move.phase == MovePhase::kNone;
+  });
+  fleet_.run_until_protected();
+}
+
+TEST_F(FleetAgentTest, ACrashDuringAMoveStopsTheShardForItsQuorumTimeoutAndEightFastPolls) {
+  fleet_.get_group().catch_up_ns = 100 * kSecondNs;
+  fleet_.get_store().set_drain(read_placement().members[find_replica_index()].machine, Drain::kSafe);
+  fleet_.run_until([&] { return read_placement().move.has_started(); });
+  fleet_.run_for(2 * kSecondNs);
+  fleet_.crash_machine(fleet_.get_primary_machine());
+  EXPECT_THAT(fleet_.run_until([&] { return !fleet_.get_primary_machine().empty(); }),
+              is_between(150 * kMillisecondNs, (150 + 8 * 10) * kMillisecondNs));
+}
+
+TEST(FleetDefaults, TheControllerMovesNoMemberOnlyToEvenTheLoad) {
+  EXPECT_FALSE(
+      parse_fleet("machine = [{name = 'm1', host = 'h1'}]", "fleet.toml").controller.rebalance_members);
+}
+
+}  // namespace
+}  // namespace ftnat::fleet
