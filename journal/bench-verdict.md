@@ -71,3 +71,16 @@ verdict stands, and the system tests do not assert on that one check.
 A counter for each subscriber in place of one for each thread would only make the wrap rarer: one source port and one server have 61,440
 tuples, and DNS and echo have no server port to vary. A set of all live tuples would cost a cache miss for each connection, and ignore
 those that the NAT still holds. So each wrap moves the subscriber to a spare server address. Only hairpins, whose tuple the NAT chooses, use a set.
+
+## Refusals and bursts
+
+The bench printed PASSED for a storm that lost 460,198 packets, since any burst that caused an `overload` drop made the run
+"overloaded on purpose". It also passed a run that refused 117,403 connections in its warm-up, since nothing judged `refused_connections`.
+
+Now only `is_overload` or a `slow_workers` fault declares an overload, and a refused connection needs two pieces of evidence for a quota or the pool:
+
+- An ICMP host unreachable during its attempts. This is for each generator thread, not each subscriber, since the NAT limits its answers. It
+  alone is too weak, because a full table is answered too.
+- As many refusals in the nodes' counters. This alone is too weak in a crash, which loses the last counts.
+
+With both a quota and an overload at work in the warm-up, the first can still hide the second. In the measured period, `lost_packets` shows it.

@@ -273,7 +273,7 @@ def test_a_machine_keeps_every_retired_audit_trail(fleet):
     assert any((shard_directory / "retired/audit").iterdir())
 
 
-@pytest.mark.parametrize("commit", ["f00ffe8", "0aefc6b", "9639e88"])
+@pytest.mark.parametrize("commit", ["f00ffe8", "0aefc6b", "9639e88", "2a8fb0b0"])
 def test_keys_written_by_a_release_open(commit):
     with create_fleet() as fleet:
         def read_fixture(name):
