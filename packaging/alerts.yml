@@ -40,7 +40,7 @@ groups:
           summary: "The connection table of {{ $labels.job }} is over 90% full. Raise nat.max_connections."
       - alert: FtnatCapacityDrops
         expr: >-
-          rate(ftnat_dropped_packets_total{reason=~"pool_exhausted|address_exhausted|table_full|overload|receive_overflow|log_full|hold_queue_full|disk_wait"}[5m]) > 0
+          rate(ftnat_dropped_packets_total{reason=~"pool_exhausted|address_exhausted|table_full|inbound_limit|overload|receive_overflow|log_full|hold_queue_full|disk_wait"}[5m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -46,7 +46,9 @@ namespace ftnat::packet {
   REASON(kDiskWait, "disk_wait")                                     \
   REASON(kNotPrimary, "not_primary")                                 \
   REASON(kTransmitFailed, "transmit_failed")                         \
-  REASON(kReceiveOverflow, "receive_overflow")
+  REASON(kReceiveOverflow, "receive_overflow")                       \
+  REASON(kInboundLimit, "inbound_limit")                             \
+  REASON(kMappingRemoved, "mapping_removed")
 
 enum class DropReason : std::uint8_t {
 #define FTNAT_ENUMERATOR(enumerator, name) enumerator,

@@ -1,4 +1,5 @@
-// Remote hosts cannot use up a subscriber's quota or connection rate, or keep its mappings open.
+// Remote hosts cannot use up the table, a subscriber's quota or its connection rate, or keep its mappings
+// open.
 #include "tests/conformance/fixture.h"
 
 namespace ftnat::test {
@@ -73,6 +74,47 @@ TEST_P(InboundQuota, FloodLeavesTheSubscriberItsWholeQuotaAndRate) {
       }
     }
   }
+}
+
+TEST_P(InboundQuota, FloodLeavesHalfOfTheFreeEntriesAndAdmitsToOtherSubscribers) {
+  constexpr std::uint32_t kFloodedCount = 3;
+  layout.max_connections = 40;
+  layout.filtering = nat::Filtering::kEndpointIndependent;
+  const auto count_passed = [&](std::uint32_t count, const auto& make_packet) {
+    std::uint32_t passed_count = 0;
+    for (std::uint16_t index = 0; index < count; ++index) passed_count += send(make_packet(index)) == "pass";
+    return passed_count;
+  };
+  for (const std::uint32_t used_count : {4, 20}) {
+    start_nat();
+    std::vector<Endpoint> externals;
+    for (std::uint32_t index = 0; index < used_count; ++index)
+      externals.push_back(deliver(make_udp({{kSubscriberA.address.value + index}, 3074}, kServer)).source);
+    const std::uint32_t free_count = layout.max_connections - used_count;
+    const std::uint32_t inbound_count = count_passed(free_count, [&](std::uint16_t index) {
+      return make_udp(get_nth_remote(index), externals[index % kFloodedCount]);
+    });
+    EXPECT_LE(inbound_count, free_count / 2);
+    EXPECT_GE(inbound_count, free_count / 3);
+    EXPECT_EQ(send(make_udp(kOtherServer, externals[0])), "inbound_limit");
+    EXPECT_EQ(send(make_udp(kOtherServer, externals[kFloodedCount])), "pass");
+    EXPECT_EQ(
+        count_passed(free_count,
+                     [](std::uint16_t index) { return make_udp(kSubscriberA, get_nth_remote(100 + index)); }),
+        free_count - inbound_count - 1);
+    advance_seconds(400);
+    EXPECT_EQ(get_state().get_unverified_count(), 0U);
+  }
+}
+
+TEST_P(InboundQuota, CompletedHandshakesCanUseTheWholeTable) {
+  layout.max_connections = 10;
+  const Endpoint external = open_port(packet::Protocol::kTcp, nat::Filtering::kAddressAndPortDependent);
+  for (std::uint16_t index = 1; index < layout.max_connections; ++index) {
+    const PacketSpec syn = make_request(packet::Protocol::kTcp, get_nth_remote(index), external);
+    deliver(make_next_segment(syn, packet::kTcpAck, deliver(make_reply(deliver(syn)))));
+  }
+  EXPECT_EQ(send(make_request(packet::Protocol::kTcp, kServer, external)), "table_full");
 }
 
 TEST_P(InboundQuota, CompletedHandshakesCountAndExpiredOnesDoNot) {

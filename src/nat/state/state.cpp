@@ -111,10 +111,12 @@ MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key) cons
 }
 
 void NatState::update_flag_state(const Connection& before, const Connection& after) {
-  if (before.has_flag(Connection::kUnverified))
-    subscribers.get_derived(before.subscriber).unverified_count.subtract();
-  if (after.has_flag(Connection::kUnverified))
-    subscribers.get_derived(after.subscriber).unverified_count.add();
+  if (const bool is_added = after.has_flag(Connection::kUnverified);
+      is_added != before.has_flag(Connection::kUnverified)) {
+    const int change = is_added ? 1 : -1;
+    subscribers.get_derived((is_added ? after : before).subscriber).unverified_count.add(change);
+    unverified_count_.fetch_add(change, std::memory_order_relaxed);
+  }
   const auto count_termination = [this](const Connection& connection, int change) {
     subscribers.get_derived(connection.subscriber).terminated_count.add(change);
     if (!connection.has_flag(Connection::kExempt))
@@ -198,6 +200,7 @@ void NatState::clear() {
   if (policy_ == nullptr) return;  // Nothing is stored before a policy.
   counters.clear();
   exempt_count_ = 0;
+  unverified_count_ = 0;
   subscribers.clear(subscribers.get_slot_count());
   reservations.clear(reservations.get_slot_count());
   connections.clear(get_connection_end_slot());
@@ -222,7 +225,9 @@ std::uint64_t NatState::compute_digest() const {
     const Connection connection = connections.load(slot).row;
     if (connection.protocol != packet::Protocol::kNone) digest += hash_values(connection);
     if (connection.has_flag(Connection::kTerminated)) --digest;
+    if (connection.has_flag(Connection::kUnverified)) --digest;
   }
+  digest += get_unverified_count();  // The rows' flags have subtracted it.
   for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index) {
     if (subscribers.get_batch(index) == 0) continue;
     SubscriberUsage& usage = subscribers.get_derived(index);

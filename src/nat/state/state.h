@@ -10,6 +10,7 @@
 #include "nat/policy/rule_compiler.h"
 #include "nat/pool/port_pool.h"
 #include "nat/pool/port_reservations.h"
+#include "nat/state/closed_mappings.h"
 #include "nat/state/counter_table.h"
 #include "nat/state/flow_index.h"
 #include "nat/state/foreign_addresses.h"
@@ -52,6 +53,10 @@ class NatState {
   // For any thread.
   [[nodiscard]] bool has_exempt_connections() const {
     return exempt_count_.load(std::memory_order_relaxed) != 0;
+  }
+  // The connections with Connection::kUnverified. For any thread.
+  [[nodiscard]] std::uint32_t get_unverified_count() const {
+    return unverified_count_.load(std::memory_order_relaxed);
   }
 
   // Takes no lock. A miss is final only under the lock of the key's subscriber.
@@ -109,6 +114,7 @@ class NatState {
   const AddressNumbering numbering;
   OwnAddresses own_addresses{layout.own_addresses};
   SharedForeignAddresses foreign_addresses;
+  ClosedMappings closed_mappings;
   log::CaptureSet captures;
   log::WorkerGate worker_gate;
   ThreadPool replay_pool;  // Its thread indexes are writer indexes.
@@ -134,6 +140,8 @@ class NatState {
   alignas(kCacheLineBytes) mutable WatchedMutex policy_mutex_;
   std::shared_ptr<const Policy> cleared_policy_ GUARDED_BY(policy_mutex_);
   alignas(kCacheLineBytes) std::atomic<std::uint32_t> exempt_count_{0};  // Relaxed: it orders nothing.
+  std::atomic<std::uint32_t> unverified_count_{
+      0};  // Relaxed: only a limit reads it, which need not be exact.
 };
 
 inline MappingKey get_mapping_key(const Connection& connection) {

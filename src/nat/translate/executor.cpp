@@ -25,7 +25,7 @@ Decision Executor::find(const packet::FlowKey& key, GroupTimeMs now) const {
 }
 
 Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool may_create,
-                           std::uint32_t predicted_slot) {
+                           std::uint32_t predicted_slot, std::optional<Endpoint> hairpin_peer) {
   const Policy& policy = get_policy();
   auto [slot, version] = state_.find_connection(input.key, predicted_slot);
   StateRecord record{
@@ -35,7 +35,7 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
     if (located.drop_reason != packet::DropReason::kNone) return located;
     if (!may_create && is_outbound_opening(input)) return {.drop_reason = packet::DropReason::kOverload};
     record.subscriber = located.subscriber;
-    return process_locked(record, may_create);
+    return process_locked(record, may_create, hairpin_peer);
   }
   if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts())) {
     if (version.row.needs_shorter_deadline(input, now, policy.get_timeouts())) {
@@ -52,7 +52,7 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
   };
   if (stream_.has_space(kMaxStateRecordBytes) && try_update_connection(state_, writer_, record, log_record))
     return decision;
-  return process_locked(record, may_create);
+  return process_locked(record, may_create, hairpin_peer);
 }
 
 Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
@@ -80,7 +80,8 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
   return {.subscriber = *subscriber};
 }
 
-Decision Executor::process_locked(StateRecord& record, bool may_create) {
+Decision Executor::process_locked(StateRecord& record, bool may_create,
+                                  std::optional<Endpoint> hairpin_peer) {
   Decision decision;
   bool needs_reservation = false;
   // No mapping is refused while a reservation can give way.
@@ -88,7 +89,8 @@ Decision Executor::process_locked(StateRecord& record, bool may_create) {
   for (bool may_retry = true;; may_retry = reclaim_blocks(*this, full_address, record.time_ms)) {
     if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
     Transaction transaction(state_, writer_, record, durable_batch_);
-    const bool is_change = transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused);
+    const bool is_change =
+        transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused, hairpin_peer);
     full_address = transaction.get_ports().get_full_address();
     if (full_address != kNoIndex && may_retry && may_reclaim_blocks(state_, full_address, record.time_ms))
       continue;

@@ -35,8 +35,9 @@ class Executor {
 
   // Judges a packet. With may_create false, one that would open a connection is dropped as overload. After
   // DropReason::kDiskWait, it can be judged again once the decision's required_batch is durable.
+  // hairpin_peer is for a leg of a hairpin (hairpin.h).
   Decision process(const packet::FlowInput& input, GroupTimeMs now, bool may_create,
-                   std::uint32_t predicted_slot = kNoSlot);
+                   std::uint32_t predicted_slot = kNoSlot, std::optional<Endpoint> hairpin_peer = {});
   // The translation of a live connection, for an ICMP error. Changes nothing (RFC 4787 REQ-12).
   [[nodiscard]] Decision find(const packet::FlowKey& key, GroupTimeMs now) const;
   // Runs an input that is not a packet. Returns its batch, or 0 if it changed nothing or the stream is full.
@@ -59,7 +60,7 @@ class Executor {
     traffic_record_.add_entry(counter, ip_length);
     if (traffic_record_.is_full()) flush_traffic();
   }
-  Decision process_locked(StateRecord& record, bool may_create);
+  Decision process_locked(StateRecord& record, bool may_create, std::optional<Endpoint> hairpin_peer);
   Decision decide(Transaction& transaction, const StateRecord& record, bool is_change);
   BatchIndex append_and_apply(Transaction& transaction);
   void report_refusal(Transaction& transaction, const StateRecord& record);

@@ -1,5 +1,7 @@
 #include "nat/translate/route_request.h"
 
+#include "nat/translate/hairpin.h"
+
 namespace ftnat::nat {
 namespace {
 
@@ -65,11 +67,12 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   input.is_hint = request.has_flag(RouteRequest::kIsHint) && !request.has_flag(RouteRequest::kMayUndoReset);
   packet::FlowKey& key = input.key;
   Route route{.required_batch = policy.get_batch()};
+  std::optional<Endpoint> hairpin_peer;
   const auto run_leg = [&](std::optional<Route::Leg>& leg) {
     const Decision decision =
-        is_icmp_error
-            ? executor.find(key, now_ms)
-            : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate), predicted_slot);
+        is_icmp_error ? executor.find(key, now_ms)
+                      : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate),
+                                         predicted_slot, hairpin_peer);
     // A packet that waited for a later batch than its connection does would run after the next one.
     route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
                                ? decision.required_batch
@@ -87,6 +90,8 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
       route.drop_reason = packet::DropReason::kInvalidDestination;
       return route;
     }
+    if (is_hairpin && !policy.get_settings().firewall_rules.empty())
+      hairpin_peer = find_hairpin_peer(executor.get_state(), key);
     run_leg(route.outbound);
     if (!route.outbound) return route;
     const Endpoint external = route.outbound->translated;
@@ -101,6 +106,7 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
                         .input = {key},
                         .time_ms = now_ms});
     }
+    hairpin_peer = {key.local_address, key.local_port};
     key = {key.remote_address, external.address, key.remote_port,
            external.port,      key.protocol,     Side::kOutside};
   }

@@ -32,8 +32,9 @@ Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& recor
   dependency_ = get_later_batch(version.batch, policy_.get_batch());
 }
 
-bool Transaction::plan(CreationMode mode) {
+bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) {
   mode_ = mode;
+  hairpin_peer_ = hairpin_peer;
   bool changes_only_ports = false;
   switch (record_.type) {
     case RecordType::kPacket:
@@ -148,6 +149,7 @@ packet::DropReason Transaction::plan_opening() {
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
     return packet::DropReason::kTcpNoState;
   if (would_keep_address_from_draining()) return packet::DropReason::kAddressDraining;
+  if (is_mapping_closed()) return packet::DropReason::kMappingRemoved;
   after.open(input, record_.time_ms, policy_.get_timeouts());
   return judge_first_packet();
 }
@@ -160,6 +162,10 @@ bool Transaction::would_keep_address_from_draining() const {
   const auto external = state_.mappings.find(key);
   return external && state_.mappings.count_terminated(key) != 0 &&
          !state_.pool.is_active(policy_.find_address_index(external->address).value_or(kNoIndex));
+}
+
+bool Transaction::is_mapping_closed() const {
+  return mode_ != CreationMode::kReplay && state_.closed_mappings.has_mapping_of(changes_.connection);
 }
 
 packet::DropReason Transaction::judge_first_packet() {
@@ -210,10 +216,17 @@ packet::DropReason Transaction::admit_inbound() {
 
 packet::DropReason Transaction::check_firewall(Side side) {
   const Connection& after = changes_.connection;
-  Endpoint source = after.get_local_endpoint(Side::kInside);
-  Endpoint destination{after.remote_address, after.remote_port};
-  if (side == Side::kOutside) std::swap(source, destination);
-  rule_ = policy_.get_firewall().find_rule(side, after.protocol, source, destination).value_or(kNoIndex);
+  // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
+  if (mode_ == CreationMode::kReplay && policy_.is_external(after.remote_address))
+    return packet::DropReason::kNone;
+  const auto find_rule = [&](Endpoint remote) {
+    Endpoint source = after.get_local_endpoint(Side::kInside);
+    Endpoint destination = remote;
+    if (side == Side::kOutside) std::swap(source, destination);
+    return policy_.get_firewall().find_rule(side, after.protocol, source, destination).value_or(kNoIndex);
+  };
+  rule_ = find_rule({after.remote_address, after.remote_port});
+  if (hairpin_peer_) rule_ = std::min(rule_, find_rule(*hairpin_peer_));
   const bool is_allowed = rule_ == kNoIndex || policy_.get_settings().firewall_rules[rule_].is_allowed;
   return is_allowed ? packet::DropReason::kNone : packet::DropReason::kFirewallDenied;
 }
@@ -242,9 +255,21 @@ bool Transaction::is_within_connection_quota() const {
   return count - unverified_count < quota && count < std::min(2 * quota, kMaxConnectionsPerSubscriber);
 }
 
+// Unverified connections never outnumber the free entries, so a flood takes at most half of those that the
+// other connections leave. The subscriber's own count twice, so its flood stops before the limit of the
+// others. Like the room in the table, replay takes the result from the record's existence.
+bool Transaction::is_within_inbound_limit() const {
+  if (record_.input.key.side == Side::kInside || mode_ == CreationMode::kReplay) return true;
+  const std::uint64_t used_count = state_.slots.get_used_count();
+  return used_count >= state_.layout.max_connections ||  // That is DropReason::kTableFull.
+         used_count + state_.get_unverified_count() + usage_.unverified_count.get() <
+             state_.layout.max_connections;
+}
+
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
 packet::DropReason Transaction::plan_insertion() {
   if (!is_within_connection_quota()) return packet::DropReason::kConnectionQuota;
+  if (!is_within_inbound_limit()) return packet::DropReason::kInboundLimit;
   if (record_.input.key.side == Side::kInside && !changes_.connection.has_flag(Connection::kExempt)) {
     if (const packet::DropReason reason = plan_mapping(); reason != packet::DropReason::kNone) return reason;
   }
@@ -266,7 +291,7 @@ packet::DropReason Transaction::plan_mapping() {
           policy_.find_static_mapping(Side::kInside, key.protocol, get_local_endpoint(key))) {
     after.flags |= Connection::kStatic;
     after.set_local_endpoint(Side::kOutside, mapping->external);
-    return packet::DropReason::kNone;
+    return is_mapping_closed() ? packet::DropReason::kMappingRemoved : packet::DropReason::kNone;
   }
   if (const auto external = state_.mappings.find(get_mapping_key(after))) {  // RFC 4787 REQ-1.
     after.set_local_endpoint(Side::kOutside, *external);

@@ -26,7 +26,8 @@ class Transaction {
 
   // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
   // must call apply() or discard the state. A refused packet may turn the record into a kTermination.
-  bool plan(CreationMode mode);
+  // hairpin_peer is for a packet that is a leg of a hairpin (hairpin.h).
+  bool plan(CreationMode mode, std::optional<Endpoint> hairpin_peer = {});
   Bytes encode_record(StateRecordBuffer& buffer) const {
     return encode_state_record(record_, changes_, state_.layout.port_block_size, buffer);
   }
@@ -51,10 +52,12 @@ class Transaction {
   packet::DropReason admit_outbound();
   packet::DropReason admit_inbound();
   [[nodiscard]] bool would_keep_address_from_draining() const;
+  [[nodiscard]] bool is_mapping_closed() const;
   // What applies to every new connection, also to one that needs no new row.
   packet::DropReason judge_first_packet();
   packet::DropReason judge_waiting_row();
   [[nodiscard]] bool is_within_connection_quota() const;
+  [[nodiscard]] bool is_within_inbound_limit() const;
   packet::DropReason check_firewall(Side side);  // `side` sent the first packet.
   packet::DropReason charge_connection_rate();
   packet::DropReason plan_insertion();
@@ -70,6 +73,7 @@ class Transaction {
   BatchIndex durable_batch_;
 
   CreationMode mode_ = CreationMode::kAllowed;
+  std::optional<Endpoint> hairpin_peer_;
   packet::DropReason drop_reason_ = packet::DropReason::kNone;
   std::uint32_t rule_ = kNoIndex;
   BatchIndex dependency_;
