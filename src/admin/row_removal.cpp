@@ -59,10 +59,8 @@ void wait_for_row_removal(const NodeControl& node, std::vector<packet::FlowKey> 
 void wait_for_static_endpoints(const NodeControl& node, const nat::NatSettings& current,
                                const nat::NatSettings& next) try {
   InsideEndpoints endpoints;
-  for (const auto& mappings :
-       {nat::subtract_mappings(current, next), nat::subtract_mappings(next, current)}) {
-    for (const nat::StaticMapping& mapping : mappings) endpoints.emplace(mapping.protocol, mapping.inside);
-  }
+  for (const nat::StaticMapping& mapping : nat::subtract_mappings(next, current))
+    endpoints.emplace(mapping.protocol, mapping.inside);
   if (!endpoints.empty()) wait_for_row_removal(node, find_ended_keys(node, endpoints));
 } catch (const std::runtime_error& error) {
   log_debug("the search for ended connections stopped: {}", error.what());

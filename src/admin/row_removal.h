@@ -10,7 +10,7 @@ namespace ftnat::admin {
 // Waits until each key has no row, or a live one.
 void wait_for_row_removal(const NodeControl& node, std::vector<packet::FlowKey> keys);
 
-// Waits for the rows of the inside endpoints whose static mappings differ, unless one of them is live.
+// Waits for the rows of the inside endpoints that `next` gives a static mapping, unless one of them is live.
 void wait_for_static_endpoints(const NodeControl& node, const nat::NatSettings& current,
                                const nat::NatSettings& next);
 

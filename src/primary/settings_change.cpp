@@ -54,6 +54,10 @@ std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
       return enter_phase(Phase::kSubmitPolicy, now_ns);
     case Phase::kSubmitPolicy:
       if (!release_conflicting_blocks(now_ns)) break;  // The few that the workers have taken since.
+      if (start_mapping_removal()) {
+        pause_.reset();
+        return enter_phase(Phase::kRemoveMappings, now_ns);
+      }
       if (!writer_.submit_policy(epoch_, {policy_batch_.policy, std::move(policy_batch_.body)}))
         throw NotPrimaryError(kEpochEndedMessage);
       return enter_phase(Phase::kAwaitPolicy, now_ns);
@@ -62,6 +66,9 @@ std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
       pause_.reset();
       if (rules_.buffer) rows_.rule_compiler.discard_rules();
       return std::nullopt;
+    case Phase::kRemoveMappings:
+      if (const auto next_step_ns = mapping_removal_->step(now_ns)) return next_step_ns;
+      return enter_phase(Phase::kReleaseBlocks, now_ns);
   }
   return now_ns + kPollIntervalNs;
 }
@@ -112,6 +119,19 @@ bool SettingsChange::release_conflicting_blocks(MonotonicNs now_ns) {
   if (!is_open) throw NotPrimaryError(kEpochEndedMessage);
   if (!is_complete && has_timed_out(now_ns, kAppendTimeoutNs)) throw std::runtime_error(kLogFullMessage);
   return is_complete;
+}
+
+bool SettingsChange::start_mapping_removal() {
+  if (mapping_removal_) return false;
+  const nat::Policy& policy = *policy_batch_.policy;
+  const std::vector<nat::StaticMapping>& mappings = policy.get_data().removed_mappings;
+  writer_.run_operator_inputs(epoch_, [&](nat::Executor& /*executor*/, GroupTimeMs /*now*/) {
+    if (std::ranges::none_of(mappings, std::bind_front(nat::has_inside_endpoint_rows, std::cref(rows_))))
+      return;
+    nat::check_added_mappings(rows_, policy);  // A refused reload must end no connection.
+    mapping_removal_.emplace(writer_, rows_, mappings);
+  });
+  return mapping_removal_.has_value();
 }
 
 bool SettingsChange::poll_policy_batch(MonotonicNs now_ns) {

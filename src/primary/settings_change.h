@@ -1,10 +1,11 @@
 // A reload on the primary: replaces the policy at one policy batch, all or nothing.
 //
 // The slow parts, which are the transfer of new firewall rules and their compilation, happen while the
-// workers run. The workers pause only for the last check for conflicts and the policy batch itself.
+// workers run. The workers pause only for the last check for conflicts and the policy batch itself. If that
+// check finds rows of removed static mappings, a MappingRemoval runs, and the workers pause a second time.
 #pragma once
 
-#include "primary/operator_change.h"
+#include "primary/mapping_removal.h"
 
 namespace ftnat::primary {
 
@@ -27,6 +28,7 @@ class SettingsChange final : public OperatorChange {
     kPauseWorkers,
     kSubmitPolicy,
     kAwaitPolicy,
+    kRemoveMappings,  // From kSubmitPolicy, and back to kReleaseBlocks.
   };
 
   // These return the time of the next step.
@@ -36,6 +38,8 @@ class SettingsChange final : public OperatorChange {
   void derive_policy_batch();
   // Returns false, and must be repeated, if the operator's stream is full.
   bool release_conflicting_blocks(MonotonicNs now_ns);
+  // The workers are paused. Returns false if no removed static mapping has rows.
+  bool start_mapping_removal();
   // Returns whether the policy batch is in the log.
   bool poll_policy_batch(MonotonicNs now_ns);
   // Whether timeout_ns has passed since the first call for the current wait.
@@ -50,6 +54,7 @@ class SettingsChange final : public OperatorChange {
   nat::StagedRules rules_;  // Empty unless the firewall rules change.
   std::size_t logged_rule_bytes_ = 0;
   LogWriter::PolicyBatch policy_batch_;
+  std::optional<MappingRemoval> mapping_removal_;  // Refers to policy_batch_.
   std::optional<log::WorkerPause> pause_;
 };
 

@@ -14,18 +14,23 @@ class OperationsPoolChange : public RunningGroup {
   }
 };
 
-TEST_F(OperationsPoolChange, AStaticMappingCanBeRemovedRightAfterItsConnectionsAreEnded) {
+TEST_F(OperationsPoolChange, AStaticMappingIsAddedRightAfterAnEndAndRemovedWhileInUse) {
   const std::vector<Datagram> requests = make_requests(1, 1);
-  config_.nat.static_mappings = {
-      {packet::Protocol::kUdp, requests[0].source, {config_.nat.external_prefixes[0].address, 80}}};
+  const Endpoint external{config_.nat.external_prefixes[0].address, 80};
+  const auto translate_source = [&] { return send_datagrams(requests, Side::kInside).at(0).source; };
   start_group();
   wait_until_protected();
-  ASSERT_EQ(send_datagrams(requests, Side::kInside).size(), 1);
-  config_.nat.static_mappings.clear();
+  ASSERT_NE(translate_source(), external);
+  config_.nat.static_mappings = {{packet::Protocol::kUdp, requests[0].source, external}};
   EXPECT_THAT(reload_config().output, testing::HasSubstr("still has connections"));
   ASSERT_EQ(run_command({"connections", "--all", "--end"}).exit_code, 0);
-  const CommandResult result = reload_config();
-  EXPECT_EQ(result.exit_code, 0) << result.output;
+  CommandResult result = reload_config();
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  ASSERT_EQ(translate_source(), external);
+  config_.nat.static_mappings.clear();
+  result = reload_config();
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_NE(translate_source(), external);
 }
 
 TEST_F(OperationsPoolChange, OneCommandEndsAMappingThatKeepsOpeningConnectionsOnARemovedAddress) {

@@ -1,3 +1,4 @@
+#include "nat/state/sweeper.h"
 #include "tests/replica/log_node.h"
 
 namespace ftnat::replica {
@@ -27,6 +28,7 @@ struct Primary : LogNode {
   void run_steps(std::size_t step_count) {
     for (; step_count > 0; --step_count) {
       step_task(operator_task);
+      if (is_sweeping && !is_worker_paused()) sweeper.sweep_all(group_clock.get_time(clock.now_ns));
       if (is_sealing) writer.seal_batch();
       if (is_committing) commit_log();
       step_task(follower.dispatcher);
@@ -35,7 +37,7 @@ struct Primary : LogNode {
   }
   // Steps until `future` is ready. Returns its error message, which is empty on success.
   std::string run_request(std::future<void> future) {
-    for (int index = 0; index < 10'000 && !is_ready(future); ++index) run_steps(1);
+    for (int index = 0; index < 30'000 && !is_ready(future); ++index) run_steps(1);
     if (!is_ready(future)) return "the request did not end";
     try {
       future.get();
@@ -49,6 +51,8 @@ struct Primary : LogNode {
   }
   [[nodiscard]] const nat::NatSettings& get_settings() const { return rows.get_policy().get_settings(); }
 
+  nat::Sweeper sweeper{executor, 0, 1, 1000};
+  bool is_sweeping = false;
   bool is_sealing = true;
   bool is_committing = true;
 };
@@ -193,6 +197,98 @@ TEST(OperatorTaskTest, ReloadThatConflictsWithAConnectionChangesNothing) {
   EXPECT_THROW(future.get(), InputError);
   EXPECT_FALSE(node.is_worker_paused());
   EXPECT_EQ(node.get_settings(), LogNode::get_initial_settings());
+}
+
+// A primary whose static mappings, of the inside ports 1000 and 1001, each have a connection.
+class MappingRemovalTest : public testing::Test {
+ protected:
+  static nat::StaticMapping make_mapping(std::uint16_t inside_port, std::uint16_t external_port) {
+    return {packet::Protocol::kUdp,
+            {LogNode::kSubscriberAddress, inside_port},
+            {LogNode::kExternalAddress, external_port}};
+  }
+  MappingRemovalTest() {
+    node_.is_sweeping = true;
+    EXPECT_EQ(node_.run_request(change_mappings({make_mapping(1000, 500), make_mapping(1001, 501)})), "");
+    EXPECT_EQ(node_.send_packet(1000).translated.port, 500);
+    EXPECT_EQ(node_.send_packet(1001).translated.port, 501);
+  }
+  std::future<void> change_mappings(std::vector<nat::StaticMapping> mappings) {
+    nat::NatSettings settings = LogNode::get_initial_settings();
+    settings.static_mappings = std::move(mappings);
+    return node_.operator_task.change_settings(settings);
+  }
+  nat::Decision send_inbound_packet(std::uint16_t external_port, std::uint16_t remote_port) {
+    const packet::FlowKey key = packet::make_flow_key({LogNode::kExternalAddress, external_port},
+                                                      {LogNode::get_key(0).remote_address, remote_port},
+                                                      packet::Protocol::kUdp, Side::kOutside);
+    return node_.executor.process({key}, node_.group_clock.get_time(node_.clock.now_ns), true);
+  }
+  // Sends old and new flows to both mappings between all steps.
+  std::string run_with_traffic(std::future<void> result) {
+    for (std::uint16_t index = 0; index < 5000 && !is_ready(result); ++index, node_.run_steps(1)) {
+      if (node_.is_worker_paused()) continue;
+      send_inbound_packet(500, 80 + index % 50);
+      node_.send_packet(1000);
+      EXPECT_EQ(send_inbound_packet(501, 80 + index % 50).translated.port, 1001);
+    }
+    return is_ready(result) ? node_.run_request(std::move(result)) : "the request did not end";
+  }
+  void expect_identical_replay() {
+    node_.run_steps(1);
+    LogNode replica;
+    replica.follow_log(node_);
+    EXPECT_EQ(replica.rows.compute_digest(), node_.rows.compute_digest());
+  }
+
+  Primary node_;
+};
+
+TEST_F(MappingRemovalTest, AMappingInUseIsRemovedWithItsConnections) {
+  ASSERT_EQ(run_with_traffic(change_mappings({make_mapping(1001, 501)})), "");
+  EXPECT_EQ(send_inbound_packet(500, 80).drop_reason, packet::DropReason::kUnsolicited);
+  EXPECT_GE(node_.send_packet(1000).translated.port, nat::kFirstDynamicPort);
+  expect_identical_replay();
+}
+
+TEST_F(MappingRemovalTest, AMappingInUseGetsAnotherExternalPort) {
+  ASSERT_EQ(run_with_traffic(change_mappings({make_mapping(1000, 502), make_mapping(1001, 501)})), "");
+  EXPECT_EQ(send_inbound_packet(500, 80).drop_reason, packet::DropReason::kUnsolicited);
+  EXPECT_EQ(node_.send_packet(1000).translated.port, 502);
+  expect_identical_replay();
+}
+
+TEST_F(MappingRemovalTest, AMappingInUseGetsAnotherInsidePort) {
+  ASSERT_EQ(run_with_traffic(change_mappings({make_mapping(1002, 500), make_mapping(1001, 501)})), "");
+  EXPECT_EQ(send_inbound_packet(500, 80).translated.port, 1002);
+  expect_identical_replay();
+}
+
+TEST_F(MappingRemovalTest, ARefusedReloadEndsNoConnection) {
+  node_.send_packet(2000);
+  EXPECT_TRUE(node_.run_request(change_mappings({make_mapping(2000, 502)}))
+                  .starts_with("nat.static_mapping: 100.64.0.1:2000 still has connections"));
+  EXPECT_TRUE(node_.rows.find_connection(LogNode::get_key(1000))
+                  .version.row.is_live(node_.group_clock.get_time(node_.clock.now_ns)));
+}
+
+TEST_F(MappingRemovalTest, TheMappingReopensIfItsRowsAreNotRemovedInTime) {
+  node_.is_sweeping = false;
+  EXPECT_TRUE(node_.run_request(change_mappings({})).ends_with("reload again"));
+  EXPECT_EQ(node_.get_settings().static_mappings.size(), 2);
+  EXPECT_EQ(send_inbound_packet(500, 80).drop_reason, packet::DropReason::kNone);
+}
+
+TEST_F(MappingRemovalTest, TheMappingReopensIfThePrimaryChangesAndARepeatedReloadRemovesIt) {
+  std::future<void> result = change_mappings({make_mapping(1001, 501)});
+  node_.run_steps(100);
+  EXPECT_EQ(send_inbound_packet(500, 80).drop_reason, packet::DropReason::kMappingRemoved);
+  ASSERT_TRUE(node_.writer.stop());
+  node_.open_epoch(4);
+  EXPECT_TRUE(node_.run_request(std::move(result)).starts_with("the primary changed"));
+  EXPECT_EQ(send_inbound_packet(500, 80).drop_reason, packet::DropReason::kNone);
+  EXPECT_EQ(run_with_traffic(change_mappings({make_mapping(1001, 501)})), "");
+  expect_identical_replay();
 }
 
 TEST(OperatorTaskTest, ResultIsTrueIfTheEpochChangesAfterAnyStepOfAReload) {

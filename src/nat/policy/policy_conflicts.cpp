@@ -6,6 +6,35 @@
 
 namespace ftnat::nat {
 
+bool has_inside_endpoint_rows(const NatState& state, const StaticMapping& mapping) {
+  Connection connection{.protocol = mapping.protocol,
+                        .subscriber = state.numbering.find_index(mapping.inside.address).value_or(0)};
+  connection.set_local_endpoint(Side::kInside, mapping.inside);
+  const std::lock_guard guard(state.subscribers.get_derived(connection.subscriber).lock);
+  return state.mappings.find(get_mapping_key(connection)).has_value();
+}
+
+void check_added_mappings(const NatState& state, const Policy& policy) {
+  const auto previous = state.share_policy();
+  for (const StaticMapping& mapping : policy.get_data().added_mappings) {
+    // The rows of an endpoint that has another static mapping end with that one.
+    const bool is_static =
+        previous && previous->find_static_mapping(Side::kInside, mapping.protocol, mapping.inside) != nullptr;
+    if (!is_static && has_inside_endpoint_rows(state, mapping)) {
+      throw InputError(
+          fmt::format("nat.static_mapping: {} still has connections; end them, under a deny rule if it keeps "
+                      "sending, then reload again",
+                      to_string(mapping.inside)));
+    }
+    const std::uint32_t block = state.pool.find_block(policy, mapping.external);
+    if (block != kNoIndex && state.pool.get_owner(block) != kNoIndex) {
+      throw InputError(fmt::format(
+          "nat.static_mapping: {} is in a port block that subscriber {} holds; choose another port",
+          to_string(mapping.external), to_string(state.numbering.get_address(state.pool.get_owner(block)))));
+    }
+  }
+}
+
 void check_policy_conflicts(const NatState& state, const Policy& policy) {
   const auto previous = state.share_policy();
   for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
@@ -15,22 +44,12 @@ void check_policy_conflicts(const NatState& state, const Policy& policy) {
       throw InputError("the policy renumbers the external addresses");
     }
   }
-  const PolicyData& data = policy.get_data();
-  for (const auto* mappings : {&data.added_mappings, &data.removed_mappings}) {
-    for (const auto& [protocol, inside, external] : *mappings) {
-      const std::uint32_t subscriber = state.numbering.find_index(inside.address).value_or(0);
-      if (state.mappings.find(MappingKey::for_mapping(subscriber, protocol, inside.port))) {
-        throw InputError(fmt::format(
-            "nat.static_mapping: {} still has connections; end them, then reload again", to_string(inside)));
-      }
-      const std::uint32_t block = state.pool.find_block(policy, external);
-      if (block != kNoIndex && state.pool.get_owner(block) != kNoIndex) {
-        throw InputError(fmt::format(
-            "nat.static_mapping: {} is in a port block that subscriber {} holds; choose another port",
-            to_string(external), to_string(state.numbering.get_address(state.pool.get_owner(block)))));
-      }
-    }
+  for (const StaticMapping& mapping : policy.get_data().removed_mappings) {
+    if (has_inside_endpoint_rows(state, mapping))
+      throw InputError(
+          fmt::format("nat.static_mapping: {} still has connections", to_string(mapping.inside)));
   }
+  check_added_mappings(state, policy);
 }
 
 }  // namespace ftnat::nat

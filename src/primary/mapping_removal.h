@@ -1,0 +1,32 @@
+// The part of a reload that empties the static mappings which it removes, since a policy batch needs every
+// static row to have its mapping. It closes them to new connections, ends their connections, and waits until
+// the sweeper has removed those rows, when no node can emit by them any more.
+#pragma once
+
+#include "primary/operator_change.h"
+
+namespace ftnat::primary {
+
+class MappingRemoval final : public OperatorChange {
+ public:
+  // The workers are paused. `mappings` outlives this object, and they stay closed until its destruction.
+  MappingRemoval(LogWriter& writer, nat::NatState& rows, const std::vector<nat::StaticMapping>& mappings);
+  ~MappingRemoval() override { rows_.closed_mappings.reopen_mappings(); }
+
+  // Needs running workers. Returns nothing once the mappings have no row.
+  std::optional<MonotonicNs> step(MonotonicNs now_ns) override;
+
+ private:
+  // These two return whether they have advanced their index.
+  bool end_connections(nat::Executor& executor, GroupTimeMs now_ms);
+  bool skip_empty_mappings();
+
+  nat::NatState& rows_;
+  const std::vector<nat::StaticMapping>& mappings_;
+  const std::uint32_t end_slot_;  // No later slot gets a row of the mappings.
+  std::uint32_t next_slot_ = 0;
+  std::size_t empty_mapping_count_ = 0;
+  std::optional<MonotonicNs> progress_ns_;  // When an index last advanced.
+};
+
+}  // namespace ftnat::primary
