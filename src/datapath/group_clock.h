@@ -23,7 +23,10 @@ class alignas(kCacheLineBytes) GroupClock {
   [[nodiscard]] GroupTimeMs get_time(MonotonicNs now_ns) const {
     return GroupTimeMs{convert_to_whole_ms(get_time_ns(now_ns))};
   }
-  [[nodiscard]] bool is_stopped(MonotonicNs now_ns) const { return get_time_ns(now_ns) == limit_ns_.load(); }
+  // Whether the clock has stopped because no batch is released.
+  [[nodiscard]] bool awaits_release(MonotonicNs now_ns) const {
+    return get_time_ns(now_ns) == limit_ns_.load() && now_ns >= suspension_end_ns_.load();
+  }
   // Makes get_time(now_ns) the millisecond after last_time_ms. It stays there until extend_limit(). No worker
   // is writing.
   void continue_after(GroupTimeMs last_time_ms, MonotonicNs now_ns) {
@@ -39,6 +42,11 @@ class alignas(kCacheLineBytes) GroupClock {
     if (time_ns == limit_ns_.load()) resume_at(time_ns, now_ns);
     limit_ns_ = time_ns + duration_ns + duration_ns / 8;
   }
+  // Instead of extend_limit(), for a released batch that must not let the clock run.
+  void suspend_for(MonotonicNs now_ns, MonotonicNs duration_ns) {
+    if (now_ns + duration_ns > suspension_end_ns_.load())
+      suspension_end_ns_ = now_ns + duration_ns + duration_ns / 8;
+  }
 
  private:
   void resume_at(MonotonicNs time_ns, MonotonicNs now_ns) {
@@ -51,6 +59,7 @@ class alignas(kCacheLineBytes) GroupClock {
   std::atomic<MonotonicNs> limit_ns_{MonotonicNs{INT64_MAX}};
   // The least result, since a descheduled worker's now_ns may precede the offset.
   std::atomic<MonotonicNs> resume_time_ns_{0};
+  std::atomic<MonotonicNs> suspension_end_ns_{0};  // On the monotonic clock.
 };
 
 }  // namespace ftnat::datapath

@@ -22,6 +22,16 @@ constexpr std::size_t kMaxStepBytes = kMaxRequestsPerMessage * sizeof(Request) *
 
 bool is_hint(const Request& request) { return request.route_request.has_flag(nat::RouteRequest::kIsHint); }
 
+bool is_outbound(const Request& request) { return request.route_request.input.key.side == Side::kInside; }
+
+bool has_outbound_count(Bytes entries) {
+  for (; entries.size() >= nat::kTrafficEntryBytes; entries = entries.subspan(nat::kTrafficEntryBytes)) {
+    const auto counter = load_unaligned<std::uint32_t>(entries.data());
+    if (counter % 2 == nat::get_traffic_counter(0, Side::kInside) % 2) return true;
+  }
+  return false;
+}
+
 // A holder repeats its requests after a link reset, in order.
 bool accept_sequence(RequestSequence sequence, std::optional<RequestSequence>& last_sequence) {
   if (last_sequence && !is_after(sequence, *last_sequence)) return false;
@@ -61,7 +71,7 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   step_group_time_ns_ = group_clock_.get_time_ns(now_ns);
   executor_.set_durable_batch(permission_.get_durable_batch());
   // Every answer would have to be kept for as long as the disks fail. The backlog has a limit instead.
-  awaits_release_ = waits_for_disk_ && group_clock_.is_stopped(now_ns);
+  awaits_release_ = waits_for_disk_ && group_clock_.awaits_release(now_ns);
   backlog_.set_stalled(awaits_release_);
   record_backlog_arrival();
   const bool has_worked = run_waiting_requests(now_ms);
@@ -151,6 +161,7 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
     nat::RouteRequest& route_request = requests_.emplace_back(request).route_request;
     if (refuses_connections_) route_request.flags &= ~nat::RouteRequest::kMayCreate;
   });
+  if (std::ranges::any_of(requests_, is_outbound)) outbound_message_count_.add();
   if (holder.node != self_) remote_request_count_.add(requests_.size());
   run_requests(holder, find_first_arrival_ns(), now_ms);
 }
@@ -235,6 +246,7 @@ void RequestServer::run_requests(const Holder& holder, MonotonicNs arrival_ns, G
 void RequestServer::run_counts(const MessageHeader& header, Bytes entries) {
   nat::TrafficRecord record;
   record.set_entries(entries);
+  if (has_outbound_count(entries)) outbound_message_count_.add();
   answers_.push_back(
       Answer{.sequence = header.sequence, .value = is_overloaded_, .part = Answer::Part::kCounts});
   log_answers(header.holder, record.finish_record(), 0);

@@ -45,9 +45,11 @@ class RequestServer {
 
   [[nodiscard]] bool refuses_connections() const { return is_writing_ && refuses_connections_; }
   [[nodiscard]] nat::Executor& get_executor() { return executor_; }
-  // Any thread may read the counters of these two.
+  // Any thread may read the counters of these three.
   [[nodiscard]] const nat::Executor& get_executor() const { return executor_; }
   [[nodiscard]] std::uint64_t get_remote_request_count() const { return remote_request_count_.get(); }
+  // The messages, from any node, that had a request or a traffic count of an outbound packet.
+  [[nodiscard]] std::uint64_t get_outbound_message_count() const { return outbound_message_count_.get(); }
 
  private:
   struct OwnAnswer {
@@ -106,6 +108,7 @@ class RequestServer {
   nat::IdleReserver reserver_;
   nat::TransactionPrefetcher prefetcher_{executor_.get_state(), executor_.get_writer()};
   Counter remote_request_count_;
+  Counter outbound_message_count_;
 
   Epoch epoch_ = 0;
   bool is_writing_ = false;             // As of the last run_step().

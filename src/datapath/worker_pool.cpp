@@ -42,6 +42,7 @@ PacketStatistics WorkerPool::get_statistics() const {
     statistics.created_connection_count += worker->get_server().get_executor().get_created_count();
     statistics.disk_wait_count += worker->get_server().get_executor().get_disk_wait_count();
     statistics.remote_request_count += worker->get_server().get_remote_request_count();
+    statistics.outbound_message_count += worker->get_server().get_outbound_message_count();
     for (std::size_t reason = 0; reason < packet::kDropReasonCount; ++reason)
       statistics.drop_counts[reason] += counters.drops[reason].get();
     statistics.drop_counts[static_cast<std::size_t>(packet::DropReason::kTransmitFailed)] +=

@@ -11,7 +11,8 @@ struct PacketStatistics {
   std::uint64_t emitted_count = 0;
   std::uint64_t created_connection_count = 0;
   std::uint64_t disk_wait_count = 0;
-  std::uint64_t remote_request_count = 0;  // The packets that this node has judged for other nodes.
+  std::uint64_t remote_request_count = 0;    // The packets that this node has judged for other nodes.
+  std::uint64_t outbound_message_count = 0;  // See RequestServer.
   std::array<std::uint64_t, packet::kDropReasonCount> drop_counts{};
 };
 

@@ -31,21 +31,18 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
 bool Host::relay_messages() {
   emit_controller_.release_batches(get_applied_batch());
   const BatchIndex released_batch = emit_controller_.get_released_batch();
-  if (std::exchange(released_batch_, released_batch) < released_batch &&
-      (!is_traffic_cut_off() || writer_.needs_running_clock()))
-    writer_.record_release();
+  if (std::exchange(released_batch_, released_batch) < released_batch)
+    writer_.record_release(is_traffic_cut_off());
   return relay_.relay_messages(released_batch);
 }
 
 // A primary with a path fault hands over to any peer that could forward, so the group has an outage, which
-// must not count as idle time. Packets prove the probes wrong, as when only a segment's gateway is dead.
+// must not count as idle time. Outbound packets prove the probes wrong, as when only a segment's gateway is
+// dead. Inbound ones do not: they may be undeliverable, and they refresh no UDP or ICMP connection.
 bool Host::is_traffic_cut_off() {
   if (epoch_ == 0 || !has_path_fault_) return false;
-  const datapath::PacketStatistics statistics = workers_.get_statistics();
-  const std::uint64_t count =
-      peer_request_count_ + statistics.emitted_count +
-      statistics.drop_counts[static_cast<std::size_t>(packet::DropReason::kHoldTimeout)];
-  return std::exchange(traffic_count_, count) == count;
+  const std::uint64_t count = workers_.get_statistics().outbound_message_count;
+  return std::exchange(outbound_message_count_, count) == count;
 }
 
 bool Host::has_unreadable_state(MonotonicNs now_ns) {

@@ -65,10 +65,7 @@ class Host final : public group::StateHost {
   void set_reserver_paused(bool is_paused) override { emit_controller_.set_reserver_paused(is_paused); }
   void set_syncs_awaited(bool are_awaited) override { disk_log_.set_syncs_awaited(are_awaited); }
   void set_log_overloaded(bool is_overloaded) override { emit_controller_.set_log_overloaded(is_overloaded); }
-  void handle_requests(NodeIndex peer, Bytes body) override {
-    ++peer_request_count_;
-    relay_.handle_requests(peer, body);
-  }
+  void handle_requests(NodeIndex peer, Bytes body) override { relay_.handle_requests(peer, body); }
   void handle_fragment_reports(NodeIndex peer, Bytes body) override {
     relay_.handle_fragment_reports(peer, body);
   }
@@ -104,10 +101,9 @@ class Host final : public group::StateHost {
   MonotonicNs readable_state_ns_ = 0;  // When the loaded rows were last released, or not yet committed.
   bool has_fetched_ = false;
   bool has_path_fault_ = false;
-  std::uint64_t peer_request_count_ = 0;  // Messages, of packets or of traffic counts.
-  std::uint64_t traffic_count_ = 0;       // As of the last is_traffic_cut_off().
-  BatchIndex released_batch_ = 0;         // As of the last relay_messages().
-  Epoch epoch_ = 0;                       // 0 unless this node is the primary.
+  std::uint64_t outbound_message_count_ = 0;  // As of the last is_traffic_cut_off().
+  BatchIndex released_batch_ = 0;             // As of the last relay_messages().
+  Epoch epoch_ = 0;                           // 0 unless this node is the primary.
 };
 
 }  // namespace ftnat::primary

@@ -146,13 +146,17 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
   return true;
 }
 
-void LogWriter::record_release() {
-  if (open_epoch_ != 0) group_clock_.extend_limit(clock_.get_monotonic_ns(), read_lease_ns_);
+void LogWriter::record_release(bool is_traffic_cut_off) {
+  if (open_epoch_ == 0) return;
+  if (is_traffic_cut_off && !needs_running_clock()) {
+    group_clock_.suspend_for(clock_.get_monotonic_ns(), read_lease_ns_);
+  } else {
+    group_clock_.extend_limit(clock_.get_monotonic_ns(), read_lease_ns_);
+  }
 }
 
 bool LogWriter::needs_running_clock() const {
-  return open_epoch_ != 0 &&
-         (rows_.slots.get_used_count() == 0 || clock_.get_monotonic_ns() < cleanup_end_ns_.get());
+  return rows_.slots.get_used_count() == 0 || clock_.get_monotonic_ns() < cleanup_end_ns_.get();
 }
 
 void LogWriter::mark_epoch_committed() {

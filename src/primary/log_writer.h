@@ -37,11 +37,9 @@ class LogWriter {
   // replay needs the staged rules unchanged.
   void mark_epoch_committed();
   // A batch has been released. Until the next one is, no packet that refreshes a connection can leave, so the
-  // group clock runs for only about one read lease after each call.
-  void record_release();
-  // Whether the group clock must run even in an outage of the traffic path: no connection could expire, or an
-  // operator's change needs some seconds to free its rows and blocks.
-  [[nodiscard]] bool needs_running_clock() const;
+  // group clock runs for only about one read lease after each call, and not at all in an outage of the
+  // traffic path.
+  void record_release(bool is_traffic_cut_off = false);
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
   // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated,
@@ -82,6 +80,9 @@ class LogWriter {
   [[nodiscard]] BatchIndex get_durable_batch() const { return permission_.get_durable_batch(); }
 
  private:
+  // Whether the group clock must run even in an outage of the traffic path: no connection could expire, or an
+  // operator's change needs some seconds to free its rows and blocks.
+  [[nodiscard]] bool needs_running_clock() const;
   void begin_epoch(MonotonicNs now_ns);
   void reset_blocked_time();
   bool append_batch(MonotonicNs now_ns, bool is_probing = false);

@@ -63,6 +63,43 @@ TEST_F(OutageTest, TheGatewaysPortIsDown) {
   check_clock_after_outage();
 }
 
+class OneSidedOutageTest : public OutageTest, public testing::WithParamInterface<bool> {
+ protected:
+  OneSidedOutageTest() : OutageTest({.waits_for_disk = GetParam()}) {}
+};
+INSTANTIATE_TEST_SUITE_P(WaitsForDisk, OneSidedOutageTest, testing::Bool());
+
+TEST_P(OneSidedOutageTest, InboundPacketsAreServedButDoNotRunTheClock) {
+  const auto count_packets = [&] {
+    std::pair<std::uint64_t, std::uint64_t> counts;
+    for (NodeIndex node = 0; node < kGroupSize; ++node) {
+      const datapath::PacketStatistics statistics =
+          get_process(node).get_components().workers.get_statistics();
+      counts.first += statistics.emitted_count;
+      counts.second += statistics.drop_counts[static_cast<std::size_t>(packet::DropReason::kHoldTimeout)];
+    }
+    return counts;
+  };
+  world_.disconnected_side = Side::kInside;
+  world_.scheduler.run_for(kSecondNs);
+  const auto [emitted_count, timeout_count] = count_packets();
+  world_.scheduler.run_for(kSecondNs);
+  EXPECT_GT(count_packets().first, emitted_count);
+  EXPECT_EQ(count_packets().second, timeout_count);
+  world_.disconnected_side.reset();
+  check_clock_after_outage();
+}
+
+// Their connections would otherwise fill the table.
+TEST_P(OneSidedOutageTest, OutboundPacketsRestartTheClock) {
+  world_.disconnected_side = Side::kInside;
+  world_.scheduler.run_for(kSecondNs);
+  start_time_ms_ = get_committed_time_ms();
+  world_.disconnected_side = Side::kOutside;
+  world_.scheduler.run_for(kSecondNs);
+  EXPECT_GT(get_committed_time_ms(), start_time_ms_ + 900);
+}
+
 TEST_F(OutageTest, AReloadWithoutATrafficPathLetsTheClockRun) {
   for (NodeIndex node = 0; node < kGroupSize; ++node) get_process(node).get_port().drop_carrier(kOutageNs);
   world_.scheduler.run_for(kSecondNs);

@@ -83,6 +83,7 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   SimulatedQueue& get_queue(std::size_t worker_index) override { return queues_.at(worker_index); }
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
   std::string_view get_path_fault(MonotonicNs /*now_ns*/) override {
+    if (world_.disconnected_side) return "one interface has no carrier";
     return has_carrier() || is_fault_at_gateway_ ? "" : "no carrier";
   }
   PathQuality get_path_quality() override {

@@ -38,6 +38,7 @@ void World::handle_recovery(Loss loss) {
 // A router hashes each direction separately, and a fragment without its ports. Some routers do use those of a
 // first fragment, as this one does for every other datagram.
 void World::send_packet(Packet packet) {
+  if (packet.side == disconnected_side) return;
   const test::PacketSpec& spec = packet.spec;
   std::uint32_t hash = spec.source.address.value * 31 + spec.destination.address.value;
   if (packet.part == DatagramPart::kWhole ||

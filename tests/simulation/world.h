@@ -107,6 +107,8 @@ class World {
   MonotonicNs sync_delay_ns = 0;                               // Of every disk.
   std::optional<NodeIndex> stray_node;                         // If set, it gets every packet.
   bool is_traffic_paused = false;
+  // No packet arrives from this side, and every node reports a path fault. The other side's packets go on.
+  std::optional<Side> disconnected_side;
   MonotonicNs count_loss_ns = kNeverNs;  // A process that exits may lose the counts of so long.
   MonotonicNs counts_settled_ns = 0;
   MonotonicNs max_log_blocked_ns = 0;  // For how long another task has kept a primary from sealing.
