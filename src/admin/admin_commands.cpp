@@ -10,6 +10,8 @@
 #include "base/files.h"
 #include "base/logging.h"
 #include "config/host_check.h"
+#include "config/nat_config.h"
+#include "config/rule_warnings.h"
 #include "config/toml_table.h"
 
 namespace ftnat::admin {
@@ -26,6 +28,18 @@ void check_file_unchanged(const std::filesystem::path& path, const std::string& 
   // A pipe can be read only once.
   if (!std::filesystem::is_fifo(path) && read_input_file(path, config::kMaxFileBytes) != text)
     throw std::runtime_error(path.string() + " has changed during the reload; repeat the command");
+}
+
+class StaleDigestError : public std::runtime_error {
+ public:
+  explicit StaleDigestError(const std::string& digest)
+      : std::runtime_error(fmt::format("[nat] and [firewall] have changed: their settings_digest is {}, not "
+                                       "expected_settings_digest; nothing was applied",
+                                       digest)) {}
+};
+
+void check_expected_digest(const nlohmann::json& request, const std::string& digest) {
+  if (request.value("expected_settings_digest", digest) != digest) throw StaleDigestError(digest);
 }
 
 }  // namespace
@@ -156,26 +170,31 @@ void AdminCommands::check_state_at_greeting(const nlohmann::json& request, Epoch
     throw NotPrimaryError("another reload or an election came first; nothing was applied");
 }
 
-bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::NatSettings& settings,
-                                   bool needs_version, std::optional<nat::SettingsVersion> version) {
-  if (!node_.get_member_status().is_serving) return false;
+std::shared_ptr<const nat::Policy> AdminCommands::apply_settings(
+    const nlohmann::json& request, const nat::NatSettings& settings, bool needs_version,
+    std::optional<nat::SettingsVersion> version) {
+  if (!node_.get_member_status().is_serving) return nullptr;
   primary::OperatorTask& task = node_.get_operator_task();
   const Epoch epoch = task.get_epoch();
   const bool has_pending_change =
       last_change_.valid() && last_change_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+  std::shared_ptr<const nat::Policy> policy;
   try {
     // An earlier reload that timed out may have installed these settings without a commit.
-    const auto policy = read_committed_policy(node_);
+    policy = read_committed_policy(node_);
     if (!has_pending_change && policy->get_settings() == settings &&
         (!version || *version == policy->get_data().version)) {
       ++reload_count_;  // It undoes nothing, however old it is, but an earlier request must not undo it.
       task.wait_for_change(task.confirm_change(policy->get_batch()));
-      return true;
+      return policy;
     }
+    if (request.contains("expected_settings_digest") && policy->get_settings() != settings)
+      check_expected_digest(
+          request, config::compute_settings_digest(node_.get_config().layout, policy->get_settings()));
     announce_added_prefixes(node_, forwarder_, policy->get_settings(), settings);
     wait_for_static_endpoints(node_, policy->get_settings(), settings);
   } catch (const NotPrimaryError&) {
-    return false;
+    return nullptr;
   }
   if (needs_version && !version)
     throw InputError(
@@ -185,10 +204,10 @@ bool AdminCommands::apply_settings(const nlohmann::json& request, const nat::Nat
   ++reload_count_;
   last_change_ = task.change_settings(settings, version, epoch);
   task.wait_for_change(last_change_);
-  return true;
+  return policy;
 }
 
-nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) {
+nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) try {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
   reload_check_.check_group_keys(next);
@@ -197,11 +216,43 @@ nlohmann::json AdminCommands::reload_settings(const nlohmann::json& request) {
     throw NotPrimaryError("[nat] and [firewall] were not applied: the primary is not serving");
   pending_file_.reset();
   return nlohmann::json::object();
+} catch (const StaleDigestError&) {
+  return {{"is_stale", true}};
+}
+
+// The comparison is a request of its own, since a reload_settings that is repeated after an election may find
+// no change left. So the primary must still have the compared settings, or the list would omit what is
+// undone.
+nlohmann::json AdminCommands::forward_settings(const nlohmann::json& request, const std::string& text,
+                                               const std::string& settings_digest) {
+  const auto check_request = [&] {
+    check_client();
+    if (!request.contains("text")) check_file_unchanged(node_.get_config().path, text);
+  };
+  // Another client's reload has succeeded in each attempt that fails.
+  for (std::size_t attempt = 0; attempt < kGroupSize * kMaxAdminClientCount; ++attempt) {
+    nlohmann::json comparison = forward_comparison(request, text, settings_digest);
+    const nlohmann::json reload = {{"command", "reload_settings"},
+                                   {"text", text},
+                                   {"expected_settings_digest", comparison.at("previous_settings_digest")}};
+    if (!forwarder_.run_request(reload, /*is_read_only=*/false, {}, check_request).contains("is_stale"))
+      return comparison;
+  }
+  throw std::runtime_error("other reloads keep changing [nat] and [firewall]; nothing was applied");
+}
+
+nlohmann::json AdminCommands::forward_comparison(const nlohmann::json& request, const std::string& text,
+                                                 const std::string& settings_digest) {
+  nlohmann::json comparison =
+      forwarder_.run_request({{"command", "compare_settings"}, {"text", text}}, /*is_read_only=*/true, {});
+  if (const std::string digest = comparison.at("previous_settings_digest"); digest != settings_digest)
+    check_expected_digest(request, digest);
+  return comparison;
 }
 
 nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
-  nat::NatSettings running = read_committed_policy(node_)->get_settings();
+  const nat::NatSettings running = read_committed_policy(node_)->get_settings();
   nat::NatSettings next = parse_file(request.at("text").get_ref<const std::string&>()).nat;
   next.static_mappings = running.static_mappings;
   const AddressSet pool = (AddressSet(running.external_prefixes) | AddressSet(next.external_prefixes)) -
@@ -210,13 +261,7 @@ nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
   std::erase_if(next.static_mappings, [&](const nat::StaticMapping& mapping) {
     return !pool.contains(AddressSet({{mapping.external.address, 32}}));
   });
-  try {
-    return {{"is_applied", apply_settings(request, next, /*needs_version=*/false)}};
-  } catch (const InputError&) {
-    running.firewall_rules = {{.is_allowed = false}};
-    apply_settings(request, running, /*needs_version=*/false);
-    throw;
-  }
+  return {{"is_applied", apply_settings(request, next, /*needs_version=*/false) != nullptr}};
 }
 
 nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool is_dry_run) {
@@ -239,14 +284,11 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     requirements.erase("file_checksum");  // Each agent writes its own file.
   if (request.value("should_forward", false) || request.contains("file_version"))
     reply["peers"] = reload_check_.check_peers(forwarder_, peer_limits_, next.nodes, requirements);
-  // A request of its own, since a reload_settings that is repeated after an election may find no change left.
-  const auto add_changes = [&] {
-    reply.update(
-        forwarder_.run_request({{"command", "compare_settings"}, {"text", text}}, /*is_read_only=*/true, {}));
-  };
+  if (!request.contains("file_version"))
+    reply["warnings"] = config::find_rule_warnings(next.layout, next.nat);
   if (is_dry_run) {
     reload_lock.unlock();
-    add_changes();
+    reply.update(forward_comparison(request, text, reply["settings_digest"]));
     return reply;
   }
   const group::MemberStatus status = wait_for_settled_status();
@@ -258,16 +300,14 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     if (sets_peers && !status.is_serving && status.role != group::Role::kReplica)
       set_peer_addresses(request, next.nodes);
     reload_lock.unlock();
-    add_changes();
-    const auto check_request = [&] {
-      check_client();
-      if (!request.contains("text")) check_file_unchanged(running.path, text);
-    };
-    forwarder_.run_request({{"command", "reload_settings"}, {"text", text}}, /*is_read_only=*/false, {},
-                           check_request);
+    reply.update(forward_settings(request, text, reply["settings_digest"]));
     reload_lock.lock();
   } else {
-    is_applied = apply_settings(request, next.nat, is_fleet_member_, parse_settings_version(request));
+    const auto previous =
+        apply_settings(request, next.nat, is_fleet_member_, parse_settings_version(request));
+    is_applied = previous != nullptr;
+    if (is_applied && !request.contains("file_version"))
+      reply.update(describe_changes(previous->get_settings(), next.nat));
   }
   bool is_in_force = is_applied;
   if (!is_applied && (status.role == group::Role::kReplica || status.is_serving)) {

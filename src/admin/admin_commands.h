@@ -52,22 +52,31 @@ class AdminCommands {
   [[nodiscard]] nlohmann::json describe_state(Epoch epoch) const;
   // Throws NotPrimaryError if `request` is from a peer, and that state has changed while it was under way.
   void check_state_at_greeting(const nlohmann::json& request, Epoch epoch) const;
-  // The caller holds reload_mutex_. Returns false if this node is not the primary, and has tried nothing. It
-  // applies nothing if another reload may have been confirmed since the client of `request` was last seen.
-  bool apply_settings(const nlohmann::json& request, const nat::NatSettings& settings, bool needs_version,
-                      std::optional<nat::SettingsVersion> version = {});
+  // The caller holds reload_mutex_. Returns the policy that was in force, or null if this node is not the
+  // primary, and has tried nothing. It applies nothing if another reload may have been confirmed since the
+  // client of `request` was last seen, or if the request's "expected_settings_digest" is not in force.
+  std::shared_ptr<const nat::Policy> apply_settings(const nlohmann::json& request,
+                                                    const nat::NatSettings& settings, bool needs_version,
+                                                    std::optional<nat::SettingsVersion> version = {});
   nlohmann::json show_config(const AdminLineSink& write_line);
   // In these four, the request's "text" stands for the file's contents.
   nlohmann::json reload_config(const nlohmann::json& request, bool is_dry_run);
   // Lists how the file's [nat] and [firewall] differ from the committed ones.
   nlohmann::json compare_settings(const nlohmann::json& request);
+  // The members "changes" and "change_count" of a reply.
+  static nlohmann::json describe_changes(const nat::NatSettings& before, const nat::NatSettings& after);
+  // These two return a reply of compare_settings() for `text`, whose digest is settings_digest, and throw if
+  // the settings in force have neither that digest nor the request's "expected_settings_digest".
+  nlohmann::json forward_comparison(const nlohmann::json& request, const std::string& text,
+                                    const std::string& settings_digest);
+  // Has the primary apply `text`. The comparison is with the settings that it replaced.
+  nlohmann::json forward_settings(const nlohmann::json& request, const std::string& text,
+                                  const std::string& settings_digest);
   // The primary's part of a reload that any node has received: applies [nat] and [firewall].
   nlohmann::json reload_settings(const nlohmann::json& request);
   // Applies only the peer addresses of the file, whatever else it holds.
   nlohmann::json reload_peers(const nlohmann::json& request);
   // Applies the request's file, but keeps the static mappings and addresses in force, except those "removed".
-  // If such a mapping still has connections, it denies every new connection instead, so that a later attempt
-  // succeeds.
   nlohmann::json reload_pool(const nlohmann::json& request);
   nlohmann::json set_foreign_addresses(const nlohmann::json& request);
   // Calls the function of group::Member that the request's command names.

@@ -1,5 +1,6 @@
 // The admin requests that read the running configuration.
 #include "admin/admin_commands.h"
+#include "config/nat_config.h"
 #include "config/settings_changes.h"
 #include "nat/policy/policy_change.h"
 
@@ -35,7 +36,8 @@ nlohmann::json AdminCommands::show_config(const AdminLineSink& write_line) {
     while (end < text.size() && is_utf8_continuation(text[end])) ++end;
     write_line(format_admin_line({{"text", text.substr(start, end - start)}}));
   }
-  return {{"node", running.nodes[node_.get_index()].name}};
+  return {{"node", running.nodes[node_.get_index()].name},
+          {"settings_digest", config::compute_settings_digest(running.layout, running.nat)}};
 }
 
 nlohmann::json AdminCommands::compare_settings(const nlohmann::json& request) {
@@ -43,12 +45,20 @@ nlohmann::json AdminCommands::compare_settings(const nlohmann::json& request) {
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
   const auto policy = read_committed_policy(node_);
   nat::Policy::check_address_count(next.layout, nat::count_unretired_addresses(policy.get(), next.nat));
-  const auto changes = config::find_setting_changes(policy->get_settings(), next.nat);
+  nlohmann::json reply = describe_changes(policy->get_settings(), next.nat);
+  reply["previous_settings_digest"] =
+      config::compute_settings_digest(node_.get_config().layout, policy->get_settings());
+  return reply;
+}
+
+nlohmann::json AdminCommands::describe_changes(const nat::NatSettings& before,
+                                               const nat::NatSettings& after) {
+  const auto changes = config::find_setting_changes(before, after);
   nlohmann::json listed_changes = nlohmann::json::array();
-  for (const auto& [key, before, after] :
+  for (const auto& [key, old_value, new_value] :
        std::span(changes).first(std::min(changes.size(), kMaxListedChangeCount)))
     listed_changes.push_back(
-        {{"key", key}, {"before", truncate_value(before)}, {"after", truncate_value(after)}});
+        {{"key", key}, {"before", truncate_value(old_value)}, {"after", truncate_value(new_value)}});
   return {{"changes", listed_changes}, {"change_count", changes.size()}};
 }
 

@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "config/host_check.h"
+#include "config/rule_warnings.h"
 #include "config/validation.h"
 #include "peer/shared_key.h"
 
@@ -23,6 +24,8 @@ const CommandRegistration kCheckConfigCommand([](CLI::App& app) {
     const config::Config config = config::load_config(options->config_path);
     config::check_collector_addresses(config);
     peer::check_key_file_mode(config.replication.key_file);
+    for (const std::string& warning : config::find_rule_warnings(config.layout, config.nat))
+      print_error("warning: " + warning);
     try {
       config::check_memory(config);
     } catch (const InputError& error) {

@@ -2,6 +2,7 @@
 
 #include "admin/admin_client.h"
 #include "base/errors.h"
+#include "cli/command_line.h"
 #include "cli/operator_options.h"
 #include "config/nat_config.h"
 
@@ -89,6 +90,8 @@ void reload_nodes(const OperatorOptions& options, bool is_dry_run) {
   } else {
     std::ranges::for_each(replies, print_reply);
   }
+  for (const std::string warning : replies[0].value("warnings", nlohmann::json::array()))
+    print_error("warning: " + warning);
   check_outcome(options, digest, replies);
 }
 

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <list>
 
+#include "base/files.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -69,6 +70,21 @@ class OperationsDelayedRequest : public RunningGroup {
 
   std::unique_ptr<ChildProcess> client_;
 };
+
+TEST_F(OperationsDelayedRequest, AReloadListsTheChangeOfAnotherOneThatItUndoes) {
+  start_delayed_command();
+  config::Config other = config_;
+  other.nat.max_connections_per_subscriber = kInitialQuota;
+  other.nat.max_ports_per_subscriber = 77;
+  admin::send_admin_request(
+      config_.nodes[0].admin_socket,
+      {{"command", "reload"}, {"text", config::format_config(other)}, {"should_forward", true}}, 60'000);
+  deliver_request();
+  ASSERT_TRUE(wait_until([&] { return !client_->is_running(); }, 60));
+  expect_quota(kDelayedQuota);
+  EXPECT_THAT(read_input_file(directory_.get_path() / "client.log", 1 << 20),
+              testing::HasSubstr("nat.max_ports_per_subscriber: 77 -> 4096"));
+}
 
 TEST_F(OperationsDelayedRequest, AnAbandonedReloadDoesNotUndoALaterOne) {
   start_delayed_command();

@@ -40,6 +40,47 @@ TEST_F(OperationsReload, ThePrimarySurvivesAndRefusesFilesThatNoNodeCouldStartWi
   wait_until_protected();  // Needs all three processes.
 }
 
+TEST_F(OperationsReload, CheckConfigAndReloadNameARuleThatCanNeverMatch) {
+  start_group();
+  wait_until_protected();
+  config_.nat.firewall_rules = {
+      kDenyRule, {.direction = nat::RuleDirection::kInbound, .destinations = config_.nat.external_prefixes}};
+  write_config();
+  for (const auto& arguments :
+       std::vector<std::vector<std::string>>{{"check-config"}, {"reload", "--dry-run"}, {"reload"}}) {
+    const CommandResult result = run_command(arguments);
+    EXPECT_EQ(result.exit_code, 0);
+    EXPECT_THAT(result.output, HasSubstr("warning: firewall.rule[1] can never match"));
+  }
+}
+
+TEST_F(OperationsReload, ARequestWithAnOutdatedDigestAppliesNothing) {
+  start_group();
+  wait_until_protected();
+  const auto send_request = [&](NodeIndex node, const nlohmann::json& request) {
+    return admin::send_admin_request(config_.nodes[node].admin_socket, request, 60'000,
+                                     [](std::string_view) {});
+  };
+  const auto read_digest = [&] {
+    return send_request(0, {{"command", "config"}, {"should_forward", true}}).at("settings_digest");
+  };
+  const auto make_reload = [&, digest = read_digest()](std::uint32_t port_quota) -> nlohmann::json {
+    config_.nat.max_ports_per_subscriber = port_quota;
+    return {{"command", "reload"},
+            {"text", config::format_config(config_)},
+            {"should_forward", true},
+            {"expected_settings_digest", digest}};
+  };
+  const nlohmann::json first = send_request(1, make_reload(100));
+  EXPECT_EQ(first.at("change_count"), 1);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    EXPECT_THAT([&] { send_request(node, make_reload(200)); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("not expected_settings_digest")));
+  }
+  EXPECT_EQ(send_request(2, make_reload(100)).at("change_count"), 0);  // A repetition succeeds.
+  EXPECT_EQ(read_digest(), first.at("settings_digest"));
+}
+
 TEST_F(OperationsReload, ANodeReportsAFileThatIsNotInForceAndNeverAppliesIt) {
   const auto wait_for_mismatches = [&](std::ptrdiff_t expected_count) {
     return wait_until([&] {

@@ -21,14 +21,6 @@ std::uint32_t get_class_value(Side side, packet::Protocol protocol) {
   return static_cast<std::uint32_t>(side) << 8 | static_cast<std::uint32_t>(protocol);
 }
 
-bool matches_class(const FirewallRule& rule, Side side, packet::Protocol protocol) {
-  const RuleDirection excluded = side == Side::kInside ? RuleDirection::kInbound : RuleDirection::kOutbound;
-  const bool has_ports = !rule.source_ports.empty() || !rule.destination_ports.empty();
-  return rule.direction != excluded &&
-         (rule.protocol == packet::Protocol::kNone || rule.protocol == protocol) &&
-         !(has_ports && protocol == packet::Protocol::kIcmp);
-}
-
 // Calls visit(first, last, rule_index) for each range of one dimension, in the order of the rules.
 template <class Visitor>
 void visit_ranges(std::span<const FirewallRule> rules, std::size_t dimension_index, Visitor visit) {
@@ -108,6 +100,14 @@ std::vector<std::uint16_t> locate_ranges(std::span<const FirewallRule> rules, st
 }
 
 }  // namespace
+
+bool matches_class(const FirewallRule& rule, Side side, packet::Protocol protocol) {
+  const RuleDirection excluded = side == Side::kInside ? RuleDirection::kInbound : RuleDirection::kOutbound;
+  const bool has_ports = !rule.source_ports.empty() || !rule.destination_ports.empty();
+  return rule.direction != excluded &&
+         (rule.protocol == packet::Protocol::kNone || rule.protocol == protocol) &&
+         !(has_ports && protocol == packet::Protocol::kIcmp);
+}
 
 template <class Element>
 void Firewall::IntervalLists<Element>::allocate() {

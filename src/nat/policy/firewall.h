@@ -18,6 +18,9 @@
 
 namespace ftnat::nat {
 
+// Whether the direction and the protocol of `rule` match a packet that arrived on `side`.
+bool matches_class(const FirewallRule& rule, Side side, packet::Protocol protocol);
+
 // Immutable, so any number of threads may call find_rule().
 class Firewall {
  public:

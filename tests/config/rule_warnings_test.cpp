@@ -1,0 +1,112 @@
+#include "config/rule_warnings.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "nat/policy/firewall.h"
+
+namespace ftnat::config {
+namespace {
+
+using enum nat::RuleDirection;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const Ipv4Prefix kInsidePrefix{{0x64400000}, 24};
+const Ipv4Prefix kPoolPrefix{{0xCB007100}, 30};
+const Ipv4Prefix kRemotePrefix{{0xC0000200}, 24};
+
+std::vector<std::string> find_warnings(std::vector<nat::FirewallRule> rules) {
+  return find_rule_warnings({.inside_prefixes = {kInsidePrefix}},
+                            {.external_prefixes = {kPoolPrefix}, .firewall_rules = std::move(rules)});
+}
+
+TEST(RuleWarnings, NameARuleThatNoFirstPacketHas) {
+  const std::pair<nat::FirewallRule, const char*> cases[] = {
+      {{.direction = kInbound, .destinations = {kPoolPrefix}},
+       "never match: its destinations are pool addresses"},
+      {{.sources = {kRemotePrefix}, .destinations = {kPoolPrefix}}, "never match: its destinations are pool"},
+      {{.destinations = {kPoolPrefix}}, "matches only hairpins"},
+      {{.direction = kOutbound, .sources = {kPoolPrefix}}, "never match: its sources are pool addresses"},
+      {{.direction = kOutbound, .sources = {kRemotePrefix}}, "none of its sources is in"},
+      {{.direction = kInbound, .destinations = {kRemotePrefix}}, "none of its destinations is in"},
+      {{.sources = {kRemotePrefix}, .destinations = {kRemotePrefix}}, "none of its sources and destinations"},
+      {{.direction = kInbound, .protocol = packet::Protocol::kIcmp}, "no ICMP connection"},
+      {{.protocol = packet::Protocol::kIcmp, .sources = {kRemotePrefix}}, "no ICMP connection"}};
+  for (const auto& [rule, expected] : cases) {
+    EXPECT_THAT(find_warnings({{.sources = {{kInsidePrefix.address, 32}}, .source_ports = {{7, 7}}}, rule}),
+                ElementsAre(testing::AllOf(testing::StartsWith("firewall.rule[1] "), HasSubstr(expected))));
+  }
+}
+
+TEST(RuleWarnings, OmitRulesThatCanMatch) {
+  EXPECT_THAT(find_warnings({}), IsEmpty());
+  for (const nat::FirewallRule& rule : std::vector<nat::FirewallRule>{
+           {},
+           {.sources = {kRemotePrefix}},
+           {.destinations = {kRemotePrefix}},
+           {.sources = {kInsidePrefix}, .destinations = {kInsidePrefix}},
+           {.sources = {kInsidePrefix}, .destinations = {kPoolPrefix}},
+           {.direction = kOutbound, .destinations = {kPoolPrefix}},
+           {.direction = kInbound, .sources = {kPoolPrefix}},
+           {.direction = kInbound, .destinations = {kPoolPrefix, {{0x64400000}, 10}}}})
+    EXPECT_THAT(find_warnings({rule}), IsEmpty());
+}
+
+TEST(RuleWarnings, NameTheEarlierRulesThatCoverARule) {
+  const nat::FirewallRule tcp_rule{.protocol = packet::Protocol::kTcp,
+                                   .destination_ports = {{20, 25}, {26, 30}}};
+  const nat::FirewallRule udp_rule{.protocol = packet::Protocol::kUdp};
+  const nat::FirewallRule covered_rule{.is_allowed = true, .destination_ports = {{22, 28}}};
+  EXPECT_THAT(find_warnings({tcp_rule, udp_rule, covered_rule}),
+              ElementsAre("firewall.rule[2] can never match: each of its packets matches firewall.rule[0] or "
+                          "firewall.rule[1] first"));
+  EXPECT_THAT(find_warnings({tcp_rule, covered_rule, udp_rule}), IsEmpty());
+  EXPECT_THAT(find_warnings({tcp_rule, udp_rule, {.destination_ports = {{22, 22}, {31, 31}}}}), IsEmpty());
+}
+
+TEST(RuleWarnings, AreLimitedInNumber) {
+  const auto warnings = find_warnings(std::vector<nat::FirewallRule>(nat::kMaxFirewallRuleCount));
+  ASSERT_EQ(warnings.size(), kMaxRuleWarningCount + 1);
+  EXPECT_EQ(warnings.back(), "32667 more firewall rules have such faults");
+}
+
+TEST(RuleWarnings, NeverNameARuleThatDecidesAPacket) {
+  std::mt19937 random(1);
+  const std::array<Ipv4Address, 4> addresses = {
+      kInsidePrefix.address, {kInsidePrefix.address.value + 1}, kPoolPrefix.address, kRemotePrefix.address};
+  std::size_t named_count = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    std::vector<nat::FirewallRule> rules(6);
+    for (nat::FirewallRule& rule : rules) {
+      rule.direction = static_cast<nat::RuleDirection>(random() % 3);
+      rule.protocol = random() % 2 == 0 ? packet::Protocol::kNone : packet::Protocol::kTcp;
+      for (auto* prefixes : {&rule.sources, &rule.destinations}) {
+        while (random() % 2 == 0) prefixes->push_back({addresses[random() % addresses.size()], 32});
+      }
+      const auto port = static_cast<std::uint16_t>(random() % 4);
+      if (port < 2) rule.destination_ports = {{port, 1}};
+    }
+    const std::vector<std::string> warnings = find_warnings(rules);
+    named_count += warnings.size();
+    const nat::Firewall firewall(rules);
+    for (unsigned bits = 0; bits < 64; ++bits) {
+      const Side side = bits % 2 == 0 ? Side::kInside : Side::kOutside;
+      const auto protocol = bits / 2 % 2 == 0 ? packet::Protocol::kTcp : packet::Protocol::kUdp;
+      const auto port = static_cast<std::uint16_t>(bits / 4 % 2);
+      Endpoint source{addresses[bits / 8 % 2], port};
+      Endpoint destination{addresses[bits / 16], port};
+      if (side == Side::kOutside) std::swap(source, destination);
+      if (const auto index = firewall.find_rule(side, protocol, source, destination)) {
+        EXPECT_THAT(warnings, testing::Not(testing::Contains(testing::StartsWith(
+                                  "firewall.rule[" + std::to_string(*index) + "] can never match"))));
+      }
+    }
+  }
+  EXPECT_GT(named_count, 300U);
+}
+
+}  // namespace
+}  // namespace ftnat::config
