@@ -35,13 +35,13 @@ rule = [{action = "allow", sources = ["100.64.0.4/31"], destination_ports = 26},
 """
 
 
-def format_config(policy, host):
+def format_config(policy, host, collectors):
     nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{host}:{port}"\nmetrics_address = ""\n'
                     f'data_directory = "{name}"\n' for port, name in enumerate(NODE_NAMES, FIRST_PORT))
     return f"""
 replication = {{lease_ms = 500, worker_stall_timeout_ms = 10000, disk_snapshot_interval_s = 12}}
 datapath = {{worker_count = 2, busy_poll_us = 0}}
-telemetry = {{audit_retention_days = 36500}}
+telemetry = {{audit_retention_days = 36500, syslog_collector = {json.dumps(collectors)}}}
 [nat]
 inside_prefixes = "100.64.0.0/24"
 exempt_destinations = "192.0.2.0/24"
@@ -83,8 +83,8 @@ def add_window_scale(frame, packet, shift_count):
 class LocalGroup:
     """`program` is in a build directory that also has tests/promise/promise_wire."""
 
-    def __init__(self, program, directory, policy):
-        self.program, self.directory = Path(program), directory
+    def __init__(self, program, directory, policy, collectors=()):
+        self.program, self.directory, self._collectors = Path(program), directory, collectors
         self.config_path = directory / "group.toml"
         self.nodes = {}
         self._host = IPv4Address("127.1.0.1") + random.randrange(0xF00000)  # Keeps parallel tests apart.
@@ -107,7 +107,7 @@ class LocalGroup:
             process.wait()
 
     def write_config(self, policy):
-        self.config_path.write_text(format_config(policy, self._host))
+        self.config_path.write_text(format_config(policy, self._host, self._collectors))
 
     def start_nodes(self, *arguments, names=NODE_NAMES, launcher=()):
         for name in names:

@@ -2,7 +2,8 @@
 
 Writes the data directories of a group after a clean stop and after a crash of all three nodes, each with
 expected.json: what PROGRAM itself says after it has opened them. Commit f00ffe8 wrote
-tests/fixtures/version1, 0aefc6b clean-stop and crash of version2, and 9639e88 those of version3.
+tests/fixtures/version1, 0aefc6b clean-stop and crash of version2, 9639e88 those of version3, and 2a8fb0b0
+those of version4. From version4 on, they have the export state of a reachable and an unreachable collector.
 """
 import json
 import shutil
@@ -16,11 +17,14 @@ from pathlib import Path
 from frames import ACK, ECHO_REPLY, ECHO_REQUEST, FIN, ICMP, INSIDE, OUTSIDE, SYN, TCP, UDP, Packet
 from local_group import FIRST_POLICY, NODE_NAMES, SECOND_POLICY, SUBSCRIBERS, LocalGroup, format_endpoint
 from local_group import parse_endpoint, wait_until
+from syslog_collector import SyslogCollector
 
 RST = 4
 SERVER, STRANGER, RESOLVER, EXEMPT_SERVER = map(
     parse_endpoint, ["198.18.0.1:443", "198.18.0.2:4000", "198.18.0.3:53", "192.0.2.1:443"])
 DROP_TIMEOUT_S = 0.2
+COLLECTOR_HOST = "127.100.100.100"
+COLLECTORS = [f"{COLLECTOR_HOST}:27480", f"{COLLECTOR_HOST}:27481"]  # The second is unreachable.
 CLIENT_ISN, SERVER_ISN, STEP = 2**32 - 1000, 7000, 5_000_000
 # The segments of each kind of connection: the side, the flags, and each number's offset from its ISN.
 HANDSHAKE = [(INSIDE, SYN, 0, 0), (OUTSIDE, SYN | ACK, 0, 1), (INSIDE, ACK, 1, 1)]
@@ -167,19 +171,27 @@ class Scenario:
 
 def copy_data_directories(source, target):
     for name in NODE_NAMES:
-        shutil.copytree(source / name, target / name, ignore=shutil.ignore_patterns("*.sock", "reserve*"))
+        shutil.copytree(source / name, target / name, ignore=shutil.ignore_patterns("*.sock", "*reserve*"))
 
 
 def write_fixture(program, output_directory, stop_signal):
-    with tempfile.TemporaryDirectory() as path, LocalGroup(program, Path(path), FIRST_POLICY) as group:
+    with (tempfile.TemporaryDirectory() as path, SyslogCollector(COLLECTORS[0]) as collector,
+          LocalGroup(program, Path(path), FIRST_POLICY, COLLECTORS) as group):
         scenario = Scenario(group)
         scenario.run_steps()
         group.stop_nodes(stop_signal)
         copy_data_directories(group.directory, output_directory)
+        due_events = set(collector.events)
         group.start_nodes()
         if stop_signal == signal.SIGKILL:
             group.recover_group()
         expected = group.describe_state()
+        with SyslogCollector(COLLECTORS[1]) as late_collector:
+            wait_until(lambda: late_collector.events, "export of the due events")
+            time.sleep(5)
+        # A crash loses the allocations that an earlier recovery has repeated, since no trail has them.
+        expected["due_events"] = [[event] for event in sorted(due_events & set(late_collector.events))]
+        print(f"{output_directory}: {len(expected['due_events'])} of {len(due_events)} events are due")
         expected["lookups"] = [[*query, group.look_up("a", *query)] for query in scenario.lookups]
         expected["packets"] = [[side, packet, group.translate_packet(side, packet, DROP_TIMEOUT_S)]
                                for side, packet in scenario.probes]
