@@ -7,6 +7,7 @@
 #include "fleet/member_config.h"
 #include "fleet/other_fleet_archive.h"
 #include "nat/records.h"
+#include "recovery/migration/version4_rows.h"
 #include "recovery/state_files.h"
 
 namespace ftnat::fleet {
@@ -45,7 +46,7 @@ void append_logged_events(const std::filesystem::path& state_directory, const co
   const auto append_file = [&](Bytes bytes) {
     for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
       const log::BatchHeader header = batch->get_header();
-      if (header.version != log::kLogFormatVersion) return;
+      if (header.version < recovery::version4::kVersion) return;
       bytes = bytes.subspan(header.size_bytes);
       std::vector<nat::NatEvent> events;
       nat::extract_events(*batch, events);

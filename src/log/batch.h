@@ -15,7 +15,7 @@
 
 namespace ftnat::log {
 
-constexpr std::uint16_t kLogFormatVersion = 4;
+constexpr std::uint16_t kLogFormatVersion = 5;
 // Batches and snapshot chunks have had their layout since this version. Their rows may need a migration.
 constexpr std::uint16_t kOldestParsedFormatVersion = 2;
 constexpr std::size_t kLogWordBytes = 8;

@@ -13,7 +13,7 @@
 
 namespace ftnat::log {
 
-constexpr std::size_t kMaxRowBytes = 48;
+constexpr std::size_t kMaxRowBytes = 56;
 
 // A row's table in the high half and its slot in the low half. A scan visits rows in this order.
 using RowAddress = std::uint64_t;

@@ -9,13 +9,13 @@ namespace {
 
 // The last word of a state record.
 struct InputTrailer {
-  std::uint64_t time_ms : 53;
+  std::uint64_t time_ms : 50;
   std::uint64_t is_hint : 1;
   std::uint64_t has_acknowledgment : 1;
   std::uint64_t waits_for_disk : 1;
-  std::uint64_t row_record_bytes : 8;  // Without padding.
+  std::uint64_t row_record_bytes : 11;  // Without padding.
 };
-static_assert(sizeof(InputTrailer) == log::kLogWordBytes && kMaxRowRecordBytes <= UINT8_MAX);
+static_assert(sizeof(InputTrailer) == log::kLogWordBytes && log::kMaxRecordBytes < 1 << 11);
 
 // A TcpSegment is stored as its first and its last word, and then its acknowledgment number unless that is 0.
 using SegmentWords = std::array<std::uint32_t, 3>;

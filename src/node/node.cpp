@@ -117,10 +117,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       // Before the tables are committed, so that a migration has their memory.
       .migrated_wall_time_ms = storage::migrate_node_state(
           *files_, config.layout, get_background_replay(config.nodes[self]).thread_count, audit_trail_.get(),
-          [this, is_in_memory] {
-            if (event_exporter_) event_exporter_->repeat_migrated_events(get_wall_time_ms(), !is_in_memory);
-          },
-          is_in_memory),
+          event_exporter_.get(), is_in_memory),
       .takeover_replay = get_takeover_replay(config, config.nodes[self]),
       .background_replay = get_background_replay(config.nodes[self]),
       .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },

@@ -79,9 +79,7 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   chain_end_ = result.last_snapshot;
   read_error_ = result.read_error;
   damaged_position_ = result.may_lack_synced_batches ? std::optional(result.end.position) : std::nullopt;
-  // The log on disk has only committed batches.
-  loaded_committed_position_ =
-      result.end.position == chain_end_.position ? chain_end_.committed_position : result.end.position;
+  loaded_committed_position_ = result.get_committed_position();
   synced_batch_ = result.end.position.batch;
   return result.end;
 }

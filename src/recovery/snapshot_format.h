@@ -15,7 +15,7 @@
 
 namespace ftnat::recovery {
 
-constexpr std::uint16_t kSnapshotFormatVersion = 4;
+constexpr std::uint16_t kSnapshotFormatVersion = 5;
 
 // kAuditCursor is in no file: see transfer/snapshot_request.h.
 enum class ChunkKind : std::uint16_t { kStart = 1, kRows = 2, kEnd = 3, kAuditCursor = 4 };
@@ -43,12 +43,16 @@ struct SnapshotInfo {
   // On disk: the cut, unless a clean stop saved batches that it did not know to be committed.
   LogPosition committed_position = position;
   WallTimeMs commit_time_ms = 0;  // When a batch near committed_position was sealed, or 0.
+  // Not 0: it was migrated from files with LoadResult::may_lack_synced_batches.
+  std::uint32_t is_from_damaged_files = 0;
+  std::uint32_t spare = 0;
 };
-static_assert(sizeof(SnapshotInfo) == 88);
+static_assert(sizeof(SnapshotInfo) == 96);
 
-// Before version 4, it ends before committed_position.
+// Each version has appended members.
 constexpr std::size_t get_snapshot_info_size(std::uint16_t version) {
-  return version < 4 ? offsetof(SnapshotInfo, committed_position) : sizeof(SnapshotInfo);
+  if (version < 4) return offsetof(SnapshotInfo, committed_position);
+  return version == 4 ? offsetof(SnapshotInfo, is_from_damaged_files) : sizeof(SnapshotInfo);
 }
 
 struct Chunk {
@@ -62,6 +66,11 @@ std::optional<Chunk> parse_chunk(Bytes bytes);
 void finish_chunk(ChunkKind kind, std::uint64_t index, MutableBytes chunk);
 // The SnapshotInfo of the start chunk at the front of `bytes`.
 std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes);
+
+// What follows the SnapshotInfo of a start chunk that parse_snapshot_info() accepts.
+inline Bytes get_policy_bytes(const Chunk& start_chunk) {
+  return start_chunk.payload.subspan(get_snapshot_info_size(start_chunk.header.version));
+}
 
 // Covers the parts of the layout that give the rows their meaning: the inside prefixes and the block size.
 std::uint64_t compute_layout_hash(const nat::NatLayout& layout);

@@ -1,11 +1,14 @@
 #include "recovery/snapshot_loader.h"
 
+#include "recovery/migration/version4_rows.h"
+
 namespace ftnat::recovery {
 
 bool SnapshotLoader::load_chunk(Bytes bytes) {
   const auto chunk = parse_chunk(bytes);
   if (!chunk || chunk->header.index != chunk_index_) throw describe_invalid_chunk(chunk_index_);
   if (chunk_index_ == 0) {
+    version_ = chunk->header.version;
     load_start(bytes);
   } else if (chunk->header.kind == ChunkKind::kEnd) {
     return true;
@@ -33,6 +36,7 @@ void SnapshotLoader::load_start(Bytes bytes) {
 }
 
 bool SnapshotLoader::load_rows(Bytes payload) const {
+  if (version_ <= version4::kVersion) return version4::restore_rows(state_, payload, info_.position.batch);
   return visit_entries(state_, payload,
                        [this]<class Table>(std::uint8_t, Table& table, std::uint32_t end_slot,
                                            std::uint32_t slot, const std::uint8_t* row) {

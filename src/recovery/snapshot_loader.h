@@ -26,6 +26,7 @@ class SnapshotLoader {
 
   nat::NatState& state_;
   SnapshotInfo info_;
+  std::uint16_t version_ = 0;
   std::uint64_t chunk_index_ = 0;
 };
 

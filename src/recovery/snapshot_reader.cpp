@@ -21,11 +21,6 @@ std::vector<Bytes> split_chunks(Bytes bytes) {
   return chunks;
 }
 
-// The payload of a valid start chunk, after its SnapshotInfo.
-Bytes get_policy_bytes(const Chunk& start_chunk) {
-  return start_chunk.payload.subspan(get_snapshot_info_size(start_chunk.header.version));
-}
-
 }  // namespace
 
 SnapshotError describe_invalid_chunk(std::uint64_t index) {

@@ -80,8 +80,7 @@ class StateLoader {
     const auto read_history = [&](Bytes bytes) {
       const auto chunk = parse_chunk(bytes);
       if (!chunk) return;
-      if (const auto data = nat::decode_policy(chunk->payload.subspan(sizeof(SnapshotInfo))))
-        error.history = data->history;
+      if (const auto data = nat::decode_policy(get_policy_bytes(*chunk))) error.history = data->history;
     };
     const auto read_batch_times = [&](Bytes bytes) {
       while (const auto batch = log::BatchView::parse(bytes)) {
@@ -108,9 +107,11 @@ class StateLoader {
       const auto& [file, info] = chain_.back();
       StatePosition end{info.position, info.group_time_ms};
       // Another load might get further in damaged files, and would then join two different logs.
-      if (!uses_log || load_log(state, end))
+      if (!uses_log || load_log(state, end)) {
+        has_damage_ |= info.is_from_damaged_files != 0 && end.position == info.position;
         return {end, has_damage_ || has_unsynced_file() ? 0 : file.log_id, info, read_error_,
                 has_damage_ || last_seen_batch_ > end.position.batch};
+      }
       report_damage(fmt::format("ignoring the log on disk: it does not replay after {}", file.name));
       uses_log = false;
     }

@@ -21,6 +21,11 @@ struct LoadResult {
   SnapshotInfo last_snapshot;
   std::string read_error;                // The last I/O error that kept a snapshot from loading, if any.
   bool may_lack_synced_batches = false;  // The files have damage that a torn last write does not explain.
+
+  // The log on disk has only committed batches.
+  [[nodiscard]] LogPosition get_committed_position() const {
+    return end.position == last_snapshot.position ? last_snapshot.committed_position : end.position;
+  }
 };
 
 // A saved state has other inside prefixes or another block size, so only this much of it can be read.

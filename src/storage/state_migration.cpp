@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/logging.h"
 #include "recovery/migration/migration.h"
+#include "recovery/migration/version4_rows.h"
 #include "storage/saved_state.h"
 
 namespace ftnat::storage {
@@ -16,6 +19,15 @@ void wait_until_written(audit::AuditTrail& trail) {
     is_written = trail.flush();
     if (statistics.write_error_count.get() != 0 || statistics.dropped_record_count.get() != 0)
       throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
+  }
+}
+
+void wait_until_saved(audit::EventExporter& exporter) {
+  const std::uint64_t error_count = exporter.get_write_error_count();
+  for (const std::uint64_t ticket = exporter.request_flush(); !exporter.is_flushed(ticket);) {
+    if (exporter.get_write_error_count() != error_count)
+      throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the export state");
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }
 
@@ -38,7 +50,7 @@ bool begin_overlay_if_needed(recovery::MemoryOverlay& files) {
 
 WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
                               std::size_t thread_count, audit::AuditTrail* audit_trail,
-                              const std::function<void()>& on_migration, bool is_in_memory) try {
+                              audit::EventExporter* exporter, bool is_in_memory) try {
   WallTimeMs wall_time_ms = 0;
   LogPosition position;
   const auto append_events = [&](LogPosition predecessor, const log::BatchHeader& header,
@@ -54,17 +66,26 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
   const auto load_with_audit_cursor = [&](nat::NatState& rows, std::uint16_t version) {
     recovery::DiskStore store(files);
     log::BatchLog log(sizeof(log::BatchHeader));
-    replica::EventRecorder recorder(rows, audit_trail, nullptr);
+    replica::EventRecorder recorder(rows, audit_trail,
+                                    version < recovery::version4::kVersion ? nullptr : exporter);
     const recovery::StatePosition end = load_saved_state(
         store, rows, log, recorder, {.thread_count = thread_count}, [] { return false; }, version);
     wall_time_ms = recorder.get_last_wall_time_ms();
     const Epoch branch_id = recorder.get_cursor().skip_to(end.position, /*is_from_disk=*/true).epoch;
     branch_start_ms = log::get_branch_start_ms(branch_id.get_value());
     audit_cursor = recorder.get_cursor().encode_state();
-    return end;
+    return recovery::LoadResult{.end = end,
+                                .last_snapshot = {.position = end.position,
+                                                  .committed_position = store.get_loaded_committed_position(),
+                                                  .commit_time_ms = store.get_loaded_commit_time_ms()},
+                                .may_lack_synced_batches = store.get_damaged_position().has_value()};
   };
-  const auto flush_events = [&] {
-    on_migration();
+  const auto flush_events = [&](std::uint16_t old_version) {
+    if (exporter != nullptr && old_version < recovery::version4::kVersion) {
+      exporter->repeat_migrated_events(get_wall_time_ms(), !is_in_memory);
+    } else if (exporter != nullptr && audit_trail == nullptr && !is_in_memory) {
+      wait_until_saved(*exporter);
+    }
     if (audit_trail != nullptr && !is_in_memory) wait_until_written(*audit_trail);
     if (!audit_cursor.empty()) recovery::DiskStore(files).save_audit_cursor(audit_cursor);
   };

@@ -1,18 +1,18 @@
 #pragma once
 
 #include "audit/audit_trail.h"
+#include "audit/event_exporter.h"
 #include "config/config.h"
 #include "recovery/memory_overlay.h"
 
 namespace ftnat::storage {
 
-// Runs migrate_state_directory() and writes the old log's events to audit_trail, which may be null. Returns
-// the wall time of the last batch of that log, or 0. Calls on_migration() if there is an old state.
-// With is_in_memory no old file is removed, so it does not wait for the audit trail.
-WallTimeMs migrate_node_state(
-    recovery::FileSystem& files, const nat::NatLayout& layout, std::size_t thread_count,
-    audit::AuditTrail* audit_trail, const std::function<void()>& on_migration = [] {},
-    bool is_in_memory = false);
+// Runs migrate_state_directory() and gives the old log's events to audit_trail and `exporter`, which may be
+// null. Returns the wall time of the last batch of that log, or 0.
+// With is_in_memory no old file is removed, so it does not wait for those two.
+WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
+                              std::size_t thread_count, audit::AuditTrail* audit_trail,
+                              audit::EventExporter* exporter = nullptr, bool is_in_memory = false);
 
 // Returns whether it has begun one, because the disk is read-only or failing and has files to migrate. The
 // caller discards it once it has loaded the state.

@@ -5,6 +5,7 @@
 #include "recovery/state_loader.h"
 #include "tests/base/test_support.h"
 #include "tests/disk_format/state_description.h"
+#include "tests/disk_format/version4_digest.h"
 #include "tests/recovery/record_parts.h"
 
 // A Policy prepares these two for later packets. Here every timeout is 0, and the firewall is empty.
@@ -38,7 +39,8 @@ TEST_P(DiskFormat, OpensWholeWithoutTheRules) {
         barrier_count += batch.get_header().kind == log::BatchKind::kPolicy ? 1 : 0;
       },
       GetParam());
-  EXPECT_EQ(events + describe_state(state, result.end.position),
+  const std::uint64_t digest = GetParam() <= 4 ? compute_version4_digest(state) : state.compute_digest();
+  EXPECT_EQ(events + describe_state(state, result.end.position, digest),
             read_input_file(fixture / "expected.txt", 1 << 20));
   EXPECT_NE(result.log_id, 0) << "a file is damaged";
   EXPECT_NE(result.last_snapshot.base_batch, 0);

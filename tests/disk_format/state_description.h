@@ -23,7 +23,7 @@ inline std::string describe_events(log::BatchView batch) {
   return text;
 }
 
-inline std::string describe_state(const nat::NatState& state, LogPosition position) {
+inline std::string describe_state(const nat::NatState& state, LogPosition position, std::uint64_t digest) {
   std::vector<std::string> lines;
   for (std::uint32_t slot = 0; slot < state.get_connection_end_slot(); ++slot) {
     const nat::Connection row = state.connections.load(slot).row;
@@ -54,8 +54,7 @@ inline std::string describe_state(const nat::NatState& state, LogPosition positi
       lines.push_back(fmt::format("quarantine {}:{:x}", group, bits));
   }
   std::ranges::sort(lines);
-  return fmt::format("{}\nbatch {} digest {:016x}\n", fmt::join(lines, "\n"), position.batch,
-                     state.compute_digest());
+  return fmt::format("{}\nbatch {} digest {:016x}\n", fmt::join(lines, "\n"), position.batch, digest);
 }
 
 }  // namespace ftnat

@@ -40,5 +40,5 @@ int main(int argc, char** argv) {
   run_steps(5);
   store.sync_log();
   std::ofstream(directory / "expected.txt")
-      << events << describe_state(primary.state, primary.log.get_position());
+      << events << describe_state(primary.state, primary.log.get_position(), primary.state.compute_digest());
 }

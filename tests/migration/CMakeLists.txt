@@ -5,8 +5,8 @@ find_program(PYTEST pytest-3 REQUIRED)
 
 add_dependencies(migration_tests ftnat promise_wire)  # Upgrade has the same label.
 # Separate tests, since one would be the longest of the sanitizer's run.
-foreach(version version1 version3 "not version1 and not version3")
-  string(REGEX REPLACE "not .*" later_versions name Upgrade.${version})
+foreach(version version1 version3 version4 "not version1 and not version3 and not version4")
+  string(REGEX REPLACE "not .*" other_versions name Upgrade.${version})
   add_test(NAME ${name}
            COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_upgrade.py -k ${version})
   set_tests_properties(${name} PROPERTIES TIMEOUT 900 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT

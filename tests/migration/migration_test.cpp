@@ -61,8 +61,7 @@ TEST_F(Migration, ADiskWhoseWritesOrSyncsFailIsMigratedInMemory) {
       if (is_sync || !fails_only_syncs) throw std::system_error(EIO, std::generic_category(), "write");
     }));
     const bool is_in_memory = storage::begin_overlay_if_needed(files);
-    storage::migrate_node_state(
-        files, get_version1_layout(), 1, nullptr, [] {}, is_in_memory);
+    storage::migrate_node_state(files, get_version1_layout(), 1, nullptr, nullptr, is_in_memory);
     nat::NatState state(get_version1_layout(), 1);
     recovery::DiskStore(files).load(state);
     EXPECT_EQ(state.compute_digest(), migrate_and_load(image_).digest);
@@ -173,6 +172,29 @@ TEST_F(Migration, AVersion2TcpStateBecomesWhatTheSameSegmentsGiveNow) {
   EXPECT_EQ(tracker.get_phase(), nat::TcpPhase::kClosed);
 }
 
+// Unlike earlier versions, it has all that an election and a recovery compare.
+TEST_F(Migration, AVersion4StateKeepsItsHistoryItsCommittedPositionAndItsDamage) {
+  for (const std::string node : {"clean-stop/a", "crash/a", "crash/b"}) {
+    SCOPED_TRACE(node);
+    DiskImage image = read_fixture_image("version4/" + node);
+    const bool is_damaged = node == "crash/b";
+    const auto log = std::ranges::find_if(image, [](auto& file) { return file.first.ends_with(".log"); });
+    if (is_damaged) log->second.bytes[log->second.bytes.size() / 2] ^= 1;
+    MemoryDisk disk(std::move(image), [](bool) {});
+    nat::NatState old_state(get_version1_layout(), 1);
+    const recovery::LoadResult old_result = recovery::load_state(disk, old_state, {}, {}, 4);
+    storage::migrate_node_state(disk, get_version1_layout(), 1, nullptr);
+    nat::NatState state(get_version1_layout(), 1);
+    const recovery::LoadResult result = recovery::load_state(disk, state);
+    EXPECT_EQ(old_state.get_policy().get_data().history.recovery_count, 1U);
+    EXPECT_EQ(state.get_policy().get_data().history, old_state.get_policy().get_data().history);
+    EXPECT_EQ(result.end.position, old_result.end.position);
+    EXPECT_EQ(result.get_committed_position(), old_result.get_committed_position());
+    EXPECT_GE(result.last_snapshot.commit_time_ms, old_result.last_snapshot.commit_time_ms);
+    EXPECT_EQ(result.may_lack_synced_batches, is_damaged);
+  }
+}
+
 TEST_F(Migration, AnAuditTrailShowsItsOneRecovery) {
   const audit::AuditCoverage coverage = audit::compute_coverage(
       audit::read_audit_directory(FTNAT_FIXTURES "/version1/crash/b/audit", audit::kAllAddresses));
@@ -189,17 +211,18 @@ TEST_F(Migration, NothingIsWrittenUntilTheAuditEventsAreFlushed) {
   MemoryDisk disk(image_, [&](bool) { EXPECT_EQ(flushed_count, 28U); });
   recovery::MigrationOptions options{
       .append_events = [&](auto, auto&, auto events, auto) { appended_count += events.size(); },
-      .flush_events = [] { throw std::system_error(ENOSPC, std::generic_category()); }};
+      .flush_events = [](std::uint16_t) { throw std::system_error(ENOSPC, std::generic_category()); }};
   EXPECT_THROW(recovery::migrate_state_directory(disk, get_version1_layout(), options), std::system_error);
   appended_count = 0;
-  options.flush_events = [&] { flushed_count = appended_count; };
+  options.flush_events = [&](std::uint16_t) { flushed_count = appended_count; };
   recovery::migrate_state_directory(disk, get_version1_layout(), options);
   EXPECT_EQ(disk.list_files().size(), 1U);
 }
 
 TEST_F(Migration, APowerLossOrAFullDiskAtAnyWriteLosesNothing) {
-  for (const char* node : {"version1/crash/a", "version1/crash/b", "version1/clean-stop/a",
-                           "version2/crash/b", "version2/clean-stop/a"}) {
+  for (const char* node :
+       {"version1/crash/a", "version1/crash/b", "version1/clean-stop/a", "version2/crash/b",
+        "version2/clean-stop/a", "version4/crash/b", "version4/clean-stop/a"}) {
     const DiskImage image = read_fixture_image(node);
     const Loaded expected = migrate_and_load(image);
     EXPECT_GT(expected.connection_count, 0U);

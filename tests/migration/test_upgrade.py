@@ -1,6 +1,7 @@
 """Real nodes open the data directories that each release wrote, and answer as that release did."""
 import json
 import os
+import random
 import shutil
 import signal
 import struct
@@ -12,19 +13,20 @@ import xxhash
 
 from frames import INSIDE
 from local_group import NODE_NAMES, SECOND_POLICY, SUBSCRIBERS, WAIT_TIMEOUT_S, LocalGroup, wait_until
-from make_fixtures import DROP_TIMEOUT_S, copy_data_directories
+from make_fixtures import COLLECTOR_HOST, COLLECTORS, DROP_TIMEOUT_S, copy_data_directories
+from syslog_collector import SyslogCollector
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
-VERSIONS = ["version1", "version2", "version3"]
+VERSIONS = ["version1", "version2", "version3", "version4"]
 SIZE_OFFSET = 8
 VERSION_OFFSET = 12
 INCARNATIONS_OFFSET = 48
 POOL_KEYS = ["addresses", "total_blocks", "used_blocks", "draining_addresses", "draining_blocks"]
 
 
-def create_group(fixture, directory):
+def create_group(fixture, directory, collectors=()):
     copy_data_directories(FIXTURES / fixture, directory)
-    return LocalGroup(os.environ["FTNAT"], directory, SECOND_POLICY)
+    return LocalGroup(os.environ["FTNAT"], directory, SECOND_POLICY, collectors)
 
 
 def read_expected(fixture):
@@ -113,10 +115,10 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
         state = group.describe_state()
         for name in NODE_NAMES.replace(group.wait_for_primary(), ""):
             group.run_command("switchover", "--to", name)
-            check_state(group, state, may_drain=version == "version3")
+            check_state(group, state, may_drain=version >= "version3")
         group.stop_nodes(signal.SIGTERM)
         group.start_nodes()
-        check_state(group, state, may_drain=version == "version3")
+        check_state(group, state, may_drain=version >= "version3")
         for name in NODE_NAMES:
             assert "discarding the state" not in (tmp_path / f"{name}.log").read_text()
 
@@ -151,6 +153,23 @@ def test_a_read_only_disk_is_migrated_in_memory(version, tmp_path):
         for side, packet, translation in read_expected(fixture)["packets"][:20]:
             timeout_s = WAIT_TIMEOUT_S if translation else DROP_TIMEOUT_S
             assert group.translate_packet(side, packet, timeout_s) == translation, packet
+
+
+@pytest.mark.parametrize("stop_kind", ["clean-stop", "crash"])
+def test_the_due_events_of_version4_are_exported(stop_kind, tmp_path):
+    fixture = f"version4/{stop_kind}"
+    host = ".".join(["127", *(str(random.randrange(100, 255)) for _ in range(3))])  # Keeps parallel tests apart.
+    collectors = [address.replace(COLLECTOR_HOST, host) for address in COLLECTORS]
+    with create_group(fixture, tmp_path, collectors) as group, SyslogCollector(collectors[1]) as collector:
+        for path in tmp_path.glob("*/export-state"):
+            body = path.read_bytes()[SIZE_OFFSET:].replace(COLLECTOR_HOST.encode(), host.encode())
+            path.write_bytes(struct.pack("<Q", xxhash.xxh3_64_intdigest(body)) + body)
+        group.start_nodes()
+        if stop_kind == "crash":
+            group.recover_group()
+        due_events = {event for event, in read_expected(fixture)["due_events"]}
+        assert len(due_events) > 50
+        wait_until(lambda: due_events <= set(collector.events), "export of the due events")
 
 
 def test_a_node_that_ran_alone_has_its_own_history(tmp_path):

@@ -5,6 +5,8 @@
 #include "recovery/replayer.h"
 #include "recovery/row_loader.h"
 #include "recovery/snapshot_diff.h"
+#include "recovery/snapshot_loader.h"
+#include "recovery/undo.h"
 #include "tests/base/test_support.h"
 #include "tests/recovery/random_primary.h"
 #include "tests/recovery/record_parts.h"
@@ -160,12 +162,13 @@ class RowLoaderTest : public testing::Test {
     nat::StateRecordBuffer buffer;
     const Bytes record =
         nat::encode_state_record({.has_pool_access = owner.has_value(), .pool = access}, changes, 64, buffer);
-    return load_row_record(state_, {nat::RowRecordView::parse(record).value(), 2}, 0);
+    return load_row_record(state_, {nat::RowRecordView::parse(record).value(), batch_}, 0);
   }
   void SetUp() override { ASSERT_TRUE(load_changes(create_insertion(0, 1), 1)); }
 
   RandomPrimary primary_{RandomPrimary::create_layout(64, nat::Filtering::kAddressDependent), 1};
   nat::NatState& state_ = primary_.state;
+  BatchIndex batch_ = 2;
 };
 
 TEST_F(RowLoaderTest, RefusesASecondInsideEndpointForAPort) {
@@ -176,6 +179,34 @@ TEST_F(RowLoaderTest, RefusesASecondInsideEndpointForAPort) {
 TEST_F(RowLoaderTest, RefusesToTakeOrReturnABlockThatIsInUse) {
   EXPECT_FALSE(load_changes({.subscriber_index = 1}, 2));
   EXPECT_FALSE(load_changes({.subscriber_index = 0}, 0));
+}
+
+TEST_F(RowLoaderTest, TheAddedWordsOfARowSurviveRecordsUndoAndSnapshots) {
+  const auto load_row = [](const nat::NatState& state) { return state.connections.load(1).row; };
+  nat::RowChanges changes = create_insertion(0, 1);
+  changes.connection_change = nat::ConnectionChange::kUpdate;
+  changes.old_connection = changes.connection = load_row(state_);
+  changes.connection.has_unconfirmed_reset = 1;
+  changes.connection.auxiliary = 0xFEDCBA98;
+  ASSERT_TRUE(load_changes(changes));
+  const nat::Connection expected = load_row(state_);
+  EXPECT_TRUE(expected.has_unconfirmed_reset);
+  EXPECT_EQ(expected.auxiliary, 0xFEDCBA98);
+
+  state_.captures.undo_log.set_recording(true);
+  std::swap(changes.old_connection, changes.connection);
+  batch_ = 3;
+  ASSERT_TRUE(load_changes(changes));
+  EXPECT_FALSE(load_row(state_).has_unconfirmed_reset);
+  EXPECT_EQ(load_row(state_).auxiliary, 0U);
+  ASSERT_TRUE(undo_batches_after(state_, 2));
+  EXPECT_EQ(load_row(state_), expected);
+
+  SnapshotScanner scanner(state_, 0, {.position = {1, 2}});
+  ASSERT_TRUE(load_changes(changes));  // The scan finds the pre-image.
+  nat::NatState loaded(state_.layout, 1);
+  SnapshotLoader(loaded).load_snapshot(scan_snapshot(scanner));
+  EXPECT_EQ(load_row(loaded), expected);
 }
 
 TEST_F(RowLoaderTest, InsertsAndRemovesAConnectionOnlyOnce) {

@@ -21,8 +21,9 @@ struct StoredBlock {
   std::uint16_t has_next;
 };
 
-// The deadline, the change budget, the timeout class and the TCP state.
-using ConnectionWords = std::array<std::uint32_t, 6>;
+// The row from its deadline on.
+using ConnectionWords = std::array<std::uint32_t, 8>;
+constexpr unsigned kFirstAddedWord = 6;
 constexpr std::size_t kConnectionWordsOffset = sizeof(Connection) - sizeof(ConnectionWords);
 
 static_assert(kConnectionWordsOffset == offsetof(Connection, subscriber) + sizeof(Connection::subscriber));
@@ -31,6 +32,11 @@ static_assert(kMaxRowRecordBytes ==
               sizeof(RowRecordHeader) + sizeof(PoolAccess) + sizeof(StoredKey) + sizeof(Ipv4Address) +
                   sizeof(ConnectionWords) + sizeof(SubscriberRow) - sizeof(SubscriberRow::sequence) +
                   sizeof(StoredReservations) + RowChanges::kMaxBlockCount * sizeof(StoredBlock));
+
+// RowRecordHeader::subscriber and the bits above it.
+std::uint32_t pack_subscriber_word(std::uint32_t subscriber, unsigned word_mask) {
+  return subscriber | word_mask >> kFirstAddedWord << kSubscriberBitCount;
+}
 
 const std::uint8_t* locate_words(const Connection& connection) {
   return &get_object_bytes(connection)[kConnectionWordsOffset];
@@ -94,7 +100,7 @@ class PartWriter {
     }
     return mask;
   }
-  // Returns the connection_word_mask.
+  // Returns the mask of the ConnectionWords.
   [[gnu::always_inline]] unsigned write_connection(const Connection& before, const Connection& after,
                                                    bool has_external_address) {
     write_fields(after.remote_address, after.remote_port, after.protocol, after.flags, after.local_ports[0],
@@ -170,7 +176,8 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
                              .has_reservations = has_reservations,
                              .has_blocks = changes.block_count != 0};
   PartWriter(output + offsetof(RowRecordHeader, parts))
-      .write_fields(parts, changes.subscriber_index, changes.old_subscriber.sequence);
+      .write_fields(parts, pack_subscriber_word(changes.subscriber_index, connection_word_mask),
+                    changes.old_subscriber.sequence);
   return writer.get_end() - output;
 }
 
@@ -183,7 +190,7 @@ std::size_t encode_update_row_record(const Connection& before, const Connection&
                              .has_outside_key = key_side == Side::kOutside,
                              .connection_word_mask = static_cast<std::uint16_t>(word_mask)};
   PartWriter(output + offsetof(RowRecordHeader, parts))
-      .write_fields(parts, after.subscriber, subscriber_sequence);
+      .write_fields(parts, pack_subscriber_word(after.subscriber, word_mask), subscriber_sequence);
   return writer.get_end() - output;
 }
 
@@ -202,7 +209,8 @@ bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) c
     connection.flags = load_unaligned<StoredKey>(data_ + header.get_key_offset()).flags;
   }
   auto words = load_unaligned<ConnectionWords>(locate_words(connection));
-  reader.read_differences(header.parts.connection_word_mask, words);
+  reader.read_differences(header.parts.connection_word_mask | header.added_word_mask << kFirstAddedWord,
+                          words);
   std::memcpy(reinterpret_cast<std::uint8_t*>(&connection) + kConnectionWordsOffset, &words, sizeof words);
 
   changes.subscriber_index = header.subscriber;

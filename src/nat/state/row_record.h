@@ -35,7 +35,8 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordParts {
   std::uint16_t has_pool_access : 1;
   ConnectionChange connection_change : 2;
   std::uint16_t has_outside_key : 1;  // The connection is found by its external endpoint, not its inside one.
-  std::uint16_t connection_word_mask : 6;  // Which of the row's last six 32-bit words are stored.
+  std::uint16_t
+      connection_word_mask : 6;  // Which of the six 32-bit words from the row's deadline are stored.
   std::uint16_t has_paired_address : 1;
   std::uint16_t rate_arrival_mask : 2;  // By Side.
   // The new connection's external port leaves the first set of reserved ports. This part has no bytes.
@@ -56,12 +57,16 @@ struct StoredKey {
   std::array<std::uint16_t, 2> local_ports;  // By Side.
 };
 
+constexpr unsigned kSubscriberBitCount = std::countr_zero(kMaxSubscriberCount);
+
 // Read in place: a copy goes through the stack.
 struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   std::uint8_t type;
   std::uint8_t word_count;
   RowRecordParts parts;
-  std::uint32_t subscriber;
+  std::uint32_t subscriber : kSubscriberBitCount;
+  std::uint32_t added_word_mask : 2;  // Continues connection_word_mask, for the row's last two words.
+  std::uint32_t spare : 4;
   std::uint32_t subscriber_sequence;  // The subscriber's sequence number before the record.
 
   [[nodiscard]] std::size_t get_key_offset() const {
@@ -77,7 +82,7 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
 static_assert(sizeof(RowRecordHeader) == 12);
 
 constexpr std::size_t kMinInsertionRecordBytes = 32;
-constexpr std::size_t kMaxRowRecordBytes = 200;
+constexpr std::size_t kMaxRowRecordBytes = 208;
 
 // Writes the record of `changes` to `output`, which has room for kMaxRowRecordBytes, and returns its size
 // without padding. The caller fills in the type and word_count. pool_access may be null.

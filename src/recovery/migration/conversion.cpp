@@ -85,8 +85,9 @@ nat::TcpTracker convert(const version1::TcpState& tcp) {
 }
 
 nat::Connection convert(const version1::ConnectionRow& row) {
-  auto connection =
-      std::bit_cast<nat::Connection>(row);  // The high bits of its deadline are an unused budget.
+  nat::Connection connection{};
+  // The high bits of its deadline are an unused budget.
+  std::memcpy(static_cast<void*>(&connection), &row, sizeof row);
   const bool is_tcp = connection.protocol == packet::Protocol::kTcp;
   if (is_tcp) connection.tcp = convert(row.tcp);
   if (is_tcp ? connection.tcp.get_opener() == Side::kOutside

@@ -7,6 +7,7 @@
 #include "recovery/disk_store.h"
 #include "recovery/migration/conversion.h"
 #include "recovery/migration/version2_tcp.h"
+#include "recovery/migration/version4_rows.h"
 #include "recovery/snapshot_scanner.h"
 
 namespace ftnat::recovery {
@@ -14,7 +15,8 @@ namespace {
 
 constexpr const char* kUnfinishedCleanStopName = "clean-stop.tmp";
 
-// The payload of the current clean-stop file. Version 1 ends before witness_mask, and 2 and 3 end after it.
+// The payload of the clean-stop file since version 4. Version 1 ends before witness_mask, and 2 and 3 end
+// after it.
 struct CleanStopPayload {
   Epoch adopted_epoch = 0;
   LogPosition position;
@@ -63,6 +65,9 @@ std::vector<VersionedFile> list_versioned_files(FileSystem& files) {
 
 bool is_old(std::uint16_t version) { return version != 0 && version < kSnapshotFormatVersion; }
 
+// Version 4 has the present payload.
+bool is_old_clean_stop(std::uint16_t version) { return version != 0 && version < version4::kVersion; }
+
 bool has_clean_stop(FileSystem& files) { return std::ranges::count(files.list_files(), kCleanStopName) != 0; }
 
 std::optional<CleanStopPayload> read_clean_stop(FileSystem& files) {
@@ -93,23 +98,36 @@ void assign_history(nat::NatState& state, bool has_stopped_alone, WallTimeMs bra
   state.install_policy(policy);
 }
 
-// A full snapshot of a new log ID supersedes every other snapshot and log, so the store removes them.
-void write_migrated_snapshot(FileSystem& files, nat::NatState& state, StatePosition end,
-                             std::uint16_t old_version, const MigrationOptions& options) {
-  options.flush_events();
+// For versions before 4, which have no history and no committed position. Returns the latter.
+LogPosition infer_history(FileSystem& files, nat::NatState& state, LogPosition end,
+                          const MigrationOptions& options) {
   const std::optional<CleanStopPayload> stop = read_clean_stop(files);
   // Such a node is the first one, and has no incarnation number.
   const bool has_stopped_alone = stop && stop->incarnations[0] == 0 && stop->incarnations[1] != 0;
   assign_history(state, has_stopped_alone, options.get_branch_start_ms());
+  // Only a clean stop saves uncommitted batches, and those formats do not say how many.
+  return has_clean_stop(files) && !has_stopped_alone ? LogPosition() : end;
+}
+
+// A full snapshot of a new log ID supersedes every other snapshot and log, so the store removes them.
+void write_migrated_snapshot(FileSystem& files, nat::NatState& state, const LoadResult& loaded,
+                             std::uint16_t old_version, const MigrationOptions& options) {
+  options.flush_events(old_version);
+  const StatePosition end = loaded.end;
+  SnapshotInfo info{.position = end.position,
+                    .group_time_ms = end.group_time_ms,
+                    .slot_layout_id = generate_random_word(),
+                    .commit_time_ms = options.estimate_commit_time()};
+  if (old_version < version4::kVersion) {
+    info.committed_position = infer_history(files, state, end.position, options);
+  } else {
+    info.committed_position = loaded.get_committed_position();
+    info.commit_time_ms = std::max(info.commit_time_ms, loaded.last_snapshot.commit_time_ms);
+    info.is_from_damaged_files = loaded.may_lack_synced_batches ? 1 : 0;
+  }
   DiskStore store(files);
-  // Only a clean stop saves uncommitted batches, and the old formats do not say how many.
-  SnapshotScanner scanner(
-      state, 0,
-      {.position = end.position,
-       .group_time_ms = end.group_time_ms,
-       .slot_layout_id = generate_random_word(),
-       .committed_position = has_clean_stop(files) && !has_stopped_alone ? LogPosition() : end.position,
-       .commit_time_ms = options.estimate_commit_time()});
+  store.release_retained_states();  // Their events have been flushed too.
+  SnapshotScanner scanner(state, 0, info);
   try {
     store.begin_snapshot();
     for (Bytes chunk = scanner.scan_chunk(); !chunk.empty(); chunk = scanner.scan_chunk())
@@ -133,13 +151,13 @@ void migrate_rows(FileSystem& files, std::uint16_t version, const nat::NatLayout
     nat::extract_events(batch, events);
     options.append_events(predecessor, batch.get_header(), events, rows.get_policy().get_data().hash_key);
   };
-  const StatePosition end =
+  const LoadResult loaded =
       version > version2::kVersion && options.load_with_audit_cursor
           ? options.load_with_audit_cursor(state, version)
-          : load_state(files, state, {.thread_count = options.thread_count}, append_events, version).end;
-  if (end.position.batch == 0) return;
+          : load_state(files, state, {.thread_count = options.thread_count}, append_events, version);
+  if (loaded.end.position.batch == 0) return;
   if (version == version2::kVersion) version2::convert_connections(state);
-  write_migrated_snapshot(files, state, end, version, options);
+  write_migrated_snapshot(files, state, loaded, version, options);
 }
 
 class Version1Migration {
@@ -164,7 +182,7 @@ class Version1Migration {
       }
       malloc_trim(0);  // Or the old rows, which are small allocations, would stay resident.
       if (state.rebuild_derived_state(options_.thread_count))
-        return write_migrated_snapshot(files_, state, end, version1::kVersion, options_);
+        return write_migrated_snapshot(files_, state, {end}, version1::kVersion, options_);
       log_warning("ignoring {}: its rows contradict each other", chain_.back().name);
       chain_.pop_back();
     }
@@ -247,7 +265,7 @@ class Version1Migration {
     for (const VersionedFile& file : state_files_) {
       if (!file.is_log || file.log_id != chain_.back().log_id || file.version != version1::kVersion) continue;
       files_.read_file(file.name, [&](Bytes bytes) { state.replay_log(bytes, append_events); });
-      options_.flush_events();  // After each file, which bounds the events in memory.
+      options_.flush_events(version1::kVersion);  // After each file, which bounds the events in memory.
     }
   }
 
@@ -285,7 +303,7 @@ void check_format_versions(FileSystem& files) {
 
 bool has_older_format(FileSystem& files) {
   return std::ranges::any_of(list_versioned_files(files), is_old, &VersionedFile::version) ||
-         (has_clean_stop(files) && is_old(read_version(files, kCleanStopName)));
+         (has_clean_stop(files) && is_old_clean_stop(read_version(files, kCleanStopName)));
 }
 
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
@@ -305,7 +323,7 @@ void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
   } else if (snapshot_version != 0 && !old_names.empty()) {
     files.remove_files(old_names);  // An earlier migration was interrupted after it had written its snapshot.
   }
-  if (is_old(clean_stop_version)) migrate_clean_stop(files);
+  if (is_old_clean_stop(clean_stop_version)) migrate_clean_stop(files);
 }
 
 }  // namespace ftnat::recovery

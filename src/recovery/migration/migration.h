@@ -19,12 +19,12 @@ struct MigrationOptions {
                      std::span<const nat::NatEvent> events, Bytes hash_key)>
       append_events = [](auto&&...) {};
   // Returns once the appended events are durable, or throws.
-  std::function<void()> flush_events = [] {};
+  std::function<void(std::uint16_t old_version)> flush_events = [](std::uint16_t) {};
   // After the load: a wall time at which the state was in use, as late as is known, or 0.
   std::function<WallTimeMs()> estimate_commit_time = [] { return WallTimeMs{0}; };
   // If set, it replaces load_state() and append_events for version 3 and later, whose audit records are
   // numbered by the branches in the audit cursor.
-  std::function<StatePosition(nat::NatState& state, std::uint16_t version)> load_with_audit_cursor;
+  std::function<LoadResult(nat::NatState& state, std::uint16_t version)> load_with_audit_cursor;
   // After the load: when the branch of the last batch began, or 0 if the format does not say.
   std::function<WallTimeMs()> get_branch_start_ms = [] { return WallTimeMs{0}; };
 };

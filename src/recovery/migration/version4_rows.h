@@ -1,0 +1,14 @@
+// The rows in the snapshots of format versions 2 to 4. A connection has only its first 48 bytes.
+#pragma once
+
+#include "nat/state/state.h"
+
+namespace ftnat::recovery::version4 {
+
+constexpr std::uint16_t kVersion = 4;
+
+// Converts the entries of a rows chunk, and stores them as of `batch`. Returns false if one is invalid.
+// Threads may work on different chunks at the same time.
+bool restore_rows(nat::NatState& state, Bytes payload, BatchIndex batch);
+
+}  // namespace ftnat::recovery::version4
