@@ -19,5 +19,4 @@
   (`test_a_node_is_no_protection_while_bgpd_runs_without_its_zebra`). With cold standbys, the primary's handover after its zebra's end cost 13 packets in one run, and with hot ones none.
   A restart of zebra alone then cost 35 packets, against 8 before, in one run each.
 - **Cost and limits.** The socket is recognized by its subscriptions, which were checked with FRR 8.4. The rules were tested without VRFs, and 0.3.0 does not remove them. The sessions' end cost 13 packets in one run.
-- **Still open.** A node that starts after its zebra has ended removes the rules. A process that is killed while it forwards leaves no rules.
-  `tests/known_bugs/failed_zebra_keeps_routes` shows the latter.
+- **A process that was killed** while it forwarded left no rules. [The kernel's table and the fence](kernel-table-and-fence.md) has that fix.

@@ -81,7 +81,8 @@ struct PathQuality {
   bool should_keep_traffic = false;   // Despite the impairment.
   bool is_announcing_routes = false;  // A stopping node forwards until this ends, which takes a bounded time.
   bool is_network_unreachable = false;  // With the tunnel: no gateway that answers has a working port.
-  // A router has a BGP session without BFD. It is no impairment: on all nodes, that would hide others.
+  // A router has a BGP session without BFD, or with a detection time that is too long for the fence. It is no
+  // impairment: on all nodes, that would hide others.
   bool lacks_bfd = false;
   // On a segment with one other node: the path to it is impaired, whichever end is at fault.
   bool is_only_peer_path_impaired = false;

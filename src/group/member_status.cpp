@@ -27,7 +27,8 @@ std::string explain_unready_replica(std::string_view name, std::string_view faul
 }
 
 std::string describe_missing_bfd(const std::string& name) {
-  return "a router has a BGP session without BFD with node " + name;
+  return "a router has a BGP session without BFD with node " + name +
+         ", or its detection time exceeds 300 ms";
 }
 
 }  // namespace

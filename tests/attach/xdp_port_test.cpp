@@ -27,6 +27,7 @@
 #include "port/ethernet/ethernet_queue.h"
 #include "port/ethernet/source_mac.h"
 #include "port/xdp/xdp_sockets.h"
+#include "tests/attach/network_namespace.h"
 #include "tests/port/heartbeats.h"
 
 namespace ftnat::attach {
@@ -47,10 +48,6 @@ constexpr Ipv4Address kOnLinkPoolAddress{0xC6336440};
 constexpr Ipv4Address kRemoteServer{0xC0000201};  // 192.0.2.1
 const std::vector<std::string> kNodePorts = {"to-a-in",  "to-a-out", "to-b-in",
                                              "to-b-out", "to-c-in",  "to-c-out"};
-
-void run_shell(const std::string& script) {
-  ASSERT_EQ(std::system(("set -e; " + script).c_str()), 0) << script;
-}
 
 // For how long the calling thread has waited for a CPU.
 MonotonicNs read_run_queue_wait_ns() {
@@ -199,11 +196,11 @@ void answer_gateway_probes(const std::stop_token& stop) {
   }
 }
 
-class XdpPortTest : public testing::Test {
+class XdpPortTest : public NetworkNamespaceTest {
  protected:
   void SetUp() override {
-    if (geteuid() != 0) GTEST_SKIP() << "AF_XDP and network namespaces need root";
-    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    NetworkNamespaceTest::SetUp();
+    if (IsSkipped()) return;
     // Three queues inside and two outside: the counts need not match each other or the worker count.
     run_shell(R"(
       sysctl --quiet --ignore net.bridge.bridge-nf-call-iptables=0  # It drops the test's minimal IP headers.
@@ -223,11 +220,6 @@ class XdpPortTest : public testing::Test {
     attach_switch_filter(kGroupId, kNodePorts);
     gateway_thread = std::jthread(answer_gateway_probes);
   }
-
-  // For the later tests of this process.
-  void TearDown() override { setns(original_namespace.get(), CLONE_NEWNET); }
-
-  const FileDescriptor original_namespace = open_file("/proc/thread-self/ns/net", O_RDONLY);
 
   std::unique_ptr<TestNode> open_port(const std::string& node, std::uint32_t worker_count = 1,
                                       std::optional<NodeIndex> node_index = {}) {
@@ -631,19 +623,6 @@ TEST_F(XdpPortTest, ALargePoolProlongsARoutedNodesDrain) {
   EXPECT_TRUE(is_announcing(Health::kHealthy, 10 * kSecondNs));
   EXPECT_TRUE(is_announcing(Health::kWithdrawn, 14 * kSecondNs));
   EXPECT_FALSE(is_announcing(Health::kWithdrawn, 15 * kSecondNs));
-}
-
-TEST_F(XdpPortTest, ARoutedNodeDoesNotReadItsOwnRoutesAgain) {
-  run_shell("ip address add 198.51.100.1/24 dev a-out");
-  KernelRoutes routes(read_interface("a-out"), 102, AddressSet({Ipv4Prefix{}}));
-  routes.step(0);
-  const std::uint64_t version = routes.get_version();
-  constexpr int kRouteCount = 30;
-  for (int index = 0; index < kRouteCount; ++index) {
-    run_shell(fmt::format("ip route add 203.0.113.{} dev b-out table 102", index));
-    routes.step(0);
-  }
-  EXPECT_LT(routes.get_version() - version, kRouteCount);  // The new links may still cause events.
 }
 
 TEST_F(XdpPortTest, ThousandsOfFramesWaitForTheirNeighbours) {

@@ -39,5 +39,21 @@ TEST(ZebraMonitor, AStallLastsWhileTheBacklogDoesNotShrink) {
   EXPECT_TRUE(monitor.has_progress());
 }
 
+TEST(ZebraMonitor, AStalledZebraBlocksBgpUnlessTheGroupDependsOnTheNode) {
+  ZebraMonitor monitor;
+  for (int time_ms = 0; time_ms < 500; time_ms += 50) monitor.record_backlog(800, convert_ms_to_ns(time_ms));
+  EXPECT_FALSE(monitor.should_block_bgp(false, true, NodeNeed::kReplaceable));
+  EXPECT_TRUE(monitor.should_block_bgp(true, false, NodeNeed::kUseful));  // An earlier process blocked it.
+
+  monitor.record_backlog(800, 500 * kMillisecondNs);
+  EXPECT_TRUE(monitor.should_block_bgp(false, false, NodeNeed::kReplaceable));  // It could be killed next.
+  EXPECT_FALSE(monitor.should_block_bgp(false, false, NodeNeed::kUseful));
+  EXPECT_TRUE(monitor.should_block_bgp(false, true, NodeNeed::kUseful));
+  EXPECT_FALSE(monitor.should_block_bgp(true, true, NodeNeed::kNeeded));
+
+  monitor.record_backlog(0, 550 * kMillisecondNs);
+  EXPECT_FALSE(monitor.should_block_bgp(true, true, NodeNeed::kReplaceable));
+}
+
 }  // namespace
 }  // namespace ftnat::attach

@@ -2,6 +2,7 @@ from typing import Iterator
 
 import pytest
 
+from frr_network import FrrNetwork
 from network import Network
 from routed_network import RoutedNetwork
 
@@ -25,3 +26,8 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
 @pytest.fixture
 def routed_network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     yield from run_network(RoutedNetwork, tmp_path_factory)
+
+
+@pytest.fixture
+def frr_network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    yield from run_network(FrrNetwork, tmp_path_factory)

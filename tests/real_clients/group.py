@@ -101,12 +101,12 @@ class Group:
         if options.has_switch_filter and not options.gateway_count and not network.is_routed:
             network.run("switch", f"{FTNAT} switch-filter attach {' '.join(NODE_PORTS)}")
         for name in NODE_NAMES:
-            self._start_node(name, "--bootstrap")
+            self.start_node(name, "--bootstrap")
         for name in GATEWAY_NAMES[:options.gateway_count]:
             self.start_gateway(name)
         self.wait_for_protection()
 
-    def _start_node(self, name: str, arguments: str = "") -> None:
+    def start_node(self, name: str, arguments: str = "") -> None:
         command = f"{self._run_command} --config {self._config_path} --node {name} {arguments}"
         self.processes[name] = self.network.start(name, command, f"node-{name}")
 
@@ -234,7 +234,7 @@ class Group:
     def start_machine(self, name: str) -> None:
         self.network.reconnect_machine(name)
         if name in NODE_NAMES:
-            self._start_node(name)
+            self.start_node(name)
 
     def restart_machine(self, name: str) -> None:
         self.start_machine(name)

@@ -18,7 +18,6 @@ ROUTERS = {side: (f"{side}1", f"{side}2") for side in SIDES}
 ROUTER_NAMES = (*ROUTERS["inside"], *ROUTERS["outside"])
 EDGE_ROUTERS = {"inside": "access", "outside": "border"}
 EDGE_SUBNETS = {"inside": "100.64.0", "outside": "198.51.100"}
-EDGE_PREFIXES = {"inside": "100.64.0.0/23", "outside": "0.0.0.0/0"}
 NODE_PREFIXES = {"inside": "0.0.0.0/0", "outside": EXTERNAL_PREFIX}
 NODE_AS, ROUTER_AS, EDGE_AS = 65010, 65001, 65000
 FENCE_TABLE = "100"
@@ -38,6 +37,7 @@ class RoutedNetwork(Network):
     is_routed = True
     machine_names = NODE_NAMES
     router_names = (*Network.router_names, *ROUTER_NAMES)
+    edge_prefixes: dict[str, tuple[str, ...]] = {"inside": ("100.64.0.0/23",), "outside": ("0.0.0.0/0",)}
 
     def __enter__(self) -> "RoutedNetwork":
         super().__enter__()
@@ -53,7 +53,8 @@ class RoutedNetwork(Network):
                            f" --file {CONFIG_DIRECTORY}/fence.nft")
         self._write_bird_configs()
         for name in (*self.router_names, *NODE_NAMES):
-            self.start_bird(name)
+            self.run(name, f"sysctl --quiet --load={CONFIG_DIRECTORY}/sysctl.conf")
+            self.start_daemon(name)
         return self
 
     def _list_ports(self) -> list[tuple[str, str, str]]:
@@ -93,10 +94,11 @@ class RoutedNetwork(Network):
                          *(format_session(f"{side}_router", get_link_address(name, side, router), ROUTER_AS)
                            for side in SIDES for router in ROUTERS[side]))
         for side, edge_router in EDGE_ROUTERS.items():
-            common_lines = (f"define ROUTES_FOR_NODES = [{EDGE_PREFIXES[side]}];",
+            common_lines = (f"define ROUTES_FOR_NODES = [{', '.join(self.edge_prefixes[side])}];",
                             f'include "{CONFIG_DIRECTORY}/router.conf";')
             write_config(edge_router, EDGE_AS, *common_lines,
-                         f"protocol static {{ ipv4; route {EDGE_PREFIXES[side]} blackhole; }}",
+                         *(f"protocol static {{ ipv4; route {prefix} blackhole; }}"
+                           for prefix in self.edge_prefixes[side]),
                          *(format_session("ftnat_node", get_edge_address(side, router), ROUTER_AS)
                            for router in ROUTERS[side]))
             for router in ROUTERS[side]:
@@ -106,7 +108,7 @@ class RoutedNetwork(Network):
                              *(format_session("ftnat_node", get_link_address(name, side, name), NODE_AS)
                                for name in NODE_NAMES))
 
-    def start_bird(self, host: str) -> None:
+    def start_daemon(self, host: str) -> None:
         path = self.log_directory / f"bird-{host}"
         self._daemons[host] = self.start(host, f"bird -f -c {path}.conf -s {path}.sock", f"bird-{host}")
 
@@ -116,7 +118,7 @@ class RoutedNetwork(Network):
     def get_bird_process_id(self, host: str) -> int:
         return self._daemons[host].pid
 
-    def kill_bird(self, host: str) -> None:
+    def kill_daemon(self, host: str) -> None:
         self._daemons[host].kill()
         self._daemons.pop(host).wait()
 
@@ -124,11 +126,11 @@ class RoutedNetwork(Network):
         self.run(name, "nft --file -", """table ip crash {
             chain prerouting { type filter hook prerouting priority -400; policy drop; }
             chain output { type filter hook output priority 0; policy drop; }; }""")
-        self.kill_bird(name)
+        self.kill_daemon(name)
 
     def reconnect_machine(self, name: str) -> None:
         self.run(name, "nft delete table ip crash")
-        self.start_bird(name)
+        self.start_daemon(name)
 
     def find_next_hops(self, table: str = "main") -> list[set[str]]:
         """For each of the four routers, the nodes in its route toward the group."""
@@ -143,6 +145,13 @@ class RoutedNetwork(Network):
     def wait_for_all_paths(self, forwarder_count: int) -> None:
         wait_until(lambda: all(len(hops) == forwarder_count for hops in self.find_next_hops()),
                    f"routes through {forwarder_count} nodes")
-        for host in (*EDGE_ROUTERS.values(), *NODE_NAMES):  # Each has two tables.
-            wait_until(lambda: self.run(host, "ip -4 route show table all").count("nexthop") == 4,
-                       f"routes through both routers on {host}")
+        tables = [*itertools.product(EDGE_ROUTERS.values(), ("main", FENCE_TABLE)),
+                  *itertools.product(NODE_NAMES, ("101", "102"))]
+
+        def has_both_routers(host: str, table: str) -> bool:
+            routes = [line for line in self.run(host, f"ip -4 -oneline route show table {table}").splitlines()
+                      if "via" in line and ("proto bird" in line or "proto bgp" in line)]
+            return bool(routes) and all(route.count("nexthop") == 2 for route in routes)
+
+        for host, table in tables:
+            wait_until(lambda: has_both_routers(host, table), f"routes through both routers on {host}")

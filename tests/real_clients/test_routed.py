@@ -5,6 +5,7 @@ import time
 import pytest
 
 from flows import Flows, open_connection
+from frr_network import FrrNetwork
 from group import PAUSING_NODE, Group, GroupOptions
 from network import ACCESS_ADDRESS, EXTERNAL_PREFIX, NODE_NAMES, SERVER_ADDRESS, wait_until
 from routed_network import (CONFIG_DIRECTORY, FENCE_TABLE, ROUTER_NAMES, ROUTERS, RoutedNetwork,
@@ -63,9 +64,9 @@ def test_the_fence_passes_a_source_that_an_inside_router_has_a_longer_route_to(
 def test_the_routers_use_a_node_whose_routes_have_another_origin(routed_network: RoutedNetwork) -> None:
     path, include_path = routed_network.log_directory / "bird-a.conf", CONFIG_DIRECTORY / "node.conf"
     node_config = include_path.read_text().replace("bgp_med =", "bgp_origin = ORIGIN_INCOMPLETE; bgp_med =")
-    routed_network.kill_bird("a")
+    routed_network.kill_daemon("a")
     path.write_text(path.read_text().replace(f'include "{include_path}";', node_config))
-    routed_network.start_bird("a")
+    routed_network.start_daemon("a")
     Group(routed_network, GroupOptions())
     routed_network.wait_for_next_hops(set(NODE_NAMES))
 
@@ -138,3 +139,64 @@ def test_the_kernel_gets_ping_and_ipv6(routed_network: RoutedNetwork) -> None:
         routed_network.configure(host, f"address add 2001:db8::{index}/64 dev {link} nodad")
     for address in (get_link_address("a", "inside", "a"), "2001:db8::1"):
         routed_network.run(router, f"ping -n -c 1 -w 20 {address}")
+
+
+@pytest.mark.parametrize("intervals", ["interval 300 ms", "min rx interval 1000 ms; min tx interval 100 ms"],
+                         ids=["both", "receive"])
+def test_a_slow_bfd_session_is_no_protection(routed_network: RoutedNetwork, intervals: str) -> None:
+    group = Group(routed_network, GroupOptions())
+    path, include_path = routed_network.log_directory / "bird-outside2.conf", CONFIG_DIRECTORY / "router.conf"
+    config = path.read_text()
+    slow_config = include_path.read_text().replace(
+        "protocol bfd {", f'protocol bfd {{ interface "node-b" {{ {intervals}; multiplier 3; }};')
+    path.write_text(config.replace(f'include "{include_path}";', slow_config))
+    routed_network.signal_bird("outside2", signal.SIGHUP)
+    group.wait_for_primary_reason("node b, or its detection time exceeds 300 ms")
+    router = get_link_address("b", "outside", "outside2")
+    wait_until(lambda: f"the BFD session with {router} has" in routed_network.read_log("node-b"), "warning")
+    assert not group.wait_for_status("b")["is_protected"]
+    path.write_text(config)
+    routed_network.signal_bird("outside2", signal.SIGHUP)
+    group.wait_for_protection()
+
+
+def test_bfd_has_the_source_ports_of_rfc_5881(routed_network: RoutedNetwork) -> None:
+    for name in ROUTER_NAMES:
+        routed_network.run(name, "nft --file -", """table ip acl { chain input {
+            type filter hook input priority 0; udp dport 3784 udp sport < 49152 counter drop; }; }""")
+    group = Group(routed_network, GroupOptions())
+    for name in ROUTER_NAMES:
+        assert "packets 0 " in routed_network.run(name, "nft list table ip acl")
+    routed_network.kill_daemon("a")
+    routed_network.run("a", "sysctl --quiet net.ipv4.ip_local_port_range='32768 49151'")
+    routed_network.start_daemon("a")
+    group.wait_for_reason("a", "source port is below 49152")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["ended", "stalled"])
+def test_a_node_that_is_killed_after_its_zebra_has_failed_has_no_routes(frr_network: FrrNetwork,
+                                                                        signal_number: int) -> None:
+    group = Group(frr_network, GroupOptions())
+    flows = Flows(frr_network, 10)
+    frr_network.frr_daemons["a", "zebra"].send_signal(signal_number)
+    frr_network.wait_for_next_hops({"b", "c"}, FENCE_TABLE)
+    group.wait_for_reason("a", "zebra is stalled or has ended")
+    group.processes["a"].kill()
+    group.processes["a"].wait()
+    flows.trace_paths()
+    assert "unreachable" in frr_network.run("a", "ip rule")
+    group.start_node("a")
+    group.wait_for_reason("a", "zebra is stalled or has ended")
+    assert frr_network.find_next_hops(FENCE_TABLE) == [{"b", "c"}] * len(ROUTER_NAMES)
+    frr_network.kill_daemon("a")
+    frr_network.start_daemon("a")
+    group.wait_for_protection()
+
+
+def test_frr_needs_no_nexthop_compat_mode(frr_network: FrrNetwork) -> None:
+    group = Group(frr_network, GroupOptions())
+    for name in NODE_NAMES:
+        frr_network.run(name, "sysctl --quiet net.ipv4.nexthop_compat_mode=0")
+        assert "nhid" in frr_network.run(name, "ip route show table 102")
+    group.crash_machine("outside1")
+    Flows(frr_network, 10).trace_paths()

@@ -64,7 +64,8 @@ def test_the_routers_avoid_a_node_with_a_stalled_attachment_thread(routed_networ
         group.wait_for_protection()
         return has_reason
 
-    for stall in ((0, "reads the kernel's routes"), (3, "probes the routers"), (4, "announces")):
+    for stall in ((0, "reads the kernel's routes"), (3, "probes the routers"), (4, "announces"),
+                  (5, "watches the routing daemon")):
         wait_until(lambda: check_stall(*stall), "reported stall")
 
 
@@ -143,7 +144,7 @@ def test_a_daemon_gets_time_to_remove_thousands_of_routes(routed_network: Routed
                                     for index in range(2000)))
     time.sleep(2)  # The node reads them, and sees a keepalive.
     start_time = time.monotonic()
-    routed_network.kill_bird("inside1")
+    routed_network.kill_daemon("inside1")
     group.wait_for_reason("a", "a BGP session that has ended")
     assert time.monotonic() - start_time > 1.5
 
@@ -165,7 +166,7 @@ def test_a_node_is_no_protection_while_bgpd_runs_without_its_zebra(routed_networ
 
 
 def test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events(routed_network: RoutedNetwork) -> None:
-    """A socket with zebra's subscriptions stands for it. tests/known_bugs has the test with FRR."""
+    """A socket with zebra's subscriptions stands for it. test_routed.py has the test with FRR."""
     group = Group(routed_network, GroupOptions())
     with routed_network.enter("a"):
         events = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE)

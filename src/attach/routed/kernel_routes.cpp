@@ -2,10 +2,10 @@
 
 #include <netlink/msg.h>
 #include <netlink/route/neighbour.h>
-#include <netlink/route/route.h>
 
 #include <set>
 
+#include "attach/routed/kernel_table.h"
 #include "base/socket.h"
 
 namespace ftnat::attach {
@@ -24,49 +24,17 @@ port::NetlinkPointer<nl_sock> subscribe_to_events(std::initializer_list<int> gro
   return socket;
 }
 
-// The announcer's routes have no gateway, and change in thousands. A route that replaces another may have
-// removed a gateway.
-bool is_irrelevant_event(nlmsghdr* message, ssize_t size) {
-  return nlmsg_ok(message, static_cast<int>(size)) != 0 &&
-         (message->nlmsg_type == RTM_NEWROUTE || message->nlmsg_type == RTM_DELROUTE) &&
-         (message->nlmsg_flags & NLM_F_REPLACE) == 0 &&
-         std::ranges::none_of(std::array{RTA_GATEWAY, RTA_MULTIPATH, RTA_NH_ID}, [&](int type) {
-           return nlmsg_find_attr(message, sizeof(rtmsg), type) != nullptr;
-         });
-}
-
-// Returns whether any was relevant, or the socket has overflowed.
-bool discard_events(nl_sock* socket) {
+// Returns whether is_relevant(nlmsghdr*) holds for any, or the socket has overflowed.
+bool discard_events(nl_sock* socket, const auto& is_relevant) {
   constexpr int kMaxEventCount = 4096;
-  std::array<nlmsghdr, 16> buffer{};
+  std::array<nlmsghdr, 256> buffer{};
   bool has_events = false;
   for (int index = 0; index < kMaxEventCount; ++index) {
     const ssize_t size = recv(nl_socket_get_fd(socket), buffer.data(), sizeof buffer, MSG_DONTWAIT);
     if (size < 0 && errno != ENOBUFS) break;
-    has_events |= size < 0 || !is_irrelevant_event(buffer.data(), size);
+    has_events |= nlmsg_ok(buffer.data(), static_cast<int>(size)) == 0 || is_relevant(buffer.data());
   }
   return has_events;
-}
-
-// The kernel leaves out the other routes, of which the announced ones alone can be 65,536.
-nl_cache* dump_interface_routes(int interface_index) {
-  const port::NetlinkPointer<nl_sock> socket = port::open_netlink_socket();
-  const int enabled = 1;
-  check_system_call(setsockopt(nl_socket_get_fd(socket.get()), SOL_NETLINK, NETLINK_GET_STRICT_CHK, &enabled,
-                               sizeof enabled),
-                    "enabling netlink's dump filters");
-  struct {
-    rtmsg header;
-    rtattr attribute;
-    int interface_index;
-  } request{{.rtm_family = AF_INET}, {RTA_LENGTH(sizeof(int)), RTA_OIF}, interface_index};
-  port::check_netlink_call(nl_send_simple(socket.get(), RTM_GETROUTE, NLM_F_DUMP, &request, sizeof request),
-                           "RTM_GETROUTE");
-  nl_cache* cache = nullptr;
-  port::check_netlink_call(rtnl_route_alloc_cache(nullptr, AF_INET, 0, &cache), "allocating a route cache");
-  port::NetlinkPointer<nl_cache> owner(cache);
-  port::check_netlink_call(nl_cache_pickup(socket.get(), cache), "RTM_GETROUTE");
-  return owner.release();
 }
 
 // `prefixes` are disjoint and sorted.
@@ -82,13 +50,13 @@ std::uint64_t count_common_addresses(const std::vector<Ipv4Prefix>& prefixes, co
 
 }  // namespace
 
-// The kernel reports no route that it removes with an address or a link.
 KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table,
                            const AddressSet& destinations)
     : interface_index_(interface.index),
       table_(table),
       destinations_(destinations.get_prefixes()),
-      route_events_(subscribe_to_events({RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_IFADDR, RTNLGRP_LINK})),
+      route_events_(
+          subscribe_to_events({RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_IFADDR, RTNLGRP_LINK, RTNLGRP_NEXTHOP})),
       neighbour_events_(subscribe_to_events({RTNLGRP_NEIGH})),
       source_mac_(interface.mac, {.requires_switch_filter = false}, 0),
       update_step_(fmt::format("reading the routes of {} in table {}", interface.name, table)) {
@@ -96,12 +64,13 @@ KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table
 }
 
 MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
-  are_routes_stale_ |= discard_events(route_events_.get());
+  are_routes_stale_ |= discard_events(
+      route_events_.get(), [this](nlmsghdr* event) { return can_change_kernel_table(event, table_); });
   const bool should_probe = are_routes_stale_ || now_ns >= next_probe_ns_;
   if (should_probe) next_probe_ns_ = now_ns + kGatewayConfirmIntervalNs;
-  if (discard_events(neighbour_events_.get()) || should_probe) {
+  if (discard_events(neighbour_events_.get(), [](nlmsghdr*) { return true; }) || should_probe) {
     update_step_.run([&] {
-      if (are_routes_stale_) read_routes();
+      if (are_routes_stale_) routes_ = read_kernel_table(table_, interface_index_);
       Neighbours gateway_macs = read_gateway_macs(should_probe);
       if (std::exchange(are_routes_stale_, false) || gateway_macs != snapshot_.get()->gateway_macs)
         publish_snapshot(std::move(gateway_macs), now_ns);
@@ -135,26 +104,6 @@ std::vector<Ipv4Address> KernelRoutes::list_gateways() const {
   gateways.reserve(snapshot->gateway_macs.size());
   for (const auto& [gateway, mac] : snapshot->gateway_macs) gateways.push_back(gateway);
   return gateways;
-}
-
-void KernelRoutes::read_routes() {
-  nl_cache* cache = dump_interface_routes(interface_index_);
-  routes_.clear();
-  port::consume_cache<rtnl_route>(cache, [&](rtnl_route* route) {
-    if (rtnl_route_get_table(route) != table_) return;
-    std::vector<Ipv4Address> gateways;
-    for (int index = 0; index < rtnl_route_get_nnexthops(route); ++index) {
-      rtnl_nexthop* hop = rtnl_route_nexthop_n(route, index);
-      const Ipv4Address gateway = port::convert_netlink_address(rtnl_route_nh_get_gateway(hop));
-      if (gateway != Ipv4Address{} && rtnl_route_nh_get_ifindex(hop) == interface_index_ &&
-          (rtnl_route_nh_get_flags(hop) & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0)
-        gateways.push_back(gateway);
-    }
-    const nl_addr* destination = rtnl_route_get_dst(route);
-    const Ipv4Prefix prefix{port::convert_netlink_address(destination),
-                            static_cast<std::uint8_t>(nl_addr_get_prefixlen(destination))};
-    if (!gateways.empty()) routes_.emplace(prefix, gateways);  // The lowest metric comes first.
-  });
 }
 
 KernelRoutes::Neighbours KernelRoutes::read_gateway_macs(bool should_probe) {
@@ -210,16 +159,19 @@ void KernelRoutes::publish_snapshot(Neighbours gateway_macs, MonotonicNs now_ns)
     std::erase_if(gateways, [&](Ipv4Address gateway) { return !gateway_macs.contains(gateway); });
   std::erase_if(routes, [](const auto& route) { return route.second.empty(); });
   remove_new_gateways(routes, now_ns);
-  snapshot_.set(std::make_shared<Snapshot>(Snapshot{port::RouteTable(routes), std::move(gateway_macs)}));
-  version_.add();
   std::uint64_t address_count = 0;
   for (const auto& [prefix, gateways] : routes)
     address_count += count_common_addresses(destinations_, prefix);
+  const bool has_routes = !routes.empty();
+  // The other routes still hide shorter prefixes. Their frames are dropped, or wait for a gateway's address.
+  routes.insert(routes_.begin(), routes_.end());
+  snapshot_.set(std::make_shared<Snapshot>(Snapshot{port::RouteTable(routes), std::move(gateway_macs)}));
+  version_.add();
   routed_address_count_.set(address_count);
   std::int64_t next_hop_count = 0;
   for (const auto& [prefix, gateways] : routes_) next_hop_count += std::ssize(gateways);
   next_hop_count_.set(next_hop_count);
-  has_routes_.set(!routes.empty());
+  has_routes_.set(has_routes);
 }
 
 }  // namespace ftnat::attach

@@ -1,5 +1,5 @@
-// The next hops of one side, from the kernel: the routes of one table that lead through the side's interface
-// to a gateway whose MAC address the kernel knows.
+// The next hops of one side, from the kernel: the routes of one table (kernel_table.h), and the MAC addresses
+// of their gateways. A route is usable if the kernel knows one of those.
 #pragma once
 
 #include "base/address_set.h"
@@ -25,8 +25,9 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   std::optional<port::MacAddress> resolve_neighbour(const port::NextHop& hop) override;
   [[nodiscard]] std::uint64_t get_version() const override { return version_.get(); }
   [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
+  // Whether any route is usable.
   [[nodiscard]] bool has_routes() const { return has_routes_.get(); }
-  // Of `destinations`, summed over the routes: an aggregate does not replace a more specific route.
+  // Of `destinations`, summed over the usable routes: an aggregate does not replace a more specific route.
   [[nodiscard]] std::uint64_t get_routed_address_count() const { return routed_address_count_.get(); }
   // Summed over the routes.
   [[nodiscard]] std::int64_t get_next_hop_count() const { return next_hop_count_.get(); }
@@ -41,7 +42,6 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
     Neighbours gateway_macs;
   };
 
-  void read_routes();
   void remove_new_gateways(port::Routes& routes, MonotonicNs now_ns);
   // With should_probe, the kernel resolves or confirms each gateway: it does not see the workers' frames.
   Neighbours read_gateway_macs(bool should_probe);

@@ -38,10 +38,12 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses),
               KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table,
                            AddressSet({Ipv4Prefix{}}))},
-      probers_{RouterProber(devices, devices.get_interfaces()[0], routes_[0], announcer_),
-               RouterProber(devices, devices.get_interfaces()[1], routes_[1], announcer_)},
+      probers_{RouterProber(devices.get_interfaces()[0], routes_[0]),
+               RouterProber(devices.get_interfaces()[1], routes_[1])},
       announcer_(devices.get_interfaces(), settings.segments[0].route_table,
-                 settings.segments[1].route_table) {}
+                 settings.segments[1].route_table),
+      sessions_{SessionMonitor(devices, devices.get_interfaces()[0], routes_[0], announcer_),
+                SessionMonitor(devices, devices.get_interfaces()[1], routes_[1], announcer_)} {}
 
 void RoutedAttachment::set_mtus(port::SideMtus mtus) {
   for (std::size_t side = 0; side < mtus.size(); ++side) probers_[side].set_mtu(mtus[side]);
@@ -66,8 +68,10 @@ void RoutedAttachment::update_node_need(const SteeringHeartbeat& heartbeat, Mono
     return &node != &heartbeat.nodes[self_] && !node.is_suspected;
   });
   if (!hears_peer || heartbeat.can_peer_forward) peer_outage_.restart(now_ns);
-  announcer_.get_zebra_guard().set_node_needed(peer_outage_.advance_to(now_ns, 2 * kBfdUpdateIntervalNs) >=
-                                               kMinOutageNs);
+  const bool is_needed = peer_outage_.advance_to(now_ns, 2 * kBfdUpdateIntervalNs) >= kMinOutageNs;
+  announcer_.get_zebra_guard().set_node_need(is_needed                              ? NodeNeed::kNeeded
+                                             : heartbeat.unimpaired_peer_count == 0 ? NodeNeed::kUseful
+                                                                                    : NodeNeed::kReplaceable);
 }
 
 void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
@@ -75,7 +79,7 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
       describe_impairment(probers_[0].get_impairment(), probers_[1].get_impairment()), now_ns);
   const std::uint64_t peer_routed_address_count = heartbeat.peer_routed_address_count;
   quality_ = hold_down_.create_quality(heartbeat);
-  quality_.lacks_bfd = std::ranges::any_of(probers_, &RouterProber::lacks_bfd);
+  quality_.lacks_bfd = std::ranges::any_of(sessions_, &SessionMonitor::lacks_bfd);
   quality_.routed_address_count =
       routes_[0].get_routed_address_count() + routes_[1].get_routed_address_count();
   if (quality_.routed_address_count >= peer_routed_address_count) {
@@ -89,7 +93,10 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
   for (std::size_t side = 0; side < routes_.size(); ++side) {
     routes_stalls_[side].record_progress(routes_[side].get_progress_count(), now_ns);
     prober_stalls_[side].record_progress(probers_[side].get_progress_count(), now_ns);
-    if (probers_[side].get_stale_routes() != StaleRoutes::kNone) quality_.impairment = kStaleRoutesFault;
+    session_stalls_[side].record_progress(sessions_[side].get_progress_count(), now_ns);
+    if (sessions_[side].get_stale_routes() != StaleRoutes::kNone) quality_.impairment = kStaleRoutesFault;
+    if (session_stalls_[side].is_stalled())
+      quality_.impairment = "the thread that watches the routing daemon's sessions is stalled";
     if (prober_stalls_[side].is_stalled())
       quality_.impairment = "the thread that probes the routers is stalled";
     if (routes_stalls_[side].is_stalled())
@@ -137,6 +144,9 @@ void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
 std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
   constexpr std::array kSessionFaults = {"no BFD session is up on the inside interface",
                                          "no BFD session is up on the outside interface"};
+  constexpr std::array kSourcePortFaults = {
+      "no BFD session is up on the inside interface, and the routing daemon's source port is below 49152",
+      "no BFD session is up on the outside interface, and the routing daemon's source port is below 49152"};
   constexpr std::array kRouteFaults = {"inside.route_table has no route to a reachable router",
                                        "outside.route_table has no route to a reachable router"};
   constexpr std::array kDelayFaults = {"the inside link delays packets, which has ended its sessions",
@@ -144,7 +154,7 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
   // First, since this node may end its BFD sessions because of these.
   if (announcer_.get_zebra_guard().is_blocking_bgp()) return kStalledZebraFault;
   if (get_unsent_change() != UnsentChange::kNone) {
-    return std::ranges::count(probers_, StaleRoutes::kAll, &RouterProber::get_stale_routes) != 0
+    return std::ranges::count(sessions_, StaleRoutes::kAll, &SessionMonitor::get_stale_routes) != 0
                ? kStaleRoutesFault
                : "the routing daemon does not announce this node's routes";
   }
@@ -155,9 +165,10 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
     if ((!has_session || !routes_[side].has_routes()) &&
         probers_[side].get_impairment() == port::Impairment::kDelay)
       return kDelayFaults[side];
-    if (!has_session) return kSessionFaults[side];
+    if (!has_session)
+      return (sessions_[side].has_invalid_bfd_port() ? kSourcePortFaults : kSessionFaults)[side];
     if (!routes_[side].has_routes()) return kRouteFaults[side];
-    if (probers_[side].get_stale_routes() == StaleRoutes::kAll) return kStaleRoutesFault;
+    if (sessions_[side].get_stale_routes() == StaleRoutes::kAll) return kStaleRoutesFault;
   }
   return announcer_.is_failing() ? "the announced routes cannot be written" : std::string_view();
 }

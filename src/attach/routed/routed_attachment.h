@@ -10,6 +10,7 @@
 #include "attach/routed/kernel_routes.h"
 #include "attach/routed/route_announcer.h"
 #include "attach/routed/router_prober.h"
+#include "attach/routed/session_monitor.h"
 #include "port/silence_timer.h"
 #include "port/stall_timer.h"
 #include "port/xdp/xdp_devices.h"
@@ -25,7 +26,7 @@ class RoutedAttachment final : public Attachment {
 
   [[nodiscard]] port::NextHopResolvers get_resolvers() override { return {&routes_[0], &routes_[1]}; }
   [[nodiscard]] std::vector<Task*> get_tasks() override {
-    return {&routes_[0], &routes_[1], &probers_[0], &probers_[1], &announcer_};
+    return {&routes_[0], &routes_[1], &probers_[0], &probers_[1], &announcer_, &sessions_[0], &sessions_[1]};
   }
   void set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
     announcer_.set_outside_prefixes(prefixes);
@@ -51,20 +52,22 @@ class RoutedAttachment final : public Attachment {
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   // On both sides, since the daemon may be busy with the large table of one.
   [[nodiscard]] UnsentChange get_unsent_change() const {
-    return std::min(probers_[0].get_unsent_change(), probers_[1].get_unsent_change());
+    return std::min(sessions_[0].get_unsent_change(), sessions_[1].get_unsent_change());
   }
   void update_bfd(Health health, MonotonicNs now_ns);
 
   const port::XdpDevices& devices_;
   const NodeIndex self_;
   const std::function<MonotonicNs()> get_oldest_token_ns_;
-  std::array<KernelRoutes, 2> routes_;  // By Side, like probers_ and bfd_monitors_.
+  std::array<KernelRoutes, 2> routes_;  // By Side, like the other arrays.
   std::array<RouterProber, 2> probers_;
   std::array<BfdMonitor, 2> bfd_monitors_;
   RouteAnnouncer announcer_;
+  std::array<SessionMonitor, 2> sessions_;
   port::StallTimer announcer_stall_;
   std::array<port::StallTimer, 2> routes_stalls_;
   std::array<port::StallTimer, 2> prober_stalls_;
+  std::array<port::StallTimer, 2> session_stalls_;
   port::SilenceTimer peer_outage_;
   port::HoldDownTimer hold_down_;
   PathQuality quality_;

@@ -3,7 +3,6 @@
 #include <linux/filter.h>
 #include <netinet/ip_icmp.h>
 
-#include "attach/routed/bgp_connections.h"
 #include "attach/segment/ip_probe_frame.h"
 #include "base/socket.h"
 #include "packet/checksum.h"
@@ -17,13 +16,6 @@ namespace {
 constexpr MonotonicNs kRouterPathLifetimeNs = 60 * kSecondNs;
 // A queue that grows fast ends the session before the requests have shown it, so they go on for this long.
 constexpr MonotonicNs kDelayTestDurationNs = kSecondNs;
-// From the end of a session until the daemon has removed its routes, and KernelRoutes has seen that.
-constexpr MonotonicNs kRouteRemovalTimeoutNs = 200 * kMillisecondNs;
-constexpr MonotonicNs kRouteRewriteNs = kMillisecondNs;  // Adds to that for each next hop of a route.
-// From a change of the announced routes until the daemon sends it. kRouteRewriteNs adds to that too.
-constexpr MonotonicNs kUpdateTimeoutNs = 250 * kMillisecondNs;
-// BFD starts after BGP, with up to a second between its packets.
-constexpr MonotonicNs kBfdStartTimeoutNs = 2 * kSecondNs;
 
 struct EchoMessage {
   icmphdr header;
@@ -47,11 +39,8 @@ void attach_nonce_filter(const FileDescriptor& socket, std::uint32_t nonce) {
 
 }  // namespace
 
-RouterProber::RouterProber(const port::XdpDevices& devices, const port::Interface& interface,
-                           KernelRoutes& routes, const RouteAnnouncer& announcer)
-    : devices_(devices),
-      routes_(routes),
-      announcer_(announcer),
+RouterProber::RouterProber(const port::Interface& interface, KernelRoutes& routes)
+    : routes_(routes),
       socket_(check_system_call(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP),
                                 "opening an ICMP socket, which needs CAP_NET_RAW")),
       arp_socket_(interface, FrameClass::kOther),
@@ -90,14 +79,6 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
     if (path.echoes.has_delay()) impairment = std::max(impairment, port::Impairment::kDelay);
   }
   impairment_.set(impairment);
-  update_stale_routes(routers, now_ns);
-  lacks_bfd_.set(std::ranges::any_of(routers, [&](Ipv4Address router) {
-    return devices_.measure_bgp_without_bfd_ns(router) > kBfdStartTimeoutNs;
-  }));
-  const std::int64_t route_count = routes_.get_next_hop_count() + announcer_.get_prefix_count();
-  unsent_change_.set(daemon_monitor_.check_daemon(
-      announcer_.get_transition(), [&] { return read_bgp_output(routers); },
-      kUpdateTimeoutNs + kRouteRewriteNs * route_count, now_ns));
   std::erase_if(paths_, [&](const auto& entry) { return now_ns >= entry.second.expiry_ns; });
   progress_count_.add();
   return now_ns + port::PathMonitor::kProbeIntervalNs;
@@ -114,24 +95,6 @@ port::Impairment RouterProber::probe_path(Ipv4Address router, RouterPath& path, 
   path.loss_check.send_due_probes([&](std::uint64_t sequence) { send_reflected_probe(router, sequence); },
                                   router_count, now_ns);
   return path.loss_check.judge_path(impairment);
-}
-
-void RouterProber::update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
-  const std::int64_t next_hop_count = routes_.get_next_hop_count();
-  const bool is_removing_routes = next_hop_count < std::exchange(next_hop_count_, next_hop_count);
-  std::size_t stale_count = 0;
-  for (auto& [router, path] : paths_) {
-    if (!std::ranges::binary_search(routers, router)) {
-      if (std::exchange(path.session_deadline_ns, MonotonicNs{0}) != 0) devices_.forget_bgp_session(router);
-    } else if (!devices_.has_bgp_session_ended(router) || is_removing_routes) {
-      path.session_deadline_ns = now_ns + kRouteRemovalTimeoutNs + kRouteRewriteNs * next_hop_count;
-    } else {
-      stale_count += now_ns >= path.session_deadline_ns;
-    }
-  }
-  stale_routes_.set(stale_count == 0               ? StaleRoutes::kNone
-                    : stale_count < routers.size() ? StaleRoutes::kSome
-                                                   : StaleRoutes::kAll);
 }
 
 void RouterProber::receive_replies() {

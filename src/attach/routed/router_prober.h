@@ -5,12 +5,8 @@
 // are lost too, or a loss test fails. Otherwise the requests slow down until the router answers all of them.
 // They also do if it keeps losing a part of the full-size ones alone. An EchoLossCheck finds a router that
 // drops them at random.
-//
-// It also finds routers whose BGP session has ended while their routes stay, as those of a stalled daemon do.
-// That daemon's BFD may go on. Until then, a DaemonMonitor finds it at the next change of the routes.
 #pragma once
 
-#include "attach/routed/daemon_monitor.h"
 #include "attach/routed/echo_loss_check.h"
 #include "attach/routed/echo_monitor.h"
 #include "attach/routed/kernel_routes.h"
@@ -18,36 +14,26 @@
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "port/path_monitor.h"
-#include "port/xdp/xdp_devices.h"
 
 namespace ftnat::attach {
-
-// How many of the routers in a table have no BGP session.
-enum class StaleRoutes : std::uint8_t { kNone, kSome, kAll };
 
 // As a task it sends the requests and reads the replies. Any thread may call the other methods.
 class RouterProber final : public Task {
  public:
-  // `devices`, `routes` and `announcer` outlive the prober.
-  RouterProber(const port::XdpDevices& devices, const port::Interface& interface, KernelRoutes& routes,
-               const RouteAnnouncer& announcer);
+  // `routes` outlives the prober.
+  RouterProber(const port::Interface& interface, KernelRoutes& routes);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
   // Of the worst path.
   [[nodiscard]] port::Impairment get_impairment() const { return impairment_.get(); }
-  [[nodiscard]] StaleRoutes get_stale_routes() const { return stale_routes_.get(); }
-  // Whether a router has a BGP session without BFD. It would keep the routes of a crashed or paused node.
-  [[nodiscard]] bool lacks_bfd() const { return lacks_bfd_.get(); }
-  [[nodiscard]] UnsentChange get_unsent_change() const { return unsent_change_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
   struct RouterPath {
     EchoMonitor echoes;
     EchoLossCheck loss_check;
-    MonotonicNs session_deadline_ns = 0;  // For the removal of its routes.
     MonotonicNs expiry_ns = 0;
     ArpPathProber arp_prober;
     std::uint64_t arp_reply_count = 0;
@@ -58,15 +44,12 @@ class RouterProber final : public Task {
   void receive_reflected_probes();
   port::Impairment probe_path(Ipv4Address router, RouterPath& path, std::size_t router_count,
                               MonotonicNs now_ns);
-  void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
   // Sends ARP probes while requests fail, or have recently been interrupted. Returns whether they pass.
   bool test_for_rate_limit(Ipv4Address router, RouterPath& path, MonotonicNs now_ns);
   void send_request(Ipv4Address router, std::uint64_t sequence);
   void send_reflected_probe(Ipv4Address router, std::uint64_t sequence);
 
-  const port::XdpDevices& devices_;
   KernelRoutes& routes_;
-  const RouteAnnouncer& announcer_;
   const std::uint32_t nonce_ = generate_random_word();
   const FileDescriptor socket_;
   ControlSocket arp_socket_;
@@ -74,14 +57,9 @@ class RouterProber final : public Task {
   PaddedFrameSender frame_sender_;
   const std::vector<Ipv4Address> own_addresses_;
   std::map<Ipv4Address, RouterPath> paths_;
-  std::int64_t next_hop_count_ = 0;
   Relaxed<std::uint16_t> mtu_;
   Counter progress_count_;
   Relaxed<port::Impairment> impairment_;
-  Relaxed<StaleRoutes> stale_routes_;
-  Relaxed<bool> lacks_bfd_;
-  DaemonMonitor daemon_monitor_;
-  Relaxed<UnsentChange> unsent_change_;
 };
 
 }  // namespace ftnat::attach

@@ -9,15 +9,31 @@
 namespace ftnat::attach {
 namespace {
 
-constexpr MonotonicNs kZebraStallTimeoutNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kZebraExitTimeoutNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kZebraProbeIntervalNs = 250 * kMillisecondNs;
 constexpr MonotonicNs kZebraSearchIntervalNs = kSecondNs;
 constexpr std::uint32_t kBlockingRulePriority = 1;  // Before the rule of the VRFs.
 
+bool has_blocking_rule(nl_sock* socket) {
+  nl_cache* cache = nullptr;
+  // A kernel without policy routing has no rules.
+  if (rtnl_rule_alloc_cache(socket, AF_INET, &cache) < 0) return false;
+  bool has_rule = false;
+  port::consume_cache<rtnl_rule>(cache, [&](rtnl_rule* rule) {
+    std::uint16_t first_port = 0;
+    std::uint16_t last_port = 0;
+    has_rule |= rtnl_rule_get_prio(rule) == kBlockingRulePriority &&
+                rtnl_rule_get_action(rule) == FR_ACT_UNREACHABLE &&
+                rtnl_rule_get_dport(rule, &first_port, &last_port) == 0 && first_port == kBgpPort;
+  });
+  return has_rule;
+}
+
 }  // namespace
 
-ZebraGuard::ZebraGuard(const std::array<port::Interface, 2>& interfaces) {
+ZebraGuard::ZebraGuard(const std::array<port::Interface, 2>& interfaces)
+    : has_seen_zebra_(has_blocking_rule(socket_.get())) {
+  is_blocking_bgp_.set(has_seen_zebra_);
   for (const port::Interface& interface : interfaces)
     addresses_.insert(addresses_.end(), interface.addresses.begin(), interface.addresses.end());
 }
@@ -42,12 +58,8 @@ void ZebraGuard::check_zebra(bool is_withdrawn, MonotonicNs now_ns) {
     if (backlog_bytes) next_check_ns_ = now_ns;
     has_seen_zebra_ |= backlog_bytes.has_value();
     monitor_.record_backlog(backlog_bytes.value_or(0), now_ns);
-    is_stalled_.set(monitor_.get_stall_ns() >= kZebraStallTimeoutNs);
-    if (monitor_.has_progress() || is_node_needed_.get()) {
-      set_bgp_blocked(false);
-    } else if (is_stalled() && (is_withdrawn || !has_rules_.has_value())) {
-      set_bgp_blocked(true);
-    }
+    is_stalled_.set(monitor_.is_stalled());
+    set_bgp_blocked(monitor_.should_block_bgp(is_blocking_bgp(), is_withdrawn, node_need_.get()));
     if (backlog_bytes != 0U || now_ns < next_probe_ns_) return;
     next_probe_ns_ = now_ns + kZebraProbeIntervalNs;
     send_probe();

@@ -1,4 +1,4 @@
-// Keeps bgpd from announcing routes that this node has withdrawn, while FRR's zebra is stalled. One
+// Keeps bgpd from announcing routes that this node cannot withdraw, while FRR's zebra is stalled. One
 // that has ended counts as stalled while bgpd runs.
 //
 // bgpd would announce them again in each new session, also after this process has ended. So policy rules of
@@ -24,8 +24,7 @@ class ZebraGuard {
   void check_zebra(bool is_withdrawn, MonotonicNs now_ns);
 
   // Any thread may call these four.
-  // While no other node could forward, the old routes take no traffic from one, so BGP is not blocked.
-  void set_node_needed(bool is_needed) { is_node_needed_.set(is_needed); }
+  void set_node_need(NodeNeed need) { node_need_.set(need); }
   void record_unsent_drain() { has_unsent_drain_.set(true); }
   [[nodiscard]] bool is_stalled() const { return is_stalled_.get(); }
   [[nodiscard]] bool is_blocking_bgp() const { return is_blocking_bgp_.get(); }
@@ -43,9 +42,9 @@ class ZebraGuard {
   std::optional<bool> has_rules_;  // Empty at first, since an earlier process may have left them.
   MonotonicNs next_check_ns_ = 0;
   MonotonicNs next_probe_ns_ = 0;
-  bool has_seen_zebra_ = false;
+  bool has_seen_zebra_;  // Or the rules of an earlier process, which had seen one.
   Relaxed<bool> has_unsent_drain_;
-  Relaxed<bool> is_node_needed_;
+  Relaxed<NodeNeed> node_need_;
   Relaxed<bool> is_stalled_;
   Relaxed<bool> is_blocking_bgp_;
 };

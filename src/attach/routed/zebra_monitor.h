@@ -16,6 +16,13 @@ std::optional<std::uint64_t> find_zebra_backlog_bytes(const std::string& table);
 // Whether `table`, the text of /proc/net/unix, has the VTY socket of FRR's bgpd.
 bool has_bgpd_socket(const std::string& table);
 
+// What the group loses without this node's routes.
+enum class NodeNeed : std::uint8_t {
+  kUseful,       // No peer is known to be better.
+  kReplaceable,  // A peer that is not impaired could forward.
+  kNeeded,       // No peer could forward, so even stale routes take no traffic from one.
+};
+
 class ZebraMonitor {
  public:
   // Call it about every 50 ms.
@@ -24,6 +31,13 @@ class ZebraMonitor {
   // Whether the last backlog was empty, or smaller than the one before it.
   [[nodiscard]] bool has_progress() const { return has_progress_; }
   [[nodiscard]] MonotonicNs get_stall_ns() const { return silence_.get_silence_ns(); }
+  [[nodiscard]] bool is_stalled() const { return get_stall_ns() >= 500 * kMillisecondNs; }
+  // A node with a stalled zebra cannot take its routes back, not even by ending. So it keeps its sessions
+  // only while it forwards, and no peer could do so instead.
+  [[nodiscard]] bool should_block_bgp(bool is_blocked, bool is_withdrawn, NodeNeed need) const {
+    if (has_progress_ || need == NodeNeed::kNeeded) return false;
+    return is_blocked || (is_stalled() && (is_withdrawn || need == NodeNeed::kReplaceable));
+  }
 
  private:
   std::uint64_t backlog_bytes_ = 0;

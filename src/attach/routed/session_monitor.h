@@ -1,0 +1,57 @@
+// Watches the routing daemon's sessions with the routers of one side. It finds:
+//
+// - Routers that would not fence this node in time, because BFD is missing or slow.
+// - Routers whose BGP session has ended while their routes stay, as those of a stalled daemon do. That
+//   daemon's BFD may go on. Until then, a DaemonMonitor finds it at the next change of the routes.
+#pragma once
+
+#include "attach/routed/bfd_sessions.h"
+#include "attach/routed/daemon_monitor.h"
+#include "attach/routed/kernel_routes.h"
+#include "base/file_descriptor.h"
+#include "port/xdp/xdp_devices.h"
+
+namespace ftnat::attach {
+
+// How many of the routers in a table have no BGP session.
+enum class StaleRoutes : std::uint8_t { kNone, kSome, kAll };
+
+// As a task it reads the BFD packets and the state of the BGP sessions. Any thread may call the other
+// methods.
+class SessionMonitor final : public Task {
+ public:
+  // `devices`, `routes` and `announcer` outlive the monitor.
+  SessionMonitor(const port::XdpDevices& devices, const port::Interface& interface,
+                 const KernelRoutes& routes, const RouteAnnouncer& announcer);
+
+  MonotonicNs step(MonotonicNs now_ns) override;
+
+  [[nodiscard]] StaleRoutes get_stale_routes() const { return stale_routes_.get(); }
+  // See PathQuality::lacks_bfd.
+  [[nodiscard]] bool lacks_bfd() const { return lacks_bfd_.get(); }
+  [[nodiscard]] bool has_invalid_bfd_port() const { return has_invalid_bfd_port_.get(); }
+  [[nodiscard]] UnsentChange get_unsent_change() const { return unsent_change_.get(); }
+  [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
+
+ private:
+  void receive_bfd_packets(MonotonicNs now_ns);
+  void check_bfd(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
+  void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
+
+  const port::XdpDevices& devices_;
+  const KernelRoutes& routes_;
+  const RouteAnnouncer& announcer_;
+  const FileDescriptor bfd_socket_;
+  BfdSessions bfd_sessions_;
+  DaemonMonitor daemon_monitor_;
+  std::map<Ipv4Address, MonotonicNs> removal_deadlines_ns_;  // By router: for the removal of its routes.
+  std::int64_t next_hop_count_ = 0;
+  std::optional<MonotonicNs> bfd_warning_ns_;  // When the current fault of BFD is logged.
+  Counter progress_count_;
+  Relaxed<StaleRoutes> stale_routes_;
+  Relaxed<bool> lacks_bfd_;
+  Relaxed<bool> has_invalid_bfd_port_;
+  Relaxed<UnsentChange> unsent_change_;
+};
+
+}  // namespace ftnat::attach

@@ -1,0 +1,141 @@
+// The kernel queues a change's events before the command returns, so one step() sees them.
+#include "attach/routed/kernel_routes.h"
+
+#include <gmock/gmock.h>
+
+#include "attach/routed/kernel_table.h"
+#include "tests/attach/network_namespace.h"
+
+namespace ftnat::attach {
+namespace {
+
+MonotonicNs get_thread_cpu_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecondNs + MonotonicNs{time.tv_nsec};
+}
+
+// The parameter is net.ipv4.nexthop_compat_mode.
+class KernelRoutesTest : public NetworkNamespaceTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr Ipv4Address kFirstRouter{0xC6336402};  // 198.51.100.2
+  static constexpr Ipv4Address kSecondRouter{0xC6336403};
+  static constexpr Ipv4Address kServer{0xC0000201};  // 192.0.2.1
+
+  void SetUp() override {
+    NetworkNamespaceTest::SetUp();
+    if (IsSkipped()) return;
+    run_shell(fmt::format("sysctl --quiet net.ipv4.nexthop_compat_mode={}", GetParam()) + R"(
+      sysctl --quiet --ignore net.ipv6.conf.default.disable_ipv6=1
+      ip link set lo up
+      ip link add outside type veth peer name other
+      for link in outside other; do ip link set $link up; done
+      until [ $(ip link | grep -c 'state UP') = 2 ]; do sleep 0.01; done
+      ip address add 198.51.100.1/24 dev outside
+      ip address add 198.18.0.1/24 dev other
+      for host in 2 3; do ip neighbour add 198.51.100.$host dev outside lladdr 02:00:00:00:00:0$host; done)");
+    routes_ =
+        std::make_unique<KernelRoutes>(port::read_interface("outside"), 102, AddressSet({Ipv4Prefix{}}));
+  }
+
+  // Runs `ip` with each line of `commands`, and then waits until no gateway is new.
+  void configure_kernel(const std::string& commands) {
+    run_shell("echo '" + commands + "' | ip -batch -");
+    for (int step = 0; step < 2; ++step) routes_->step(now_ns_ += 2 * kSecondNs);
+  }
+  [[nodiscard]] std::optional<Ipv4Address> find_next_hop(std::uint32_t flow_hash = 0) const {
+    return routes_->get_routes()->find_next_hop(kServer, flow_hash);
+  }
+
+  std::unique_ptr<KernelRoutes> routes_;
+  MonotonicNs now_ns_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(CompatMode, KernelRoutesTest, testing::Values(0, 1));
+
+TEST_P(KernelRoutesTest, ADiscardRouteHidesAShorterPrefix) {
+  configure_kernel(
+      "route add default via 198.51.100.2 table 102\nnexthop add id 1 blackhole\nnexthop add id 2 group 1");
+  for (const std::string route : {"blackhole 192.0.2.1", "unreachable 192.0.2.1", "prohibit 192.0.2.1",
+                                  "throw 192.0.2.1", "192.0.2.1 nhid 1", "192.0.2.1 nhid 2"}) {
+    configure_kernel("route add " + route + " table 102");
+    EXPECT_EQ(find_next_hop(), std::nullopt) << route;
+    EXPECT_TRUE(routes_->has_routes());
+    configure_kernel("route delete 192.0.2.1 table 102");
+    EXPECT_EQ(find_next_hop(), kFirstRouter) << route;
+  }
+}
+
+TEST_P(KernelRoutesTest, TheLowestMetricOnTheInterfaceDecides) {
+  configure_kernel(R"(route add unreachable default table 102 metric 30
+                      route add default via 198.51.100.2 table 102 metric 20
+                      route add default via 198.18.0.2 table 102 metric 5
+                      route add default tos 0x10 via 198.51.100.3 table 102 metric 1)");
+  EXPECT_EQ(find_next_hop(), kFirstRouter);
+  configure_kernel("route add blackhole default table 102 metric 10");
+  EXPECT_EQ(find_next_hop(), std::nullopt);
+  EXPECT_FALSE(routes_->has_routes());
+  EXPECT_EQ(routes_->get_routed_address_count(), 0);
+}
+
+TEST_P(KernelRoutesTest, ARouteWithAnUnresolvedGatewayHidesAShorterPrefix) {
+  configure_kernel(
+      "route add default via 198.51.100.2 table 102\nroute add 192.0.2.0/24 via 198.51.100.9 table 102");
+  EXPECT_EQ(find_next_hop(), Ipv4Address{0xC6336409});
+  EXPECT_EQ(routes_->get_routed_address_count(), std::uint64_t{1} << 32);
+}
+
+TEST_P(KernelRoutesTest, FollowsNexthopObjects) {
+  configure_kernel(R"(nexthop add id 1 via 198.51.100.2 dev outside
+                      nexthop add id 2 via 198.51.100.3 dev outside
+                      nexthop add id 3 via 198.18.0.2 dev other
+                      nexthop add id 4 group 1/2/3
+                      route add default nhid 4 table 102)");
+  EXPECT_EQ(find_next_hop(0), kFirstRouter);
+  EXPECT_EQ(find_next_hop(UINT32_MAX), kSecondRouter);
+  configure_kernel("nexthop delete id 1");
+  EXPECT_EQ(find_next_hop(0), kSecondRouter);
+  configure_kernel("nexthop replace id 2 via 198.51.100.2 dev outside");
+  EXPECT_EQ(find_next_hop(UINT32_MAX), kFirstRouter);
+}
+
+TEST_P(KernelRoutesTest, ARouteEndsWithItsNexthopObject) {
+  configure_kernel(R"(route add default via 198.51.100.2 table 102
+                      nexthop add id 7 via 198.51.100.3 dev outside
+                      route add 192.0.2.1 nhid 7 table 102)");
+  EXPECT_EQ(find_next_hop(), kSecondRouter);
+  configure_kernel("nexthop delete id 7");
+  EXPECT_EQ(find_next_hop(), kFirstRouter);
+}
+
+TEST_P(KernelRoutesTest, AMissingTableIsEmpty) {
+  EXPECT_THAT(read_kernel_table(102, port::find_interface_index("outside")), testing::IsEmpty());
+}
+
+TEST_P(KernelRoutesTest, NeitherAnotherTableNorTheAnnouncedRoutesCauseARead) {
+  configure_kernel("route add default via 198.51.100.2 table 102");
+  const std::uint64_t version = routes_->get_version();
+  configure_kernel(R"(route add 192.0.2.1 via 198.51.100.3 table 200
+                      route add blackhole 192.0.2.0/24 table 1126
+                      route add 203.0.113.0/24 dev other table 102)");
+  EXPECT_EQ(routes_->get_version(), version);
+  EXPECT_EQ(find_next_hop(), kFirstRouter);
+}
+
+// It compares the thread's CPU times, which no stall changes.
+TEST_P(KernelRoutesTest, ALargeOtherTableCostsNoTime) {
+  run_shell(R"(awk 'BEGIN { for (i = 0; i < 50000; ++i)
+      printf "route add 198.19.%d.%d via 198.51.100.2 table 200\n", i / 256, i % 256 }' | ip -batch -
+      ip route add default via 198.51.100.2 table 102)");
+  const auto measure_read_ns = [](std::uint32_t table, std::size_t expected_count) {
+    const MonotonicNs start_ns = get_thread_cpu_ns();
+    EXPECT_EQ(read_kernel_table(table, port::find_interface_index("outside")).size(), expected_count);
+    return get_thread_cpu_ns() - start_ns;
+  };
+  const MonotonicNs small_ns =
+      std::min({measure_read_ns(102, 1), measure_read_ns(102, 1), measure_read_ns(102, 1)});
+  EXPECT_LT(20 * small_ns, measure_read_ns(200, 50'000));
+}
+
+}  // namespace
+}  // namespace ftnat::attach
