@@ -50,7 +50,7 @@ TEST_F(AdminServerTest, ListensAgainAfterACopyHasReplacedItsSocketFile) {
   const std::filesystem::path copy = directory_.get_path() / "copy.sock";
   listen_on_admin_socket(copy);
   std::filesystem::rename(copy, path_);
-  EXPECT_TRUE(wait_until([&] { return try_get_node_status(path_).has_value(); }, 30));
+  EXPECT_TRUE(wait_until([&] { return try_get_node_status(path_).has_value(); }));
 }
 
 TEST_F(AdminServerTest, StopsServingWithoutAWriteToTheDisk) {

@@ -130,7 +130,7 @@ class CollectorSenderTest : public testing::Test {
       sender_.run_step();
       return condition();
     };
-    EXPECT_TRUE(wait_until(step, 60));
+    EXPECT_TRUE(wait_until(step));
   }
   Connection accept_connection() {
     FileDescriptor socket;
@@ -323,7 +323,7 @@ TEST_F(CollectorSenderTest, AUdpCollectorsErrorsEndWhenItReturns) {
       const FileDescriptor collector = create_bound_socket(SOCK_DGRAM, address_);
       for (int count = 0; count < 10; ++count) run_one_second();
     }
-    ASSERT_TRUE(wait_until(run_one_second, 60));
+    ASSERT_TRUE(wait_until(run_one_second));
   }
   const FileDescriptor collector = create_bound_socket(SOCK_DGRAM, address_);
   for (int count = 0; count < 100; ++count) ASSERT_FALSE(run_one_second() || sender.is_closing());
@@ -454,7 +454,7 @@ class ExportDelivery : public testing::Test {
 
   static bool wait_until_sent(EventExporter& exporter, std::uint64_t count) {
     exporter.set_primary(true);
-    return wait_until([&] { return exporter.get_syslog_statistics()->sent_event_count == count; }, 30);
+    return wait_until([&] { return exporter.get_syslog_statistics()->sent_event_count == count; });
   }
 
   TemporaryDirectory directory_;
@@ -519,7 +519,7 @@ TEST_F(ExportDelivery, AFlushSavesAcknowledgedEventsUntilTheyAreSettled) {
   EventExporter exporter(config_, options_);
   exporter.append({1, 1}, make_allocations(2));
   ASSERT_TRUE(wait_until_sent(exporter, 2));
-  ASSERT_TRUE(wait_until([&, ticket = exporter.request_flush()] { return exporter.is_flushed(ticket); }, 60));
+  ASSERT_TRUE(wait_until([&, ticket = exporter.request_flush()] { return exporter.is_flushed(ticket); }));
   const std::string contents = read_input_file(options_.state_path, SIZE_MAX);
   const ExportState state = decode_export_state(std::vector<std::uint8_t>(contents.begin(), contents.end()));
   EXPECT_EQ(state.at("syslog " + to_string(address_)).queued.events.size(), 2U);
@@ -532,7 +532,7 @@ TEST_F(ExportDelivery, TheNextProcessCountsTheEventsThatCouldNotBeSaved) {
   EventExporter exporter(config_, options_);
   exporter.append({1, 2}, make_allocations(3));
   const std::uint64_t ticket = exporter.request_flush();
-  ASSERT_TRUE(wait_until([&] { return exporter.get_write_error_count() == 1; }, 60));
+  ASSERT_TRUE(wait_until([&] { return exporter.get_write_error_count() == 1; }));
   EXPECT_FALSE(exporter.is_flushed(ticket));
   const TemporaryDirectory crash_image;
   std::filesystem::copy(directory_.get_path(), crash_image.get_path());
@@ -568,7 +568,7 @@ class ExportOnFullDisk : public ExportDelivery {
   }
   static void flush_exporter(EventExporter& exporter) {
     const std::uint64_t ticket = exporter.request_flush();
-    wait_until([&] { return exporter.is_flushed(ticket) || exporter.get_write_error_count() != 0; }, 60);
+    wait_until([&] { return exporter.is_flushed(ticket) || exporter.get_write_error_count() != 0; });
   }
   // Returns how many of the due_count events are dropped.
   std::uint64_t send_due_events(std::uint64_t due_count) {

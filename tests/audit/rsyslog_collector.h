@@ -31,7 +31,7 @@ input(type="imudp" address="{0}" port="{1}" ruleset="nat")
                                               "-i", directory / "pid"},
                      directory / "log");
     // rsyslogd writes this file after it has bound its sockets.
-    if (!wait_until([&] { return std::filesystem::exists(directory / "pid"); }, 30))
+    if (!wait_until([&] { return std::filesystem::exists(directory / "pid"); }))
       throw std::runtime_error("rsyslogd did not start: " + read_input_file(directory / "log", 1 << 20));
   }
 

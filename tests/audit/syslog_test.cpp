@@ -40,7 +40,7 @@ TEST(Syslog, RsyslogDecodesEveryEventKindOverTcpAndUdp) {
     exporter.append(
         {1, 1}, events,
         {.max_connections = 900, .max_ports_per_subscriber = 80, .max_connections_per_subscriber = 7});
-    wait_until([&] { return collector.read_records().size() >= expected.size(); }, 30);
+    wait_until([&] { return collector.read_records().size() >= expected.size(); });
     EXPECT_EQ(collector.read_records(), expected);
   }
 }

@@ -7,7 +7,6 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
-#include "tests/base/cpu_waits.h"
 
 namespace ftnat {
 
@@ -29,12 +28,15 @@ class TemporaryDirectory {
   std::filesystem::path path_;
 };
 
-// Returns whether `condition` became true within timeout_s of undisturbed time.
+// Far longer than any stall of the host, so it only detects a hang.
+constexpr std::int64_t kHangTimeoutS = 120;
+
+// Returns whether `condition` became true within timeout_s.
 template <class Condition>
-bool wait_until(Condition condition, std::int64_t timeout_s = 30) {
-  UndisturbedDeadline deadline(convert_s_to_ns(timeout_s));
+bool wait_until(Condition condition, std::int64_t timeout_s = kHangTimeoutS) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(timeout_s);
   while (!condition()) {
-    if (deadline.has_passed()) return false;
+    if (get_monotonic_ns() >= deadline_ns) return false;
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   return true;

@@ -82,20 +82,18 @@ class OperationsAudit : public RunningGroup {
 
   // Opens connections from ever new subscribers, so that blocks change hands, until `is_done`.
   void run_traffic(const std::function<bool()>& is_done) {
-    ASSERT_TRUE(wait_until(
-        [&] {
-          const std::vector<Datagram> requests = make_requests(next_subscriber_, 32);
-          next_subscriber_ = (next_subscriber_ + 32) % 65536;
-          const WallTimeMs start_ms = get_wall_time_ms();
-          const auto emitted = send_datagrams(requests, Side::kInside, 50);
-          const WallTimeMs end_ms = get_wall_time_ms();
-          // After a stall of this process the block may already have been released.
-          if (end_ms - start_ms > config_.nat.timeouts.udp_ms) return false;
-          for (const auto& [index, datagram] : emitted)
-            observations_.push_back({requests[index].source.address, datagram.source, end_ms});
-          return is_done();
-        },
-        60));
+    ASSERT_TRUE(wait_until([&] {
+      const std::vector<Datagram> requests = make_requests(next_subscriber_, 32);
+      next_subscriber_ = (next_subscriber_ + 32) % 65536;
+      const WallTimeMs start_ms = get_wall_time_ms();
+      const auto emitted = send_datagrams(requests, Side::kInside, 50);
+      const WallTimeMs end_ms = get_wall_time_ms();
+      // After a stall of this process the block may already have been released.
+      if (end_ms - start_ms > config_.nat.timeouts.udp_ms) return false;
+      for (const auto& [index, datagram] : emitted)
+        observations_.push_back({requests[index].source.address, datagram.source, end_ms});
+      return is_done();
+    }));
   }
 
   void observe_packets(std::size_t count) {

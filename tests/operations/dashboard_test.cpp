@@ -60,7 +60,7 @@ scrape_configs:
       unanswered_queries.pop_back();
     return unanswered_queries.empty();
   };
-  EXPECT_TRUE(wait_until(run_queries, 60)) << "no result for " << unanswered_queries.back();
+  EXPECT_TRUE(wait_until(run_queries)) << "no result for " << unanswered_queries.back();
 }
 
 }  // namespace

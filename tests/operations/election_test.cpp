@@ -149,8 +149,13 @@ TEST_F(OperationsElections, ASlowReloadEnds) {
   start_group();
   config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 8);
   write_config();
-  // A repeated attempt must fit into one epoch, so each epoch gets a second of undisturbed time.
-  const std::jthread elections = start_elections([] { wait_until([] { return false; }, 1); });
+  // A repeated attempt must fit into one epoch.
+#ifdef FTNAT_HAS_TSAN
+  static constexpr std::chrono::seconds kEpochDuration(4);
+#else
+  static constexpr std::chrono::seconds kEpochDuration(1);
+#endif
+  const std::jthread elections = start_elections([] { std::this_thread::sleep_for(kEpochDuration); });
   expect_success({"reload"}, "");
   const Endpoint source = make_requests(0, 1)[0].source;
   const Endpoint denied{kServer.address, config_.nat.firewall_rules.back().destination_ports.back().first};

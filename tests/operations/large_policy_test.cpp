@@ -20,7 +20,7 @@ class OperationsLargePolicy : public RunningGroup, public testing::WithParamInte
   OperationsLargePolicy() {
     config_.replication.standby = GetParam();
 #ifdef FTNAT_HAS_TSAN
-    protection_timeout_s_ = 120;  // Parsing and compiling the rules alone take 20 s.
+    protection_timeout_s_ = 300;  // Parsing and compiling the rules alone take 20 s.
 #endif
     // For the nodes. The thread that fills ASan's quarantine empties it, which after so large a file takes
     // longer than the election timeout.
@@ -73,7 +73,7 @@ TEST_P(OperationsLargePolicy, ACrashWhileTheRulesTravelAppliesNothingAndTheReloa
   auto reload = std::async(std::launch::async, [&] {
     admin::send_admin_request(socket, {{"command", "reload"}}, 120'000);
   });
-  ASSERT_TRUE(wait_until([&] { return admin::get_node_status(socket).log_bytes > 2'000'000; }, 120));
+  ASSERT_TRUE(wait_until([&] { return admin::get_node_status(socket).log_bytes > 2'000'000; }));
   nodes_[primary].reset();
   EXPECT_THROW(reload.get(), std::runtime_error);
   EXPECT_TRUE(

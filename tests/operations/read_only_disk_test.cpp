@@ -28,7 +28,7 @@ TEST_F(OperationsReadOnlyDisk, ACleanlyStoppedGroupResumesWithAllThreeNodes) {
     const auto status = admin::try_get_node_status(node.admin_socket);
     return status && status->is_serving && status->peers[0].is_caught_up && status->peers[1].is_caught_up;
   };
-  ASSERT_TRUE(wait_until([&] { return std::ranges::any_of(config_.nodes, has_caught_up_peers); }, 30));
+  ASSERT_TRUE(wait_until([&] { return std::ranges::any_of(config_.nodes, has_caught_up_peers); }));
   EXPECT_EQ(send_datagrams({{kServer, requests.at(0).source}}, Side::kOutside).size(), 1);
 }
 

@@ -14,23 +14,19 @@ TEST_P(OperationsRecoverFromDisk, TheFetchingNodeLoadsItsDiskAndWins) {
   std::filesystem::remove(config_.nodes[1].data_directory / "state/clean-stop");
   nodes_[1] = std::make_unique<ChildProcess>(std::vector<std::string>{FTNAT_BULKLESS_NODE, config_.path, "b"},
                                              directory_.get_path() / "nodes.log");
-  ASSERT_TRUE(wait_until(
-      [&] {
-        const auto status = admin::try_get_node_status(config_.nodes[1].admin_socket);
-        return status && status->snapshot_fetches > 0;
-      },
-      60));
+  ASSERT_TRUE(wait_until([&] {
+    const auto status = admin::try_get_node_status(config_.nodes[1].admin_socket);
+    return status && status->snapshot_fetches > 0;
+  }));
   for (const NodeIndex node : {0, 2}) nodes_[node].reset();
   std::filesystem::remove_all(config_.nodes[2].data_directory / "state");
   start_node(2);
-  ASSERT_TRUE(wait_until(
-      [&] {
-        const auto status = admin::try_get_node_status(config_.nodes[GetParam()].admin_socket);
-        return status && status->reason.find("ftnat recover") != std::string::npos;
-      },
-      60));
+  ASSERT_TRUE(wait_until([&] {
+    const auto status = admin::try_get_node_status(config_.nodes[GetParam()].admin_socket);
+    return status && status->reason.find("ftnat recover") != std::string::npos;
+  }));
   EXPECT_EQ(run_json_command({"recover", "--node", config_.nodes[GetParam()].name})["primary"], "b");
-  EXPECT_TRUE(wait_until([&] { return send_datagrams({reply}, Side::kOutside, 100).size() == 1; }, 60));
+  EXPECT_TRUE(wait_until([&] { return send_datagrams({reply}, Side::kOutside, 100).size() == 1; }));
 }
 
 INSTANTIATE_TEST_SUITE_P(, OperationsRecoverFromDisk, testing::Values(1, 2));

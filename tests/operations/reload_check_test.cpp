@@ -37,11 +37,9 @@ class OperationsReloadCheck : public RunningGroup {
   }
 
   [[nodiscard]] bool wait_for_mismatch(NodeIndex node, const testing::Matcher<std::string>& matcher) const {
-    return wait_until(
-        [&] {
-          return matcher.Matches(admin::get_node_status(config_.nodes[node].admin_socket).config_mismatch);
-        },
-        30);
+    return wait_until([&] {
+      return matcher.Matches(admin::get_node_status(config_.nodes[node].admin_socket).config_mismatch);
+    });
   }
 
   // Node 2 runs with log_buffer_mb = 1, and node 0 knows that.
@@ -56,7 +54,7 @@ class OperationsReloadCheck : public RunningGroup {
           admin::send_admin_request(config_.nodes[0].admin_socket, {{"command", "limits"}}, 60'000);
       return reply["limits"][config_.nodes[2].name]["log_bytes"] == 1 << 20;
     };
-    ASSERT_TRUE(wait_until(knows_small_log, 60));
+    ASSERT_TRUE(wait_until(knows_small_log));
   }
 
   std::filesystem::path own_path_ = directory_.get_path() / "other-host.toml";
@@ -129,7 +127,7 @@ TEST_F(OperationsReloadCheck, ARecoverySucceedsWithAFileWhoseLogIsTooSmallForThe
   config_.replication.log_buffer_mb = 1;
   write_config();
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  ASSERT_TRUE(wait_until([&] { return run_command({"recover"}).exit_code == 0; }, 60));
+  ASSERT_TRUE(wait_until([&] { return run_command({"recover"}).exit_code == 0; }));
   wait_until_protected();
 }
 
@@ -153,14 +151,14 @@ TEST_F(OperationsReloadCheck, APeersLastKnownLimitsSurviveARestartOfTheOtherNode
     return std::filesystem::exists(path) &&
            read_input_file(path, 1 << 16).find(R"("log_bytes":1048576,)") != std::string::npos;
   };
-  EXPECT_TRUE(wait_until(is_saved, 60));
+  EXPECT_TRUE(wait_until(is_saved));
   for (auto& node : nodes_) node->send_signal(SIGTERM);
   for (auto& node : nodes_) ASSERT_TRUE(node->wait_for_exit(60'000));
   config_.replication.log_buffer_mb = 64;
   write_config();
   start_node(0);
   ASSERT_TRUE(
-      wait_until([&] { return admin::try_get_node_status(config_.nodes[0].admin_socket).has_value(); }, 60));
+      wait_until([&] { return admin::try_get_node_status(config_.nodes[0].admin_socket).has_value(); }));
   add_static_mappings(45'000);
   const CommandResult result = reload_first_node();
   EXPECT_EQ(result.exit_code, 2);
@@ -181,11 +179,11 @@ TEST_F(OperationsReloadCheck, SavedLimitsGiveWayToNewerOnesFromTheOtherPeer) {
   write_config();
   start_node(1);
   start_node(2);
-  ASSERT_TRUE(wait_until([&] { return knows_log_size(1, 64); }, 60));
+  ASSERT_TRUE(wait_until([&] { return knows_log_size(1, 64); }));
   nodes_[2]->send_signal(SIGKILL);
   ASSERT_TRUE(nodes_[2]->wait_for_exit(60'000));
   start_node(0);
-  EXPECT_TRUE(wait_until([&] { return knows_log_size(0, 64); }, 60));
+  EXPECT_TRUE(wait_until([&] { return knows_log_size(0, 64); }));
 }
 
 TEST_F(OperationsReloadCheck, AKeyThatNeedsAStopIsRefusedAndReported) {
@@ -224,22 +222,19 @@ TEST_F(OperationsReloadCheck, ThePoolMetricCountsBlocksThatNoSubscriberCanTake) 
     status = admin::get_node_status(config_.nodes[wait_until_protected()].admin_socket);
     return status.pool && status.pool->spare_blocks > 0;
   };
-  ASSERT_TRUE(wait_until(read_pool, 30));
+  ASSERT_TRUE(wait_until(read_pool));
   EXPECT_EQ(status.pool.value().unavailable_blocks, 2U);
-  ASSERT_TRUE(
-      wait_until([&] { return !send_datagrams(make_requests(10, 1), Side::kInside, 200).empty(); }, 30));
+  ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(10, 1), Side::kInside, 200).empty(); }));
   for (const auto& node : nodes_) node->send_signal(SIGKILL);
   for (auto& node : nodes_) node.reset();
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   const auto is_running = [](const config::NodeConfig& node) {
     return admin::try_get_node_status(node.admin_socket).has_value();
   };
-  ASSERT_TRUE(wait_until(
-      [&] {
-        return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
-      },
-      60));
-  ASSERT_TRUE(wait_until(read_pool, 30));
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
+  }));
+  ASSERT_TRUE(wait_until(read_pool));
   const metrics::PoolStatus& pool = status.pool.value();
   EXPECT_THAT(metrics::format_metrics(status),
               testing::HasSubstr("\nftnat_pool_used_blocks " +

@@ -24,8 +24,7 @@ class OperationsReplacedDirectory : public RunningGroup {
 
   Endpoint open_connection() {
     std::map<std::size_t, Datagram> emitted;
-    wait_until([&] { return !(emitted = send_datagrams(make_requests(1, 1), Side::kInside, 200)).empty(); },
-               60);
+    wait_until([&] { return !(emitted = send_datagrams(make_requests(1, 1), Side::kInside, 200)).empty(); });
     return emitted.at(0).source;
   }
 };
@@ -42,7 +41,7 @@ TEST_F(OperationsReplacedDirectory, TheStateIsWrittenAgain) {
     return std::any_of(std::filesystem::directory_iterator(node.data_directory / "state"), {},
                        is_new_snapshot);
   };
-  EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, has_new_snapshot); }, 60));
+  EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, has_new_snapshot); }));
 }
 
 TEST_F(OperationsReplacedDirectory, TheAuditTrailContinuesInTheCopy) {
@@ -53,7 +52,7 @@ TEST_F(OperationsReplacedDirectory, TheAuditTrailContinuesInTheCopy) {
     const CommandResult result = run_command({"lookup", external, "--at", "now", "--node", node.name});
     return result.exit_code == 0 && result.output.find("100.64.0.1") != std::string::npos;
   };
-  EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, names_subscriber); }, 45));
+  EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, names_subscriber); }));
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ class OperationsRestart : public RunningGroup {
 
   void wait_for_load(NodeIndex index) {
     ASSERT_TRUE(wait_until(
-        [&] { return admin::try_get_node_status(config_.nodes[index].admin_socket).has_value(); }, 60));
+        [&] { return admin::try_get_node_status(config_.nodes[index].admin_socket).has_value(); }));
   }
 
   void restart_group() {
@@ -96,17 +96,14 @@ TEST_F(OperationsRestart, AReplicaLoadsItsDiskAgainWhenTheFirstPrimaryCrashes) {
         std::vector<std::string>{FTNAT_BULKLESS_NODE, config_.path, config_.nodes[index].name},
         directory_.get_path() / "nodes.log");
   }
-  ASSERT_TRUE(wait_until(
-      [&] {
-        const auto status = admin::try_get_node_status(config_.nodes[2].admin_socket);
-        const auto other = admin::try_get_node_status(config_.nodes[1].admin_socket);
-        return status && status->snapshot_fetches > 0 && other && other->role != group::Role::kWaiting;
-      },
-      60));
+  ASSERT_TRUE(wait_until([&] {
+    const auto status = admin::try_get_node_status(config_.nodes[2].admin_socket);
+    const auto other = admin::try_get_node_status(config_.nodes[1].admin_socket);
+    return status && status->snapshot_fetches > 0 && other && other->role != group::Role::kWaiting;
+  }));
   nodes_[0].reset();
   start_node(0);
-  ASSERT_TRUE(
-      wait_until([&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 100).empty(); }, 60));
+  ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 100).empty(); }));
   check_connections();
 }
 
@@ -234,9 +231,9 @@ TEST_F(OperationsSingleNode, ASurvivorRunsAloneAndThenRestoresTheGroup) {
     return admin::get_node_status(config_.nodes[node].admin_socket).last_batch;
   };
   start_group();
-  ASSERT_TRUE(wait_until(open_connection, 30));
+  ASSERT_TRUE(wait_until(open_connection));
   const BatchIndex batch = get_last_batch(wait_until_protected());
-  ASSERT_TRUE(wait_until([&] { return get_last_batch(kSurvivor) >= batch; }, 30));
+  ASSERT_TRUE(wait_until([&] { return get_last_batch(kSurvivor) >= batch; }));
   for (const NodeIndex node : {0, 1}) nodes_[node].reset();
 
   ASSERT_EQ(nodes_[kSurvivor]->stop(60'000), 0);
@@ -244,8 +241,8 @@ TEST_F(OperationsSingleNode, ASurvivorRunsAloneAndThenRestoresTheGroup) {
   std::swap(config_.nodes[0], config_.nodes[kSurvivor]);
   write_config();
   start_node(0);
-  ASSERT_TRUE(wait_until(has_every_connection, 30));
-  ASSERT_TRUE(wait_until(open_connection, 30));
+  ASSERT_TRUE(wait_until(has_every_connection));
+  ASSERT_TRUE(wait_until(open_connection));
 
   ASSERT_EQ(nodes_[0]->stop(60'000), 0);
   config_.replication.enabled = true;
@@ -257,7 +254,7 @@ TEST_F(OperationsSingleNode, ASurvivorRunsAloneAndThenRestoresTheGroup) {
     std::ignore = run_command({"recover", "--node", config_.nodes[0].name});
     return has_every_connection();
   };
-  ASSERT_TRUE(wait_until(recover_group, 30));
+  ASSERT_TRUE(wait_until(recover_group));
   wait_until_protected();
 }
 

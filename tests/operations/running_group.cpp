@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint32_t kWorkerCount = 2;
 constexpr std::size_t kDrainPollCount = 64;  // A link polls its idle lanes only now and then.
 constexpr std::size_t kMaxOutputBytes = std::size_t{1} << 30;
+constexpr int kProgramTimeoutMs = 300'000;  // A reload of 10,000 rules is slow under ThreadSanitizer.
 constexpr std::size_t kIpSourceOffset = 26;
 constexpr std::size_t kUdpOffset = 34;
 
@@ -31,9 +32,7 @@ Datagram parse_datagram(Bytes frame) {
 CommandResult run_program(const std::vector<std::string>& arguments) {
   const TemporaryDirectory directory;
   ChildProcess process(arguments, directory.get_path() / "output");
-  UndisturbedDeadline deadline(120 * kSecondNs);
-  while (!process.wait_for_exit(100) && !deadline.has_passed()) continue;
-  return {process.wait_for_exit(0).value_or(-1),
+  return {process.wait_for_exit(kProgramTimeoutMs).value_or(-1),
           read_input_file(directory.get_path() / "output", kMaxOutputBytes)};
 }
 

@@ -62,7 +62,7 @@ class RunningGroup : public testing::Test {
 
   TemporaryDirectory directory_;
   config::Config config_;
-  std::int64_t protection_timeout_s_ = 30;
+  std::int64_t protection_timeout_s_ = kHangTimeoutS;
   std::unique_ptr<port::RingNetwork> network_;
   std::array<std::unique_ptr<ChildProcess>, kGroupSize> nodes_;
 

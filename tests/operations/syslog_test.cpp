@@ -19,7 +19,7 @@ class OperationsSyslog : public RunningGroup {
       }
       return expected_messages_.size() == expected_count;
     };
-    ASSERT_TRUE(wait_until(send_requests, 30));
+    ASSERT_TRUE(wait_until(send_requests));
   }
 
   [[nodiscard]] std::set<std::string> find_missing_messages(const RsyslogCollector& collector) const {
@@ -48,7 +48,7 @@ TEST_F(OperationsSyslog, EveryCollectorHasEveryRecordAfterACrash) {
     return testing::Value(collector.read_records(),
                           testing::Contains(testing::ContainsRegex("CONNECTION_QUOTA .* limit=1$")));
   };
-  ASSERT_TRUE(wait_until(exceed_quota, 30)) << "an unreachable collector must not block another";
+  ASSERT_TRUE(wait_until(exceed_quota)) << "an unreachable collector must not block another";
 
   const NodeIndex primary = wait_until_protected();
   allocate_blocks(200);
@@ -57,7 +57,7 @@ TEST_F(OperationsSyslog, EveryCollectorHasEveryRecordAfterACrash) {
   const RsyslogCollector late_collector(late_address);
   allocate_blocks(400);
   for (const RsyslogCollector* receiver : {&collector, &late_collector}) {
-    wait_until([&] { return find_missing_messages(*receiver).empty(); }, 30);
+    wait_until([&] { return find_missing_messages(*receiver).empty(); });
     EXPECT_THAT(find_missing_messages(*receiver), testing::IsEmpty());
   }
   EXPECT_TRUE(wait_until([&] {
@@ -82,13 +82,11 @@ TEST_F(OperationsSyslog, ARecoveryExportsEveryAllocationInForceAgain) {
   const auto is_running = [](const config::NodeConfig& node) {
     return admin::try_get_node_status(node.admin_socket).has_value();
   };
-  ASSERT_TRUE(wait_until(
-      [&] {
-        return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
-      },
-      60));
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
+  }));
   // Duplicates have the same time, and are one record.
-  wait_until([&] { return collector.read_records().size() >= 2 * expected_messages_.size(); }, 30);
+  wait_until([&] { return collector.read_records().size() >= 2 * expected_messages_.size(); });
   const std::set<std::string> records = collector.read_records();
   for (const std::string& message : expected_messages_)
     ASSERT_EQ(
@@ -108,11 +106,9 @@ TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNod
   // No node can save its export state from here on.
   for (const config::NodeConfig& node : config_.nodes) {
     std::error_code error;
-    ASSERT_TRUE(wait_until(
-        [&] {
-          return std::filesystem::create_directories(node.data_directory / "export-state.tmp/entry", error);
-        },
-        30));
+    ASSERT_TRUE(wait_until([&] {
+      return std::filesystem::create_directories(node.data_directory / "export-state.tmp/entry", error);
+    }));
   }
   allocate_blocks(0);
   const MonotonicNs allocation_ns = get_monotonic_ns();
@@ -121,18 +117,16 @@ TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNod
     const metrics::NodeStatus status = admin::get_node_status(node.admin_socket);
     return elapsed_s > 2 + (status.disk_error.empty() ? status.snapshot_age_s.value_or(elapsed_s) : 0);
   };
-  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, has_attempted_snapshot); }, 60));
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, has_attempted_snapshot); }));
   for (const auto& node : nodes_) node->send_signal(SIGKILL);
   for (auto& node : nodes_) node.reset();
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   const auto is_running = [](const config::NodeConfig& node) {
     return admin::try_get_node_status(node.admin_socket).has_value();
   };
-  ASSERT_TRUE(wait_until(
-      [&] {
-        return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
-      },
-      60));
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
+  }));
   // The recovery exports each allocation again, with its own time.
   const RsyslogCollector collector(address);
   const auto count_allocations = [&] {
@@ -142,7 +136,7 @@ TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNod
     }
     return records.size();
   };
-  wait_until([&] { return count_allocations() >= 2 * expected_messages_.size(); }, 30);
+  wait_until([&] { return count_allocations() >= 2 * expected_messages_.size(); });
   EXPECT_EQ(count_allocations(), 2 * expected_messages_.size());
 }
 
@@ -158,7 +152,7 @@ TEST_P(OperationsSyslogRestart, EventsOutliveAStopOfTheGroupWhileTheCollectorIsD
   for (const auto& node : nodes_) ASSERT_EQ(node->wait_for_exit(60'000), 0);
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   const RsyslogCollector collector(address);
-  wait_until([&] { return find_missing_messages(collector).empty(); }, 30);
+  wait_until([&] { return find_missing_messages(collector).empty(); });
   EXPECT_THAT(find_missing_messages(collector), testing::IsEmpty());
 }
 

@@ -2,6 +2,7 @@
 import copy
 import dataclasses
 import math
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -16,6 +17,8 @@ from record import Record, get_complete_time
 from recoveries import import_recoveries
 from traffic import INBOUND_PROBE_ADDRESS
 
+# A stall of the host can break P5's second, so only `.ci/full` checks it here. See docs/testing.md.
+MAX_OUTAGE_MS = 1000 if os.environ.get("FTNAT_QUIET_HOST") == "1" else 30_000
 FAULTS_BY_MODE = {
     ("all", "cold"): "pause_primary_briefly,reload_and_kill_primary,switch_over,isolate_primary,"
                      "restart_group,end_connections_and_pause_primary",
@@ -35,6 +38,7 @@ def create_mode_runner(tmp_path_factory):
             results[mode] = subprocess.call(
                 [sys.executable, Path(__file__).with_name("main.py"), "local", directory, "--rate=3000",
                  f"--output-commit={output_commit}", f"--standby={standby}",
+                 f"--max-outage-ms={MAX_OUTAGE_MS}",
                  f"--faults={FAULTS_BY_MODE[mode]}", "--last-fault=lose_power"]
             ), directory
         return results[mode]
@@ -315,7 +319,7 @@ HOT_CORRUPTIONS = [
 
 def copy_record(valid_record):
     record = copy.copy(valid_record)
-    record.run = copy.deepcopy(record.run)
+    record.run = copy.deepcopy(record.run) | {"max_outage_s": 1}
     record.events, record.transits, record.emissions = (
         record.run["events"], dict(record.transits), list(record.emissions))
     return record

@@ -1,6 +1,5 @@
 """Runs `ftnat bench` in the background at a scale that two shared cores carry."""
 
-import contextlib
 import json
 import os
 import subprocess
@@ -8,8 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from bench_verdict import list_unexplained_failures
-from cpu_waits import CpuWaitMonitor
+from report_checks import IS_QUIET_HOST, list_failed_invariants
 
 ROOT = Path(__file__).resolve().parents[2]
 FTNAT = os.environ.get("FTNAT", str(ROOT / "build/release/ftnat"))
@@ -19,7 +17,7 @@ SMALL_SCALE = ("--scale", "0.001", "--workers", "2", "--no-pin")
 TIMEOUT_S = 240
 
 
-def wait_until(condition, timeout_s=30):
+def wait_until(condition, timeout_s=120):
     """Returns the first true result of `condition`."""
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
@@ -32,12 +30,10 @@ class BenchRun:
     """A context manager for one run. `workload` is a Path, or the text of a workload file.
 
     `program` is another build of ftnat-bench, to run instead of `ftnat bench`.
-    `parent_directory` selects the file system of the nodes' disks.
     """
 
-    def __init__(self, workload, *options, program=None, environment=None, scale=SMALL_SCALE,
-                 parent_directory=None):
-        self._temporary_directory = tempfile.TemporaryDirectory(prefix="ftnat-test-", dir=parent_directory)
+    def __init__(self, workload, *options, program=None, environment=None, scale=SMALL_SCALE):
+        self._temporary_directory = tempfile.TemporaryDirectory(prefix="ftnat-test-")
         self.directory = Path(self._temporary_directory.name)
         self.config_path = self.directory / "group/ftnat.toml"
         if isinstance(workload, str):
@@ -48,7 +44,6 @@ class BenchRun:
             self.process = subprocess.Popen(
                 [*command, workload, *scale, "--directory", "group", "--report", "report.json", *options],
                 cwd=self.directory, stdout=output, stderr=output, env={**os.environ, **(environment or {})})
-        self.cpu_waits = CpuWaitMonitor(self.process).waits
 
     def __enter__(self):
         return self
@@ -74,8 +69,8 @@ class BenchRun:
         self.process.wait(TIMEOUT_S)
         return json.loads((self.directory / "report.json").read_text())
 
-    def wait_for_report(self, expected_exit_codes=(0,), has_split_datagrams=False):
-        """Exit code 0 also stands for a run whose waits for CPUs explain all of its failures."""
+    def wait_for_report(self, expected_exit_codes=(0,)):
+        """Except on a quiet host, exit code 0 also stands for a run that fails only checks of timing."""
         exit_code = self.process.wait(TIMEOUT_S)
         # pytest shows this if the test fails.
         print(self.read_output())
@@ -86,21 +81,12 @@ class BenchRun:
         print("lost packets by millisecond:", {round(index * series["interval_ms"]): count for index, count
                                                in enumerate(series.get("lost_packets", [])) if count})
         assert exit_code == (0 if report["passed"] else 1)
-        if 0 in expected_exit_codes:
-            assert list_unexplained_failures(report, self.cpu_waits, has_split_datagrams) == []
+        if 0 in expected_exit_codes and not IS_QUIET_HOST:
+            assert list_failed_invariants(report) == [], report["failures"]
         else:
-            assert exit_code in expected_exit_codes
+            assert exit_code in expected_exit_codes, report["failures"]
+        if exit_code == 0 and IS_QUIET_HOST and (counters := report.get("counters")):
+            # The bench allows an unpinned node to lose more counts, since it may have waited for a CPU.
+            assert (counters["missing_packets"]
+                    <= counters["allowed_missing_packets"] - counters["unpinned_allowance_packets"])
         return report
-
-
-class LazyRuns(contextlib.ExitStack):
-    """Starts each run at its first lookup. A contended host cannot carry many runs at once."""
-
-    def __init__(self, create_run):
-        super().__init__()
-        self._create_run, self._runs = create_run, {}
-
-    def __getitem__(self, key):
-        if key not in self._runs:
-            self._runs[key] = self.enter_context(self._create_run(key))
-        return self._runs[key]

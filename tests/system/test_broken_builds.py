@@ -1,7 +1,8 @@
 """The bench fails each build with a defect, and names the defect."""
 
 import pytest
-from bench_process import FTNAT_MUTANT, BenchRun, LazyRuns
+from bench_process import FTNAT_MUTANT, BenchRun
+from report_checks import IS_QUIET_HOST, get_median_loss_count, list_failed_invariants
 
 STEADY_LOAD = "duration_s = 1.5"
 SMALL_BURST = """
@@ -32,25 +33,23 @@ RUNS = {
 }
 
 
-@pytest.fixture
-def runs():
-    def start_run(name):
-        mutation, workload = RUNS[name]
-        return BenchRun(workload, program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
-
-    with LazyRuns(start_run) as lazy_runs:
-        yield lazy_runs
+def start_run(name):
+    mutation, workload = RUNS[name]
+    return BenchRun(workload, program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
 
 
-def wait_for_failure(run, check, reason):
-    report = run.wait_for_report(expected_exit_codes=(1,))
+def wait_for_failure(name, check, reason):
+    with start_run(name) as run:
+        report = run.wait_for_report(expected_exit_codes=(1,))
+        assert reason in run.read_output().partition("FAILED: ")[2]
     assert report["passed"] is False and check in report["failed_checks"]
-    assert reason in run.read_output().partition("FAILED: ")[2]
     return report
 
 
-def test_the_correct_build_passes_with_exact_counters_on_every_node(runs):
-    report = runs["correct"].wait_for_report()
+def test_the_correct_build_passes_with_exact_counters_on_every_node():
+    with start_run("correct") as run:
+        report = run.wait_for_report()
+    assert get_median_loss_count(report) == 0
     assert report["slow_threshold_us"] >= 1000
     assert report["counters"]["checked_nodes"] == 3
     assert report["counters"]["missing_packets"] == report["counters"]["allowed_missing_packets"] == 0
@@ -58,25 +57,29 @@ def test_the_correct_build_passes_with_exact_counters_on_every_node(runs):
 
 
 @pytest.mark.parametrize("name", ["drop_packets", "drop_packets_in_burst"])
-def test_a_build_that_drops_one_percent_of_the_packets_fails(runs, name):
-    report = wait_for_failure(runs[name], "loss", "above 0.001%")
-    assert report["lost_packets"] == pytest.approx(report["valid_packets"] / 100, rel=0.3)
+def test_a_build_that_drops_one_percent_of_the_packets_fails(name):
+    report = wait_for_failure(name, "loss", "above 0.001%")
+    assert get_median_loss_count(report) > 0
+    loss_share = report["lost_packets"] / report["valid_packets"]
+    assert loss_share > 0.007 and (loss_share < 0.013 or not IS_QUIET_HOST)
 
 
-def test_a_build_whose_replicas_skip_records_fails_without_a_fault(runs):
-    wait_for_failure(runs["skip_records"], "replay", "diverged from the log")
+def test_a_build_whose_replicas_skip_records_fails_without_a_fault():
+    report = wait_for_failure("skip_records", "replay", "diverged from the log")
+    assert "replay" in list_failed_invariants(report)
 
 
 @pytest.mark.parametrize("name", ["lose_counts", "lose_counts_and_crash"])
-def test_a_build_that_loses_traffic_counts_fails(runs, name):
-    report = wait_for_failure(runs[name], "counters", "the subscribers' counters on node")
+def test_a_build_that_loses_traffic_counts_fails(name):
+    report = wait_for_failure(name, "counters", "the subscribers' counters on node")
+    assert name != "lose_counts" or "counters" in list_failed_invariants(report)
     assert not any(report["violations"].values())
 
 
-def test_a_build_that_releases_packets_before_commit_fails_at_a_kill(runs):
-    report = wait_for_failure(runs["release_before_commit"], "violations", "broken_connections")
-    assert report["violations"]["broken_connections"] > 0
+def test_a_build_that_releases_packets_before_commit_fails_at_a_kill():
+    report = wait_for_failure("release_before_commit", "violations", "broken_connections")
+    assert report["violations"]["broken_connections"] > 0 and "violations" in list_failed_invariants(report)
 
 
-def test_a_build_without_a_fence_fails_after_a_long_pause(runs):
-    wait_for_failure(runs["ring_ignores_fence"], "violations", "stale_epoch_packets")
+def test_a_build_without_a_fence_fails_after_a_long_pause():
+    wait_for_failure("ring_ignores_fence", "violations", "stale_epoch_packets")

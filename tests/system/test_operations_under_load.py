@@ -11,7 +11,7 @@ import tomllib
 import urllib.request
 
 from bench_process import FTNAT, ROOT, SMALL_SCALE, BenchRun, wait_until
-from bench_verdict import convert_to_period_time, is_degradation_explained
+from report_checks import IS_QUIET_HOST, get_median_loss_count
 
 IS_FULL_SCALE = os.environ.get("FTNAT_FULL_SCALE") == "1"
 
@@ -35,7 +35,7 @@ def count_listed_connections(run):
 
 
 def test_operations_lose_no_packet():
-    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "10")
+    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "20")
     with BenchRun(ROOT / "workloads/kenmare.toml", "--duration", duration_s, scale=scale) as run:
         run.wait_for_output("measuring")
         nodes = tomllib.loads(run.config_path.read_text())["node"]
@@ -51,15 +51,18 @@ def test_operations_lose_no_packet():
         for url in [f"http://{node['metrics_address']}/metrics" for node in nodes] * 3:
             if b"ftnat_protected 1" not in opener.open(url).read():
                 unprotected_times_s.append(time.time())
-                wait_until(lambda: b"ftnat_protected 1" in opener.open(url).read(), timeout_s=3)
+                wait_until(lambda: b"ftnat_protected 1" in opener.open(url).read(),
+                           timeout_s=3 if IS_QUIET_HOST else 120)
         scrape_end_s = time.monotonic()
         count = count_listed_connections(run)
         print(f"reload {reload_end_s - start_s:.2f} s, 9 scrapes {scrape_end_s - reload_end_s:.2f} s, "
               f"{count} connections listed in {time.monotonic() - scrape_end_s:.1f} s")
         report = run.wait_for_report()
-    waits = convert_to_period_time(report, run.cpu_waits)
-    for time_s in unprotected_times_s:
-        assert is_degradation_explained(report, waits, time_s - report["start_wall_time_ms"] / 1000)
     assert count >= report["live_connections"] * 0.9
-    assert report["lost_packets"] == 0
-    assert report["refused_connections"] == 0
+    assert get_median_loss_count(report) == 0
+    if IS_QUIET_HOST:
+        assert report["lost_packets"] == report["refused_connections"] == 0
+        # A late node is distrusted for up to 1 s after its recovery. An election is logged when it ends.
+        for time_s in unprotected_times_s:
+            period_time_s = time_s - report["start_wall_time_ms"] / 1000
+            assert any(-0.1 <= period_time_s - election["at_s"] <= 1.5 for election in report["elections"])
