@@ -13,7 +13,7 @@ function(add_layer_tests name)
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_tests PRIVATE ${argument_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
                        PROPERTIES TIMEOUT 900 LABELS ${name} PROCESSORS ${argument_CPU_COUNT} COST 0${argument_COST})
 endfunction()
 

@@ -1,0 +1,31 @@
+"""Bounds the instructions of a steady packet and of a connection's life, as callgrind counts them."""
+
+import os
+import re
+import subprocess
+
+import pytest
+
+# Of GCC 12's release build. A change that moves a figure on purpose updates it here.
+EXPECTED_COUNTS = {"steady_packet": 515, "connection": 14_180, "connection_replay": 8080}
+MAX_RATIO = 1.1
+MIN_RATIO = 0.8  # After an optimization, the upper bound must follow.
+
+
+@pytest.fixture(scope="module")
+def instruction_counts(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("callgrind")
+    subprocess.run(["valgrind", "--tool=callgrind", "--instr-atstart=no", "--collect-atstart=no",
+                    os.environ["INSTRUCTION_LOAD"]], cwd=directory, check=True)
+    counts = {}
+    for path in directory.glob("callgrind.out.*.*"):
+        text = path.read_text()
+        figure, unit_count = re.search(r"Trigger: Client Request: (\w+) (\d+)", text).groups()
+        counts[figure] = int(re.search(r"^totals: (\d+)", text, re.MULTILINE)[1]) / int(unit_count)
+        print(f"{figure}: {counts[figure]:.0f} instructions. `callgrind_annotate {path}` lists the functions")
+    return counts
+
+
+@pytest.mark.parametrize("figure", EXPECTED_COUNTS)
+def test_the_instruction_count_is_as_expected(instruction_counts, figure):
+    assert MIN_RATIO <= instruction_counts[figure] / EXPECTED_COUNTS[figure] <= MAX_RATIO
