@@ -9,8 +9,6 @@ import time
 import pytest
 
 from bench_process import wait_until
-from bench_verdict import MAX_DEGRADATION_S
-from cpu_waits import CpuWaitMonitor, sum_stalls_s
 from local_fleet import (KEY_PREFIX, SHARDS, call_etcd, create_fleet, edit_file, find_primary, get_machines,
                          has_exited, kill_process, read_arguments, request_switchover, suspend_process)
 
@@ -83,35 +81,25 @@ def test_a_node_that_cannot_be_reaped_blocks_no_drain(fleet):
         os.waitpid(node_pid, 0)
 
 
-def test_a_former_primary_keeps_its_routes_for_a_second(fleet):
-    cpu_waits = CpuWaitMonitor(fleet.processes[0], root_pid=os.getpid()).waits
-
-    def assert_withdrawal_was_delayed(start_s):
-        # A node that waits for a CPU may stop forwarding, and its routes are then withdrawn at once.
-        end_s = time.time()
-        assert end_s - start_s + sum_stalls_s(cpu_waits, end_s - MAX_DEGRADATION_S, end_s) > 0.5
-
+def test_a_former_primary_and_a_stopping_agent_withdraw(fleet):
+    """FleetAgentTest checks when."""
     # Otherwise the controller may switch back before the withdrawal is due.
     edit_file(fleet, "rebalance_delay_s = 1", "rebalance_delay_s = 3600")
     fleet.run_command("apply")
     machine = wait_until(lambda: find_announced_primary(fleet))
     agent_pid = fleet.read_pid(f"agent-{machine}")
     call_count = len(list_hook_calls(fleet, agent_pid))
-    start_s = time.time()
 
     def has_withdrawn_after_switchover():
         if fleet.get_node_status(machine, "s0").get("is_serving"):  # Again, if an election has undone it.
             request_switchover(fleet, machine)
         return any(call[0] == "withdraw" for call in list_hook_calls(fleet, agent_pid)[call_count:])
     wait_until(has_withdrawn_after_switchover)
-    assert_withdrawal_was_delayed(start_s)
 
     fleet.run_command("status", "--wait", "60")
     agent_pid = fleet.read_pid("agent-" + wait_until(lambda: find_announced_primary(fleet)))
-    start_s = time.time()
     os.kill(agent_pid, signal.SIGTERM)
     wait_until(lambda: list_hook_calls(fleet, agent_pid)[-1][0] == "withdraw")
-    assert_withdrawal_was_delayed(start_s)
 
 
 def test_a_primary_keeps_its_routes_and_follows_the_file_without_a_working_disk(fleet):

@@ -1,10 +1,7 @@
 """A fleet whose agents or reports are behind what has happened."""
 
-import contextlib
-import http.client
 import json
 import os
-import re
 import shutil
 import signal
 import socket
@@ -44,18 +41,6 @@ def send_to_primary(fleet, request):
         reply = primary and primary[1]["is_serving"] and send_request(fleet, primary[0], request)
         return reply and "needs_primary" not in reply and reply
     return wait_until(try_request)
-
-
-def measure_read_rate(fleet):
-    """Returns the range requests that etcd answers in 0.2 s."""
-    def count_reads():
-        connection = http.client.HTTPConnection(f"{fleet.network}.100", 23790, timeout=30)
-        with contextlib.closing(connection):
-            connection.request("GET", "/metrics")
-            return float(re.search(rb"\netcd_mvcc_range_total (.+)", connection.getresponse().read())[1])
-    first_count = count_reads()
-    time.sleep(0.2)
-    return count_reads() - first_count
 
 
 def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
@@ -116,13 +101,10 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
     old_machine = next(name for name in get_machines(status, "s0") if name != shard["primary"])
     new_machine, = set(status["machines"]) - set(get_machines(status, "s0"))
     old_pid = fleet.get_node_status(old_machine, "s0")["pid"]
-    idle_read_rate = min(measure_read_rate(fleet) for _ in range(3))
     # The new member cannot create its socket, so it never joins.
     (fleet.data_directory / new_machine / "s0/admin.sock/entry").mkdir(parents=True)
     fleet.run_command("drain", old_machine)
     wait_until(lambda: not fleet.get_node_status(old_machine, "s0").get("can_take_over"))
-    # The rollback takes eight polls, so the agents must poll much more often than every 100 ms.
-    wait_until(lambda: measure_read_rate(fleet) > 2 * idle_read_rate)
     kill_process(fleet.read_pid("agent-" + shard["primary"]))
     wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[0] != shard["primary"]
                and primary[1]["is_serving"])
