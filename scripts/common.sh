@@ -24,6 +24,21 @@ get_job_count() {
   echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((job_count < 1 ? 1 : job_count))}"
 }
 
+# Succeeds if a hypervisor withholds over 2% of the CPU time while every CPU is busy for a second.
+is_host_contended() {
+  local start_ticks end_ticks
+  start_ticks=$(awk '$1 == "cpu" { print $9 }' /proc/stat)
+  seq "$(nproc)" | xargs --max-procs=0 --replace timeout 1 yes > /dev/null || true
+  end_ticks=$(awk '$1 == "cpu" { print $9 }' /proc/stat)
+  echo "Steal time under full load: $(((end_ticks - start_ticks) / $(nproc)))%" >&2
+  ((end_ticks - start_ticks > 2 * $(nproc)))
+}
+
+# Prints the number of CPUs that tests may keep busy. A contended hypervisor divides a fixed share among the busy CPUs.
+get_test_cpu_count() {
+  if is_host_contended; then echo $((($(nproc) + 1) / 2)); else nproc; fi
+}
+
 # Usage: configure_preset PRESET BUILD_TESTS
 configure_preset() { cmake --preset "$1" -DFTNAT_BUILD_TESTS="$2" --log-level=WARNING > /dev/null; }
 
