@@ -57,17 +57,21 @@ struct GroupContext {
   log::History history = options.history;
   // Known to be committed when the log was loaded or its fetch began.
   LogPosition base_committed_position = options.committed_position;
-  WallTimeMs fetched_commit_time_ms = 0;        // The primary's, when the last fetch began.
+  std::uint64_t state_flags = options.state_flags;  // See StateSummary::flags.
+  WallTimeMs fetched_commit_time_ms = 0;            // The primary's, when the last fetch began.
   std::optional<StateSummary> discarded_state;  // What the disk may have of the state that a fetch replaces.
 
   [[nodiscard]] StateSummary get_state_summary() const {
     if (discarded_state) return *discarded_state;
     // The log has no position for a batch before the start of a fetch.
     const LogPosition committed = log.find_position(committed_batch);
-    return {history, log.get_position(),
+    return {history,
+            log.get_position(),
             std::max(base_committed_position, committed.batch == committed_batch ? committed : LogPosition()),
             committed_batch == 0 && fetched_commit_time_ms != 0 ? fetched_commit_time_ms
-                                                                : options.read_commit_time()};
+                                                                : options.read_commit_time(),
+            0,
+            state_flags};
   }
 
   // A read barrier, a request or a worker is late beyond this. An election ends sooner, or all traffic would
@@ -107,6 +111,7 @@ struct GroupContext {
     if (batch <= committed_batch) return false;
     FTNAT_ASSERT(batch <= log.get_position().batch);
     committed_batch = batch;
+    state_flags = 0;
     host.set_committed_batch(batch);
     return true;
   }

@@ -137,6 +137,7 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   if (!context_.discarded_state)
     context_.discarded_state = context_.committed_batch == 0 ? own_state : own_state.get_committed_prefix();
   context_.history = primary_state->history;
+  context_.state_flags = 0;
   context_.base_committed_position = primary_state->committed_position;
   context_.fetched_commit_time_ms = primary_state->commit_time_ms;
   next_fetch_ns_ = context_.now_ns + kMinFetchIntervalNs;

@@ -26,7 +26,7 @@ struct CleanStopState {
   Incarnations incarnations;
   std::uint64_t witness_mask = 0;  // The bit of the one peer whose answer admits the next run, or 0.
   Epoch recovery_epoch = 0;        // See Membership::is_recovery().
-  // The bit of the node that stopped, and encode_node_names(). A migrated file has all three bits instead.
+  // The bit of the node that stopped. A file from before format version 4 has all three bits instead.
   std::uint64_t node_mask = 0;
 };
 static_assert(sizeof(CleanStopState) == 96);
@@ -44,11 +44,11 @@ struct MemberOptions {
   // Present if the last run stopped cleanly. Ignored unless the loaded log ends at its position. Without it,
   // a loaded state (any log position but 0, 0) is used only by request_recover().
   std::optional<CleanStopState> clean_stop;
-  // These two are of the loaded state.
+  // These three are of the loaded state.
   log::History history;
   LogPosition committed_position;
-  bool has_read_error = false;                  // An empty log then does not show that the disk is empty.
-  std::optional<LogPosition> damaged_position;  // The loaded one, if the disk may have lost synced batches.
+  std::uint64_t state_flags = 0;  // See StateSummary::flags.
+  bool has_read_error = false;    // An empty log then does not show that the disk is empty.
   std::function<MonotonicNs()> read_clock;
   std::function<WallTimeMs()> read_wall_clock = [] { return WallTimeMs{0}; };
   // When the last batch that the host has loaded or dispatched was sealed, roughly, or 0.

@@ -395,6 +395,8 @@ std::string Member::Protocol::explain_waiting() const {
   }
   if (std::string reason = membership_.explain_unreadable_states(); !reason.empty())
     reasons.push_back(std::move(reason));
+  if (std::string reason = membership_.explain_copied_states(); !reason.empty())
+    reasons.push_back(std::move(reason));
   if (std::string reason = membership_.explain_later_history(); !reason.empty() && reachable_count >= 2)
     reasons.push_back(std::move(reason));
   // A refused peer may have the state in a later format, and a recovery would discard that.

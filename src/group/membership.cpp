@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "group/node_order.h"
-
 namespace ftnat::group {
 namespace {
 
@@ -29,7 +27,6 @@ bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
 
 Membership::Membership(GroupContext& context) : context_(context), clean_disk_(context.options.clean_stop) {
   incarnations_[context_.self].nonce = context_.create_id();
-  if (clean_disk_) clean_disk_ = apply_node_order(*clean_disk_, context_.options.node_names);
   // Another node's clean stop says nothing of this node's votes and acknowledgements.
   if (!clean_disk_ || clean_disk_->position != context_.log.get_position() ||
       (clean_disk_->node_mask >> context_.self & 1) == 0) {
@@ -341,15 +338,21 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
   if (has_seen_log_) heartbeat.state_flags |= Heartbeat::kHasSeenLog;
   if (has_unreadable_state(context_.self)) heartbeat.state_flags |= Heartbeat::kHasUnreadableState;
-  if (has_damaged_state(context_.self)) heartbeat.state_flags |= Heartbeat::kHasDamagedState;
   if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
 }
 
-bool Membership::has_damaged_state(NodeIndex node) const {
-  if (node != context_.self) return get_heartbeat(node).has_flag(Heartbeat::kHasDamagedState);
-  return context_.options.damaged_position ==
-         (context_.discarded_state ? context_.discarded_state->position : context_.log.get_position());
+std::string Membership::explain_copied_states() const {
+  const StateSummaries summaries = collect_summaries();
+  std::vector<std::string_view> names;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    const std::optional<StateSummary>& state = summaries[node];
+    if (state && (state->flags & StateSummary::kIsCopy) != 0)
+      names.push_back(context_.options.node_names[node]);
+  }
+  return names.empty()
+             ? ""
+             : fmt::format("state/ of {} is a copy, which may be outdated", fmt::join(names, " and "));
 }
 
 bool Membership::has_unreadable_state(NodeIndex node) const {
@@ -420,10 +423,8 @@ std::optional<CleanStopState> Membership::get_clean_stop_state() const {
   if (is_superseded_ || is_retired_) return std::nullopt;
   if (admission_state_ == AdmissionState::kQueryingPeers) return clean_disk_;
   if (admission_state_ != AdmissionState::kVoter && !clean_disk_) return std::nullopt;
-  return CleanStopState{
-      adopted_epoch_,  context_.log.get_position(),
-      incarnations_,   choose_witness(),
-      recovery_epoch_, std::uint64_t{1} << context_.self | encode_node_names(context_.options.node_names)};
+  return CleanStopState{adopted_epoch_,  context_.log.get_position(),      incarnations_, choose_witness(),
+                        recovery_epoch_, std::uint64_t{1} << context_.self};
 }
 
 void Membership::retire_absent_peers(Epoch epoch) {

@@ -109,8 +109,8 @@ class Membership {
 
   // Names the reachable nodes that are empty only because a read failed. Empty if there is none.
   [[nodiscard]] std::string explain_unreadable_states() const;
-  // Whether `node` has loaded its state from damaged files, and has received no batch since.
-  [[nodiscard]] bool has_damaged_state(NodeIndex node) const;
+  // Names the reachable nodes whose state is from a copied directory. Empty if there is none.
+  [[nodiscard]] std::string explain_copied_states() const;
   // Whether this node has heard that the group once had a log, even if every copy is now lost.
   [[nodiscard]] bool has_seen_log() const { return has_seen_log_; }
 

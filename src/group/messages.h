@@ -122,7 +122,6 @@ struct Heartbeat {
   // See LogReceiver for these two.
   static constexpr std::uint32_t kHasStateOnDisk = 16777216;
   static constexpr std::uint32_t kHasFailedFetch = 33554432;
-  static constexpr std::uint32_t kHasDamagedState = 67108864;  // See Membership::has_damaged_state().
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 

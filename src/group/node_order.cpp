@@ -1,45 +1,33 @@
 #include "group/node_order.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 namespace ftnat::group {
-namespace {
 
-constexpr int kNameHashBits = 16;
-
-std::array<std::uint16_t, kGroupSize> decode_name_hashes(std::uint64_t node_mask) {
-  std::array<std::uint16_t, kGroupSize> hashes{};
-  for (NodeIndex node = 0; node < kGroupSize; ++node) hashes[node] = node_mask >> (node + 1) * kNameHashBits;
-  return hashes;
-}
-
-}  // namespace
-
-std::uint64_t encode_node_names(const std::array<std::string, kGroupSize>& names) {
-  std::uint64_t bits = 0;
-  for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    const std::uint16_t hash = XXH3_64bits(names[node].data(), names[node].size());
-    bits |= std::uint64_t{hash} << (node + 1) * kNameHashBits;
-  }
-  return bits;
-}
-
-CleanStopState apply_node_order(const CleanStopState& stop,
-                                const std::array<std::string, kGroupSize>& names) {
+CleanStopState apply_node_order(const CleanStopState& stop, std::span<const NodeName> saved_nodes,
+                                std::span<const NodeName> nodes) {
+  if (saved_nodes.size() != kGroupSize || nodes.size() != kGroupSize) return stop;
+  using Assignment = std::array<NodeIndex, kGroupSize>;  // The new index, by saved index.
+  const auto count_matches = [&](const Assignment& assignment) {
+    std::pair<int, int> counts;
+    for (NodeIndex saved_index = 0; saved_index < kGroupSize; ++saved_index) {
+      const NodeName& saved = saved_nodes[saved_index];
+      const NodeName& node = nodes[assignment[saved_index]];
+      counts.first += int{saved.name == node.name} + int{saved.address == node.address};
+      counts.second += int{assignment[saved_index] == saved_index};
+    }
+    return counts;
+  };
+  Assignment best = {0, 1, 2};
+  for (Assignment next = best; std::ranges::next_permutation(next).found;)
+    best = std::ranges::max(best, next, {}, count_matches);
   CleanStopState result = stop;
-  result.node_mask = encode_node_names(names);
-  result.witness_mask = 0;
-  const auto old_hashes = decode_name_hashes(stop.node_mask);
-  const auto new_hashes = decode_name_hashes(result.node_mask);
-  for (NodeIndex old_index = 0; old_index < kGroupSize; ++old_index) {
-    const std::uint16_t hash = old_hashes[old_index];
-    if (std::ranges::count(old_hashes, hash) != 1 || std::ranges::count(new_hashes, hash) != 1) return stop;
-    const std::size_t index = std::ranges::find(new_hashes, hash) - new_hashes.begin();
-    result.incarnations[index] = stop.incarnations[old_index];
-    result.witness_mask |= (stop.witness_mask >> old_index & 1) << index;
-    result.node_mask |= (stop.node_mask >> old_index & 1) << index;
+  result.witness_mask = result.node_mask = 0;
+  for (NodeIndex saved_index = 0; saved_index < kGroupSize; ++saved_index) {
+    const NodeIndex index = best[saved_index];
+    result.incarnations[index] = stop.incarnations[saved_index];
+    result.witness_mask |= (stop.witness_mask >> saved_index & 1) << index;
+    result.node_mask |= (stop.node_mask >> saved_index & 1) << index;
   }
   return result;
 }

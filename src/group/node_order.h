@@ -1,14 +1,17 @@
-// Lets a clean stop follow its nodes if the configuration lists them in another order at the next start.
+// Lets a clean stop follow its nodes if the configuration has other names, addresses or another order of the
+// nodes at the next start.
 #pragma once
 
+#include <span>
+
+#include "base/directory_owner.h"
 #include "group/member_options.h"
 
 namespace ftnat::group {
 
-// The upper 48 bits of CleanStopState::node_mask: a 16-bit hash of each name, by index.
-std::uint64_t encode_node_names(const std::array<std::string, kGroupSize>& names);
-
-// Returns `stop` with the indexes of `names`. It is unchanged unless it was saved with the same three names.
-CleanStopState apply_node_order(const CleanStopState& stop, const std::array<std::string, kGroupSize>& names);
+// Returns `stop`, which was saved with saved_nodes, with the indexes of `nodes`. It uses the assignment that
+// keeps the most names and addresses, and among those the most indexes. A wrong one only fails the admission.
+CleanStopState apply_node_order(const CleanStopState& stop, std::span<const NodeName> saved_nodes,
+                                std::span<const NodeName> nodes);
 
 }  // namespace ftnat::group

@@ -35,7 +35,7 @@ void Primary::record_recovery() {
     const std::optional<StateSummary>& state = summaries[node];
     if (!state || !descends_from(own, *state)) continue;
     compared_mask |= 1U << node;
-    if (!state->is_empty() && !membership_.has_damaged_state(node)) ++intact_state_count;
+    if (state->is_intact()) ++intact_state_count;
   }
   // Of any two intact disks, one has each durable reservation.
   const bool has_one_state = intact_state_count < 2;
@@ -43,6 +43,8 @@ void Primary::record_recovery() {
   context_.history.remove_recoveries_after(own.position.batch, own.position);
   context_.history.add_recovery({context_.create_id(), own.position}, context_.options.read_wall_clock(),
                                 compared_mask, has_one_state);
+  if (intact_state_count == 0 && !own.is_intact())
+    context_.history.is_from_one_state = log::History::kNoIntactState;
 }
 
 void Primary::advance_term(bool is_recovering) {

@@ -43,7 +43,7 @@ bool was_compared(NodeIndex node, const log::History& history) {
 }  // namespace
 
 StateSummary StateSummary::get_committed_prefix() const {
-  return {history, committed_position, committed_position, commit_time_ms};
+  return {history, committed_position, committed_position, commit_time_ms, 0, flags};
 }
 
 StateSummary StateSummary::omit_uncommitted_recoveries() const {
@@ -93,16 +93,20 @@ bool is_state_outvoted(const StateSummaries& summaries, NodeIndex node) {
   const std::optional<StateSummary>& second = summaries[(node + 2) % kGroupSize];
   if (!state || !first || !second || state->is_empty() || first->is_empty() || second->is_empty())
     return false;
+  const bool is_foreign = first->is_intact() && second->is_intact() &&
+                          state->history.group_id != first->history.group_id &&
+                          (state->flags & (StateSummary::kIsCopy | StateSummary::kHasOtherKey)) != 0;
   return are_related(*first, *second) && !are_related(*state, *first) && !are_related(*state, *second) &&
-         (has_changed_before(*state, *first) || has_changed_before(*state, *second));
+         (is_foreign || has_changed_before(*state, *first) || has_changed_before(*state, *second));
 }
 
 std::string describe_state(const StateSummary& state) {
   const WallTimeMs time_ms = state.get_change_time_ms();
   return fmt::format(
-      "batch {} of epoch {} of group {:08x}, recovery count {}{}", state.position.batch, state.position.epoch,
-      state.history.group_id >> 32, state.history.recovery_count,
-      time_ms > 0 ? fmt::format(", last changed {:%FT%T}Z", fmt::gmtime(time_ms.get_value() / 1000)) : "");
+      "batch {} of epoch {} of group {:08x}, recovery count {}{}{}", state.position.batch,
+      state.position.epoch, state.history.group_id >> 32, state.history.recovery_count,
+      time_ms > 0 ? fmt::format(", last changed {:%FT%T}Z", fmt::gmtime(time_ms.get_value() / 1000)) : "",
+      (state.flags & StateSummary::kIsCopy) != 0 ? ", in a copy of state/" : "");
 }
 
 }  // namespace ftnat::group

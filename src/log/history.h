@@ -20,6 +20,7 @@ struct RecoveryRecord {
 // Trivially copyable and without padding: policies and heartbeats have its bytes.
 struct History {
   static constexpr std::size_t kMaxRecordCount = 8;
+  static constexpr std::uint16_t kNoIntactState = 2;  // A value of is_from_one_state.
 
   std::uint64_t group_id = 0;  // Random. 0: there is no state.
   // A migrated state has the start of its last branch instead, or 0. Those formats record no recovery, so it
@@ -29,7 +30,7 @@ struct History {
   std::uint32_t recovery_count = 0;
   // One bit for each node whose state the last recovery compared, and found to precede or equal its origin.
   std::uint16_t compared_mask = 0;
-  // Not 0 if no second node had a state at the last recovery, or at a bootstrap without replication.
+  // Not 0 if no second node had an intact state at the last recovery, or at a bootstrap without replication.
   std::uint16_t is_from_one_state = 0;
   std::array<RecoveryRecord, kMaxRecordCount> recoveries{};  // The last one is first.
 

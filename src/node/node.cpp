@@ -1,16 +1,14 @@
 #include "node/node.h"
 
-#include <fcntl.h>
 #include <sched.h>
-#include <sys/file.h>
 
 #include "admin/request_forwarder.h"
 #include "base/clock.h"
 #include "base/errors.h"
-#include "base/files.h"
 #include "base/logging.h"
 #include "config/host_check.h"
 #include "config/log_size.h"
+#include "config/node_owner.h"
 #include "node/audit_factory.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
@@ -26,15 +24,6 @@ namespace {
 constexpr MonotonicNs kPolicyTimeoutNs = 8 * kSecondNs;     // Several of a cold replica's snapshot intervals.
 constexpr MonotonicNs kPeerLoadTimeoutNs = 20 * kSecondNs;  // A recovery then refuses.
 constexpr std::size_t kMaxBackgroundThreadCount = 4;
-
-FileDescriptor lock_directory(const std::filesystem::path& directory) {
-  std::filesystem::create_directories(directory);
-  FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw InputError(fmt::format("another ftnat process uses the data directory {}", directory.string()));
-  }
-  return lock;
-}
 
 template <class Component, class Wrapper>
 Component apply_wrapper(Component component, const Wrapper& wrapper) {
@@ -59,15 +48,20 @@ recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
 
 // A node that gives up on its disk also gives up its clean stop. Of a group, only one node may do that.
 std::unique_ptr<recovery::MemoryOverlay> open_state_directory(const config::Config& config, NodeIndex self,
+                                                              const DirectoryLock& lock,
                                                               const group::LoadingAnnouncer& announcer) {
   const auto may_expire = [&announcer, is_replicated = config.replication.enabled] {
     return !is_replicated || announcer.have_peers_loaded();
   };
   auto files =
       recovery::open_directory(config.nodes[self].data_directory / "state", {.may_expire = may_expire});
+  if (!files->is_hanging()) lock.wait_until_locked();
   // Without peers, an empty state would start a new group.
-  if (config.replication.enabled) files = recovery::hide_unreadable_directory(std::move(files));
-  recovery::check_format_versions(*files);
+  if (config.replication.enabled) {
+    files = recovery::hide_unreadable_directory(std::move(files), recovery::check_format_versions);
+  } else {
+    recovery::check_format_versions(*files);
+  }
   return std::make_unique<recovery::MemoryOverlay>(std::move(files));
 }
 
@@ -84,12 +78,15 @@ auto call_member(LinkTask& link, Function function) {
 }  // namespace
 
 Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
-    : directory_lock_(lock_directory(config.nodes[self].data_directory)),
+    : directory_lock_(config.nodes[self].data_directory),
+      owner_(config::describe_node_owner(
+          config.nodes, self,
+          config.replication.enabled ? config::read_key_id(config.replication.key_file) : "")),
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       loading_announcer_(*network_, self),
       loading_thread_(start_task_thread(loading_announcer_, "loading")),
-      files_(open_state_directory(config, self, loading_announcer_)),
+      files_(open_state_directory(config, self, directory_lock_, loading_announcer_)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       event_exporter_(create_event_exporter(config, self, *network_, files_->is_hanging())),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
@@ -111,6 +108,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .network = *network_,
       .port = port_,
       .files = *files_,
+      .owner = owner_,
       .audit_sink = audit_trail_.get(),
       .event_exporter = event_exporter_.get(),
       .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
@@ -127,8 +125,8 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .wait_for_peer_states =
           [this] {
             while (true) {
-              if (const auto states = loading_announcer_.poll_peer_states()) return *states;
               std::this_thread::sleep_for(std::chrono::milliseconds(5));
+              if (const auto states = loading_announcer_.poll_peer_states()) return *states;
             }
           },
       .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};

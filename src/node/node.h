@@ -5,8 +5,8 @@
 #include "audit/audit_trail.h"
 #include "audit/backfill_server.h"
 #include "audit/event_exporter.h"
-#include "base/file_descriptor.h"
 #include "group/loading_announcer.h"
+#include "node/directory_lock.h"
 #include "node/node_threads.h"
 #include "node/run_node.h"
 #include "recovery/memory_overlay.h"
@@ -67,7 +67,8 @@ class Node final : public admin::NodeControl {
   group::OperationStatus run_operation(
       const std::function<std::optional<std::string>(group::Member&)>& request);
 
-  const FileDescriptor directory_lock_;
+  const DirectoryLock directory_lock_;
+  const DirectoryOwner owner_;
   const std::unique_ptr<peer::ClockExchange> network_;
   group::LoadingAnnouncer loading_announcer_;
   std::jthread loading_thread_;  // Runs loading_announcer_ until join_group().

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "config/log_size.h"
+#include "group/node_order.h"
 #include "nat/policy/policy_change.h"
 #include "storage/saved_state.h"
 #include "transfer/snapshot_probe.h"
@@ -88,6 +89,8 @@ transfer::LogFollower::Options NodeComponents::load_state() {
   // It would start a new group, and replace the files.
   if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())
     throw std::runtime_error("cannot read the saved state: " + disk_store.get_read_error());
+  if (disk_store.is_copy() && start.position.batch != 0)
+    log_warning("state/ is a copy, so the node starts as after a crash");
   if (const auto policy = state.share_policy()) fit_log_to_policy(log, *policy);
   recorder.set_snapshot_time(disk_store.get_loaded_commit_time_ms());
   return {.start = start,
@@ -113,18 +116,45 @@ bool NodeComponents::can_fetch_state() {
   return true;
 }
 
+DirectoryOwner NodeComponents::describe_owner() const {
+  DirectoryOwner owner = environment.owner;
+  if (const auto policy = state.share_policy()) owner.group_id = policy->get_data().history.group_id;
+  // A state keeps its key until the group has accepted it.
+  if (const auto& saved = disk_store.get_saved_owner();
+      saved && saved->group_id == owner.group_id && follower.dispatcher.get_committed_batch() == 0)
+    owner.key_id = saved->key_id;
+  return owner;
+}
+
+std::uint64_t NodeComponents::get_saved_state_flags() const {
+  const std::optional<DirectoryOwner>& saved = disk_store.get_saved_owner();
+  return (disk_store.is_damaged() ? group::StateSummary::kIsDamaged : 0) |
+         (disk_store.is_copy() ? group::StateSummary::kIsCopy : 0) |
+         (saved && saved->has_other_key(environment.owner) ? group::StateSummary::kHasOtherKey : 0);
+}
+
 bool NodeComponents::is_state_outvoted(const recovery::OtherLayoutError& saved) const {
   if (!config.replication.enabled) return false;
   group::StateSummaries summaries = environment.wait_for_peer_states();
-  summaries[self] = {saved.history, saved.position, saved.position, saved.change_time_ms};
+  const std::uint64_t flags = get_saved_state_flags();
+  const auto has_both_peers = [&] {
+    return summaries[(self + 1) % kGroupSize] && summaries[(self + 2) % kGroupSize];
+  };
+  // With the node's own original directory, a wrong configuration is the likelier cause.
+  if (flags != 0 && !has_both_peers()) {
+    log_error("{}; it may be another group's, so the node waits for both peers", saved.what());
+    while (!has_both_peers()) summaries = environment.wait_for_peer_states();
+  }
+  summaries[self] = {saved.history, saved.position, saved.position, saved.change_time_ms, 0, flags};
   if (!group::is_state_outvoted(summaries, self)) return false;
-  log_warning("the saved state is another group's, and older than those of the peers; starting without it");
+  log_warning("the saved state is another group's; starting without it");
   return true;
 }
 
 void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
   // No peer has a copy, and a new group would replace the files.
-  if (!config.replication.enabled && !bootstrap && disk_store.get_damaged_position() == LogPosition())
+  if (!config.replication.enabled && !bootstrap && disk_store.is_damaged() &&
+      log.get_position() == LogPosition())
     throw std::runtime_error("the saved state is corrupt; restore state/, or empty it to start a new group");
   // A false alarm costs a cold standby's whole replay.
   constexpr std::uint32_t kColdElectionTimeoutMs = 25;
@@ -142,8 +172,8 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
       .nonce = environment.random(),
       .history = state.share_policy() ? state.share_policy()->get_data().history : log::History(),
       .committed_position = disk_store.get_loaded_committed_position(),
+      .state_flags = log.get_position() == LogPosition() ? 0 : get_saved_state_flags(),
       .has_read_error = !disk_store.get_read_error().empty(),
-      .damaged_position = disk_store.get_damaged_position(),
       .read_clock = [&clock = environment.clock] { return clock.get_monotonic_ns(); },
       .read_wall_clock =
           [this] { return environment.network.get_time(environment.clock.get_monotonic_ns()).wall_ms; },
@@ -152,6 +182,9 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
     options.node_names[index] = config.nodes[index].name;
   if (const auto saved = disk_store.take_clean_stop(); saved.size() == sizeof(group::CleanStopState))
     options.clean_stop = load_unaligned<group::CleanStopState>(saved.data());
+  if (const auto& saved = disk_store.get_saved_owner(); saved && options.clean_stop)
+    options.clean_stop = group::apply_node_order(*options.clean_stop, saved->nodes, environment.owner.nodes);
+  if (log.get_position() != LogPosition()) disk_store.renew_owner();
   member.emplace(std::move(options), environment.network, log, member_host);
   link_task.emplace(*member, worker_environment, host, workers.get_link_feedback());
 }

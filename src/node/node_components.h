@@ -31,6 +31,7 @@ struct NodeEnvironment {
   peer::ClockExchange& network;
   port::TrafficPort port;
   recovery::FileSystem& files;
+  DirectoryOwner owner;                            // As the configuration names this node.
   nat::HashKey hash_key{};                         // Of the port hash, if this node starts a new group.
   audit::AuditSink* audit_sink = nullptr;          // Null if disabled.
   audit::EventExporter* event_exporter = nullptr;  // Null if disabled.
@@ -81,7 +82,7 @@ class NodeComponents {
   log::Sequencer sequencer;
   const std::shared_ptr<nat::Policy> initial_policy = prefault_memory();
   replica::EventRecorder recorder;
-  recovery::DiskStore disk_store{environment.files};
+  recovery::DiskStore disk_store{environment.files, std::bind_front(&NodeComponents::describe_owner, this)};
   datapath::EmitController emit_controller{config.replication, environment.limits, log};
   datapath::GroupClock group_clock;
   const datapath::WorkerEnvironment worker_environment;
@@ -107,6 +108,9 @@ class NodeComponents {
   std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
   bool can_fetch_state();
+  [[nodiscard]] DirectoryOwner describe_owner() const;
+  // The StateSummary::flags of the directory at the start.
+  [[nodiscard]] std::uint64_t get_saved_state_flags() const;
   [[nodiscard]] bool is_state_outvoted(const recovery::OtherLayoutError& saved) const;
   // A primary::Host::ServiceStallFinder.
   std::string_view find_service_stall(MonotonicNs now_ns);

@@ -60,7 +60,8 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   if (previous && is_recovery_) {
     // Two other nodes may have made reservations durable without this one.
     const bool has_unknown_ports =
-        history.is_from_one_state != 0 && !previous->get_data().history.is_unreplicated();
+        history.is_from_one_state == log::History::kNoIntactState ||
+        (history.is_from_one_state != 0 && !previous->get_data().history.is_unreplicated());
     policy = nat::derive_recovery_policy(rows_, end.group_time_ms, has_unknown_ports);
   }
   if (policy) policy = policy->replace_history(rows_.layout, history);

@@ -56,9 +56,13 @@ std::exception_ptr remove_removable_files(FileSystem& files, std::vector<std::st
 
 }  // namespace
 
-DiskStore::DiskStore(FileSystem& files) : files_(files) {
+DiskStore::DiskStore(FileSystem& files, OwnerSource describe_owner)
+    : files_(files), describe_owner_(std::move(describe_owner)), saved_owner_(read_state_owner(files)) {
   for (StateFile& file : list_state_files(files_)) stored_files_.push_back({std::move(file)});
   if (!stored_files_.empty()) next_sequence_ = stored_files_.back().sequence + 1;
+  first_own_sequence_ = next_sequence_;
+  is_copy_ = saved_owner_.has_file && !saved_owner_.is_original;
+  if (saved_owner_.owner) saved_group_id_ = saved_owner_.owner->group_id;
 }
 
 // Fair, so that a log that is synced back to back cannot starve a snapshot.
@@ -78,7 +82,11 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
   read_error_ = result.read_error;
-  damaged_position_ = result.may_lack_synced_batches ? std::optional(result.end.position) : std::nullopt;
+  is_damaged_ = result.may_lack_synced_batches;
+  if (const auto policy = state.share_policy()) {
+    is_copy_ |= !saved_owner_.has_file && format_version >= kFirstVersionWithOwner;
+    saved_group_id_ = policy->get_data().history.group_id;
+  }
   loaded_committed_position_ = result.get_committed_position();
   synced_batch_ = result.end.position.batch;
   return result.end;
@@ -192,7 +200,29 @@ void DiskStore::forget_missing_files() {
   update_synced_batch();
 }
 
+void DiskStore::set_foreign_files_aside() {
+  if (!describe_owner_ || saved_group_id_ == 0) return;
+  const std::uint64_t group_id = describe_owner_().group_id;
+  if (group_id == 0 || group_id == saved_group_id_) return;
+  const std::string directory = fmt::format("foreign-{:016x}", saved_group_id_);
+  const auto is_foreign = [this](const StateFile& file) { return file.sequence < first_own_sequence_; };
+  std::vector<std::string> names = list_retention_markers();
+  for (const StateFile& file : list_state_files(files_)) {
+    if (is_foreign(file)) names.push_back(file.name);
+  }
+  const std::vector<std::string> present_names = files_.list_files();
+  for (const char* name : {kAuditCursorName, kOwnerFileName}) {
+    if (std::ranges::count(present_names, name) != 0) names.emplace_back(name);
+  }
+  for (const std::string& name : names) files_.rename_file(name, fmt::format("{}/{}", directory, name));
+  saved_group_id_ = 0;
+  log_warning("moved the files of another group to state/{}", directory);
+  const auto lock = acquire_lock();
+  std::erase_if(stored_files_, is_foreign);
+}
+
 void DiskStore::begin_snapshot() {
+  set_foreign_files_aside();
   snapshot_file_ = files_.create_file(kUnfinishedSnapshotName);
   snapshot_bytes_ = 0;
   forget_missing_files();
@@ -222,6 +252,8 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   can_extend_chain_ = false;
   lock.unlock();
   files_.rename_file(kUnfinishedSnapshotName, snapshot.name);
+  // After the rename, or a crash would leave a copy's files as an original.
+  if (describe_owner_) write_state_owner(files_, describe_owner_());
   lock = acquire_lock();
   can_extend_chain_ = true;
   const bool is_full = info.base_batch == 0;
@@ -301,7 +333,13 @@ std::vector<std::uint8_t> DiskStore::take_clean_stop() {
     log_warning("starting as after a crash: {}", error.what());
     return {};
   }
-  return contents;
+  return is_copy_ ? std::vector<std::uint8_t>() : contents;
+}
+
+void DiskStore::renew_owner() try {
+  if (!is_copy_) write_state_owner(files_, describe_owner_());
+} catch (const std::system_error& error) {
+  log_warning("cannot replace {}: {}", kOwnerFileName, error.what());
 }
 
 void DiskStore::save_audit_cursor(Bytes contents) {

@@ -7,6 +7,7 @@
 
 #include "recovery/state_files.h"
 #include "recovery/state_loader.h"
+#include "recovery/state_owner.h"
 
 namespace ftnat::recovery {
 
@@ -15,7 +16,16 @@ namespace ftnat::recovery {
 // usable and what was on disk remains loadable.
 class DiskStore {
  public:
-  explicit DiskStore(FileSystem& files);
+  // The owner of the state in memory, with group_id 0 if there is none. Any thread may call it.
+  using OwnerSource = std::function<DirectoryOwner()>;
+
+  // Without describe_owner, the store neither writes the owner file nor sets files aside.
+  explicit DiskStore(FileSystem& files, OwnerSource describe_owner = {});
+
+  // What the owner file said before this process wrote to the directory.
+  [[nodiscard]] const std::optional<DirectoryOwner>& get_saved_owner() const { return saved_owner_.owner; }
+  // Whether the files were then a copy, and so may lack batches that their node had synced.
+  [[nodiscard]] bool is_copy() const { return is_copy_; }
 
   // Calls load_state(), and continues the files that it used.
   StatePosition load(nat::NatState& state, const ReplayOptions& options = {},
@@ -26,8 +36,8 @@ class DiskStore {
   [[nodiscard]] LogPosition get_loaded_committed_position() const { return loaded_committed_position_; }
   // After load(): LoadResult::read_error.
   [[nodiscard]] const std::string& get_read_error() const { return read_error_; }
-  // After load(): the loaded position, if LoadResult::may_lack_synced_batches.
-  [[nodiscard]] std::optional<LogPosition> get_damaged_position() const { return damaged_position_; }
+  // After load(): LoadResult::may_lack_synced_batches.
+  [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   // After load(), and before the next snapshot: SnapshotInfo::commit_time_ms of the last loaded one.
   [[nodiscard]] WallTimeMs get_loaded_commit_time_ms() const { return chain_end_.commit_time_ms; }
   // After load(): a log ID for the batches that follow. If it is the loaded one, they need no new snapshot.
@@ -58,11 +68,12 @@ class DiskStore {
   [[nodiscard]] BatchIndex get_snapshot_base(std::uint64_t log_id, std::uint64_t slot_layout_id) const;
   // The size of the largest snapshot that this process has written since its last full one, that included.
   [[nodiscard]] std::uint64_t get_largest_snapshot_bytes() const { return largest_snapshot_bytes_; }
-  // Abandons any unfinished snapshot.
+  // Abandons any unfinished snapshot. If the directory was another group's, it first moves that group's files
+  // to the subdirectory foreign-<group ID>.
   void begin_snapshot();
   void append_snapshot_chunk(Bytes chunk);
-  // Call it once the cut is committed. Removes the files that the snapshot supersedes, unless a state is
-  // retained.
+  // Call it once the cut is committed. Makes the directory an original of its owner. Removes the files that
+  // the snapshot supersedes, unless a state is retained.
   void finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info);
   void abandon_snapshot();
 
@@ -74,9 +85,12 @@ class DiskStore {
   void visit_retained_states(const std::function<void(DiskStore&)>& visit);
 
   void save_clean_stop(Bytes contents);
-  // Removes what save_clean_stop() stored, durably, and returns it. Empty if it is corrupt or unreadable, or
-  // if it cannot be removed.
+  // Removes what save_clean_stop() stored, durably, and returns it. Empty if it is corrupt, unreadable or a
+  // copy, or if it cannot be removed.
   std::vector<std::uint8_t> take_clean_stop();
+  // After take_clean_stop(): replaces the owner file of an original, so that every backup until now is a copy
+  // even if it is written back in place. Only logs a disk error.
+  void renew_owner();
   // The contents are those of audit::AuditCursor. They are empty if the file is missing or corrupt.
   void save_audit_cursor(Bytes contents);
   std::vector<std::uint8_t> load_audit_cursor();
@@ -98,6 +112,7 @@ class DiskStore {
   [[nodiscard]] std::unique_lock<std::mutex> acquire_lock() const;
   // In the order of their sequences.
   [[nodiscard]] std::vector<std::string> list_retention_markers() const;
+  void set_foreign_files_aside();
   void update_synced_batch();
   void sync_log_file();
   // That of log_file_.
@@ -108,9 +123,12 @@ class DiskStore {
                        const std::function<bool(const StoredFile&)>& is_obsolete);
 
   FileSystem& files_;
+  const OwnerSource describe_owner_;
+  const StateOwner saved_owner_;
+  bool is_copy_ = false;
   LogPosition loaded_committed_position_;
   std::string read_error_;
-  std::optional<LogPosition> damaged_position_;
+  bool is_damaged_ = false;
   mutable std::mutex fairness_mutex_;
   mutable std::mutex mutex_;
   // The logs are in sequence, and so are the snapshots.
@@ -127,6 +145,8 @@ class DiskStore {
   std::atomic<BatchIndex> gap_end_batch_{0};
 
   // Owned by the thread that writes snapshots.
+  std::uint64_t saved_group_id_ = 0;  // Of the files from before first_own_sequence_. 0 if it is unknown.
+  std::uint64_t first_own_sequence_ = 0;
   std::unique_ptr<OutputFile> snapshot_file_;
   std::uint64_t snapshot_start_sequence_ = 0;
   std::uint64_t snapshot_bytes_ = 0;

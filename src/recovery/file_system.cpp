@@ -19,9 +19,9 @@ namespace {
 
 constexpr off_t kWritebackBytes = off_t{1} << 20;
 constexpr off_t kTruncationBytes = off_t{32} << 20;
-// A file that another program has just copied may be dirty as a whole, so its sync gets the time that it
-// takes at 20 MB/s.
-constexpr MonotonicNs kSyncByteNs = 50;
+// A file that another program has just copied may be dirty as a whole, so its sync, like its read, gets the
+// time that it takes at 20 MB/s.
+constexpr MonotonicNs kByteTimeoutNs = 50;
 
 void sync_directory(const std::filesystem::path& directory) {
   check_system_call(fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()),
@@ -64,6 +64,15 @@ struct stat read_file_status(const FileDescriptor& file) {
   struct stat status {};
   check_system_call(fstat(file.get(), &status), "fstat of a state file");
   return status;
+}
+
+// The device number can change with a reboot. A file system may use an inode again, and may lack birth times.
+std::string read_inode_identity(const std::filesystem::path& path) {
+  struct statx status {};
+  check_system_call(statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status),
+                    "statx of " + path.string());
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  return fmt::format("{}@{}.{:09}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 // Any change of a file or a directory changes this.
@@ -125,11 +134,57 @@ class PosixFile : public OutputFile {
   off_t submitted_bytes_ = 0;
 };
 
+// A whole file in memory.
+class FileMapping {
+ public:
+  explicit FileMapping(std::filesystem::path path) : path_(std::move(path)) {}
+  FileMapping(const FileMapping&) = delete;
+  FileMapping& operator=(const FileMapping&) = delete;
+  ~FileMapping() {
+    if (address_ != nullptr) munmap(address_, size_bytes_);
+  }
+
+  void open_path() {
+    size_bytes_ = std::filesystem::file_size(path_);
+    if (size_bytes_ == 0) return;
+    file_ = open_file(path_, O_RDONLY);
+    void* address = mmap(nullptr, size_bytes_, PROT_READ, MAP_PRIVATE, file_.get(), 0);
+    if (address == MAP_FAILED) check_system_call(-1, "mmap of " + path_.filename().string());
+    address_ = address;
+  }
+  // So that a read error is reported here and not by SIGBUS.
+  void read_pages() const {
+    check_system_call(madvise(address_, size_bytes_, MADV_POPULATE_READ),
+                      "read of " + path_.filename().string());
+  }
+  [[nodiscard]] const FileDescriptor& get_file() const { return file_; }
+  [[nodiscard]] Bytes get_bytes() const { return {static_cast<const std::uint8_t*>(address_), size_bytes_}; }
+
+ private:
+  const std::filesystem::path path_;
+  FileDescriptor file_;
+  void* address_ = nullptr;
+  std::size_t size_bytes_ = 0;
+};
+
+bool is_running(const std::future<void>& call) {
+  return call.valid() && call.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+}
+
 class PosixFileSystem : public FileSystem {
  public:
-  PosixFileSystem(std::filesystem::path directory, SyncTimeout sync_timeout)
-      : directory_(std::move(directory)), sync_timeout_(std::move(sync_timeout)) {}
+  PosixFileSystem(std::filesystem::path directory, DiskTimeout timeout)
+      : directory_(std::move(directory)), timeout_(std::move(timeout)) {}
 
+  void test_reads() {
+    run_read([directory = directory_] {
+      // A failure shows in the listing that follows.
+      const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;)
+        entry.increment(error);
+    });
+  }
   // A frozen file system, or one whose journal is stuck, syncs clean files and blocks every write.
   void test_writes() {
     std::packaged_task<void()> write([directory = directory_] {
@@ -137,15 +192,16 @@ class PosixFileSystem : public FileSystem {
       if (utimensat(AT_FDCWD, directory.c_str(), times.data(), 0) != 0 && errno == ENOENT)
         utimensat(AT_FDCWD, directory.parent_path().c_str(), times.data(), 0);
     });
-    run_with_timeout(std::move(write), sync_timeout_.write_duration_ns);
+    run_sync(std::move(write), timeout_.write_duration_ns);
   }
   void create_directory() {
     if (create_private_directory(directory_))
-      run_with_timeout(std::packaged_task<void()>([parent = directory_ / ".."] { sync_directory(parent); }),
-                       sync_timeout_.duration_ns);
+      run_sync(std::packaged_task<void()>([parent = directory_ / ".."] { sync_directory(parent); }),
+               timeout_.duration_ns);
   }
 
   std::vector<std::string> list_files() override {
+    check_overdue_read();
     std::vector<std::string> names;
     if (!std::filesystem::exists(directory_)) return names;
     for (const auto& entry : std::filesystem::directory_iterator(directory_))
@@ -153,9 +209,12 @@ class PosixFileSystem : public FileSystem {
     return names;
   }
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
-    const std::size_t size_bytes = std::filesystem::file_size(directory_ / name);
+    // Shared with the threads that read, which may outlive this call.
+    const auto mapping = std::make_shared<FileMapping>(directory_ / name);
+    run_read([mapping] { mapping->open_path(); });
+    const FileDescriptor& file = mapping->get_file();
+    const std::size_t size_bytes = mapping->get_bytes().size();
     if (size_bytes == 0) return consume({});
-    const FileDescriptor file = open_file(directory_ / name, O_RDONLY);
     identities_.record_file(directory_ / name, read_file_status(file));
     try {
       sync_new_versions(file, name, size_bytes);
@@ -163,15 +222,15 @@ class PosixFileSystem : public FileSystem {
       log_warning("{}", error.what());
       identities_.record_failed_sync(directory_ / name);
     }
-    // Populated, so that a read error is reported here and not by SIGBUS.
-    void* address = mmap(nullptr, size_bytes, PROT_READ, MAP_PRIVATE, file.get(), 0);
-    if (address == MAP_FAILED) check_system_call(-1, "mmap of " + name);
-    const std::shared_ptr<void> mapping(address, [size_bytes](void* start) { munmap(start, size_bytes); });
-    check_system_call(madvise(address, size_bytes, MADV_POPULATE_READ), "read of " + name);
-    consume({static_cast<const std::uint8_t*>(address), size_bytes});
+    run_read([mapping] { mapping->read_pages(); }, size_bytes);
+    consume(mapping->get_bytes());
+  }
+  // With the directory's, since a backup may consist of hard links.
+  std::string read_file_identity(const std::string& name) override {
+    return read_inode_identity(directory_) + "/" + read_inode_identity(directory_ / name);
   }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
-    check_overdue_sync();
+    check_overdue_call();
     forget_synced_versions();  // The new file can have an earlier one's inode, within one tick of its clock.
     // The disk may have been replaced.
     if (create_private_directory(directory_)) sync_directory(directory_ / "..");
@@ -180,15 +239,20 @@ class PosixFileSystem : public FileSystem {
     return file;
   }
   void rename_file(const std::string& name, const std::string& new_name) override {
-    check_overdue_sync();
+    check_overdue_call();
     FileDescriptor replaced_file = open_for_removal(directory_ / new_name);
-    reserve_.run_allocation(0, [&] { std::filesystem::rename(directory_ / name, directory_ / new_name); });
+    const std::filesystem::path subdirectory = std::filesystem::path(new_name).parent_path();
+    reserve_.run_allocation(0, [&] {
+      if (!subdirectory.empty()) create_private_directory(directory_ / subdirectory);
+      std::filesystem::rename(directory_ / name, directory_ / new_name);
+    });
+    if (!subdirectory.empty()) sync_directory(directory_ / subdirectory);
     identities_.rename_file(directory_ / name, directory_ / new_name);
     free_unlinked_file(std::move(replaced_file), directory_, reserve_);
     sync_directory(directory_);
   }
   void remove_files(std::span<const std::string> names) override {
-    check_overdue_sync();
+    check_overdue_call();
     for (const std::string& name : names) {
       identities_.forget_file(directory_ / name);
       FileDescriptor file = open_for_removal(directory_ / name);
@@ -202,8 +266,7 @@ class PosixFileSystem : public FileSystem {
   }
   bool is_hanging() override {
     const std::lock_guard guard(mutex_);
-    return overdue_sync_.valid() &&
-           overdue_sync_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+    return is_running(overdue_sync_) || is_running(overdue_read_);
   }
   ReserveStatus reserve_space(std::uint64_t size_bytes) override { return reserve_.update_size(size_bytes); }
 
@@ -220,7 +283,7 @@ class PosixFileSystem : public FileSystem {
       if (!is_file_synced) check_system_call(fdatasync(copy.get()), "fdatasync of " + name);
       if (!is_directory_synced) sync_directory(directory);
     });
-    run_with_timeout(std::move(sync), sync_timeout_.duration_ns + size_bytes * kSyncByteNs);
+    run_sync(std::move(sync), timeout_.duration_ns + size_bytes * kByteTimeoutNs);
     const std::lock_guard guard(mutex_);
     synced_versions_.insert(versions.begin(), versions.end());
   }
@@ -232,35 +295,58 @@ class PosixFileSystem : public FileSystem {
     const std::lock_guard guard(mutex_);
     synced_versions_.clear();
   }
-  // A start reads the files, and must not wait for a hanging disk. The thread may outlive this object.
-  void run_with_timeout(std::packaged_task<void()> sync, MonotonicNs wait_ns) {
-    check_overdue_sync();
-    std::future<void> result = sync.get_future();
-    std::thread thread(std::move(sync));
+  void run_sync(std::packaged_task<void()> sync, MonotonicNs wait_ns) {
+    check_overdue_call();
+    std::future<void> overdue_call = run_with_timeout(std::move(sync), wait_ns);
+    if (!overdue_call.valid()) return;
+    const std::lock_guard guard(mutex_);
+    overdue_sync_ = std::move(overdue_call);
+    throw describe_overdue_call();
+  }
+  void run_read(std::function<void()> read, std::size_t size_bytes = 0) {
+    check_overdue_read();
+    std::future<void> overdue_call = run_with_timeout(
+        std::packaged_task<void()>(std::move(read)), timeout_.read_duration_ns + size_bytes * kByteTimeoutNs);
+    if (!overdue_call.valid()) return;
+    const std::lock_guard guard(mutex_);
+    overdue_read_ = std::move(overdue_call);
+    throw describe_overdue_call();
+  }
+  // A start must not wait for a hanging disk. Returns a valid future if `call` still runs; its thread may
+  // outlive this object.
+  [[nodiscard]] std::future<void> run_with_timeout(std::packaged_task<void()> call,
+                                                   MonotonicNs wait_ns) const {
+    std::future<void> result = call.get_future();
+    std::thread thread(std::move(call));
     do {
       if (result.wait_for(std::chrono::nanoseconds(wait_ns.get_value())) == std::future_status::ready) {
         thread.join();
-        return result.get();
+        result.get();
+        return {};
       }
       wait_ns = 100 * kMillisecondNs;
-    } while (!sync_timeout_.may_expire());
+    } while (!timeout_.may_expire());
     thread.detach();
+    return result;
+  }
+  // The disk counts as failing until that call returns.
+  void check_overdue_call() {
+    if (is_hanging()) throw describe_overdue_call();
+  }
+  void check_overdue_read() {
     const std::lock_guard guard(mutex_);
-    overdue_sync_ = std::move(result);
-    throw describe_overdue_sync();
+    if (is_running(overdue_read_)) throw describe_overdue_call();
   }
-  // The disk counts as failing until that sync returns.
-  void check_overdue_sync() {
-    if (is_hanging()) throw describe_overdue_sync();
-  }
-  [[nodiscard]] std::system_error describe_overdue_sync() const {
-    return {EIO, std::generic_category(), "a sync or write in " + directory_.string() + " does not return"};
+  [[nodiscard]] std::system_error describe_overdue_call() const {
+    return {EIO, std::generic_category(),
+            "a read, sync or write in " + directory_.string() + " does not return"};
   }
 
   std::filesystem::path directory_;
-  const SyncTimeout sync_timeout_;
+  const DiskTimeout timeout_;
   std::mutex mutex_;
   std::future<void> overdue_sync_ GUARDED_BY(mutex_);
+  std::future<void> overdue_read_ GUARDED_BY(mutex_);
   std::set<FileVersion> synced_versions_ GUARDED_BY(mutex_);
   SpaceReserve reserve_{directory_};
   FileIdentities identities_;
@@ -274,9 +360,10 @@ bool is_unwritable_disk_error(const std::system_error& error) {
          number == EBADMSG;  // A corrupt file system reports the last two.
 }
 
-std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory, SyncTimeout sync_timeout) {
-  auto files = std::make_unique<PosixFileSystem>(directory, std::move(sync_timeout));
+std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory, DiskTimeout timeout) {
+  auto files = std::make_unique<PosixFileSystem>(directory, std::move(timeout));
   try {
+    files->test_reads();
     files->test_writes();
     files->create_directory();
   } catch (const std::system_error& error) {

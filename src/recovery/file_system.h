@@ -31,7 +31,11 @@ class FileSystem {
   // Calls consume() with the file's whole contents, which it first makes durable. If that fails,
   // is_file_replaced() is true from then on.
   virtual void read_file(const std::string& name, const std::function<void(Bytes)>& consume) = 0;
-  // These three change the directory durably. create_file() replaces an existing file.
+  // A value that the file keeps through writes, renames and reboots, and that no copy of it or of the
+  // directory has.
+  virtual std::string read_file_identity(const std::string& name) = 0;
+  // These three change the directory durably. create_file() replaces an existing file. new_name may be in a
+  // subdirectory, which rename_file() creates.
   virtual std::unique_ptr<OutputFile> create_file(const std::string& name) = 0;
   virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
   virtual void remove_files(std::span<const std::string> names) = 0;
@@ -39,7 +43,7 @@ class FileSystem {
   virtual bool is_file_replaced(const std::string& /*name*/) { return false; }
   // Why list_files() shows none of the files that the directory may have. Usually empty.
   virtual std::string get_listing_error() { return ""; }
-  // Whether a sync or a write of the start has exceeded its SyncTimeout, and has still not returned.
+  // Whether a read, a sync or a write of the start has exceeded its DiskTimeout, and has still not returned.
   virtual bool is_hanging() { return false; }
   // Keeps up to size_bytes of the disk allocated, less if it is nearly full. On a full disk, writes take
   // their space from this reserve, and removed files return theirs. A disk that cannot fill up needs none. It
@@ -50,18 +54,18 @@ class FileSystem {
 // Whether `error` comes from a disk that is read-only, full or failing, and not from the configuration.
 bool is_unwritable_disk_error(const std::system_error& error);
 
-// For the syncs of a start. One that exceeds it fails with EIO, and so does each change of the directory
-// until that sync returns.
-struct SyncTimeout {
-  MonotonicNs duration_ns = 10 * kSecondNs;
+// For the reads, syncs and writes of a start. One that exceeds it fails with EIO, and so does each change of
+// the directory until that call returns. After a read, so does each listing and each read.
+struct DiskTimeout {
+  MonotonicNs duration_ns = 10 * kSecondNs;                // For a sync.
   std::function<bool()> may_expire = [] { return true; };  // The wait continues while it returns false.
   MonotonicNs write_duration_ns =
       10 * kSecondNs;  // For the write with which open_directory() tests the disk.
+  MonotonicNs read_duration_ns = 10 * kSecondNs;
 };
 
 // Creates `directory`, readable only by its owner, if it is missing. On an unwritable disk, the first write
 // that succeeds does.
-std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory,
-                                           SyncTimeout sync_timeout = {});
+std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& directory, DiskTimeout timeout = {});
 
 }  // namespace ftnat::recovery

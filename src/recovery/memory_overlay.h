@@ -19,6 +19,9 @@ class MemoryOverlay final : public FileSystem {
 
   std::vector<std::string> list_files() override;
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override;
+  std::string read_file_identity(const std::string& name) override {
+    return files_ && files_->contains(name) ? "memory" : disk_->read_file_identity(name);
+  }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override;
   // In an overlay, `name` must have been created in it.
   void rename_file(const std::string& name, const std::string& new_name) override;

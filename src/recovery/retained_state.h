@@ -37,6 +37,7 @@ class RetainedStateView final : public FileSystem {
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
     files_.read_file(name == kAuditCursorName ? marker_name_ : name, consume);
   }
+  std::string read_file_identity(const std::string& name) override { return files_.read_file_identity(name); }
   std::unique_ptr<OutputFile> create_file(const std::string& /*name*/) override { refuse_write(); }
   void rename_file(const std::string& /*name*/, const std::string& /*new_name*/) override { refuse_write(); }
   void remove_files(std::span<const std::string> /*names*/) override { refuse_write(); }

@@ -19,6 +19,9 @@ class UnreadableDirectory final : public FileSystem {
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
     get_empty_disk().read_file(name, consume);
   }
+  std::string read_file_identity(const std::string& name) override {
+    return get_empty_disk().read_file_identity(name);
+  }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
     return get_empty_disk().create_file(name);
   }
@@ -51,8 +54,10 @@ class UnreadableDirectory final : public FileSystem {
 
 }  // namespace
 
-std::unique_ptr<FileSystem> hide_unreadable_directory(std::unique_ptr<FileSystem> files) {
+std::unique_ptr<FileSystem> hide_unreadable_directory(std::unique_ptr<FileSystem> files,
+                                                      const std::function<void(FileSystem&)>& check_files) {
   try {
+    check_files(*files);
     files->list_files();
     return files;
   } catch (const std::system_error& error) {

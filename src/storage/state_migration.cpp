@@ -78,7 +78,7 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
                                 .last_snapshot = {.position = end.position,
                                                   .committed_position = store.get_loaded_committed_position(),
                                                   .commit_time_ms = store.get_loaded_commit_time_ms()},
-                                .may_lack_synced_batches = store.get_damaged_position().has_value()};
+                                .may_lack_synced_batches = store.is_damaged()};
   };
   const auto flush_events = [&](std::uint16_t old_version) {
     if (exporter != nullptr && old_version < recovery::version4::kVersion) {

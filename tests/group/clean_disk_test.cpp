@@ -47,37 +47,54 @@ TEST(CleanDiskTest, WaitsUntilAGatewayHasAnsweredAnyNode) {
 }
 
 // Node a has stopped, at index 0, with c as its witness.
-std::optional<CleanStopState> load_clean_stop(const std::array<std::string, kGroupSize>& names,
-                                              NodeIndex self) {
-  const CleanStopState stop{.adopted_epoch = 3,
-                            .position = {3, 130},
-                            .incarnations = {{{1, 10}, {2, 20}, {3, 30}}},
-                            .witness_mask = 4,
-                            .node_mask = 1 | encode_node_names({"a", "b", "c"})};
+CleanStopState reorder_clean_stop(const std::vector<NodeName>& nodes) {
+  const std::vector<NodeName> saved_nodes = {{"a", "host1"}, {"b", "host2"}, {"c", "host3"}};
+  return apply_node_order({.adopted_epoch = 3,
+                           .position = {3, 130},
+                           .incarnations = {{{1, 10}, {2, 20}, {3, 30}}},
+                           .witness_mask = 4,
+                           .node_mask = 1},
+                          saved_nodes, nodes);
+}
+
+std::optional<CleanStopState> load_clean_stop(const std::vector<NodeName>& nodes, NodeIndex self) {
+  const CleanStopState stop = reorder_clean_stop(nodes);
   test::IdleNetwork network;
   test::IdleHost host;
   log::BatchLog log{4096};
   log.reset(stop.position);
-  GroupContext context{{.self = self, .clean_stop = stop, .node_names = names}, network, log, host};
+  GroupContext context{{.self = self, .clean_stop = stop}, network, log, host};
   return Membership(context).get_clean_stop_state();
 }
 
 TEST(CleanDiskTest, FollowsItsNodeToAnotherIndex) {
-  const std::array<std::string, kGroupSize> names = {"c", "a", "b"};
-  const CleanStopState stop = load_clean_stop(names, 1).value_or(CleanStopState());
-  EXPECT_EQ(stop.incarnations, (Incarnations{{{3, 30}, {1, 10}, {2, 20}}}));
-  EXPECT_EQ(stop.witness_mask, 1U);
-  EXPECT_EQ(stop.node_mask, 2 | encode_node_names(names));
+  for (const std::vector<NodeName>& nodes :
+       {std::vector<NodeName>{{"c", "host3"}, {"a", "host1"}, {"b", "host2"}},
+        {{"c", "host6"}, {"a", "host4"}, {"b", "host5"}},
+        {{"z", "host3"}, {"x", "host1"}, {"y", "host2"}}}) {
+    const CleanStopState stop = load_clean_stop(nodes, 1).value_or(CleanStopState());
+    EXPECT_EQ(stop.incarnations, (Incarnations{{{3, 30}, {1, 10}, {2, 20}}}));
+    EXPECT_EQ(stop.witness_mask, 1U);
+    EXPECT_EQ(stop.node_mask, 2U);
+  }
 }
 
 TEST(CleanDiskTest, IsNotThatOfThePeerWhichTookItsIndex) {
-  EXPECT_FALSE(load_clean_stop({"c", "a", "b"}, 0));
-  EXPECT_FALSE(load_clean_stop({"a", "b", "c"}, 1));
+  EXPECT_FALSE(load_clean_stop({{"c", "host3"}, {"a", "host1"}, {"b", "host2"}}, 0));
+  EXPECT_FALSE(load_clean_stop({{"a", "host1"}, {"b", "host2"}, {"c", "host3"}}, 1));
 }
 
-TEST(CleanDiskTest, KeepsItsIndexIfANodeIsRenamed) {
-  EXPECT_TRUE(load_clean_stop({"x", "b", "c"}, 0));
-  EXPECT_FALSE(load_clean_stop({"x", "b", "c"}, 1));
+TEST(CleanDiskTest, KeepsItsIndexIfNodesChangeOrExchangeOnlyTheirNamesOrAddresses) {
+  for (const std::vector<NodeName>& nodes :
+       {std::vector<NodeName>{{"x", "host1"}, {"b", "host2"}, {"c", "host3"}},
+        {{"b", "host1"}, {"a", "host2"}, {"c", "host3"}},
+        {{"c", "host1"}, {"a", "host2"}, {"b", "host3"}},
+        {{"a", "host2"}, {"b", "host1"}, {"c", "host3"}}}) {
+    const CleanStopState stop = load_clean_stop(nodes, 0).value_or(CleanStopState());
+    EXPECT_EQ(stop.incarnations, (Incarnations{{{1, 10}, {2, 20}, {3, 30}}}));
+    EXPECT_EQ(stop.witness_mask, 4U);
+    EXPECT_FALSE(load_clean_stop(nodes, 1));
+  }
 }
 
 }  // namespace

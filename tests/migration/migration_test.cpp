@@ -216,7 +216,7 @@ TEST_F(Migration, NothingIsWrittenUntilTheAuditEventsAreFlushed) {
   appended_count = 0;
   options.flush_events = [&](std::uint16_t) { flushed_count = appended_count; };
   recovery::migrate_state_directory(disk, get_version1_layout(), options);
-  EXPECT_EQ(disk.list_files().size(), 1U);
+  EXPECT_EQ(disk.list_files().size(), 2U);  // The snapshot and the owner file.
 }
 
 TEST_F(Migration, APowerLossOrAFullDiskAtAnyWriteLosesNothing) {

@@ -107,6 +107,19 @@ TEST_F(OperationsRestart, AReplicaLoadsItsDiskAgainWhenTheFirstPrimaryCrashes) {
   check_connections();
 }
 
+TEST_F(OperationsRestart, CopiedDirectoriesOpenWholeThroughARecovery) {
+  stop_group();
+  for (const config::NodeConfig& node : config_.nodes) {
+    std::filesystem::rename(node.data_directory / "state", node.data_directory / "original");
+    std::filesystem::copy(node.data_directory / "original", node.data_directory / "state");
+  }
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  ASSERT_TRUE(
+      wait_until([&] { return run_command({"status"}).output.find("is a copy") != std::string::npos; }, 60));
+  ASSERT_TRUE(wait_until([&] { return run_command({"recover"}).exit_code == 0; }, 60));
+  check_connections();
+}
+
 class OperationsForeignDisk : public OperationsRestart {
  protected:
   // Stops the group, renames each state/ to `name`, and doubles the block size.
@@ -156,6 +169,36 @@ TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplacedWhileThePeers
   start_node(0);
   wait_until_protected();
   check_connections();
+}
+
+TEST_F(OperationsForeignDisk, ACopyOfALaterGroupWithAnotherLayoutIsSetAsideAlthoughItsNodeStartsFirst) {
+  config_.layout.port_block_size /= 4;
+  write_config();
+  create_ring();  // The fence has seen the later group's epochs.
+  const std::filesystem::path& directory = config_.nodes[0].data_directory;
+  std::filesystem::copy(directory / "newer", directory / "state");
+  start_node(0);
+  ASSERT_TRUE(wait_until(
+      [&] {
+        return read_input_file(directory_.get_path() / "nodes.log", 1 << 20).find("waits for both peers") !=
+               std::string::npos;
+      },
+      60));
+  for (const NodeIndex index : {1, 2})
+    std::filesystem::rename(config_.nodes[index].data_directory / "older",
+                            config_.nodes[index].data_directory / "state");
+  start_node(1);
+  start_node(2);
+  wait_until_protected();
+  EXPECT_TRUE(wait_until(
+      [&] {
+        return std::ranges::any_of(std::filesystem::directory_iterator(directory / "state"),
+                                   [](const auto& entry) {
+                                     return entry.path().filename().string().starts_with("foreign-") &&
+                                            std::filesystem::exists(entry.path() / "owner.json");
+                                   });
+      },
+      60));
 }
 
 TEST_F(OperationsForeignDisk, ANewerStateOfAnotherLayoutIsKept) {

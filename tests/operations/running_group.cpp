@@ -70,12 +70,18 @@ void RunningGroup::TearDown() {
 
 void RunningGroup::write_config() const { replace_file(config_.path, config::format_config(config_)); }
 
-void RunningGroup::start_group() {
-  write_config();
-  peer::create_shared_key_file(config_.replication.key_file);
+void RunningGroup::create_ring() {
+  network_.reset();
+  std::filesystem::remove(config_.datapath.ring_file);
   network_ = std::make_unique<port::RingNetwork>(
       config_.datapath.ring_file,
       port::RingLayout{.queue_count = kWorkerCount, .link_count = kWorkerCount, .buffer_count = 8192});
+}
+
+void RunningGroup::start_group() {
+  write_config();
+  peer::create_shared_key_file(config_.replication.key_file);
+  create_ring();
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   wait_until_protected();
 }

@@ -43,6 +43,8 @@ class RunningGroup : public testing::Test {
   void TearDown() override;
 
   void write_config() const;
+  // Replaces the ring and its fence, while no node runs.
+  void create_ring();
   void start_group();
   void start_node(NodeIndex index);
   // Returns the primary, once both replicas are caught up.

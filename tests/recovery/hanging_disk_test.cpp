@@ -1,5 +1,6 @@
-// A state directory whose syncs do not return.
+// A state directory whose syncs, writes or reads do not return.
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -7,12 +8,16 @@
 #include <atomic>
 #include <thread>
 
-#include "recovery/file_system.h"
+#include "recovery/disk_store.h"
+#include "recovery/migration/migration.h"
+#include "recovery/unreadable_directory.h"
 #include "tests/base/test_support.h"
 
 namespace {
 std::atomic<bool> are_syncs_blocked{false};
 std::atomic<bool> are_writes_blocked{false};
+std::atomic<bool> are_reads_blocked{false};
+std::atomic<int> blocked_read_count{0};
 std::atomic<int> sync_count{0};
 }  // namespace
 
@@ -35,6 +40,15 @@ extern "C" int fsync(int descriptor) {
 extern "C" int utimensat(int directory, const char* path, const timespec times[2], int flags) noexcept {
   are_writes_blocked.wait(true);
   return static_cast<int>(syscall(SYS_utimensat, directory, path, times, flags));
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int madvise(void* address, size_t size_bytes, int advice) noexcept {
+  if (advice == MADV_POPULATE_READ && are_reads_blocked) {
+    ++blocked_read_count;
+    are_reads_blocked.wait(true);
+  }
+  return static_cast<int>(syscall(SYS_madvise, address, size_bytes, advice));
 }
 
 namespace ftnat::recovery {
@@ -118,6 +132,27 @@ TEST(HangingDiskTest, ReadsSyncEachVersionOfAFileOrTheDirectoryOnce) {
   EXPECT_EQ(count_syncs(), 0);
   first_file->append(std::array<std::uint8_t, 3>{});
   EXPECT_EQ(count_syncs(), 1);
+}
+
+TEST(HangingDiskTest, ADirectoryWhoseReadsHangCountsAsUnreadableAndKeepsItsFiles) {
+  const TemporaryDirectory directory;
+  const std::string name = StateFile::create(7, 1, /*is_log=*/false).name;
+  open_directory(directory.get_path())->create_file(name)->append(std::array<std::uint8_t, 3>{});
+  // Only the blocked read may time out, however slow the host is.
+  auto disk = open_directory(directory.get_path(), {.may_expire = [] { return blocked_read_count != 0; },
+                                                    .read_duration_ns = kMillisecondNs});
+  are_reads_blocked = true;
+  const auto files = hide_unreadable_directory(std::move(disk), check_format_versions);
+  EXPECT_TRUE(files->is_hanging());
+  EXPECT_NE(files->get_listing_error(), "");
+  EXPECT_TRUE(files->list_files().empty());
+  EXPECT_THROW(DiskStore(*files).probe_disk(), std::system_error);
+
+  are_reads_blocked = false;
+  are_reads_blocked.notify_all();
+  while (files->is_hanging()) std::this_thread::yield();
+  EXPECT_THROW(files->remove_files(std::array{name}), std::system_error);
+  EXPECT_TRUE(std::filesystem::exists(directory.get_path() / name));
 }
 
 TEST(HangingDiskTest, AMissingDirectoryIsOpened) {

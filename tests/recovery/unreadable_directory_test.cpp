@@ -22,6 +22,7 @@ class CorruptDirectory final : public FileSystem {
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
     disk_->read_file(name, consume);
   }
+  std::string read_file_identity(const std::string& name) override { return disk_->read_file_identity(name); }
   std::unique_ptr<OutputFile> create_file(const std::string& name) override {
     return disk_->create_file(name);
   }

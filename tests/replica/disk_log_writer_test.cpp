@@ -20,6 +20,9 @@ class ObservedDirectory final : public recovery::FileSystem {
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
     files_->read_file(name, consume);
   }
+  std::string read_file_identity(const std::string& name) override {
+    return files_->read_file_identity(name);
+  }
   std::unique_ptr<recovery::OutputFile> create_file(const std::string& name) override {
     return std::make_unique<Output>(files_->create_file(name), [this, name] { before_sync(name); });
   }

@@ -43,6 +43,10 @@ class FaultyDisk final : public recovery::FileSystem {
     const std::lock_guard guard(mutex_);
     disk_.read_file(name, consume);
   }
+  std::string read_file_identity(const std::string& name) override {
+    const std::lock_guard guard(mutex_);
+    return disk_.read_file_identity(name);
+  }
   std::unique_ptr<recovery::OutputFile> create_file(const std::string& name) override {
     const auto lock = begin_operation(Operation::kCreate, name);
     return std::make_unique<Output>(*this, name, disk_.create_file(name));

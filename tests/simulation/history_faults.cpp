@@ -1,5 +1,5 @@
-// Nodes start from disks of any earlier time, of peers and of earlier groups, between runs without
-// replication, new groups, and recoveries that a cut or a power loss disturbs.
+// Nodes start from rolled-back or copied disks of any earlier time, of peers and of other groups, between
+// runs without replication, new groups, and recoveries that a cut or a power loss disturbs.
 //
 // Each run of the group confirms a reload, and the number of ports that it denies serves as the version of
 // the state. One property must hold: the last confirmed version survives if any node that takes part has it.
@@ -133,8 +133,30 @@ class HistoryFaults {
     const NodeIndex owner = scheduler_.draw_percent(70) ? node : scheduler_.draw_below(kGroupSize);
     if (backups_[owner].empty() || scheduler_.draw_percent(20)) return change_disk(world_, node, {});
     const std::size_t index = scheduler_.draw_below(backups_[owner].size());
-    world_.trace("node {} gets backup {} of {} of node {}", node, index + 1, backups_[owner].size(), owner);
-    world_.machines[node].disk = backups_[owner][index];
+    const bool is_copy = scheduler_.draw_percent(50);
+    world_.trace("node {} gets {} {} of {} of node {}", node, is_copy ? "backup" : "volume snapshot",
+                 index + 1, backups_[owner].size(), owner);
+    world_.machines[node].disk = is_copy ? copy_files(backups_[owner][index]) : backups_[owner][index];
+  }
+
+  // A group that ran later gives one node its disk: the original if it had another key, and otherwise a copy.
+  void insert_foreign_disk(NodeIndex node) {
+    ++result_.fault_count;
+    const std::array own_disks = {world_.machines[0].disk, world_.machines[1].disk, world_.machines[2].disk};
+    const Epoch fence_epoch = world_.far_end.fence_epoch;
+    const bool is_copy = scheduler_.draw_percent(50);
+    const char* const key_id =
+        std::exchange(world_.settings.key_id, is_copy ? world_.settings.key_id : "other");
+    const auto own_backups = backups_;
+    start_new_group();
+    stop_nodes(draw_order(), 70);
+    const DiskImage disk = world_.machines[scheduler_.draw_below(kGroupSize)].disk;
+    for (NodeIndex index = 0; index < kGroupSize; ++index) world_.machines[index].disk = own_disks[index];
+    world_.trace("node {} gets {} disk of that group", node, is_copy ? "a copied" : "an original");
+    world_.machines[node].disk = is_copy ? copy_files(disk) : disk;
+    world_.far_end.fence_epoch = fence_epoch;
+    world_.settings.key_id = key_id;
+    backups_ = own_backups;
   }
 
   void interrupt_starts() {
@@ -155,7 +177,9 @@ class HistoryFaults {
   void restart_cleanly() {
     stop_nodes(draw_order(), 100);
     restart_fence();
-    if (scheduler_.draw_percent(70)) {
+    if (scheduler_.draw_percent(20)) {
+      insert_foreign_disk(scheduler_.draw_below(kGroupSize));
+    } else if (scheduler_.draw_percent(70)) {
       replace_disk(scheduler_.draw_below(kGroupSize));
     } else {
       interrupt_starts();
@@ -223,16 +247,22 @@ class HistoryFaults {
     if (std::ranges::all_of(order, is_empty)) start_node(order[2]);
     std::optional<NodeIndex> holder;
     Epoch known_epoch = 0;
+    int copy_count = 0;
     for (const NodeIndex node : order) {
       if (find_process(node) == nullptr) continue;
       if (get_version(*find_process(node)) == version_) holder = node;
       known_epoch = std::max(known_epoch, find_process(node)->get_status().position.epoch);
+      // A node that kept running has caught up since it loaded its copy.
+      if (find_process(node)->get_status().incarnation == 0 &&
+          find_process(node)->get_components().disk_store.is_copy())
+        ++copy_count;
     }
     const bool has_later_fence = version_epoch_ > known_epoch && world_.far_end.fence_epoch >= version_epoch_;
     scheduler_.run_for(4 * kRoundNs);  // A primary notices that it has lost its quorum.
     const bool needs_recovery = !wait_for_primary(500 * kMillisecondNs);
     expect(needs_recovery || !has_later_fence,
            "P2: the group resumes before an epoch that the fence has seen");
+    expect(needs_recovery || copy_count < 2, "P2: the group resumes by itself from a copy");
     if (needs_recovery) {
       // Two nodes alone cannot tell which of them has a foreign disk.
       if (holder && !has_replaced_disk_ && scheduler_.draw_percent(40)) cut_link(order[1], order[2]);

@@ -1,56 +1,9 @@
 // Starts and recoveries with disks of different histories. The checker would report any lost record.
 #include "group/messages.h"
-#include "tests/simulation/member_fixture.h"
+#include "tests/simulation/history_fixture.h"
 
 namespace ftnat::simulation {
 namespace {
-
-class HistoryTest : public MemberTest {
- protected:
-  using Nodes = std::initializer_list<NodeIndex>;
-
-  void stop_nodes(Nodes nodes) {
-    for (const NodeIndex node : nodes) {
-      get_process(node).stop_cleanly();
-      wait_for_exit(world_, node);
-    }
-  }
-  void crash_nodes(Nodes nodes) {
-    for (const NodeIndex node : nodes) get_process(node).crash();
-  }
-  void start_nodes(Nodes nodes) {
-    for (const NodeIndex node : nodes) world_.start_process(node);
-    run_rounds(12);
-  }
-  // Returns the new primary.
-  NodeIndex recover_on(NodeIndex node, std::optional<NodeIndex> source = std::nullopt) {
-    world_.log_checker.allow_loss(Loss::kEverything, world_.scheduler.get_time_ns() + kSecondNs);
-    EXPECT_EQ(get_process(node).call_member(
-                  [source](group::Member& member) { return member.request_recover(source); }),
-              std::nullopt);
-    if (!world_.run_until([&] { return world_.find_primary() != nullptr; }, kSecondNs))
-      throw Violation("no primary:" + world_.describe_nodes());
-    return world_.find_primary()->get_node();
-  }
-  log::History get_history(NodeIndex node) {
-    return get_process(node).get_components().state.get_policy().get_data().history;
-  }
-  // Without traffic and checkers, for histories in which epochs repeat.
-  void start_unobserved_group() {
-    world_.is_traffic_paused = true;
-    world_.start({.are_hosts_observed = false, .has_true_wall_clocks = true});
-    start_new_group();
-  }
-  void start_new_group() {
-    world_.far_end.fence_epoch = 0;
-    for (const NodeIndex node : {0, 1, 2}) world_.machines[node].disk.clear();
-    for (const NodeIndex node : {0, 1, 2}) world_.start_process(node, true);
-    ASSERT_TRUE(wait_until_protected());
-  }
-  bool wait_until_protected() {
-    return world_.run_until([&] { return world_.is_protected(); }, 2 * kSecondNs);
-  }
-};
 
 // Node 1 is admitted while node 0 still waits for the fence.
 TEST_F(HistoryTest, TwoCleanDisksResumeWithoutTheDiskOfTheirSharedWitness) {
@@ -233,9 +186,6 @@ TEST_F(HistoryTest, RunningAloneIsARecoveryUnlessTheNodeStoppedAlone) {
 }
 
 TEST_F(HistoryTest, OnlyARecoveryFromOneStateHasUnknownPorts) {
-  const auto has_unknown_ports = [this](NodeIndex node) {
-    return get_process(node).get_components().state.get_policy().get_recovery().has_unknown_ports != 0;
-  };
   start_unobserved_group();
   crash_nodes({0, 1, 2});
   start_nodes({0, 1});
@@ -258,22 +208,21 @@ TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
   world_.scheduler.run_for(2 * kSecondNs);
   crash_nodes({0, 1, 2});
   const std::array disks = {world_.machines[0].disk, world_.machines[1].disk, world_.machines[2].disk};
-  const auto has_unknown_ports = [&](Nodes nodes, NodeIndex damaged_node, bool is_torn) {
+  const auto recovers_with_unknown_ports = [&](Nodes nodes, NodeIndex damaged_node, bool is_torn) {
     for (const NodeIndex node : nodes) world_.machines[node].disk = disks[node];
     for (auto& [name, file] : world_.machines[damaged_node].disk) {
       if (!name.ends_with(".log") || file.bytes.empty()) continue;
       file.bytes[is_torn ? file.bytes.size() - 1 : file.bytes.size() / 2] ^= 1;
     }
     start_nodes(nodes);
-    const nat::NatState& state = get_process(recover_on(0)).get_components().state;
-    const bool result = state.get_policy().get_recovery().has_unknown_ports != 0;
+    const bool result = has_unknown_ports(recover_on(0));
     crash_nodes(nodes);
     return result;
   };
   for (const NodeIndex node : {0, 1}) {
-    EXPECT_TRUE(has_unknown_ports({0, 1}, node, /*is_torn=*/false));
-    EXPECT_FALSE(has_unknown_ports({0, 1}, node, /*is_torn=*/true));
-    EXPECT_FALSE(has_unknown_ports({0, 1, 2}, node, /*is_torn=*/false));
+    EXPECT_TRUE(recovers_with_unknown_ports({0, 1}, node, /*is_torn=*/false));
+    EXPECT_FALSE(recovers_with_unknown_ports({0, 1}, node, /*is_torn=*/true));
+    EXPECT_FALSE(recovers_with_unknown_ports({0, 1, 2}, node, /*is_torn=*/false));
   }
 }
 

@@ -1,6 +1,10 @@
-// A data directory in memory. It can be copied, so a crash or a backup is a copy.
+// A data directory in memory. A crash leaves a DiskImage. To assign an earlier one is to roll back a volume,
+// which keeps the files' identities; copy_files() makes a backup, which does not.
 #pragma once
 
+#include <fmt/format.h>
+
+#include <atomic>
 #include <map>
 #include <optional>
 
@@ -13,8 +17,19 @@ struct DiskFile {
   std::vector<std::uint8_t> bytes;
   std::size_t synced_bytes = 0;
   bool is_readable = true;
+  std::uint64_t inode = 0;
 };
 using DiskImage = std::map<std::string, DiskFile>;
+
+inline std::uint64_t allocate_inode() {
+  static std::atomic<std::uint64_t> last_inode;
+  return ++last_inode;
+}
+
+inline DiskImage copy_files(DiskImage image) {
+  for (auto& [name, file] : image) file.inode = allocate_inode();
+  return image;
+}
 
 class MemoryDisk final : public recovery::FileSystem {
  public:
@@ -48,9 +63,12 @@ class MemoryDisk final : public recovery::FileSystem {
     if (!image_.at(name).is_readable) throw std::system_error(EACCES, std::generic_category(), name);
     consume(image_.at(name).bytes);
   }
+  std::string read_file_identity(const std::string& name) override {
+    return fmt::format("{:016x}", image_.at(name).inode);
+  }
   std::unique_ptr<recovery::OutputFile> create_file(const std::string& name) override {
     before_write_(false);
-    image_[name] = {};
+    image_[name] = {.inode = allocate_inode()};
     return std::make_unique<Output>(*this, name);
   }
   void rename_file(const std::string& name, const std::string& new_name) override {

@@ -65,7 +65,9 @@ TEST_F(OutageTest, TheGatewaysPortIsDown) {
 
 class OneSidedOutageTest : public OutageTest, public testing::WithParamInterface<bool> {
  protected:
-  OneSidedOutageTest() : OutageTest({.waits_for_disk = GetParam()}) {}
+  // The clock runs for one more read lease, which the UDP flows must outlast with their timeout of 400 ms.
+  OneSidedOutageTest()
+      : OutageTest({.limits = {.read_lease_ns = 200 * kMillisecondNs}, .waits_for_disk = GetParam()}) {}
 };
 INSTANTIATE_TEST_SUITE_P(WaitsForDisk, OneSidedOutageTest, testing::Bool());
 

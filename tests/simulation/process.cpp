@@ -76,6 +76,7 @@ void Process::create_components() {
           .network = *clock_exchange_,
           .port = {port_, port_},
           .files = disk_,
+          .owner = {.key_id = world_.settings.key_id, .nodes = world_.node_names, .self = self_},
           .hash_key = {static_cast<std::uint8_t>(scheduler.draw_word())},
           .audit_sink = &audit_,
           .read_replay_cpu_ns = [this,

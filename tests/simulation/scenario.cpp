@@ -259,10 +259,11 @@ void check_traffic_counts(World& world, MonotonicNs extra_delay_ns) {
 void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
   Scheduler& scheduler = world.scheduler;
   DiskImage& disk = world.machines[node].disk;
-  const std::uint64_t choice = scheduler.draw_below(4);
-  world.trace("node {} has a {} disk", node, std::array{"kept", "new", "stale", "corrupt"}[choice]);
+  const std::uint64_t choice = scheduler.draw_below(5);
+  world.trace("node {} has a {} disk", node, std::array{"kept", "new", "stale", "corrupt", "copied"}[choice]);
   if (choice == 1) disk.clear();
   if (choice == 2) disk = backup;
+  if (choice == 4) disk = copy_files(backup);
   for (auto& [name, file] : disk) {
     if (choice == 3 && !file.bytes.empty() && scheduler.draw_percent(50)) {
       file.bytes[scheduler.draw_below(file.bytes.size())] ^= 1U << scheduler.draw_below(8);

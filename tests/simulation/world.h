@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/directory_owner.h"
 #include "nat/policy/settings.h"
 #include "tests/simulation/count_checker.h"
 #include "tests/simulation/far_end.h"
@@ -49,6 +50,7 @@ struct WorldSettings {
   bool is_traced = false;
   bool are_packets_traced = false;
   std::uint32_t disk_sync_interval_ms = 5;
+  const char* key_id = "own";  // See DirectoryOwner.
 
   [[nodiscard]] bool is_cold() const { return max_replay_ns != 0; }
 };
@@ -109,6 +111,8 @@ class World {
   bool is_traffic_paused = false;
   // No packet arrives from this side, and every node reports a path fault. The other side's packets go on.
   std::optional<Side> disconnected_side;
+  std::vector<NodeName> node_names = {
+      {"a", "host1"}, {"b", "host2"}, {"c", "host3"}};  // For the owner files.
   MonotonicNs count_loss_ns = kNeverNs;  // A process that exits may lose the counts of so long.
   MonotonicNs counts_settled_ns = 0;
   MonotonicNs max_log_blocked_ns = 0;  // For how long another task has kept a primary from sealing.

@@ -125,6 +125,9 @@ void write_migrated_snapshot(FileSystem& files, nat::NatState& state, const Load
     info.commit_time_ms = std::max(info.commit_time_ms, loaded.last_snapshot.commit_time_ms);
     info.is_from_damaged_files = loaded.may_lack_synced_batches ? 1 : 0;
   }
+  // The older formats count as originals, and the current one only with an owner file.
+  if (!read_state_owner(files).has_file)
+    write_state_owner(files, {.group_id = state.get_policy().get_data().history.group_id});
   DiskStore store(files);
   store.release_retained_states();  // Their events have been flushed too.
   SnapshotScanner scanner(state, 0, info);
