@@ -40,8 +40,8 @@ function(add_layer name)
 endfunction()
 
 # Includes point only toward the front of this list.
-set(FTNAT_LAYERS base packet log nat recovery group peer port attach config audit metrics datapath replica transfer
-                 storage primary admin gateway node fleet)
+set(FTNAT_LAYERS base packet log nat recovery group peer port dpdk attach config audit metrics datapath replica
+                 transfer storage primary admin gateway node fleet)
 foreach(layer ${FTNAT_LAYERS})
   add_subdirectory(src/${layer})
 endforeach()

@@ -1,6 +1,7 @@
 // The options of `ftnat bench`, and the workload that they describe.
 #pragma once
 
+#include "bench/dpdk/dpdk_plan.h"
 #include "bench/traffic/traffic_run.h"
 
 namespace ftnat::bench {
@@ -13,6 +14,8 @@ struct BenchOptions {
   // "table.key=value" for the nodes' configuration, or "workload.table.key=value" for the workload.
   std::vector<std::string> overrides;
   std::optional<double> max_outage_ms;
+  bool uses_dpdk = false;
+  DpdkDeviceKind dpdk_device = DpdkDeviceKind::kMemif;
   bool finds_max_rate = false;
   bool holds_connection_rate = false;
   bool is_pinning_disabled = false;

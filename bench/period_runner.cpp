@@ -33,7 +33,7 @@ MarkedFault::NodeMask select_loss_nodes(const FaultRecord& record, const config:
   const FaultAction action = record.fault.action;
   const bool must_be_lossless = action == FaultAction::kSwitchover || action == FaultAction::kStop;
   if (!must_be_lossless && !is_failure(action)) return {};
-  if (must_be_lossless || config.datapath.port != config::PortKind::kRing)
+  if (must_be_lossless || config.datapath.port == config::PortKind::kTunnel)
     return MarkedFault::NodeMask().set();
   return record.node_mask.to_ulong();
 }

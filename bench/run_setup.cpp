@@ -85,7 +85,7 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
   const std::vector<std::string> overrides = options.get_config_overrides();
   const config::Config requested = override_config(build_workload_config(workload, traffic), overrides);
   setup.cpus = divide_cpus(options, setup.plan, requested);
-  traffic.identifies_nodes = requested.datapath.port == config::PortKind::kRing;
+  traffic.identifies_nodes = requested.datapath.port != config::PortKind::kTunnel;
   traffic.forwarding_node_count = count_forwarding_nodes(requested);
   traffic.thread_count = setup.cpus.generator_thread_count;
   traffic.cpus = setup.cpus.generator_cpus;
@@ -99,7 +99,10 @@ RunSetup plan_setup(const BenchOptions& options, TrafficPlan plan, const RunDire
   if (std::ranges::count(list_all_faults(workload), FaultPhase::kSnapshot, &Fault::during) > 0) {
     config.replication.disk_snapshot_interval_s = 1;
   }
+  if (options.uses_dpdk)
+    configure_dpdk_port(config, options.dpdk_device, plan_ring_layout(workload, traffic));
   config = override_config(config, overrides);
+  if (options.uses_dpdk) name_dpdk_devices(config, options.dpdk_device);
   return setup;
 }
 
@@ -117,7 +120,12 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
           {"standby", replication.standby == config::Standby::kCold ? "cold" : "hot"},
           {"steering", config.datapath.steering == SteeringMode::kSpread ? "spread" : "primary"},
           {"lease_ms", replication.lease_ms},
-          {"port", config.datapath.port == config::PortKind::kTunnel ? "tunnel" : "ring"},
+          {"port", config.datapath.port == config::PortKind::kTunnel ? "tunnel"
+                   : options.uses_dpdk                               ? "dpdk"
+                                                                     : "ring"},
+          {"dpdk_device", options.uses_dpdk
+                              ? Report(options.dpdk_device == DpdkDeviceKind::kMemif ? "memif" : "vhost")
+                              : Report()},
           {"is_headers_only", options.is_headers_only},
           {"is_pinned", setup.cpus.is_pinned()},
           {"cpus", to_string(setup.cpus)},

@@ -87,7 +87,7 @@ Report judge_run(const BenchOptions& options, const Workload& workload, Measurem
   measurement.role_changes = group.list_role_changes();
   for (const config::NodeConfig& node : config.nodes) measurement.node_names.push_back(node.name);
   measurement.is_pinned = !config.nodes.front().link_cpus.empty();
-  measurement.identifies_nodes = config.datapath.port == config::PortKind::kRing;
+  measurement.identifies_nodes = config.datapath.port != config::PortKind::kTunnel;
 
   Report report = build_report(measurement, totals);
   for (std::size_t index = 0; index < measurement.faults.size(); ++index) {

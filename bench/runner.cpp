@@ -51,12 +51,20 @@ BenchResult run_bench(const BenchOptions& options) {
   check_memory(setup.config, estimate_memory_bytes(plan.workload, plan.traffic), layout);
   print_setup(options, setup);
 
-  port::RingNetwork ring(setup.config.datapath.ring_file, layout, setup.config.datapath.steering);
+  std::optional<port::RingNetwork> ring;
+  std::optional<DpdkSwitch> dpdk_switch;
+  port::NetworkEnd* network = nullptr;
+  if (options.uses_dpdk) {
+    network = &dpdk_switch.emplace(setup.config, options.dpdk_device, layout);
+  } else {
+    network = &ring.emplace(setup.config.datapath.ring_file, layout, setup.config.datapath.steering);
+  }
   // The generator touches its memory, on any CPU, while the nodes touch theirs.
-  auto pending_traffic = std::async(
-      std::launch::async, [&] { return std::make_unique<TrafficRun>(plan.workload, ring, plan.traffic); });
+  auto pending_traffic = std::async(std::launch::async, [&] {
+    return std::make_unique<TrafficRun>(plan.workload, *network, plan.traffic);
+  });
   configure_thread("ftnat", setup.cpus.service_cpus);
-  LocalGroup group(setup.config);
+  LocalGroup group(setup.config, dpdk_switch ? &*dpdk_switch : nullptr);
   prepare_group(list_all_faults(plan.workload), group);
   group.bootstrap_nodes();
   BenchResult result = measure_group(options, plan, *pending_traffic.get(), group);

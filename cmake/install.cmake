@@ -10,9 +10,10 @@ add_custom_command(
 add_custom_target(man_page DEPENDS ${man_page})
 add_dependencies(ftnat man_page)
 
-install(TARGETS ftnat ftnat-bench)
+install(TARGETS ftnat ftnat-bench ftnat-dpdk)
 install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ftnat-bench.1.gz)
+install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ftnat-dpdk.1.gz)
 install(PROGRAMS packaging/ftnat-interfaces TYPE SBIN)
 install(FILES packaging/ftnat@.service packaging/ftnat-interfaces.service DESTINATION lib/systemd/system)
 install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.conf)
@@ -42,7 +43,9 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, ethtool")
+# DPDK loads its drivers at run time, so dpkg-shlibdeps does not find them. The package dpdk recommends those of NICs.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "librte-mempool-stack23, librte-net-memif23, librte-net-vhost23, librte-net-virtio23")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "dpdk, etcd-server, ethtool")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
     ${PROJECT_SOURCE_DIR}/packaging/debian/postinst ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)

@@ -20,6 +20,7 @@ void run_impaired_node(const config::Config& config, NodeIndex node, bool is_boo
   const OffsetClock clock(control.wall_clock_offset_ms);
   if (control.intercepts_disk) intercept_disk_calls(control);
   intercept_log(control);
+  install_node_dpdk_port();
   node::run_node(config, node,
                  {.bootstrap = is_bootstrap,
                   .clock = &clock,
@@ -28,6 +29,8 @@ void run_impaired_node(const config::Config& config, NodeIndex node, bool is_boo
                       [&](auto port) {
                         return impair_port(std::move(port), node, config.datapath.worker_count, control);
                       }});
+  control.is_waiting_for_disconnection = config.datapath.port == config::PortKind::kDpdk;
+  while (control.is_waiting_for_disconnection) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "base/errors.h"
 #include "bench/cli/commands.h"
 #include "bench/runner.h"
 #include "bench/tunnel/remote_group.h"
@@ -21,12 +22,28 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
       ->allow_extra_args(false);
 }
 
-void add_tunnel_options(CLI::App& command, BenchOptions& options) {
+void add_port_options(CLI::App& command, BenchOptions& options) {
   command
       .add_option_function<std::string>(
-          "--port", [&](const std::string& port) { options.overrides.push_back("datapath.port=" + port); },
-          "How frames reach the nodes: shared-memory rings, or a gateway and the UDP tunnel")
-      ->check(CLI::IsMember({"ring", "tunnel"}));
+          "--port",
+          [&](const std::string& port) {
+            options.uses_dpdk = port == "dpdk";
+            if (!options.uses_dpdk) options.overrides.push_back("datapath.port=" + port);
+          },
+          "How frames reach the nodes: shared-memory rings, a gateway and the UDP tunnel, or virtual DPDK "
+          "devices")
+      ->check(CLI::IsMember({"ring", "tunnel", "dpdk"}));
+  command
+      .add_option_function<std::string>(
+          "--dpdk-device",
+          [&](const std::string& kind) {
+            options.dpdk_device = kind == "vhost" ? DpdkDeviceKind::kVhost : DpdkDeviceKind::kMemif;
+          },
+          "With --port dpdk: memif (the default; it needs huge pages) or vhost")
+      ->check(CLI::IsMember({"memif", "vhost"}));
+}
+
+void add_tunnel_options(CLI::App& command, BenchOptions& options) {
   CLI::Option* group =
       command.add_option("--group", options.group_path,
                          "Starts no nodes: uses those of this configuration file, through the tunnel");
@@ -70,12 +87,17 @@ void define_run_command(CLI::App& command) {
                      "Writes sampled (external endpoint, time, subscriber) rows as CSV");
   command.add_option("--sample-count", options->sample_count, "The most rows for --samples")
       ->check(CLI::Range(1, 10'000'000));
+  add_port_options(command, *options);
   add_tunnel_options(command, *options);
   command.add_option("--write-trace", options->trace_output_path,
                      "Writes the workload's connections as a flow trace and runs nothing");
   const auto fleet_options = std::make_shared<FleetBenchOptions>();
   add_fleet_bench_options(command, *fleet_options);
-  command.callback([options, fleet_options] {
+  command.callback([&command, options, fleet_options] {
+    if (!options->uses_dpdk && command.count("--dpdk-device") != 0)
+      throw InputError("--dpdk-device needs --port dpdk");
+    if (options->uses_dpdk && command.count("--group") + command.count("--fleet") != 0)
+      throw InputError("--port dpdk starts its own nodes, and excludes --group and --fleet");
     if (!options->trace_output_path.empty()) return write_workload_trace(*options);
     if (run_fleet_bench_command(*options, *fleet_options)) return;
     if (!options->node_addresses.empty()) return write_remote_group(*options);

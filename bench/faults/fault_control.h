@@ -45,6 +45,9 @@ struct FaultControl {
   // Not 0: from this time on the node cannot have a read lease (P6). The node clears it before it handles
   // anything from a peer while its links pass both ways, since that may complete a read barrier.
   std::atomic<MonotonicNs> silence_start_ns;
+  // A node on DPDK sets it after a clean stop, and ends once it is cleared. See
+  // DpdkSwitch::disconnect_node().
+  std::atomic<bool> is_waiting_for_disconnection;
   NodeObservations observations;
 
   // In the node: stops the whole process, once, if `point` is the armed stop_point.

@@ -43,14 +43,20 @@ std::filesystem::path get_fault_control_path(const config::Config& config, NodeI
   return config.datapath.ring_file.parent_path() / (config.nodes[node].name + ".faults");
 }
 
-LocalGroup::LocalGroup(config::Config config)
+LocalGroup::LocalGroup(config::Config config, DpdkSwitch* dpdk_switch)
     : config_(std::move(config)),
+      dpdk_switch_(dpdk_switch),
       monitor_(get_node_count(), [this](NodeIndex node) { return read_status(node); }) {
   replace_file(config_.path, config::format_config(config_));
   if (!exists(config_.replication.key_file)) peer::create_shared_key_file(config_.replication.key_file);
   for (NodeIndex node = 0; node < get_node_count(); ++node) {
     controls_.push_back(map_fault_control(get_fault_control_path(config_, node)));
   }
+}
+
+LocalGroup::~LocalGroup() {
+  for (NodeIndex node = 0; dpdk_switch_ != nullptr && node < get_node_count(); ++node)
+    dpdk_switch_->disconnect_node(node);
 }
 
 void LocalGroup::bootstrap_nodes() {
@@ -82,6 +88,7 @@ void LocalGroup::start_node(NodeIndex node, bool is_bootstrap) {
   std::vector<std::string> arguments = {get_executable_path(), kNodeCommand, "--config",
                                         config_.path,          "--node",     config_.nodes[node].name};
   if (is_bootstrap) arguments.emplace_back("--bootstrap");
+  if (dpdk_switch_ != nullptr) dpdk_switch_->connect_node(node);
   const std::scoped_lock lock(mutex_);
   processes_[node] = std::make_unique<ChildProcess>(arguments, get_log_path(config_, node));
   is_running_[node] = true;
@@ -112,6 +119,7 @@ void LocalGroup::kill_node(NodeIndex node) {
   // The kernel frees a process's memory on the CPU of its last thread, which may be the new primary's. A
   // machine that crashed would not use it.
   pin_process(get_pid(node), config_.nodes[node].service_cpus);
+  if (dpdk_switch_ != nullptr) dpdk_switch_->disconnect_node(node);
   take_process(node).reset();
   record_exit(node);
 }
@@ -130,10 +138,20 @@ void LocalGroup::stop_nodes(const std::vector<NodeIndex>& nodes) {
   }
   for (const NodeIndex node : nodes) {
     if (!processes[node]) continue;
+    if (dpdk_switch_ != nullptr) disconnect_stopping_node(node, *processes[node]);
     const std::optional<int> exit_code = processes[node]->wait_for_exit(kStopTimeoutMs);
     record_exit(node);
     if (exit_code != 0) throw make_exit_error(node, exit_code ? *exit_code : processes[node]->stop(0));
   }
+}
+
+// The node forwards until it has stopped, and then waits for this.
+void LocalGroup::disconnect_stopping_node(NodeIndex node, ChildProcess& process) {
+  std::atomic<bool>& is_waiting = get_control(node).is_waiting_for_disconnection;
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(kStopTimeoutMs);
+  while (!is_waiting && !process.wait_for_exit(1) && get_monotonic_ns() < deadline_ns) continue;
+  dpdk_switch_->disconnect_node(node);
+  is_waiting = false;
 }
 
 void LocalGroup::check_processes() {

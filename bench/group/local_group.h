@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/child_process.h"
+#include "bench/dpdk/dpdk_switch.h"
 #include "bench/faults/fault_control.h"
 #include "bench/group/group_monitor.h"
 #include "bench/tunnel/gateway_process.h"
@@ -19,8 +20,10 @@ std::filesystem::path get_fault_control_path(const config::Config& config, NodeI
 // Any thread may call any method. The destructor kills the nodes.
 class LocalGroup {
  public:
-  // Writes config.path and the key file. Starts no node.
-  explicit LocalGroup(config::Config config);
+  // Writes config.path and the key file. Starts no node. dpdk_switch, which the DPDK port needs, outlives the
+  // group.
+  explicit LocalGroup(config::Config config, DpdkSwitch* dpdk_switch = nullptr);
+  ~LocalGroup();
 
   // Starts every node with --bootstrap, and the gateway if they use the tunnel.
   void bootstrap_nodes();
@@ -53,12 +56,14 @@ class LocalGroup {
 
  private:
   [[nodiscard]] std::optional<ProcessStatus> read_status(NodeIndex node) const;
+  void disconnect_stopping_node(NodeIndex node, ChildProcess& process);
   void record_exit(NodeIndex node);
   void signal_node(NodeIndex node, int signal_number);
   std::unique_ptr<ChildProcess> take_process(NodeIndex node);
   [[nodiscard]] std::runtime_error make_exit_error(NodeIndex node, int exit_code) const;
 
   config::Config config_;
+  DpdkSwitch* const dpdk_switch_;
   GatewayProcess gateway_{config_.path};
   std::vector<std::shared_ptr<FaultControl>> controls_;
   mutable std::mutex mutex_;  // Guards processes_.

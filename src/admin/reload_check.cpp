@@ -117,6 +117,12 @@ void ReloadCheck::check_requirements(const nlohmann::json& request) const {
       throw InputError(fmt::format("a gateway's {0} interface has MTU {1}, and nat.{0}_mtu needs {2} or more",
                                    side == Side::kInside ? "inside" : "outside", max_mtu, mtu));
     }
+    if (running.datapath.port == config::PortKind::kDpdk && running.datapath.dpdk.mtu < mtu) {
+      throw InputError(
+          fmt::format("these settings need datapath.dpdk.mtu = {} or more, and the node runs with {}; "
+                      "restart it with that value first",
+                      mtu, running.datapath.dpdk.mtu));
+    }
   }
 }
 

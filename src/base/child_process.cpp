@@ -134,9 +134,19 @@ std::filesystem::path find_sibling_program(const std::string& name) {
   std::filesystem::path path = std::filesystem::read_symlink(kOwnImagePath).replace_filename(name);
   if (!std::filesystem::exists(path)) {
     throw std::runtime_error("this command needs " + path.string() +
-                             ", which does not exist; install ftnat and ftnat-bench in the same directory");
+                             ", which does not exist; install ftnat and " + name + " in the same directory");
   }
   return path;
+}
+
+void execute_sibling_program(const std::string& name, std::span<const char* const> arguments) {
+  const std::string program = find_sibling_program(name);
+  std::vector<const char*> pointers = {program.c_str()};
+  pointers.insert(pointers.end(), arguments.begin(), arguments.end());
+  pointers.push_back(nullptr);
+  execv(program.c_str(), const_cast<char* const*>(pointers.data()));
+  const int error = errno;
+  throw std::system_error(error, std::generic_category(), "cannot execute " + program);
 }
 
 }  // namespace ftnat

@@ -50,5 +50,7 @@ class ChildProcess {
 std::filesystem::path get_executable_path();
 // The program `name` in the running program's directory. Throws std::runtime_error if it is not there.
 std::filesystem::path find_sibling_program(const std::string& name);
+// Replaces this process with that program, or throws std::runtime_error. `arguments` follow its name.
+[[noreturn]] void execute_sibling_program(const std::string& name, std::span<const char* const> arguments);
 
 }  // namespace ftnat

@@ -10,3 +10,7 @@ target_link_libraries(ftnat_cli PUBLIC ftnat_command_line ftnat_fleet ftnat_node
 add_executable(ftnat)
 target_link_libraries(ftnat PRIVATE ftnat_cli)
 set_target_properties(ftnat PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_executable(ftnat-dpdk dpdk/install_port.cpp)
+target_link_libraries(ftnat-dpdk PRIVATE ftnat_cli ftnat_dpdk)
+set_target_properties(ftnat-dpdk PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

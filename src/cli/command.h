@@ -1,6 +1,8 @@
 // Each subcommand is one file that defines a CommandRegistration at namespace scope.
 #pragma once
 
+#include <span>
+
 #include "cli/command_line.h"
 
 namespace ftnat::cli {
@@ -9,5 +11,8 @@ namespace ftnat::cli {
 struct CommandRegistration {
   explicit CommandRegistration(void (*add_command)(CLI::App& app));
 };
+
+// The program's argv.
+std::span<char* const> get_program_arguments();
 
 }  // namespace ftnat::cli

@@ -9,16 +9,20 @@ std::vector<void (*)(CLI::App&)>& get_commands() {
   return commands;
 }
 
-void define_program(std::span<char* const> arguments, CLI::App& app) {
+std::span<char* const> program_arguments;
+
+void define_program(CLI::App& app) {
   app.name("ftnat")->description("A carrier-grade NAT and firewall that survives a machine crash.");
   app.set_version_flag("--version", "ftnat " FTNAT_VERSION);
   app.require_subcommand(1);
-  add_bench_command(app, arguments);
+  add_bench_command(app);
   for (const auto add_command : get_commands()) add_command(app);
-  add_merge_reports_command(*app.get_subcommand("fleet"), arguments);
+  add_merge_reports_command(*app.get_subcommand("fleet"));
 }
 
 }  // namespace
+
+std::span<char* const> get_program_arguments() { return program_arguments; }
 
 CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) {
   get_commands().push_back(add_command);
@@ -27,6 +31,6 @@ CommandRegistration::CommandRegistration(void (*add_command)(CLI::App&)) {
 }  // namespace ftnat::cli
 
 int main(int argc, char** argv) {
-  const std::span arguments(argv, argc);
-  return ftnat::cli::run_command_line(std::bind_front(ftnat::cli::define_program, arguments), argc, argv);
+  ftnat::cli::program_arguments = std::span(argv, argc);
+  return ftnat::cli::run_command_line(ftnat::cli::define_program, argc, argv);
 }

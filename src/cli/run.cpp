@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
+#include "base/child_process.h"
 #include "base/errors.h"
 #include "cli/command.h"
 #include "node/run_node.h"
+#include "port/dpdk/dpdk_devices.h"
 
 namespace ftnat::cli {
 namespace {
@@ -31,6 +33,8 @@ const CommandRegistration kRunCommand([](CLI::App& app) {
     if (!addresses) throw InputError("--foreign-prefixes: expected IPv4 prefixes");
     arguments->options.foreign_addresses.addresses = *addresses;
     const config::Config config = config::load_config(arguments->config_path);
+    if (config.datapath.port == config::PortKind::kDpdk && port::open_dpdk_devices == nullptr)
+      execute_sibling_program("ftnat-dpdk", get_program_arguments().subspan(1));
     node::run_node(config, config::find_node(config, arguments->node_name), arguments->options);
   });
 });

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/errors.h"
+#include "config/dpdk_config.h"
 #include "config/group_keys.h"
 #include "config/nat_config.h"
 #include "config/own_addresses.h"
@@ -29,6 +30,7 @@ void bind_node(TomlTable& table, NodeConfig& node) {
   table.bind_path("data_directory", node.data_directory);
   table.bind_path("admin_socket", node.admin_socket);
   bind_node_resources(table, node);
+  bind_device_keys(table, node);
 }
 
 void bind_nodes(TomlTable& root, Config& config) {

@@ -8,6 +8,7 @@
 
 #include "base/forwarding.h"
 #include "nat/policy/settings.h"
+#include "port/dpdk/dpdk_settings.h"
 #include "port/xdp/xdp_settings.h"
 
 namespace ftnat::config {
@@ -16,7 +17,7 @@ constexpr std::uint32_t kMaxWorkerCount = 64;
 
 enum class OutputCommit : std::uint8_t { kAll, kDependency };
 enum class Standby : std::uint8_t { kCold, kHot };
-enum class PortKind : std::uint8_t { kRing, kTunnel, kXdp };
+enum class PortKind : std::uint8_t { kRing, kTunnel, kXdp, kDpdk };
 enum class ExportTransport : std::uint8_t { kTcp, kUdp };
 
 // [replication]
@@ -44,7 +45,13 @@ struct DatapathConfig {
   SteeringMode steering = SteeringMode::kPrimary;
   PortKind port = PortKind::kRing;
   std::filesystem::path ring_file;  // With PortKind::kRing.
-  port::XdpSettings xdp;            // With PortKind::kXdp.
+  port::XdpSettings xdp;            // If has_interfaces(), and for a gateway.
+  port::DpdkSettings dpdk;          // With PortKind::kDpdk.
+
+  // Whether the node is attached through Linux interfaces, which with DPDK are TAP interfaces.
+  [[nodiscard]] bool has_interfaces() const {
+    return port == PortKind::kXdp || (port == PortKind::kDpdk && dpdk.control == port::DpdkControl::kTap);
+  }
 };
 
 // [tunnel], with PortKind::kTunnel.
@@ -86,6 +93,7 @@ struct NodeConfig {
   std::vector<int> service_cpus;          // Every other thread.
   std::string metrics_address;            // "host:port" of the HTTP endpoint. Empty: none.
   std::array<std::string, 2> interfaces;  // Indexed by Side. Empty: the name in DatapathConfig::xdp.
+  std::array<std::string, 2> devices;     // The same for DatapathConfig::dpdk.
 };
 
 struct Config {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/dpdk_config.h"
 #include "config/nat_config.h"
 #include "config/xdp_config.h"
 
@@ -33,10 +34,14 @@ void bind_datapath(TomlTable& table, DatapathConfig& datapath, PortKind gateway_
   table.bind_enum("steering", datapath.steering,
                   {{"primary", SteeringMode::kPrimary}, {"spread", SteeringMode::kSpread}});
   table.bind_enum("port", datapath.port,
-                  {{"ring", PortKind::kRing}, {"tunnel", PortKind::kTunnel}, {"xdp", PortKind::kXdp}});
+                  {{"ring", PortKind::kRing},
+                   {"tunnel", PortKind::kTunnel},
+                   {"xdp", PortKind::kXdp},
+                   {"dpdk", PortKind::kDpdk}});
   table.bind_path("ring_file", datapath.ring_file);
+  bind_dpdk_keys(table, datapath.dpdk, datapath.port == PortKind::kDpdk);
   bind_xdp_keys(table.bind_table("xdp"), datapath.xdp,
-                datapath.port == PortKind::kXdp || gateway_port == PortKind::kXdp);
+                datapath.has_interfaces() || gateway_port == PortKind::kXdp);
 }
 
 void bind_tunnel(TomlTable& table, TunnelConfig& tunnel) {

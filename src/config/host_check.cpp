@@ -28,7 +28,7 @@ std::size_t estimate_memory_bytes(const Config& config) {
 
 NodeLimits read_node_limits(const Config& config, NodeIndex self) {
   NodeLimits limits{read_memory_bytes(), get_log_bytes(config)};
-  for (std::size_t side = 0; config.datapath.port == PortKind::kXdp && side < 2; ++side) {
+  for (std::size_t side = 0; config.datapath.has_interfaces() && side < 2; ++side) {
     const std::string& own_name = config.nodes[self].interfaces[side];
     limits.interface_names[side] = own_name.empty() ? config.datapath.xdp.segments[side].interface : own_name;
     limits.interface_mtus[side] = read_interface_mtu(limits.interface_names[side]);

@@ -3,6 +3,7 @@
 #include "attach/segment/segment.h"
 #include "base/errors.h"
 #include "base/socket.h"
+#include "config/dpdk_config.h"
 #include "config/log_size.h"
 #include "nat/policy/policy.h"
 #include "port/xdp/interface.h"
@@ -47,12 +48,12 @@ void check_log_size(const TomlTable& root, const Config& config) {
 void check_xdp_settings(const TomlTable& root, const Config& config) {
   for (const auto& [key, mtu] : {std::pair("nat.inside_mtu", config.nat.inside_mtu),
                                  std::pair("nat.outside_mtu", config.nat.outside_mtu)}) {
-    if (mtu > port::kMaxXdpMtu)
+    if (mtu > port::kMaxXdpMtu && config.datapath.port != PortKind::kDpdk)
       root.reject(key,
                   fmt::format(R"(expected at most {} with port = "xdp", found {})", port::kMaxXdpMtu, mtu));
   }
   if (config.datapath.xdp.attachment == port::AttachmentKind::kRouted) {
-    if (config.datapath.port == PortKind::kXdp) return;
+    if (config.datapath.has_interfaces()) return;
     root.reject("datapath.xdp.attachment", R"(expected "segment" for the gateway of a tunnel)");
   }
   try {
@@ -69,7 +70,7 @@ bool has_xdp_gateway(const Config& config) {
 void check_node(const TomlTable& root, const Config& config, std::size_t index) {
   const NodeConfig& node = config.nodes[index];
   const std::string path = fmt::format("node[{}]", index);
-  if (config.datapath.port == PortKind::kXdp) check_interfaces(root, config, &node, path);
+  if (config.datapath.has_interfaces()) check_interfaces(root, config, &node, path);
   for (const std::string& gateway : config.tunnel.gateways) {
     const auto [gateway_host, gateway_port] = parse_host_port(gateway).value();
     if (config.datapath.port == PortKind::kTunnel && config.replication.enabled &&
@@ -131,7 +132,7 @@ void validate_group(const TomlTable& root, const Config& config) {
   check_pool_size(root, config);
   check_pool_addresses(root, config);
   check_log_size(root, config);
-  if (config.datapath.port == PortKind::kXdp || has_xdp_gateway(config)) check_xdp_settings(root, config);
+  if (config.datapath.has_interfaces() || has_xdp_gateway(config)) check_xdp_settings(root, config);
 }
 
 void check_collector_addresses(const Config& config) {
@@ -154,6 +155,7 @@ void validate_nodes(const TomlTable& root, const Config& config) {
                                     node_count));
   }
   if (has_xdp_gateway(config)) check_interfaces(root, config, nullptr, "datapath.xdp");
+  if (config.datapath.port == PortKind::kDpdk) validate_dpdk(root, config);
   for (std::size_t index = 0; index < node_count; ++index) {
     check_node(root, config, index);
     for (std::size_t other = 0; other < index; ++other) check_distinct_nodes(root, config, index, other);

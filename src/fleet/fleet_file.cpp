@@ -113,6 +113,9 @@ void bind_shard(config::TomlTable& table, Entry<Shard>& entry, const config::Con
 // Rejects the keys of a group's file that have no meaning in a fleet.
 void check_group_keys(config::TomlTable& table, const config::Config& config) {
   if (!config.replication.enabled) table.reject("replication.enabled", "a fleet needs true");
+  if (config.datapath.port == config::PortKind::kDpdk)
+    table.reject("datapath.port",
+                 R"(a fleet does not support "dpdk", since its members cannot share a device)");
   if (config.datapath.xdp.attachment == port::AttachmentKind::kRouted)
     table.reject("datapath.xdp.attachment", R"(a fleet needs "segment")");
   if (!config.replication.key_file.empty()) {

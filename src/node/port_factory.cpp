@@ -1,9 +1,12 @@
 #include "node/port_factory.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 
 #include "base/errors.h"
+#include "config/dpdk_config.h"
 #include "gateway/gateway_options.h"
+#include "node/dpdk_port.h"
 #include "node/xdp_port.h"
 #include "port/ring/ring_port.h"
 #include "port/tunnel/tunnel_port.h"
@@ -20,9 +23,18 @@ port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex se
     const std::string& interface = config.nodes[self].interfaces[side];
     if (!interface.empty()) datapath.xdp.segments[side].interface = interface;
   }
+  std::unique_ptr<FrameSource> source;
+  if (datapath.port == config::PortKind::kDpdk) {
+    datapath.dpdk = config::get_node_dpdk_settings(config, self);
+    const std::vector<int>& worker_cpus = config.nodes[self].worker_cpus;
+    const int cpu = worker_cpus.empty() ? sched_getcpu() : worker_cpus.front();
+    if (!datapath.has_interfaces()) return open_direct_port(datapath, cpu, self);
+    source = open_dpdk_source(datapath, cpu);
+  }
   return open_xdp_port(datapath, config.layout, config.nat, self,
                        config.replication.enabled ? peer::load_shared_key(config.replication.key_file)
-                                                  : peer::generate_shared_key());
+                                                  : peer::generate_shared_key(),
+                       std::move(source));
 }
 
 port::TrafficPort create_gateway_port(const config::Config& config, const port::GatewayOptions& options) {

@@ -44,12 +44,37 @@ void record_interfaces(const port::XdpSettings& settings) {
   }
 }
 
+class SocketSource final : public FrameSource {
+ public:
+  explicit SocketSource(const config::DatapathConfig& datapath)
+      : worker_count_(datapath.worker_count), allows_zero_copy_(datapath.xdp.allows_zero_copy) {}
+
+  [[nodiscard]] std::uint32_t count_interface_queues() const override { return worker_count_; }
+
+  std::unique_ptr<port::DeviceQueue> create_queue(const port::XdpDevices& devices,
+                                                  std::uint32_t worker_index) override {
+    auto sockets =
+        std::make_unique<port::XdpSockets>(devices, worker_index, worker_count_, allows_zero_copy_);
+    if (worker_index + 1 != worker_count_) return sockets;
+    for (const port::XdpDevice& device : devices.get_devices()) {
+      log_info("attached to {} ({} queues) in {} mode", device.name, device.queue_count,
+               sockets->is_zero_copy() ? "zero-copy" : "copy");
+    }
+    return sockets;
+  }
+
+ private:
+  const std::uint32_t worker_count_;
+  const bool allows_zero_copy_;
+};
+
 class XdpPort final : public port::QueueSet {
  public:
   XdpPort(const std::array<port::Interface, 2>& interfaces, const config::DatapathConfig& datapath,
           const nat::NatLayout& layout, const nat::NatSettings& nat, NodeIndex self,
-          const peer::SharedKey& key)
-      : devices_(interfaces) {
+          const peer::SharedKey& key, std::unique_ptr<FrameSource> source)
+      : devices_(interfaces), source_(std::move(source)) {
+    source_->start(devices_);
     if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {
       attachment_ = std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp,
                                                                AddressSet(layout.inside_prefixes), self,
@@ -59,19 +84,11 @@ class XdpPort final : public port::QueueSet {
                                                                 self, key, kSystemClock);
     }
     set_mtus({nat.inside_mtu, nat.outside_mtu});
-    bool is_zero_copy = false;
     for (std::uint32_t index = 0; index < datapath.worker_count; ++index) {
-      auto sockets = std::make_unique<port::XdpSockets>(devices_, index, datapath.worker_count,
-                                                        datapath.xdp.allows_zero_copy);
-      is_zero_copy = sockets->is_zero_copy();
-      queues_.push_back(
-          std::make_unique<port::EthernetQueue>(std::move(sockets), attachment_->get_resolvers()));
+      queues_.push_back(std::make_unique<port::EthernetQueue>(source_->create_queue(devices_, index),
+                                                              attachment_->get_resolvers()));
     }
     for (Task* task : attachment_->get_tasks()) threads_.push_back(start_task_thread(*task, "attachment"));
-    for (const port::XdpDevice& device : devices_.get_devices()) {
-      log_info("attached to {} ({} queues) in {} mode", device.name, device.queue_count,
-               is_zero_copy ? "zero-copy" : "copy");
-    }
   }
 
   port::PortQueue& get_queue(std::size_t worker_index) override { return *queues_.at(worker_index); }
@@ -91,6 +108,7 @@ class XdpPort final : public port::QueueSet {
   void refresh_port() {
     if (get_monotonic_ns() < next_check_ns_) return;
     next_check_ns_ = get_monotonic_ns() + kInterfaceCheckIntervalNs;
+    source_->check_connections();
     for (const port::Interface& interface : devices_.get_interfaces()) {
       if (!refresh_interface(interface)) continue;
       throw std::runtime_error(
@@ -108,6 +126,7 @@ class XdpPort final : public port::QueueSet {
   }
 
   port::XdpDevices devices_;
+  std::unique_ptr<FrameSource> source_;
   std::unique_ptr<attach::Attachment> attachment_;
   std::vector<std::unique_ptr<port::EthernetQueue>> queues_;
   std::vector<std::jthread> threads_;
@@ -118,17 +137,20 @@ class XdpPort final : public port::QueueSet {
 }  // namespace
 
 port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatLayout& layout,
-                                const nat::NatSettings& nat, NodeIndex self, const peer::SharedKey& key) {
+                                const nat::NatSettings& nat, NodeIndex self, const peer::SharedKey& key,
+                                std::unique_ptr<FrameSource> source) {
+  if (!source) source = std::make_unique<SocketSource>(datapath);
   const std::array interfaces = {port::read_interface(datapath.xdp.segments[0].interface),
                                  port::read_interface(datapath.xdp.segments[1].interface)};
-  port::check_interface(interfaces[0], datapath.xdp, datapath.worker_count, nat.inside_mtu);
-  port::check_interface(interfaces[1], datapath.xdp, datapath.worker_count, nat.outside_mtu);
+  port::check_interface(interfaces[0], datapath.xdp, source->count_interface_queues(), nat.inside_mtu);
+  port::check_interface(interfaces[1], datapath.xdp, source->count_interface_queues(), nat.outside_mtu);
   for (const port::Interface& interface : interfaces) {
     port::disable_kernel_forwarding(interface.name);
     port::restrict_kernel_arp(interface.name);
   }
   record_interfaces(datapath.xdp);
-  const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key);
+  const auto xdp_port =
+      std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key, std::move(source));
   xdp_port->set_pool(AddressSet(nat.external_prefixes));
   port::TrafficPort port = port::watch_pool_thread(
       {.queues = xdp_port,

@@ -28,7 +28,7 @@ LogWriter::LogWriter(const datapath::WorkerEnvironment& environment, log::BatchL
       clock_(environment.clock),
       permission_(environment.permission),
       read_lease_ns_(environment.limits.read_lease_ns),
-      is_routed_(environment.config.datapath.port == config::PortKind::kXdp &&
+      is_routed_(environment.config.datapath.has_interfaces() &&
                  environment.config.datapath.xdp.attachment == port::AttachmentKind::kRouted),
       log_(log),
       follower_(follower),

@@ -11,7 +11,8 @@ import pytest
 from bench_process import FTNAT_MUTANT, BenchRun
 from report_checks import get_samples
 
-PORTS = ["ring", "tunnel"]  # Values of `ftnat bench --port`.
+# Values of `ftnat bench --port`, with their options.
+PORTS = {"ring": [], "tunnel": [], "dpdk": ["--dpdk-device=vhost"]}
 FAULT_COUNT = 9
 CONTROL_FAULT_COUNT = 5
 MAX_MEDIAN_MS = 100
@@ -45,7 +46,7 @@ def measure_medians(port, actions, fault_count, *options, mutation=None):
         prefill_waiting_entries = false
         fault_interval_s = 0.5
         fault_sequence = [{faults}]"""
-    with BenchRun(workload, "--port", port, *options, program=mutation and FTNAT_MUTANT,
+    with BenchRun(workload, "--port", port, *PORTS[port], *options, program=mutation and FTNAT_MUTANT,
                   environment={"FTNAT_MUTATION": mutation or "none"}) as run:
         report = run.read_report() if options or mutation else run.wait_for_report()
     ends_s = [fault["at_s"] for fault in report["faults"][1:]] + [report["duration_s"]]

@@ -2,6 +2,10 @@
 
 #include <arpa/inet.h>
 
+#include <algorithm>
+
+#include "port/xdp/wire_format.h"
+
 namespace ftnat::port {
 namespace {
 
@@ -30,6 +34,13 @@ std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_
     add_tag(word);
   }
   return std::nullopt;
+}
+
+void erase_frame(MutableBytes frame) {
+  std::ranges::copy(kNearestBridgeMac, frame.begin());
+  std::ranges::fill(frame.subspan(kEtherTypeOffset), 0);
+  const std::uint16_t ether_type = htons(kEtherTypeProbe);
+  std::memcpy(&frame[kEtherTypeOffset], &ether_type, sizeof ether_type);
 }
 
 void remove_vlan_tag(Frame& frame) {

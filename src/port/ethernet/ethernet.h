@@ -30,6 +30,9 @@ struct EthernetFrame {
 // `stripped_tag` is an outermost tag that the kernel has removed from `frame`, or 0.
 std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag = 0);
 
+// Turns a frame that a ring cannot take back into an empty probe, which no switch forwards.
+void erase_frame(MutableBytes frame);
+
 // Both move the start of the frame by the four bytes of its outermost tag.
 void remove_vlan_tag(Frame& frame);
 void insert_vlan_tag(Frame& frame, std::uint32_t tag);

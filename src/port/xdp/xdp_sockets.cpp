@@ -13,7 +13,6 @@
 #include "base/errors.h"
 #include "packet/checksum.h"
 #include "packet/flow.h"
-#include "port/xdp/wire_format.h"
 
 namespace ftnat::port {
 namespace {
@@ -235,7 +234,6 @@ void XdpSockets::flush() {
   }
 }
 
-// A descriptor cannot be taken back, so its frame becomes an empty probe that no switch forwards.
 void XdpSockets::erase_expired_frames(Socket& socket) {
   const MonotonicNs now_ns = get_monotonic_ns();
   if (now_ns < socket.next_expiry_ns) return;
@@ -248,10 +246,7 @@ void XdpSockets::erase_expired_frames(Socket& socket) {
       socket.next_expiry_ns = std::min(socket.next_expiry_ns, expiry_ns);
       continue;
     }
-    std::uint8_t* data = memory_.data() + descriptor.addr;
-    std::ranges::copy(kNearestBridgeMac, data);
-    std::fill(data + kEtherTypeOffset, data + descriptor.len, 0);
-    packet::store_be16(data + kEtherTypeOffset, kEtherTypeProbe);
+    erase_frame({memory_.data() + descriptor.addr, descriptor.len});
   }
 }
 

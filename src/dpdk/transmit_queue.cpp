@@ -1,0 +1,67 @@
+#include "dpdk/transmit_queue.h"
+
+namespace ftnat::dpdk {
+
+TransmitQueue::~TransmitQueue() {
+  drop_waiting_frames();
+  release_sent_frames(std::numeric_limits<MonotonicNs>::max());
+}
+
+std::size_t TransmitQueue::flush(MonotonicNs now_ns) {
+  const std::size_t old_count = get_waiting_count();
+  release_sent_frames(now_ns);
+  while (get_waiting_count() != 0) {
+    if (expiry_times_ns_[first_index_] <= now_ns) {
+      rte_pktmbuf_free(mbufs_[first_index_++]);
+    } else if (!send_burst(now_ns)) {
+      break;
+    }
+  }
+  // Moves each frame a bounded number of times.
+  if (first_index_ >= get_waiting_count()) {
+    const auto count = static_cast<std::ptrdiff_t>(std::exchange(first_index_, 0));
+    mbufs_.erase(mbufs_.begin(), mbufs_.begin() + count);
+    expiry_times_ns_.erase(expiry_times_ns_.begin(), expiry_times_ns_.begin() + count);
+  }
+  return old_count - get_waiting_count();
+}
+
+bool TransmitQueue::send_burst(MonotonicNs now_ns) {
+  constexpr std::size_t kMaxTransmitBurstSize = 128;
+  std::size_t count = 1;
+  const std::size_t max_count = std::min(get_waiting_count(), kMaxTransmitBurstSize);
+  while (count < max_count && expiry_times_ns_[first_index_ + count] > now_ns) ++count;
+  const std::span burst(&mbufs_[first_index_], count);
+  if (erases_late_frames_) {
+    for (rte_mbuf* mbuf : burst) rte_mbuf_refcnt_set(mbuf, 2);
+  }
+  const std::size_t sent_count = rte_eth_tx_burst(address_.port_id, address_.queue_id, burst.data(), count);
+  if (erases_late_frames_) {
+    for (std::size_t index = 0; index < sent_count; ++index)
+      sent_frames_.push_back({burst[index], expiry_times_ns_[first_index_ + index]});
+    for (rte_mbuf* mbuf : burst.subspan(sent_count)) rte_mbuf_refcnt_set(mbuf, 1);
+  }
+  first_index_ += sent_count;
+  return sent_count == count;
+}
+
+// A driver may keep a frame long after it has left, and erasing that one does no harm.
+void TransmitQueue::release_sent_frames(MonotonicNs now_ns) {
+  for (; !sent_frames_.empty(); sent_frames_.pop_front()) {
+    const auto [mbuf, expiry_ns] = sent_frames_.front();
+    if (rte_mbuf_refcnt_read(mbuf) != 1) {
+      if (now_ns < expiry_ns) return;
+      port::erase_frame({rte_pktmbuf_mtod(mbuf, std::uint8_t*), mbuf->data_len});
+    }
+    rte_pktmbuf_free(mbuf);
+  }
+}
+
+void TransmitQueue::drop_waiting_frames() {
+  rte_pktmbuf_free_bulk(mbufs_.data() + first_index_, get_waiting_count());
+  mbufs_.clear();
+  expiry_times_ns_.clear();
+  first_index_ = 0;
+}
+
+}  // namespace ftnat::dpdk

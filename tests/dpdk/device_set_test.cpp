@@ -1,0 +1,316 @@
+#include "dpdk/device_set.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <rte_eth_ring.h>
+
+#include <thread>
+
+#include "base/clock.h"
+#include "base/errors.h"
+
+namespace ftnat::dpdk {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+using WireFrame = std::vector<std::uint8_t>;
+
+constexpr port::MacAddress kOwnMac = {2, 0, 0, 0, 0, 9};
+constexpr std::array<std::uint16_t, 2> kVlanIds = {101, 102};
+constexpr std::uint32_t kHostAddress = 0xC6120001;
+constexpr std::size_t kWorkerCount = 2;
+constexpr std::size_t kTrafficQueueCount = 4;
+constexpr std::size_t kBufferCount = 2048;
+constexpr std::size_t kRingSize = 64;
+constexpr MonotonicNs kNeverNs = std::numeric_limits<MonotonicNs>::max();
+
+// An IPv4 frame, with `number` as its source address.
+WireFrame build_frame(std::uint16_t vlan_id, std::uint32_t number, std::size_t size_bytes = 64,
+                      std::uint32_t destination = 0xC0000201,
+                      std::uint16_t ether_type = RTE_ETHER_TYPE_IPV4) {
+  WireFrame frame(kOwnMac.begin(), kOwnMac.end());
+  const auto append = [&](std::uint32_t value, int byte_count) {
+    while (byte_count-- > 0) frame.push_back(value >> 8 * byte_count);
+  };
+  frame.resize(port::kEtherTypeOffset, 2);
+  if (vlan_id != 0) append(port::make_vlan_tag(port::kEtherTypeVlan, vlan_id), 4);
+  append(ether_type, 2);
+  for (const std::uint32_t word : {0x45000000U, 0U, 0x40110000U, number, destination}) append(word, 4);
+  frame.resize(size_bytes + (vlan_id != 0 ? port::kVlanTagBytes : 0), 0x5A);
+  return frame;
+}
+
+WireFrame copy_frame(const Frame& frame) { return {frame.data, frame.data + frame.length}; }
+
+// One trunk, whose rings the test fills and empties.
+class DeviceSetTest : public testing::Test {
+ protected:
+  static void SetUpTestSuite() {
+    start_eal({.uses_huge_pages = false, .memory_bytes = std::size_t{2} << 30, .cpu = sched_getcpu()});
+    wire_pool = create_pool({.buffer_count = 8192, .frame_bytes = 9216});
+  }
+
+  void start_device(port::DpdkControl control, bool erases_late_frames = false) {
+    static int device_count = 0;
+    const std::string name = std::to_string(device_count++);
+    for (std::size_t queue = 0; queue <= kTrafficQueueCount; ++queue) {
+      const auto create_ring = [&](char direction, std::size_t size) {
+        return rte_ring_create(fmt::format("{}{}{}", name, direction, queue).c_str(), size, SOCKET_ID_ANY,
+                               RING_F_EXACT_SZ);
+      };
+      receive_rings.push_back(create_ring('r', 4096));
+      transmit_rings.push_back(create_ring('t', kRingSize));
+    }
+    ASSERT_GE(rte_eth_from_rings(name.c_str(), receive_rings.data(), receive_rings.size(),
+                                 transmit_rings.data(), transmit_rings.size(), 0),
+              0);
+    settings = {.control = control,
+                .mtu = 9000,
+                .queue_count = kTrafficQueueCount,
+                .ring_size = kRingSize,
+                .buffer_count = kBufferCount,
+                .uses_huge_pages = false};
+    settings.sides[0].device = settings.sides[1].device = "net_ring_" + name;
+    devices.emplace(settings, kWorkerCount);
+    SteeringConstants constants{};
+    for (std::size_t side = 0; side < kVlanIds.size(); ++side) {
+      constants.side_tags[side] = port::make_vlan_tag(port::kEtherTypeVlan, kVlanIds[side]);
+      std::ranges::copy(kOwnMac, constants.macs[side]);
+      constants.host_addresses[side][0] = htonl(kHostAddress);
+    }
+    queues = devices->create_queues({&constants, 1}, erases_late_frames);
+  }
+
+  // Every test also checks that no buffer is lost.
+  void TearDown() override {
+    queues = {};
+    for (const std::vector<rte_ring*>& rings : {receive_rings, transmit_rings}) {
+      for (rte_ring* ring : rings) take_frames(ring);
+    }
+    rte_mempool_walk([](rte_mempool* pool,
+                        void* /*unused*/) { EXPECT_EQ(rte_mempool_in_use_count(pool), 0) << pool->name; },
+                     nullptr);
+  }
+
+  void inject_frame(std::size_t queue, const WireFrame& frame) {
+    rte_mbuf* mbuf = rte_pktmbuf_alloc(wire_pool);
+    ASSERT_NE(mbuf, nullptr);
+    std::ranges::copy(frame, rte_pktmbuf_append(mbuf, frame.size()));
+    ASSERT_EQ(rte_ring_enqueue(receive_rings[queue], mbuf), 0);
+  }
+  void inject_numbered_frames(std::size_t queue, std::uint32_t count) {
+    for (std::uint32_t number = 0; number < count; ++number)
+      inject_frame(queue, build_frame(kVlanIds[0], number));
+  }
+  static std::vector<WireFrame> take_frames(rte_ring* ring) {
+    std::vector<WireFrame> frames;
+    for (void* object = nullptr; rte_ring_dequeue(ring, &object) == 0;) {
+      auto* mbuf = static_cast<rte_mbuf*>(object);
+      frames.push_back(copy_frame({rte_pktmbuf_mtod(mbuf, std::uint8_t*), 0, mbuf->data_len}));
+      rte_pktmbuf_free(mbuf);
+    }
+    return frames;
+  }
+  std::vector<Frame> receive_frames(std::size_t worker, std::size_t max_count = 256) {
+    std::vector<Frame> frames(max_count);
+    frames.resize(queues.workers[worker]->receive(frames));
+    return frames;
+  }
+  std::vector<Frame> receive_all_frames(std::size_t worker) {
+    std::vector<Frame> frames;
+    for (std::vector<Frame> burst; !(burst = receive_frames(worker)).empty();)
+      frames.insert(frames.end(), burst.begin(), burst.end());
+    return frames;
+  }
+  std::vector<WireFrame> take_control_frames() {
+    std::vector<WireFrame> frames;
+    while (queues.controls[0]->receive_frames(
+        [&](Bytes frame) { frames.emplace_back(frame.begin(), frame.end()); }))
+      continue;
+    return frames;
+  }
+
+  static inline rte_mempool* wire_pool = nullptr;
+  std::vector<rte_ring*> receive_rings;
+  std::vector<rte_ring*> transmit_rings;
+  port::DpdkSettings settings;
+  std::optional<DeviceSet> devices;
+  port::DpdkQueues queues;
+};
+
+TEST_F(DeviceSetTest, AJumboFrameChangesItsVlanAndLeavesOnTheQueueOfItsArrival) {
+  start_device(port::DpdkControl::kNone);
+  inject_frame(3, build_frame(kVlanIds[0], 7, 9014));
+  EXPECT_THAT(receive_frames(0), IsEmpty());
+  std::vector<Frame> frames = receive_frames(1);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(frames[0].side, Side::kInside);
+  EXPECT_EQ(copy_frame(frames[0]), build_frame(0, 7, 9014));
+  frames[0].side = Side::kOutside;
+  ASSERT_TRUE(queues.workers[1]->enqueue(frames[0], 0, kNeverNs));
+  queues.workers[1]->flush();
+  EXPECT_THAT(take_frames(transmit_rings[3]), ElementsAre(build_frame(kVlanIds[1], 7, 9014)));
+}
+
+TEST_F(DeviceSetTest, ACopyHoldsAJumboFrameAndTakesThePathOfItsOriginal) {
+  start_device(port::DpdkControl::kNone);
+  inject_frame(2, build_frame(kVlanIds[1], 1));
+  const std::vector<Frame> frames = receive_frames(0);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(frames[0].side, Side::kOutside);
+  port::DeviceQueue& queue = *queues.workers[0];
+  queue.release(frames);
+  Frame copy = queue.allocate().value();
+  ASSERT_GE(copy.length, 9014);
+  copy.length = std::ranges::copy(build_frame(0, 2, 9014), copy.data).out - copy.data;
+  queue.inherit_path(copy, frames[0].handle);
+  ASSERT_TRUE(queue.enqueue(copy, 0, kNeverNs));
+  queue.flush();
+  EXPECT_THAT(take_frames(transmit_rings[2]), ElementsAre(build_frame(kVlanIds[0], 2, 9014)));
+}
+
+TEST_F(DeviceSetTest, OnlyNatTrafficReachesAWorker) {
+  start_device(port::DpdkControl::kTap);
+  WireFrame foreign = build_frame(kVlanIds[0], 1);
+  foreign[5] ^= 1;
+  const std::vector<WireFrame> control_frames = {build_frame(kVlanIds[0], 2, 64, kHostAddress),
+                                                 build_frame(kVlanIds[1], 3, 64, 0, RTE_ETHER_TYPE_ARP),
+                                                 build_frame(999, 4)};
+  inject_frame(0, foreign);
+  inject_frame(0, WireFrame(kOwnMac.begin(), kOwnMac.end()));
+  for (const WireFrame& frame : control_frames) inject_frame(0, frame);
+  // A device without flow rules may put traffic into the control queue.
+  inject_frame(kTrafficQueueCount, build_frame(kVlanIds[0], 5));
+  const std::vector<Frame> frames = receive_frames(0);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(copy_frame(frames[0]), build_frame(0, 5));
+  EXPECT_EQ(take_control_frames(), control_frames);
+  queues.controls[0]->send_frame(control_frames[0]);
+  EXPECT_THAT(take_frames(transmit_rings[kTrafficQueueCount]), ElementsAre(control_frames[0]));
+}
+
+TEST_F(DeviceSetTest, SessionPacketsPassAWorkerWhoseBuffersAreAllInUse) {
+  start_device(port::DpdkControl::kTap);
+  inject_numbered_frames(0, 4000);
+  const WireFrame session_frame = build_frame(kVlanIds[0], 0, 64, kHostAddress);
+  inject_frame(0, session_frame);
+  std::size_t held_count = 0;
+  while (!rte_ring_empty(receive_rings[0])) held_count += receive_frames(0).size();
+  EXPECT_THAT(take_control_frames(), ElementsAre(session_frame));
+  held_count += receive_all_frames(0).size();
+  EXPECT_LT(held_count, kBufferCount);
+  EXPECT_EQ(queues.workers[0]->count_overflow_frames(), 4000 - held_count);
+  EXPECT_TRUE(queues.workers[0]->allocate());
+}
+
+TEST_F(DeviceSetTest, SessionPacketsPassAStalledWorkerWhichLaterGetsItsFramesInOrder) {
+  start_device(port::DpdkControl::kTap);
+  inject_numbered_frames(1, 1000);
+  const WireFrame session_frame = build_frame(kVlanIds[1], 0, 64, kHostAddress);
+  inject_frame(1, session_frame);
+  EXPECT_THAT(take_control_frames(), ElementsAre(session_frame));
+  inject_frame(1, build_frame(kVlanIds[0], 1000));
+  const std::vector<Frame> frames = receive_all_frames(1);
+  ASSERT_EQ(frames.size(), 1001);
+  for (std::uint32_t number = 0; number < frames.size(); ++number)
+    ASSERT_EQ(copy_frame(frames[number]), build_frame(0, number));
+}
+
+TEST_F(DeviceSetTest, AnArpFloodLeavesRoomForSessionPackets) {
+  start_device(port::DpdkControl::kTap);
+  for (int count = 0; count < 2000; ++count)
+    inject_frame(0, build_frame(kVlanIds[0], 0, 1000, 0, RTE_ETHER_TYPE_ARP));
+  const WireFrame session_frame = build_frame(kVlanIds[0], 0, 1500, kHostAddress);
+  inject_frame(0, session_frame);
+  while (!rte_ring_empty(receive_rings[0])) receive_frames(0);
+  const std::vector<WireFrame> frames = take_control_frames();
+  ASSERT_LT(frames.size(), 2000);
+  EXPECT_EQ(frames.back(), session_frame);
+}
+
+TEST_F(DeviceSetTest, TheBacklogIsMeasuredAndWhatExceedsItStaysInTheRing) {
+  start_device(port::DpdkControl::kHeartbeat);
+  port::DeviceQueue& queue = *queues.workers[0];
+  inject_numbered_frames(0, 4000);
+  std::uint32_t number = 0;
+  double max_backlog = 0;
+  for (std::vector<Frame> frames; !(frames = receive_frames(0, 32)).empty(); queue.release(frames)) {
+    for (const Frame& frame : frames) ASSERT_EQ(copy_frame(frame), build_frame(0, number++));
+    max_backlog = std::max(max_backlog, queue.measure_backlog());
+  }
+  EXPECT_EQ(number, 4000);
+  EXPECT_GT(max_backlog, 0.8);
+  EXPECT_EQ(queue.measure_backlog(), 0);
+}
+
+TEST_F(DeviceSetTest, FramesWaitInOrderForAFullRingUpToALimit) {
+  start_device(port::DpdkControl::kNone);
+  port::DeviceQueue& queue = *queues.workers[0];
+  inject_numbered_frames(0, 1500);
+  std::uint32_t accepted_count = 0;
+  for (const Frame& frame : receive_all_frames(0)) {
+    if (!queue.enqueue(frame, 0, kNeverNs)) break;
+    ++accepted_count;
+    queue.flush();
+  }
+  EXPECT_EQ(accepted_count, kRingSize + kBufferCount / 2);
+  std::uint32_t number = 0;
+  for (std::vector<WireFrame> frames; !(frames = take_frames(transmit_rings[0])).empty(); queue.flush()) {
+    for (const WireFrame& frame : frames) ASSERT_EQ(frame, build_frame(kVlanIds[0], number++));
+  }
+  EXPECT_EQ(number, accepted_count);
+}
+
+// A link that is down leaves frames in its ring.
+TEST_F(DeviceSetTest, NoFrameLeavesAfterItsExpiry) {
+  start_device(port::DpdkControl::kNone, /*erases_late_frames=*/true);
+  inject_numbered_frames(0, kRingSize + 10);
+  port::DeviceQueue& queue = *queues.workers[0];
+  const std::vector<Frame> frames = receive_all_frames(0);
+  // A stall of the test only makes the frames expire before they enter the ring.
+  const MonotonicNs expiry_ns = get_monotonic_ns() + 20 * kMillisecondNs;
+  for (const Frame& frame : std::span(frames).first(frames.size() - 1))
+    ASSERT_TRUE(queue.enqueue(frame, 0, expiry_ns));
+  ASSERT_TRUE(queue.enqueue(frames.back(), 0, kNeverNs));
+  queue.flush();
+  while (get_monotonic_ns() < expiry_ns) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  queue.flush();
+  std::vector<WireFrame> emitted = take_frames(transmit_rings[0]);
+  queue.flush();
+  std::ranges::copy(take_frames(transmit_rings[0]), std::back_inserter(emitted));
+  WireFrame erased = build_frame(kVlanIds[0], 0);
+  port::erase_frame(erased);
+  std::erase(emitted, erased);
+  EXPECT_THAT(emitted, ElementsAre(build_frame(kVlanIds[0], frames.size() - 1)));
+}
+
+TEST_F(DeviceSetTest, AMissingDeviceOrQueueIsNamed) {
+  start_device(port::DpdkControl::kTap);
+  const DeviceShape shape{
+      .pools = std::vector(9, wire_pool), .traffic_queue_count = 8, .ring_size = kRingSize, .mtu = 1500};
+  EXPECT_THAT([&] { EthernetDevice("net_absent0,key=1", shape); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("DPDK cannot use device net_absent0,key=1")));
+  EXPECT_THAT([&] { EthernetDevice(settings.sides[0].device, shape); },
+              ThrowsMessage<InputError>(HasSubstr("has 5 queue(s), and needs 9")));
+}
+
+TEST(Eal, ProbesOnlyTheNamedDevices) {
+  using testing::Contains;
+  EXPECT_THAT(list_eal_arguments({.devices = {"net_memif0,id=1"}}),
+              testing::IsSupersetOf({"--no-pci", "--vdev=net_memif0,id=1"}));
+  EXPECT_THAT(list_eal_arguments({.devices = {"0000:3b:00.0", "net_memif0"}}),
+              testing::AllOf(Contains("--allow=0000:3b:00.0"), testing::Not(Contains("--no-pci"))));
+}
+
+TEST(Eal, TooFewHugePagesAreReportedWithTheRemedy) {
+  EXPECT_THAT([] { check_huge_pages(std::size_t{1} << 50); },
+              ThrowsMessage<std::runtime_error>(testing::AllOf(
+                  HasSubstr("needs 1073741824 MiB of huge pages"), HasSubstr("vm.nr_hugepages"))));
+}
+
+}  // namespace
+}  // namespace ftnat::dpdk
