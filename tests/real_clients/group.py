@@ -56,7 +56,7 @@ class GroupOptions:
             outside.gateway = "{BORDER_ADDRESS}"
             """
 
-    def format_config(self, is_routed: bool) -> str:
+    def format_config(self, is_routed: bool, dpdk_keys: str = "") -> str:
         nodes = "".join(f'[[node]]\nname = "{name}"\naddress = "{get_peer_address(name)}:7471"\n'
                         for name in NODE_NAMES)
         output_commit_line = f'output_commit = "{self.output_commit}"' if self.output_commit else ""
@@ -77,7 +77,8 @@ class GroupOptions:
             [gateway]
             port = "xdp"
             [datapath]
-            port = "{"tunnel" if self.gateway_count else "xdp"}"
+            port = "{"tunnel" if self.gateway_count else "dpdk" if dpdk_keys else "xdp"}"
+            {dpdk_keys}
             steering = "{self.steering}"
             worker_count = {self.worker_count}
             busy_poll_us = {self.busy_poll_us}
@@ -96,7 +97,7 @@ class Group:
         self._run_command = options.run_command
         self._forwarder_count = 1 if options.standby == "cold" else len(NODE_NAMES)
         self._config_path = network.log_directory / "ftnat.toml"
-        self._config_path.write_text(options.format_config(network.is_routed))
+        self._config_path.write_text(options.format_config(network.is_routed, network.dpdk_keys))
         network.run("a", f"{FTNAT} keygen {self._config_path.with_suffix('.key')}")
         if options.has_switch_filter and not options.gateway_count and not network.is_routed:
             network.run("switch", f"{FTNAT} switch-filter attach {' '.join(NODE_PORTS)}")

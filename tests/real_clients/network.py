@@ -68,6 +68,7 @@ def enter_namespace(descriptor: int) -> None:
 class Network(contextlib.ExitStack):
     """Owns the namespaces and the processes in them. Each process logs to log_directory."""
     is_routed = False
+    dpdk_keys = ""  # For [datapath], if the nodes use the DPDK port.
     machine_names: tuple[str, ...] = MACHINE_NAMES
     router_names: tuple[str, ...] = ("access", "border")
 

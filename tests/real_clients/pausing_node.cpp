@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "base/logging.h"
 #include "bench/faults/forwarding_port.h"
+#include "dpdk/device_set.h"
 #include "node/run_node.h"
 
 namespace ftnat {
@@ -57,6 +58,7 @@ int main(int argc, char** argv) {
   app.add_option("--node", node_name)->required();
   app.add_flag("--bootstrap", options.bootstrap);
   CLI11_PARSE(app, argc, argv);
+  ftnat::dpdk::install_dpdk_port();
   std::signal(SIGCONT, [](int) { ftnat::is_continued = true; });
   const ftnat::config::Config config = ftnat::config::load_config(config_path);
   options.wrap_port = [&](ftnat::port::TrafficPort port) {
