@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
 
 #include "base/types.h"
@@ -50,8 +51,9 @@ enum class SteeringMode : std::uint8_t {
 // One node, as another knows it from its heartbeats.
 struct ForwarderState {
   Health health = Health::kWithdrawn;
-  bool is_suspected = false;  // Its heartbeats are late.
-  Epoch primary_epoch = 0;    // Not 0: it is the primary, and a batch of this epoch is committed.
+  bool is_suspected = false;         // Its heartbeats are late.
+  Epoch primary_epoch = 0;           // Not 0: it is the primary, and a batch of this epoch is committed.
+  bool outranks_third_node = false;  // Its PathQuality::outranked_node is set, and is not the observer.
   bool operator==(const ForwarderState&) const = default;
 };
 
@@ -78,6 +80,9 @@ struct PathQuality {
   std::string_view impairment;
   // With the routed attachment, the destinations that have a route. Otherwise 0.
   std::uint64_t routed_address_count = 0;
+  // With the routed attachment: the silent peer whose traffic this node attracts. The third node then does
+  // too.
+  std::optional<NodeIndex> outranked_node;
   bool should_keep_traffic = false;   // Despite the impairment.
   bool is_announcing_routes = false;  // A stopping node forwards until this ends, which takes a bounded time.
   bool is_network_unreachable = false;  // With the tunnel: no gateway that answers has a working port.

@@ -416,6 +416,8 @@ void Member::Protocol::send_heartbeats() {
         primary_ ? is_log_overloaded()
                  : context_.condition.is_replay_overloaded || context_.condition.is_dispatch_overloaded;
     heartbeat.state.health = context_.health;
+    heartbeat.state.outranks_third_node =
+        context_.condition.path.outranked_node == kGroupSize - context_.self - peer;
     SentHeartbeat& sent = sent_heartbeats_[peer];
     if (context_.options.waits_for_disk && heartbeat.synced_batch != sent.synced_batch)
       sent.due_ns = std::min(sent.due_ns, sent.sent_ns + kMinHeartbeatIntervalNs);
@@ -468,7 +470,7 @@ void Member::Protocol::send_steering_heartbeat() {
     const Heartbeat& received = membership_.get_heartbeat(peer);
     const Announcement& state = received.state;
     heartbeat.nodes[peer] = {state.health, detector_.is_suspected(peer),
-                             state.is_serving ? state.claimed_epoch : 0};
+                             state.is_serving ? state.claimed_epoch : 0, state.outranks_third_node};
     if (detector_.is_suspected(peer) || !received.has_flag(Heartbeat::kCanForward)) continue;
     heartbeat.can_peer_forward = true;
     if (received.has_flag(Heartbeat::kHasImpairedPath)) continue;

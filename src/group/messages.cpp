@@ -23,7 +23,8 @@ constexpr std::array<std::uint8_t, 16> kMaxByteValues = {static_cast<std::uint8_
                                                          1,
                                                          1,
                                                          1,
-                                                         kNoNode};
+                                                         kNoNode,
+                                                         1};
 static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() == sizeof(Announcement));
 
 bool is_in_range(const Heartbeat& heartbeat) {

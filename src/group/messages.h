@@ -77,7 +77,8 @@ struct Announcement {
   bool is_overloaded = false;
   bool relays_recovery = false;            // A node that the sender reaches requests one.
   std::uint8_t recovery_source = kNoNode;  // The node whose state the operator has chosen for that recovery.
-  std::array<std::uint8_t, 2> reserved{};
+  bool outranks_third_node = false;        // See ForwarderState.
+  std::uint8_t reserved = 0;
   bool operator==(const Announcement&) const = default;
 };
 

@@ -71,10 +71,11 @@ def open_connection(network: Network, server_port: int = FIRST_SERVER_PORT) -> t
 
 
 class Flows:
-    def __init__(self, network: Network, connection_count: int) -> None:
+    def __init__(self, network: Network, connection_count: int, first_port: int = FIRST_SERVER_PORT) -> None:
         self._network = network
-        self._flows = [flow for index in range(connection_count)
-                       for flow in open_connection(network, FIRST_SERVER_PORT + index)]
+        self.end_port = first_port + connection_count  # The first server port that is still free.
+        self._flows = [flow for port in range(first_port, self.end_port)
+                       for flow in open_connection(network, port)]
 
     def trace_paths(self) -> list[set[str]]:
         """Passes a datagram through each flow, and returns the hosts that sent it into the switch."""

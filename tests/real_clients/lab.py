@@ -49,7 +49,7 @@ def serve_requests(group: Group, directory: Path) -> None:
 
 def run_lab(directory: Path) -> int:
     with RoutedNetwork(directory, prefix="") as network:
-        group = Group(network, GroupOptions())
+        group = Group(network, GroupOptions(lease_ms=0))
         WebServer(network)
         for name in ("request", "response"):
             os.mkfifo(directory / name)

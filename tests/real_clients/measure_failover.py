@@ -48,7 +48,7 @@ def test_shared_segment(network: Network) -> None:
 
 def test_routers(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions(lease_ms=0))
-    assert max(measure_crashes(group, (*NODE_NAMES, *ROUTER_NAMES))) <= BFD_DETECTION_TIME_MS + 20
+    assert max(measure_crashes(group, ROUTER_NAMES)) <= BFD_DETECTION_TIME_MS + 20
 
 
 def test_fence_delay(routed_network: RoutedNetwork) -> None:

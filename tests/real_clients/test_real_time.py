@@ -129,6 +129,15 @@ def test_crashes_and_switchovers_are_fast(network: Network) -> None:
     assert medians["switchover"]["delay_ms"] < MAX_MEDIAN_MS
 
 
+def test_the_survivors_take_a_routed_nodes_traffic_before_bfd_expires(routed_network: Network) -> None:
+    assert measure_medians(routed_network, ["crash"], FAULT_COUNT)["crash"]["loss_ms"] < MAX_MEDIAN_MS
+
+
+def test_control_bfd_alone_exceeds_the_bound_on_the_loss(routed_network: Network) -> None:
+    medians = measure_medians(routed_network, ["crash"], CONTROL_FAULT_COUNT, lease_ms=300)
+    assert medians["crash"]["loss_ms"] >= MAX_MEDIAN_MS
+
+
 def test_control_a_slow_detection_exceeds_the_bound_on_the_loss(network: Network) -> None:
     medians = measure_medians(network, ["crash"], CONTROL_FAULT_COUNT, lease_ms=300)
     assert medians["crash"]["loss_ms"] >= MAX_MEDIAN_MS

@@ -87,7 +87,8 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
     return has_carrier() || is_fault_at_gateway_ ? "" : "no carrier";
   }
   PathQuality get_path_quality() override {
-    return {.is_network_unreachable = !has_carrier() && is_fault_at_gateway_};
+    return {.outranked_node = outranked_node_,
+            .is_network_unreachable = !has_carrier() && is_fault_at_gateway_};
   }
   Epoch get_fence_epoch() override {
     return world_.settings.is_fence_visible ? world_.far_end.fence_epoch : initial_fence_epoch_;
@@ -96,6 +97,8 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   // Called between a worker's check of its lease and its transmit.
   std::function<void()> before_transmit = [] {};
   MonotonicNs token_delay_ns = 0;  // A worker blocks for so long, just before that check.
+  // If set, it is called with each heartbeat, and gives PathQuality::outranked_node.
+  std::function<std::optional<NodeIndex>(const SteeringHeartbeat&, MonotonicNs)> choose_outranked_node;
 
  private:
   World& world_;
@@ -104,6 +107,7 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   const Epoch initial_fence_epoch_ = world_.far_end.fence_epoch;
   MonotonicNs carrier_ns_ = 0;  // When the carrier returns.
   bool is_fault_at_gateway_ = false;
+  std::optional<NodeIndex> outranked_node_;
 };
 
 }  // namespace ftnat::simulation

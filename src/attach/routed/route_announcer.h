@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "attach/routed/metric_policy.h"
 #include "attach/routed/zebra_guard.h"
 #include "base/address_set.h"
 #include "base/background_loop.h"
@@ -17,15 +18,6 @@
 #include "port/xdp/netlink.h"
 
 namespace ftnat::attach {
-
-enum class RouteMetric : std::uint32_t {
-  kNoRoutes = 0,
-  kPreferred = 10,
-  kDegraded = 20,
-  kImpaired = 25,
-  kDraining = 30,
-  kStarting = 40
-};
 
 // The start of a node's routes, or of their drain. The two alternate.
 struct RouteTransition {

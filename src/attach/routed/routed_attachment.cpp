@@ -9,17 +9,6 @@ constexpr MonotonicNs kBfdUpdateIntervalNs = 10 * kMillisecondNs;
 // The longest detection time that the fence allows, and a margin. With cold standbys, all traffic waits for
 // it.
 constexpr MonotonicNs kBfdSilenceTimeoutNs = 400 * kMillisecondNs;
-// BGP is too slow to steer around a shorter delay.
-constexpr MonotonicNs kMinDegradedDurationNs = 100 * kMillisecondNs;
-// A withdrawn node keeps its routes for this long, so that the fence passes the packets that it still gets.
-constexpr MonotonicNs kDrainDurationNs = ForwardingLimits().hold_limit_ns;
-// New routes have the worst metric for this long, so that the fence on one side is open before the other side
-// sends traffic.
-constexpr MonotonicNs kStartDurationNs = 100 * kMillisecondNs;
-// Both durations grow by this for each announced prefix, which the kernel, the daemon and the routers
-// rewrite.
-constexpr MonotonicNs kPrefixUpdateNs = 200 * kMicrosecondNs;
-constexpr std::int64_t kMaxSmallPoolPrefixCount = 1024;  // Up to this many, the durations suffice.
 // When a router fails, the nodes lose its routes up to one BFD interval apart.
 constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
@@ -51,13 +40,14 @@ void RoutedAttachment::set_mtus(port::SideMtus mtus) {
 
 void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   update_quality(heartbeat, now_ns);
-  const bool has_healthy_peer = std::ranges::any_of(heartbeat.nodes, [&](const ForwarderState& node) {
-    return &node != &heartbeat.nodes[self_] && node.health == Health::kHealthy && !node.is_suspected;
-  });
-  const RouteMetric metric = choose_metric(heartbeat.nodes[self_].health, has_healthy_peer, now_ns);
-  announcer_.set_metric(metric);
+  const MetricDecision decision = metric_policy_.choose_metric(
+      heartbeat, quality_.is_degraded(),
+      announcer_.has_outside_prefixes() ? std::optional(announcer_.get_prefix_count()) : std::nullopt,
+      now_ns);
+  announcer_.set_metric(decision.metric);
+  quality_.is_announcing_routes = decision.metric != RouteMetric::kNoRoutes;
+  quality_.outranked_node = decision.outranked_node;
   update_node_need(heartbeat, now_ns);
-  quality_.is_announcing_routes = metric != RouteMetric::kNoRoutes;
   if (now_ns >= next_bfd_update_ns_) update_bfd(heartbeat.nodes[self_].health, now_ns);
 }
 
@@ -105,23 +95,6 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
   if (announcer_.get_zebra_guard().is_stalled()) quality_.impairment = kStalledZebraFault;
   if (announcer_stall_.is_stalled()) quality_.impairment = "the thread that announces the routes is stalled";
   if (quality_.impairment != hold_down_.get_impairment()) quality_.should_keep_traffic = false;
-}
-
-RouteMetric RoutedAttachment::choose_metric(Health health, bool has_healthy_peer, MonotonicNs now_ns) {
-  if (health == Health::kWithdrawn || !announcer_.has_outside_prefixes())
-    return now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes;
-  const std::int64_t prefix_count = announcer_.get_prefix_count();
-  const MonotonicNs update_ns =
-      kPrefixUpdateNs * (prefix_count > kMaxSmallPoolPrefixCount ? prefix_count : 0);
-  if (now_ns >= drain_end_ns_) start_end_ns_ = now_ns + kStartDurationNs + update_ns;
-  if (!has_healthy_peer)
-    start_end_ns_ = std::min(start_end_ns_, now_ns + kStartDurationNs);  // Traffic waits.
-  drain_end_ns_ = now_ns + kDrainDurationNs + update_ns;
-  if (now_ns < start_end_ns_) return RouteMetric::kStarting;
-  if (quality_.is_degraded()) return RouteMetric::kImpaired;
-  if (health == Health::kHealthy || (health == Health::kRecovering && now_ns < preference_expiry_ns_))
-    preference_expiry_ns_ = now_ns + kMinDegradedDurationNs;
-  return now_ns < preference_expiry_ns_ ? RouteMetric::kPreferred : RouteMetric::kDegraded;
 }
 
 void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {

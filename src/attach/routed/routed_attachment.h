@@ -47,7 +47,6 @@ class RoutedAttachment final : public Attachment {
     port::SilenceTimer silence;
   };
 
-  RouteMetric choose_metric(Health health, bool has_healthy_peer, MonotonicNs now_ns);
   void update_node_need(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   // On both sides, since the daemon may be busy with the large table of one.
@@ -71,11 +70,9 @@ class RoutedAttachment final : public Attachment {
   port::SilenceTimer peer_outage_;
   port::HoldDownTimer hold_down_;
   PathQuality quality_;
+  MetricPolicy metric_policy_{self_};
   MonotonicNs missing_routes_deadline_ns_ = 0;
   MonotonicNs next_bfd_update_ns_ = 0;
-  MonotonicNs preference_expiry_ns_ = 0;
-  MonotonicNs start_end_ns_ = 0;
-  MonotonicNs drain_end_ns_ = 0;
 };
 
 }  // namespace ftnat::attach
