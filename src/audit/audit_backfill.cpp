@@ -120,7 +120,7 @@ bool send_missing_files(peer::BlockingChannel& channel, const GroupFiles& group,
 }
 
 Reply request_files(const BackfillOptions& options, RequestHeader header, const AuditCoverage& coverage) {
-  std::vector<std::uint8_t> request{kAuditChannelTag};
+  std::vector<std::uint8_t> request{options.channel_tag};
   append_object(header, request);
   const std::unique_ptr<peer::BlockingChannel> channel = options.open_channel();
   send_block(*channel, {.spans = coverage.get_ranges()}, request);

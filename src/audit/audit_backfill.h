@@ -20,6 +20,8 @@ namespace ftnat::audit {
 
 // The first byte of a bulk channel's first message.
 constexpr std::uint8_t kAuditChannelTag = 2;
+// In its place for an export spool, whose baselines would replace the records of an audit trail.
+constexpr std::uint8_t kSpoolChannelTag = 5;
 
 struct BackfillOptions {
   std::function<std::unique_ptr<peer::BlockingChannel>()> open_channel;
@@ -28,6 +30,7 @@ struct BackfillOptions {
   WallTimeMs retention_ms = 0;
   WallTimeMs now_wall_ms = 0;
   std::stop_token stop_token;
+  std::uint8_t channel_tag = kAuditChannelTag;
 };
 
 // All throw std::runtime_error if the channel or the disk fails or a message is invalid.

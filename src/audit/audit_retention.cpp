@@ -68,9 +68,12 @@ void write_baseline(const GroupFiles& group, AuditHistory history, AuditSpan bas
 
 // The baseline that can replace the oldest files of `history`, if any has expired.
 std::optional<AuditSpan> choose_baseline(const std::vector<AuditFile>& files, const AuditHistory& history,
-                                         const AuditTime& horizon) {
+                                         const AuditTime& horizon, const RetentionHooks& hooks) {
   std::vector<AuditSpan> last_spans;
+  BatchIndex first_needed_batch = kMaxBatchIndex;
   for (const AuditFile& file : files) {
+    if (!file.spans.empty() && hooks.is_file_needed(file))
+      first_needed_batch = std::min(first_needed_batch, file.spans.back().last.batch);
     if (file.is_sealed && !file.spans.empty() && history.contains(file.spans.back().last))
       last_spans.push_back(file.spans.back());
   }
@@ -80,7 +83,7 @@ std::optional<AuditSpan> choose_baseline(const std::vector<AuditFile>& files, co
   for (const AuditSpan& span :
        std::span(last_spans).first(std::min(last_spans.size(), kMaxFoldedFileCount))) {
     if (timeline.clamp_time(span.last.batch, span.last_time.wall_ms) >= horizon.wall_ms ||
-        span.last_time.group_ms >= horizon.group_ms)
+        span.last_time.group_ms >= horizon.group_ms || span.last.batch >= first_needed_batch)
       break;
     baseline = {{},
                 span.last,
@@ -102,7 +105,7 @@ WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs rete
 }
 
 bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
-                           WallTimeMs now_ms, const std::function<void(const AuditFile&)>& before_removal) {
+                           WallTimeMs now_ms, const RetentionHooks& hooks) {
   const GroupFiles& current = groups.front();
   const std::vector<AuditHistory> histories = list_histories(current.coverage);
   const auto history = std::ranges::find(
@@ -112,17 +115,18 @@ bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_i
   for (const GroupFiles& archive : std::span(groups).subspan(1)) {
     const std::vector<AuditSpan>& spans = archive.coverage.get_spans();
     if (spans.empty() || spans.back().last_time.wall_ms >= archive_horizon_ms) continue;
-    if (before_removal) std::ranges::for_each(archive.files, before_removal);
+    if (std::ranges::any_of(archive.files, hooks.is_file_needed)) continue;
+    std::ranges::for_each(archive.files, hooks.before_removal);
     std::filesystem::remove_all(archive.directory);
   }
   const AuditTime horizon{now_ms - retention_ms,
                           history->spans.back().last_time.group_ms - retention_ms.get_value()};
-  const std::optional<AuditSpan> baseline = choose_baseline(current.files, *history, horizon);
+  const std::optional<AuditSpan> baseline = choose_baseline(current.files, *history, horizon, hooks);
   if (!baseline) return false;
   write_baseline(current, *history, *baseline);
   for (const AuditFile& file : current.files) {
     if (file.is_sealed && !file.spans.empty() && is_replaced_by(file.spans.back(), *baseline)) {
-      if (before_removal) before_removal(file);
+      hooks.before_removal(file);
       std::filesystem::remove(file.path);
     }
   }

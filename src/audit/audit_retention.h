@@ -4,15 +4,19 @@
 
 namespace ftnat::audit {
 
+struct RetentionHooks {
+  // Such a file stays although it has expired, and so do the later ones.
+  std::function<bool(const AuditFile&)> is_file_needed = [](const AuditFile&) { return false; };
+  std::function<void(const AuditFile&)> before_removal = [](const AuditFile&) {};
+};
+
 // Replaces the current group's expired files by one baseline, which keeps the allocations that were still in
 // force. A span has expired once it is older than retention_ms by both the wall clock and the group clock, so
 // that a wall clock that jumps ahead deletes nothing. Removes the archives that have expired as a whole.
-// `groups` is from AuditStore::run_on_groups(). branch_id is that of the node's log. Calls before_removal, if
-// it is set, for each file that it removes.
+// `groups` is from AuditStore::run_on_groups(). branch_id is that of the node's log.
 // Returns whether it folded any file; more may then have expired.
 bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
-                           WallTimeMs now_ms,
-                           const std::function<void(const AuditFile&)>& before_removal = {});
+                           WallTimeMs now_ms, const RetentionHooks& hooks = {});
 
 // An archive that ends before this time has expired. `coverage` is of the current group.
 WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs retention_ms, WallTimeMs now_ms);

@@ -16,21 +16,10 @@ struct AuditStatistics {
   Counter gap_count;
 };
 
-// Has the events of the batches that a snapshot replaces. Any thread may call its functions.
-class EventStore {
+class AuditSink {
  public:
-  virtual ~EventStore() = default;
+  virtual ~AuditSink() = default;
 
-  // Starts to write the batches that are queued. Returns a ticket for is_flushed().
-  virtual std::uint64_t request_flush() = 0;
-  // Whether the batches that were queued when request_flush() returned `ticket` are durable.
-  [[nodiscard]] virtual bool is_flushed(std::uint64_t ticket) const = 0;
-  // An increase ends the wait for a flush.
-  [[nodiscard]] virtual std::uint64_t get_write_error_count() const = 0;
-};
-
-class AuditSink : public EventStore {
- public:
   // One thread at a time calls the functions from append() to has_group().
   // Reports the next committed batch. Batches without events may be left out, though the trail then ends
   // earlier. Batches that were reported before, by this process or an earlier one, do no harm.
@@ -46,7 +35,12 @@ class AuditSink : public EventStore {
   [[nodiscard]] virtual bool has_group() const = 0;
 
   // Any thread calls the rest.
-  [[nodiscard]] std::uint64_t get_write_error_count() const final {
+  // Starts to write the batches that are queued. Returns a ticket for is_flushed().
+  virtual std::uint64_t request_flush() = 0;
+  // Whether the batches that were queued when request_flush() returned `ticket` are durable.
+  [[nodiscard]] virtual bool is_flushed(std::uint64_t ticket) const = 0;
+  // An increase ends the wait for a flush.
+  [[nodiscard]] std::uint64_t get_write_error_count() const {
     return get_statistics().write_error_count.get();
   }
   // Whether the disk fails or hangs, or the peers may have records that this node lacks, archives included.

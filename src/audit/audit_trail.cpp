@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "audit/audit_cursor.h"
-#include "audit/audit_retention.h"
 #include "audit/wall_time.h"
 #include "base/clock.h"
 #include "base/errors.h"
@@ -180,6 +179,7 @@ bool AuditTrail::flush() {
 }
 
 void AuditTrail::serve_backfill(peer::BlockingChannel& channel, Bytes request) {
+  if (request[0] != options_.channel_tag) return serve_no_records(channel);
   if (!serving_semaphore_.try_acquire())
     throw std::runtime_error("earlier audit transfers wait for the disk");
   const auto release = [](auto* semaphore) { semaphore->release(); };
@@ -318,6 +318,7 @@ bool AuditTrail::run_write_round(const GroupPointer& group, bool is_flushing) {
       const QueuedBlock& queued = unwritten_blocks_.front();
       select_group(queued.group);
       write_block(queued.block);
+      options_.on_write(queued.block.spans[0].last);
       statistics_.written_record_count.add(queued.block.records.size());
       const std::scoped_lock lock(mutex_);
       queued_record_count_ -= queued.block.records.size();
@@ -418,6 +419,7 @@ bool AuditTrail::run_maintenance_pass(const std::stop_token& stop_token) {
   const GroupPointer group = group_ && owner_id_ == group_->id && !has_write_error_.get() ? group_ : nullptr;
   lock.unlock();
   bool is_complete = false;
+  is_backfilled_ = false;
   if (group) {
     flush();  // The batches up to `limit` that are only queued are no gap.
     try_operation("backfill", [&] {
@@ -425,7 +427,8 @@ bool AuditTrail::run_maintenance_pass(const std::stop_token& stop_token) {
                                          .limit = limit,
                                          .retention_ms = options_.retention_ms,
                                          .now_wall_ms = options_.clock->get_wall_time_ms(),
-                                         .stop_token = stop_token});
+                                         .stop_token = stop_token,
+                                         .channel_tag = options_.channel_tag});
     });
   }
   try_operation("maintenance", [&] {
@@ -455,7 +458,7 @@ void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups) {
       try_operation("checking a file", [&] { restore_intact_file(paths[pass_index_ % paths.size()]); });
   }
   ++pass_index_;
-  if (options_.on_files_listed) options_.on_files_listed(groups);
+  if (options_.on_files_listed) options_.on_files_listed(groups, is_backfilled_);
   reserve_.adapt_to_trail(groups.front().files);
 }
 
@@ -463,7 +466,7 @@ void AuditTrail::apply_retention(Epoch branch_id, const std::stop_token& stop_to
   bool has_folded = false;
   const auto fold_files = [&](const std::vector<GroupFiles>& groups) {
     has_folded = apply_audit_retention(groups, branch_id, options_.retention_ms,
-                                       options_.clock->get_wall_time_ms(), options_.on_file_expiring);
+                                       options_.clock->get_wall_time_ms(), options_.retention_hooks);
   };
   do {
     store_.run_on_groups(fold_files);
@@ -476,6 +479,7 @@ bool AuditTrail::backfill_from_peers(BackfillOptions options) {
   // A pass that copies files proves nothing: meanwhile, others may have moved from the second peer to the
   // first.
   bool has_all_peer_files = true;
+  bool has_copied_files = false;
   for (const auto copy_files : {copy_current_group, copy_earlier_groups}) {
     for (const NodeIndex peer : options_.peers) {
       if (options.stop_token.stop_requested()) return false;
@@ -483,6 +487,7 @@ bool AuditTrail::backfill_from_peers(BackfillOptions options) {
         options.open_channel = [&] { return options_.open_channel(peer); };
         const std::size_t count = copy_files(store_, options);
         if (count == 0) continue;
+        has_copied_files = true;
         log_info("audit trail: copied {} files from node[{}]", count, peer);
       } catch (const std::runtime_error& error) {
         log_debug("audit trail: incomplete backfill from node[{}]: {}", peer, error.what());
@@ -490,6 +495,7 @@ bool AuditTrail::backfill_from_peers(BackfillOptions options) {
       has_all_peer_files = false;
     }
   }
+  is_backfilled_ = !has_copied_files;
   const AuditCoverage coverage = store_.list_groups().front().coverage;
   // A trail that reaches the limit shows that it is committed, so the peers have all that they will have.
   const bool has_reached_limit = coverage.get_end(options.limit.epoch) >= options.limit;

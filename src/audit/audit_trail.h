@@ -7,6 +7,7 @@
 
 #include "audit/audit_backfill.h"
 #include "audit/audit_reserve.h"
+#include "audit/audit_retention.h"
 #include "audit/audit_sink.h"
 #include "base/clock.h"
 #include "base/file_descriptor.h"
@@ -20,6 +21,7 @@ struct AuditOptions {
   // The other nodes. open_channel throws std::runtime_error if the peer is unreachable.
   std::vector<NodeIndex> peers;
   std::function<std::unique_ptr<peer::BlockingChannel>(NodeIndex)> open_channel;
+  std::uint8_t channel_tag = kAuditChannelTag;
   const Clock* clock = &kSystemClock;  // For the wall time.
   std::size_t max_queued_record_count = std::size_t{1} << 22;
   std::size_t rotation_record_count = std::size_t{1} << 21;
@@ -30,10 +32,11 @@ struct AuditOptions {
   // The least size of a preallocated file for the records that a full disk has refused.
   std::size_t reserve_bytes = std::size_t{16} << 20;
   bool has_threads = true;  // If not, the owner calls write_queue(), run_maintenance_pass() and finish().
-  // For the export; either may be empty. Each maintenance pass reports all files, and then each that
-  // retention is about to remove.
-  std::function<void(const std::vector<GroupFiles>&)> on_files_listed;
-  std::function<void(const AuditFile&)> on_file_expiring;
+  // The rest is for the export. The writer reports the last batch of each block that it has written.
+  std::function<void(LogPosition)> on_write = [](LogPosition) {};
+  // Each maintenance pass reports all files. is_backfilled: no reachable peer had any more.
+  std::function<void(const std::vector<GroupFiles>&, bool is_backfilled)> on_files_listed;
+  RetentionHooks retention_hooks;
 };
 
 class AuditTrail final : public AuditSink {
@@ -55,7 +58,7 @@ class AuditTrail final : public AuditSink {
 
   // Any thread. Waits up to 500 ms, and returns whether the batches that append() has queued are durable.
   bool flush();
-  // Any thread. `request` is the channel's first message, which starts with kAuditChannelTag.
+  // Any thread. `request` is the channel's first message, which starts with a channel tag.
   void serve_backfill(peer::BlockingChannel& channel, Bytes request);
 
   // The steps of the writer thread: one round of writes, and the last one.
@@ -130,7 +133,9 @@ class AuditTrail final : public AuditSink {
   Relaxed<bool> is_journal_damaged_;     // The maintenance sets it: readers would not see any further block.
   Relaxed<MonotonicNs> round_start_ns_;  // 0 between rounds.
 
-  std::size_t pass_index_ = 0;  // Owned by the maintenance thread.
+  // Owned by the maintenance thread.
+  std::size_t pass_index_ = 0;
+  bool is_backfilled_ = false;  // The running pass has asked the peers, and copied no file.
 
   std::jthread writer_thread_;
   std::jthread maintenance_thread_;

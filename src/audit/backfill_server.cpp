@@ -5,7 +5,8 @@
 namespace ftnat::audit {
 
 void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel, Bytes request) {
-  if (request[0] != kAuditChannelTag && (request[0] != kExportChannelTag || exporter_ == nullptr)) return;
+  const bool is_for_trail = request[0] == kAuditChannelTag || request[0] == kSpoolChannelTag;
+  if (!is_for_trail && (request[0] != kExportChannelTag || exporter_ == nullptr)) return;
   std::erase_if(transfers_, [](const std::future<void>& transfer) {
     return transfer.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
   });

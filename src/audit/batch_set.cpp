@@ -38,6 +38,15 @@ BatchSet BatchSet::operator-(const BatchSet& other) const {
   return difference;
 }
 
+BatchSet BatchSet::select_from(LogPosition first) const {
+  BatchSet selected;
+  selected.first_batches_.insert(first_batches_.lower_bound(first), first_batches_.end());
+  if (const auto entry = selected.first_batches_.begin();
+      entry != selected.first_batches_.end() && entry->first.epoch == first.epoch)
+    entry->second = std::max(entry->second, first.batch);
+  return selected;
+}
+
 bool BatchSet::contains(LogPosition position) const {
   const auto entry = first_batches_.lower_bound(position);
   return entry != first_batches_.end() && entry->first.epoch == position.epoch &&

@@ -1,4 +1,4 @@
-// Sends the due events of an ExportQueue to its collector while the node is the primary.
+// Sends the batches that are due at an ExportCursor to its collector while the node is the primary.
 //
 // It works in rounds: it writes the due batches, and marks them as sent only once the collector's TCP has
 // acknowledged every byte. A collector that hangs acknowledges too, so the sender replaces its
@@ -15,25 +15,24 @@
 // events at once, and closes the replacement when they are settled.
 #pragma once
 
-#include "audit/event_encoder.h"
-#include "audit/export_queue.h"
-#include "base/clock.h"
-#include "base/file_descriptor.h"
+#include <atomic>
+
+#include "audit/collector_connection.h"
+#include "audit/export_source.h"
 #include "base/threads.h"
-#include "config/config.h"
 
 namespace ftnat::audit {
 
-struct ExportFormat {
-  std::string name;  // For log messages and the ExportState.
-  config::ExportTransport transport;
-  std::function<std::unique_ptr<EventEncoder>()> create_encoder;  // Called for each connection.
+// Several collectors add to these.
+struct ExportStatistics {
+  std::atomic<std::uint64_t> sent_event_count;
+  std::atomic<std::uint64_t> dropped_event_count;  // They were due, and neither memory nor a file has them.
+  std::atomic<std::uint64_t> error_count;
 };
 
 class CollectorSender {
  public:
-  // `collector` is "host:port".
-  CollectorSender(std::string collector, ExportFormat format, ExportQueue& queue,
+  CollectorSender(Collector collector, ExportSource& source, ExportCursor& cursor,
                   ExportStatistics& statistics, const Clock& clock = kSystemClock);
 
   enum class StepResult { kSent, kIdle, kFailed };
@@ -65,24 +64,21 @@ class CollectorSender {
   void handle_failure();
   void close_connections();
   void open_connection();
-  void check_connection();
   [[nodiscard]] bool is_replacement_due(MonotonicNs now_ns, bool is_exporting);
   void shut_down_connection();
   void poll_closing_connection();
-  void send_events(std::span<const QueuedEvent> events, const std::stop_token& stop_token);
-  void send_message(Bytes message, const std::stop_token& stop_token);
-  void wait_for_acknowledgment(const std::stop_token& stop_token);
   void check_stop_deadline(const std::stop_token& stop_token);
 
-  const std::string collector_;
-  const ExportFormat format_;
-  ExportQueue& queue_;
+  const Collector collector_;
+  ExportSource& source_;
+  ExportCursor& cursor_;
   ExportStatistics& statistics_;
   const Clock& clock_;
   Relaxed<MonotonicNs> export_end_ns_;  // INT64_MAX on the primary.
 
   // Owned by the thread.
-  FileDescriptor connection_;
+  EventBuffer backlog_;
+  std::optional<CollectorConnection> connection_;
   BatchSet connection_batches_;  // Those that connection_ has carried.
   MonotonicNs connection_start_ns_ = 0;
   MonotonicNs failed_connection_age_ns_{INT64_MAX};  // Of the last one that the collector had accepted.
@@ -93,7 +89,6 @@ class CollectorSender {
   std::optional<ClosingConnection> closing_;
   bool is_replacing_ = false;  // From a shutdown until the next connection opens.
   bool was_last_close_abortive_ = false;
-  std::unique_ptr<EventEncoder> encoder_;
   MonotonicNs stop_deadline_ns_{INT64_MAX};
 
   std::jthread thread_;

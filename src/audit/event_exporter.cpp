@@ -1,68 +1,74 @@
 #include "audit/event_exporter.h"
 
-#include <fcntl.h>
-
-#include "audit/ipfix_encoder.h"
-#include "audit/syslog_encoder.h"
-#include "audit/trail_export.h"
-#include "base/background_loop.h"
 #include "base/files.h"
+#include "log/batch.h"
 
 namespace ftnat::audit {
 namespace {
 
 constexpr std::size_t kExportMessageBytes = std::size_t{1} << 20;
-constexpr std::size_t kMaxReplyEventCount = std::size_t{1} << 18;  // For each collector.
-constexpr std::size_t kMaxExportStateBytes = std::size_t{1} << 31;
+// Of each buffer, in one reply or while the dispatcher waits for the source.
+constexpr std::size_t kMaxCopiedEventCount = std::size_t{1} << 18;
+constexpr std::size_t kMaxExportStateBytes = std::size_t{1} << 32;
 constexpr WallTimeMs kMigrationRepetitionMs = 3'600'000;
-// With a trail, an old file costs only duplicates.
-constexpr int kSaveIntervalCountWithTrail = 10;
-// Each so many bytes of the file delay the next save by one interval.
-constexpr std::size_t kSavedBytesPerInterval = std::size_t{1} << 20;
+// Of the records that every collector has. A quarter of it is the time between two baselines.
+constexpr WallTimeMs kSpoolRetentionMs = 600'000;
+constexpr const char* kMigrationSuffix = ".migrated";
+constexpr std::uint32_t kDiskPollIntervalMs = 100;
+constexpr std::uint32_t kDiskRetryIntervalMs = 1000;
+// An old file costs only duplicates.
+constexpr MonotonicNs kMinSaveIntervalNs = 10 * kSecondNs;
+constexpr std::size_t kSavedBytesPerSecond = std::size_t{1} << 20;
 
-std::filesystem::path get_migration_path(const ExportOptions& options) {
-  return options.state_path.string() + ".migrated";
+// It precedes the recovery's branch, and is the same for every later primary.
+LogPosition get_recovery_position(WallTimeMs recovery_time_ms) {
+  return {Epoch{log::kMinBranchId + static_cast<std::uint64_t>(recovery_time_ms.get_value())}, 0};
 }
 
-std::filesystem::path get_unsaved_counts_path(const ExportOptions& options) {
-  return options.state_path.string() + ".unsaved";
-}
-
-// In parts, since the dispatcher waits for the queue meanwhile.
-ExportBatches copy_all_batches(const ExportQueue& queue, BatchSet excluded = {}) {
-  ExportBatches result;
-  for (std::size_t count = kMaxReplyEventCount; count >= kMaxReplyEventCount;) {
-    const ExportBatches part = queue.copy_batches(excluded, kMaxReplyEventCount);
-    excluded |= part.batches;
-    result.batches |= part.batches;
-    const auto middle = result.events.insert(result.events.end(), part.events.begin(), part.events.end());
-    count = part.events.size();
-    if (count != 0 && middle != result.events.begin() && middle->position < middle[-1].position)
-      std::ranges::inplace_merge(result.events, middle, {}, &QueuedEvent::position);
+// Where the last duration_ms begin of the spans that start until end_ms, or ExportProgress::kNoPosition.
+LogPosition find_recent_position(const GroupFiles& group, WallTimeMs end_ms, WallTimeMs duration_ms) {
+  const std::vector<AuditSpan> spans = collect_spans(group.files);
+  WallTimeMs time_ms = 0;
+  for (const AuditSpan& span : spans) {
+    if (span.first_time.wall_ms <= end_ms)
+      time_ms = std::max(time_ms, std::min(span.last_time.wall_ms, end_ms) - duration_ms);
   }
-  return result;
+  LogPosition first = ExportProgress::kNoPosition;
+  for (const AuditSpan& span : spans) {
+    if (!span.has_flag(AuditSpan::kBaseline) && span.last_time.wall_ms >= time_ms)
+      first = std::min(first, span.get_first());
+  }
+  return first;
+}
+
+// 0 for a baseline, which has no event to export, and for a file that is gone.
+std::uintmax_t get_spooled_bytes(const AuditFile& file) {
+  std::error_code error;
+  const std::uintmax_t size_bytes = std::filesystem::file_size(file.path, error);
+  return error || list_file_batches(file).is_empty() ? 0 : size_bytes;
+}
+
+// Calls `step` until the thread is asked to stop, and less often while it fails.
+std::jthread start_disk_loop(const char* thread_name, const char* description, std::function<void()> step) {
+  return start_background_loop(
+      [thread_name, step = std::move(step), retried = std::make_shared<RetriedStep>(description)] {
+        configure_thread(thread_name, {});
+        return retried->run(step) ? kDiskPollIntervalMs : kDiskRetryIntervalMs;
+      });
 }
 
 }  // namespace
 
 EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOptions options)
-    : options_(std::move(options)) {
-  const auto create_ipfix_encoder = [config] {
-    return std::make_unique<IpfixEncoder>(config.ipfix_transport, config.ipfix_observation_domain);
-  };
-  const auto create_syslog_encoder = [config] {
-    return std::make_unique<SyslogEncoder>(config.syslog_transport);
-  };
-  ipfix_statistics_ =
-      add_senders(config.ipfix_collectors, {"IPFIX", config.ipfix_transport, create_ipfix_encoder});
-  syslog_statistics_ =
-      add_senders(config.syslog_collectors, {"syslog", config.syslog_transport, create_syslog_encoder});
-  if (!options_.state_path.empty()) {
-    load_state();
-    load_reserve();
-    if (!options_.has_trail) load_unsaved_counts();
-    threads_.emplace_back([this](const std::stop_token& stop_token) { run_state_writer(stop_token); });
-  }
+    : options_(std::move(options)), has_spool_(!config.is_audit_enabled) {
+  for (const Collector& collector : list_collectors(config))
+    destinations_.try_emplace(collector.get_name(), collector, source_, statistics_[collector.format_name]);
+  if (!options_.data_directory.empty() && !options_.is_disk_hanging) load_state();
+  for (auto& [name, destination] : destinations_) destination.sender.start_thread();
+  threads_.push_back(
+      start_disk_loop("export-disk", "saving the export state", [this] { save_state_if_due(); }));
+  threads_.push_back(start_disk_loop("export-trail", "deriving releases from the trail",
+                                     [this] { add_implied_releases(); }));
   for (const NodeIndex peer : options_.peers) {
     threads_.push_back(start_background_loop(options_.interval_ms, [this, peer] {
       configure_thread("export-peer", {});
@@ -74,101 +80,195 @@ EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOption
 // The senders' timeouts at a stop run concurrently.
 EventExporter::~EventExporter() {
   stop_source_.request_stop();
-  for (CollectorSender& sender : senders_) sender.request_stop();
+  source_.stop_waiting_for_writes();
+  for (auto& [name, destination] : destinations_) destination.sender.request_stop();
   threads_.clear();
-  for (CollectorSender& sender : senders_) sender.wait_until_stopped();
-  if (options_.state_path.empty()) return;
+  for (auto& [name, destination] : destinations_) destination.sender.wait_until_stopped();
   try {
-    save_state(/*is_final=*/true);
-    save_unsaved_counts(/*is_state_current=*/true);
+    if (is_state_loaded_) save_state();
   } catch (const std::runtime_error& error) {
-    save_unsaved_counts(/*is_state_current=*/false);
-    log_error("the unexported events are lost unless a peer or the audit trail has them: {}", error.what());
+    log_error("the unexported refusals are lost unless a peer has them: {}", error.what());
   }
-}
-
-std::unique_ptr<ExportStatistics> EventExporter::add_senders(const std::vector<std::string>& collectors,
-                                                             const ExportFormat& format) {
-  if (collectors.empty()) return nullptr;
-  auto statistics = std::make_unique<ExportStatistics>();
-  for (const std::string& collector : collectors) {
-    const auto [entry, is_new] = queues_.try_emplace(format.name + " " + collector, *statistics,
-                                                     options_.has_trail, options_.queue_capacity);
-    if (is_new) senders_.emplace_back(collector, format, entry->second, *statistics).start_thread();
-  }
-  return statistics;
 }
 
 void EventExporter::set_primary(bool is_primary) {
-  for (CollectorSender& sender : senders_) sender.set_primary(is_primary);
+  is_primary_ = is_primary;
+  for (auto& [name, destination] : destinations_) destination.sender.set_primary(is_primary);
 }
 
 void EventExporter::append(LogPosition position, std::span<const nat::NatEvent> events,
                            const QuotaLimits& limits) {
-  for (auto& [name, queue] : queues_) queue.append_batch(position, events, limits);
+  for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = position});
+  count_dropped_events(source_.append_batch(position, events, limits));
 }
 
-void EventExporter::append_recovered_allocations(Epoch branch_id, std::span<const nat::NatEvent> events) {
-  BatchSet batches;
-  batches.add_range({branch_id, 0, 0});
-  for (auto& [name, queue] : queues_) queue.mark_expired(batches);  // The trail does not have them.
-  append({branch_id, 0}, events);
+void EventExporter::append_recovered_allocations(WallTimeMs recovery_time_ms,
+                                                 std::span<const nat::NatEvent> events) {
+  const LogPosition position = get_recovery_position(recovery_time_ms);
+  for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = position});
+  source_.add_unrecorded_batch(position, events);
 }
 
-bool EventExporter::lacks_recovered_allocations(Epoch branch_id) const {
-  return std::ranges::any_of(queues_, [position = LogPosition{branch_id, 0}](const auto& entry) {
-    return entry.second.get_progress().first < position &&
-           !entry.second.get_known_batches().contains(position);
+// Version 1 of the state has them as batch 0 of the recovery's branch, which began a little later.
+bool EventExporter::lacks_recovered_allocations(WallTimeMs recovery_time_ms) const {
+  if (recovery_time_ms == 0) return false;
+  const LogPosition position = get_recovery_position(recovery_time_ms);
+  const BatchSet known_batches = source_.list_known_batches().unrecorded;
+  return std::ranges::any_of(destinations_, [&](const auto& entry) {
+    const ExportProgress progress = entry.second.cursor.get_progress();
+    const BatchSet later_batches = (progress.settled | known_batches).select_from(position);
+    return progress.first < position &&
+           std::ranges::count(later_batches.list_ranges(), 0, &BatchRange::first) == 0;
   });
-}
-
-bool EventExporter::has_unsettled_events() const {
-  return std::ranges::any_of(
-      queues_, [](const auto& entry) { return !entry.second.copy_batches({}, 1).events.empty(); });
 }
 
 void EventExporter::repeat_migrated_events(WallTimeMs now_ms, bool is_disk_writable) try {
   migrated_time_ms_.set(now_ms);
-  if (is_disk_writable && !options_.state_path.empty())
-    replace_file(get_migration_path(options_), std::to_string(now_ms.get_value()));
+  if (is_disk_writable && !options_.data_directory.empty())
+    replace_file(get_state_path().string() + kMigrationSuffix, std::to_string(now_ms.get_value()));
 } catch (const std::system_error& error) {
   // A read-only disk must not prevent the start.
   log_warning("only this process repeats the events from before the migration: {}", error.what());
 }
 
-void EventExporter::load_from_trail(const std::vector<GroupFiles>& groups) {
-  ExportProgress progress;
-  if (const WallTimeMs time_ms = migrated_time_ms_.get(); time_ms != 0)
-    progress.first = find_recent_position(groups.front(), time_ms, kMigrationRepetitionMs);
-  for (auto& [name, queue] : queues_) {
-    queue.merge_progress(progress);
-    fill_queue_from_trail(queue, groups);
-  }
-  if (progress.first != ExportProgress::kNoPosition) has_found_migrated_events_ = true;
+const ExportStatistics* EventExporter::find_statistics(const std::string& format_name) const {
+  const auto entry = statistics_.find(format_name);
+  return entry == statistics_.end() ? nullptr : &entry->second;
 }
 
-void EventExporter::load_expiring_file(const AuditFile& file) {
-  for (auto& [name, queue] : queues_) fill_queue_from_expiring_file(queue, file);
+BatchSet EventExporter::select_unsettled(const BatchSet& batches) const {
+  BatchSet unsettled;
+  for (const auto& [name, destination] : destinations_)
+    unsettled |= destination.cursor.select_unsettled(batches);
+  return unsettled;
+}
+
+void EventExporter::count_dropped_events(const ExportBatches& dropped) {
+  if (dropped.events.empty()) return;
+  for (auto& [name, destination] : destinations_) {
+    const BatchSet due = destination.cursor.select_due(dropped.batches);
+    destination.statistics.dropped_event_count += std::ranges::count_if(
+        dropped.events, [&](const PositionedEvent& entry) { return due.contains(entry.position); });
+  }
+}
+
+void EventExporter::attach_trail(AuditOptions& options) {
+  options.on_write = std::bind_front(&ExportSource::report_write, &source_);
+  options.on_files_listed = std::bind_front(&EventExporter::report_files, this);
+  options.retention_hooks.before_removal = std::bind_front(&EventExporter::report_expiring_file, this);
+  if (!has_spool_) return;
+  options.retention_hooks.is_file_needed = std::bind_front(&EventExporter::is_file_needed, this);
+  options.retention_ms = kSpoolRetentionMs;
+  options.channel_tag = kSpoolChannelTag;
+}
+
+void EventExporter::report_files(const std::vector<GroupFiles>& groups, bool is_backfilled) {
+  std::vector<AuditFile> files;
+  for (const GroupFiles& group : groups) files.insert(files.end(), group.files.begin(), group.files.end());
+  spool_bytes_ = 0;
+  for (const AuditFile& file : files) spool_bytes_ += has_spool_ ? get_spooled_bytes(file) : 0;
+  if (const WallTimeMs time_ms = migrated_time_ms_.get(); time_ms != 0) {
+    const LogPosition first = find_recent_position(groups.front(), time_ms, kMigrationRepetitionMs);
+    for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = first});
+    if (first != ExportProgress::kNoPosition) has_found_migrated_events_ = true;
+  }
+  std::ranges::copy(list_former_trail_files(), std::back_inserter(files));
+  source_.set_trail_files(files);
+  has_unexported_histories_ = !list_unexported_histories(groups).empty();
+  backfilled_listing_.set(is_backfilled && has_unexported_histories_
+                              ? std::make_shared<const std::vector<GroupFiles>>(groups)
+                              : nullptr);
+}
+
+std::vector<AuditFile> EventExporter::list_former_trail_files() {
+  if (options_.data_directory.empty()) return {};
+  const std::filesystem::path directory = options_.data_directory / get_trail_directory_name(has_spool_);
+  if (!former_trail_files_) {
+    std::vector<AuditFile> files;
+    for (const GroupFiles& group : AuditStore(directory).list_groups())
+      files.insert(files.end(), group.files.begin(), group.files.end());
+    former_trail_files_ = std::move(files);
+  }
+  // A peer's cursor may yet move a first position back, but only to batches that this peer has itself.
+  const auto is_unneeded = [this](const AuditFile& file) {
+    return file.defect == FileDefect::kNone && select_unsettled(list_file_batches(file)).is_empty();
+  };
+  std::erase_if(*former_trail_files_, is_unneeded);
+  if (former_trail_files_->empty() && !has_spool_) std::filesystem::remove_all(directory);
+  return *former_trail_files_;
+}
+
+bool EventExporter::is_file_needed(const AuditFile& file) const {
+  return spool_bytes_ <= options_.capacity * sizeof(AuditRecord) &&
+         (has_unexported_histories_ || !select_unsettled(list_file_batches(file)).is_empty());
+}
+
+void EventExporter::report_expiring_file(const AuditFile& file) {
+  spool_bytes_ -= std::min(spool_bytes_, get_spooled_bytes(file));
+  const BatchSet batches =
+      select_unsettled(list_file_batches(file)) - source_.list_recent_batches() - expired_batches_;
+  if (batches.is_empty()) return;
+  count_dropped_events(collect_file_events(read_audit_file(file.path, kAllAddresses), batches));
+  expired_batches_ |= batches;
+}
+
+std::vector<EndedHistory> EventExporter::list_unexported_histories(
+    const std::vector<GroupFiles>& groups) const {
+  const BatchSet known_batches = source_.list_known_batches().unrecorded;
+  std::vector<EndedHistory> histories = list_ended_histories(groups);
+  std::erase_if(histories, [&](const EndedHistory& ended) {
+    return known_batches.contains(ended.position) || select_unsettled(BatchSet(ended.position)).is_empty();
+  });
+  return histories;
+}
+
+// Only the primary reads the files. Its peers copy the result.
+void EventExporter::add_implied_releases() {
+  const TrailListing groups = backfilled_listing_.get();
+  if (!groups || !is_primary_ || groups == derived_listing_.lock()) return;
+  // After an error, the next listing has the files of the backfill.
+  derived_listing_ = groups;
+  for (const EndedHistory& ended : list_unexported_histories(*groups)) {
+    const std::vector<nat::NatEvent> releases =
+        derive_implied_releases(*groups, ended, stop_source_.get_token());
+    source_.add_unrecorded_batch(ended.position, releases);
+    if (releases.empty()) continue;
+    log_info("exporting the releases of {} holdings that {} has ended", releases.size(),
+             ended.successor ? "a recovery" : "a new group");
+  }
+}
+
+bool EventExporter::has_unsettled_events() {
+  if (has_unexported_histories_) return true;
+  return std::ranges::any_of(destinations_, [this](const auto& entry) {
+    ExportCursor cursor;
+    cursor.merge_progress(entry.second.cursor.get_progress());
+    EventBuffer backlog;
+    return !source_.read_due_batches(cursor, backlog, 1).events.empty();
+  });
+}
+
+ExportState EventExporter::copy_cursors() const {
+  ExportState state;
+  for (const auto& [name, destination] : destinations_)
+    state.cursors[name] = destination.cursor.get_progress();
+  return state;
 }
 
 void EventExporter::merge_state(const ExportState& state) {
-  for (const auto& [name, collector] : state) {
-    const auto queue = queues_.find(name);
-    if (queue == queues_.end()) continue;
-    queue->second.merge_progress(collector.progress);
-    queue->second.merge_batches(collector.queued);
+  for (auto& [name, destination] : destinations_) {
+    if (const auto cursor = state.cursors.find(name); cursor != state.cursors.end())
+      destination.cursor.merge_progress(cursor->second);
   }
+  source_.merge_buffers(state.buffers);
 }
 
 void EventExporter::fetch_from_peer(NodeIndex peer) try {
   const std::unique_ptr<peer::BlockingChannel> channel =
       options_.open_channel(peer, stop_source_.get_token());
-  ExportState request;
-  for (const auto& [name, queue] : queues_) {
-    request[name] = {.progress = queue.get_progress(),
-                     .known_batches = queue.get_known_batches(),
-                     .free_event_count = queue.get_free_event_count()};
-  }
+  ExportState request = copy_cursors();
+  const auto [known_refusals, known_unrecorded] = source_.list_known_batches();
+  request.buffers = {{known_refusals}, {known_unrecorded}};
   std::vector<std::uint8_t> bytes = encode_export_state(request);
   bytes.insert(bytes.begin(), kExportChannelTag);
   channel->send(bytes);
@@ -184,189 +284,99 @@ void EventExporter::fetch_from_peer(NodeIndex peer) try {
 
 void EventExporter::serve_peer(peer::BlockingChannel& channel, Bytes request) {
   const ExportState peer_state = decode_export_state(request.subspan(1));
-  merge_state(peer_state);
-  ExportState reply;
-  for (const auto& [name, collector] : peer_state) {
-    const auto queue = queues_.find(name);
-    if (queue == queues_.end()) continue;
-    reply[name] = {.progress = queue->second.get_progress(),
-                   .queued = queue->second.copy_batches(
-                       collector.known_batches, std::min(collector.free_event_count, kMaxReplyEventCount))};
-  }
-  const std::vector<std::uint8_t> bytes = encode_export_state(reply);
+  // Before the cursors, which have every batch that has since left a buffer.
+  auto buffers = source_.copy_buffers(
+      {peer_state.buffers.refusals.batches, peer_state.buffers.unrecorded.batches}, kMaxCopiedEventCount);
+  const std::vector<std::uint8_t> bytes = encode_export_state({copy_cursors().cursors, std::move(buffers)});
   for (std::size_t offset = 0; offset < bytes.size(); offset += kExportMessageBytes)
     channel.send(Bytes(bytes).subspan(offset, std::min(kExportMessageBytes, bytes.size() - offset)));
   channel.send({});
 }
 
-void EventExporter::load_state() try {
-  if (const std::filesystem::path path = get_migration_path(options_); std::filesystem::exists(path))
-    migrated_time_ms_.set(
-        WallTimeMs{std::strtoll(read_input_file(path, kMaxExportStateBytes).c_str(), nullptr, 10)});
-  if (!std::filesystem::exists(options_.state_path)) return;
-  const std::string contents = read_input_file(options_.state_path, kMaxExportStateBytes);
-  const ExportState state =
-      decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});
-  merge_state(state);
-  for (const auto& [name, collector] : state) {
-    saved_batches_[name] = file_batches_[name] = collector.queued.batches;
-    if (!queues_.contains(name)) log_info("discarding the queue of {}, which is no longer configured", name);
-  }
-} catch (const std::runtime_error& error) {
-  log_warning("ignoring {}: {}", options_.state_path.string(), error.what());
-}
-
-void EventExporter::load_reserve() try {
-  const std::vector<ExportState> records = reserve_.load_records();
-  if (records.empty()) return;
-  // First, so that the batches that were settled later displace none that are due.
-  for (const auto& [name, collector] : records.back())
-    merge_state({{name, {.progress = collector.progress}}});
-  for (const ExportState& state : records) {
+void EventExporter::load_state() {
+  const std::filesystem::path path = get_state_path();
+  // Each file that is intact counts.
+  const auto try_loading = [&](const std::function<void()>& load) {
+    try {
+      load();
+    } catch (const std::runtime_error& error) {
+      log_warning("ignoring a part of the export state in {}: {}", options_.data_directory.string(),
+                  error.what());
+    }
+  };
+  try_loading([&] {
+    if (const std::string marker = path.string() + kMigrationSuffix; std::filesystem::exists(marker))
+      migrated_time_ms_.set(WallTimeMs{std::strtoll(read_input_file(marker, 64).c_str(), nullptr, 10)});
+  });
+  try_loading([&] {
+    if (!std::filesystem::exists(path)) return;
+    const std::string contents = read_input_file(path, kMaxExportStateBytes);
+    const ExportState state =
+        decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});
     merge_state(state);
-    for (const auto& [name, collector] : state) saved_batches_[name] |= collector.queued.batches;
-  }
-} catch (const std::runtime_error& error) {
-  log_warning("ignoring the reserve of {}: {}", options_.state_path.string(), error.what());
+    for (const auto& [name, progress] : state.cursors) {
+      if (!destinations_.contains(name))
+        log_info("discarding the cursor of {}, which is no longer configured", name);
+    }
+  });
+  try_loading([&] {
+    const auto [state, unsaved_counts] = load_version1_files(path);
+    merge_state(state);
+    for (auto& [format_name, statistics] : statistics_)
+      statistics.dropped_event_count += unsaved_counts[format_name == "IPFIX" ? 0 : 1];
+  });
+  is_state_loaded_ = true;
 }
 
-void EventExporter::load_unsaved_counts() try {
-  const std::string contents = read_input_file(get_unsaved_counts_path(options_), kMaxExportStateBytes);
-  if (contents.size() != sizeof(*unsaved_counts_)) return;
-  const auto counts =
-      load_unaligned<std::array<std::uint64_t, 2>>(reinterpret_cast<const std::uint8_t*>(contents.data()));
-  if (ipfix_statistics_) ipfix_statistics_->dropped_event_count += counts[0];
-  if (syslog_statistics_) syslog_statistics_->dropped_event_count += counts[1];
-  if (counts[0] + counts[1] != 0)
-    log_error("the last process could not save {} due events; they are lost unless a peer has them",
-              counts[0] + counts[1]);
-} catch (const std::runtime_error& error) {
-  log_debug("no count of unsaved events: {}", error.what());
-}
-
-void EventExporter::save_unsaved_counts(bool is_state_current) try {
-  std::array<std::uint64_t, 2> counts{};
-  for (const auto& [name, queue] : queues_) {
-    if (!is_state_current)
-      counts[name.starts_with("IPFIX") ? 0 : 1] += queue.count_unacknowledged_events(saved_batches_[name]);
-  }
-  if (options_.has_trail || counts == unsaved_counts_) return;
-  const std::filesystem::path path = get_unsaved_counts_path(options_);
-  write_all(open_file(path, O_WRONLY | O_CREAT | O_DSYNC, 0640), get_object_bytes(counts), path);
-  unsaved_counts_ = counts;
-} catch (const std::system_error& error) {
-  log_debug("cannot save the count of unsaved events: {}", error.what());
-}
-
-std::uint64_t EventExporter::request_flush() {
-  const std::uint64_t ticket = ++requested_flush_count_;
-  flush_request_.signal();
-  return ticket;
-}
-
-void EventExporter::run_state_writer(const std::stop_token& stop_token) {
-  configure_thread("export-disk", {});
-  const std::stop_callback on_stop(stop_token, [this] { flush_request_.signal(); });
-  RetriedStep step("saving the export state");
-  for (std::uint64_t ticket = 0; !stop_token.stop_requested();
-       flush_request_.wait_for(std::chrono::milliseconds(options_.interval_ms))) {
-    const std::uint64_t previous_ticket = std::exchange(ticket, requested_flush_count_.load());
-    const bool is_flushing = ticket != previous_ticket;
-    // A full disk takes frequent snapshots, and each must not wait for another attempt.
-    if (!has_save_error_ || get_monotonic_ns() >= next_save_ns_)
-      has_save_error_ = !step.run([&] { save_state_if_due(is_flushing); });
-    if (!has_save_error_ || is_flushing) save_unsaved_counts(/*is_state_current=*/!has_save_error_);
-    if (!has_save_error_) completed_flush_count_ = ticket;
-    // The error would end the wait of a newer request too.
-    if (has_save_error_ && is_flushing && ticket == requested_flush_count_) ++failed_flush_count_;
-  }
-}
-
-void EventExporter::save_state_if_due(bool is_flushing) {
+// A first position that is lost would omit events, so its change is saved at once.
+void EventExporter::save_state_if_due() {
+  if (!options_.data_directory.empty() && !is_state_loaded_) load_state();
+  source_.trim_buffers(std::bind_front(&EventExporter::select_unsettled, this));
   std::vector<LogPosition> first_positions;
-  first_positions.reserve(queues_.size());
-  for (const auto& [name, queue] : queues_) first_positions.push_back(queue.get_progress().first);
-  if (!is_flushing && first_positions == saved_first_positions_ && get_monotonic_ns() < next_save_ns_) return;
-  save_state(/*is_final=*/false);
+  for (const auto& [name, progress] : copy_cursors().cursors) first_positions.push_back(progress.first);
+  if (!is_state_loaded_ || (first_positions == saved_first_positions_ && get_monotonic_ns() < next_save_ns_))
+    return;
+  save_state();
   saved_first_positions_ = std::move(first_positions);
 }
 
-void EventExporter::save_state(bool is_final) {
-  // A full disk takes frequent snapshots, and each must not wait for a copy of all events.
-  if (is_disk_full_ && !is_final && get_monotonic_ns() < next_save_ns_) return save_into_reserve();
-  try {
-    save_state_file(is_final);
-  } catch (const std::system_error& error) {
-    if (options_.has_trail || (error.code().value() != ENOSPC && error.code().value() != EDQUOT)) throw;
-    if (!std::exchange(is_disk_full_, true))
-      log_warning("the export state uses its reserve: {}", error.what());
-    return save_into_reserve();
-  }
-  is_disk_full_ = false;
-  maintain_reserve();
-}
-
-void EventExporter::save_into_reserve() {
-  for (const bool is_appending : {true, false}) {
-    std::map<std::string, BatchSet> batches = is_appending ? saved_batches_ : file_batches_;
-    ExportState state;
-    for (const auto& [name, queue] : queues_) {
-      state[name] = {.progress = queue.get_progress(), .queued = copy_all_batches(queue, batches[name])};
-      batches[name] |= state[name].queued.batches;
-    }
-    if (!(is_appending ? reserve_.append_record(state) : reserve_.replace_records(state))) continue;
-    saved_batches_ = std::move(batches);
-    return;
-  }
-  throw std::runtime_error("the disk is full, and the due events exceed the reserve of " +
-                           options_.state_path.string());
-}
-
-void EventExporter::maintain_reserve() try {
-  if (options_.has_trail) return reserve_.remove_files();
-  reserve_.clear_records();
-  // A quarter more than the full queues, or each save of those would have to replace all records.
-  reserve_.allocate_files(queues_.size() * options_.queue_capacity * sizeof(QueuedEvent) / 4 * 5);
-} catch (const std::runtime_error& error) {
-  log_debug("cannot maintain the reserve of the export state: {}", error.what());
-}
-
-void EventExporter::save_state_file(bool is_final) {
-  // A stop saves every event, since the trail has neither the refusals nor the allocations of a recovery.
-  const bool saves_events = !options_.has_trail || is_final;
+void EventExporter::save_state() {
   const bool has_migrated_events = has_found_migrated_events_;
-  ExportState state;
-  for (const auto& [name, queue] : queues_) {
-    CollectorState& collector = state[name];
-    collector.progress = queue.get_progress();
-    if (saves_events) collector.queued = copy_all_batches(queue);
+  ExportSource::SharedBuffers<ExportBatches> buffers;
+  for (bool is_complete = false; !is_complete;) {
+    const auto [refusals, unrecorded] =
+        source_.copy_buffers({buffers.refusals.batches, buffers.unrecorded.batches}, kMaxCopiedEventCount);
+    buffers.refusals.add_batches(refusals);
+    buffers.unrecorded.add_batches(unrecorded);
+    is_complete = std::max(refusals.events.size(), unrecorded.events.size()) < kMaxCopiedEventCount;
   }
-  const std::vector<std::uint8_t> bytes = encode_export_state(state);
-  const std::size_t interval_count =
-      bytes.size() / kSavedBytesPerInterval + (options_.has_trail ? kSaveIntervalCountWithTrail : 0);
-  next_save_ns_ =
-      get_monotonic_ns() + convert_ms_to_ns(static_cast<std::int64_t>(interval_count * options_.interval_ms));
+  const std::vector<std::uint8_t> bytes = encode_export_state({copy_cursors().cursors, std::move(buffers)});
+  next_save_ns_ = get_monotonic_ns() + kMinSaveIntervalNs +
+                  static_cast<std::int64_t>(bytes.size() / kSavedBytesPerSecond) * kSecondNs;
+  const std::filesystem::path path = get_state_path();
   try {
-    replace_file(options_.state_path, {reinterpret_cast<const char*>(bytes.data()), bytes.size()}, 0640);
+    replace_file(path, {reinterpret_cast<const char*>(bytes.data()), bytes.size()}, 0640);
   } catch (const std::system_error&) {
     std::error_code error;
-    std::filesystem::remove(options_.state_path.string() + ".tmp", error);  // A full disk needs its space.
+    std::filesystem::remove(path.string() + ".tmp", error);  // A full disk needs its space.
     throw;
   }
-  for (const auto& [name, collector] : state)
-    saved_batches_[name] = file_batches_[name] = collector.queued.batches;
-  if (has_migrated_events) std::filesystem::remove(get_migration_path(options_));
+  remove_version1_files(path);
+  if (has_migrated_events) std::filesystem::remove(path.string() + kMigrationSuffix);
 }
 
 std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConfig& config,
                                                      ExportOptions options) {
-  if (!config.ipfix_collectors.empty() || !config.syslog_collectors.empty())
-    return std::make_unique<EventExporter>(config, std::move(options));
-  if (options.is_disk_hanging) return nullptr;
-  std::error_code error;  // A read-only disk must not prevent the start.
-  std::filesystem::remove(options.state_path, error);
-  ExportReserve(options.state_path).remove_files();
+  if (!list_collectors(config).empty()) return std::make_unique<EventExporter>(config, std::move(options));
+  if (!options.is_disk_hanging) remove_export_files(options.data_directory);
   return nullptr;
+}
+
+void remove_export_files(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  std::filesystem::remove(data_directory / kExportStateName, error);
+  std::filesystem::remove_all(data_directory / kSpoolDirectoryName, error);
+  remove_version1_files(data_directory / kExportStateName);
 }
 
 }  // namespace ftnat::audit

@@ -1,17 +1,19 @@
-// Sends the committed events to every IPFIX and syslog collector, at least once. Each has its own ExportQueue
-// and CollectorSender, so one that fails or is slow does not affect the others.
+// Sends the committed events to every IPFIX and syslog collector, at least once.
 //
-// A queue gets the batches that this process has not seen in the log from three sources: the peers' queues,
-// the file that the last process saved, and the audit trail.
+// All collectors read one ExportSource, which is the trail and what no trail has. Each has its own
+// ExportCursor and CollectorSender, so one that fails or is slow does not affect the others. The trail makes
+// the events durable and complete on every node, so this class only saves the cursors and exchanges them with
+// the peers.
+//
+// With `audit = false` the trail is a *spool*: the same files in another directory, which keeps a record only
+// until every collector has it.
 #pragma once
 
-#include <list>
-
-#include "audit/audit_sink.h"
-#include "audit/audit_store.h"
+#include "audit/audit_trail.h"
 #include "audit/collector_sender.h"
-#include "audit/export_reserve.h"
-#include "base/event.h"
+#include "audit/export_state.h"
+#include "audit/implied_releases.h"
+#include "base/background_loop.h"
 #include "peer/blocking_channel.h"
 
 namespace ftnat::audit {
@@ -19,110 +21,132 @@ namespace ftnat::audit {
 // The first byte of a bulk channel's first message. An ExportState follows it. The reply is an ExportState in
 // several messages, and an empty one.
 constexpr std::uint8_t kExportChannelTag = 4;
-constexpr std::string_view kExportStateName = "export-state";  // In a node's data directory.
+// In a node's data directory.
+constexpr std::string_view kExportStateName = "export-state";
+constexpr std::string_view kSpoolDirectoryName = "export-spool";
+
+// The audit trail's, or else the spool's.
+inline std::string_view get_trail_directory_name(bool is_audit_enabled) {
+  return is_audit_enabled ? kAuditDirectoryName : kSpoolDirectoryName;
+}
 
 struct ExportOptions {
-  std::filesystem::path state_path;  // If empty, nothing is saved.
-  bool has_trail = false;
+  std::filesystem::path data_directory;  // If empty, nothing is saved.
   // The other nodes. open_channel and its result throw std::runtime_error if the peer is unreachable, or once
   // a stop is requested.
   std::vector<NodeIndex> peers;
   std::function<std::unique_ptr<peer::BlockingChannel>(NodeIndex, const std::stop_token&)> open_channel;
-  std::uint32_t interval_ms =
-      1000;  // Of the exchanges with each peer, and the shortest one between two saves.
-  std::size_t queue_capacity = ExportQueue::kDefaultCapacity;
-  bool is_disk_hanging = false;  // At the start, which must then write nothing.
+  std::uint32_t interval_ms = 1000;                       // Of the exchanges with each peer.
+  std::size_t capacity = ExportSource::kDefaultCapacity;  // Of the ExportSource, and in records of the spool.
+  bool is_disk_hanging = false;                           // At the start, which must then not touch it.
 };
 
-class EventExporter final : public EventStore {
+class EventExporter {
  public:
-  // Loads the saved state, and starts a thread for each collector, one for each peer and one for the disk.
+  // Loads the saved state, and starts a thread for each collector, one for each peer and two for the disk.
   explicit EventExporter(const config::TelemetryConfig& config, ExportOptions options = {});
   // Sends what is due, and saves the state.
-  ~EventExporter() override;
+  ~EventExporter();
 
   void set_primary(bool is_primary);
   // One thread reports each committed batch's events, on every node. `position` is from get_trail_position().
   // It never waits for the network or the disk.
   void append(LogPosition position, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {});
-  // A recovery undoes the releases of the lost tail, which may have been exported. So its winner reports
-  // every allocation in force again, as batch 0 of the new branch. The other nodes copy that from it.
-  void append_recovered_allocations(Epoch branch_id, std::span<const nat::NatEvent> events);
 
   // Any thread calls the rest.
-  // Without a trail, a flush saves every queued event.
-  std::uint64_t request_flush() override;
-  [[nodiscard]] bool is_flushed(std::uint64_t ticket) const override {
-    return completed_flush_count_ >= ticket;
-  }
-  [[nodiscard]] std::uint64_t get_write_error_count() const override { return failed_flush_count_; }
-  // Whether a collector has had events of an earlier branch, and this node has not got batch 0 of this one.
-  [[nodiscard]] bool lacks_recovered_allocations(Epoch branch_id) const;
-  // Whether a queue has events. The trail may have more.
-  [[nodiscard]] bool has_unsettled_events() const;
+  // A recovery undoes the releases of the lost tail, which may have been exported and be in no trail. So its
+  // winner reports every allocation in force again. recovery_time_ms is that of the log::History.
+  void append_recovered_allocations(WallTimeMs recovery_time_ms, std::span<const nat::NatEvent> events);
+  // Whether a collector was configured before that recovery, and this node has not got its allocations.
+  // False for the time 0, which a history without a recovery has.
+  [[nodiscard]] bool lacks_recovered_allocations(WallTimeMs recovery_time_ms) const;
+  // A release before 0.4.0 kept no delivery state. So the last hour of the trail that it wrote until now_ms
+  // is due again. A file carries that to the next process, unless the disk is unwritable: it may hang.
+  void repeat_migrated_events(WallTimeMs now_ms, bool is_disk_writable = true);
   // `request` is the channel's first message, which starts with kExportChannelTag.
   void serve_peer(peer::BlockingChannel& channel, Bytes request);
-  // Queues the oldest batches of the trail that are due, as far as there is room.
-  void load_from_trail(const std::vector<GroupFiles>& groups);
-  // An earlier release kept no delivery state. So the last hour of the trail that it wrote until now_ms is
-  // due again. A file carries that to the next process, unless the disk is unwritable: it may hang.
-  void repeat_migrated_events(WallTimeMs now_ms, bool is_disk_writable = true);
-  // Queues the due batches of a file that retention is about to remove.
-  void load_expiring_file(const AuditFile& file);
+
+  // Makes a trail with these options report to this exporter, which must outlive it. With `audit = false` it
+  // makes them those of a spool.
+  void attach_trail(AuditOptions& options);
+  // See AuditOptions::on_files_listed. One thread calls it.
+  void report_files(const std::vector<GroupFiles>& groups, bool is_backfilled);
+
+  // For a directory that no node writes. It may wait for the disk.
+  [[nodiscard]] bool has_unsettled_events();
   // Sums over the collectors of one format. Null if it has none.
-  [[nodiscard]] const ExportStatistics* get_ipfix_statistics() const { return ipfix_statistics_.get(); }
-  [[nodiscard]] const ExportStatistics* get_syslog_statistics() const { return syslog_statistics_.get(); }
+  [[nodiscard]] const ExportStatistics* get_ipfix_statistics() const { return find_statistics("IPFIX"); }
+  [[nodiscard]] const ExportStatistics* get_syslog_statistics() const { return find_statistics("syslog"); }
 
  private:
-  std::unique_ptr<ExportStatistics> add_senders(const std::vector<std::string>& collectors,
-                                                const ExportFormat& format);
+  struct Destination {
+    Destination(const Collector& collector, ExportSource& source, ExportStatistics& format_statistics)
+        : statistics(format_statistics), sender(collector, source, cursor, statistics) {}
+
+    ExportStatistics& statistics;
+    ExportCursor cursor;
+    CollectorSender sender;
+  };
+  using TrailListing = std::shared_ptr<const std::vector<GroupFiles>>;
+
+  [[nodiscard]] const ExportStatistics* find_statistics(const std::string& format_name) const;
+  // Those of `batches` that some collector has not settled.
+  [[nodiscard]] BatchSet select_unsettled(const BatchSet& batches) const;
+  void count_dropped_events(const ExportBatches& dropped);
+  [[nodiscard]] ExportState copy_cursors() const;
   void merge_state(const ExportState& state);
   void fetch_from_peer(NodeIndex peer);
+
+  [[nodiscard]] std::filesystem::path get_state_path() const {
+    return options_.data_directory / kExportStateName;
+  }
   void load_state();
-  void load_reserve();
-  void run_state_writer(const std::stop_token& stop_token);
-  void save_state_if_due(bool is_flushing);
-  void save_state(bool is_final);
-  void save_state_file(bool is_final);
-  // Saves the batches that the state file lacks. Throws std::runtime_error if they do not fit.
-  void save_into_reserve();
-  void maintain_reserve();
-  // The next process counts the unacknowledged events that the saved state lacks as dropped. Their count is
-  // overwritten in place, which a full disk allows.
-  void save_unsaved_counts(bool is_state_current);
-  void load_unsaved_counts();
+  void save_state_if_due();
+  void save_state();
+
+  // For the spool: whether a collector needs the file, and the spool is within its capacity.
+  [[nodiscard]] bool is_file_needed(const AuditFile& file) const;
+  // Counts its events that a collector has not got as dropped.
+  void report_expiring_file(const AuditFile& file);
+  // The files from before a change of `audit`, while a collector needs them.
+  std::vector<AuditFile> list_former_trail_files();
+  // The ended histories whose releases a collector needs, and that the source lacks.
+  [[nodiscard]] std::vector<EndedHistory> list_unexported_histories(
+      const std::vector<GroupFiles>& groups) const;
+  void add_implied_releases();
 
   const ExportOptions options_;
-  std::unique_ptr<ExportStatistics> ipfix_statistics_;
-  std::unique_ptr<ExportStatistics> syslog_statistics_;
-  std::map<std::string, ExportQueue> queues_;  // With the keys of ExportState.
-  std::list<CollectorSender> senders_;
+  const bool has_spool_;
+  ExportSource source_{options_.capacity};
+  std::map<std::string, ExportStatistics> statistics_;  // By the format's name.
+  std::map<std::string, Destination> destinations_;     // By the collector's name.
+  std::atomic<bool> is_primary_ = false;
   Relaxed<WallTimeMs> migrated_time_ms_;  // 0 if no migration is pending.
   std::atomic<bool> has_found_migrated_events_ = false;
+  SharedValue<TrailListing> backfilled_listing_;  // Null while the backfill copies files.
+
+  // Owned by the caller of the trail's callbacks.
+  std::optional<std::vector<AuditFile>> former_trail_files_;
+  std::uintmax_t spool_bytes_ = 0;
+  bool has_unexported_histories_ = false;
+  BatchSet expired_batches_;  // Files may overlap, and an event is dropped only once.
+
+  // Owned by the thread that derives the implied releases.
+  TrailListing::weak_type derived_listing_;
 
   // Owned by the thread that saves the state.
+  bool is_state_loaded_ = false;
   MonotonicNs next_save_ns_ = 0;
   std::vector<LogPosition> saved_first_positions_;
-  // With the keys of queues_: the batches in the state file, and those in that file or the reserve.
-  std::map<std::string, BatchSet> file_batches_;
-  std::map<std::string, BatchSet> saved_batches_;
-  ExportReserve reserve_{options_.state_path};
-  bool is_disk_full_ = false;  // At the last attempt to save the state file, and only without a trail.
-  bool has_save_error_ = false;
-  std::optional<std::array<std::uint64_t, 2>> unsaved_counts_;  // As in their file: IPFIX, syslog.
-
-  // Sequentially consistent: a save includes the batches that precede the requests that it has seen.
-  std::atomic<std::uint64_t> requested_flush_count_ = 0;
-  std::atomic<std::uint64_t> completed_flush_count_ = 0;
-  std::atomic<std::uint64_t> failed_flush_count_ = 0;
-  Event flush_request_;
 
   std::stop_source stop_source_;
   std::vector<std::jthread> threads_;
 };
 
-// Null if no collector is configured. Then it removes the saved state.
+// Null if no collector is configured. Then it removes the saved state and the spool.
 std::unique_ptr<EventExporter> create_event_exporter(const config::TelemetryConfig& config,
                                                      ExportOptions options);
+// Ignores errors: a read-only disk must not prevent the start.
+void remove_export_files(const std::filesystem::path& data_directory);
 
 }  // namespace ftnat::audit

@@ -33,7 +33,7 @@ void retire_data_directory(const std::filesystem::path& data_directory) {
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
   if (!std::filesystem::exists(data_directory)) return;  // The member's node never started.
-  audit::ExportReserve(data_directory / audit::kExportStateName).remove_files();
+  audit::remove_export_files(data_directory);
   const std::filesystem::path retired = data_directory.parent_path() / "retired";
   if (std::filesystem::exists(retired)) {
     const auto get_numbered_path = [&](int number) { return fmt::format("{}-{}", retired.string(), number); };

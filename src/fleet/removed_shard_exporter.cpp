@@ -95,15 +95,14 @@ bool RemovedShardExporter::advance_export(const std::filesystem::path& directory
       const config::Config config = config::load_config(path);
       const config::TelemetryConfig& telemetry = config.telemetry;
       log_info("exporting the due events of a removed shard; to give them up, delete {}", path.string());
-      if (telemetry.is_audit_enabled)
-        entry.trail = std::make_unique<audit::AuditStore>(directory / audit::kAuditDirectoryName);
+      entry.trail = std::make_unique<audit::AuditStore>(
+          directory / audit::get_trail_directory_name(telemetry.is_audit_enabled));
       entry.exporter = std::make_unique<audit::EventExporter>(
-          telemetry, audit::ExportOptions{.state_path = directory / audit::kExportStateName,
-                                          .has_trail = telemetry.is_audit_enabled});
+          telemetry, audit::ExportOptions{.data_directory = directory});
       append_logged_events(directory / "state", config, *entry.exporter);
       entry.exporter->set_primary(true);
     }
-    if (entry.trail) entry.exporter->load_from_trail(entry.trail->list_groups());
+    entry.exporter->report_files(entry.trail->list_groups(), /*is_backfilled=*/true);
     if (entry.exporter->has_unsettled_events()) return false;
   }
   entry.exporter.reset();

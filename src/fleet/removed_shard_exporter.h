@@ -27,7 +27,7 @@ class RemovedShardExporter {
  private:
   struct Export {
     RetriedStep step;
-    std::unique_ptr<audit::AuditStore> trail;  // Null with `audit = false`.
+    std::unique_ptr<audit::AuditStore> trail;
     std::unique_ptr<audit::EventExporter> exporter;
   };
 

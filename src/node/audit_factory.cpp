@@ -19,20 +19,19 @@ std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config
       return false;
     });
   };
-  return audit::create_event_exporter(
-      config.telemetry, {.state_path = config.nodes[self].data_directory / audit::kExportStateName,
-                         .has_trail = config.telemetry.is_audit_enabled,
-                         .peers = list_audit_peers(config, self),
-                         .open_channel = open_channel,
-                         .is_disk_hanging = is_disk_hanging});
+  return audit::create_event_exporter(config.telemetry, {.data_directory = config.nodes[self].data_directory,
+                                                         .peers = list_audit_peers(config, self),
+                                                         .open_channel = open_channel,
+                                                         .is_disk_hanging = is_disk_hanging});
 }
 
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
                                                       group::PeerNetwork& network, const Clock& clock,
                                                       audit::EventExporter* exporter) {
-  if (!config.telemetry.is_audit_enabled) return nullptr;
+  const bool is_audit_enabled = config.telemetry.is_audit_enabled;
+  if (!is_audit_enabled && exporter == nullptr) return nullptr;
   audit::AuditOptions options{
-      .directory = config.nodes[self].data_directory / audit::kAuditDirectoryName,
+      .directory = config.nodes[self].data_directory / audit::get_trail_directory_name(is_audit_enabled),
       .retention_ms =
           WallTimeMs{static_cast<std::int64_t>(config.telemetry.audit_retention_days * 86'400'000)},
       .peers = list_audit_peers(config, self),
@@ -41,10 +40,7 @@ std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& conf
             return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer));
           },
       .clock = &clock};
-  if (exporter != nullptr) {
-    options.on_files_listed = std::bind_front(&audit::EventExporter::load_from_trail, exporter);
-    options.on_file_expiring = std::bind_front(&audit::EventExporter::load_expiring_file, exporter);
-  }
+  if (exporter != nullptr) exporter->attach_trail(options);
   return std::make_unique<audit::AuditTrail>(std::move(options));
 }
 

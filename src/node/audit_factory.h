@@ -11,7 +11,8 @@ namespace ftnat::node {
 std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
                                                             group::PeerNetwork& network,
                                                             bool is_disk_hanging);
-// Null if the trail is disabled. `exporter` may be null, and must outlive the result.
+// The audit trail, or else the exporter's spool, or else null. `exporter` may be null, and must outlive the
+// result.
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
                                                       group::PeerNetwork& network, const Clock& clock,
                                                       audit::EventExporter* exporter);

@@ -192,7 +192,7 @@ admin::NodeStatistics Node::get_statistics() const {
           std::ranges::any_of(components_.state.captures.snapshots, &log::SnapshotCapture::is_armed),
       .disk_error = components_.disk_writer.get_error(),
       .wall_clock_offset_ms = network_->get_own_offset_ms(),
-      .audit = audit_trail_ ? &audit_trail_->get_statistics() : nullptr,
+      .audit = get_config().telemetry.is_audit_enabled ? &audit_trail_->get_statistics() : nullptr,
       .ipfix = event_exporter_ ? event_exporter_->get_ipfix_statistics() : nullptr,
       .syslog = event_exporter_ ? event_exporter_->get_syslog_statistics() : nullptr};
   if (const MonotonicNs time_ns = components_.disk_writer.get_last_snapshot_ns(); time_ns != 0)

@@ -10,12 +10,6 @@
 namespace ftnat::node {
 namespace {
 
-// The exporter resumes from the trail, if there is one.
-audit::EventStore* select_event_store(const NodeEnvironment& environment) {
-  if (environment.audit_sink != nullptr) return environment.audit_sink;
-  return environment.event_exporter;
-}
-
 // The file's log_buffer_mb is checked against the file's policy, but a recovery appends the saved one.
 void fit_log_to_policy(log::BatchLog& log, const nat::Policy& policy) {
   const std::size_t required_bytes = config::get_policy_log_bytes(policy.get_settings(), &policy.get_data());
@@ -51,7 +45,7 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
       follower(state, log, recorder, environment.clock, load_state()),
       disk_writer(config.replication, disk_store, snapshot_source, follower, environment.clock,
                   {.self = self,
-                   .audit_sink = select_event_store(environment),
+                   .audit_sink = environment.audit_sink,
                    .audit_cursor = &recorder.get_cursor(),
                    .wake_link = [this] { environment.network.wake(); },
                    .max_queued_log_bytes = environment.sizes.disk_queue_bytes}),

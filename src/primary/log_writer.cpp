@@ -43,7 +43,6 @@ void LogWriter::start(Epoch epoch, bool is_recovery, const log::History& history
   FTNAT_ASSERT(epoch != 0 && epoch_ == 0);
   epoch_ = epoch;
   is_recovery_ = is_recovery;
-  previous_branch_id_ = log_.get_branch_id();
   {
     const std::lock_guard guard(history_mutex_);
     history_ = history;
@@ -67,7 +66,7 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   if (policy) policy = policy->replace_history(rows_.layout, history);
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.pool.prefault(*policy);
-  follower_.dispatcher.prepare_epoch(epoch_, is_recovery_, Epoch{previous_branch_id_.load()});
+  follower_.dispatcher.prepare_epoch(epoch_, is_recovery_, history);
   if (policy)
     policy_batch = {policy, nat::encode_policy(policy->get_data(), previous ? nat::RuleSource::kPrevious
                                                                             : nat::RuleSource::kInline)};

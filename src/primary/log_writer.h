@@ -108,7 +108,6 @@ class LogWriter {
   std::atomic<Epoch> open_epoch_{0};       // epoch_ while it is open, and 0 otherwise.
   std::atomic<Epoch> committed_epoch_{0};  // epoch_ at the last mark_epoch_committed().
   std::atomic<bool> is_recovery_{false};   // Of epoch_.
-  std::atomic<std::uint64_t> previous_branch_id_{0};
 
   // These two are the link task's.
   MonotonicNs blocked_ns_ = 0;

@@ -32,8 +32,8 @@ class CommitDispatcher final : public Task {
   void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
 
   // For a promotion; see EventRecorder.
-  void prepare_epoch(Epoch epoch, bool is_recovery, Epoch branch_id) {
-    recorder_.prepare_epoch(epoch, is_recovery, branch_id);
+  void prepare_epoch(Epoch epoch, bool is_recovery, const log::History& history) {
+    recorder_.prepare_epoch(epoch, is_recovery, history);
   }
 
   // For SnapshotInstaller, which holds ReplicaState's step mutex.

@@ -67,10 +67,10 @@ void EventRecorder::identify_group(const nat::NatState& rows, bool is_from_disk)
   }
 }
 
-void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, Epoch branch_id) {
+void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, const log::History& history) {
   const auto policy = rows_.share_policy();
   if (event_exporter_ == nullptr || !policy) return;
-  if (!is_recovery && !event_exporter_->lacks_recovered_allocations(branch_id)) return;
+  if (!is_recovery && !event_exporter_->lacks_recovered_allocations(history.recovery_time_ms)) return;
   std::vector<nat::NatEvent> events;
   for (const auto& [protocol, inside, external] : policy->get_settings().static_mappings)
     events.push_back({0, inside.address, external.address, external.port, external.port,
@@ -85,6 +85,7 @@ void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, Epoch branch_id
   }
   const std::scoped_lock lock(recovery_mutex_);
   recovery_epoch_.set(epoch);
+  recovery_time_ms_ = history.recovery_time_ms;
   recovered_allocations_ = std::move(events);
 }
 
@@ -93,8 +94,7 @@ void EventRecorder::report_recovered_allocations(const log::BatchHeader& header)
   if (header.position.epoch != recovery_epoch_.get()) return;
   recovery_epoch_.set(0);
   for (nat::NatEvent& event : recovered_allocations_) event.wall_time_ms = header.wall_time_ms;
-  event_exporter_->append_recovered_allocations(Epoch{header.get_branch_id()},
-                                                std::exchange(recovered_allocations_, {}));
+  event_exporter_->append_recovered_allocations(recovery_time_ms_, std::exchange(recovered_allocations_, {}));
 }
 
 void EventRecorder::set_primary(bool is_primary) {

@@ -30,10 +30,10 @@ class EventRecorder {
   void identify_group(const nat::NatState& rows, bool is_from_disk);
   // Only the primary exports to the collectors.
   void set_primary(bool is_primary);
-  // This node is about to begin `epoch` after a batch of branch_id. It then exports every allocation if
-  // is_recovery, or if the list of that branch's recovery was lost with its winner. Any thread may call it,
-  // while nothing writes the rows.
-  void prepare_epoch(Epoch epoch, bool is_recovery, Epoch branch_id);
+  // This node is about to begin `epoch` of `history`. It then exports every allocation if is_recovery, or if
+  // the list of the history's last recovery was lost with its winner. Any thread may call it, while nothing
+  // writes the rows.
+  void prepare_epoch(Epoch epoch, bool is_recovery, const log::History& history);
 
   // To save it with a snapshot, and to restore it before the first skip_to().
   [[nodiscard]] audit::AuditCursor& get_cursor() { return cursor_; }
@@ -64,6 +64,7 @@ class EventRecorder {
   std::atomic<BatchIndex> last_policy_batch_{0};
   std::mutex recovery_mutex_;
   Relaxed<Epoch> recovery_epoch_;  // Its first batch reports the list. Changed under recovery_mutex_.
+  WallTimeMs recovery_time_ms_ GUARDED_BY(recovery_mutex_) = 0;
   std::vector<nat::NatEvent> recovered_allocations_ GUARDED_BY(recovery_mutex_);
 };
 

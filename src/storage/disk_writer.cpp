@@ -29,7 +29,7 @@ constexpr std::uint64_t kMaxExcessLogBytes = std::uint64_t{8} << 30;
 class AuditFlushError : public std::runtime_error {
  public:
   AuditFlushError()
-      : std::runtime_error("cannot write the audit trail or the export state; the node's log has the cause") {
+      : std::runtime_error("cannot write the audit trail or the export spool; the node's log has the cause") {
   }
 };
 
@@ -309,7 +309,7 @@ bool DiskWriter::poll_audit_flush(MonotonicNs now_ns) {
   has_audit_error_ = true;
   if (needs_audit_flush()) throw AuditFlushError();
   if (!can_retain_log())
-    log_error("cannot write the audit trail or the export state; the newest events are in memory only");
+    log_error("cannot write the audit trail or the export spool; the newest events are in memory only");
   return true;
 }
 

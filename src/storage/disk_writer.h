@@ -12,8 +12,7 @@
 // A restart restores audit records from the log, so a snapshot replaces the log only once the audit trail has
 // synced its records: kFlushingAudit, kResumingLog and kFinishing each wait for a flush first. While the
 // trail fails, the log grows instead, and each snapshot starts with kFlushingAudit. One that cannot wait
-// retains the old files (recovery/retained_state.h), unless there is no room for them. Without a trail, all
-// of that applies to the exporter's saved state.
+// retains the old files (recovery/retained_state.h), unless there is no room for them.
 #pragma once
 
 #include <deque>
@@ -29,7 +28,7 @@ class DiskWriter final : public Task {
  public:
   struct Options {
     NodeIndex self = 0;
-    audit::EventStore* audit_sink = nullptr;           // The trail, or else the exporter, or else null.
+    audit::AuditSink* audit_sink = nullptr;            // Null without a trail.
     const audit::AuditCursor* audit_cursor = nullptr;  // Saved with each snapshot.
     // With wait_for_disk, the DiskLogWriter calls it after each sync.
     std::function<void()> wake_link;
@@ -109,7 +108,7 @@ class DiskWriter final : public Task {
   const replica::ReplicaState& state_;
   const replica::CommitDispatcher& dispatcher_;
   const Clock& clock_;
-  audit::EventStore* const audit_sink_;
+  audit::AuditSink* const audit_sink_;
   const audit::AuditCursor* const audit_cursor_;
   const NodeIndex self_;
   const MonotonicNs snapshot_interval_ns_;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "base/logging.h"
 #include "recovery/migration/migration.h"
 #include "recovery/migration/version4_rows.h"
@@ -19,15 +17,6 @@ void wait_until_written(audit::AuditTrail& trail) {
     is_written = trail.flush();
     if (statistics.write_error_count.get() != 0 || statistics.dropped_record_count.get() != 0)
       throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the audit trail");
-  }
-}
-
-void wait_until_saved(audit::EventExporter& exporter) {
-  const std::uint64_t error_count = exporter.get_write_error_count();
-  for (const std::uint64_t ticket = exporter.request_flush(); !exporter.is_flushed(ticket);) {
-    if (exporter.get_write_error_count() != error_count)
-      throw std::system_error(std::make_error_code(std::errc::io_error), "cannot write the export state");
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }
 
@@ -81,11 +70,8 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
                                 .may_lack_synced_batches = store.is_damaged()};
   };
   const auto flush_events = [&](std::uint16_t old_version) {
-    if (exporter != nullptr && old_version < recovery::version4::kVersion) {
+    if (exporter != nullptr && old_version < recovery::version4::kVersion)
       exporter->repeat_migrated_events(get_wall_time_ms(), !is_in_memory);
-    } else if (exporter != nullptr && audit_trail == nullptr && !is_in_memory) {
-      wait_until_saved(*exporter);
-    }
     if (audit_trail != nullptr && !is_in_memory) wait_until_written(*audit_trail);
     if (!audit_cursor.empty()) recovery::DiskStore(files).save_audit_cursor(audit_cursor);
   };

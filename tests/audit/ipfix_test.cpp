@@ -92,18 +92,12 @@ TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
 }
 
 TEST_F(IpfixTest, NewPrimaryOmitsEventsThatWereAcknowledgedLongAgo) {
-  ExportStatistics statistics;
-  ExportQueue old_primary(statistics, false);
-  old_primary.append_batch({1, 1}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)}, {});
-  old_primary.mark_sent(old_primary.copy_due_batches(1).batches);
-  old_primary.settle_batches(0);
-  old_primary.settle_batches(ExportQueue::kRepetitionNs);
   const TemporaryDirectory directory;
-  const std::vector<std::uint8_t> state =
-      encode_export_state({{"IPFIX " + to_string(address_), {old_primary.get_progress()}}});
+  const std::vector<std::uint8_t> state = encode_export_state(
+      {.cursors = {{"IPFIX " + to_string(address_), {{1, 1}, BatchSet(LogPosition{1, 1})}}}});
   replace_file(directory.get_path() / kExportStateName, std::string(state.begin(), state.end()));
   {
-    EventExporter exporter(config_, {.state_path = directory.get_path() / kExportStateName});
+    EventExporter exporter(config_, {.data_directory = directory.get_path()});
     exporter.append({1, 1}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 1111)});
     exporter.append({1, 2}, std::array{make_event(nat::NatEventKind::kPortsAllocated, 2222)});
     exporter.set_primary(true);

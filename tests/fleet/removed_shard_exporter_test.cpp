@@ -24,9 +24,15 @@ class RemovedShardExporterTest : public testing::Test {
         shard_directory_ / "ftnat.toml");
     std::filesystem::create_directories(config.nodes[0].data_directory);
     const nat::NatEvent allocation{WallTimeMs{1'700'000'000'000}, {0x64400001}, {0xCB007101}, 1024, 1087};
-    audit::EventExporter(config.telemetry,
-                         {.state_path = config.nodes[0].data_directory / audit::kExportStateName})
-        .append({1, 1}, std::vector(event_count, allocation));
+    const log::BatchHeader header{.position = {1, 1}, .wall_time_ms = allocation.wall_time_ms};
+    {
+      audit::EventExporter(config.telemetry, {.data_directory = config.nodes[0].data_directory})
+          .append(header.position, {});
+      audit::AuditTrail trail(
+          {.directory = config.nodes[0].data_directory / audit::kAuditDirectoryName, .reserve_bytes = 0});
+      trail.set_group({.id = 1}, false);
+      trail.append(header, std::vector(event_count, allocation));
+    }
     hand_over_exports(config, 0, 7);
   }
   // Empty after 30 s.

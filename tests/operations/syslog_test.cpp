@@ -30,6 +30,18 @@ class OperationsSyslog : public RunningGroup {
     return missing_messages;
   }
 
+  void stop_group() {
+    for (const auto& node : nodes_) node->send_signal(SIGTERM);
+    for (const auto& node : nodes_) ASSERT_EQ(node->wait_for_exit(60'000), 0);
+  }
+
+  // Exact duplicates count once.
+  static std::size_t count_records(const RsyslogCollector& collector, std::string_view message_id) {
+    return std::ranges::count_if(collector.read_records(), [&](const std::string& record) {
+      return record.find(message_id) != std::string::npos;
+    });
+  }
+
   std::set<std::string> expected_messages_;
 };
 
@@ -95,7 +107,6 @@ TEST_F(OperationsSyslog, ARecoveryExportsEveryAllocationInForceAgain) {
         << message;
 }
 
-// The parameter is telemetry.audit.
 TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNodes) {
   const HostPort address = find_free_address();
   config_.telemetry.syslog_collectors = {to_string(address)};
@@ -129,17 +140,12 @@ TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNod
   }));
   // The recovery exports each allocation again, with its own time.
   const RsyslogCollector collector(address);
-  const auto count_allocations = [&] {
-    std::set<std::string> records;
-    for (const std::string& record : collector.read_records()) {
-      if (record.find("BLOCK_ALLOCATED") != std::string::npos) records.insert(record);
-    }
-    return records.size();
-  };
+  const auto count_allocations = [&] { return count_records(collector, "BLOCK_ALLOCATED"); };
   wait_until([&] { return count_allocations() >= 2 * expected_messages_.size(); });
   EXPECT_EQ(count_allocations(), 2 * expected_messages_.size());
 }
 
+// The parameter is telemetry.audit.
 class OperationsSyslogRestart : public OperationsSyslog, public testing::WithParamInterface<bool> {};
 
 TEST_P(OperationsSyslogRestart, EventsOutliveAStopOfTheGroupWhileTheCollectorIsDown) {
@@ -148,12 +154,60 @@ TEST_P(OperationsSyslogRestart, EventsOutliveAStopOfTheGroupWhileTheCollectorIsD
   config_.telemetry.is_audit_enabled = GetParam();
   start_group();
   allocate_blocks(0);
-  for (const auto& node : nodes_) node->send_signal(SIGTERM);
-  for (const auto& node : nodes_) ASSERT_EQ(node->wait_for_exit(60'000), 0);
+  stop_group();
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
   const RsyslogCollector collector(address);
   wait_until([&] { return find_missing_messages(collector).empty(); });
   EXPECT_THAT(find_missing_messages(collector), testing::IsEmpty());
+}
+
+TEST_P(OperationsSyslogRestart, EachHoldingBeginsOnceAndEndsOnceThroughARestartAndANewGroup) {
+  const RsyslogCollector collector;
+  config_.telemetry.syslog_collectors = {collector.get_address()};
+  config_.telemetry.is_audit_enabled = GetParam();
+  start_group();
+  allocate_blocks(0);
+  stop_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  wait_until_protected();
+  allocate_blocks(200);
+  stop_group();
+  for (const config::NodeConfig& node : config_.nodes)
+    std::filesystem::remove_all(node.data_directory / "state");
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  for (const std::string& message : std::set(expected_messages_))
+    expected_messages_.insert("BLOCK_RELEASED" + message.substr(message.find(' ')));
+  wait_until([&] { return find_missing_messages(collector).empty(); });
+  EXPECT_THAT(find_missing_messages(collector), testing::IsEmpty());
+  EXPECT_EQ(collector.read_records().size(), expected_messages_.size());
+}
+
+TEST_F(OperationsSyslog, TheExportCommandFillsACollectorWithTheNodesOwnEvents) {
+  const RsyslogCollector collector;
+  config_.telemetry.syslog_collectors = {collector.get_address()};
+  start_group();
+  allocate_blocks(0);
+  stop_group();
+  ASSERT_TRUE(wait_until([&] { return find_missing_messages(collector).empty(); }));
+  for (const std::vector<std::string>& selection :
+       {std::vector<std::string>{"--holdings"}, {"--since", "2020-01-01T00:00Z"}}) {
+    const RsyslogCollector new_collector;
+    config_.telemetry.syslog_collectors = {new_collector.get_address(), to_string(find_free_address())};
+    write_config();
+    std::vector<std::string> arguments{"export"};
+    arguments.insert(arguments.end(), selection.begin(), selection.end());
+    EXPECT_EQ(run_command(arguments).exit_code, 1) << "the second collector is unreachable";
+    arguments.insert(arguments.end(), {"--collector", new_collector.get_address()});
+    EXPECT_EQ(run_json_command(arguments).at("collectors").at(0).at("sent_events"),
+              expected_messages_.size());
+    wait_until([&] { return find_missing_messages(new_collector).empty(); });
+    EXPECT_EQ(new_collector.read_records(), collector.read_records());
+  }
+  for (const std::vector<std::string>& arguments : {std::vector<std::string>{"export"},
+                                                    {"export", "--since", "today"},
+                                                    {"export", "--holdings", "--since", "now"},
+                                                    {"export", "--holdings", "--collector", "127.0.0.1:1"}})
+    EXPECT_EQ(run_command(arguments).exit_code, 2) << arguments.back();
 }
 
 INSTANTIATE_TEST_SUITE_P(AuditTrail, OperationsSyslogRestart, testing::Bool());

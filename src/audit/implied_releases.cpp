@@ -1,0 +1,185 @@
+#include "audit/implied_releases.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+namespace ftnat::audit {
+namespace {
+
+// No log reaches this batch index.
+constexpr BatchIndex kImpliedReleaseOffset{kMaxBatchIndex.get_value() / 2};
+constexpr WallTimeMs kNoEndMs{INT64_MAX};
+
+// The first and the last allocation or release of one block or static mapping.
+struct PortRecords {
+  AuditRecord first;
+  AuditRecord last;
+};
+using RecordsByPort = std::unordered_map<std::uint64_t, PortRecords>;
+
+std::uint64_t pack_port_key(const nat::NatEvent& event) {
+  return std::uint64_t{event.external_address.value} << 32 | std::uint64_t{event.first_port} << 16 |
+         static_cast<std::uint8_t>(event.protocol);
+}
+
+bool is_allocation(const AuditRecord& record) {
+  return record.event.kind == nat::NatEventKind::kPortsAllocated;
+}
+
+// Of the records of `history` after start_batch and up to end_ms. Files may overlap, and be in any order.
+RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history, BatchIndex start_batch,
+                           WallTimeMs end_ms, const std::stop_token& stop_token) {
+  const AuditSpan* baseline = history.find_baseline();
+  RecordsByPort records;
+  for (const AuditFile& listed : group.files) {
+    if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");
+    if (listed.spans.empty()) continue;
+    const AuditSpan& span = listed.spans.front();
+    const bool is_baseline = span.has_flag(AuditSpan::kBaseline);
+    const auto has_branch = [&](const AuditSpan& entry) { return entry.last.epoch == span.last.epoch; };
+    if (listed.spans.back().last.batch <= start_batch || span.first_time.wall_ms > end_ms ||
+        (is_baseline ? baseline == nullptr || span != *baseline
+                     : std::ranges::none_of(history.spans, has_branch)))
+      continue;
+    const AuditFile file = read_audit_file(listed.path, kAllAddresses);
+    if (file.spans.empty()) throw std::runtime_error(listed.path.string() + " is damaged or gone");
+    for (const AuditRecord& record : file.records) {
+      if (nat::is_reservation_event(record.event.kind) || record.batch <= start_batch ||
+          record.event.wall_time_ms > end_ms ||
+          (!is_baseline && !history.contains({span.last.epoch, record.batch})))
+        continue;
+      PortRecords& port = records.try_emplace(pack_port_key(record.event), record, record).first->second;
+      if (record.batch < port.first.batch) port.first = record;
+      if (record.batch >= port.last.batch) port.last = record;
+    }
+  }
+  return records;
+}
+
+void sort_by_time(std::vector<nat::NatEvent>& events) {
+  std::ranges::sort(events, {}, [](const nat::NatEvent& event) {
+    return std::pair(event.wall_time_ms, pack_port_key(event));
+  });
+}
+
+// 0 if they have no batch in common.
+BatchIndex find_fork_batch(const AuditHistory& first, const AuditHistory& second) {
+  BatchIndex fork_batch = 0;
+  for (std::size_t index = 0; index < std::min(first.spans.size(), second.spans.size()); ++index) {
+    if (first.spans[index].get_first() != second.spans[index].get_first()) break;
+    fork_batch = std::min(first.spans[index].last.batch, second.spans[index].last.batch);
+  }
+  return fork_batch;
+}
+
+EndedHistory describe_end(std::size_t group_index, const AuditHistory& history, const AuditSpan& next_span) {
+  const LogPosition last = history.spans.back().last;
+  return {.position = {last.epoch, kImpliedReleaseOffset + last.batch.get_value()},
+          .release_ms = next_span.first_time.wall_ms - 1,
+          .group_index = group_index,
+          .history = history};
+}
+
+// Nothing while the trail has too little of the successor to tell which holdings it has.
+std::optional<EndedHistory> describe_abandoned_history(std::size_t group_index, const AuditCoverage& coverage,
+                                                       const std::vector<AuditHistory>& histories,
+                                                       const AuditHistory& history) {
+  const std::vector<AuditSpan>& spans = coverage.get_spans();
+  const auto next_span = std::ranges::upper_bound(spans, history.spans.back().last.epoch, {},
+                                                  [](const AuditSpan& span) { return span.last.epoch; });
+  if (next_span == spans.end() || !next_span->has_flag(AuditSpan::kFollowsRecovery)) return std::nullopt;
+  const auto successor = std::ranges::find_if(
+      histories, [&](const AuditHistory& entry) { return entry.contains(next_span->get_first()); });
+  if (successor == histories.end()) return std::nullopt;
+  EndedHistory ended = describe_end(group_index, history, *next_span);
+  ended.successor = *successor;
+  ended.fork_batch = find_fork_batch(history, *successor);
+  const auto hides_records = [&](const AuditGap& gap) {
+    return gap.end > ended.fork_batch && gap.start <= next_span->predecessor.batch;
+  };
+  if (ended.fork_batch == 0 || std::ranges::any_of(successor->find_gaps(), hides_records))
+    return std::nullopt;
+  return ended;
+}
+
+// The group that ended last before groups[next_index] began. An archive of an unrelated group has usually
+// ended earlier.
+std::optional<std::size_t> find_previous_group(const std::vector<GroupFiles>& groups,
+                                               std::size_t next_index) {
+  const AuditSpan& first_span = groups[next_index].coverage.get_spans().front();
+  std::optional<std::size_t> previous_index;
+  WallTimeMs previous_end_ms{INT64_MIN};
+  for (std::size_t index = 1; index < groups.size(); ++index) {
+    const std::vector<AuditSpan>& spans = groups[index].coverage.get_spans();
+    if (spans.empty() || groups[index].id == groups[next_index].id) continue;
+    const WallTimeMs end_ms = spans.back().last_time.wall_ms;
+    if (end_ms > first_span.first_time.wall_ms || end_ms <= previous_end_ms) continue;
+    previous_index = index;
+    previous_end_ms = end_ms;
+  }
+  return previous_index;
+}
+
+}  // namespace
+
+std::vector<EndedHistory> list_ended_histories(const std::vector<GroupFiles>& groups) {
+  std::vector<EndedHistory> ended_histories;
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    const AuditCoverage& coverage = groups[index].coverage;
+    const std::vector<AuditHistory> histories = list_histories(coverage);
+    for (const AuditHistory& history : histories) {
+      if (auto ended = describe_abandoned_history(index, coverage, histories, history))
+        ended_histories.push_back(*std::move(ended));
+    }
+    if (histories.empty() || coverage.get_spans().front().predecessor.batch != 0) continue;
+    if (const auto previous = find_previous_group(groups, index)) {
+      ended_histories.push_back(describe_end(*previous, list_histories(groups[*previous].coverage).front(),
+                                             coverage.get_spans().front()));
+    }
+  }
+  // A group that an unrelated one seems to follow as well ends at the earlier time.
+  std::ranges::sort(ended_histories, {},
+                    [](const EndedHistory& ended) { return std::pair(ended.position, ended.release_ms); });
+  return ended_histories;
+}
+
+std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>& groups,
+                                                   const EndedHistory& ended,
+                                                   const std::stop_token& stop_token) {
+  const GroupFiles& group = groups.at(ended.group_index);
+  const RecordsByPort lost = fold_history(group, ended.history, ended.fork_batch, kNoEndMs, stop_token);
+  // A recovery's branch begins with the batches that it has committed for the earlier one.
+  const RecordsByPort kept = ended.successor ? fold_history(group, *ended.successor, ended.fork_batch,
+                                                            ended.release_ms + 1, stop_token)
+                                             : RecordsByPort();
+  std::vector<nat::NatEvent> releases;
+  const auto add_release = [&](nat::NatEvent event) {
+    event.kind = nat::NatEventKind::kPortsReleased;
+    event.wall_time_ms = std::max(event.wall_time_ms, ended.release_ms);
+    releases.push_back(event);
+  };
+  for (const auto& [key, port] : lost) {
+    if (!is_allocation(port.last)) continue;
+    // A first record that is a release names the holder at the fork.
+    const auto kept_port = kept.find(key);
+    const bool is_changed = kept_port != kept.end();
+    const AuditRecord& record = is_changed ? kept_port->second.last : port.first;
+    const bool is_held = ended.successor && is_allocation(record) == is_changed;
+    if (!is_held || record.event.inside_address != port.last.event.inside_address)
+      add_release(port.last.event);
+  }
+  sort_by_time(releases);
+  return releases;
+}
+
+std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
+                                              const std::stop_token& stop_token) {
+  std::vector<nat::NatEvent> allocations;
+  for (const auto& [key, port] : fold_history(group, history, 0, kNoEndMs, stop_token)) {
+    if (is_allocation(port.last)) allocations.push_back(port.last.event);
+  }
+  sort_by_time(allocations);
+  return allocations;
+}
+
+}  // namespace ftnat::audit

@@ -1,0 +1,200 @@
+// A collector sees each holding begin once and end once, through clean restarts, recoveries and new groups.
+#include "audit/audit_cursor.h"
+#include "audit/trail_replay.h"
+#include "tests/audit/export_fixture.h"
+
+namespace ftnat::audit {
+namespace {
+
+class ImpliedReleases : public AuditTest {
+ protected:
+  using Holders = std::map<Endpoint, std::uint32_t>;
+
+  void add_changes(std::size_t batch_count) {
+    for (std::size_t count = 0; count < batch_count; ++count)
+      add_batch({{random_() % kBlockCount, random_() % 4}});
+  }
+
+  // One run of a node, which begins a branch at log_[first]. The batches from there to log_[start] are of the
+  // previous branch, and a recovery has committed them.
+  void record_branch(std::size_t first, bool is_recovery, std::size_t start = 0) {
+    const log::BatchHeader start_header = log_[std::max(first, start)].header;
+    AuditTrail trail(make_options("a"));
+    trail.skip_to(
+        get_trail_position(log_[first - 1].header.position, log_[first - 1].header.get_branch_id()));
+    trail.set_group(group_, false);
+    for (std::size_t index = first; index < log_.size(); ++index) {
+      log::BatchHeader& header = log_[index].header;
+      if (index < start) header.wall_time_ms = start_header.wall_time_ms;
+      header.flags =
+          log::make_batch_flags(0, is_recovery && index <= std::max(first, start), start_header.wall_time_ms);
+      trail.append(header, log_[index].events);
+    }
+  }
+  void run_branch(std::size_t batch_count, bool is_recovery = false) {
+    const std::size_t first = log_.size();
+    add_batch();
+    add_changes(batch_count);
+    record_branch(first, is_recovery);
+  }
+  // The recovery loses lost_count batches, and commits held_count earlier ones again.
+  void recover_group(std::size_t lost_count, std::size_t held_count) {
+    log_.resize(log_.size() - lost_count);
+    const std::size_t start = log_.size();
+    add_batch();
+    for (const auto& [endpoint, subscriber] : get_logged_holders())
+      repeats_.push_back({log_.back().header.wall_time_ms, {subscriber}, endpoint.address, endpoint.port});
+    add_changes(30);
+    record_branch(start - held_count, /*is_recovery=*/true, start);
+  }
+
+  [[nodiscard]] std::vector<GroupFiles> list_groups() const {
+    return AuditStore(make_options("a").directory).list_groups();
+  }
+  [[nodiscard]] std::vector<nat::NatEvent> replay_events(WallTimeMs since_ms) const {
+    std::vector<nat::NatEvent> events;
+    const auto add_events = [&](std::span<const PositionedEvent> round) {
+      for (const PositionedEvent& entry : round) events.push_back(entry.event);
+    };
+    EXPECT_THAT(replay_events_since(list_groups(), since_ms, add_events), testing::IsEmpty());
+    return events;
+  }
+  [[nodiscard]] Holders get_logged_holders() const {
+    Holders holders;
+    for (std::uint32_t block = 0; block < kBlockCount; ++block) {
+      if (log_.back().holders[block] != kNoSubscriber)
+        holders[get_block_endpoint(block)] = log_.back().holders[block];
+    }
+    return holders;
+  }
+
+  // Applies the exported events by their times, as a collector does, without the exact duplicates.
+  void check_collector() const {
+    std::vector<nat::NatEvent> events = replay_events(0);
+    events.insert(events.end(), repeats_.begin(), repeats_.end());
+    std::ranges::stable_sort(events, {}, &nat::NatEvent::wall_time_ms);
+    std::set<std::tuple<WallTimeMs, Endpoint, nat::NatEventKind>> seen_events;
+    Holders holders;
+    for (const nat::NatEvent& event : events) {
+      const Endpoint block{event.external_address, event.first_port};
+      if (!seen_events.insert({event.wall_time_ms, block, event.kind}).second) continue;
+      const std::uint32_t holder = holders.contains(block) ? holders[block] : kNoSubscriber;
+      const std::uint32_t subscriber = event.inside_address.value;
+      SCOPED_TRACE(fmt::format("{} at {}", to_string(block), event.wall_time_ms - kStartMs));
+      if (event.kind == nat::NatEventKind::kPortsReleased) {
+        ASSERT_EQ(holder, subscriber);
+        holders.erase(block);
+      } else {
+        const bool is_repeat = event.last_port == 0;
+        ASSERT_TRUE(holder == kNoSubscriber || (is_repeat && holder == subscriber));
+        holders[block] = subscriber;
+      }
+    }
+    EXPECT_EQ(holders, get_logged_holders());
+  }
+
+  std::vector<nat::NatEvent> repeats_;  // Of the recoveries. Their last_port is 0.
+};
+
+TEST_F(ImpliedReleases, ACleanRestartEndsNoHolding) {
+  for (int count = 0; count < 3; ++count) run_branch(50);
+  EXPECT_THAT(list_ended_histories(list_groups()), testing::IsEmpty());
+  check_collector();
+}
+
+TEST_F(ImpliedReleases, ANewGroupEndsEveryHoldingOfThePreviousOne) {
+  for (int count = 0; count < 3; ++count) {
+    if (count != 0) bootstrap_group();
+    run_branch(50);
+    run_branch(50);
+    check_collector();
+  }
+}
+
+TEST_F(ImpliedReleases, ARecoveryEndsTheHoldingsOfItsLostTail) {
+  run_branch(100);
+  for (const std::size_t held_count : {0, 10}) {
+    recover_group(20, held_count);
+    check_collector();
+  }
+}
+
+TEST_F(ImpliedReleases, RandomRestartsRecoveriesAndNewGroups) {
+  run_branch(30);
+  for (int count = 0; count < 60; ++count) {
+    const std::uint32_t choice = random_() % 8;
+    if (choice == 0) bootstrap_group();
+    // A recovery from a backup loses whole branches.
+    const std::size_t lost_count = random_() % (choice == 7 ? log_.size() - 15 : 15);
+    choice < 3 ? run_branch(30) : recover_group(lost_count, random_() % 2 * (random_() % 10));
+    ASSERT_NO_FATAL_FAILURE(check_collector()) << "after step " << count;
+  }
+}
+
+TEST_F(ImpliedReleases, AHoldingThatRetentionHasFoldedEndsToo) {
+  for (int count = 0; count < 4; ++count) run_branch(50);
+  const Holders holders = get_logged_holders();
+  epoch_ = Epoch{log_.back().header.get_branch_id()};
+  apply_retention("a", 10'000);
+  ASSERT_NE(list_histories(list_groups()[0].coverage)[0].find_baseline(), nullptr);
+  std::size_t open_count = 0;
+  replay_open_holdings(list_groups(),
+                       [&](std::span<const PositionedEvent> events) { open_count += events.size(); });
+  EXPECT_EQ(open_count, holders.size());
+  bootstrap_group();
+  run_branch(0);
+  Holders released;
+  for (const nat::NatEvent& event : replay_events(log_[1].header.wall_time_ms - 1)) {
+    EXPECT_EQ(event.kind, nat::NatEventKind::kPortsReleased);
+    released[{event.external_address, event.first_port}] = event.inside_address.value;
+  }
+  EXPECT_EQ(released, holders);
+}
+
+TEST_F(ImpliedReleases, AGapBeforeTheRecoveryDefersThem) {
+  run_branch(50);
+  const std::size_t first = log_.size();
+  log_.resize(first - 20);
+  add_changes(40);
+  // This node has fetched a snapshot, and lacks the beginning of the branch.
+  record_branch(first, /*is_recovery=*/false);
+  EXPECT_THAT(list_ended_histories(list_groups()), testing::IsEmpty());
+}
+
+TEST_F(ImpliedReleases, ThePrimaryExportsThemOnceTheBackfillHasEnded) {
+  add_batch({{0, 7}});
+  record_branch(1, false);
+  const LogPosition first{Epoch{log_[1].header.get_branch_id()}, 1};
+  bootstrap_group();
+  add_batch({{0, 8}});
+  record_branch(1, false);
+  const UdpSyslogCollector collector;
+  EventExporter exporter(collector.get_config());
+  exporter.append(first, {});
+  exporter.set_primary(true);
+  exporter.report_files(list_groups(), /*is_backfilled=*/false);
+  const auto allocation = testing::HasSubstr("BLOCK_ALLOCATED - subscriber=0.0.0.8 ");
+  EXPECT_THAT(collector.receive_messages(1), testing::ElementsAre(allocation));
+  exporter.report_files(list_groups(), /*is_backfilled=*/true);
+  EXPECT_THAT(collector.receive_messages(2),
+              testing::ElementsAre(testing::HasSubstr("BLOCK_RELEASED - subscriber=0.0.0.7 "), allocation));
+}
+
+TEST_F(ImpliedReleases, AReplayReportsWhatTheTrailLacks) {
+  for (std::uint32_t subscriber = 1; subscriber <= 30; ++subscriber) add_batch({{0, subscriber}});
+  record_batches("a", 1, 10);
+  record_batches("a", 21, 30);
+  const auto ignore_events = [](std::span<const PositionedEvent>) {};
+  EXPECT_THAT(replay_events_since(list_groups(), kStartMs, ignore_events),
+              testing::ElementsAre(testing::HasSubstr("gap")));
+  EXPECT_THAT(replay_open_holdings(list_groups(), ignore_events),
+              testing::ElementsAre(testing::HasSubstr("gap")));
+  EXPECT_EQ(replay_events(log_[25].header.wall_time_ms).at(0).wall_time_ms, log_[25].header.wall_time_ms);
+  const std::filesystem::path path = list_audit_files(make_options("a").directory).at(0);
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  EXPECT_THROW(replay_events_since(list_groups(), kStartMs, ignore_events), std::runtime_error);
+  EXPECT_THROW(replay_open_holdings(list_groups(), ignore_events), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace ftnat::audit
