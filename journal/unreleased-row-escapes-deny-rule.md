@@ -16,3 +16,6 @@
 | Log each connection's first emission | A second record for every connection, and a holder's crash loses it |
 
 **Test.** `tests/known_bugs/unreleased_row_escapes_deny_rule`.
+
+**Checked again for 0.5.0, and left.** The rule in force did admit the connection's first packet, and the packet was then lost, which P4 allows. No endpoint can tell that from a SYN that left before the reload and
+was lost on the next link, whose retransmission passes too. So the outcome is that of a run without a fault, while each design above can break a flow that has emitted. `connections --end` ends such rows.

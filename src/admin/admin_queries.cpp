@@ -12,6 +12,7 @@ namespace {
 
 std::string_view get_state_name(const nat::Connection& connection) {
   if (connection.protocol != packet::Protocol::kTcp) return "open";
+  if (connection.has_unconfirmed_reset) return "established";
   const nat::TcpPhase phase = connection.tcp.get_phase();
   return phase == nat::TcpPhase::kOpening       ? "opening"
          : phase == nat::TcpPhase::kEstablished ? "established"

@@ -190,6 +190,10 @@ bool RequestServer::may_follow_reset(const Request& request) const {
   const MonotonicNs timer_start_ns =
       convert_ms_to_ns(version.row.deadline_ms) - convert_ms_to_ns(timeout_ms + timeout_ms / 8);
   if (group_time_ns < timer_start_ns && timer_start_ns <= step_group_time_ns_) return false;
+  // An unconfirmed RST leaves the deadline alone, and stores its tick instead.
+  if (version.row.has_unconfirmed_reset &&
+      nat::get_current_tick(GroupTimeMs{convert_to_whole_ms(group_time_ns)}) < version.row.auxiliary)
+    return false;
   return slot != nat::kNoSlot && version.row.tcp.is_reset() &&
          !reset_times_.judged.has_reset_after(slot, input, group_time_ns) &&
          !reset_times_.emitted.has_reset_after(slot, input, time_ns);
@@ -223,7 +227,7 @@ void RequestServer::run_requests(const Holder& holder, MonotonicNs arrival_ns, G
         nat::decide_route(executor_, identifications_, request.route_request, now_ms, predicted_slot);
     if (is_hint(request)) continue;
     const packet::FlowInput& input = request.route_request.input;
-    if ((input.tcp.flags & packet::kTcpRst) != 0 && route.drop_reason == packet::DropReason::kNone)
+    if (request.route_request.is_effective_reset() && route.drop_reason == packet::DropReason::kNone)
       reset_times_.judged.record_reset(executor_.get_state().find_connection(input.key, predicted_slot).slot,
                                        input, step_group_time_ns_);
     if (route.drop_reason == packet::DropReason::kDiskWait &&

@@ -25,6 +25,19 @@ TEST_P(Tcp, SimultaneousOpenIsEstablishedInEveryOrder) {
   });
 }
 
+// A traceroute of 30 hops with three probes each. The last SYN's ISN is beyond the budget of recorded ones.
+TEST_P(Tcp, UnansweredSynsPassAtAnyRateAndTheLastOneConnects) {
+  takeover = Takeover::kNone;
+  constexpr std::uint32_t kIsnStep = 40'000'000;
+  for (std::uint32_t index = 1; index <= 90; ++index)
+    run_exchange({{kClientSide, packet::kTcpSyn, index * kIsnStep, 0}});
+  takeover = GetParam().takeover;
+  constexpr std::uint32_t kNext = 90 * kIsnStep + 1;
+  run_exchange({{kServerSide, kTcpSynAck, 500, kNext},
+                {kClientSide, packet::kTcpAck, kNext, 501},
+                {kServerSide, packet::kTcpAck, 501, kNext, "pass", 7440}});
+}
+
 TEST_P(Tcp, OpeningLasts240Seconds) {
   run_exchange({{kClientSide, packet::kTcpSyn, 100, 0}, {kServerSide, kTcpSynAck, 500, 101, "pass", 240}});
   restart();
@@ -117,7 +130,7 @@ TEST_P(Tcp, ConnectionClosesAfterALateSynCookieOfTheSubscriber) {
 }
 
 TEST_P(Tcp, ConnectionThatIgnoresAnInboundResetHasFourMinutes) {
-  run_after_handshake({{kServerSide, packet::kTcpRst, 900'000, 0},
+  run_after_handshake({{kServerSide, packet::kTcpRst, 9000, 0},
                        {kServerSide, packet::kTcpAck, 501, 101, "pass", 240},
                        {kServerSide, packet::kTcpAck, 501, 101, "pass", 7440}});
 }

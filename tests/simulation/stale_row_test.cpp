@@ -55,6 +55,12 @@ class StaleRowTest : public MemberTest {
     return send_segment(Side::kInside, kTcpAck, 1001, 2001, node);
   }
 
+  [[nodiscard]] bool has_unconfirmed_reset(NodeIndex node) {
+    const nat::NatState& state = get_process(node).get_components().state;
+    return state.find_connection(kFlow.get_outbound_key()).version.row.has_unconfirmed_reset;
+  }
+
+  static constexpr std::uint32_t kUnconfirmedSequence = 500'000;
   static constexpr Flow kFlow{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
 
   WorldSettings world_settings_;
@@ -124,6 +130,51 @@ TEST_F(StaleRowTest, AnInboundSegmentAtAStaleReplicaUndoesTheResetAfterATakeover
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpAck, 2001, 1001, 2));
   get_process(0).crash();
   EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, AChallengeAckAtAStaleReplicaClearsAnUnconfirmedReset) {
+  establish_connection();
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, kUnconfirmedSequence, 0));
+  EXPECT_TRUE(has_unconfirmed_reset(0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  run_rounds(16);
+  EXPECT_FALSE(has_unconfirmed_reset(0));
+}
+
+TEST_F(StaleRowTest, AConnectionSurvivesAnUnconfirmedResetAndTheLossOfItsChallengeAck) {
+  establish_connection();
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, kUnconfirmedSequence, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  get_process(1).crash();
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, ANewPrimaryTakesTheTimeOfAnUnconfirmedResetFromItsRow) {
+  establish_connection();
+  world_.links[0][1].drops_datagrams = true;
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  world_.scheduler.run_for(convert_ms_to_ns(nat::kTickMs.get_value()) + kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, kUnconfirmedSequence, 0));
+  get_process(0).crash();
+  world_.scheduler.run_for(kSecondNs);
+  EXPECT_TRUE(has_unconfirmed_reset(2));
+}
+
+TEST_F(StaleRowTest, ANewPrimaryReclaimsARowWithAnUnconfirmedResetOnceItsRoomIsNeeded) {
+  establish_connection();
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, kUnconfirmedSequence, 0));
+  get_process(0).crash();
+  world_.scheduler.run_for(3 * kSecondNs);
+  ASSERT_TRUE(has_unconfirmed_reset(2));
+  Process& primary = *world_.find_primary();
+  nat::NatSettings settings = primary.get_components().state.get_policy().get_settings();
+  settings.max_connections_per_subscriber = 1;
+  primary.change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+  const nat::NatState& state = get_process(2).get_components().state;
+  EXPECT_TRUE(world_.run_until(
+      [&] { return state.find_connection(kFlow.get_outbound_key()).slot == nat::kNoSlot; }, 9 * kSecondNs));
 }
 
 TEST_F(StaleRowTest, ASegmentAtAStaleReplicaUndoesTheSubscribersReset) {

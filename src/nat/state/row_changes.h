@@ -61,8 +61,8 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
                                                            BatchIndex batch, std::size_t writer) {
   state.connections.store(slot, after, batch, writer);
   if (after.flags != before.flags) state.update_flag_state(before, after);
-  if (after.deadline_ms < before.deadline_ms)
-    state.expiries.schedule(slot, get_tick_after(GroupTimeMs{after.deadline_ms}));
+  if (after.deadline_ms < before.deadline_ms || after.has_unconfirmed_reset > before.has_unconfirmed_reset)
+    state.expiries.schedule(slot, after.get_sweep_tick());
 }
 
 }  // namespace ftnat::nat

@@ -92,7 +92,7 @@ bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, c
 bool link_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after) {
   if (after.protocol == packet::Protocol::kNone) return true;
   if (is_same_flow(before, after)) {
-    state.expiries.schedule(slot, get_tick_after(GroupTimeMs{after.deadline_ms}));
+    state.expiries.schedule(slot, after.get_sweep_tick());
     if (before.flags == after.flags) return true;
     const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
     state.update_flag_state(before, after);

@@ -144,7 +144,7 @@ void NatState::link_connection(std::uint32_t slot, const Connection& connection)
     pool.link_port(usage, pool.find_block(*policy_, external), external.port);
   }
   update_flag_state({}, connection);
-  expiries.schedule(slot, get_tick_after(GroupTimeMs{connection.deadline_ms}));
+  expiries.schedule(slot, connection.get_sweep_tick());
   for (const Side side : {Side::kInside, Side::kOutside}) {
     flow_index.insert(flow_index.compute_hash(connection.get_key(side)), slot);
   }

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "nat/state/reset_reclaim.h"
+
 namespace ftnat::nat {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr std::size_t kMaxPagesPerStep = 16;
 // For all sweepers together, and besides one for each new connection (journal/expiry-pacing.md).
 constexpr double kRecordsPerMs = 500;
 constexpr double kMaxRecordCredit = 8 * ExpirySchedule::kPageSlots;
+// For a connection that only a lack of room ends.
+constexpr GroupTimeMs kRoomCheckIntervalMs = 4000;
 
 }  // namespace
 
@@ -147,9 +151,20 @@ void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs
       record_credit_ -= 1;
       tick = is_removed ? kNoTick : due.tick;
       has_failed_ |= !is_removed;
+    } else if (connection.has_unconfirmed_reset && connection.is_live(now)) {
+      tick = std::min(tick, reclaim_connection(due.slot, connection, now));
     }
     state_.expiries.reschedule(due, tick);
   }
+}
+
+Tick Sweeper::reclaim_connection(std::uint32_t slot, const Connection& connection, GroupTimeMs now) {
+  const Tick reclaim_tick = connection.get_reclaim_tick(state_.get_policy().get_timeouts());
+  if (get_current_tick(now) < reclaim_tick) return reclaim_tick;
+  if (!is_short_of_room(state_, connection)) return get_tick_after(now + kRoomCheckIntervalMs);
+  record_credit_ -= 1;
+  executor_.terminate_if_unchanged(slot, connection, now);
+  return get_tick_after(now);
 }
 
 void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now) {

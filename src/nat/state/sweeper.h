@@ -42,6 +42,9 @@ class Sweeper {
   void add_credits(GroupTimeMs now);
   void process_due_slots(GroupTimeMs now);
   void expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now);
+  // Ends the live `connection`, which has an unconfirmed RST, if that is due. Returns the tick of its next
+  // visit.
+  Tick reclaim_connection(std::uint32_t slot, const Connection& connection, GroupTimeMs now);
   void release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now);
 
   Executor& executor_;

@@ -24,6 +24,17 @@ Decision Executor::find(const packet::FlowKey& key, GroupTimeMs now) const {
                               get_later_batch(version.batch, get_policy().get_batch()));
 }
 
+Decision Executor::inspect_segment(const packet::FlowInput& input, GroupTimeMs now) const {
+  Decision decision = find(input.key, now);
+  if (decision.drop_reason == packet::DropReason::kNone) {
+    Connection copy = state_.find_connection(input.key).version.row;
+    decision.drop_reason = copy.advance(input, now, get_policy().get_timeouts());
+  } else if (input.key.side == Side::kInside) {
+    decision.drop_reason = packet::DropReason::kTcpNoState;
+  }
+  return decision;
+}
+
 Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool may_create,
                            std::uint32_t predicted_slot, std::optional<Endpoint> hairpin_peer) {
   const Policy& policy = get_policy();
@@ -131,6 +142,18 @@ BatchIndex Executor::execute(StateRecord record) {
   transaction.reset();
   if (needs_reservation) reserve_ports(record.subscriber, record.time_ms);
   return batch;
+}
+
+void Executor::terminate_if_unchanged(std::uint32_t slot, const Connection& expected, GroupTimeMs now) {
+  if (!stream_.has_space(kMaxStateRecordBytes)) return;
+  StateRecord record{.type = RecordType::kTermination,
+                     .subscriber = expected.subscriber,
+                     .input = {expected.get_key(Side::kInside)},
+                     .predicted_slot = slot,
+                     .time_ms = now};
+  Transaction transaction(state_, writer_, record);
+  if (transaction.plan(CreationMode::kRefused) && transaction.get_old_connection() == expected)
+    append_and_apply(transaction);
 }
 
 // At the spare limit, the subscriber displaces one that has been idle for longer.

@@ -40,8 +40,12 @@ class Executor {
                    std::uint32_t predicted_slot = kNoSlot, std::optional<Endpoint> hairpin_peer = {});
   // The translation of a live connection, for an ICMP error. Changes nothing (RFC 4787 REQ-12).
   [[nodiscard]] Decision find(const packet::FlowKey& key, GroupTimeMs now) const;
+  // Judges a RST or FIN as process() would, but changes nothing.
+  [[nodiscard]] Decision inspect_segment(const packet::FlowInput& input, GroupTimeMs now) const;
   // Runs an input that is not a packet. Returns its batch, or 0 if it changed nothing or the stream is full.
   BatchIndex execute(StateRecord record);
+  // Ends the connection in `slot` if its row is still `expected`, which was read without a lock.
+  void terminate_if_unchanged(std::uint32_t slot, const Connection& expected, GroupTimeMs now);
   // These three are such inputs, and return whether they changed the state.
   bool reserve_ports(std::uint32_t subscriber, GroupTimeMs now);
   bool execute_for_block(RecordType type, std::uint32_t block, GroupTimeMs now);

@@ -71,8 +71,10 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   const auto run_leg = [&](std::optional<Route::Leg>& leg) {
     const Decision decision =
         is_icmp_error ? executor.find(key, now_ms)
-                      : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate),
-                                         predicted_slot, hairpin_peer);
+        : request.has_flag(RouteRequest::kIsReadOnly)
+            ? executor.inspect_segment(input, now_ms)
+            : executor.process(input, now_ms, request.has_flag(RouteRequest::kMayCreate), predicted_slot,
+                               hairpin_peer);
     // A packet that waited for a later batch than its connection does would run after the next one.
     route.required_batch = decision.drop_reason == packet::DropReason::kDiskWait
                                ? decision.required_batch

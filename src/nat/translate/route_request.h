@@ -19,8 +19,13 @@ struct RouteRequest {
   // With kIsHint: the segment may have followed a RST, so it has all its effects
   // (datapath/segment_verifier.h).
   static constexpr std::uint32_t kMayUndoReset = 16;
+  // A RST or FIN that its receiver may discard for a checksum. It is translated, but changes nothing.
+  static constexpr std::uint32_t kIsReadOnly = 32;
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
+  [[nodiscard]] bool is_effective_reset() const {
+    return (input.tcp.flags & packet::kTcpRst) != 0 && !has_flag(kIsReadOnly);
+  }
   // For a request from a peer.
   [[nodiscard]] bool is_valid() const {
     return packet::is_translated_protocol(input.key.protocol) && to_index(input.key.side) <= 1 &&

@@ -25,8 +25,8 @@ class Transaction {
               BatchIndex durable_batch = kMaxBatchIndex);
 
   // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
-  // must call apply() or discard the state. A refused packet may turn the record into a kTermination.
-  // hairpin_peer is for a packet that is a leg of a hairpin (hairpin.h).
+  // must call apply() or discard the state, unless it is a termination. A refused packet may turn the record
+  // into a kTermination. hairpin_peer is for a packet that is a leg of a hairpin (hairpin.h).
   bool plan(CreationMode mode, std::optional<Endpoint> hairpin_peer = {});
   Bytes encode_record(StateRecordBuffer& buffer) const {
     return encode_state_record(record_, changes_, state_.layout.port_block_size, buffer);
@@ -38,6 +38,7 @@ class Transaction {
   [[nodiscard]] bool is_insertion() const { return changes_.connection_change == ConnectionChange::kInsert; }
   [[nodiscard]] packet::DropReason get_drop_reason() const { return drop_reason_; }
   [[nodiscard]] const Connection& get_connection() const { return changes_.connection; }
+  [[nodiscard]] const Connection& get_old_connection() const { return changes_.old_connection; }
   // The firewall rule that judged the packet, or kNoIndex.
   [[nodiscard]] std::uint32_t get_rule() const { return rule_; }
   [[nodiscard]] const PortTransaction& get_ports() const { return ports_; }

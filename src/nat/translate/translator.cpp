@@ -38,6 +38,17 @@ bool is_forged_hairpin(const Policy& policy, const packet::FlowKey& key) {
   return key.side == Side::kOutside && policy.is_external(key.remote_address);
 }
 
+// Whether `packet` is a RST or FIN that must not end its connection. A first fragment cannot be verified.
+// Data with a FIN may need fragments, but no stack fragments a RST.
+bool is_unreliable_ending(const Frame& frame, const packet::Packet& packet) {
+  const std::uint8_t flags = packet.flow.tcp.flags;
+  if ((flags & (packet::kTcpRst | packet::kTcpFin)) == 0) return false;
+  if (packet.kind == packet::PacketKind::kFirstFragment) return (flags & packet::kTcpRst) != 0;
+  return packet::compute_checksum({frame.data + packet.ip_offset, frame.data + packet.transport_offset}) !=
+             0 ||
+         packet::sum_fragment(frame, packet) != 0xFFFF;
+}
+
 packet::DropReason get_first_reason(packet::DropReason first, packet::DropReason second) {
   return first != packet::DropReason::kNone ? first : second;
 }
@@ -92,6 +103,7 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
                                                               : packet::DropReason::kUnsolicited);
   }
   request.input = packet.flow;
+  if (is_unreliable_ending(frame, packet)) request.flags |= RouteRequest::kIsReadOnly;
   // An outbound packet that cannot be forwarded opens no connection. An inbound one is judged first,
   // because an unsolicited packet gets no answer (RFC 5382 REQ-4).
   if (key.side == Side::kOutside) return packet::DropReason::kNone;
