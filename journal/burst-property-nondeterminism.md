@@ -14,8 +14,13 @@
 
 **Test.** The same one, with the same seeds and checks.
 
-**Still open.** The property does not hold for every input: 10 of the first 739 seeds fail with GCC. In the five that were examined, a generated ICMP error is missing while the drops
-are equal. Presumably the rate limit, which spans bursts, refuses other errors in another order. The original failure, in which a translated frame differed after its IP header's
-checksum, did not recur in those seeds, or in over 2,500 runs with a forced collision.
+**Then 10 of the first 739 seeds failed,** each with a missing ICMP error. The cause was the test: it allowed 50 errors in each burst, but the rate limit spans bursts, and which errors it refuses depends on
+the order among flows. With the limiter disabled and nothing else changed, all 739 passed. The test now carries the token bucket from burst to burst; its checks are the same.
 
-**Cost.** None.
+**That uncovered a real fault** in seeds 19 and 308. A burst had three inbound segments of one flow: one that moves the watermark, one that only this move brings into the window, and a RST.
+The second waited for a read barrier, so the primary ran it after the RST, which it undid. The connection kept the established timeout. In seed 19 the same wait changed the subscriber's sequence number at a later
+opening, and so its port. That is the symptom of the original failure, a frame that differs after its IP checksum.
+
+**Fix.** A refused TCP segment joins the requests of its flow in the same burst, as a steady one did already. With that change alone both seeds passed. Seeds 0 to 3,999 pass, and seed 308 is in the suite.
+
+**Limit.** A segment that a stale replica refuses, with no request before it in its burst, can still reach the primary after a later RST. The connection then lives longer than it needs to.

@@ -214,13 +214,15 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   held->request = {.route_request = request, .subscriber = verdict.subscriber};
   held->route = {};
   verdict.fill_route(frame.side, held->route);
-  if (verdict.kind == VerdictKind::kRefusedUnlessStale) return barrier_waits_.push_back(held);
-  // A steady segment may undo a RST before it. So it accompanies the requests of its own burst, and precedes
-  // those of later ones. Otherwise it is judged again at its release, and the flow returns to the fast path.
+  // A steady segment may undo a RST before it, and a refused one may pass after the requests before it. So it
+  // accompanies the requests of its own burst. A steady one also precedes those of later bursts. Otherwise it
+  // is judged again at its release, and the flow returns to the fast path.
   const bool is_tcp = packet.flow.key.protocol == packet::Protocol::kTcp;
   const bool has_read_row = reason == packet::DropReason::kNone && !is_later_fragment;
-  if (verdict.kind == VerdictKind::kNeedsPrimary ||
-      (is_tcp && has_read_row && held->request_arrival_ns == now_ns_)) {
+  const bool follows_request = is_tcp && has_read_row && held->request_arrival_ns == now_ns_;
+  if (verdict.kind == VerdictKind::kRefusedUnlessStale && !follows_request)
+    return barrier_waits_.push_back(held);
+  if (verdict.kind == VerdictKind::kNeedsPrimary || follows_request) {
     if (is_tcp)
       HoldQueue::revoke_verdicts_before(*held, [this](HeldFrame& earlier) { client_.add_request(earlier); });
     held->request_arrival_ns = now_ns_;
@@ -377,7 +379,8 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
       verdict_end_ns_ = std::min(verdict_end_ns_, held.lease_end_ns);
       output_.record_arrival(held.arrival_ns);
       const packet::FlowInput& input = held.packet.flow;
-      if ((input.tcp.flags & packet::kTcpRst) != 0 && held.route.drop_reason == packet::DropReason::kNone)
+      if (held.request.route_request.is_effective_reset() &&
+          held.route.drop_reason == packet::DropReason::kNone)
         emitted_resets_.record_reset(state_.find_connection(input.key).slot, input, now_ns_);
       if (!release_frame(held.frame, held.packet, held.route)) {
         wait_for_copies(held_frames_.take_releasable());

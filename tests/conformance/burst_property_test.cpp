@@ -17,6 +17,7 @@ constexpr std::size_t kFlowCount = 120;
 constexpr std::uint32_t kSubscriberCount = 6;
 constexpr std::uint32_t kFirstServerAddress = 0xC6120000;  // 198.18.0.0
 constexpr int kBurstCount = 400;
+constexpr std::uint64_t kErrorIntervalMs = 1000 / nat::IcmpRateLimiter::kDestinationRate;
 // Frames with one tag must keep their order. It is the end of the destination MAC address. A generated ICMP
 // error takes that from the source MAC address of its cause.
 constexpr std::size_t kTagOffset = 4;
@@ -99,11 +100,12 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     std::vector<TestFrame> inputs;
     FramesByTag expected_frames;
     std::vector<packet::DropReason> expected_drops;
-    // Which errors exceed the rate limit would depend on the order among flows.
-    for (std::size_t error_count = 0;
-         inputs.size() < burst_size && error_count < nat::IcmpRateLimiter::kDestinationRate;) {
+    // Which errors exceed the rate limit would depend on the order among flows. The limit spans bursts.
+    error_credit_ms_ = std::min<std::uint64_t>(error_credit_ms_ + gap_ms.get_value(), 1000);
+    while (inputs.size() < burst_size && error_credit_ms_ >= kErrorIntervalMs) {
       const nat::TranslationResult expected = translate_random_packet(inputs.emplace_back());
-      error_count += std::ranges::count_if(expected.frames, &nat::EmittedFrame::is_generated);
+      error_credit_ms_ -=
+          kErrorIntervalMs * std::ranges::count_if(expected.frames, &nat::EmittedFrame::is_generated);
       group_frames(expected, expected_frames);
       expected_drops.insert(expected_drops.end(), expected.drops.begin(), expected.drops.end());
     }
@@ -218,6 +220,7 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
   std::array<Flow, kFlowCount> flows_;
   std::uint16_t last_port_ = 1024;
   std::size_t packet_count_ = 0;
+  std::uint64_t error_credit_ms_ = 1000;  // What the token bucket of one destination has at least.
   nat::StandaloneNat reference_nat_{layout_, settings_, seed_};
   nat::StandaloneNat burst_nat_{layout_, settings_, seed_};
   nat::OfflineTranslator reference_{reference_nat_, seed_};
@@ -234,6 +237,8 @@ TEST_P(BurstProperty, ABurstEqualsItsPacketsOneAtATime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Conformance, BurstProperty, testing::Range<std::uint64_t>(0, 12));
+// It has an inbound segment that only the segments before it in its burst bring into the window.
+INSTANTIATE_TEST_SUITE_P(LateWindow, BurstProperty, testing::Values(308));
 
 }  // namespace
 }  // namespace ftnat::test
