@@ -51,3 +51,20 @@ is the first read of a start.
 Reading the status of a process that had started from a copy rounds earlier made the simulator's new property fail in 4 of 800 seeds. The property was wrong; it now counts only the nodes that have just loaded.
 `OneSidedOutageTest` failed once the extra disk writes had shifted the simulator's random numbers. Its UDP flows always expired within the lease, so it had passed only if a TCP connection happened to be open.
 It now has a lease that they outlast.
+
+## The audit directory
+
+`lookup` has no peer to ask, and the configuration has no group ID. It guessed from whether the trail had an address of the file's pool, which was wrong in both directions: another group's trail passed
+if it had one, and the own trail failed after a reload had replaced the pool.
+
+| What the file and the trail must share | Assessment |
+| --- | --- |
+| A new key for the group's name | Empty by default, so it fixes nothing |
+| The key | Not enough if two groups share one, and a user may be allowed to read the trail but not the key |
+| Most of the three addresses | A reload changes the peers' addresses, so the file on disk would have to follow |
+| The key if it is readable, and the node's own address | Chosen. Neither changes while the node runs |
+
+A node writes the owner only once it has fetched a state or recorded a batch of this run. Otherwise a start from a foreign disk would adopt that disk's trail.
+
+A restored backup overwrote `group.json`, and the current group's files were then archived as the earlier group's. No file of the directory can survive that, so each file's name now has its group.
+Renaming the files of earlier releases was rejected, since every backup without `--delete` would double. Three tests of unlabeled files now remove the IDs from the names first.

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <charconv>
 #include <future>
 #include <random>
 
@@ -21,6 +22,7 @@ constexpr std::size_t kPageBytes = kAuditBlockHeaderBytes + kPageRecordCount * s
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr std::size_t kMinFilesPerThread = 64;
 constexpr std::string_view kExtension = ".audit";
+constexpr std::string_view kGroupMarker = "-group-";
 constexpr std::string_view kDamagedExtension = ".damaged";
 
 // Throws std::system_error if the file is unreadable.
@@ -211,10 +213,23 @@ AuditCoverage compute_coverage(const std::vector<AuditFile>& files) {
   return AuditCoverage(collect_spans(files));
 }
 
-std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span) {
+std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span,
+                                      std::optional<GroupId> group_id) {
   std::filesystem::create_directories(directory);
-  return directory / fmt::format("{}{:016}-{:08x}{}", format_name_prefix(span.last.epoch),
-                                 span.get_first().batch, std::random_device()(), kExtension);
+  return directory / fmt::format("{}{:016}-{:08x}{}{}", format_name_prefix(span.last.epoch),
+                                 span.get_first().batch, std::random_device()(),
+                                 group_id ? fmt::format("{}{:016x}", kGroupMarker, *group_id) : "",
+                                 kExtension);
+}
+
+std::optional<GroupId> parse_file_group(const std::filesystem::path& path) {
+  const std::string name = path.stem();
+  const std::size_t offset = name.rfind(kGroupMarker);
+  if (offset == std::string::npos) return std::nullopt;
+  GroupId id = 0;
+  const char* const end = name.data() + name.size();
+  const auto result = std::from_chars(name.data() + offset + kGroupMarker.size(), end, id, 16);
+  return result.ec == std::errc() && result.ptr == end ? std::optional(id) : std::nullopt;
 }
 
 void write_sealed_audit_file(AuditFile file) {

@@ -11,6 +11,7 @@
 #include <functional>
 
 #include "audit/audit_coverage.h"
+#include "audit/audit_group.h"
 
 namespace ftnat::audit {
 
@@ -56,8 +57,13 @@ std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directo
 std::vector<AuditSpan> collect_spans(const std::vector<AuditFile>& files);
 AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
 
-// An unused path for a file that starts with `span`. Creates the directory.
-std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span);
+// An unused path for a file that starts with `span`. Its name has the group, since a restored backup can
+// replace the directory's label. Creates the directory.
+std::filesystem::path make_audit_path(const std::filesystem::path& directory, const AuditSpan& span,
+                                      std::optional<GroupId> group_id);
+// The group in a file's name. A file of a release before 0.5.0 has none, and belongs to its directory's
+// group.
+std::optional<GroupId> parse_file_group(const std::filesystem::path& path);
 // Creates or replaces file.path atomically and durably.
 void write_sealed_audit_file(AuditFile file);
 // Seals a journal that is no longer written, and removes one without a block. Renames a damaged file to

@@ -58,6 +58,17 @@ void write_group_label(const std::filesystem::path& directory, const AuditGroup&
   replace_file(directory / kLabelName, label.dump(), 0640);
 }
 
+std::optional<DirectoryOwner> read_trail_owner(const std::filesystem::path& directory) try {
+  return decode_directory_owner(read_input_file(directory / kOwnerFileName, kMaxLabelBytes));
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
+void write_trail_owner(const std::filesystem::path& directory, const DirectoryOwner& owner) {
+  if (read_trail_owner(directory) != owner)
+    replace_file(directory / kOwnerFileName, encode_directory_owner(owner), 0640);
+}
+
 std::vector<std::filesystem::path> list_group_directories(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> directories{directory};
   if (!std::filesystem::exists(directory)) return directories;

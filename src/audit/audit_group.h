@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "base/directory_owner.h"
 #include "nat/policy/settings.h"
 
 namespace ftnat::audit {
@@ -29,6 +30,12 @@ AuditGroup describe_audit_group(Bytes hash_key, std::span<const nat::StaticMappi
 // Nothing if the directory has no valid label. Throws std::runtime_error if the label is unreadable.
 std::optional<AuditGroup> read_group_label(const std::filesystem::path& directory);
 void write_group_label(const std::filesystem::path& directory, const AuditGroup& group);
+
+// The node that last recorded a running group's batches there. Nothing if the file is missing, unreadable or
+// corrupt.
+std::optional<DirectoryOwner> read_trail_owner(const std::filesystem::path& directory);
+// Does nothing if the file has that owner.
+void write_trail_owner(const std::filesystem::path& directory, const DirectoryOwner& owner);
 
 // The audit directory itself, then its archives from the newest to the oldest.
 std::vector<std::filesystem::path> list_group_directories(const std::filesystem::path& directory);

@@ -6,7 +6,6 @@
 #include <map>
 
 #include "audit/audit_port_history.h"
-#include "base/address_set.h"
 #include "log/batch.h"
 
 namespace ftnat::audit {
@@ -365,28 +364,6 @@ LookupResult look_up_port(const std::filesystem::path& directory, const LookupQu
   LookupResult unfolded = look_up_in_source(source, query);
   const bool is_better = unfolded.warnings.empty() || (result.holdings.empty() && !unfolded.holdings.empty());
   return is_better ? unfolded : result;
-}
-
-bool has_only_other_addresses(const std::filesystem::path& directory, const std::vector<Ipv4Prefix>& pool) {
-  const std::vector<Ipv4Prefix> prefixes = AddressSet(pool).get_prefixes();
-  if (prefixes.empty()) return false;
-  const Ipv4Prefix& last = prefixes.back();
-  const AddressFilter filter{prefixes.front().address,
-                             {static_cast<std::uint32_t>(last.address.value + last.get_address_count() - 1)}};
-  const auto is_in_pool = [&](const AuditRecord& record) {
-    const Ipv4Address address = record.event.external_address;
-    return std::prev(std::ranges::upper_bound(prefixes, address, {}, &Ipv4Prefix::address))
-        ->contains(address);
-  };
-  const std::vector<std::filesystem::path> paths = list_audit_files(directory);
-  // The newest files are the likeliest to have the present pool.
-  return std::none_of(paths.rbegin(), paths.rend(),
-                      [&](const std::filesystem::path& path) {
-                        return std::ranges::any_of(read_audit_file(path, filter).records, is_in_pool);
-                      }) &&
-         std::ranges::any_of(paths, [](const std::filesystem::path& path) {
-           return read_audit_file(path, kAllAddresses).has_filtered_address;
-         });
 }
 
 }  // namespace ftnat::audit

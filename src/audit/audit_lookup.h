@@ -47,8 +47,4 @@ struct LookupResult {
 // Also searches the directory's archives. Throws std::runtime_error if a directory is unreadable.
 LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query);
 
-// Whether the directory's current group has records, and none of an address in `pool`. False if `pool` is
-// empty. Throws std::runtime_error if the directory is unreadable.
-bool has_only_other_addresses(const std::filesystem::path& directory, const std::vector<Ipv4Prefix>& pool);
-
 }  // namespace ftnat::audit

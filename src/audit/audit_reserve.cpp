@@ -64,7 +64,7 @@ void AuditReserve::seal_journal(const std::filesystem::path& path) {
 }
 
 void AuditReserve::store_blocks(std::span<const AuditBlock* const> blocks,
-                                const std::function<void(std::size_t)>& select_directory,
+                                const std::function<GroupId(std::size_t)>& select_directory,
                                 std::vector<bool>& is_stored) {
   const std::scoped_lock lock(mutex_);
   const std::size_t start_offset = find_end_offset();
@@ -92,8 +92,7 @@ void AuditReserve::store_blocks(std::span<const AuditBlock* const> blocks,
     const AuditSpan& span = blocks[index]->spans[0];
     std::filesystem::path& link_path = link_paths_[span.last.epoch];
     if (std::error_code error; !std::filesystem::equivalent(path_, link_path, error)) {
-      select_directory(index);
-      link_path = make_audit_path(path_.parent_path(), span);
+      link_path = make_audit_path(path_.parent_path(), span, select_directory(index));
       std::filesystem::create_hard_link(path_, link_path);
       check_system_call(fsync(open_file(path_.parent_path(), O_RDONLY).get()), "fsync of the directory");
     }

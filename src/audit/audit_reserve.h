@@ -24,9 +24,11 @@ class AuditReserve {
   // Grows the file toward its target size, and erases the records of journals that have been sealed.
   void maintain_file();
   // Appends those of `blocks` that fit, and calls select_directory(index) before it links the journal of
-  // blocks[index]. Each block has one span. Sets is_stored[index] once that block is in a journal.
+  // blocks[index], which returns its group. Each block has one span. Sets is_stored[index] once that block is
+  // in a journal.
   void store_blocks(std::span<const AuditBlock* const> blocks,
-                    const std::function<void(std::size_t)>& select_directory, std::vector<bool>& is_stored);
+                    const std::function<GroupId(std::size_t)>& select_directory,
+                    std::vector<bool>& is_stored);
   // Whether `blocks` would leave a quarter of the file free, which is for a stop.
   bool has_room_for(std::span<const AuditBlock* const> blocks);
   // repair_audit_file(), while no block is appended.

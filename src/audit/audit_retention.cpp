@@ -57,7 +57,8 @@ void write_baseline(const GroupFiles& group, AuditHistory history, AuditSpan bas
   std::erase_if(records, [&](const AuditRecord& record) { return record.batch > baseline.last.batch; });
   const AuditTimeline timeline(history);
   if (is_folding_lossy(history, timeline, records)) baseline.flags |= AuditSpan::kLossy;
-  AuditFile output{.path = make_audit_path(group.directory, baseline), .spans = {baseline}};
+  AuditFile output{.path = make_audit_path(group.directory, baseline, parse_file_group(files.back().path)),
+                   .spans = {baseline}};
   for (Holding& holding : build_holdings(records, history)) {
     if (holding.end_ms != INT64_MAX) continue;
     holding.allocation.wall_time_ms = timeline.clamp_time(holding.start, holding.start_ms);

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <map>
+
 #include "base/hash.h"
 
 namespace ftnat::audit {
@@ -9,8 +11,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void move_audit_files(const fs::path& source, const fs::path& target) {
-  for (const fs::path& path : list_audit_files(source)) fs::rename(path, target / path.filename());
+void move_files(const std::vector<fs::path>& paths, const fs::path& target) {
+  for (const fs::path& path : paths) fs::rename(path, target / path.filename());
 }
 
 }  // namespace
@@ -22,9 +24,9 @@ std::optional<GroupId> AuditStore::get_group_id(const fs::path& directory) const
   return XXH3_64bits(name.data(), name.size());
 }
 
-std::optional<fs::path> AuditStore::find_directory(GroupId id) const {
+std::optional<fs::path> AuditStore::find_archive(GroupId id) const {
   for (const fs::path& directory : list_group_directories(directory_)) {
-    if (get_group_id(directory) == id) return directory;
+    if (directory != directory_ && get_group_id(directory) == id) return directory;
   }
   return std::nullopt;
 }
@@ -40,6 +42,26 @@ void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files, WallT
   } else {
     replace_current_group(label, group, now_wall_ms);
   }
+  // A backup may have been copied here without its label.
+  if (!has_checked_names_ || !label) {
+    const std::unique_lock lock(layout_mutex_);
+    archive_other_groups(group.id, group, now_wall_ms);
+    has_checked_names_ = true;
+  }
+}
+
+// The caller holds layout_mutex_.
+void AuditStore::archive_other_groups(GroupId current_id, const AuditGroup& label, WallTimeMs now_wall_ms) {
+  std::map<GroupId, std::vector<fs::path>> paths_by_group;
+  for (fs::path& path : list_audit_files(directory_))
+    paths_by_group[parse_file_group(path).value_or(label.id)].push_back(std::move(path));
+  paths_by_group.erase(current_id);
+  for (const auto& [id, paths] : paths_by_group) {
+    std::optional<fs::path> archive = find_archive(id);
+    if (!archive)
+      archive = create_archive(directory_, id == label.id ? label : AuditGroup{.id = id}, now_wall_ms);
+    move_files(paths, *archive);
+  }
 }
 
 // After a crash at any step, each file is in a directory with its group's label. An archive may then have the
@@ -50,29 +72,25 @@ void AuditStore::replace_current_group(const std::optional<AuditGroup>& previous
   if (!list_audit_files(directory_).empty()) {
     const AuditGroup label = previous.value_or(AuditGroup{.id = generate_random_word()});
     if (!previous) write_group_label(directory_, label);
-    const std::vector<fs::path> directories = list_group_directories(directory_);
-    const auto archive = std::find_if(directories.begin() + 1, directories.end(),
-                                      [&](const fs::path& path) { return get_group_id(path) == label.id; });
-    move_audit_files(
-        directory_, archive != directories.end() ? *archive : create_archive(directory_, label, now_wall_ms));
+    archive_other_groups(group.id, label, now_wall_ms);
   }
-  const std::optional<fs::path> archive = find_directory(group.id);
+  const std::optional<fs::path> archive = find_archive(group.id);
   write_group_label(directory_, group);
   if (!archive) return;
-  move_audit_files(*archive, directory_);
+  move_files(list_audit_files(*archive), directory_);
   fs::remove_all(*archive);
 }
 
 void AuditStore::add_files(GroupId id, std::vector<AuditFile> files, bool is_current_group) {
   if (files.empty()) return;
   const std::shared_lock lock(layout_mutex_);
-  std::optional<fs::path> directory = find_directory(id);
+  std::optional<fs::path> directory = get_group_id(directory_) == id ? directory_ : find_archive(id);
   if (is_current_group && directory != directory_)
     throw std::runtime_error("the audit directory was lost or replaced during the transfer");
   if (!directory)
     directory = create_archive(directory_, {.id = id}, files.back().spans.back().last_time.wall_ms);
   run_file_operations(files.size(), [&](std::size_t index) {
-    files[index].path = make_audit_path(*directory, files[index].spans.front());
+    files[index].path = make_audit_path(*directory, files[index].spans.front(), id);
     write_sealed_audit_file(std::move(files[index]));
   });
 }

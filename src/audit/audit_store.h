@@ -24,8 +24,8 @@ class AuditStore {
   explicit AuditStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // Makes `group` the current one: archives the files of another group, and takes those of `group` from their
-  // archive. Files without a label count as its own if owns_unlabeled_files. now_wall_ms names a new archive.
-  // One thread calls it.
+  // archive. Files that name no group and have no label count as its own if owns_unlabeled_files. now_wall_ms
+  // names a new archive. One thread calls it.
   void select_group(AuditGroup group, bool owns_unlabeled_files, WallTimeMs now_wall_ms);
   // Stores the files, whose paths are unset, with the other files of their group.
   // With is_current_group, throws std::runtime_error unless the audit directory still has that label.
@@ -38,11 +38,15 @@ class AuditStore {
 
  private:
   [[nodiscard]] std::optional<GroupId> get_group_id(const std::filesystem::path& directory) const;
-  [[nodiscard]] std::optional<std::filesystem::path> find_directory(GroupId id) const;
+  [[nodiscard]] std::optional<std::filesystem::path> find_archive(GroupId id) const;
+  // Moves the files of every group but current_id to that group's archive. Those that name no group are
+  // label's.
+  void archive_other_groups(GroupId current_id, const AuditGroup& label, WallTimeMs now_wall_ms);
   void replace_current_group(const std::optional<AuditGroup>& previous, const AuditGroup& group,
                              WallTimeMs now_wall_ms);
 
   const std::filesystem::path directory_;
+  bool has_checked_names_ = false;  // Owned by the thread that calls select_group().
   std::shared_mutex layout_mutex_;  // Exclusive while files move between directories. Before cache_mutex_.
   std::mutex cache_mutex_;
   std::unordered_map<std::string, std::vector<AuditSpan>> sealed_spans_;  // By path.

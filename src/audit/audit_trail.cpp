@@ -77,6 +77,7 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
 
   const std::scoped_lock lock(mutex_);
   if (position.epoch != backfill_limit_.epoch) backfill_limit_ = position;
+  if (group_ && time.wall_ms >= start_wall_ms_) running_group_id_ = group_->id;
   // Lookups in the lost tail need this batch on disk, and a peer may have more of that tail.
   if (header.follows_recovery()) {
     request_backfill(position);
@@ -135,6 +136,7 @@ void AuditTrail::set_predecessor_branch(Epoch branch_id) { cursor_.epoch = branc
 void AuditTrail::set_group(AuditGroup group, bool is_from_disk) {
   const std::scoped_lock lock(mutex_);
   if (is_from_disk && !owner_id_) owner_id_ = group.id;
+  if (!is_from_disk) running_group_id_ = group.id;
   group_ = std::make_shared<AuditGroup>(std::move(group));
   for (QueuedBlock& queued : queue_) {
     if (!queued.group) queued.group = group_;
@@ -301,6 +303,7 @@ void AuditTrail::write_into_reserve() {
     const GroupPointer& group = unwritten_blocks_[index].group;
     const std::optional<AuditGroup> label = read_group_label(options_.directory);
     if (!label || label->id != group->id) select_group(group);
+    return group->id;
   };
   std::vector<bool> is_stored(blocks.size());
   try_operation("writing into the reserve",
@@ -324,6 +327,7 @@ bool AuditTrail::run_write_round(const GroupPointer& group, bool is_flushing) {
       queued_record_count_ -= queued.block.records.size();
     }
     if (group) select_group(group);
+    update_owner_file();
     // write_block() does not sync a block without records.
     if (is_flushing && journal_.is_open()) check_system_call(fdatasync(journal_.get()), "fdatasync");
   } catch (const std::runtime_error& error) {
@@ -349,6 +353,16 @@ void AuditTrail::select_group(const GroupPointer& group) {
   owner_id_ = group->id;
 }
 
+// Records do not wait for it, so a failure is repeated only with the next journal.
+void AuditTrail::update_owner_file() {
+  std::unique_lock lock(mutex_);
+  const bool is_group_running = selected_group_ && selected_group_->id == running_group_id_;
+  lock.unlock();
+  if (options_.owner && is_group_running && !std::exchange(is_owner_file_current_, true))
+    try_operation("writing the owner file",
+                  [this] { write_trail_owner(options_.directory, *options_.owner); });
+}
+
 void AuditTrail::write_block(const AuditBlock& block) {
   const AuditSpan& span = block.spans[0];
   const std::int64_t age_ms = span.last_time.group_ms - journal_span_.first_time.group_ms;
@@ -360,7 +374,8 @@ void AuditTrail::write_block(const AuditBlock& block) {
   if (!journal_.is_open()) {
     // Restores the label if the directory was lost.
     store_.select_group(*selected_group_, true, options_.clock->get_wall_time_ms());
-    const std::filesystem::path path = make_audit_path(options_.directory, span);
+    const std::filesystem::path path = make_audit_path(options_.directory, span, selected_group_->id);
+    is_owner_file_current_ = false;
     {
       const std::scoped_lock lock(mutex_);
       journal_path_ = path;
@@ -443,7 +458,10 @@ bool AuditTrail::run_maintenance_pass(const std::stop_token& stop_token) {
 void AuditTrail::maintain_files(const std::vector<GroupFiles>& groups) {
   std::unique_lock lock(mutex_);
   const std::filesystem::path journal_path = journal_path_;
+  const std::optional<GroupId> group_id = owner_id_;
   lock.unlock();
+  // The next journal restores a label that a backup has replaced.
+  if (group_id && groups.front().id != group_id) is_journal_damaged_.set(true);
   for (const GroupFiles& group : groups) {
     for (std::size_t index = 0; index < group.files.size(); ++index) {
       const AuditFile& file = group.files[index];

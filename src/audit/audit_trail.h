@@ -17,6 +17,7 @@ namespace ftnat::audit {
 
 struct AuditOptions {
   std::filesystem::path directory;
+  std::optional<DirectoryOwner> owner;  // For the owner file.
   WallTimeMs retention_ms = 0;
   // The other nodes. open_channel throws std::runtime_error if the peer is unreachable.
   std::vector<NodeIndex> peers;
@@ -83,6 +84,7 @@ class AuditTrail final : public AuditSink {
   void take_queued_blocks();
   bool run_write_round(const GroupPointer& group, bool is_flushing);
   void select_group(const GroupPointer& group);
+  void update_owner_file();
   void write_block(const AuditBlock& block);
   void close_journal();
   [[nodiscard]] std::vector<const AuditBlock*> list_unwritten_blocks() const;
@@ -109,8 +111,10 @@ class AuditTrail final : public AuditSink {
 
   mutable std::mutex mutex_;
   FutexCondition wakeup_;
-  GroupPointer group_;                  // Only the caller of append() writes it.
-  std::optional<GroupId> owner_id_;     // The group to which the files in the audit directory belong.
+  GroupPointer group_;               // Only the caller of append() writes it.
+  std::optional<GroupId> owner_id_;  // The group to which the files in the audit directory belong.
+  std::optional<GroupId>
+      running_group_id_;  // It has sent a state or a batch in this run, unlike a foreign disk's.
   std::filesystem::path journal_path_;  // Only the writer thread writes it. Set until the journal is sealed.
   std::deque<QueuedBlock> queue_;
   std::size_t queued_record_count_ = 0;
@@ -124,6 +128,7 @@ class AuditTrail final : public AuditSink {
   // Owned by the writer thread.
   std::deque<QueuedBlock> unwritten_blocks_;
   GroupPointer selected_group_;
+  bool is_owner_file_current_ = false;
   bool is_flush_new_ = false;     // A flush was requested since the previous round.
   bool is_reserve_full_ = false;  // Until the disk works again.
   FileDescriptor journal_;

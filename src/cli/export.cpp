@@ -38,11 +38,24 @@ WallTimeMs get_trail_end_ms(const std::vector<audit::GroupFiles>& groups) {
   return spans.empty() ? 0 : spans.back().last_time.wall_ms;
 }
 
+TrailDirectories find_own_trails(const OperatorOptions& options) {
+  const config::Config config = config::load_node_list(options.config_path);
+  TrailDirectories directories = find_node_trails(config, options.node_name);
+  std::erase_if(directories, [&](const std::filesystem::path& directory) {
+    return identify_trail_owner(config, directory) == TrailOwner::kOtherGroup;
+  });
+  if (directories.empty())
+    throw InputError(
+        "each trail on this host was written with another key or node address than the file's; give "
+        "--directory");
+  return directories;
+}
+
 // Of the selected trails on this host, the one that ends last.
 std::vector<audit::GroupFiles> list_newest_trail(const ExportArguments& arguments) {
   std::vector<audit::GroupFiles> newest;
   for (const std::filesystem::path& directory : arguments.directory.empty()
-                                                    ? find_node_trails(arguments.common)
+                                                    ? find_own_trails(arguments.common)
                                                     : TrailDirectories{arguments.directory}) {
     std::vector<audit::GroupFiles> groups = audit::AuditStore(directory).list_groups();
     if (newest.empty() || get_trail_end_ms(groups) > get_trail_end_ms(newest)) newest = std::move(groups);

@@ -39,8 +39,8 @@ struct LookupArguments {
 // By shard name. The name "" stands for a group outside a fleet, or for the unknown shards of one.
 using ShardResults = std::map<std::string, audit::LookupResult>;
 
-// The result of read_file_pool(). Nothing for a shard, or with --directory.
-using FilePool = std::optional<std::vector<Ipv4Prefix>>;
+// By directory. Empty for a shard, and with --directory.
+using TrailOwners = std::map<std::filesystem::path, TrailOwner>;
 
 audit::LookupQuery parse_lookup_query(const LookupArguments& options) {
   audit::LookupQuery query{.protocol = options.protocol, .time = audit::parse_wall_time(options.time)};
@@ -82,13 +82,8 @@ std::optional<audit::GroupId> find_group_id(const std::filesystem::path& directo
 struct GroupAnswer {
   audit::LookupResult result;
   std::filesystem::path directory;
-  bool is_foreign = false;  // It has records, but none of the queried address or of the file's pool.
+  TrailOwner owner = TrailOwner::kConfiguredNode;  // The best of the group's directories.
 };
-
-bool is_foreign_trail(const GroupAnswer& answer, const std::vector<Ipv4Prefix>& pool) {
-  return !answer.result.has_unreadable_file && !answer.result.source.has_queried_address &&
-         audit::has_only_other_addresses(answer.directory, pool);
-}
 
 // Whether the group of `other` may have holdings that the certain answer `best` lacks. A trail ends when its
 // node stops, which does not show that its group has stopped.
@@ -96,7 +91,9 @@ bool may_have_served(const GroupAnswer& other, const GroupAnswer& best, bool is_
   if (!other.result.is_after_end) return !other.result.is_before_start;
   const audit::AnswerSource& ended = other.result.source;
   const audit::AnswerSource& certain = best.result.source;
-  if (other.is_foreign || ended.group_id == certain.group_id) return false;
+  if ((other.owner == TrailOwner::kOtherGroup && !ended.has_queried_address) ||
+      ended.group_id == certain.group_id)
+    return false;
   const bool is_concurrent = certain.recorded_time.first_ms < ended.recorded_time.last_ms;
   // Otherwise the later group has taken over the address, or the shard's name.
   return certain.has_queried_address ? is_concurrent && ended.has_queried_address
@@ -124,11 +121,11 @@ void add_other_groups_answer(const audit::LookupResult& other, audit::LookupResu
 // The answer with the fewest warnings, preferring a readable trail that has reached the query's time. Of
 // uncertain listings, the longest. Of other uncertain answers, one from such a trail that names a holder.
 audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
-                                           const audit::LookupQuery& query, const FilePool& pool = {}) {
+                                           const audit::LookupQuery& query, const TrailOwners& owners = {}) {
   if (directories.empty()) return {.warnings = {"its audit trail is not on this host"}};
   const auto get_rank = [&](const GroupAnswer& answer) {
     const audit::LookupResult& result = answer.result;
-    return std::tuple(result.has_unreadable_file, !result.warnings.empty(), answer.is_foreign,
+    return std::tuple(result.has_unreadable_file, !result.warnings.empty(), answer.owner,
                       query.is_listing() ? -std::ssize(result.holdings) : 0,
                       result.holdings.empty() || result.is_after_end, result.warnings.size(),
                       result.is_after_end);
@@ -143,28 +140,35 @@ audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
       return answer.result;
     if (is_new || get_rank(answer) < get_rank(best)) best = std::move(answer);
   }
-  for (auto& [id, answer] : answers) answer.is_foreign = pool && is_foreign_trail(answer, *pool);
+  if (!owners.empty()) {
+    for (auto& [id, answer] : answers) answer.owner = TrailOwner::kOtherGroup;
+    for (const auto& [directory, owner] : owners) {
+      if (const auto entry = answers.find(find_group_id(directory)); entry != answers.end())
+        entry->second.owner = std::min(entry->second.owner, owner);
+    }
+  }
   const auto& [best_id, best] =
       *std::ranges::min_element(answers, {}, [&](const auto& entry) { return get_rank(entry.second); });
   audit::LookupResult result = best.result;
   if (!result.warnings.empty()) {
     // The query may span the end of one group and the start of the next.
     for (const auto& [id, other] : answers) {
-      if (id && id != best_id && !other.is_foreign && !other.result.has_unreadable_file &&
-          !other.result.holdings.empty() && other.result.source.recorded_time.overlaps(query.time))
+      if (id && id != best_id && other.owner != TrailOwner::kOtherGroup &&
+          !other.result.has_unreadable_file && !other.result.holdings.empty() &&
+          other.result.source.recorded_time.overlaps(query.time))
         add_other_groups_answer(other.result, result);
     }
     return result;
   }
-  if (best.is_foreign) {
+  if (best.owner != TrailOwner::kConfiguredNode) {
     result.warnings.push_back(fmt::format(
-        "{} has only records of addresses outside nat.external_prefixes, so it may be another group's; "
-        "--directory reads it all the same",
-        best.directory.string()));
+        "{} {}, so it may be another group's; --directory reads it all the same", best.directory.string(),
+        best.owner == TrailOwner::kUnknown ? "names no owner"
+                                           : "was written with another key or node address than the file's"));
   }
   for (const auto& [id, other] : answers) {
     // A trail without a label may be of any group.
-    if (id && id != best_id && may_have_served(other, best, /*is_shard=*/!pool))
+    if (id && id != best_id && may_have_served(other, best, /*is_shard=*/owners.empty()))
       add_other_groups_answer(other.result, result);
   }
   return result;
@@ -178,10 +182,10 @@ bool wait_for_recent_records(const audit::LookupQuery& query) {
 }
 
 audit::LookupResult wait_for_answer(const TrailDirectories& directories, const audit::LookupQuery& query,
-                                    const FilePool& pool = {}) {
-  audit::LookupResult result = look_up_in_directories(directories, query, pool);
+                                    const TrailOwners& owners = {}) {
+  audit::LookupResult result = look_up_in_directories(directories, query, owners);
   while (result.is_after_end && wait_for_recent_records(query))
-    result = look_up_in_directories(directories, query, pool);
+    result = look_up_in_directories(directories, query, owners);
   return result;
 }
 
@@ -266,8 +270,12 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
 ShardResults look_up_in_trails(const LookupArguments& options, const audit::LookupQuery& query) {
   if (!options.fleet_path.empty()) return look_up_in_fleet(options, query);
   if (!options.directory.empty()) return {{"", wait_for_answer({options.directory}, query)}};
-  const TrailDirectories directories = find_node_trails(options.common);
-  return {{"", wait_for_answer(directories, query, read_file_pool(options.common))}};
+  const config::Config config = config::load_node_list(options.common.config_path);
+  const TrailDirectories directories = find_node_trails(config, options.common.node_name);
+  TrailOwners owners;
+  for (const std::filesystem::path& directory : directories)
+    owners[directory] = identify_trail_owner(config, directory);
+  return {{"", wait_for_answer(directories, query, owners)}};
 }
 
 // An address is in one shard's pool at a time, so a certain holder for the whole time of the query makes the

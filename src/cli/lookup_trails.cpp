@@ -4,6 +4,7 @@
 
 #include "audit/audit_file.h"
 #include "base/errors.h"
+#include "config/node_owner.h"
 
 namespace ftnat::cli {
 namespace {
@@ -12,6 +13,13 @@ namespace {
 bool may_have_trail(const std::filesystem::path& data_directory) {
   std::error_code error;
   return std::filesystem::exists(data_directory / audit::kAuditDirectoryName, error) || error;
+}
+
+// A user who may read the trails need not be one who may read the key. The node's address then decides alone.
+std::string read_key_id_if_permitted(const config::Config& config) try {
+  return config.replication.enabled ? config::read_key_id(config.replication.key_file) : "";
+} catch (const InputError&) {
+  return "";
 }
 
 // Omits hidden directories, such as etcd's, and lost+found, which only root can read.
@@ -39,23 +47,30 @@ std::set<std::filesystem::path> list_machine_directories(const fleet::Fleet& fle
 
 }  // namespace
 
-TrailDirectories find_node_trails(const OperatorOptions& options) {
+TrailDirectories find_node_trails(const config::Config& config, const std::string& node_name) {
   TrailDirectories directories;
-  for (const config::NodeConfig& node : select_nodes(options)) {
+  for (const config::NodeConfig& node :
+       node_name.empty() ? config.nodes : std::vector{config.nodes[config::find_node(config, node_name)]}) {
     if (may_have_trail(node.data_directory))
       directories.push_back(node.data_directory / audit::kAuditDirectoryName);
   }
   if (directories.empty())
-    throw InputError(
-        fmt::format("no node of {} has an audit trail on this host", options.config_path.string()));
+    throw InputError(fmt::format("no node of {} has an audit trail on this host", config.path.string()));
   return directories;
 }
 
-std::vector<Ipv4Prefix> read_file_pool(const OperatorOptions& options) try {
-  if (std::filesystem::is_fifo(options.config_path)) return {};  // A pipe can be read only once.
-  return config::load_nat_config(options.config_path).nat.external_prefixes;
-} catch (const InputError&) {
-  return {};
+TrailOwner identify_trail_owner(const config::Config& config, const std::filesystem::path& directory) {
+  const std::optional<DirectoryOwner> saved = audit::read_trail_owner(directory);
+  if (!saved || saved->self >= saved->nodes.size()) return TrailOwner::kUnknown;
+  const DirectoryOwner expected =
+      config::describe_node_owner(config.nodes, 0, read_key_id_if_permitted(config));
+  if (saved->has_other_key(expected)) return TrailOwner::kOtherGroup;
+  for (NodeIndex index = 0; index < config.nodes.size(); ++index) {
+    if (config.nodes[index].data_directory / audit::kAuditDirectoryName == directory &&
+        expected.nodes[index].address == saved->nodes[saved->self].address)
+      return TrailOwner::kConfiguredNode;
+  }
+  return TrailOwner::kOtherGroup;
 }
 
 // fleet/member_config.h describes the layout.

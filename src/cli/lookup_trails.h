@@ -11,10 +11,12 @@ namespace ftnat::cli {
 // Each holds a copy of one group's trail, or of a part of it.
 using TrailDirectories = std::vector<std::filesystem::path>;
 
-// Those of the selected nodes. Throws InputError if this host has none.
-TrailDirectories find_node_trails(const OperatorOptions& options);
-// The file's nat.external_prefixes. Empty if its settings are invalid, which must not prevent a lookup.
-std::vector<Ipv4Prefix> read_file_pool(const OperatorOptions& options);
+enum class TrailOwner : std::uint8_t { kConfiguredNode, kUnknown, kOtherGroup };
+
+// That of the node node_name or, if it is empty, of every node. Throws InputError if this host has none.
+TrailDirectories find_node_trails(const config::Config& config, const std::string& node_name);
+// Whether the directory's owner file has the key of `config`, and the address of a node with that directory.
+TrailOwner identify_trail_owner(const config::Config& config, const std::filesystem::path& directory);
 
 // For these two, data_directory has the agents' directories.
 // By shard name, with removed shards and retired members. A shard of `fleet` has an empty list if it has no

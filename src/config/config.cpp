@@ -130,7 +130,9 @@ Config load_node_list(const std::filesystem::path& path) {
   TomlDocument document(path);
   Config config;
   config.path = std::filesystem::absolute(path).lexically_normal();
-  document.get_root().bind_table("replication").bind_bool("enabled", config.replication.enabled);
+  auto replication = document.get_root().bind_table("replication");
+  replication.bind_bool("enabled", config.replication.enabled);
+  replication.bind_path("key_file", config.replication.key_file);
   bind_nodes(document.get_root(), config);
   apply_defaults(config);
   return config;

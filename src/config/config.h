@@ -116,7 +116,8 @@ Config parse_config(std::string_view text, const std::filesystem::path& path,
                     std::span<const std::string> overrides = {});
 // For offline use: only Config::layout and Config::nat are validated and complete.
 Config load_nat_config(const std::filesystem::path& path);
-// Reads only Config::nodes, so that an error elsewhere in the file does not keep an operator from the nodes.
+// Reads only Config::nodes and the key's path, so that an error elsewhere in the file does not keep an
+// operator from the nodes.
 Config load_node_list(const std::filesystem::path& path);
 NodeIndex find_node(const Config& config, std::string_view name);
 

@@ -23,4 +23,9 @@ DirectoryOwner describe_node_owner(const std::vector<NodeConfig>& nodes, NodeInd
   return owner;
 }
 
+DirectoryOwner read_node_owner(const Config& config, NodeIndex self) {
+  return describe_node_owner(config.nodes, self,
+                             config.replication.enabled ? read_key_id(config.replication.key_file) : "");
+}
+
 }  // namespace ftnat::config

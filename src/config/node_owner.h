@@ -10,5 +10,7 @@ namespace ftnat::config {
 std::string read_key_id(const std::filesystem::path& key_file);
 
 DirectoryOwner describe_node_owner(const std::vector<NodeConfig>& nodes, NodeIndex self, std::string key_id);
+// The same with the ID of the configured key, if the node has peers.
+DirectoryOwner read_node_owner(const Config& config, NodeIndex self);
 
 }  // namespace ftnat::config

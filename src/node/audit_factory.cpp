@@ -1,5 +1,7 @@
 #include "node/audit_factory.h"
 
+#include "config/node_owner.h"
+
 namespace ftnat::node {
 namespace {
 
@@ -32,6 +34,7 @@ std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& conf
   if (!is_audit_enabled && exporter == nullptr) return nullptr;
   audit::AuditOptions options{
       .directory = config.nodes[self].data_directory / audit::get_trail_directory_name(is_audit_enabled),
+      .owner = config::read_node_owner(config, self),
       .retention_ms =
           WallTimeMs{static_cast<std::int64_t>(config.telemetry.audit_retention_days * 86'400'000)},
       .peers = list_audit_peers(config, self),

@@ -79,9 +79,6 @@ auto call_member(LinkTask& link, Function function) {
 
 Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
     : directory_lock_(config.nodes[self].data_directory),
-      owner_(config::describe_node_owner(
-          config.nodes, self,
-          config.replication.enabled ? config::read_key_id(config.replication.key_file) : "")),
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       loading_announcer_(*network_, self),
@@ -108,7 +105,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
       .network = *network_,
       .port = port_,
       .files = *files_,
-      .owner = owner_,
+      .owner = config::read_node_owner(config, self),
       .audit_sink = audit_trail_.get(),
       .event_exporter = event_exporter_.get(),
       .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),

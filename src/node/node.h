@@ -68,7 +68,6 @@ class Node final : public admin::NodeControl {
       const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const DirectoryLock directory_lock_;
-  const DirectoryOwner owner_;
   const std::unique_ptr<peer::ClockExchange> network_;
   group::LoadingAnnouncer loading_announcer_;
   std::jthread loading_thread_;  // Runs loading_announcer_ until join_group().

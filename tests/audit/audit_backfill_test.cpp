@@ -54,7 +54,7 @@ TEST_F(AuditBackfill, AnArchiveIsCopiedAlthoughARestoredBackupBeginsWithItsFiles
   add_random_batches(20);
   record_batches("a", 1, 20);
   // "restored" lacks the archive, like any node that has copied the backup's files from a peer.
-  std::filesystem::remove(backup / "group.json");
+  remove_group_ids("restored");
   std::filesystem::copy(make_options("a").directory, backup);
   for (int pass = 0; pass < 2; ++pass) EXPECT_NE(backfill("restored", "a"), 0U);
   EXPECT_EQ(backfill("restored", "a"), 0U);
@@ -66,7 +66,7 @@ TEST_F(AuditBackfill, AnArchiveIsCopiedAlthoughARestoredBackupBeginsWithItsFiles
 TEST_F(AuditBackfill, AnArchiveOfTheCurrentGroupIsNotCopied) {
   add_random_batches(20);
   record_batches("a", 1, 10);
-  std::filesystem::remove(make_options("a").directory / "group.json");
+  remove_group_ids("a");
   record_batches("a", 1, 20);
   ASSERT_EQ(list_group_directories(make_options("a").directory).size(), 2U);
   backfill("b", "a");

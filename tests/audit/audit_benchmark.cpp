@@ -66,7 +66,7 @@ void write_pages(const std::filesystem::path& directory, std::uint64_t record_co
                            {1, records.back().batch},
                            get_time(records.front()),
                            get_time(records.back())};
-      write_sealed_audit_file({make_audit_path(directory, span), {span}, std::move(records)});
+      write_sealed_audit_file({make_audit_path(directory, span, std::nullopt), {span}, std::move(records)});
     }
   });
 }

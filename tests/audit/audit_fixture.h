@@ -118,6 +118,16 @@ class AuditTest : public testing::Test {
     append_batches(trail, first, last);
   }
 
+  // Gives the node's files the names of releases before 0.5.0, and removes their label.
+  void remove_group_ids(const std::string& node) const {
+    const std::filesystem::path directory = make_options(node).directory;
+    for (const std::filesystem::path& path : audit::list_audit_files(directory)) {
+      const std::string name = path.filename();
+      std::filesystem::rename(path, directory / (name.substr(0, name.find("-group-")) + ".audit"));
+    }
+    std::filesystem::remove(directory / "group.json");
+  }
+
   // Returns the count of copied files.
   std::size_t backfill(const std::string& node, const std::string& peer,
                        WallTimeMs retention_ms = 10'000 * kDayMs) {

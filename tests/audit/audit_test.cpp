@@ -309,6 +309,43 @@ TEST_F(AuditTest, ABackupThatSpansABootstrapDoesNotMixGroupsWithoutBranchIds) {
   EXPECT_EQ(check_lookups("a"), 0U);
 }
 
+TEST_F(AuditTest, AnEarlierGroupsRestoredBackupLeavesEachFileWithItsGroup) {
+  add_random_batches(20);
+  record_batches("backup", 1, 20);
+  const std::size_t earlier_file_count = list_audit_files(make_options("backup").directory).size();
+  bootstrap_group();
+  add_random_batches(60);
+  for (const bool has_label : {true, false}) {
+    const std::string node = has_label ? "a" : "b";
+    const std::filesystem::path directory = make_options(node).directory;
+    record_batches(node, 1, 40);
+    std::filesystem::copy(make_options("backup").directory, directory,
+                          std::filesystem::copy_options::recursive |
+                              (has_label ? std::filesystem::copy_options::overwrite_existing
+                                         : std::filesystem::copy_options::skip_existing));
+    record_batches(node, 41, 60);
+    EXPECT_EQ(check_lookups(node), 0U) << node;
+    const std::vector<std::filesystem::path> directories = list_group_directories(directory);
+    ASSERT_EQ(directories.size(), 2U) << node;
+    EXPECT_EQ(list_audit_files(directories[1]).size(), earlier_file_count) << node;
+  }
+}
+
+TEST_F(AuditTest, ANodeOwnsATrailOnlyOnceItsGroupRuns) {
+  add_random_batches(20);
+  AuditOptions options = make_options("a");
+  options.owner = {.key_id = "1f", .nodes = {{"a", "host1:7400"}}};
+  for (const bool is_from_disk : {true, false}) {
+    {
+      AuditTrail trail(options);
+      trail.skip_to({});
+      trail.set_group(group_, is_from_disk);
+      trail.append(log_[1].header, log_[1].events);
+    }
+    EXPECT_EQ(read_trail_owner(options.directory), is_from_disk ? std::nullopt : options.owner);
+  }
+}
+
 TEST_F(AuditTest, GroupsWithoutBranchIdsGiveNoWrongAnswerIfTheArchiveLacksTheirFiles) {
   add_random_batches(20);
   record_batches("a", 1, 20);
@@ -564,7 +601,7 @@ TEST_F(AuditTest, FilesWithoutALabelBelongOnlyToAStoredState) {
   for (const bool is_from_disk : {true, false}) {
     const std::string node = is_from_disk ? "stored" : "empty";
     record_batches(node, 1, 10);
-    std::filesystem::remove(make_options(node).directory / "group.json");
+    remove_group_ids(node);
     AuditTrail trail(make_options(node));
     trail.set_group(group_, is_from_disk);
     ASSERT_TRUE(wait_until([&] { return trail.flush(); }));

@@ -1,10 +1,11 @@
 // The forms of `ftnat lookup`, on the trails of a fleet in which 203.0.113.0 moves from shard north to south.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "audit/audit_trail.h"
 #include "base/files.h"
+#include "config/node_owner.h"
 #include "fleet/shard_catalog.h"
+#include "peer/shared_key.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -40,6 +41,7 @@ tunnel.gateway = "127.0.0.4:2"
   void write_trail(const std::string& member, std::uint32_t first_subscriber, std::uint32_t start_s,
                    std::uint32_t end_s, std::uint32_t first_s = 0) const {
     audit::AuditTrail trail({.directory = data_directory_ / member / "audit",
+                             .owner = describe_owner_(member),
                              .retention_ms = WallTimeMs{INT64_MAX / 4},
                              .reserve_bytes = 0});
     trail.skip_to(first_s == 0 ? LogPosition() : LogPosition{1, BatchIndex{first_s}});
@@ -87,6 +89,8 @@ tunnel.gateway = "127.0.0.4:2"
   std::string file_option_ = "--fleet";
   // Of the next trail.
   std::int64_t bootstrap_ms_ = 1'700'000'000'000;
+  std::function<std::optional<DirectoryOwner>(const std::string& member)> describe_owner_ =
+      [](const std::string&) { return std::nullopt; };
   std::uint32_t recovery_s_ = UINT32_MAX;
   Ipv4Address external_address_{0xCB007100};
   TemporaryDirectory directory_;
@@ -264,12 +268,22 @@ class LookupWithoutFleet : public LookupCommand {
                           name, int{name}, data_directory_.string());
     }
     replace_file(directory_.get_path() / "fleet.toml", text);
+    const config::Config config = config::load_node_list(directory_.get_path() / "fleet.toml");
+    peer::create_shared_key_file(config.replication.key_file);
+    describe_owner_ = [this, config](const std::string& node) {
+      DirectoryOwner owner = config::read_node_owner(config, config::find_node(config, node));
+      change_owner_(owner);
+      return owner;
+    };
   }
 
   void write_other_pools_trail(std::uint32_t end_s) {
     external_address_ = {0xC6336400};
+    change_owner_ = [](DirectoryOwner& owner) { owner.key_id = "other"; };
     write_trail("a", 0x64400200, 0, end_s);
   }
+
+  std::function<void(DirectoryOwner&)> change_owner_ = [](DirectoryOwner&) {};  // Of the next trail.
 };
 
 TEST_F(LookupWithoutFleet, TheTrailOfAnotherPoolDeniesNoHolder) {
@@ -278,7 +292,10 @@ TEST_F(LookupWithoutFleet, TheTrailOfAnotherPoolDeniesNoHolder) {
   EXPECT_EQ(summarize_lookup({"203.0.113.0", "--at", "@1700000015"}), "3");
   EXPECT_EQ(summarize_lookup({"--subscriber", "100.64.0.1", "--at", "@1700000015"}), "3");
   EXPECT_EQ(summarize_lookup({"198.51.100.0:1030", "--at", "@1700000015"}), "0 :100.64.2.1");
-  EXPECT_EQ(summarize_lookup({"198.51.100.0:1030", "--at", "@1700000025"}), "1");
+  EXPECT_EQ(summarize_lookup({"198.51.100.0:1030", "--at", "@1700000025"}), "3");
+  EXPECT_EQ(summarize_lookup(
+                {"198.51.100.0:1030", "--at", "@1700000025", "--directory", data_directory_ / "a/audit"}),
+            "1");
 }
 
 TEST_F(LookupWithoutFleet, TheEndOfAnotherPoolsTrailLeavesAnswersCertain) {
@@ -311,14 +328,26 @@ TEST_F(LookupWithoutFleet, AWarningOfTwoGroupsAppearsOnce) {
   EXPECT_EQ(nlohmann::json::parse(result.output).at("warnings").size(), 1) << result.output;
 }
 
-// The file does not identify its group, whose trail is absent.
-TEST_F(LookupWithoutFleet, ExpectedFailureTheOnlyTrailPassesForTheFilesIfItHasItsPool) {
+TEST_F(LookupWithoutFleet, AnotherOwnersTrailDeniesNoHolderAlthoughItHasTheFilesPool) {
+  const auto look_up_in_new_trail = [&] {
+    std::filesystem::remove_all(data_directory_ / "c");
+    write_trail("c", 0x64400200, 30, 60);
+    return summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"});
+  };
+  ASSERT_EQ(look_up_in_new_trail(), "1");
+  change_owner_ = [](DirectoryOwner& owner) { owner.key_id = "other"; };
+  EXPECT_EQ(look_up_in_new_trail(), "3");
+  // The machine was node c of a group with the same key, and is node a now.
+  change_owner_ = [](DirectoryOwner& owner) { std::swap(owner.nodes[0].address, owner.nodes[2].address); };
+  EXPECT_EQ(look_up_in_new_trail(), "3");
+  describe_owner_ = [](const std::string&) { return std::nullopt; };
+  EXPECT_EQ(look_up_in_new_trail(), "3");
+}
+
+TEST_F(LookupWithoutFleet, TheOwnTrailAnswersAfterAReloadHasReplacedThePool) {
+  external_address_ = {0xC6336400};
   write_trail("c", 0x64400000, 0, 60);
-  ASSERT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 :100.64.0.1");
-  std::filesystem::remove_all(data_directory_ / "c");
-  write_trail("c", 0x64400200, 30, 60);
-  const std::string summary = summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(summary, "1"), "summary");
+  EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "1");
 }
 
 TEST_F(LookupCommand, TwoShardsThatClaimAPortAreUncertain) {
