@@ -69,8 +69,9 @@ class FrrNetwork(RoutedNetwork):
         sessions = "".join(PEER_GROUP_CONFIG.format(side=side) + "".join(
             f" neighbor {get_link_address(host, side, router)} peer-group {side}\n"
             for router in ROUTERS[side]) for side in SIDES)
-        bfd_config = (CONFIG_DIRECTORY / "frr.conf").read_text().partition("ip prefix-list")[0]
-        for daemon, config in (("zebra", ""), ("bfdd", bfd_config),
+        common_config = (CONFIG_DIRECTORY / "frr.conf").read_text().partition("ip prefix-list")[0]
+        zebra_config, _, bfd_config = common_config.partition("\nbfd\n")
+        for daemon, config in (("zebra", zebra_config + "\n"), ("bfdd", "bfd\n" + bfd_config),
                                ("bgpd", BGP_CONFIG.format(sessions=sessions))):
             path = directory / daemon
             path.with_suffix(".conf").write_text(config)
