@@ -200,3 +200,23 @@ def test_frr_needs_no_nexthop_compat_mode(frr_network: FrrNetwork) -> None:
         assert "nhid" in frr_network.run(name, "ip route show table 102")
     group.crash_machine("outside1")
     Flows(frr_network, 10).trace_paths()
+
+
+def test_each_node_keeps_a_route_to_an_address_whose_prefix_is_split(frr_network: FrrNetwork) -> None:
+    """FRR sends a withdrawal before the routes that were added with it."""
+    network = frr_network
+    group = Group(network, GroupOptions())
+    address = open_connection(network)[0].source[0]
+    network.start("outside1", "ip -4 -oneline monitor route", "routes")
+    group.reload_pool("203.0.113.64/29")
+
+    def list_events() -> list[str]:
+        return [line for line in network.read_log("routes").splitlines() if f"table {FENCE_TABLE} " in line]
+
+    wait_until(lambda: any(line.startswith(f"Deleted {EXTERNAL_PREFIX}") for line in list_events()),
+               "removal of the prefix")
+    next_hops = {EXTERNAL_PREFIX: set(NODE_NAMES), address: set()}
+    for line in list_events():
+        prefix = line.removeprefix("Deleted ").split()[0]
+        next_hops[prefix] = {name for name in NODE_NAMES if f"node-{name}" in line and "Deleted" not in line}
+        assert next_hops[EXTERNAL_PREFIX] | next_hops[address] == set(NODE_NAMES), list_events()

@@ -98,8 +98,8 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   return now_ns + kAnnouncerStepIntervalNs;
 }
 
-// A prefix that a shorter one replaces stays for a while, or a node that misses the change would get all of
-// its traffic.
+// A prefix that overlapping ones replace stays for a while. Otherwise a node that misses the change would get
+// all traffic of a shorter one, and the daemon could send the withdrawal before the longer ones.
 void RouteAnnouncer::update_prefixes(MonotonicNs now_ns) {
   const std::vector<Ipv4Prefix> prefixes = outside_prefixes_.get();
   for (const Ipv4Prefix& prefix : prefixes) prefix_expiries_ns_[prefix] = now_ns + kReplacedPrefixLifetimeNs;
@@ -109,8 +109,12 @@ void RouteAnnouncer::update_prefixes(MonotonicNs now_ns) {
     return next != aggregates.begin() && next[-1].length <= prefix.length &&
            next[-1].contains(prefix.address);
   };
+  const auto has_overlap = [&](const Ipv4Prefix& prefix) {
+    const auto next = std::ranges::lower_bound(aggregates, prefix.address, {}, &Ipv4Prefix::address);
+    return is_covered(prefix) || (next != aggregates.end() && prefix.contains(next->address));
+  };
   std::erase_if(prefix_expiries_ns_,
-                [&](const auto& entry) { return !is_covered(entry.first) || now_ns >= entry.second; });
+                [&](const auto& entry) { return !has_overlap(entry.first) || now_ns >= entry.second; });
   if (has_early_request_.exchange(false)) {
     early_prefixes_ = requested_early_prefixes_.get();
     early_expiry_ns_ = now_ns + kEarlyPrefixLifetimeNs;
