@@ -68,3 +68,15 @@ A node writes the owner only once it has fetched a state or recorded a batch of 
 
 A restored backup overwrote `group.json`, and the current group's files were then archived as the earlier group's. No file of the directory can survive that, so each file's name now has its group.
 Renaming the files of earlier releases was rejected, since every backup without `--delete` would double. Three tests of unlabeled files now remove the IDs from the names first.
+
+## A fleet's machine
+
+A lost machine that returned after its name had gone to new hardware overwrote that machine's reports. Its directory now has its host, and the agent exits if etcd has another one that is not an address of its own.
+
+| Option | Assessment |
+| --- | --- |
+| Compare the host in the stored placement with etcd's | The prototype. It also refuses a drained machine that merely got a new address while its agent was down |
+| A random ID for each directory, registered in etcd | The old machine would start empty with a new ID, and take the name back |
+| Always require the host to be a local address | A machine behind a NAT knows itself by another address |
+
+The agent exits instead of starting empty, since no directory makes it the right machine. A fleet is still recognized by its ledger's random IDs, for [the earlier reasons](fleet-identity-and-disks.md).

@@ -6,6 +6,11 @@
 #include "base/errors.h"
 
 namespace ftnat {
+namespace {
+
+constexpr Ipv4Prefix kLoopbackPrefix{{0x7F000000}, 8};
+
+}  // namespace
 
 std::string to_string(const HostPort& address) { return fmt::format("{}:{}", address.host, address.port); }
 
@@ -20,9 +25,17 @@ std::optional<Endpoint> resolve_endpoint(const HostPort& address) {
 }
 
 Endpoint get_listen_endpoint(const HostPort& address) {
-  constexpr Ipv4Prefix kLoopbackPrefix{{0x7F000000}, 8};
   const auto literal = parse_address(address.host == "localhost" ? "127.0.0.1" : address.host);
   return {literal && kLoopbackPrefix.contains(*literal) ? *literal : Ipv4Address{}, address.port};
+}
+
+// The route to an own address has that address as its source. bind() would accept any with ip_nonlocal_bind.
+bool is_own_address(Ipv4Address address) {
+  const FileDescriptor socket = create_socket(SOCK_DGRAM);
+  const sockaddr_in destination = to_socket_address({address, 1});
+  return kLoopbackPrefix.contains(address) ||
+         (connect(socket.get(), reinterpret_cast<const sockaddr*>(&destination), sizeof destination) == 0 &&
+          get_local_endpoint(socket).address == address);
 }
 
 sockaddr_in to_socket_address(const Endpoint& endpoint) {

@@ -26,6 +26,8 @@ std::optional<Endpoint> resolve_endpoint(const HostPort& address);
 // What a process that others reach at `address` binds: the address itself if it is a loopback address,
 // otherwise 0.0.0.0, because a host may know itself by another address than its peers do.
 Endpoint get_listen_endpoint(const HostPort& address);
+// Whether `address` is one of this host's. Sends nothing.
+bool is_own_address(Ipv4Address address);
 
 sockaddr_in to_socket_address(const Endpoint& endpoint);
 Endpoint to_endpoint(const sockaddr_in& address);

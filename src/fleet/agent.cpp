@@ -29,6 +29,7 @@ Agent::Agent(AgentEnvironment& environment, const Fleet& local_fleet, const std:
 
 std::uint32_t Agent::run_step() {
   const Instructions instructions = instructions_.get();
+  if (!instructions.replacement_error.empty()) throw InputError(instructions.replacement_error);
   if (instructions.has_members_of_other_fleet) {
     throw InputError(
         fmt::format("{} has members of another fleet than the one in etcd; correct fleet.etcd_endpoints "

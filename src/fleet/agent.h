@@ -13,7 +13,7 @@ class Agent {
   Agent(AgentEnvironment& environment, const Fleet& local_fleet, const std::string& machine);
 
   // Starts and retires members, and returns the milliseconds until the next call. Throws InputError if the
-  // machine has members of another fleet.
+  // machine has members of another fleet, or another machine has taken its name.
   std::uint32_t run_step();
   // Stops the nodes cleanly, and reports that. No step may follow.
   void stop_members();

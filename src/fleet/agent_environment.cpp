@@ -5,6 +5,7 @@
 #include "base/background_loop.h"
 #include "base/child_process.h"
 #include "base/hash.h"
+#include "base/socket.h"
 #include "fleet/etcd_client.h"
 
 namespace ftnat::fleet {
@@ -69,6 +70,12 @@ std::unique_ptr<Etcd> SystemAgentEnvironment::connect_to_etcd(const LocalSetting
 std::unique_ptr<NodeProcess> SystemAgentEnvironment::start_node(const FileDescriptor& log_file,
                                                                 const std::vector<std::string>& options) {
   return std::make_unique<ChildNodeProcess>(log_file, options);
+}
+
+bool SystemAgentEnvironment::is_own_host(const std::string& host) {
+  const std::optional<Endpoint> endpoint = resolve_endpoint({host});
+  if (!endpoint) throw std::runtime_error(fmt::format("cannot resolve {}, this machine's new host", host));
+  return is_own_address(endpoint->address);
 }
 
 void SystemAgentEnvironment::run_hook(const std::vector<std::string>& command) {

@@ -54,6 +54,8 @@ class AgentEnvironment : public Clock {
   // Throws std::runtime_error if the program fails or times out.
   virtual void run_hook(const std::vector<std::string>& command) = 0;
   virtual DiskTask create_disk_task() = 0;
+  // Whether `host` resolves to an address of this machine. Throws std::runtime_error if it resolves to none.
+  virtual bool is_own_host(const std::string& host) = 0;
 };
 
 class SystemAgentEnvironment : public AgentEnvironment {
@@ -67,6 +69,7 @@ class SystemAgentEnvironment : public AgentEnvironment {
                                           const std::vector<std::string>& options) override;
   void run_hook(const std::vector<std::string>& command) override;
   DiskTask create_disk_task() override { return DiskTask(); }
+  bool is_own_host(const std::string& host) override;
 };
 
 }  // namespace ftnat::fleet

@@ -24,8 +24,12 @@ EtcdSession::EtcdSession(AgentEnvironment& environment, const Fleet& local_fleet
 void EtcdSession::run_step(const AgentReport& report) {
   instructions_.is_current = step_.run([&] {
     if (!has_joined_) return join_fleet();
+    // A machine that has missed a renewal may have been replaced meanwhile.
+    const bool was_absent =
+        environment_.get_monotonic_ns() >= next_renewal_ns_ + get_renewal_interval_ns(local_fleet_.local);
+    if (!instructions_.replacement_error.empty() || (was_absent && !refresh_store())) return;
     publish_report(report);
-    if (store_.refresh()) is_adopted_ = false;
+    if (!refresh_store()) return;
     if (!is_adopted_) adopt_desired_state();
     if (is_adopted_) run_round(report);
   }) && is_adopted_;
@@ -37,6 +41,15 @@ void EtcdSession::run_step(const AgentReport& report) {
     });
     instructions_.ledger_digest = instructions_.desired->ledger.compute_digest();
   });
+}
+
+bool EtcdSession::refresh_store() {
+  if (store_.refresh()) is_adopted_ = false;
+  // An etcd that was restored from a backup may have an earlier host.
+  if (const DesiredState& stored = store_.get_desired_state();
+      stored.fleet && stored.file_version >= instructions_.desired->file_version)
+    instructions_.replacement_error = owner_.check_host(*stored.fleet);
+  return instructions_.replacement_error.empty();
 }
 
 void EtcdSession::write_last_report() {

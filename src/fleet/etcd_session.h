@@ -4,6 +4,7 @@
 #include "base/background_loop.h"
 #include "fleet/agent_environment.h"
 #include "fleet/controller.h"
+#include "fleet/machine_owner.h"
 
 namespace ftnat::fleet {
 
@@ -16,6 +17,7 @@ struct Instructions {
   std::string ledger_digest;  // Empty while the copy on disk is older than `desired`.
   bool is_current = false;
   bool has_members_of_other_fleet = false;
+  std::string replacement_error;  // Not empty if another machine has taken this one's name.
   bool was_in_other_fleet = false;
   MonotonicNs fast_poll_end_ns = 0;
 
@@ -43,6 +45,9 @@ class EtcdSession {
   // Precedes the first write to etcd.
   void join_fleet();
 
+  // Reads etcd, and returns whether this machine still has its name there.
+  bool refresh_store();
+
   void publish_report(const AgentReport& report);
 
   void renew_lease();
@@ -54,6 +59,7 @@ class EtcdSession {
   const std::string machine_;
   const std::filesystem::path cache_path_;
   FleetStore store_;
+  MachineOwner owner_{environment_, local_fleet_, machine_};
   RetriedStep step_{"exchange with etcd"};
   RetriedStep save_step_{"copy of the desired state"};
   DiskTask save_task_ = environment_.create_disk_task();

@@ -82,6 +82,8 @@ class SimulatedFleet::MachineEnvironment : public AgentEnvironment {
   // The host's disk takes no simulated time, however slow it is.
   DiskTask create_disk_task() override { return DiskTask(std::chrono::hours(1)); }
 
+  bool is_own_host(const std::string& host) override { return host == machine_ || host == fleet_.added_host; }
+
   bool is_running = true;
 
  private:

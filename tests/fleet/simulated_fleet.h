@@ -38,12 +38,14 @@ class SimulatedFleet {
   void crash_machine(const std::string& machine);
 
   [[nodiscard]] MonotonicNs get_now_ns() const { return clock_.now_ns; }
+  Fleet& get_local_fleet() { return fleet_; }
   MemoryEtcd& get_etcd() { return etcd_; }
   FleetStore& get_store() { return store_; }
   GroupModel& get_group() { return group_; }
   // Empty if no node serves.
   [[nodiscard]] std::string get_primary_machine() const;
 
+  std::string added_host;  // Each machine takes it for an address of its own.
   bool is_hook_failing = false;
   bool do_nodes_exit_at_start = false;
   std::vector<HookCall> hook_calls;
@@ -62,7 +64,7 @@ class SimulatedFleet {
   void run_next_step(MonotonicNs end_ns);
 
   const TemporaryDirectory directory_;
-  const Fleet fleet_;
+  Fleet fleet_;
   ManualClock clock_;
   MemoryEtcd etcd_{clock_};
   const bool is_operator_connected_ = true;
