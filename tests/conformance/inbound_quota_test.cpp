@@ -82,7 +82,7 @@ TEST_P(InboundQuota, FloodLeavesHalfOfTheFreeEntriesAndAdmitsToOtherSubscribers)
   layout.filtering = nat::Filtering::kEndpointIndependent;
   const auto count_passed = [&](std::uint32_t count, const auto& make_packet) {
     std::uint32_t passed_count = 0;
-    for (std::uint16_t index = 0; index < count; ++index) passed_count += send(make_packet(index)) == "pass";
+    for (std::uint32_t index = 0; index < count; ++index) passed_count += send(make_packet(index)) == "pass";
     return passed_count;
   };
   for (const std::uint32_t used_count : {4, 20}) {
@@ -110,7 +110,7 @@ TEST_P(InboundQuota, FloodLeavesHalfOfTheFreeEntriesAndAdmitsToOtherSubscribers)
 TEST_P(InboundQuota, CompletedHandshakesCanUseTheWholeTable) {
   layout.max_connections = 10;
   const Endpoint external = open_port(packet::Protocol::kTcp, nat::Filtering::kAddressAndPortDependent);
-  for (std::uint16_t index = 1; index < layout.max_connections; ++index) {
+  for (std::uint16_t index = 1; index < 10; ++index) {
     const PacketSpec syn = make_request(packet::Protocol::kTcp, get_nth_remote(index), external);
     deliver(make_next_segment(syn, packet::kTcpAck, deliver(make_reply(deliver(syn)))));
   }
