@@ -6,7 +6,8 @@
 namespace ftnat::bench {
 namespace {
 
-constexpr std::size_t kReceiveBurstSize = 64;
+// From one node in one poll. It exceeds what a thread sends in one, so that the nodes' transmit rings drain.
+constexpr std::size_t kMaxCollectedCount = 512;
 constexpr std::uint32_t kIdleNodePollInterval = 16;  // In calls of receive().
 constexpr MonotonicNs kSteeringPeriodNs = 20 * kMicrosecondNs;
 // As a switch limits the time for which a frame blocks a queue. It exceeds the longest false alarm.
@@ -17,6 +18,10 @@ constexpr std::size_t kShortQueueLength = 256;
 // Where the buffer's last trailer replaced the fill bytes. No driver changes this field.
 std::uint32_t& get_trailer_offset(rte_mbuf* mbuf) { return mbuf->dynfield1[0]; }
 
+std::size_t get_burst_size(const port::RingLayout& layout) {
+  return std::max<std::size_t>(kMaxCollectedCount / layout.queue_count, 64);
+}
+
 }  // namespace
 
 // A node that has failed keeps its frames for a while, beside those of its successor.
@@ -26,7 +31,7 @@ dpdk::PoolShape SwitchLink::plan_transmit_pool(const port::RingLayout& layout) {
 }
 
 dpdk::PoolShape SwitchLink::plan_receive_pool(const port::RingLayout& layout) {
-  return {.buffer_count = kGroupSize * layout.queue_count * kReceiveBurstSize,
+  return {.buffer_count = kGroupSize * layout.queue_count * get_burst_size(layout),
           .frame_bytes = port::kNetworkBufferBytes};
 }
 
@@ -120,10 +125,11 @@ std::span<const port::EmittedFrame> SwitchLink::receive() {
 
 void SwitchLink::collect_frames(NodeIndex node) {
   const std::size_t first_index = received_mbufs_.size();
-  std::array<rte_mbuf*, kReceiveBurstSize> mbufs;
+  std::array<rte_mbuf*, kMaxCollectedCount> mbufs;
+  const std::size_t burst_size = get_burst_size(layout_);
   for (std::size_t worker = 0; worker < layout_.queue_count; ++worker) {
     const dpdk::QueueAddress queue = get_queue(node, worker);
-    const std::uint16_t count = rte_eth_rx_burst(queue.port_id, queue.queue_id, mbufs.data(), mbufs.size());
+    const std::uint16_t count = rte_eth_rx_burst(queue.port_id, queue.queue_id, mbufs.data(), burst_size);
     received_mbufs_.insert(received_mbufs_.end(), mbufs.begin(), mbufs.begin() + count);
   }
   ports_[node].has_emitted = received_mbufs_.size() != first_index;

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/logging.h"
+#include "base/program_pages.h"
 #include "dpdk/control_flows.h"
 #include "dpdk/control_queue.h"
 #include "dpdk/worker_queue.h"
@@ -67,6 +68,7 @@ port::DpdkDevices& open_device_set(const port::DpdkSettings& settings, std::uint
                       memory_bytes >> 20));
     }
     start_eal({settings.list_devices(), settings.uses_huge_pages, memory_bytes, cpu, settings.eal_arguments});
+    lock_program_pages();  // DPDK has loaded its drivers.
     return new DeviceSet(settings, worker_count);
   }();
   return *devices;

@@ -114,6 +114,7 @@ void start_eal(const EalOptions& options) {
   arguments = list_eal_arguments(options);
   const std::string command_line = fmt::to_string(fmt::join(arguments, " "));
   std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) pointers.push_back(argument.data());
   pointers.push_back(nullptr);
   int result = 0;

@@ -1,5 +1,7 @@
 #include "dpdk/transmit_queue.h"
 
+#include <utility>
+
 namespace ftnat::dpdk {
 
 TransmitQueue::~TransmitQueue() {

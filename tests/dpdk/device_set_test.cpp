@@ -76,6 +76,11 @@ class DeviceSetTest : public testing::Test {
                 .uses_huge_pages = false};
     settings.sides[0].device = settings.sides[1].device = "net_ring_" + name;
     devices.emplace(settings, kWorkerCount);
+    create_queues(erases_late_frames);
+  }
+
+  void create_queues(bool erases_late_frames) {
+    queues = {};
     SteeringConstants constants{};
     for (std::size_t side = 0; side < kVlanIds.size(); ++side) {
       constants.side_tags[side] = port::make_vlan_tag(port::kEtherTypeVlan, kVlanIds[side]);
@@ -286,6 +291,19 @@ TEST_F(DeviceSetTest, NoFrameLeavesAfterItsExpiry) {
   port::erase_frame(erased);
   std::erase(emitted, erased);
   EXPECT_THAT(emitted, ElementsAre(build_frame(kVlanIds[0], frames.size() - 1)));
+}
+
+// A node that must load its disk starts again in the same process.
+TEST_F(DeviceSetTest, TheNextIncarnationHasAllBuffersAgain) {
+  start_device(port::DpdkControl::kNone);
+  for (int incarnation = 0; incarnation < 4; ++incarnation) {
+    std::thread([&] {
+      std::size_t count = receive_frames(0).size();
+      while (queues.workers[0]->allocate()) ++count;
+      EXPECT_EQ(count, kBufferCount) << incarnation;
+    }).join();
+    create_queues(/*erases_late_frames=*/false);
+  }
 }
 
 TEST_F(DeviceSetTest, AMissingDeviceOrQueueIsNamed) {

@@ -1,0 +1,56 @@
+# The DPDK port
+
+## Problem
+
+Every headline figure was from the project's own shared-memory ring. AF_XDP on veth carries under 1 Mpps, so no standard device had shown the stated load,
+and an operator with a DPDK deployment could not use ftnat.
+
+## Which device can show the load
+
+Two `dpdk-testpmd` processes forwarding to each other, one core each, on a Xeon VM at 2.1 GHz (DPDK 22.11.11, `--no-pci`, huge pages):
+
+| Device | 64 B, Mpps | 1,000 B, Mpps |
+| --- | --- | --- |
+| memif | 8.4 | 2.4 |
+| memif, zero-copy client | 9.7 | 4.3 |
+| virtio-user and vhost, split ring | 7.1 | 3.0 |
+| The same, packed ring | 9.0 | 3.7 |
+| af_xdp on veth | 0.50 | 0.38 |
+| af_packet on veth | 0.31 | 0.29 |
+| tap | 0.17 | 0.16 |
+
+So the bench uses memif with zero copy, CI uses vhost too, and a TAP interface is ample for control traffic. No peer notices a pause, and a memif peer gets no event
+for a kill, so steering still needs heartbeats and the fence still needs tokens.
+
+A prototype of 450 lines carried 39.9 Gbps through a crash with a tenth of the reference state, with outages of 3.8 to 9.8 ms. Both of its runs with a pause failed.
+One never resumed: the switch had logged `memif_connect(): mmap failed`, and went on steering to that dead device, because the heartbeats used the ring file.
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| How do the attachments run without a kernel interface? | On a TAP interface, with the XDP program on it. BFD and BGP tracking and the routed fence exist once, and 40 of 43 tests with real clients passed unchanged. The other three need `datapath.dpdk.mtu` | A copy of the program in C++, and an interface between the attachments and the devices |
+| Which frames are for the kernel? | `classify_frame()`, which compiles as BPF and as C++ | |
+| Who creates the TAP interface? | The administrator, so that its addresses and VLAN interfaces outlast a restart | The node |
+| How does DPDK get into the process? | `ftnat run` executes `ftnat-dpdk` | Linking it into `ftnat`: 13 more libraries, and `--version` takes 20.1 ms instead of 17.4 (medians of 300, alternated). A module would need the program to export its symbols |
+| How is the backlog measured? | The worker moves up to 512 frames a step into memory, twice what it judges | `rte_eth_rx_queue_count`, which memif and virtio lack |
+| What if a device has no flow rules? | Workers classify, drop NAT traffic at the tail instead of leaving it in the ring, and the control thread polls for a worker that has stopped | Leaving control frames behind a stalled worker, which would end BFD where AF_XDP's copy mode does not |
+| Frames that expire in a transmit ring | The queue keeps a reference and erases the frame, only where frames carry no token | A time in the mbuf without a reference: the driver may have reused the buffer for a received frame |
+| Idle workers | A sleep that grows from 20 to 500 us | Receive interrupts, which memif lacks, and which could not be tested on a NIC |
+| Does the bench use the Ethernet layer? | Yes. The switch moves the generator's tag from the source address to a trailer | The prototype's token in the destination address, which left the next-hop lookup out of the figures |
+
+## What the drivers' source showed
+
+- **The cause of `mmap failed`, as far as the source shows.** A zero-copy memif client closes the descriptor of DPDK's memory once it has connected. A second device then sends its
+  peer whatever has that number now, unless it was quicker, and later closes that too. The prototype had two such devices. The configuration now refuses that, and the bench uses one trunk.
+- memif unmaps its rings on DPDK's interrupt thread, with no lock against a thread that polls them. The bench stops polling a device before it ends that node.
+- Zero copy needs `--single-file-segments`, not huge pages as the prototype concluded. So CI covers memif too.
+- `--allow` restricts only the PCI bus. The auxiliary bus and `vdev_netvsc` take devices unasked, and need arguments of their own. vmbus has no allow list.
+- af_packet copies a frame of up to `framesz` bytes into an mbuf without checking its size.
+
+## Wrong guesses
+
+- **"The node forwards a trailer like padding."** Not for a fragment that waits for its first: the cache keeps only the IP packet. 22 packets of the first run were "corrupt".
+- **"Then the tag can replace the fragment's first bytes."** The node verifies the datagram's checksum, and dropped 18 fragments in 4 s. A fourth word now keeps the sum.
+- **"64 frames from each queue in a poll are enough."** With two workers a generator thread sent more in a poll than it collected. The node's transmit rings filled, it dropped
+  2.6M packets as `transmit_failed`, and the thread delivered 0.92 Mpps. With 512 from each node it delivers 1.5 Mpps and nothing is dropped.
