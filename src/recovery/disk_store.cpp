@@ -252,6 +252,8 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   can_extend_chain_ = false;
   lock.unlock();
   files_.rename_file(kUnfinishedSnapshotName, snapshot.name);
+  // After the rename, or a crash would leave a copy's files as an original.
+  if (describe_owner_) write_state_owner(files_, describe_owner_());
   lock = acquire_lock();
   can_extend_chain_ = true;
   const bool is_full = info.base_batch == 0;
@@ -269,11 +271,7 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   increment_count_ = is_full ? 0 : increment_count_ + 1;
   sync_log_file();
   log_file_.reset();
-  lock.unlock();
-  // After the rename, or a crash would leave a copy's files as an original. Packets do not wait for it.
-  if (describe_owner_) write_state_owner(files_, describe_owner_());
   if (retains_files) return;
-  lock = acquire_lock();
   remove_files_if(lock, [&](const StoredFile& file) {
     if (!file.is_log) return is_full && file.sequence < snapshot.sequence;
     // A log of another log ID that began during the snapshot is the newer of the two.
