@@ -17,7 +17,8 @@ install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 RENAME ftnat-
 install(PROGRAMS packaging/ftnat-interfaces TYPE SBIN)
 install(FILES packaging/ftnat@.service packaging/ftnat-interfaces.service DESTINATION lib/systemd/system)
 install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.conf)
-install(FILES packaging/ftnat.toml packaging/alerts.yml packaging/dashboard.json DESTINATION ${data_directory})
+install(FILES packaging/ftnat.toml packaging/alerts.yml packaging/dashboard.json packaging/vfio.conf
+        DESTINATION ${data_directory})
 install(DIRECTORY workloads packaging/routed DESTINATION ${data_directory})
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
 # The tools' pages keep their paths, so that the manual's links to them work.
