@@ -8,6 +8,6 @@
 
 **Fix.** A reload that changes static mappings first looks for the rows of their inside endpoints. If none is live, it waits for their removal, up to 10 s.
 
-**Test.** `OperationsPoolChange.AStaticMappingCanBeRemovedRightAfterItsConnectionsAreEnded`.
+**Test.** `OperationsPoolChange.AStaticMappingIsAddedRightAfterAnEndAndRemovedWhileInUse`. The wait now concerns only added mappings, since a removal [ends its connections](static-mapping-removal.md).
 
 **Cost.** Such a reload scans the connection table once, on the command's thread.
