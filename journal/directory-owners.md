@@ -17,6 +17,8 @@ its own `state/` from a backup of it, so two backups confirmed each other, and a
 
 The identity includes the directory's, because `cp -al` keeps the files' inodes. It omits the device number, which can change at a reboot.
 The owner is written after a snapshot's rename, so a crash between the two leaves a copy a copy. The cost is three syncs at a start and three for each snapshot, none on the log's thread.
+At first a snapshot counted as synced only after that. With syncs of 2 s, the first connection after a recovery then no longer opened within 30 s, so an original now writes it last.
+Writing it between the snapshot and the removal of the older files released the store's lock, and the removal then took a new log file; the simulator showed that at once.
 
 The prototype also admitted an original's clean stop with one peer. That was left out: a rolled-back volume keeps every identity, and would vote. The simulator's earlier
 "backups" are such volumes, and all of their tests stay. `copy_files` adds real copies.
@@ -80,3 +82,6 @@ A lost machine that returned after its name had gone to new hardware overwrote t
 | Always require the host to be a local address | A machine behind a NAT knows itself by another address |
 
 The agent exits instead of starting empty, since no directory makes it the right machine. A fleet is still recognized by its ledger's random IDs, for [the earlier reasons](fleet-identity-and-disks.md).
+
+Two earlier reproduction scripts restore a copy and expect its node to be admitted: the ones for a node that its witness confirms, and for two histories at one position. Their copies now get a true
+`file_identity`, as a rolled-back volume has, and both pass. The script for a foreign disk copied all three directories; with the two own ones renamed instead, both of its variants pass, and 0.4.0 fails `--later`.

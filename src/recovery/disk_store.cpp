@@ -185,6 +185,7 @@ void DiskStore::forget_missing_files() {
            (std::ranges::count(names, file.name) == 0 || files_.is_file_replaced(file.name));
   };
   if (std::ranges::none_of(expected_files, is_lost)) return;
+  is_original_ = false;
   lock = acquire_lock();
   std::vector<StateFile> present_files = list_state_files(files_);
   const std::vector<StoredFile> known_files = std::exchange(stored_files_, {});
@@ -216,6 +217,7 @@ void DiskStore::set_foreign_files_aside() {
   }
   for (const std::string& name : names) files_.rename_file(name, fmt::format("{}/{}", directory, name));
   saved_group_id_ = 0;
+  is_original_ = false;
   log_warning("moved the files of another group to state/{}", directory);
   const auto lock = acquire_lock();
   std::erase_if(stored_files_, is_foreign);
@@ -253,7 +255,8 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   lock.unlock();
   files_.rename_file(kUnfinishedSnapshotName, snapshot.name);
   // After the rename, or a crash would leave a copy's files as an original.
-  if (describe_owner_) write_state_owner(files_, describe_owner_());
+  const bool was_original = is_original_;
+  if (!was_original) write_owner();
   lock = acquire_lock();
   can_extend_chain_ = true;
   const bool is_full = info.base_batch == 0;
@@ -271,13 +274,21 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   increment_count_ = is_full ? 0 : increment_count_ + 1;
   sync_log_file();
   log_file_.reset();
-  if (retains_files) return;
-  remove_files_if(lock, [&](const StoredFile& file) {
+  const auto is_superseded = [&](const StoredFile& file) {
     if (!file.is_log) return is_full && file.sequence < snapshot.sequence;
     // A log of another log ID that began during the snapshot is the newer of the two.
     return file.log_id == log_id ? file.last_batch <= info.position.batch
                                  : file.sequence < snapshot_start_sequence_;
-  });
+  };
+  if (!retains_files) remove_files_if(lock, is_superseded);
+  lock.unlock();
+  if (was_original) write_owner();  // Last, since packets may wait for the snapshot.
+}
+
+void DiskStore::write_owner() {
+  if (!describe_owner_) return;
+  write_state_owner(files_, describe_owner_());
+  is_original_ = true;
 }
 
 void DiskStore::remove_files_if(std::unique_lock<std::mutex>& lock,
@@ -337,7 +348,7 @@ std::vector<std::uint8_t> DiskStore::take_clean_stop() {
 }
 
 void DiskStore::renew_owner() try {
-  if (!is_copy_) write_state_owner(files_, describe_owner_());
+  if (!is_copy_) write_owner();
 } catch (const std::system_error& error) {
   log_warning("cannot replace {}: {}", kOwnerFileName, error.what());
 }

@@ -113,6 +113,7 @@ class DiskStore {
   // In the order of their sequences.
   [[nodiscard]] std::vector<std::string> list_retention_markers() const;
   void set_foreign_files_aside();
+  void write_owner();
   void update_synced_batch();
   void sync_log_file();
   // That of log_file_.
@@ -145,6 +146,7 @@ class DiskStore {
   std::atomic<BatchIndex> gap_end_batch_{0};
 
   // Owned by the thread that writes snapshots.
+  bool is_original_ = saved_owner_.is_original;  // The directory has a true owner file now.
   std::uint64_t saved_group_id_ = 0;  // Of the files from before first_own_sequence_. 0 if it is unknown.
   std::uint64_t first_own_sequence_ = 0;
   std::unique_ptr<OutputFile> snapshot_file_;
