@@ -22,6 +22,7 @@ CONNECTION_COUNT = 8
 CRASH_COUNT = int(os.environ.get("CRASH_COUNT", 20))
 QUIET_DURATION_S = int(os.environ.get("QUIET_DURATION_S", 600))
 SETTLE_TIME_S = 1  # A node that has rejoined is `recovering` at first.
+DEFAULT_OPTIONS = GroupOptions(lease_ms=0, busy_poll_us=200)  # The defaults of the program.
 
 
 def choose_node(group: Group, is_primary: bool) -> str:
@@ -55,7 +56,7 @@ def record_routes(network: RoutedNetwork, host: str) -> Iterator[list[tuple[floa
 def test_crashes(request: pytest.FixtureRequest, fixture: str, prefix_count: int) -> None:
     """The primary and a replica crash in turn. The flows use the prefix that a node writes last."""
     network = request.getfixturevalue(fixture)
-    group = Group(network, GroupOptions(lease_ms=0))
+    group = Group(network, DEFAULT_OPTIONS)
     flows = Flows(network, CONNECTION_COUNT)
     prefixes = [f"198.19.{index // 128}.{index % 128 * 2}/32" for index in range(prefix_count - 1)]
     group.reload_pool('", "'.join([*prefixes, EXTERNAL_PREFIX]))
@@ -76,7 +77,7 @@ def test_crashes(request: pytest.FixtureRequest, fixture: str, prefix_count: int
 
 
 def test_false_alarms(routed_network: RoutedNetwork) -> None:
-    group = Group(routed_network, GroupOptions(lease_ms=0))
+    group = Group(routed_network, DEFAULT_OPTIONS)
     flows = Flows(routed_network, CONNECTION_COUNT)
     gaps_ms, lost_counts = [], []
     for pause_ms, is_primary in itertools.product((10, 20, 50, 90), (True, False)):
@@ -97,7 +98,7 @@ def test_false_alarms(routed_network: RoutedNetwork) -> None:
 
 
 def test_cuts(routed_network: RoutedNetwork) -> None:
-    group = Group(routed_network, GroupOptions(lease_ms=0))
+    group = Group(routed_network, DEFAULT_OPTIONS)
     flows = Flows(routed_network, CONNECTION_COUNT)
 
     def measure_lone_forwarder_ms(run_fault: Callable[[], None]) -> float:
@@ -133,7 +134,7 @@ def test_cuts(routed_network: RoutedNetwork) -> None:
 
 
 def test_quiet_period(routed_network: RoutedNetwork) -> None:
-    Group(routed_network, GroupOptions(lease_ms=0))
+    Group(routed_network, DEFAULT_OPTIONS)
     flows = Flows(routed_network, CONNECTION_COUNT)
     time.sleep(SETTLE_TIME_S)
     results: list[tuple[float, int]] = []
