@@ -10,3 +10,5 @@ A later allocation of the block is exported as usual, and the recovery exports e
 **A possible fix** is to export only durable batches. That would stop the exports while fewer than two disks work.
 
 **Test.** `tests/known_bugs/lost_tail_allocation_is_never_released` depends on timing, and showed it in 1 of 10 runs.
+
+**Fixed later** by [deriving the export from the trail](export-from-the-trail.md), whose tests replace the script.

@@ -14,3 +14,5 @@ A second independent tester (a model) paused the agents for 65 s, and got wrong 
 **Open.** Until the quarantine ends, the restored blocks' ports that nobody uses are attributed to their former subscribers, and so are all of them without `--fleet`. The script's `--unused` shows the former.
 
 **Test.** `LookupCommand.AHolderThatARecoveryHasRestoredNeedsTheOtherShards` and `recovered_shard_answers_for_moved_address` fail without the fix.
+
+**Fixed later** by [logged releases](address-release.md), whose tests replace the script.

@@ -13,6 +13,7 @@
 #include "config/nat_config.h"
 #include "config/rule_warnings.h"
 #include "config/toml_table.h"
+#include "nat/policy/pool_settings.h"
 
 namespace ftnat::admin {
 namespace {
@@ -56,7 +57,7 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   const bool is_read_only = command == "subscriber" || command == "config" ||
                             (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&
-      (is_read_only || command == "connections" || command == "switchover"))
+      (is_read_only || command == "connections" || command == "switchover" || command == "release_addresses"))
     return forwarder_.run_request(request, is_read_only, write_line);
   return run_local_request(request, write_line);
 }
@@ -79,6 +80,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "compare_settings") return compare_settings(request);
   if (command == "reload_settings") return reload_settings(request);
   if (command == "reload_pool") return reload_pool(request);
+  if (command == "release_addresses") return release_addresses(request);
   if (command == "reload_peers") return reload_peers(request);
   if (command == "set_foreign_addresses") return set_foreign_addresses(request);
   if (command == "addresses") return list_addresses();
@@ -257,11 +259,8 @@ nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
   next.static_mappings = running.static_mappings;
   const AddressSet pool = (AddressSet(running.external_prefixes) | AddressSet(next.external_prefixes)) -
                           parse_address_set(request.at("removed").get<std::string>()).value();
-  next.external_prefixes = pool.get_prefixes();
-  std::erase_if(next.static_mappings, [&](const nat::StaticMapping& mapping) {
-    return !pool.contains(AddressSet({{mapping.external.address, 32}}));
-  });
-  return {{"is_applied", apply_settings(request, next, /*needs_version=*/false) != nullptr}};
+  return {{"is_applied", apply_settings(request, nat::restrict_to_addresses(std::move(next), pool),
+                                        /*needs_version=*/false) != nullptr}};
 }
 
 nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool is_dry_run) {

@@ -78,6 +78,9 @@ class AdminCommands {
   nlohmann::json reload_peers(const nlohmann::json& request);
   // Applies the request's file, but keeps the static mappings and addresses in force, except those "removed".
   nlohmann::json reload_pool(const nlohmann::json& request);
+  // Removes "addresses" and their static mappings from the pool, which may then be empty, and runs one
+  // AddressRelease. The caller repeats it until "remaining_block_count" is 0.
+  nlohmann::json release_addresses(const nlohmann::json& request);
   nlohmann::json set_foreign_addresses(const nlohmann::json& request);
   // Calls the function of group::Member that the request's command names.
   nlohmann::json run_move_step(const nlohmann::json& request);

@@ -3,6 +3,7 @@
 #include "base/address_set.h"
 #include "base/errors.h"
 #include "config/own_addresses.h"
+#include "nat/policy/pool_settings.h"
 
 namespace ftnat::admin {
 
@@ -67,6 +68,25 @@ nlohmann::json AdminCommands::set_foreign_addresses(const nlohmann::json& reques
         {std::move(*addresses), {request.at("file_version"), request.at("granted_address_count")}});
   }
   return nlohmann::json::object();
+}
+
+nlohmann::json AdminCommands::release_addresses(const nlohmann::json& request) {
+  const std::optional<AddressSet> addresses = parse_address_set(request.at("addresses").get<std::string>());
+  if (!addresses) throw InputError(R"("addresses" is not a list of prefixes)");
+  const std::scoped_lock reload_lock(reload_mutex_);
+  primary::OperatorTask& task = node_.get_operator_task();
+  const Epoch epoch = task.get_epoch();
+  const auto policy = read_committed_policy(node_);
+  if (request.at("file_version").get<std::int64_t>() < policy->get_data().version.file_version)
+    throw InputError("the shard enforces a newer fleet file; nothing was released");
+  if (const AddressSet pool(policy->get_settings().external_prefixes); pool.overlaps(*addresses)) {
+    last_change_ = task.change_settings(nat::restrict_to_addresses(policy->get_settings(), pool - *addresses),
+                                        {}, epoch);
+    task.wait_for_change(last_change_);
+  }
+  const auto remaining_block_count = std::make_shared<std::atomic<std::uint64_t>>(0);
+  task.wait_for_change(task.release_addresses(*addresses, remaining_block_count));
+  return {{"remaining_block_count", remaining_block_count->load()}};
 }
 
 nlohmann::json AdminCommands::run_move_step(const nlohmann::json& request) {

@@ -118,7 +118,7 @@ bool EventExporter::lacks_recovered_allocations(WallTimeMs recovery_time_ms) con
     const ExportProgress progress = entry.second.cursor.get_progress();
     const BatchSet later_batches = (progress.settled | known_batches).select_from(position);
     return progress.first < position &&
-           std::ranges::count(later_batches.list_ranges(), 0, &BatchRange::first) == 0;
+           std::ranges::count(later_batches.list_ranges(), BatchIndex{0}, &BatchRange::first) == 0;
   });
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "base/clock.h"
+
 namespace ftnat::audit {
 namespace {
 
@@ -27,16 +29,20 @@ bool is_allocation(const AuditRecord& record) {
 }
 
 // Of the records of `history` after start_batch and up to end_ms. Files may overlap, and be in any order.
+// It starts with the newest, so each entry's last record is right even if deadline_ns ends it early.
 RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history, BatchIndex start_batch,
-                           WallTimeMs end_ms, const std::stop_token& stop_token) {
+                           WallTimeMs end_ms, const std::stop_token& stop_token,
+                           MonotonicNs deadline_ns = MonotonicNs{INT64_MAX}) {
   const AuditSpan* baseline = history.find_baseline();
   RecordsByPort records;
-  for (const AuditFile& listed : group.files) {
+  for (auto entry = group.files.rbegin(); entry != group.files.rend() && get_monotonic_ns() < deadline_ns;
+       ++entry) {
+    const AuditFile& listed = *entry;
     if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");
     if (listed.spans.empty()) continue;
     const AuditSpan& span = listed.spans.front();
     const bool is_baseline = span.has_flag(AuditSpan::kBaseline);
-    const auto has_branch = [&](const AuditSpan& entry) { return entry.last.epoch == span.last.epoch; };
+    const auto has_branch = [&](const AuditSpan& other) { return other.last.epoch == span.last.epoch; };
     if (listed.spans.back().last.batch <= start_batch || span.first_time.wall_ms > end_ms ||
         (is_baseline ? baseline == nullptr || span != *baseline
                      : std::ranges::none_of(history.spans, has_branch)))
@@ -48,7 +54,8 @@ RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history,
           record.event.wall_time_ms > end_ms ||
           (!is_baseline && !history.contains({span.last.epoch, record.batch})))
         continue;
-      PortRecords& port = records.try_emplace(pack_port_key(record.event), record, record).first->second;
+      PortRecords& port =
+          records.try_emplace(pack_port_key(record.event), PortRecords{record, record}).first->second;
       if (record.batch < port.first.batch) port.first = record;
       if (record.batch >= port.last.batch) port.last = record;
     }
@@ -173,9 +180,9 @@ std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>
 }
 
 std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
-                                              const std::stop_token& stop_token) {
+                                              MonotonicNs deadline_ns) {
   std::vector<nat::NatEvent> allocations;
-  for (const auto& [key, port] : fold_history(group, history, 0, kNoEndMs, stop_token)) {
+  for (const auto& [key, port] : fold_history(group, history, 0, kNoEndMs, {}, deadline_ns)) {
     if (is_allocation(port.last)) allocations.push_back(port.last.event);
   }
   sort_by_time(allocations);

@@ -37,7 +37,8 @@ std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>
                                                    const EndedHistory& ended,
                                                    const std::stop_token& stop_token = {});
 // The allocations in force at the end of `history`, as they were recorded, in the order of their times.
+// It omits those in the oldest files that it has not read by deadline_ns.
 std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
-                                              const std::stop_token& stop_token = {});
+                                              MonotonicNs deadline_ns = MonotonicNs{INT64_MAX});
 
 }  // namespace ftnat::audit

@@ -40,13 +40,4 @@ AddressSet find_foreign_addresses(const AddressLedger& ledger, const std::string
   return AddressSet(std::move(prefixes)) & pool;
 }
 
-nat::NatSettings restrict_to_addresses(nat::NatSettings settings, const AddressSet& addresses) {
-  if (AddressSet(settings.external_prefixes) == addresses) return settings;
-  settings.external_prefixes = addresses.get_prefixes();
-  std::erase_if(settings.static_mappings, [&](const nat::StaticMapping& mapping) {
-    return !addresses.contains(AddressSet({{mapping.external.address, 32}}));
-  });
-  return settings;
-}
-
 }  // namespace ftnat::fleet

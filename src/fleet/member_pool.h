@@ -28,7 +28,4 @@ MemberPool get_member_pool(const DesiredState& desired, const std::string& shard
 AddressSet find_foreign_addresses(const AddressLedger& ledger, const std::string& shard, GroupId group_id,
                                   AddressSet pool);
 
-// `settings` with `addresses` as its pool, and without the static mappings on other addresses.
-nat::NatSettings restrict_to_addresses(nat::NatSettings settings, const AddressSet& addresses);
-
 }  // namespace ftnat::fleet

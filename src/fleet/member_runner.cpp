@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "fleet/removed_shard_exporter.h"
+#include "nat/policy/pool_settings.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -25,6 +26,9 @@ constexpr MonotonicNs kWithdrawalDelayNs = kSecondNs;  // For the successor's ag
 constexpr std::uint64_t kDiskBytesPerEntry = 256;
 constexpr std::uint64_t kMinDiskBytes = std::uint64_t{16} << 20;
 constexpr MonotonicNs kRestartQuorumTimeoutNs = 2 * kSecondNs;
+// For the releases of a removed shard. `apply` waits 30 s, which includes the node's stop.
+constexpr MonotonicNs kRemovalTimeoutNs = 20 * kSecondNs;
+constexpr MonotonicNs kRemovalQuorumTimeoutNs = kSecondNs;
 // A collector that hangs causes an error only every 30 s.
 constexpr MonotonicNs kExportFailureDurationNs = 35 * kSecondNs;
 
@@ -71,6 +75,7 @@ MemberRunner::MemberRunner(AgentEnvironment& environment, const LocalSettings& l
       switchover_step_("switchover of shard " + shard),
       move_step_("move of shard " + shard),
       termination_step_("recovered pool of shard " + shard),
+      removal_step_("release of the holdings of shard " + shard),
       loop_(environment.start_loop([this] { return run_step(); })) {}
 
 MemberRunner::~MemberRunner() { stop_node(kCleanStopTimeoutMs); }
@@ -100,13 +105,13 @@ void MemberRunner::stop_node(std::uint32_t timeout_ms) {
   end_process(0);
 }
 
-const RouteHook& MemberRunner::retire(bool is_group_removed) {
+const RouteHook& MemberRunner::retire() {
   stop_node(kRetireTimeoutMs);
   if (config_.nodes.empty()) return route_hook_;
   // A file without collectors has given the events up. Otherwise they are due to those of the node's start.
   config::Config config = config_;
   if (has_started_) config.telemetry = started_telemetry_;
-  const bool has_exports = is_group_removed && has_collectors(config_) && has_collectors(config);
+  const bool has_exports = is_removed_ && has_collectors(config_) && has_collectors(config);
   file_step_.run([&] {
     environment_.create_disk_task().run_operation(0, [config, has_exports, index = index_, id = report_.id] {
       has_exports ? hand_over_exports(config, index, id)
@@ -118,6 +123,10 @@ const RouteHook& MemberRunner::retire(bool is_group_removed) {
 
 std::uint32_t MemberRunner::run_step() {
   MemberAssignment assignment = assignment_.get();
+  if (is_removed_) {
+    if (!has_finished_removal_) has_finished_removal_ = advance_removal(assignment);
+    return assignment.poll_interval_ms;
+  }
   assignment.placement = move_participant_.choose_placement(assignment.placement, process_.get(), report_);
   derive_config(assignment);
   derive_foreign_addresses(assignment);
@@ -145,7 +154,7 @@ std::uint32_t MemberRunner::run_step() {
       pool_step_.run([&] { read_pool(assignment); });
     }
     if (get_now_ns() >= next_termination_ns_)
-      termination_step_.run([&] { end_foreign_connections(assignment); });
+      termination_step_.run([&] { release_foreign_addresses(assignment); });
   } else {
     report_.ledger_digest.clear();
   }
@@ -202,7 +211,7 @@ void MemberRunner::derive_config(const MemberAssignment& assignment) {
     return;
   }
   config::Config config = make_group_config(local_, *assignment.fleet, shard_, assignment.placement);
-  config.nat = restrict_to_addresses(std::move(config.nat), assignment.pool.configured);
+  config.nat = nat::restrict_to_addresses(std::move(config.nat), assignment.pool.configured);
   config.path = config.nodes[index_].admin_socket.parent_path() / "ftnat.toml";
   if (!config_.nodes.empty() && config::format_config(config) == config::format_config(config_)) return;
   config_ = std::move(config);
@@ -401,10 +410,10 @@ void MemberRunner::read_synced_policy(const MemberAssignment& assignment) {
     reply.at("policy_batch").get_to(report_.synced_policy_batch);
 }
 
-// Only a recovery from a backup brings back an address that another shard has by now. After a reload it
-// drains, so it gets no new mapping. Meanwhile the nodes drop its packets. The agent acts only if its file is
-// not older than the shard's.
-void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
+// Only a recovery from a backup brings back an address that another shard has by now. Its blocks are
+// released at once, since the other shard uses their ports. Meanwhile the nodes drop its packets. The agent
+// acts only if its file is not older than the shard's.
+void MemberRunner::release_foreign_addresses(const MemberAssignment& assignment) {
   if (pool_epoch_ == 0 || (reloaded_epoch_ != pool_epoch_ && !is_policy_outdated(assignment)) ||
       assignment.pool.routed.contains(report_.pool))
     return;
@@ -412,16 +421,40 @@ void MemberRunner::end_foreign_connections(const MemberAssignment& assignment) {
   const AddressSet addresses =
       find_foreign_addresses(*assignment.ledger, shard_, report_.group_id, report_.pool);
   if (addresses.is_empty()) return;
-  // The whole file waits for etcd, and may be refused. So may this, until a static mapping's connections end.
+  // The whole file waits for etcd, and may be refused.
   if (reloaded_epoch_ != pool_epoch_ && assignment.pool.may_reload(report_.pool))
     pool_step_.run([&] { send_config("reload_pool", addresses); });
   next_pool_read_ns_ = 0;
-  for (const Ipv4Prefix& prefix : addresses.get_prefixes()) {
-    process_->send_request({{"command", "connections"}, {"external", to_string(prefix)}, {"end", true}},
-                           kOperationTimeoutMs);
-  }
+  if (release_addresses(addresses, assignment)) return;
   throw std::runtime_error(
       fmt::format("another shard holds {}, so its connections here were ended", to_string(addresses)));
+}
+
+bool MemberRunner::release_addresses(const AddressSet& addresses, const MemberAssignment& assignment) {
+  const json request = {{"command", "release_addresses"},
+                        {"addresses", addresses},
+                        {"file_version", assignment.file_version},
+                        {"should_forward", true}};
+  return process_->send_request(request, kOperationTimeoutMs).at("remaining_block_count") == 0;
+}
+
+// Each agent asks, since the primary's own may not know of the removal. The group has no quorum once the
+// other two have had their answers.
+bool MemberRunner::advance_removal(const MemberAssignment& assignment) {
+  if (!removal_start_ns_) removal_start_ns_ = get_now_ns();
+  withdrawal_ns_ = 0;
+  update_routes(assignment, 0);
+  read_status();
+  withdrawal_ns_ = 0;
+  if (!process_ || status_read_ns_ - last_quorum_ns_ >= kRemovalQuorumTimeoutNs) return true;
+  bool is_released = false;
+  if (last_quorum_ns_ == status_read_ns_)
+    removal_step_.run([&] {
+      is_released = release_addresses(AddressSet({{Ipv4Address{0}, 0}}), assignment);
+    });
+  if (is_released || get_now_ns() - *removal_start_ns_ < kRemovalTimeoutNs) return is_released;
+  log_warning("shard {} has not released every holding in time, so its collectors may lack releases", shard_);
+  return true;
 }
 
 // Only a primary applies the NAT settings, so a new one reloads too, in case the file changed during the

@@ -38,9 +38,15 @@ class MemberRunner {
   [[nodiscard]] WallTimeMs get_clock_offset_ms() const { return clock_offset_ms_.get(); }
   // Sends SIGTERM without waiting. No process is started afterwards.
   void request_stop();
+  // The shard is removed. Its group now logs the release of every holding, and no assignment counts any more.
+  void begin_removal() { is_removed_ = true; }
+  [[nodiscard]] bool is_removed() const { return is_removed_; }
+  // Whether those releases are committed, or waiting for them is useless.
+  [[nodiscard]] bool has_finished_removal() const { return has_finished_removal_; }
+  [[nodiscard]] std::uint32_t get_slot() const { return assignment_.get().placement.members[index_].slot; }
   // Stops the node for good, and moves its data directory to retired/. The result's last run may have failed.
-  // With is_group_removed, the RemovedShardExporter gets the directory first.
-  const RouteHook& retire(bool is_group_removed);
+  // After begin_removal(), the RemovedShardExporter gets the directory first.
+  const RouteHook& retire();
 
  private:
   [[nodiscard]] MonotonicNs get_now_ns() const { return environment_.get_monotonic_ns(); }
@@ -62,7 +68,11 @@ class MemberRunner {
   void read_pool(const MemberAssignment& assignment);
   void read_synced_policy(const MemberAssignment& assignment);
   void reload_settings(const MemberAssignment& assignment);
-  void end_foreign_connections(const MemberAssignment& assignment);
+  void release_foreign_addresses(const MemberAssignment& assignment);
+  // Returns whether none of their blocks remains.
+  bool release_addresses(const AddressSet& addresses, const MemberAssignment& assignment);
+  // Returns the new value of has_finished_removal().
+  bool advance_removal(const MemberAssignment& assignment);
   void report_disk_space(const ShardPlacement& placement, const std::optional<metrics::NodeStatus>& status);
   // Sends SIGTERM, and SIGKILL after timeout_ms.
   void end_process(std::uint32_t timeout_ms);
@@ -76,6 +86,8 @@ class MemberRunner {
   SharedValue<MemberAssignment> assignment_;
   SharedValue<MemberReport> shared_report_;
   SharedValue<WallTimeMs> clock_offset_ms_;
+  std::atomic<bool> is_removed_ = false;
+  std::atomic<bool> has_finished_removal_ = false;
 
   // The rest belongs to loop_ until that has ended.
   bool has_started_ = false;
@@ -109,6 +121,7 @@ class MemberRunner {
   MonotonicNs withdrawal_ns_ = 0;  // A former primary that still forwards keeps its routes until then.
   MonotonicNs status_read_ns_ = 0;
   MonotonicNs last_quorum_ns_ = 0;  // Of the last status in which the node served, or followed a primary.
+  std::optional<MonotonicNs> removal_start_ns_;
   std::uint64_t export_error_count_ = 0;
   MonotonicNs export_failure_end_ns_ = 0;
   MoveParticipant move_participant_{environment_};
@@ -122,6 +135,7 @@ class MemberRunner {
   RetriedStep switchover_step_;
   RetriedStep move_step_;
   RetriedStep termination_step_;
+  RetriedStep removal_step_;
   std::unique_ptr<StepLoop> loop_;
 };
 

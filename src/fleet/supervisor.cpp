@@ -14,7 +14,17 @@ ShardPlacement get_local_placement(ShardPlacement placement, const std::string& 
 
 void Supervisor::stop_members() {
   for (auto& [shard, runner] : runners_) runner.request_stop();
+  // The next agent would not know these.
+  for (auto& [shard, runner] : runners_) {
+    if (runner.is_removed()) retire_member(shard, runner);
+  }
   runners_.clear();
+}
+
+void Supervisor::retire_member(const std::string& shard, MemberRunner& runner) {
+  log_info("retiring member {} of shard {}: it is no longer placed here", runner.get_report().id, shard);
+  if (const RouteHook& hook = runner.retire(); !hook.get_error().empty())
+    withdrawals_.add_withdrawal(shard, hook.get_last_arguments());
 }
 
 AgentReport Supervisor::follow_instructions(const Instructions& instructions) {
@@ -26,21 +36,27 @@ AgentReport Supervisor::follow_instructions(const Instructions& instructions) {
     const MemberReport member = runner.get_report();
     const bool is_group_removed =
         !desired.is_placed(shard) || desired.placement.shards.at(shard).group_id != member.group_id;
-    if (members.contains(shard) && !is_group_removed &&
-        get_local_placement(desired.placement.shards.at(shard), machine_).members[members.at(shard)].id ==
-            member.id) {
+    if (is_group_removed) runner.begin_removal();
+    if (runner.is_removed()
+            ? !runner.has_finished_removal()
+            : members.contains(shard) && get_local_placement(desired.placement.shards.at(shard), machine_)
+                                                 .members[members.at(shard)]
+                                                 .id == member.id) {
       ++entry;
       continue;
     }
-    log_info("retiring member {} of shard {}: it is no longer placed here", member.id, shard);
-    if (const RouteHook& hook = runner.retire(is_group_removed); !hook.get_error().empty())
-      withdrawals_.add_withdrawal(shard, hook.get_last_arguments());
+    retire_member(shard, runner);
     entry = runners_.erase(entry);
   }
   withdrawals_.remove_obsolete_withdrawals(members);
   AgentReport report{.ledger_digest = instructions.ledger_digest};
   for (const auto& [shard, index] : members) {
     const ShardPlacement placement = get_local_placement(desired.placement.shards.at(shard), machine_);
+    const auto has_same_name_or_slot = [&, name = shard,
+                                        slot = placement.members[index].slot](const auto& entry) {
+      return entry.second.is_removed() && (entry.first == name || entry.second.get_slot() == slot);
+    };
+    if (std::ranges::any_of(runners_, has_same_name_or_slot)) continue;
     const MemberAssignment assignment{
         .fleet = desired.fleet,
         .ledger = {instructions.desired, &desired.ledger},
@@ -54,6 +70,9 @@ AgentReport Supervisor::follow_instructions(const Instructions& instructions) {
     MemberRunner& runner =
         runners_.try_emplace(shard, environment_, local_, key_, shard, index, assignment).first->second;
     runner.set_assignment(assignment);
+  }
+  // A removed shard's member is reported until it has stopped, and so keeps its addresses.
+  for (const auto& [shard, runner] : runners_) {
     report.members[shard] = runner.get_report();
     report.members[shard].silence_timeout_s = get_silence_timeout_s(local_);
     report.members[shard].memory_bytes = memory_bytes_;

@@ -27,6 +27,8 @@ class Supervisor {
   [[nodiscard]] WallTimeMs get_clock_lead_ms() const;
 
  private:
+  void retire_member(const std::string& shard, MemberRunner& runner);
+
   AgentEnvironment& environment_;
   const LocalSettings& local_;
   const std::string machine_;

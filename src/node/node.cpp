@@ -12,6 +12,7 @@
 #include "node/audit_factory.h"
 #include "node/network_factory.h"
 #include "node/port_factory.h"
+#include "node/previous_group.h"
 #include "node/task_thread.h"
 #include "peer/shared_key.h"
 #include "recovery/migration/migration.h"
@@ -92,6 +93,10 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
 }
 
 void Node::join_group(bool bootstrap) {
+  if ((bootstrap || !get_config().replication.enabled) && !components_.state.share_policy() &&
+      !files_->is_hanging())
+    components_.state.pool.inherit_holdings(
+        list_quarantined_holdings(get_config(), components_.self, get_wall_time_ms()));
   components_.join_group(components_.host, bootstrap);  // It may wait for the disk.
   loading_thread_ = {};
   threads_.emplace(components_, replay_cpu_clock_, operator_cpu_clock_);

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "nat/policy/policy_change.h"
+#include "primary/address_release.h"
 #include "primary/connection_termination.h"
 #include "primary/settings_change.h"
 
@@ -39,6 +40,13 @@ std::future<void> OperatorTask::change_settings(nat::NatSettings settings,
 std::future<void> OperatorTask::terminate_connections(std::vector<packet::FlowKey> keys) {
   return submit_request([this, keys = std::move(keys)]() mutable {
     return std::make_unique<ConnectionTermination>(writer_, std::move(keys));
+  });
+}
+
+std::future<void> OperatorTask::release_addresses(
+    AddressSet addresses, std::shared_ptr<std::atomic<std::uint64_t>> remaining_block_count) {
+  return submit_request([this, addresses = std::move(addresses), count = std::move(remaining_block_count)] {
+    return std::make_unique<AddressRelease>(writer_, rows_, addresses, count);
   });
 }
 

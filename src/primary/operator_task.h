@@ -44,6 +44,9 @@ class OperatorTask final : public Task {
                                     std::optional<Epoch> epoch = {});
   // Ends the live connections with these outbound keys.
   std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
+  // See AddressRelease.
+  std::future<void> release_addresses(AddressSet addresses,
+                                      std::shared_ptr<std::atomic<std::uint64_t>> remaining_block_count);
   // Changes nothing, and waits as for a change in `batch`. For a command that finds its change made already,
   // since the command that made it may have failed.
   std::future<void> confirm_change(BatchIndex batch);

@@ -3,6 +3,7 @@
 
 #include "fleet/address_planner.h"
 #include "fleet/member_pool.h"
+#include "nat/policy/pool_settings.h"
 #include "tests/fleet/address_model.h"
 
 namespace ftnat::fleet {
@@ -170,7 +171,8 @@ TEST(FleetAddresses, OmitTheStaticMappingsOfAnAddressThatIsNotGranted) {
   const nat::NatSettings settings{
       .external_prefixes = {*parse_prefix("192.0.2.0/24")},
       .static_mappings = {{.external = *parse_endpoint("192.0.2.200:80")}, granted}};
-  const nat::NatSettings restricted = restrict_to_addresses(settings, *parse_address_set("192.0.2.0/25"));
+  const nat::NatSettings restricted =
+      nat::restrict_to_addresses(settings, *parse_address_set("192.0.2.0/25"));
   EXPECT_EQ(restricted.external_prefixes, std::vector{*parse_prefix("192.0.2.0/25")});
   EXPECT_EQ(restricted.static_mappings, std::vector{granted});
 }

@@ -164,6 +164,60 @@ TEST_F(FleetAgentTest, ACrashDuringAMoveStopsTheShardForItsQuorumTimeoutAndEight
               is_between(150 * kMillisecondNs, (150 + 8 * 10) * kMillisecondNs));
 }
 
+class FleetShardRemoval : public FleetAgentTest {
+ protected:
+  bool has_claim() {
+    fleet_.get_store().refresh();
+    return !fleet_.get_store().get_desired_state().ledger.claims.empty();
+  }
+  MonotonicNs run_until_stopped() {
+    return fleet_.run_until([&] { return fleet_.get_group().get_running_nodes().empty(); });
+  }
+};
+
+TEST_F(FleetShardRemoval, TheNodesRunAndKeepTheirAddressesUntilEveryBlockIsReleased) {
+  GroupModel& group = fleet_.get_group();
+  group.remaining_block_count = 1;
+  fleet_.remove_shard();
+  EXPECT_LE(run_until_hook_call("withdraw"), 2 * kPollNs);
+  fleet_.run_for(10 * kSecondNs);
+  EXPECT_EQ(group.get_running_nodes().size(), 3U);
+  EXPECT_TRUE(has_claim());
+  ASSERT_FALSE(group.release_requests.empty());
+  EXPECT_EQ(group.release_requests.back().at("addresses"), "0.0.0.0/0");
+  group.remaining_block_count = 0;
+  EXPECT_LE(run_until_stopped(), 2 * kSecondNs);
+  fleet_.run_until([&] { return !has_claim(); });
+}
+
+TEST_F(FleetShardRemoval, AGroupThatDoesNotFinishIsStoppedAfter20Seconds) {
+  fleet_.get_group().remaining_block_count = 1;
+  fleet_.remove_shard();
+  EXPECT_THAT(run_until_stopped(), is_between(20 * kSecondNs, 22 * kSecondNs));
+}
+
+TEST_F(FleetShardRemoval, AGroupWithoutAQuorumIsNotWaitedFor) {
+  const ShardPlacement placement = read_placement();
+  for (const NodeIndex index : {0, 1}) fleet_.crash_machine(placement.members[index].machine);
+  fleet_.remove_shard();
+  EXPECT_LE(run_until_stopped(), 2 * kSecondNs);
+}
+
+TEST_F(FleetAgentTest, ARestoredAddressOfAnotherShardIsReleasedAtOnce) {
+  const AddressSet moved = parse_address_set("198.18.0.9").value();
+  // The other shard's claim stays, since a machine does not confirm that its members have stopped.
+  fleet_.crash_machine(read_placement().members[find_replica_index()].machine);
+  fleet_.get_group().restore_addresses(moved);
+  FleetStore& store = fleet_.get_store();
+  store.refresh();
+  DesiredState desired = store.get_desired_state();
+  desired.ledger.claims[7] = {.shard = "s1", .group_id = 9, .is_granted = true, .held = moved};
+  ASSERT_TRUE(store.write_plan(desired.placement, desired.ledger, store.read_controller()));
+  const std::vector<nlohmann::json>& requests = fleet_.get_group().release_requests;
+  fleet_.run_until([&] { return !requests.empty(); });
+  EXPECT_EQ(requests.front().at("addresses").get<AddressSet>(), moved);
+}
+
 TEST(FleetDefaults, TheControllerMovesNoMemberOnlyToEvenTheLoad) {
   EXPECT_FALSE(
       parse_fleet("machine = [{name = 'm1', host = 'h1'}]", "fleet.toml").controller.rebalance_members);

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "fleet/address_ledger.h"
+#include "group/abandoned_incarnation.h"
 #include "group/epoch.h"
 
 namespace ftnat::fleet {
@@ -57,6 +58,11 @@ nlohmann::json NodeModel::send_request(const nlohmann::json& request, std::uint3
   if (command == "abandon_incarnation" && !is_voter_) return group::AbandonedIncarnation{.nonce = 1};
   if (command == "switchover")
     group_.switch_over(config::find_node(config_, request.at("target").get<std::string>()));
+  if (command == "release_addresses") {
+    if (!group_.primary_) throw std::runtime_error("the group has no primary");
+    group_.release_requests.push_back(request);
+    return {{"remaining_block_count", group_.remaining_block_count}};
+  }
   if (command == "reload") {
     group_.pool_ = AddressSet(config_.nat.external_prefixes);
     group_.file_version_ = request.at("file_version");

@@ -2,6 +2,7 @@
 // Elections take no time. tests/simulation has the real nodes.
 #pragma once
 
+#include "base/address_set.h"
 #include "fleet/agent_environment.h"
 
 namespace ftnat::fleet {
@@ -48,11 +49,15 @@ class GroupModel {
   void update_roles(MonotonicNs now_ns);
   // Requires a primary.
   void switch_over(NodeIndex target_index);
+  // As a recovery from a backup does.
+  void restore_addresses(const AddressSet& addresses) { pool_ = pool_ | addresses; }
   // Null if none has a quorum.
   [[nodiscard]] NodeModel* find_primary() const { return primary_; }
   [[nodiscard]] const std::vector<NodeModel*>& get_running_nodes() const { return nodes_; }
 
   MonotonicNs catch_up_ns = 500 * kMillisecondNs;
+  std::uint64_t remaining_block_count = 0;  // The answer to release_addresses.
+  std::vector<nlohmann::json> release_requests;
 
  private:
   friend class NodeModel;

@@ -100,6 +100,13 @@ SimulatedFleet::~SimulatedFleet() {
   for (auto& [machine, running] : agents_) running.environment->is_running = false;
 }
 
+void SimulatedFleet::remove_shard() {
+  store_.refresh();
+  const Fleet next = parse_fleet(fleet_.text.substr(0, fleet_.text.find("[[shard]]")), fleet_.path);
+  if (!store_.write_file(next, store_.get_desired_state().file_version + 1))
+    throw std::runtime_error("another file was stored meanwhile");
+}
+
 void SimulatedFleet::run_next_step(MonotonicNs end_ns) {
   const auto next = std::ranges::min_element(loops_, {}, &ScheduledLoop::get_next_step_ns);
   const bool is_due = next != loops_.end() && (*next)->get_next_step_ns() <= end_ns;

@@ -32,6 +32,8 @@ class SimulatedFleet {
   MonotonicNs run_until(const std::function<bool()>& condition);
   void run_until_protected();
 
+  // Stores the file without s0.
+  void remove_shard();
   void start_agent(const std::string& machine);
   void stop_agent(const std::string& machine);
   // The agent and its nodes end at once.

@@ -145,6 +145,39 @@ TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNod
   EXPECT_EQ(count_allocations(), 2 * expected_messages_.size());
 }
 
+// The request of a fleet's agents, for a removed shard and for an address that a recovery has brought back.
+TEST_F(OperationsSyslog, AGroupGivesUpItsAddressesWithAReleaseOfEveryHolding) {
+  const RsyslogCollector collector;
+  config_.telemetry.syslog_collectors = {collector.get_address()};
+  const Endpoint external{config_.nat.external_prefixes[0].address, 80};
+  config_.nat.static_mappings = {{packet::Protocol::kUdp, make_requests(300, 1)[0].source, external}};
+  start_group();
+  allocate_blocks(0);
+  const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
+  const nlohmann::json request = {{"command", "release_addresses"},
+                                  {"addresses", "0.0.0.0/0"},
+                                  {"file_version", 0},
+                                  {"should_forward", true}};
+  // The subscribers keep sending.
+  ASSERT_TRUE(wait_until([&] {
+    send_datagrams(make_requests(100, 201), Side::kInside, 20);
+    return admin::send_admin_request(config_.nodes[replica].admin_socket, request, kHangTimeoutS * 1000)
+               .at("remaining_block_count") == 0;
+  }));
+  EXPECT_THAT(send_datagrams(make_requests(0, 10), Side::kInside, 100), testing::IsEmpty());
+  stop_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  wait_until_protected();
+  wait_until([&] {
+    return count_records(collector, "MAPPING_REMOVED") == 1 &&
+           count_records(collector, "BLOCK_RELEASED") >= 200 &&
+           count_records(collector, "BLOCK_RELEASED") == count_records(collector, "BLOCK_ALLOCATED");
+  });
+  EXPECT_GE(count_records(collector, "BLOCK_RELEASED"), 200U);
+  EXPECT_EQ(count_records(collector, "BLOCK_RELEASED"), count_records(collector, "BLOCK_ALLOCATED"));
+  EXPECT_EQ(count_records(collector, "MAPPING_REMOVED"), 1U);
+}
+
 // The parameter is telemetry.audit.
 class OperationsSyslogRestart : public OperationsSyslog, public testing::WithParamInterface<bool> {};
 
@@ -165,6 +198,8 @@ TEST_P(OperationsSyslogRestart, EachHoldingBeginsOnceAndEndsOnceThroughARestartA
   const RsyslogCollector collector;
   config_.telemetry.syslog_collectors = {collector.get_address()};
   config_.telemetry.is_audit_enabled = GetParam();
+  config_.nat.external_prefixes[0].length = 32;
+  config_.nat.timeouts.port_block_quarantine_ms = 3'600'000;
   start_group();
   allocate_blocks(0);
   stop_group();
@@ -175,7 +210,14 @@ TEST_P(OperationsSyslogRestart, EachHoldingBeginsOnceAndEndsOnceThroughARestartA
   for (const config::NodeConfig& node : config_.nodes)
     std::filesystem::remove_all(node.data_directory / "state");
   for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  for (const std::string& message : std::set(expected_messages_))
+  wait_until_protected();
+  const std::set<std::string> previous_messages = expected_messages_;
+  allocate_blocks(400);
+  std::set<std::string> blocks;
+  for (const std::string& message : expected_messages_)
+    blocks.insert(message.substr(message.find("external")));
+  EXPECT_EQ(blocks.size(), expected_messages_.size()) << "the previous group's blocks are in quarantine";
+  for (const std::string& message : previous_messages)
     expected_messages_.insert("BLOCK_RELEASED" + message.substr(message.find(' ')));
   wait_until([&] { return find_missing_messages(collector).empty(); });
   EXPECT_THAT(find_missing_messages(collector), testing::IsEmpty());

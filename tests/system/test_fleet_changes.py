@@ -175,7 +175,9 @@ def test_a_removed_shard_keeps_its_addresses_until_it_has_stopped(fleet):
     wait_until(lambda: fleet.get_status()["controller"])
     assert "s0 (removed, but may still run)" in run_failing_command(fleet, "apply", "--wait", "1")
     add_prefix_to_s1(fleet)
-    assert_pool_sizes_stay(fleet, [7, 7])
+    # The third agent has emptied the pool, but the other two could still fill it again.
+    wait_until(lambda: get_pool(fleet, "s0")["addresses"] == 0)
+    assert_pool_sizes_stay(fleet, [0, 7])
     wait_until(lambda: "the removed shard s0 has stopped" in fleet.get_status()["shards"]["s1"]["reason"])
     for machine in machines:
         os.kill(fleet.read_pid(f"agent-{machine}"), signal.SIGCONT)

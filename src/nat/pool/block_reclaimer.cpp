@@ -43,6 +43,20 @@ bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupT
   return chosen_block != kNoIndex && executor.release_block(chosen_block, now);
 }
 
+bool revoke_block(Executor& executor, std::uint32_t block, GroupTimeMs now) {
+  const NatState& state = executor.get_state();
+  const std::uint32_t owner = state.pool.get_owner(block);
+  if (owner == kNoIndex || state.pool.count_bound_ports(block) != 0) return false;
+  const PoolAccess access{
+      .external_address = state.get_policy().get_address(state.pool.get_address_index(block)),
+      .first_port = state.pool.get_first_port(block)};
+  return executor.execute({.type = RecordType::kBlockRelease,
+                           .has_pool_access = true,
+                           .subscriber = owner,
+                           .time_ms = now,
+                           .pool = access}) != 0;
+}
+
 bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now) {
   if (!state.get_policy().get_recovery().is_active(now))
     return state.pool.count_spare_blocks(address_index) != 0;

@@ -11,6 +11,10 @@ namespace ftnat::nat {
 bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupTimeMs now,
                          Tick active_tick = UINT32_MAX);
 
+// Releases a block without mappings of an address that is not active, whatever its quarantines: another group
+// has the address, or this one is ending. Returns whether it did.
+bool revoke_block(Executor& executor, std::uint32_t block, GroupTimeMs now);
+
 // Whether reclaim_blocks() may succeed. It is cheap enough for every refused packet.
 bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now);
 // For an address that is about to refuse a mapping: releases a block without mappings, or clears the rows of

@@ -297,8 +297,37 @@ std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64
                             hash);
 }
 
+bool PortPool::is_free(std::uint32_t block) const {
+  const std::uint32_t offset = block % blocks_per_address_;
+  return is_active(get_address_index(block)) &&
+         (get_block_bits(get_address_index(block))[offset / kWordBits].used & get_bit(offset)) == 0;
+}
+
+void PortPool::inherit_holdings(std::span<const NatEvent> holdings) {
+  for (const NatEvent& holding : holdings) {
+    if (holding.last_port < kFirstDynamicPort) continue;
+    std::vector<std::uint64_t>& bits = inherited_bits_[holding.external_address];
+    bits.resize(address_word_count_);
+    const std::uint32_t first_offset =
+        (std::max<std::uint32_t>(holding.first_port, kFirstDynamicPort) - kFirstDynamicPort) / block_size_;
+    const std::uint32_t end_offset =
+        std::min((holding.last_port - kFirstDynamicPort) / block_size_ + 1, blocks_per_address_);
+    for (std::uint32_t offset = first_offset; offset < end_offset; ++offset)
+      bits[offset / kWordBits] |= get_bit(offset);
+  }
+}
+
+std::uint32_t PortPool::find_uninherited_block(std::uint32_t address_index, std::uint64_t hash) const {
+  const auto inherited = inherited_bits_.find(policy_->get_address(address_index));
+  if (inherited == inherited_bits_.end()) return find_free_block(address_index, hash);
+  const std::uint64_t* bits = inherited->second.data();
+  const std::uint32_t block = find_free_block_in(address_index, 0, get_lower_block_count(), hash, bits);
+  return block != kNoIndex ? block : find_free_block_in(address_index, 0, blocks_per_address_, hash, bits);
+}
+
 std::uint32_t PortPool::find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
-                                           std::uint32_t end_offset, std::uint64_t hash) const {
+                                           std::uint32_t end_offset, std::uint64_t hash,
+                                           const std::uint64_t* excluded_bits) const {
   if (!is_available(address_index) || begin_offset == end_offset) return kNoIndex;
   const std::uint32_t start = begin_offset + reduce_hash(hash, end_offset - begin_offset);
   const std::uint32_t first_block = address_index * blocks_per_address_;
@@ -306,7 +335,8 @@ std::uint32_t PortPool::find_free_block_in(std::uint32_t address_index, std::uin
   const BlockBits* bits = get_block_bits(address_index);
   const std::uint32_t offset = find_set_bit(start, end_offset, [&](std::uint32_t word) -> std::uint64_t {
     if (word < begin_offset / kWordBits) return 0;
-    return ~(bits[word].used | (word == begin_offset / kWordBits ? get_bit(begin_offset) - 1 : 0));
+    return ~(bits[word].used | (excluded_bits != nullptr ? excluded_bits[word] : 0) |
+             (word == begin_offset / kWordBits ? get_bit(begin_offset) - 1 : 0));
   });
   return offset == kNoIndex ? kNoIndex : first_block + offset;
 }

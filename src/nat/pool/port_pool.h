@@ -13,7 +13,10 @@
 // A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group.
 #pragma once
 
+#include <map>
+
 #include "base/prefetch_list.h"
+#include "nat/events.h"
 #include "nat/pool/block_tree.h"
 #include "nat/state/expiry_schedule.h"
 
@@ -52,6 +55,10 @@ class PortPool {
   // that were already active in `previous`, and not deferred at `now`. It is local to the primary.
   void defer_added_addresses(const Policy& previous, GroupTimeMs now, GroupTimeMs end_ms);
   [[nodiscard]] bool has_deferred_addresses(GroupTimeMs now) const { return now < deferral_end_ms_; }
+  // A new group *inherits* the blocks that overlap these holdings of the previous one, and avoids them during
+  // its first port_block_quarantine. They are local to a node, so the choice of a block is then an input. No
+  // writer has run yet.
+  void inherit_holdings(std::span<const NatEvent> holdings);
   void prefault(const Policy& policy) const;  // Leaves out the retired addresses.
   void clear();
   [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
@@ -119,6 +126,9 @@ class PortPool {
   [[nodiscard]] std::uint32_t find_free_upper_block(std::uint32_t address_index, std::uint64_t hash) const {
     return find_free_block_in(address_index, get_lower_block_count(), blocks_per_address_, hash);
   }
+  [[nodiscard]] bool is_free(std::uint32_t block) const;  // The caller holds the lock of its address.
+  // find_free_block(), but not a block of the previous group.
+  [[nodiscard]] std::uint32_t find_uninherited_block(std::uint32_t address_index, std::uint64_t hash) const;
   // Whether a block is not spare. The caller holds the lock of its owner.
   [[nodiscard]] bool is_allocated(std::uint32_t block) const { return blocks.get_derived(block).flags != 0; }
   [[nodiscard]] std::uint32_t count_bound_ports(std::uint32_t block) const {
@@ -166,7 +176,8 @@ class PortPool {
     return &block_bits_[std::size_t{address_index} * address_word_count_];
   }
   [[nodiscard]] std::uint32_t find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
-                                                 std::uint32_t end_offset, std::uint64_t hash) const;
+                                                 std::uint32_t end_offset, std::uint64_t hash,
+                                                 const std::uint64_t* excluded_bits = nullptr) const;
   void prefault_addresses(std::size_t begin, std::size_t end, bool has_quarantine) const;
   void flip_used_bit(std::uint32_t block);
   void set_spare_bit(std::uint32_t block, bool is_spare);
@@ -190,6 +201,7 @@ class PortPool {
   const Policy* policy_ = nullptr;
   LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;
   LargeArray<BlockBits> block_bits_;
+  std::map<Ipv4Address, std::vector<std::uint64_t>> inherited_bits_;  // As BlockBits::used.
   std::vector<std::uint32_t> active_addresses_;
   std::vector<std::uint32_t> preferred_addresses_;  // Until deferral_end_ms_.
   GroupTimeMs deferral_end_ms_ = 0;

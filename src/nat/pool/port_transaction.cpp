@@ -180,7 +180,7 @@ bool PortTransaction::plan_upper_block(std::uint64_t hash, bool is_replay) {
   } else if (!has_room_for_upper_block(paired_index)) {
     return false;
   }
-  return try_take_block(paired_index, hash, /*needs_upper_half=*/true);
+  return try_take_block(paired_index, hash, is_replay, /*needs_upper_half=*/true);
 }
 
 // The first allocated open blocks, up to the result, would hold the mappings of all of them and one more.
@@ -299,25 +299,29 @@ void PortTransaction::change_address(std::uint64_t hash, bool is_replay) {
   const std::uint32_t old_index = changes_.subscriber.paired_address - 1;
   if (old_index == kNoIndex) return;
   const std::uint32_t new_index = is_replay ? choose_address(hash, is_replay) : choose_better_address(hash);
-  if (new_index != kNoIndex && new_index != old_index && try_take_block(new_index, hash)) drop_reservations();
+  if (new_index != kNoIndex && new_index != old_index && try_take_block(new_index, hash, is_replay))
+    drop_reservations();
 }
 
 packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_replay) {
   const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
   if (paired_index != kNoIndex) {
-    if (try_take_block(paired_index, hash)) return packet::DropReason::kNone;
+    if (try_take_block(paired_index, hash, is_replay)) return packet::DropReason::kNone;
     if (has_active_mapping_) {  // RFC 7857 section 4: a full paired address does not spill.
       full_address_ = paired_index;
       return packet::DropReason::kAddressExhausted;
     }
   }
+  std::uint32_t inherited_index = kNoIndex;  // It has free blocks, but only inherited ones.
   // Another worker can take an address's last block between the choice and the lock.
   for (int attempt = 0; attempt < kAddressAttemptCount; ++attempt) {
     const std::uint32_t address_index = choose_address(hash, is_replay);
     if (address_index == kNoIndex) break;
-    if (try_take_block(address_index, hash)) return packet::DropReason::kNone;
+    if (try_take_block(address_index, hash, is_replay)) return packet::DropReason::kNone;
+    if (pool_.is_available(address_index)) inherited_index = address_index;
   }
-  full_address_ = paired_index != kNoIndex ? paired_index : pool_.choose_active_address(hash);
+  full_address_ = paired_index != kNoIndex ? paired_index : inherited_index;
+  if (full_address_ == kNoIndex) full_address_ = pool_.choose_active_address(hash);
   return packet::DropReason::kPoolExhausted;
 }
 
@@ -331,14 +335,37 @@ bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
     full_address_ = address_index;
     return false;
   }
-  return try_take_block(address_index, hash);
+  return try_take_block(address_index, hash, is_replay);
 }
 
-bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_upper_half) {
+// An inherited block is the last resort of a mapping, after the spare blocks have given way.
+std::uint32_t PortTransaction::find_free_block(std::uint32_t address_index, std::uint64_t hash,
+                                               bool is_replay) const {
+  if (record_.time_ms >= GroupTimeMs{get_policy().get_settings().timeouts.port_block_quarantine_ms} ||
+      get_policy().get_recovery().is_active(record_.time_ms))
+    return pool_.find_free_block(address_index, hash);
+  if (is_replay) {
+    const std::uint32_t block =
+        record_.has_pool_access
+            ? pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port})
+            : kNoIndex;
+    return block != kNoIndex && pool_.get_address_index(block) == address_index && pool_.is_free(block)
+               ? block
+               : kNoIndex;
+  }
+  const std::uint32_t block = pool_.find_uninherited_block(address_index, hash);
+  if (block != kNoIndex || record_.type != RecordType::kPacket ||
+      pool_.count_spare_blocks(address_index) != 0)
+    return block;
+  return pool_.find_free_block(address_index, hash);
+}
+
+bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash, bool is_replay,
+                                     bool needs_upper_half) {
   lock_address(address_index);
   block_ = prefers_upper_half() ? pool_.find_free_upper_block(address_index, hash) : kNoIndex;
   uses_upper_half_ |= block_ != kNoIndex;
-  if (block_ == kNoIndex && !needs_upper_half) block_ = pool_.find_free_block(address_index, hash);
+  if (block_ == kNoIndex && !needs_upper_half) block_ = find_free_block(address_index, hash, is_replay);
   if (block_ == kNoIndex) {
     address_guard_.unlock();
     return false;
@@ -358,11 +385,14 @@ bool PortTransaction::plan_release() {
   const std::uint32_t block =
       pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
   if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber ||
-      pool_.count_bound_ports(block) != 0 ||
-      pool_.blocks.load(block).row.quarantine_end_tick > get_current_tick(record_.time_ms) ||
-      has_quarantined_ports(state_, block, record_.time_ms)) {
+      pool_.count_bound_ports(block) != 0)
     return false;
-  }
+  // Only the records of revoke_block() and of replay have their pool access before the plan.
+  const bool ignores_quarantine = record_.has_pool_access && !pool_.is_active(pool_.get_address_index(block));
+  if (!ignores_quarantine &&
+      (pool_.blocks.load(block).row.quarantine_end_tick > get_current_tick(record_.time_ms) ||
+       has_quarantined_ports(state_, block, record_.time_ms)))
+    return false;
   load_reservations();
   for (ReservedPorts& set : changes_.reservations.sets) {
     if (pool_.get_block(set.group) == block) set.bits = 0;

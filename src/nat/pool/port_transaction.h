@@ -96,7 +96,10 @@ class PortTransaction {
   void change_address(std::uint64_t hash, bool is_replay);
   packet::DropReason plan_block(std::uint64_t hash, bool is_replay);
   bool plan_spare_block(std::uint64_t hash, bool is_replay);
-  bool try_take_block(std::uint32_t address_index, std::uint64_t hash, bool needs_upper_half = false);
+  bool try_take_block(std::uint32_t address_index, std::uint64_t hash, bool is_replay,
+                      bool needs_upper_half = false);
+  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash,
+                                              bool is_replay) const;
   void lock_address(std::uint32_t address_index);
   void plan_stale_blocks();
 

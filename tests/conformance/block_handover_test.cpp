@@ -1,0 +1,96 @@
+// Blocks that pass between groups: those that a group gives up, and those that a new group inherits.
+#include <gmock/gmock.h>
+
+#include "nat/pool/block_reclaimer.h"
+#include "tests/conformance/fixture.h"
+
+namespace ftnat::test {
+namespace {
+
+class BlockHandover : public Conformance {
+ protected:
+  static constexpr std::uint16_t kInheritedEndPort = nat::kFirstDynamicPort + 40 * 1024;
+
+  // The address has 63 blocks, of which the previous group held a part of the first 40, in blocks of its own
+  // size.
+  void start_new_group() {
+    layout.port_block_size = 1024;
+    settings.external_prefixes = {{kFirstExternal, 32}};
+    start_nat();
+    std::vector<nat::NatEvent> holdings;
+    for (std::uint16_t port = nat::kFirstDynamicPort + 1000; port < kInheritedEndPort; port += 2048)
+      holdings.push_back(
+          {0, kSubscriberA.address, kFirstExternal, port, static_cast<std::uint16_t>(port + 63)});
+    get_state().pool.inherit_holdings(holdings);
+  }
+
+  // Each subscriber takes a block. None may be refused.
+  std::size_t count_inherited_blocks(std::uint32_t first_subscriber, std::uint32_t subscriber_count) {
+    std::size_t count = 0;
+    for (std::uint32_t index = first_subscriber; index < first_subscriber + subscriber_count; ++index) {
+      const Endpoint source{{kSubscriberA.address.value + index}, 5000};
+      count += deliver(make_udp(source, kServer)).source.port < kInheritedEndPort ? 1 : 0;
+    }
+    return count;
+  }
+
+  std::size_t revoke_all_blocks() {
+    std::size_t count = 0;
+    for (std::uint32_t block = 0; block < get_state().pool.get_block_count(); ++block) {
+      const bool is_allocated =
+          get_state().pool.get_owner(block) != nat::kNoIndex && !get_state().pool.is_spare(block);
+      count += nat::revoke_block(get_nat().get_executor(), block, get_time()) && is_allocated ? 1 : 0;
+    }
+    return count;
+  }
+
+  // The replica inherits nothing.
+  void check_replay() {
+    const auto digest = get_state().compute_digest();
+    takeover = Takeover::kReplay;
+    take_over();
+    EXPECT_EQ(get_state().compute_digest(), digest);
+  }
+};
+FTNAT_INSTANTIATE_PATHS(BlockHandover);
+
+TEST_P(BlockHandover, ANewGroupTakesAnInheritedBlockOnlyInPlaceOfARefusal) {
+  start_new_group();
+  // The spare blocks of other subscribers have to give way first.
+  for (std::uint32_t subscriber = 100; subscriber < 160; ++subscriber)
+    get_nat().get_executor().reserve_ports(subscriber, get_time());
+  ASSERT_EQ(get_state().pool.count_spare_blocks(0), 23U);
+  EXPECT_EQ(count_inherited_blocks(0, 23), 0U);
+  EXPECT_EQ(count_inherited_blocks(23, 10), 10U);
+  check_replay();
+}
+
+TEST_P(BlockHandover, TheInheritanceEndsWithTheQuarantine) {
+  start_new_group();
+  advance_seconds(119);
+  EXPECT_EQ(count_inherited_blocks(0, 5), 0U);
+  advance_seconds(1);
+  EXPECT_EQ(count_inherited_blocks(5, 5), 5U);
+  check_replay();
+}
+
+TEST_P(BlockHandover, OnlyARemovedAddressGivesUpItsQuarantinedBlocks) {
+  deliver(make_udp(kSubscriberA, kServer));
+  deliver(make_udp(kSubscriberB, kServer));
+  get_nat().start_recovery_quarantine();
+  end_connection(
+      {kSubscriberA.address, kServer.address, kSubscriberA.port, kServer.port, packet::Protocol::kUdp});
+  advance_seconds(5);
+  EXPECT_EQ(revoke_all_blocks(), 0U);
+  settings.external_prefixes.clear();
+  reload_settings();
+  EXPECT_EQ(revoke_all_blocks(), 1U) << "the other block has a mapping";
+  EXPECT_EQ(send(make_udp(kSubscriberA, kServer)), "pool_exhausted+icmp");
+  EXPECT_THAT(get_events(), testing::Contains(testing::AllOf(
+                                testing::Field(&nat::NatEvent::kind, nat::NatEventKind::kPortsReleased),
+                                testing::Field(&nat::NatEvent::inside_address, kSubscriberA.address))));
+  check_replay();
+}
+
+}  // namespace
+}  // namespace ftnat::test
