@@ -43,9 +43,9 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
 # DPDK loads its drivers at run time, so dpkg-shlibdeps does not find them. The package dpdk recommends those of NICs.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "librte-mempool-stack23, librte-net-memif23, librte-net-vhost23, librte-net-virtio23")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers, librte-mempool-stack23")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "librte-net-memif23, librte-net-vhost23, librte-net-virtio23")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "dpdk, etcd-server, ethtool")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
