@@ -36,6 +36,9 @@ The first guess was to read the timers in the XDP program, which already sees BF
 directions, and a class without I/O computes both times. Both matter: the router's time ends a crashed machine's routes, and the node's time those of a paused process, whose daemon still sends.
 Only the daemon's own packets create a session, and a received one must have its discriminator.
 
+A router without BFD had been found by the XDP program, 2 s after its first KEEPALIVE, so a new group was `protected` for a while. The same packets now show which gateways have no session,
+and the kernel's socket diagnostics whether BGP is established with one of them. That takes 10 ms (`test_a_group_whose_router_has_no_bfd_is_never_protected`).
+
 A slow session changes no MED, like a missing one: it is usually slow on all nodes, and an impairment on all would hide real ones.
 
 BIRD 2.0.12 takes its source port from `ip_local_port_range`. That setting is for the whole machine, so the package ships it as a file for routed nodes instead of applying it everywhere.

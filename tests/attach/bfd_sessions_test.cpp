@@ -68,6 +68,10 @@ TEST_F(BfdSessionsTest, EachEndMustDetectAFailureWithin300Ms) {
 
 TEST_F(BfdSessionsTest, OnlyASessionThatIsUpIsJudged) {
   EXPECT_FALSE(is_slow({.transmit_ms = 1000, .state_and_flags = kDown}, {.transmit_ms = 1000}));
+  EXPECT_FALSE(sessions_.is_session_up(kRouter));
+  record_packet(true, {});
+  EXPECT_TRUE(sessions_.is_session_up(kRouter));
+  EXPECT_FALSE(sessions_.is_session_up(kNode));
 }
 
 TEST_F(BfdSessionsTest, APacketThatTheDaemonWouldDiscardChangesNothing) {

@@ -220,3 +220,24 @@ def test_each_node_keeps_a_route_to_an_address_whose_prefix_is_split(frr_network
         prefix = line.removeprefix("Deleted ").split()[0]
         next_hops[prefix] = {name for name in NODE_NAMES if f"node-{name}" in line and "Deleted" not in line}
         assert next_hops[EXTERNAL_PREFIX] | next_hops[address] == set(NODE_NAMES), list_events()
+
+
+def test_a_group_whose_router_has_no_bfd_is_never_protected(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions())
+    routed_network.run("inside1", "nft --file -", """table ip acl { chain input {
+        type filter hook input priority 0; iifname != edge udp dport 3784 drop; }; }""")
+    routed_network.kill_daemon("inside1")
+    routed_network.start_daemon("inside1")
+    group.processes["a"].terminate()
+    group.processes["a"].wait()
+    wait_until(lambda: routed_network.run("a", "ip route show table 101").count("nexthop") == 2, "routes")
+    for name in ("b", "c"):  # Only a's session is left without BFD.
+        routed_network.run("inside1", f"nft insert rule ip acl input iifname node-{name} accept")
+    group.start_node("a")
+
+    def is_fault_reported() -> bool:
+        status = group.wait_for_status("a")
+        assert not status["is_protected"]
+        return "without BFD with node a" in status["reason"]
+
+    wait_until(is_fault_reported, "missing BFD in a's status")

@@ -57,12 +57,12 @@ void BfdSessions::record_packet(Bytes packet, bool is_outgoing, MonotonicNs now_
   const Ipv4Address source{ntohl(ip.saddr)};
   const Ipv4Address destination{ntohl(ip.daddr)};
   if (!is_outgoing) {
-    const auto entry = sessions_.find({destination, source});
+    const auto entry = sessions_.find({source, destination});
     if (entry != sessions_.end() && parameters->peer_discriminator == entry->second.local.discriminator)
       entry->second.remote = parameters;
     return;
   }
-  Session& session = sessions_[{source, destination}];
+  Session& session = sessions_[{destination, source}];
   session.local = *parameters;
   // A receiver in demand mode, or one that requires no packets, gets no periodic ones (section 6.8.7).
   const bool is_periodic = !session.local.is_up || !session.remote ||
@@ -85,11 +85,17 @@ bool BfdSessions::is_detection_slow(const Parameters& sender, const Parameters& 
              kMaxBfdDetectionTimeNs;
 }
 
+bool BfdSessions::is_session_up(Ipv4Address router) const {
+  const auto entry = sessions_.lower_bound({router, {}});
+  return std::any_of(entry, sessions_.upper_bound({router, {UINT32_MAX}}),
+                     [](const auto& element) { return element.second.local.is_up; });
+}
+
 std::optional<Ipv4Address> BfdSessions::find_slow_router() const {
   for (const auto& [addresses, session] : sessions_) {
     if (session.local.is_up && (!session.remote || is_detection_slow(session.local, *session.remote) ||
                                 is_detection_slow(*session.remote, session.local)))
-      return addresses.second;
+      return addresses.first;
   }
   return std::nullopt;
 }

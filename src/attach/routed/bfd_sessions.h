@@ -24,6 +24,7 @@ class BfdSessions {
   // Forgets the sessions for which the daemon has stopped sending.
   void expire_sessions(MonotonicNs now_ns);
 
+  [[nodiscard]] bool is_session_up(Ipv4Address router) const;
   // A router whose session is up with a detection time above kMaxBfdDetectionTimeNs, at either end.
   [[nodiscard]] std::optional<Ipv4Address> find_slow_router() const;
   // Whether a session that is not up has a source port below 49152, which a router may refuse.
@@ -50,7 +51,7 @@ class BfdSessions {
   static std::optional<Parameters> parse_parameters(Bytes datagram);
   static bool is_detection_slow(const Parameters& sender, const Parameters& receiver);
 
-  // By local and remote address. Only the daemon's packets add one, so other hosts cannot fill the map.
+  // By remote and local address. Only the daemon's packets add one, so other hosts cannot fill the map.
   std::map<std::pair<Ipv4Address, Ipv4Address>, Session> sessions_;
 };
 

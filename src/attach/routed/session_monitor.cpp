@@ -17,8 +17,9 @@ constexpr MonotonicNs kRouteRemovalTimeoutNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kRouteRewriteNs = kMillisecondNs;  // Adds to that for each next hop of a route.
 // From a change of the announced routes until the daemon sends it. kRouteRewriteNs adds to that too.
 constexpr MonotonicNs kUpdateTimeoutNs = 250 * kMillisecondNs;
-// BFD starts after BGP, with up to a second between its packets.
+// BFD may start after BGP, with up to a second between its packets.
 constexpr MonotonicNs kBfdStartTimeoutNs = 2 * kSecondNs;
+constexpr MonotonicNs kConnectionScanIntervalNs = 250 * kMillisecondNs;  // A scan visits all TCP sockets.
 constexpr MonotonicNs kBfdWarningIntervalNs = 60 * kSecondNs;
 constexpr std::uint32_t kBfdCaptureBytes = 64;
 
@@ -81,12 +82,20 @@ void SessionMonitor::receive_bfd_packets(MonotonicNs now_ns) {
   bfd_sessions_.expire_sessions(now_ns);
 }
 
+// A gateway of static routes has no BGP connection, and needs no BFD.
+void SessionMonitor::update_routers_without_bfd(std::vector<Ipv4Address> routers, MonotonicNs now_ns) {
+  std::erase_if(routers, [&](Ipv4Address router) { return bfd_sessions_.is_session_up(router); });
+  if (routers == routers_without_bfd_ && now_ns < next_connection_scan_ns_) return;
+  routers_without_bfd_ = std::move(routers);
+  next_connection_scan_ns_ = now_ns + kConnectionScanIntervalNs;
+  has_bgp_without_bfd_ =
+      !routers_without_bfd_.empty() && read_bgp_output(routers_without_bfd_).send_time_ns.has_value();
+}
+
 void SessionMonitor::check_bfd(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
   const std::optional<Ipv4Address> slow_router = bfd_sessions_.find_slow_router();
-  const auto router_without_bfd = std::ranges::find_if(routers, [&](Ipv4Address router) {
-    return devices_.measure_bgp_without_bfd_ns(router) > kBfdStartTimeoutNs;
-  });
-  lacks_bfd_.set(slow_router || router_without_bfd != routers.end());
+  update_routers_without_bfd(routers, now_ns);
+  lacks_bfd_.set(slow_router || has_bgp_without_bfd_);
   has_invalid_bfd_port_.set(bfd_sessions_.has_invalid_source_port());
   if (!lacks_bfd()) return bfd_warning_ns_.reset();
   if (!bfd_warning_ns_) bfd_warning_ns_ = now_ns + kBfdStartTimeoutNs;  // A new session starts slowly.
@@ -98,7 +107,10 @@ void SessionMonitor::check_bfd(const std::vector<Ipv4Address>& routers, Monotoni
         "multiplier of 3, and neither echo nor demand mode",
         to_string(*slow_router), convert_to_whole_ms(kMaxBfdDetectionTimeNs));
   } else {
-    log_warning("{} has a BGP session, but no BFD session that is up{}", to_string(*router_without_bfd),
+    std::string addresses;
+    for (const Ipv4Address router : routers_without_bfd_) addresses += " " + to_string(router);
+    log_warning("BGP is established with one of these routers, which have no BFD session that is up:{}{}",
+                addresses,
                 has_invalid_bfd_port() ? "; it may require net.ipv4.ip_local_port_range = 49152 65535" : "");
   }
 }

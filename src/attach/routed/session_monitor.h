@@ -35,6 +35,7 @@ class SessionMonitor final : public Task {
 
  private:
   void receive_bfd_packets(MonotonicNs now_ns);
+  void update_routers_without_bfd(std::vector<Ipv4Address> routers, MonotonicNs now_ns);
   void check_bfd(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
   void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
 
@@ -46,6 +47,9 @@ class SessionMonitor final : public Task {
   DaemonMonitor daemon_monitor_;
   std::map<Ipv4Address, MonotonicNs> removal_deadlines_ns_;  // By router: for the removal of its routes.
   std::int64_t next_hop_count_ = 0;
+  std::vector<Ipv4Address> routers_without_bfd_;
+  bool has_bgp_without_bfd_ = false;  // With any of those.
+  MonotonicNs next_connection_scan_ns_ = 0;
   std::optional<MonotonicNs> bfd_warning_ns_;  // When the current fault of BFD is logged.
   Counter progress_count_;
   Relaxed<StaleRoutes> stale_routes_;

@@ -48,10 +48,7 @@ static __always_inline void track_bgp_session(const struct iphdr* ip, const void
   __u8 type = 0;
   if ((const void*)(message + kTypeOffset + 1) <= end && (message[0] & message[5] & message[10] & message[15]) == 0xFF)
     type = message[kTypeOffset];
-  if (type == kUpdate || type == kKeepalive) {
-    *state = (struct BgpState){ports, 0, bpf_ktime_get_ns()};
-    if (router->bfd_time_ns == 0) router->bfd_time_ns = state->time_ns;
-  }
+  if (type == kUpdate || type == kKeepalive) *state = (struct BgpState){ports, 0, bpf_ktime_get_ns()};
   // Both ends dial, so the end of another connection says nothing about the established one.
   if (state->ports == ports ? type == kNotification || tcp->fin || tcp->rst
                             : state->ports == 0 && (type == kNotification || type == kOpen))
@@ -70,9 +67,6 @@ static __always_inline int filter_sessions(const struct iphdr* ip, const void* e
   if (!is_bfd && !is_bgp) return XDP_PASS;
   if (is_bgp) track_bgp_session(ip, end, address_index);
   const int is_bfd_up = is_bfd && ip->ttl == kSingleHopTtl && control[1] >> 6 == kBfdStateUp;
-  const __be32 source = ip->saddr;
-  struct RouterState* router = is_bfd_up ? bpf_map_lookup_elem(&routers, &source) : 0;
-  if (router) router->bfd_time_ns = bpf_ktime_get_ns();
   const __u32 deadline_key = kSessionDeadlineKey;
   const __u64* deadline_ns = bpf_map_lookup_elem(&sessions, &deadline_key);
   if (deadline_ns && *deadline_ns != 0 && bpf_ktime_get_ns() > *deadline_ns) return XDP_DROP;

@@ -27,7 +27,6 @@ struct BgpState {
 // A value of the map `routers`, whose keys are the addresses that the port has added.
 struct RouterState {
   struct BgpState sessions[kMaxHostAddressCount];  // By index in host_addresses.
-  __u64 bfd_time_ns;  // Of the last BFD packet in the state Up, or else of the first KEEPALIVE or UPDATE.
 };
 
 // The constants of one device's program. The arrays are indexed by Side.

@@ -135,20 +135,6 @@ bool XdpDevices::has_bgp_session_ended(Ipv4Address router) const {
                               [](const auto& session) { return session.first != 0 && !session.second; });
 }
 
-MonotonicNs XdpDevices::measure_bgp_without_bfd_ns(Ipv4Address router) const {
-  const std::uint32_t key = htonl(router.value);
-  std::uint64_t bgp_ns = 0;
-  std::uint64_t bfd_ns = 0;
-  for (const XdpDevice& device : devices_) {
-    RouterState state{};
-    bpf_map_lookup_elem(device.program.get_map_descriptor("routers"), &key, &state);
-    if (state.bfd_time_ns == 0) continue;  // The program may be about to write it.
-    bfd_ns = std::max<std::uint64_t>(bfd_ns, state.bfd_time_ns);
-    for (const BgpState& session : state.sessions) bgp_ns = std::max<std::uint64_t>(bgp_ns, session.time_ns);
-  }
-  return MonotonicNs{static_cast<std::int64_t>(bgp_ns - std::min(bgp_ns, bfd_ns))};
-}
-
 void XdpDevices::forget_bgp_session(Ipv4Address router) const {
   const std::uint32_t key = htonl(router.value);
   for (const XdpDevice& device : devices_)

@@ -35,9 +35,6 @@ class XdpDevices {
   [[nodiscard]] std::uint64_t count_bfd_packets(Side side) const;
   // Whether all of the router's BGP sessions have ended, as far as its packets since the first call show.
   [[nodiscard]] bool has_bgp_session_ended(Ipv4Address router) const;
-  // For how long the router's BGP messages have gone on without a BFD packet in the state Up. It counts from
-  // the first call above.
-  [[nodiscard]] MonotonicNs measure_bgp_without_bfd_ns(Ipv4Address router) const;
   void forget_bgp_session(Ipv4Address router) const;
 
  private:
