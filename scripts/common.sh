@@ -24,19 +24,17 @@ get_job_count() {
   echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((job_count < 1 ? 1 : job_count))}"
 }
 
-# Succeeds if a hypervisor withholds over 2% of the CPU time while every CPU is busy for a second.
-is_host_contended() {
-  local start_ticks end_ticks
-  start_ticks=$(awk '$1 == "cpu" { print $9 }' /proc/stat)
-  seq "$(nproc)" | xargs --max-procs=0 --replace timeout 1 yes > /dev/null || true
-  end_ticks=$(awk '$1 == "cpu" { print $9 }' /proc/stat)
-  echo "Steal time under full load: $(((end_ticks - start_ticks) / $(nproc)))%" >&2
-  ((end_ticks - start_ticks > 2 * $(nproc)))
-}
-
-# Prints the number of CPUs that tests may keep busy. A contended hypervisor divides a fixed share among the busy CPUs.
+# Prints the number of CPUs that tests may keep busy: all, less the share that a hypervisor withholds while all are busy
+# for a second, and at least half. More jobs would only stall each other.
 get_test_cpu_count() {
-  if is_host_contended; then echo $((($(nproc) + 1) / 2)); else nproc; fi
+  local cpu_count start_ticks end_ticks stolen_count
+  cpu_count=$(nproc)
+  start_ticks=$(awk '$1 == "cpu" { print $9 }' /proc/stat)
+  seq "$cpu_count" | xargs --max-procs=0 --replace timeout 1 yes > /dev/null || true
+  end_ticks=$(awk '$1 == "cpu" { print $9 }' /proc/stat)
+  stolen_count=$(((end_ticks - start_ticks) / $(getconf CLK_TCK)))
+  echo "Steal time under full load: $stolen_count of $cpu_count CPUs" >&2
+  echo $((cpu_count - (stolen_count < cpu_count / 2 ? stolen_count : cpu_count / 2)))
 }
 
 # Usage: configure_preset PRESET BUILD_TESTS
