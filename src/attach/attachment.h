@@ -3,7 +3,7 @@
 
 #include "base/task.h"
 #include "port/ethernet/next_hop.h"
-#include "port/path_monitor.h"
+#include "port/path_judge.h"
 #include "port/traffic_port.h"
 
 namespace ftnat::attach {
@@ -21,15 +21,7 @@ class Attachment : public port::Steering {
   virtual void set_mtus(port::SideMtus mtus) = 0;
 };
 
-// The text for PathQuality::impairment.
-constexpr std::string_view describe_impairment(port::Impairment inside, port::Impairment outside) {
-  constexpr port::ImpairmentTexts kInsideTexts{.loss = "the inside link loses packets",
-                                               .delay = "the inside link delays packets",
-                                               .mtu = "the inside link has an MTU below inside_mtu"};
-  constexpr port::ImpairmentTexts kOutsideTexts{.loss = "the outside link loses packets",
-                                                .delay = "the outside link delays packets",
-                                                .mtu = "the outside link has an MTU below outside_mtu"};
-  return inside >= outside ? kInsideTexts.get_text(inside) : kOutsideTexts.get_text(outside);
-}
+// The PathJudge::Describer of both attachments.
+std::string_view describe_link(const PathMeasurement& path, Side side);
 
 }  // namespace ftnat::attach

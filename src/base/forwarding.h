@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/path_measurement.h"
 #include "base/types.h"
 
 namespace ftnat {
@@ -69,8 +70,15 @@ struct SteeringHeartbeat {
   // The number of those peers that are not impaired, and their greatest PathQuality::routed_address_count.
   std::size_t unimpaired_peer_count = 0;
   std::uint64_t peer_routed_address_count = 0;
+  // What the peers that could forward have published. The first peer_report_count elements are valid.
+  std::array<PathReport, kGroupSize - 1> peer_reports;
+  std::size_t peer_report_count = 0;
   // Of a gateway: every node that forwards says that no other gateway answers.
   bool is_only_gateway = false;
+
+  [[nodiscard]] std::span<const PathReport> get_peer_reports() const {
+    return std::span(peer_reports).first(peer_report_count);
+  }
 };
 
 // What a node's traffic port knows about a path that passes frames.
@@ -78,21 +86,26 @@ struct PathQuality {
   // Why the path fails part of the traffic, such as "the tunnel loses packets". Empty if it does not. The
   // text is a constant.
   std::string_view impairment;
+  PathReport report;  // For the other nodes.
   // With the routed attachment, the destinations that have a route. Otherwise 0.
   std::uint64_t routed_address_count = 0;
   // With the routed attachment: the silent peer whose traffic this node attracts. The third node then does
   // too.
   std::optional<NodeIndex> outranked_node;
   bool should_keep_traffic = false;   // Despite the impairment.
+  bool should_keep_role = false;      // The same for the primary's role.
   bool is_announcing_routes = false;  // A stopping node forwards until this ends, which takes a bounded time.
   bool is_network_unreachable = false;  // With the tunnel: no gateway that answers has a working port.
   // A router has a BGP session without BFD, or with a detection time that is too long for the fence. It is no
   // impairment: on all nodes, that would hide others.
   bool lacks_bfd = false;
-  // On a segment with one other node: the path to it is impaired, whichever end is at fault.
-  bool is_only_peer_path_impaired = false;
 
   [[nodiscard]] bool is_degraded() const { return !impairment.empty() && !should_keep_traffic; }
+  // For an impairment that no measurement compares, such as a stalled thread.
+  void override_impairment(std::string_view text) {
+    impairment = text;
+    should_keep_traffic = should_keep_role = false;
+  }
 };
 
 }  // namespace ftnat

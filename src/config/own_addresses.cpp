@@ -11,8 +11,10 @@ std::vector<Ipv4Address> collect_own_addresses(const Config& config, std::span<c
     if (const auto address = parse_address(host_port.substr(0, host_port.find(':'))))
       addresses.insert(*address);
   };
-  for (const port::SegmentSettings& segment : config.datapath.xdp.segments)
+  for (const port::SegmentSettings& segment : config.datapath.xdp.segments) {
     addresses.insert(segment.addresses.begin(), segment.addresses.end());
+    addresses.insert(segment.probe_addresses.begin(), segment.probe_addresses.end());
+  }
   if (config.datapath.port == PortKind::kTunnel) std::ranges::for_each(config.tunnel.gateways, add_host);
   for (const NodeConfig& node : nodes) {
     add_host(node.host);

@@ -74,6 +74,38 @@ void bind_addresses(TomlTable& table, port::SegmentSettings& segment) {
   }
 }
 
+void bind_gateway(TomlTable& table, port::SegmentSettings& segment) {
+  if (table.is_writing() && !segment.gateway) return;
+  Ipv4Address gateway = segment.gateway.value_or(Ipv4Address{});
+  table.bind("gateway", gateway, make_address_type());
+  if (!table.has_key("gateway")) return;
+  if (!segment.subnet.contains(gateway) || std::ranges::count(segment.addresses, gateway) != 0) {
+    table.reject("gateway",
+                 fmt::format("expected an address in {} other than the group's", to_string(segment.subnet)));
+  }
+  segment.gateway = gateway;
+}
+
+void bind_probe_addresses(TomlTable& table, port::SegmentSettings& segment) {
+  std::vector<Ipv4Address>& addresses = segment.probe_addresses;
+  if (table.is_writing() && addresses.empty()) return;
+  table.bind_list("probe_addresses", addresses, make_address_type());
+  if (addresses.size() > kGroupSize)
+    table.reject("probe_addresses", fmt::format("expected at most {} addresses", kGroupSize));
+  const std::uint32_t host_mask = segment.subnet.get_address_count() - 1;
+  for (const Ipv4Address address : addresses) {
+    const std::uint32_t host = address.value & host_mask;
+    if (!segment.subnet.contains(address) || host == 0 || host == host_mask || address == segment.gateway ||
+        std::ranges::count(segment.addresses, address) != 0 || std::ranges::count(addresses, address) != 1) {
+      table.reject(
+          "probe_addresses",
+          fmt::format(
+              "expected different host addresses in {} other than the group's and the gateway's, not {}",
+              to_string(segment.subnet), to_string(address)));
+    }
+  }
+}
+
 void bind_route_table(TomlTable& table, port::SegmentSettings& segment) {
   table.bind_integer("route_table", segment.route_table, 1, UINT32_MAX);
   if (segment.route_table >= RT_TABLE_COMPAT && segment.route_table <= RT_TABLE_LOCAL)
@@ -87,16 +119,8 @@ void bind_side(TomlTable& table, port::SegmentSettings& segment, bool is_routed,
   if (is_routed) return bind_route_table(table, segment);
   if (is_used && segment.addresses.empty()) table.require_keys({"address"});
   bind_addresses(table, segment);
-
-  if (table.is_writing() && !segment.gateway) return;
-  Ipv4Address gateway = segment.gateway.value_or(Ipv4Address{});
-  table.bind("gateway", gateway, make_address_type());
-  if (!table.has_key("gateway")) return;
-  if (!segment.subnet.contains(gateway) || std::ranges::count(segment.addresses, gateway) != 0) {
-    table.reject("gateway",
-                 fmt::format("expected an address in {} other than the group's", to_string(segment.subnet)));
-  }
-  segment.gateway = gateway;
+  bind_gateway(table, segment);
+  bind_probe_addresses(table, segment);
 }
 
 }  // namespace

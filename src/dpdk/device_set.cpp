@@ -142,6 +142,8 @@ port::DpdkQueues DeviceSet::create_queues(std::span<const SteeringConstants> con
   }
   devices_.front().accept_mac(std::bit_cast<port::MacAddress>(constants.front().macs[0]));
   devices_.back().accept_mac(std::bit_cast<port::MacAddress>(constants.back().macs[1]));
+  if (const std::uint8_t group_id = constants.back().virtual_mac_group_id)
+    devices_.back().accept_virtual_macs(group_id);
 
   port::DpdkQueues queues;
   std::vector<std::shared_ptr<Receiver>> receivers;

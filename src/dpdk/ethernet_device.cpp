@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "dpdk/eal.h"
+#include "port/xdp/wire_format.h"
 
 namespace ftnat::dpdk {
 
@@ -92,6 +93,17 @@ void EthernetDevice::accept_mac(const port::MacAddress& mac) const {
       "device {} refuses promiscuous mode, so it may not receive frames for {:02x}; give the TAP interface "
       "the address {:02x}",
       name_, fmt::join(mac, ":"), fmt::join(get_mac(), ":"));
+}
+
+void EthernetDevice::accept_virtual_macs(std::uint8_t group_id) const {
+  for (std::uint32_t claim_index = 0; claim_index < kGroupSize; ++claim_index) {
+    auto address = std::bit_cast<rte_ether_addr>(
+        TokenMac{kVirtualMacMarker, group_id, rte_cpu_to_be_32(claim_index << kTokenBits)});
+    if (rte_eth_dev_mac_addr_add(port_id_, &address, 0) == 0) continue;
+    if (rte_eth_promiscuous_enable(port_id_) != 0)
+      log_info("device {} refuses further MAC addresses, which a pool in the outside subnet needs", name_);
+    return;
+  }
 }
 
 bool EthernetDevice::is_link_up() const {

@@ -34,6 +34,7 @@ class EthernetDevice {
   [[nodiscard]] port::MacAddress get_mac() const;
   // Makes the device receive unicast frames for `mac`, as far as its driver can.
   void accept_mac(const port::MacAddress& mac) const;
+  void accept_virtual_macs(std::uint8_t group_id) const;  // See wire_format.h.
   // Whether the receive hash sends traffic to the control queue too.
   [[nodiscard]] bool is_control_queue_hashed() const { return is_control_queue_hashed_; }
   // Any thread calls these two.

@@ -187,6 +187,8 @@ void check_segment_addresses(const std::vector<Entry<Shard>>& shards, Side side,
     if (side == Side::kOutside) prefixes = shard.config.nat.external_prefixes;
     for (const Ipv4Address address : xdp.segments[to_index(side)].addresses)
       prefixes.push_back({address, 32});
+    for (const Ipv4Address address : xdp.segments[to_index(side)].probe_addresses)
+      prefixes.push_back({address, 32});
     for (const Ipv4Prefix& prefix : AddressSet(prefixes).get_prefixes()) {
       for (const port::VlanTags& tags : xdp.vlans) {
         ranges.push_back({fmt::format("{}", fmt::join(tags, " ")), prefix.address.value,

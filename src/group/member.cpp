@@ -397,7 +397,8 @@ void Member::Protocol::send_heartbeats() {
                         .committed_batch = context_.committed_batch,
                         .synced_batch = context_.host.get_synced_batch(),
                         .durable_batch = durability_.get_durable_batch(),
-                        .routed_address_count = context_.condition.path.routed_address_count};
+                        .routed_address_count = context_.condition.path.routed_address_count,
+                        .path_report = context_.condition.path.report};
     if (context_.options.waits_for_disk) heartbeat.state_flags |= Heartbeat::kWaitsForDisk;
     membership_.fill_heartbeat(peer, heartbeat);
     if (primary_) {
@@ -473,6 +474,7 @@ void Member::Protocol::send_steering_heartbeat() {
                              state.is_serving ? state.claimed_epoch : 0, state.outranks_third_node};
     if (detector_.is_suspected(peer) || !received.has_flag(Heartbeat::kCanForward)) continue;
     heartbeat.can_peer_forward = true;
+    heartbeat.peer_reports[heartbeat.peer_report_count++] = received.path_report;
     if (received.has_flag(Heartbeat::kHasImpairedPath)) continue;
     ++heartbeat.unimpaired_peer_count;
     heartbeat.peer_routed_address_count =

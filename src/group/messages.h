@@ -138,12 +138,13 @@ struct Heartbeat {
   BatchIndex synced_batch = 0;             // See StateHost::get_synced_batch.
   BatchIndex durable_batch = 0;            // See DurabilityTracker.
   std::uint64_t routed_address_count = 0;  // See PathQuality.
+  PathReport path_report;
   // Of the last probe to the receiver, and from it: see PeerLinkMonitor.
   std::uint64_t probe_number = 0;
   std::uint64_t echo_probe_number = 0;
   Announcement state;
 };
-static_assert(sizeof(Heartbeat) == 256 && std::has_unique_object_representations_v<Heartbeat>);
+static_assert(sizeof(Heartbeat) == 272 && std::has_unique_object_representations_v<Heartbeat>);
 
 enum class MessageKind : std::uint32_t {
   kBatches = 1,

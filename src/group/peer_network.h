@@ -12,7 +12,7 @@
 
 namespace ftnat::group {
 
-constexpr std::size_t kMaxDatagramBytes = 576;
+constexpr std::size_t kMaxDatagramBytes = 640;
 constexpr std::size_t kMaxMessageBytes = std::size_t{64} << 20;
 
 // Of one message connection. Both wrap around.

@@ -73,15 +73,17 @@ class XdpPort final : public port::QueueSet {
   XdpPort(const std::array<port::Interface, 2>& interfaces, const config::DatapathConfig& datapath,
           const nat::NatLayout& layout, const nat::NatSettings& nat, NodeIndex self,
           const peer::SharedKey& key, std::unique_ptr<FrameSource> source)
-      : devices_(interfaces), source_(std::move(source)) {
+      : devices_(interfaces,
+                 datapath.xdp.attachment == port::AttachmentKind::kSegment ? datapath.xdp.group_id : 0),
+        source_(std::move(source)) {
     source_->start(devices_);
     if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {
       attachment_ = std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp,
                                                                AddressSet(layout.inside_prefixes), self,
                                                                [this] { return get_oldest_token_ns(); });
     } else {
-      attachment_ = std::make_unique<attach::SegmentAttachment>(interfaces, datapath.xdp, datapath.steering,
-                                                                self, key, kSystemClock);
+      attachment_ = std::make_unique<attach::SegmentAttachment>(
+          interfaces, datapath.xdp, datapath.steering, self, key, attach::SegmentEnvironment{kSystemClock});
     }
     set_mtus({nat.inside_mtu, nat.outside_mtu});
     for (std::uint32_t index = 0; index < datapath.worker_count; ++index) {

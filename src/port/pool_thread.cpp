@@ -18,8 +18,7 @@ class PoolWatchingSteering final : public Steering {
   PathQuality get_path_quality() override {
     PathQuality quality = steering_->get_path_quality();
     if (stall_.is_stalled()) {
-      quality.impairment = "the thread that passes the pool to the traffic port is stalled";
-      quality.should_keep_traffic = false;
+      quality.override_impairment("the thread that passes the pool to the traffic port is stalled");
     }
     return quality;
   }

@@ -83,7 +83,7 @@ group::HostCondition Host::check_condition(MonotonicNs now_ns) {
   if (stall_ns >= stall_timeout_ns_) fault = "a worker is stalled";
   // Not a fault, which would stop the traffic of a node that has no successor.
   if (const std::string_view stall = find_service_stall_(now_ns); !stall.empty() && path.impairment.empty()) {
-    path.impairment = stall;
+    path.override_impairment(stall);
     path.should_keep_traffic = true;
   }
   return {.fault = fault,

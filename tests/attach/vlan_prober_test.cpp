@@ -23,11 +23,12 @@ class VlanProberTest : public testing::TestWithParam<std::size_t> {
   static port::MacAddress get_mac(NodeIndex node) { return {2, static_cast<std::uint8_t>(node)}; }
 
   void start_node(NodeIndex node) {
-    probers_[node] =
-        std::make_unique<VlanProber>(settings_, Side::kInside, node, get_mac(node), key_, reply_counts_[node],
-                                     [this, node](const ControlFrame& frame, bool is_full_size) {
-                                       frames_.push_back({node, frame, is_full_size});
-                                     });
+    probers_[node] = std::make_unique<VlanProber>(
+        settings_, Side::kInside, node, get_mac(node), key_, reply_counts_[node],
+        [this, node](const ControlFrame& frame, bool is_full_size) {
+          frames_.push_back({node, frame, is_full_size});
+        },
+        [] { return Ipv4Address{}; });
   }
 
   void deliver_frame(NodeIndex source, const ControlFrame& bytes, bool is_full_size) {

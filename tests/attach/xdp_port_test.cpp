@@ -45,6 +45,7 @@ constexpr Ipv4Address kOutsideAddress{0xC6336401};  // 198.51.100.1
 constexpr Ipv4Address kGateway{0xC6336402};
 constexpr Ipv4Address kOnLinkServer{0xC6336403};
 constexpr Ipv4Address kOnLinkPoolAddress{0xC6336440};
+constexpr port::MacAddress kVirtualMac = {0x16, kGroupId, 0, 0, 0, 0};
 constexpr Ipv4Address kRemoteServer{0xC0000201};  // 192.0.2.1
 const std::vector<std::string> kNodePorts = {"to-a-in",  "to-a-out", "to-b-in",
                                              "to-b-out", "to-c-in",  "to-c-out"};
@@ -160,8 +161,11 @@ struct Host {
     return std::nullopt;
   }
   std::optional<port::EthernetFrame> receive_ip(int timeout_ms = kTimeoutMs) {
-    return receive_matching([](const auto& frame) { return frame.header.ether_type == ETHERTYPE_IP; },
-                            timeout_ms);
+    const auto is_traffic = [](const port::EthernetFrame& frame) {
+      return frame.header.ether_type == ETHERTYPE_IP &&
+             load_unaligned<iphdr>(frame.payload.data()).ttl != kProbeTtl;
+    };
+    return receive_matching(is_traffic, timeout_ms);
   }
   // The sender's MAC address in the next ARP packet of this kind.
   std::optional<port::MacAddress> receive_arp(bool is_request, Ipv4Address sender, Ipv4Address target,
@@ -377,9 +381,9 @@ TEST_F(XdpPortTest, AnswersArpOnlyWhileItClaims) {
   port->set_state(Health::kHealthy, 1);
   const port::MacAddress mac = read_interface("a-out").mac;
   EXPECT_EQ(server->receive_arp(true, kOutsideAddress, kOutsideAddress), mac);
-  EXPECT_EQ(server->receive_arp(true, kOnLinkPoolAddress, kOnLinkPoolAddress), mac);
+  EXPECT_EQ(server->receive_arp(true, kOnLinkPoolAddress, kOnLinkPoolAddress), kVirtualMac);
   EXPECT_EQ(request_mac(kOutsideAddress, kTimeoutMs), mac);
-  EXPECT_EQ(request_mac(kOnLinkPoolAddress, kTimeoutMs), mac);
+  EXPECT_EQ(request_mac(kOnLinkPoolAddress, kTimeoutMs), kVirtualMac);
   EXPECT_FALSE(request_mac(kOnLinkServer, kSilenceMs));
   port->pause();
   poll_until([] { return false; }, 100);  // The claim expires.
@@ -725,8 +729,8 @@ TEST_F(XdpPortTest, ANeighbourDecidesWhichOfTwoNodesHasTheFaultyPort) {
 TEST_F(XdpPortTest, AnArpReplyFromBeforeAFaultDoesNotDelayItsDetection) {
   settings.requires_switch_filter = false;
   const port::Interface interface = read_interface("a-out");
-  Segment segment(interface, settings, Side::kOutside, 0, key, kSystemClock);
-  SegmentProber prober(interface, settings, Side::kOutside, 0, 1, key, segment);
+  Segment segment(interface, settings, Side::kOutside, 0, key, {kSystemClock});
+  SegmentProber prober(interface, settings, Side::kOutside, 0, 1, key, segment, {kSystemClock});
   ASSERT_TRUE(poll_until([&] {
     segment.step(get_monotonic_ns());
     return segment.get_arp_reply_count() != 0;
@@ -785,8 +789,8 @@ TEST_F(XdpPortTest, ThePrimaryTakesACrashedOwnersAddressesWhileTheGatewayIsDeadF
 TEST_F(XdpPortTest, AStalledArpThreadIsAPathFault) {
   settings.requires_switch_filter = false;
   const port::Interface interface = read_interface("a-in");
-  Segment segment(interface, settings, Side::kInside, 0, key, kSystemClock);
-  SegmentProber prober(interface, settings, Side::kInside, 0, 1, key, segment);
+  Segment segment(interface, settings, Side::kInside, 0, key, {kSystemClock});
+  SegmentProber prober(interface, settings, Side::kInside, 0, 1, key, segment, {kSystemClock});
   for (int time_ms = 0; time_ms < 2000; ++time_ms) {
     if (time_ms <= 1000 || time_ms >= 1800) segment.step(convert_ms_to_ns(time_ms));
     prober.update_fault(false, kMillisecondNs, convert_ms_to_ns(time_ms));
@@ -950,25 +954,29 @@ TEST_F(XdpPortTest, AReplayedHeartbeatDoesNotKeepADeadNodesAddress) {
   EXPECT_TRUE(wait_for_sole_claim("c"));
 }
 
-TEST_F(XdpPortTest, AnnouncesAWholePoolThroughAnArpLimit) {
-  run_shell(R"(
-    nft add table bridge faults
-    nft add chain bridge faults output '{ type filter hook postrouting priority 0; }'
-    nft add rule bridge faults output oifname to-host-out ether type arp \
-      limit rate over 500/second burst 10 packets drop)");
-  nat.external_prefixes = {{{0xC6336480}, 25}};
-  const auto port = open_port("a");
-  port->set_state(Health::kHealthy, 1);
-  std::set<Ipv4Address> addresses;
-  server->receive_matching(
-      [&](const port::EthernetFrame& frame) {
-        const std::optional<ArpPacket> packet = parse_arp(frame);
-        if (packet && nat.external_prefixes[0].contains(packet->sender_address))
-          addresses.insert(packet->sender_address);
-        return addresses.size() == 128;
-      },
-      4 * kTimeoutMs);
-  EXPECT_EQ(addresses.size(), 128);
+TEST_F(XdpPortTest, TheVirtualMacFollowsTheClaimAndTheFilterDropsAStaleOne) {
+  const auto is_virtual_mac_at = [](const std::string& node) {
+    const std::string command =
+        fmt::format("bridge fdb show dev to-{}-out | grep -q ^16:07:00:00:00:00", node);
+    return std::system(command.c_str()) == 0;
+  };
+  const std::array nodes = {open_primary("a", 3), open_replica("b")};
+  ASSERT_TRUE(poll_until([&] { return is_virtual_mac_at("a"); }));
+  const auto token = static_cast<std::uint32_t>(nodes[0]->get_queue().take_fence_token(get_monotonic_ns()));
+  nodes[0]->pause();
+  ASSERT_TRUE(poll_until([&] { return is_virtual_mac_at("b"); }));
+  server->send_ip({0x16, kGroupId + 1, 0, 0, 0, 0}, kOnLinkPoolAddress, 1);  // Another group's is flooded.
+  server->send_ip(kVirtualMac, kOnLinkPoolAddress, 2);
+  Frame frame{};
+  ASSERT_TRUE(poll_until([&] { return nodes[1]->get_queue().receive({&frame, 1}) == 1; }));
+  EXPECT_EQ(load_unaligned<iphdr>(frame.data + ETH_HLEN).id, 2);
+
+  nodes[1]->pause();
+  poll_until([] { return false; }, 500);
+  const port::MacAddress source = port::SourceMac({}, settings, 0).make_virtual_address(0, token);
+  ControlSocket(read_interface("a-out"), FrameClass::kOther)
+      .send(build_control_frame({kBroadcastMac, source, {}, kEtherTypeProbe}, {}));
+  EXPECT_FALSE(poll_until([&] { return is_virtual_mac_at("a"); }, kSilenceMs));
 }
 
 TEST_F(XdpPortTest, AnswersArpForTheCurrentPool) {

@@ -15,14 +15,14 @@ TEST(OwnAddresses, CoverTheGroupTheNodesAndTheGateway) {
               {name = "c", address = "c.example:7471"}]
       [datapath]
       port = "tunnel"
-      xdp.inside = {interface = "eth1", address = "192.0.2.1/29", gateway = "192.0.2.2"}
+      xdp.inside = {interface = "eth1", address = "192.0.2.1/29", probe_addresses = "192.0.2.3"}
       xdp.outside = {interface = "eth2", address = "198.51.100.1/29", gateway = "198.51.100.2"})",
                                      "f.toml");
   std::vector<std::string> addresses;
   addresses.reserve(config.layout.own_addresses.size());
   for (const Ipv4Address address : config.layout.own_addresses) addresses.push_back(to_string(address));
-  EXPECT_THAT(addresses, testing::ElementsAre("10.0.0.1", "192.0.2.1", "192.0.2.129", "192.0.2.130",
-                                              "192.0.2.140", "198.51.100.1"));
+  EXPECT_THAT(addresses, testing::ElementsAre("10.0.0.1", "192.0.2.1", "192.0.2.3", "192.0.2.129",
+                                              "192.0.2.130", "192.0.2.140", "198.51.100.1"));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // The XDP port's Ethernet, ARP and probe parsers. A packet that parses must survive being built and parsed
 // again.
-#include "attach/segment/control_frame.h"
+#include "attach/segment/ip_probe.h"
 #include "base/errors.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -19,6 +19,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       heartbeat = attach::parse_segment_heartbeat(port::parse_ethernet(signed_frame).value(), 1, {});
     }
     FTNAT_ASSERT(!heartbeat || (!reply && heartbeat->header.node < kGroupSize));
+    if (const std::optional<attach::PathProbe> path_probe = attach::parse_ip_probe(*frame)) {
+      const attach::PathProbe signed_probe = attach::sign_peer_probe(*path_probe, probe.header.source, {});
+      FTNAT_ASSERT(!attach::is_authentic_peer_probe(signed_probe, probe.header.source, 1, {}) ||
+                   signed_probe.header.node < kGroupSize);
+    }
     const std::optional<attach::ArpPacket> packet = attach::parse_arp(*frame);
     if (!packet) continue;
     const attach::ControlFrame built = attach::build_arp_frame(frame->header, *packet);

@@ -21,6 +21,7 @@ DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+perfmon,+net_admin,+net_raw
 READ_LEASE_S = 0.5
 SWITCHOVER_RACE_ERRORS = ("no replica is caught up", "the primary is not serving", "was abandoned",
                           "the target was not elected")
+PROBE_ADDRESSES = [[f"{subnet}.{host}" for host in (31, 32, 33)] for subnet in ("100.64.0", "198.51.100")]
 
 
 def get_gateway_address(name: str) -> str:
@@ -36,6 +37,7 @@ class GroupOptions:
     steering: str = "primary"
     standby: str = "hot"
     address_count: int = 1
+    has_probe_addresses: bool = True
     vlans: tuple[int | list[int], ...] = (0,)
     worker_stall_timeout_ms: int = 300
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
@@ -48,12 +50,15 @@ class GroupOptions:
     def _format_segment_keys(self) -> str:
         inside, outside = (json.dumps([f"{address}/24" for address in addresses[:self.address_count]])
                            for addresses in (INSIDE_ADDRESSES, OUTSIDE_ADDRESSES))
+        inside_probes, outside_probes = PROBE_ADDRESSES if self.has_probe_addresses else ([], [])
         return f"""switch_filter = {json.dumps(self.has_switch_filter)}
             vlans = {list(self.vlans)}
             inside.address = {inside}
             inside.gateway = "{ACCESS_ADDRESS}"
+            inside.probe_addresses = {json.dumps(inside_probes)}
             outside.address = {outside}
             outside.gateway = "{BORDER_ADDRESS}"
+            outside.probe_addresses = {json.dumps(outside_probes)}
             """
 
     def format_config(self, is_routed: bool, dpdk_keys: str = "") -> str:

@@ -35,8 +35,9 @@ class TunnelNetwork(Network):
                 self.run(host, "ethtool -K tunnel tx-udp-segmentation off")
 
 
-NETWORK_TYPES = {"tunnel": TunnelNetwork, "segment": Network, "routed": RoutedNetwork}
-DEAD_LINK_REASONS = {"tunnel": "the gateway", "segment": "exchanges no frame", "routed": "no BFD session"}
+NETWORK_TYPES = {"tunnel": TunnelNetwork, "segment": Network, "unaddressed": Network, "routed": RoutedNetwork}
+DEAD_LINK_REASONS = {"tunnel": "the gateway", "segment": "exchanges no frame",
+                     "unaddressed": "exchanges no frame", "routed": "no BFD session"}
 IMPAIRMENT_REASONS = {"mtu": "MTU", "throttled": "delays packets", "lossy": "loses packets",
                       "slightly_lossy": "loses packets", "bit_errors": "loses packets",
                       "ip_throttled": "delays packets"}
@@ -45,7 +46,7 @@ LOSS_MATCHES = {"lossy": "numgen random mod 100 < 20", "slightly_lossy": "numgen
 
 
 class LinkFault(NamedTuple):
-    port: str
+    port: str  # "unaddressed" is a segment without probe addresses.
     link: str
     kind: str
     direction: str  # At the node: "rx", "tx" or "both".
@@ -60,7 +61,8 @@ class LinkFault(NamedTuple):
     @contextlib.contextmanager
     def run_group(self, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Group]:
         with contextlib.contextmanager(run_network)(NETWORK_TYPES[self.port], tmp_path_factory) as network:
-            yield Group(network, GroupOptions(gateway_count=int(self.port == "tunnel"), standby=self.standby))
+            yield Group(network, GroupOptions(gateway_count=int(self.port == "tunnel"), standby=self.standby,
+                                              has_probe_addresses=self.port != "unaddressed"))
 
     @contextlib.contextmanager
     def impair_link(self, network: Network, name: str) -> Iterator[None]:
@@ -98,7 +100,8 @@ class LinkFault(NamedTuple):
 
 LINK_FAULTS = [
     LinkFault(port, link, kind, direction, standby)
-    for port, link in [("tunnel", "tunnel"), *itertools.product(("segment", "routed"), SIDES)]
+    for port, link in [("tunnel", "tunnel"), *itertools.product(("segment", "routed"), SIDES),
+                       ("unaddressed", "inside")]
     for kind, direction in [("dead", "both"), ("mtu", "both"), ("ip_throttled", "rx"),
                             *itertools.product(("throttled", *LOSS_MATCHES), ("rx", "tx"))]
     for standby in ("hot", "cold")]

@@ -14,6 +14,7 @@ from routed_network import CONFIG_DIRECTORY, FENCE_TABLE, RoutedNetwork, get_lin
 @pytest.mark.parametrize("fault", [LinkFault("tunnel", "tunnel", "lossy", "rx", "hot"),
                                    LinkFault("segment", "inside", "dead", "both", "cold"),
                                    LinkFault("segment", "outside", "mtu", "both", "cold"),
+                                   LinkFault("unaddressed", "inside", "lossy", "tx", "hot"),
                                    LinkFault("routed", "inside", "mtu", "both", "hot")], ids=str)
 def test_a_node_with_a_faulty_link_has_no_traffic_until_the_repair(
         fault: LinkFault, tmp_path_factory: pytest.TempPathFactory) -> None:
@@ -180,19 +181,16 @@ def test_a_routed_link_that_loses_only_ipv4_packets_is_impaired(routed_network: 
     routed_network.run("switch", "nft --file -", """table bridge fault { chain forward {
         type filter hook forward priority 0;
         iifname a-inside ether type ip numgen random mod 100 < 15 drop; }; }""")
-    time.sleep(3)  # A rate limit would have slowed the requests down by now.
     group.wait_for_reason("a", "loses packets")
     routed_network.wait_for_next_hops({"b", "c"})
 
 
-def test_two_impaired_nodes_do_not_leave_all_traffic_to_the_third(routed_network: RoutedNetwork) -> None:
+def test_impaired_nodes_lose_their_traffic_only_to_a_better_one(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions())
-    for name, expected_names in (("a", {"b", "c"}), ("b", set(NODE_NAMES))):
+    for name, expected_names in (("a", {"b", "c"}), ("b", {"c"}), ("c", set(NODE_NAMES))):
         routed_network.configure("switch", f"link set {name}-inside mtu 1400")
         group.wait_for_reason(name, "MTU")
         routed_network.wait_for_next_hops(expected_names)
-    routed_network.configure("switch", "link set c-inside mtu 1400")
-    group.wait_for_reason("c", "MTU")
     group.switch_over()
 
 

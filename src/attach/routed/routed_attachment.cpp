@@ -16,6 +16,15 @@ constexpr std::string_view kStaleRoutesFault =
     "the routing daemon keeps the routes of a BGP session that has ended";
 constexpr std::string_view kStalledZebraFault = "the routing daemon's zebra is stalled or has ended";
 
+std::vector<RouterAddresses> list_routers(KernelRoutes& routes) {
+  std::vector<RouterAddresses> routers;
+  for (const Ipv4Address address : routes.list_gateways()) {
+    if (const std::optional<port::MacAddress> mac = routes.resolve_neighbour({address}))
+      routers.push_back({address, *mac});
+  }
+  return routers;
+}
+
 }  // namespace
 
 RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings,
@@ -27,8 +36,9 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses),
               KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table,
                            AddressSet({Ipv4Prefix{}}))},
-      probers_{RouterProber(devices.get_interfaces()[0], routes_[0]),
-               RouterProber(devices.get_interfaces()[1], routes_[1])},
+      probers_{
+          RouterProber(devices.get_interfaces()[0], std::bind_front(list_routers, std::ref(routes_[0]))),
+          RouterProber(devices.get_interfaces()[1], std::bind_front(list_routers, std::ref(routes_[1])))},
       announcer_(devices.get_interfaces(), settings.segments[0].route_table,
                  settings.segments[1].route_table),
       sessions_{SessionMonitor(devices, devices.get_interfaces()[0], routes_[0], announcer_),
@@ -65,10 +75,10 @@ void RoutedAttachment::update_node_need(const SteeringHeartbeat& heartbeat, Mono
 }
 
 void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
-  hold_down_.update_impairment(
-      describe_impairment(probers_[0].get_impairment(), probers_[1].get_impairment()), now_ns);
+  quality_ = judge_.judge_paths({probers_[0].get_measurement(), probers_[1].get_measurement()},
+                                heartbeat.get_peer_reports(), now_ns);
+  const std::string_view path_impairment = quality_.impairment;
   const std::uint64_t peer_routed_address_count = heartbeat.peer_routed_address_count;
-  quality_ = hold_down_.create_quality(heartbeat);
   quality_.lacks_bfd = std::ranges::any_of(sessions_, &SessionMonitor::lacks_bfd);
   quality_.routed_address_count =
       routes_[0].get_routed_address_count() + routes_[1].get_routed_address_count();
@@ -94,7 +104,7 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
   }
   if (announcer_.get_zebra_guard().is_stalled()) quality_.impairment = kStalledZebraFault;
   if (announcer_stall_.is_stalled()) quality_.impairment = "the thread that announces the routes is stalled";
-  if (quality_.impairment != hold_down_.get_impairment()) quality_.should_keep_traffic = false;
+  if (quality_.impairment != path_impairment) quality_.override_impairment(quality_.impairment);
 }
 
 void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
@@ -136,7 +146,7 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
     const bool has_session =
         monitor.packet_count != 0 && monitor.silence.get_silence_ns() <= kBfdSilenceTimeoutNs;
     if ((!has_session || !routes_[side].has_routes()) &&
-        probers_[side].get_impairment() == port::Impairment::kDelay)
+        port::find_impairment(probers_[side].get_measurement()) == port::Impairment::kDelay)
       return kDelayFaults[side];
     if (!has_session)
       return (sessions_[side].has_invalid_bfd_port() ? kSourcePortFaults : kSessionFaults)[side];

@@ -68,7 +68,7 @@ class RoutedAttachment final : public Attachment {
   std::array<port::StallTimer, 2> prober_stalls_;
   std::array<port::StallTimer, 2> session_stalls_;
   port::SilenceTimer peer_outage_;
-  port::HoldDownTimer hold_down_;
+  port::PathJudge judge_{describe_link};
   PathQuality quality_;
   MetricPolicy metric_policy_{self_};
   MonotonicNs missing_routes_deadline_ns_ = 0;

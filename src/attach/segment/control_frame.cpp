@@ -63,19 +63,6 @@ ControlFrame build_tagged_frame(port::EthernetHeader header, Message message, co
   return build_control_frame(header, get_object_bytes(message));
 }
 
-template <class Probe>
-std::optional<Probe> parse_probe_or_answer(const port::EthernetFrame& frame,
-                                           std::initializer_list<std::uint8_t> operations,
-                                           std::uint8_t group_id, const peer::SharedKey& key) {
-  std::optional<Probe> probe;
-  for (const std::uint8_t operation : operations) {
-    if (!probe) probe = parse_probe<Probe>(frame, operation, group_id);
-  }
-  const bool is_valid = probe && probe->header.node < kGroupSize &&
-                        probe->tag == compute_message_tag(frame.header.source, *probe, key);
-  return is_valid ? probe : std::nullopt;
-}
-
 }  // namespace
 
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload) {
@@ -125,13 +112,17 @@ std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFram
   return is_valid ? heartbeat : std::nullopt;
 }
 
-ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, const peer::SharedKey& key) {
-  return build_tagged_frame(header, probe, key);
+PathProbe sign_peer_probe(PathProbe probe, const port::MacAddress& source, const peer::SharedKey& key) {
+  probe.tag = compute_message_tag(source, probe, key);
+  return probe;
 }
 
-std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
-                                          const peer::SharedKey& key) {
-  return parse_probe_or_answer<PathProbe>(frame, {kPathProbe, kPathAnswer, kPathProbeCopy}, group_id, key);
+bool is_authentic_peer_probe(const PathProbe& probe, const port::MacAddress& source, std::uint8_t group_id,
+                             const peer::SharedKey& key) {
+  const ProbeHeader& header = probe.header;
+  return header.version == kProbeVersion &&
+         (header.operation == kPathProbe || header.operation == kPathAnswer) && header.group_id == group_id &&
+         header.node < kGroupSize && probe.tag == compute_message_tag(source, probe, key);
 }
 
 ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::SharedKey& key) {
@@ -140,7 +131,11 @@ ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, cons
 
 std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
                                           const peer::SharedKey& key) {
-  return parse_probe_or_answer<VlanProbe>(frame, {kVlanProbe, kVlanAnswer}, group_id, key);
+  std::optional<VlanProbe> probe = parse_probe<VlanProbe>(frame, kVlanProbe, group_id);
+  if (!probe) probe = parse_probe<VlanProbe>(frame, kVlanAnswer, group_id);
+  const bool is_valid = probe && probe->header.node < kGroupSize &&
+                        probe->tag == compute_message_tag(frame.header.source, *probe, key);
+  return is_valid ? probe : std::nullopt;
 }
 
 ControlFrame build_neighbour_list(port::EthernetHeader header, const NeighbourList& list,
@@ -172,7 +167,8 @@ std::optional<FenceReply> parse_fence_reply(const port::EthernetFrame& frame, st
                                             std::uint64_t nonce) {
   const auto probe = parse_probe<FenceMessage>(frame, kFenceReply, group_id);
   if (!probe || probe->nonce != nonce) return std::nullopt;
-  const FenceReply reply{ntohl(probe->token), Epoch{be64toh(probe->epoch)}, probe->request_ns};
+  const FenceReply reply{ntohl(probe->token), Epoch{be64toh(probe->epoch)}, probe->request_ns,
+                         probe->header.node == kFencesVirtualMacs};
   return reply.epoch <= kMaxProbeEpoch ? std::optional(reply) : std::nullopt;
 }
 

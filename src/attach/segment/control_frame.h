@@ -16,7 +16,7 @@ namespace ftnat::attach {
 constexpr port::MacAddress kBroadcastMac = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
 
 // Zero-padded to the size of a heartbeat with two VLAN tags.
-using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 88>;
+using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 128>;
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload);
 // The length to send of a frame that has `tags` and payload_bytes.
 inline std::size_t count_frame_bytes(const port::VlanTags& tags, std::size_t payload_bytes) {
@@ -38,17 +38,13 @@ std::optional<ArpPacket> parse_arp(const port::EthernetFrame& frame);
 // Sets the EtherType of `header`.
 ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packet);
 
-// What ARP probes show, or for the last two, reflected IPv4 probes: the sender's own, or a peer's that a
-// FaultLatch has kept. See PeerPathProber.
-enum class GatewayPath : std::uint8_t { kUnknown, kImpaired, kLossless, kIpImpaired, kIpLossless };
-
 // The payload of a frame with kEtherTypeProbe, in the nodes' byte order.
 struct SegmentHeartbeat {
   ProbeHeader header{};
   Health health = Health::kWithdrawn;
   std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
   std::uint8_t side = 0;        // The index of the sender's Side.
-  GatewayPath gateway_path = GatewayPath::kUnknown;
+  std::uint8_t reserved = 0;
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
   std::uint32_t spread_hash = 0;  // With SteeringMode::kSpread, of the group's addresses. Otherwise 0.
   NeighbourEntry neighbour;
@@ -57,6 +53,8 @@ struct SegmentHeartbeat {
   std::array<std::uint64_t, kGroupSize> sequences{};
   Epoch primary_epoch = 0;
   MonotonicNs timeout_ns = 0;
+  PathReport report;
+  std::array<PathMeasurement, kGroupSize> peer_paths;  // By node, on this side. See LinkProber.
   std::uint64_t tag = 0;  // Authenticates the other fields and the frame's source address.
 };
 static_assert(std::has_unique_object_representations_v<SegmentHeartbeat>);
@@ -67,23 +65,19 @@ ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbe
 std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
                                                         std::uint8_t group_id, const peer::SharedKey& key);
 
-// A probe of a PathMonitor, or its answer. Padding may follow it.
+// A probe of a PathMeter, or its answer. See ip_probe.h.
 struct PathProbe {
   ProbeHeader header{};
-  std::uint32_t host_fault_count = 0;  // The sender's part. See PathMonitor::handle_answer().
+  std::uint32_t host_fault_count = 0;  // Of a kPathAnswer: the sender's part. See PathMeter::handle_answer().
   std::uint64_t sequence = 0;
-  std::uint32_t loss_test_count = 0;        // Of the sender's monitor of this path.
-  std::uint16_t are_all_paths_failing = 0;  // Not 0: those from the sender to both other nodes.
-  std::uint8_t gets_ip_answers = 0;         // Not 0: a node answers the sender's IPv4 probes.
-  std::uint8_t had_reflection = 0;          // Not 0: the router returned them while the sender was the owner.
-  std::uint64_t tag = 0;                    // As in a SegmentHeartbeat.
+  std::uint64_t tag = 0;  // As in a SegmentHeartbeat. A kRouterProbe has only its random sequence number.
 };
 static_assert(std::has_unique_object_representations_v<PathProbe>);
 
-ControlFrame build_path_probe(port::EthernetHeader header, PathProbe probe, const peer::SharedKey& key);
-// Empty unless `frame` is an authentic kPathProbe, kPathAnswer or kPathProbeCopy of this group.
-std::optional<PathProbe> parse_path_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
-                                          const peer::SharedKey& key);
+PathProbe sign_peer_probe(PathProbe probe, const port::MacAddress& source, const peer::SharedKey& key);
+// Whether it is a kPathProbe or a kPathAnswer of this group from `source`.
+bool is_authentic_peer_probe(const PathProbe& probe, const port::MacAddress& source, std::uint8_t group_id,
+                             const peer::SharedKey& key);
 
 using VlanMask = std::bitset<port::kMaxVlanCount>;  // By index in XdpSettings::vlans.
 
@@ -122,6 +116,7 @@ struct FenceReply {
   std::uint32_t token = 0;
   Epoch epoch = 0;
   MonotonicNs request_ns = 0;  // When the request was sent.
+  bool fences_virtual_macs = false;
 };
 
 // Only the switch sees a request, so no other host can forge a reply with its nonce.

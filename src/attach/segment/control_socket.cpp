@@ -15,9 +15,10 @@ namespace ftnat::attach {
 namespace {
 
 // The kernel has removed the outer VLAN tag, so the EtherType is at offset 12, or at 16 behind an inner tag.
-void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
+// The IPv4 probes are those of classify_frame().
+void attach_class_filter(const FileDescriptor& socket, const port::MacAddress& mac, FrameClass frame_class) {
   const std::uint32_t probe_bytes = frame_class == FrameClass::kProbes ? UINT32_MAX : 0;
-  std::array<sock_filter, 15> instructions = {{
+  std::array<sock_filter, 19> instructions = {{
       BPF_STMT(BPF_LDX | BPF_IMM, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),
       BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_8021AD, 1, 0),
@@ -26,11 +27,15 @@ void attach_class_filter(const FileDescriptor& socket, FrameClass frame_class) {
       BPF_STMT(BPF_LD | BPF_H | BPF_IND, 12),
       BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypeProbe, 0, 2),
       BPF_STMT(BPF_LD | BPF_B | BPF_IND, ETH_HLEN + offsetof(ProbeHeader, operation)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kNeighbourList, 5, 4),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_IP, 0, 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kNeighbourList, 9, 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, ETH_P_IP, 0, 8),
       BPF_STMT(BPF_LD | BPF_H | BPF_IND, 22),  // The TTL and the protocol.
       BPF_STMT(BPF_ALU | BPF_OR, 1 << 8),      // A router may have decremented the TTL.
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kProbeTtl << 8 | kIpProtocolProbe, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kProbeTtl << 8 | kIpProtocolProbe, 4, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_IND, 23),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, IPPROTO_ICMP, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_IND, 38),  // An echo's identifier and sequence number.
+      BPF_JUMP(BPF_JMP | BPF_JEQ, load_frame_word(&mac[2]), 0, 1),
       BPF_STMT(BPF_RET, probe_bytes),
       BPF_STMT(BPF_RET, ~probe_bytes),
   }};
@@ -61,14 +66,14 @@ ControlSocket::ControlSocket(const port::Interface& interface, FrameClass frame_
       interface_index_(interface.index),
       descriptor_(open_packet_socket()),
       long_frame_descriptor_(open_packet_socket()) {
-  attach_class_filter(descriptor_, frame_class);
+  attach_class_filter(descriptor_, interface.mac, frame_class);
   const int enabled = 1;
   for (const int option : {PACKET_AUXDATA, PACKET_IGNORE_OUTGOING}) {
     check_system_call(setsockopt(descriptor_.get(), SOL_PACKET, option, &enabled, sizeof enabled),
                       "setting a packet socket option");
   }
   constexpr int kArpBufferBytes = 4 << 20;      // For the replies to thousands of requests.
-  constexpr int kProbeBufferBytes = 512 << 10;  // For the loss tests of all paths.
+  constexpr int kProbeBufferBytes = 512 << 10;  // For the frames of a short pause.
   set_socket_option(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE,
                     frame_class == FrameClass::kOther ? kArpBufferBytes : kProbeBufferBytes);
   // On a virtual link, a frame in the switch's queue to one node counts toward this buffer, which the frames
@@ -135,6 +140,14 @@ void ControlSocket::enable_promiscuous_mode() const {
   check_system_call(
       setsockopt(descriptor_.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &request, sizeof request),
       "enabling promiscuous mode on " + interface_name_);
+}
+
+void ControlSocket::accept_destination(const port::MacAddress& mac) const {
+  packet_mreq request{interface_index_, PACKET_MR_UNICAST, sizeof mac};
+  std::ranges::copy(mac, request.mr_address);
+  check_system_call(
+      setsockopt(descriptor_.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &request, sizeof request),
+      "adding a virtual MAC address to " + interface_name_);
 }
 
 }  // namespace ftnat::attach

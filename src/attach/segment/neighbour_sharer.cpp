@@ -4,12 +4,12 @@ namespace ftnat::attach {
 
 NeighbourSharer::NeighbourSharer(const port::Interface& interface, const port::XdpSettings& settings,
                                  Side side, NodeIndex self, const peer::SharedKey& key,
-                                 const ControlSocket& socket)
+                                 const ControlLink& link)
     : header_{.source = interface.mac, .tags = settings.vlans.at(0)},
       probe_header_{kProbeVersion, kNeighbourList, settings.group_id, static_cast<std::uint8_t>(self)},
       subnet_(settings.segments[to_index(side)].subnet),
       key_(key),
-      socket_(socket) {}
+      link_(link) {}
 
 void NeighbourSharer::set_peer(NodeIndex node, const port::MacAddress& mac, MonotonicNs expiry_ns,
                                bool is_new) {
@@ -49,7 +49,7 @@ MonotonicNs NeighbourSharer::send_queued_entries(MonotonicNs now_ns) {
       if (now_ns >= peer.expiry_ns.get()) continue;
       const std::uint64_t word = peer.mac.get();
       const auto mac = load_unaligned<port::MacAddress>(get_object_bytes(word).data());
-      socket_.send(build_neighbour_list({mac, header_.source, header_.tags}, list, key_));
+      link_.send(build_neighbour_list({mac, header_.source, header_.tags}, list, key_));
     }
   }
   next_send_ns_ = now_ns + kMillisecondNs;

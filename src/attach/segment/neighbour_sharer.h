@@ -3,16 +3,16 @@
 #pragma once
 
 #include "attach/segment/control_frame.h"
-#include "attach/segment/control_socket.h"
+#include "attach/segment/control_link.h"
 #include "attach/segment/neighbour_table.h"
 
 namespace ftnat::attach {
 
 class NeighbourSharer {
  public:
-  // `socket` outlives the sharer.
+  // `link` outlives the sharer.
   NeighbourSharer(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                  NodeIndex self, const peer::SharedKey& key, const ControlSocket& socket);
+                  NodeIndex self, const peer::SharedKey& key, const ControlLink& link);
 
   // The link thread calls it for each heartbeat. is_new: that node has just started, or was silent.
   void set_peer(NodeIndex node, const port::MacAddress& mac, MonotonicNs expiry_ns, bool is_new);
@@ -33,7 +33,7 @@ class NeighbourSharer {
   const ProbeHeader probe_header_;
   const Ipv4Prefix subnet_;
   const peer::SharedKey key_;
-  const ControlSocket& socket_;
+  const ControlLink& link_;
   std::array<Peer, kGroupSize> peers_;
   std::atomic<bool> has_new_peer_{false};  // Sequentially consistent: the task sees that peer.
   std::vector<NeighbourTable::SharedEntry> queued_entries_;

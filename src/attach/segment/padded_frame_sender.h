@@ -1,18 +1,18 @@
 #pragma once
 
 #include "attach/segment/control_frame.h"
-#include "attach/segment/control_socket.h"
+#include "attach/segment/control_link.h"
 
 namespace ftnat::attach {
 
 // Sends control frames that have the VLAN tags `tags`, padded with zeros.
 class PaddedFrameSender {
  public:
-  // `socket` outlives the sender.
-  PaddedFrameSender(const port::Interface& interface, const port::VlanTags& tags, const ControlSocket& socket)
+  // `link` outlives the sender.
+  PaddedFrameSender(const port::Interface& interface, const port::VlanTags& tags, const ControlLink& link)
       : mac_(interface.mac),
         tags_(tags),
-        socket_(socket),
+        link_(link),
         max_payload_bytes_(interface.mtu),
         buffer_(count_frame_bytes(tags, interface.mtu)) {}
 
@@ -23,13 +23,13 @@ class PaddedFrameSender {
   // payload_bytes includes the message.
   void send_frame(const ControlFrame& frame, std::size_t payload_bytes) {
     std::ranges::copy(frame, buffer_.begin());
-    socket_.send(Bytes(buffer_).first(count_frame_bytes(tags_, std::min(payload_bytes, max_payload_bytes_))));
+    link_.send(Bytes(buffer_).first(count_frame_bytes(tags_, std::min(payload_bytes, max_payload_bytes_))));
   }
 
  private:
   const port::MacAddress mac_;
   const port::VlanTags tags_;
-  const ControlSocket& socket_;
+  const ControlLink& link_;
   const std::size_t max_payload_bytes_;
   std::vector<std::uint8_t> buffer_;
 };

@@ -20,7 +20,9 @@ class ReplayFilter {
   enum class Verdict { kAccepted, kDuplicate, kUnverified };
 
   // Leaves room for the time.
-  static std::uint64_t generate_session_id() { return generate_random_word() >> 2; }
+  static std::uint64_t generate_session_id(const RandomSource& random = generate_random_word) {
+    return random() >> 2;
+  }
 
   ReplayFilter(NodeIndex self, std::uint64_t session_id) : self_(self), session_id_(session_id) {}
 

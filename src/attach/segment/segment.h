@@ -4,15 +4,17 @@
 // every packet that can steer traffic, it carries a fence token, so the switch filter drops a stale one.
 //
 // The group has up to three addresses, each with its own claim. The on-link pool is divided among the claims.
+// Its addresses resolve to the claim's virtual MAC (wire_format.h), so one frame to the switch moves them
+// all.
 #pragma once
 
 #include <mutex>
+#include <set>
 
-#include "attach/segment/announcement_pacer.h"
-#include "attach/segment/arp_path_prober.h"
 #include "attach/segment/control_frame.h"
 #include "attach/segment/control_socket.h"
 #include "attach/segment/neighbour_sharer.h"
+#include "attach/segment/router_path.h"
 #include "base/address_set.h"
 #include "base/clock.h"
 #include "base/poll_waker.h"
@@ -22,8 +24,15 @@
 namespace ftnat::attach {
 
 // Throws InputError if too many addresses of `pool` are in the outside subnet to announce, or if one is the
-// gateway or the broadcast address.
+// gateway, a probe address or the broadcast address.
 void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& pool);
+
+// How a segment's classes reach the machine.
+struct SegmentEnvironment {
+  const Clock& clock;
+  ControlLinkOpener open_link = open_control_socket;
+  RandomSource random = generate_random_word;
+};
 
 // As a task it reads the control socket and runs the timers. Any thread may call the other methods. Only
 // resolve_neighbour() and set_pool() take the lock, which the task holds while it announces up to 1,024
@@ -31,7 +40,7 @@ void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& poo
 class Segment final : public Task, public port::NextHopResolver {
  public:
   Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side, NodeIndex self,
-          const peer::SharedKey& key, const Clock& clock);
+          const peer::SharedKey& key, const SegmentEnvironment& environment);
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
@@ -46,6 +55,11 @@ class Segment final : public Task, public port::NextHopResolver {
   void set_pool(const AddressSet& pool);
   // The node answers ARP for the addresses in claim_mask until expiry_ns. A new claim announces them.
   void set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, MonotonicNs now_ns);
+  // The node uses its probe address until expiry_ns.
+  void renew_probe_address(MonotonicNs expiry_ns, MonotonicNs now_ns);
+  // For each heartbeat of another node.
+  void record_peer_state(Health health, std::uint8_t claim_mask);
+  void set_virtual_macs_fenced(bool are_fenced) { are_virtual_macs_fenced_.set(are_fenced); }
   // While the port may be receiving nothing, it only answers for its claims, since another node may have
   // taken them.
   void set_port_silent(bool is_silent);
@@ -61,7 +75,9 @@ class Segment final : public Task, public port::NextHopResolver {
     return steering_packet_counts_[claim_index].get();
   }
   // Empty until the gateway has answered in the first VLAN.
-  [[nodiscard]] std::optional<ArpPathProber::Router> get_gateway() const;
+  [[nodiscard]] std::optional<RouterAddresses> get_gateway() const;
+  // The sender address of an ARP request to the gateway that steers no traffic.
+  [[nodiscard]] Ipv4Address get_neutral_address() const;
   [[nodiscard]] bool is_gateway_silent() const;
   // Whether a neighbour has ever answered, and there is a gateway that is not silent.
   [[nodiscard]] bool has_answering_gateway() const {
@@ -75,7 +91,6 @@ class Segment final : public Task, public port::NextHopResolver {
   struct AnnouncementTimer {
     MonotonicNs interval_ns = 0;
     MonotonicNs deadline_ns = 0;
-    AnnouncementPacer pacer;
   };
 
   // The caller of these holds mutex_.
@@ -84,20 +99,28 @@ class Segment final : public Task, public port::NextHopResolver {
   void run_timers(MonotonicNs now_ns);
   // Returns the time of the next call.
   MonotonicNs send_queued_requests(MonotonicNs now_ns);
-  // These two return the time of the next announcement.
+  // Returns the time of the next announcement.
   MonotonicNs send_due_announcements(MonotonicNs now_ns);
-  MonotonicNs send_paced_announcements(MonotonicNs now_ns);
-  // Returns false, and sends nothing, unless the node claims the packet's sender address.
+  void announce_claim(std::size_t claim_index);
+  void announce_new_pool_addresses(MonotonicNs now_ns);
+  bool announce_address(Ipv4Address address);
+  // Both return false, and send nothing, unless the node has the claim. The second sets the sender's MAC
+  // address.
+  bool send_steering_frame(std::size_t claim_index, bool is_virtual,
+                           const std::function<ControlFrame(const port::MacAddress& source)>& build_frame);
   bool send_steering_packet(const port::MacAddress& destination, const port::VlanTags& tags,
-                            const ArpPacket& packet);
+                            ArpPacket packet);
   void send_arp_request(const port::NextHop& hop);
+  [[nodiscard]] std::optional<Ipv4Address> get_probe_address() const;
 
   const Clock& clock_;
   const port::Interface interface_;
   const port::XdpSettings settings_;
   const port::SegmentSettings& link_;
   const std::shared_ptr<const port::RouteTable> routes_;
-  ControlSocket socket_;
+  const std::optional<Ipv4Address> probe_address_;
+  const Ipv4Address link_local_address_;
+  const std::unique_ptr<ControlLink> socket_;
   NeighbourSharer sharer_;
   PollWaker waker_;
   port::SourceMac source_mac_;
@@ -106,11 +129,15 @@ class Segment final : public Task, public port::NextHopResolver {
   std::atomic<MonotonicNs> claim_expiry_ns_{MonotonicNs{0}};
   std::atomic<std::uint8_t> claim_mask_{0};
   std::atomic<std::uint8_t> announcement_mask_{0};
+  std::atomic<std::uint8_t> peer_claim_mask_{0};
+  Relaxed<MonotonicNs> probe_address_expiry_ns_;
+  Relaxed<bool> are_virtual_macs_fenced_;
   std::atomic<bool> should_probe_{false};
   std::atomic<bool> is_port_silent_{false};
   std::array<Relaxed<std::uint32_t>, kGroupSize> steering_packet_counts_;
   Counter unanswered_gateway_probe_count_;
   Counter arp_reply_count_;
+  Relaxed<bool> is_link_local_address_answered_;
   std::array<Counter, port::kMaxVlanCount> gateway_reply_counts_;
   Counter gateway_mac_;  // Its first six bytes, or 0.
   Counter progress_count_;
@@ -121,6 +148,12 @@ class Segment final : public Task, public port::NextHopResolver {
   port::VlanTags gateway_tags_ GUARDED_BY(mutex_);  // Where the gateway last answered.
   std::map<Ipv4Address, std::size_t> claim_indexes_
       GUARDED_BY(mutex_);  // Of the group's and the on-link addresses.
+  bool has_on_link_pool_ GUARDED_BY(mutex_) = false;
+  // A neighbour may have another MAC address for a new pool address. So it is announced once at once, and
+  // once more at a rate that a router's limit on ARP passes.
+  std::set<Ipv4Address> new_pool_addresses_ GUARDED_BY(mutex_);
+  std::set<Ipv4Address> pool_addresses_to_repeat_ GUARDED_BY(mutex_);
+  MonotonicNs next_repetition_ns_ GUARDED_BY(mutex_) = 0;
   std::array<AnnouncementTimer, kGroupSize> announcement_timers_ GUARDED_BY(mutex_);
   MonotonicNs next_gateway_probe_ns_ GUARDED_BY(mutex_) = 0;
   MonotonicNs next_learning_frame_ns_ GUARDED_BY(mutex_) = 0;

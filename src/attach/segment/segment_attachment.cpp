@@ -9,7 +9,7 @@ constexpr MonotonicNs kFirstReplyTimeoutNs = 300 * kMillisecondNs;
 // A node whose link thread has stalled stops answering ARP after this, while its successor still repeats its
 // announcements.
 constexpr MonotonicNs kClaimLifetimeNs = 100 * kMillisecondNs;
-constexpr MonotonicNs kPeerVerdictTimeoutNs = 400 * kMillisecondNs;
+constexpr MonotonicNs kProbeAddressLifetimeNs = ForwardingLimits().read_lease_ns;
 constexpr MonotonicNs kSelfTestDurationNs = 2 * kSecondNs;
 // By address. The first forwarder claims it, so a node's loss moves only its own addresses, and with two
 // addresses to the idle node.
@@ -32,16 +32,20 @@ std::uint32_t compute_spread_hash(const port::XdpSettings& settings, SteeringMod
 
 SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& interfaces,
                                      const port::XdpSettings& settings, SteeringMode mode, NodeIndex self,
-                                     const peer::SharedKey& key, const Clock& clock)
-    : clock_(clock),
+                                     const peer::SharedKey& key, const SegmentEnvironment& environment)
+    : clock_(environment.clock),
       self_(self),
       spread_hash_(compute_spread_hash(settings, mode)),
+      has_other_gateways_(settings.has_other_gateways),
       can_detect_isolation_(settings.has_other_gateways &&
                             (settings.segments[0].gateway || settings.segments[1].gateway)),
-      segments_{Segment(interfaces[0], settings, Side::kInside, self, key, clock),
-                Segment(interfaces[1], settings, Side::kOutside, self, key, clock)},
-      probers_{SegmentProber(interfaces[0], settings, Side::kInside, self, session_id_, key, segments_[0]),
-               SegmentProber(interfaces[1], settings, Side::kOutside, self, session_id_, key, segments_[1])} {
+      session_id_(ReplayFilter::generate_session_id(environment.random)),
+      segments_{Segment(interfaces[0], settings, Side::kInside, self, key, environment),
+                Segment(interfaces[1], settings, Side::kOutside, self, key, environment)},
+      probers_{SegmentProber(interfaces[0], settings, Side::kInside, self, session_id_, key, segments_[0],
+                             environment),
+               SegmentProber(interfaces[1], settings, Side::kOutside, self, session_id_, key, segments_[1],
+                             environment)} {
   MonotonicNs now_ns = clock_.get_monotonic_ns();
   for (const MonotonicNs deadline_ns = now_ns + kFirstReplyTimeoutNs;
        now_ns < deadline_ns && !get_path_fault(now_ns).empty(); now_ns = clock_.get_monotonic_ns()) {
@@ -51,7 +55,7 @@ SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& inter
 }
 
 void SegmentAttachment::set_mtus(port::SideMtus mtus) {
-  for (std::size_t side = 0; side < mtus.size(); ++side) probers_[side].get_path_prober().set_mtu(mtus[side]);
+  for (std::size_t side = 0; side < mtus.size(); ++side) probers_[side].get_link_prober().set_mtu(mtus[side]);
 }
 
 void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
@@ -70,14 +74,22 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
     prober.set_isolated(is_isolated());
     prober.update_fault(is_echo_expected, heartbeat.timeout_ns, now_ns);
   }
-  update_quality(heartbeat, now_ns);
+  update_quality(now_ns);
   if (!get_path_fault(now_ns).empty()) states[self_].health = Health::kWithdrawn;
-  drop_stale_claims(heartbeat, now_ns);
-  const bool is_gateway = heartbeat.adopted_epoch == 0;
-  if (is_gateway && !quality_.impairment.empty()) {
-    // Its own link may have lost the late heartbeats, and no peer network says so. It waits until the other
-    // gateway is absent.
-    for (ForwarderState& state : states) state.is_suspected = state == port::kAbsentForwarder;
+  const bool is_stale = may_be_replaced(heartbeat, now_ns);
+  last_heartbeat_ns_ = now_ns;
+  if (is_stale) claim_mask_ = 0;
+  if (heartbeat.adopted_epoch == 0) {  // A gateway.
+    const bool has_faulty_link =
+        std::ranges::any_of(quality_.report, port::is_faulty) || !vlan_hold_down_.get_impairment().empty();
+    for (ForwarderState& state : states) {
+      // Its own link may have lost the late heartbeats, and no peer network says so. It waits until the other
+      // gateway is absent.
+      if (has_faulty_link) state.is_suspected = state == port::kAbsentForwarder;
+      // The epoch that a gateway has seen does not rank it.
+      if (has_other_gateways_ && state != port::kAbsentForwarder)
+        state.primary_epoch = heartbeat.nodes[self_].primary_epoch;
+    }
   }
   std::uint8_t claim_mask = 0;
   for (std::size_t index = 0; index < kGroupSize; ++index) claim_mask |= should_claim(index, states) << index;
@@ -85,44 +97,40 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
   const bool was_withdrawn = std::exchange(is_withdrawn_, states[self_].health == Health::kWithdrawn);
   for (Segment& segment : segments_) {
     segment.set_claims(claim_mask, now_ns + kClaimLifetimeNs, now_ns);
+    if (!is_stale) segment.renew_probe_address(now_ns + kProbeAddressLifetimeNs, now_ns);
     if (was_isolated && is_only_gateway_) segment.probe_neighbour();  // Now from the group's address.
     // Meanwhile the nodes may have let a gateway that receives nothing announce the addresses.
     if (can_detect_isolation_ && was_withdrawn && !is_withdrawn_) segment.repeat_announcements(claim_mask);
   }
   for (SegmentProber& prober : probers_) {
-    prober.get_path_prober().set_reflection((claim_mask & 1) != 0, is_gateway);
     prober.send_frames({.health = states[self_].health,
                         .claim_mask = claim_mask,
                         .spread_hash = spread_hash_,
                         .primary_epoch = states[self_].primary_epoch,
-                        .timeout_ns = heartbeat.timeout_ns},
+                        .timeout_ns = heartbeat.timeout_ns,
+                        .report = quality_.report},
                        now_ns);
   }
 }
 
-// When all links are congested, the node with the first verdict must not add its traffic to another's.
-void SegmentAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
-  hold_down_.update_impairment(find_impairment(), now_ns);
-  quality_ = hold_down_.create_quality(heartbeat);
-  quality_.is_only_peer_path_impaired = probers_[0].get_path_prober().is_only_peer_path_impaired() ||
-                                        probers_[1].get_path_prober().is_only_peer_path_impaired();
-  if (quality_.impairment.empty()) {
-    peer_verdict_deadline_ns_ = now_ns + kPeerVerdictTimeoutNs;
-  } else if (!probers_[0].get_path_prober().are_peers_failing() &&
-             !probers_[1].get_path_prober().are_peers_failing()) {
-    peer_verdict_deadline_ns_ = 0;
+void SegmentAttachment::update_quality(MonotonicNs now_ns) {
+  std::array<PathReport, kGroupSize> reports;
+  std::size_t report_count = 0;
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if (segment_router_.get_states()[node] != port::kAbsentForwarder)
+      reports[report_count++] = newest_heartbeats_[node].report;
   }
-  quality_.should_keep_traffic |= !quality_.impairment.empty() && now_ns < peer_verdict_deadline_ns_;
-}
-
-std::string_view SegmentAttachment::find_impairment() {
-  const std::string_view impairment = describe_impairment(probers_[0].get_path_prober().get_impairment(),
-                                                          probers_[1].get_path_prober().get_impairment());
-  if (!impairment.empty()) return impairment;
-  if (probers_[0].has_missing_vlan()) return "the inside link does not pass every VLAN of datapath.xdp.vlans";
-  if (probers_[1].has_missing_vlan())
-    return "the outside link does not pass every VLAN of datapath.xdp.vlans";
-  return {};
+  quality_ = judge_.judge_paths(
+      {probers_[0].get_link_prober().get_measurement(), probers_[1].get_link_prober().get_measurement()},
+      std::span(reports).first(report_count), now_ns);
+  // Another node's port passes that VLAN.
+  vlan_hold_down_.update_impairment(
+      probers_[0].has_missing_vlan()   ? "the inside link does not pass every VLAN of datapath.xdp.vlans"
+      : probers_[1].has_missing_vlan() ? "the outside link does not pass every VLAN of datapath.xdp.vlans"
+                                       : "",
+      now_ns);
+  if (!quality_.is_degraded() && !vlan_hold_down_.get_impairment().empty())
+    quality_.override_impairment(vlan_hold_down_.get_impairment());
 }
 
 // A heartbeat that one segment has delayed must not undo a later one from the other segment.
@@ -135,6 +143,7 @@ void SegmentAttachment::receive_heartbeats(MonotonicNs now_ns) {
           if (heartbeat.session_id == newest.session_id && heartbeat.sequences[node] < newest.sequences[node])
             return;
           newest = heartbeat;
+          for (SegmentProber& side : probers_) side.get_link_prober().refresh_peer(heartbeat, now_ns);
           segment_router_.handle_heartbeat(
               node, {.health = heartbeat.health, .primary_epoch = heartbeat.primary_epoch},
               heartbeat.timeout_ns, now_ns);
@@ -169,17 +178,16 @@ bool SegmentAttachment::is_isolated() const {
 }
 
 // A member that was cut from both peers, or paused, for a read lease may have been replaced. It ignores the
-// heartbeats of its replacement, which has the same index, so it would not yield the addresses to that one.
-void SegmentAttachment::drop_stale_claims(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
-  const bool was_paused =
-      now_ns - std::exchange(last_heartbeat_ns_, now_ns) > ForwardingLimits().read_lease_ns;
+// heartbeats of its replacement, which has the same index, so it would not yield the group's addresses or its
+// probe address to that one.
+bool SegmentAttachment::may_be_replaced(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) const {
+  const bool was_paused = now_ns - last_heartbeat_ns_ > ForwardingLimits().read_lease_ns;
   const bool is_cut_off =
       std::ranges::count(heartbeat.nodes, true, &ForwarderState::is_suspected) == kGroupSize - 1;
   const ForwarderState& state = heartbeat.nodes[self_];
   const bool is_member = heartbeat.adopted_epoch != 0;  // A gateway has no peer network.
-  if (is_member && state.health == Health::kWithdrawn &&
-      (was_paused || (is_cut_off && state.primary_epoch == 0)))
-    claim_mask_ = 0;
+  return is_member && state.health == Health::kWithdrawn &&
+         (was_paused || (is_cut_off && state.primary_epoch == 0));
 }
 
 // A gateway that is dead withdraws every node, but on-link hosts still need an owner for the addresses. That

@@ -16,7 +16,8 @@ class SegmentAttachment final : public Attachment {
   // `interfaces` is indexed by Side. Waits briefly for the switch filter's first reply: a bootstrap or a
   // recovery must know the fence's epoch before it chooses its own.
   SegmentAttachment(const std::array<port::Interface, 2>& interfaces, const port::XdpSettings& settings,
-                    SteeringMode mode, NodeIndex self, const peer::SharedKey& key, const Clock& clock);
+                    SteeringMode mode, NodeIndex self, const peer::SharedKey& key,
+                    const SegmentEnvironment& environment);
 
   [[nodiscard]] port::NextHopResolvers get_resolvers() override { return {&segments_[0], &segments_[1]}; }
   [[nodiscard]] std::vector<Task*> get_tasks() override { return {&segments_[0], &segments_[1]}; }
@@ -31,10 +32,9 @@ class SegmentAttachment final : public Attachment {
  private:
   [[nodiscard]] bool should_expect_echo(const port::ForwarderStates& states, MonotonicNs now_ns);
   [[nodiscard]] bool is_isolated() const;
-  [[nodiscard]] std::string_view find_impairment();
-  void drop_stale_claims(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  [[nodiscard]] bool may_be_replaced(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) const;
   [[nodiscard]] bool may_claim_while_withdrawn(const ForwarderState& own_state) const;
-  void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  void update_quality(MonotonicNs now_ns);
   void receive_heartbeats(MonotonicNs now_ns);
   [[nodiscard]] SteeringMode choose_mode() const;
   [[nodiscard]] bool should_claim(std::size_t address_index, port::ForwarderStates states) const;
@@ -42,15 +42,16 @@ class SegmentAttachment final : public Attachment {
   const Clock& clock_;
   const NodeIndex self_;
   const std::uint32_t spread_hash_;  // See SegmentHeartbeat.
+  const bool has_other_gateways_;
   const bool can_detect_isolation_;
-  const std::uint64_t session_id_ = ReplayFilter::generate_session_id();
+  const std::uint64_t session_id_;
   std::array<Segment, 2> segments_;
   std::array<SegmentProber, 2> probers_;
   port::Router segment_router_{SteeringMode::kPrimary};         // Knows only the heartbeats on the segments.
   std::array<SegmentHeartbeat, kGroupSize> newest_heartbeats_;  // Of either segment.
-  port::HoldDownTimer hold_down_;
+  port::PathJudge judge_{describe_link};
+  port::HoldDownTimer vlan_hold_down_;
   PathQuality quality_;
-  MonotonicNs peer_verdict_deadline_ns_ = 0;
   MonotonicNs self_test_end_ns_ = 0;
   MonotonicNs last_heartbeat_ns_ = 0;
   std::uint8_t claim_mask_ = 0;

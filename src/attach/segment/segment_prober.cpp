@@ -14,7 +14,8 @@ constexpr MonotonicNs kFilterTimeoutNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kMinEchoTimeoutNs = 30 * kMillisecondNs;
 constexpr MonotonicNs kArpProbeIntervalNs = 250 * kMillisecondNs;
 constexpr MonotonicNs kMaxHeartbeatIntervalNs = 5 * kMillisecondNs;
-constexpr std::size_t kMaxChallengeCount = 4;  // With each heartbeat.
+constexpr MonotonicNs kMaxRepetitionIntervalNs = 10 * kMillisecondNs;  // Of an unchanged heartbeat.
+constexpr std::size_t kMaxChallengeCount = 4;                          // With each heartbeat.
 constexpr MonotonicNs kWarningDelayNs = kSecondNs;
 constexpr MonotonicNs kWarningIntervalNs = 30 * kSecondNs;
 constexpr std::string_view kSilentGatewayFault = "the gateway of a traffic interface does not answer ARP";
@@ -23,7 +24,7 @@ constexpr std::string_view kSilentGatewayFault = "the gateway of a traffic inter
 
 SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
                              NodeIndex self, std::uint64_t session_id, const peer::SharedKey& key,
-                             Segment& segment)
+                             Segment& segment, const SegmentEnvironment& environment)
     : interface_(interface),
       tags_(settings.vlans.at(0)),
       group_id_(settings.group_id),
@@ -33,15 +34,18 @@ SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSe
       side_(side),
       self_(self),
       key_(key),
+      fence_nonce_(environment.random()),
       segment_(segment),
-      socket_(interface, FrameClass::kProbes),
-      path_prober_(interface, settings, side, self, key, socket_),
-      vlan_sender_(interface, VlanProber::find_longest_tags(settings), socket_),
-      vlan_prober_(settings, side, self, interface.mac, key, segment.get_gateway_reply_counts(),
-                   [this](const ControlFrame& frame, bool is_full_size) {
-                     vlan_sender_.send_frame(frame,
-                                             is_full_size ? path_prober_.get_mtu() : sizeof(VlanProbe));
-                   }),
+      clock_(environment.clock),
+      socket_(environment.open_link(interface, FrameClass::kProbes)),
+      link_prober_(interface, settings, side, self, key, *socket_, environment.random),
+      vlan_sender_(interface, VlanProber::find_longest_tags(settings), *socket_),
+      vlan_prober_(
+          settings, side, self, interface.mac, key, segment.get_gateway_reply_counts(),
+          [this](const ControlFrame& frame, bool is_full_size) {
+            vlan_sender_.send_frame(frame, is_full_size ? link_prober_.get_mtu() : sizeof(VlanProbe));
+          },
+          [&segment] { return segment.get_neutral_address(); }),
       replay_filter_(self, session_id),
       fault_(find_fault()) {}
 
@@ -49,7 +53,7 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
                                    MonotonicNs now_ns) {
   constexpr int kMaxFrameCount = 2048;  // More than the socket holds.
   for (int index = 0; index < kMaxFrameCount; ++index) {
-    const std::optional<port::EthernetFrame> frame = socket_.receive();
+    const std::optional<port::EthernetFrame> frame = socket_->receive();
     if (!frame) return;
     if (const std::optional<FenceReply> reply = parse_fence_reply(*frame, group_id_, fence_nonce_)) {
       handle_fence_reply(*reply, now_ns);
@@ -57,7 +61,7 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
                heartbeat && heartbeat->header.node != self_ && heartbeat->side == to_index(side_)) {
       if (handle_heartbeat(frame->header.source, *heartbeat, now_ns)) accept_heartbeat(*heartbeat);
     } else {
-      path_prober_.handle_frame(*frame);
+      link_prober_.handle_frame(*frame, now_ns);
       vlan_prober_.handle_frame(*frame);
     }
   }
@@ -66,9 +70,10 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
 void SegmentProber::handle_fence_reply(const FenceReply& reply, MonotonicNs now_ns) {
   constexpr MonotonicNs kTickNs{1 << kTickShift};
   const MonotonicNs switch_ns = kTickNs * std::int64_t{reply.token};
-  suspension_.check_lower_bound(switch_ns, get_monotonic_ns());  // now_ns may precede the arrival.
+  suspension_.check_lower_bound(switch_ns, clock_.get_monotonic_ns());  // now_ns may precede the arrival.
   suspension_.add_upper_bound(switch_ns + kTickNs, reply.request_ns);
   if (!suspension_.was_suspended(now_ns)) segment_.get_source_mac().set_token(reply.token);
+  segment_.set_virtual_macs_fenced(reply.fences_virtual_macs);
   filter_epoch_ = std::max(filter_epoch_.value_or(Epoch{0}), reply.epoch);
   filter_silence_.restart(now_ns);
 }
@@ -93,7 +98,8 @@ bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
       segment_.repeat_announcements(1U << index);
   }
   if (heartbeat.claim_mask != 0) segment_.get_recent_neighbours().add_peer_entry(heartbeat.neighbour);
-  path_prober_.refresh_peer(heartbeat, source, now_ns + kPeerLifetimeNs);
+  segment_.record_peer_state(heartbeat.health, heartbeat.claim_mask);
+  link_prober_.set_peer_mac(heartbeat, source);
   segment_.get_neighbour_sharer().set_peer(
       node, source, now_ns + kPeerLifetimeNs,
       now_ns >= peer.expiry_ns || heartbeat.session_id != peer.heartbeat.session_id);
@@ -106,12 +112,12 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   for (std::size_t index = 0; index < kGroupSize; ++index)
     heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
   heartbeat.neighbour = segment_.get_recent_neighbours().get_next_entry();
-  heartbeat.gateway_path = path_prober_.get_gateway_path();
+  heartbeat.peer_paths = link_prober_.get_peer_paths();
   heartbeat.side = to_index(side_);
   replay_filter_.stamp_heartbeat(heartbeat, now_ns);
   const auto send_heartbeat = [&](const port::MacAddress& destination) {
     const ControlFrame frame = build_segment_heartbeat({destination, interface_.mac, tags_}, heartbeat, key_);
-    socket_.send(Bytes(frame).first(count_frame_bytes(tags_, sizeof heartbeat)));
+    socket_->send(Bytes(frame).first(count_frame_bytes(tags_, sizeof heartbeat)));
   };
   if (now_ns >= next_broadcast_ns_) {
     next_broadcast_ns_ = now_ns + kBroadcastIntervalNs;
@@ -125,17 +131,17 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     heartbeat.sequences[challenge.node] = challenge.sequence;
     send_heartbeat(challenge.destination);
   }
-  path_prober_.send_due_probes(segment_.get_gateway(), now_ns);
+  link_prober_.send_due_probes(segment_.get_gateway(), (heartbeat.claim_mask & 1) != 0, now_ns);
   vlan_prober_.send_due_probes(now_ns);
   if (std::exchange(probed_epoch_, heartbeat.primary_epoch) == heartbeat.primary_epoch &&
       now_ns < next_port_probe_ns_)
     return;
   next_port_probe_ns_ = now_ns + kPortProbeIntervalNs;
-  has_carrier_ = socket_.has_carrier();
+  has_carrier_ = socket_->has_carrier();
   if (!requires_filter_ && !is_filter_optional_) return;
   const ControlFrame request =
       build_fence_request(interface_.mac, group_id_, group_addresses_, probed_epoch_, fence_nonce_, now_ns);
-  socket_.send(Bytes(request).first(count_frame_bytes({}, 0)));
+  socket_->send(Bytes(request).first(count_frame_bytes({}, 0)));
 }
 
 // The heartbeats share a link with the traffic, so an unchanged state is repeated only 10 times in its
@@ -146,7 +152,7 @@ bool SegmentProber::schedule_heartbeat(const SegmentHeartbeat& heartbeat, Monoto
                     value.timeout_ns);
   };
   if (now_ns < next_heartbeat_ns_ && get_state(heartbeat) == get_state(sent_heartbeat_)) return false;
-  next_heartbeat_ns_ = now_ns + std::min(heartbeat.timeout_ns / 10, port::PathMonitor::kProbeIntervalNs);
+  next_heartbeat_ns_ = now_ns + std::min(heartbeat.timeout_ns / 10, kMaxRepetitionIntervalNs);
   sent_heartbeat_ = heartbeat;
   return true;
 }

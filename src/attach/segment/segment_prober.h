@@ -7,7 +7,7 @@
 
 #include <functional>
 
-#include "attach/segment/peer_path_prober.h"
+#include "attach/segment/link_prober.h"
 #include "attach/segment/replay_filter.h"
 #include "attach/segment/segment.h"
 #include "attach/segment/vlan_prober.h"
@@ -21,7 +21,8 @@ namespace ftnat::attach {
 class SegmentProber {
  public:
   SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                NodeIndex self, std::uint64_t session_id, const peer::SharedKey& key, Segment& segment);
+                NodeIndex self, std::uint64_t session_id, const peer::SharedKey& key, Segment& segment,
+                const SegmentEnvironment& environment);
 
   // Passes the other nodes' heartbeats to accept_heartbeat, except for replayed ones.
   void receive_frames(const std::function<void(const SegmentHeartbeat&)>& accept_heartbeat,
@@ -40,7 +41,7 @@ class SegmentProber {
   [[nodiscard]] bool has_recent_arp_reply(MonotonicNs now_ns) const { return now_ns < arp_reply_expiry_ns_; }
   // Whether it has a fault other than a silent gateway, which all nodes may have.
   [[nodiscard]] bool has_own_fault() const;
-  [[nodiscard]] PeerPathProber& get_path_prober() { return path_prober_; }
+  [[nodiscard]] LinkProber& get_link_prober() { return link_prober_; }
   [[nodiscard]] bool has_missing_vlan() const { return vlan_prober_.has_missing_vlan(); }
   [[nodiscard]] std::uint8_t get_claim_mask(NodeIndex node) const {
     return peers_[node].heartbeat.claim_mask;
@@ -80,10 +81,11 @@ class SegmentProber {
   const Side side_;
   const std::uint8_t self_;
   const peer::SharedKey key_;
-  const std::uint64_t fence_nonce_ = generate_random_word();
+  const std::uint64_t fence_nonce_;
   Segment& segment_;
-  ControlSocket socket_;
-  PeerPathProber path_prober_;
+  const Clock& clock_;
+  const std::unique_ptr<ControlLink> socket_;
+  LinkProber link_prober_;
   PaddedFrameSender vlan_sender_;
   VlanProber vlan_prober_;
   std::array<Peer, kGroupSize> peers_;

@@ -50,6 +50,7 @@ static __always_inline int answer_probe(struct __sk_buff* frame, struct ethhdr* 
   bpf_spin_unlock(&record->lock);
 
   probe.header.operation = kFenceReply;
+  probe.header.node = kFencesVirtualMacs;
   probe.token = bpf_htonl(get_current_tick());
   probe.epoch = bpf_cpu_to_be64(epoch);
   const struct TokenMac filter_mac = {kTokenMacMarker, group_id, ~0U};
@@ -67,11 +68,12 @@ SEC("tc")
 int filter_frame(struct __sk_buff* frame) {
   struct ethhdr header;
   if (bpf_skb_load_bytes(frame, 0, &header, sizeof header) < 0) return TC_ACT_UNSPEC;
-  if (header.h_proto == bpf_htons(kEtherTypeProbe)) return answer_probe(frame, &header);
   struct TokenMac* source = (struct TokenMac*)header.h_source;
-  if (source->marker != kTokenMacMarker || source->group_id != group_id) return TC_ACT_UNSPEC;
+  if ((source->marker != kTokenMacMarker && source->marker != kVirtualTokenMacMarker) || source->group_id != group_id)
+    return header.h_proto == bpf_htons(kEtherTypeProbe) ? answer_probe(frame, &header) : TC_ACT_UNSPEC;
   const __u32 age_ticks = (get_current_tick() - bpf_ntohl(source->node_and_token)) & kTokenMask;
   if (age_ticks >= kTokenLifetimeTicks) return TC_ACT_SHOT;
   source->node_and_token &= ~bpf_htonl(kTokenMask);
+  if (source->marker == kVirtualTokenMacMarker) source->marker = kVirtualMacMarker;
   return bpf_skb_store_bytes(frame, ETH_ALEN, source, ETH_ALEN, 0) < 0 ? TC_ACT_SHOT : TC_ACT_UNSPEC;
 }

@@ -21,7 +21,8 @@ std::uint32_t hash_vlan_settings(const port::XdpSettings& settings, Side side) {
 
 VlanProber::VlanProber(const port::XdpSettings& settings, Side side, NodeIndex self,
                        const port::MacAddress& mac, const peer::SharedKey& key,
-                       std::span<const Counter> gateway_reply_counts, FrameSender send_frame)
+                       std::span<const Counter> gateway_reply_counts, FrameSender send_frame,
+                       AddressGetter get_arp_sender)
     : group_id_(settings.group_id),
       self_(self),
       mac_(mac),
@@ -29,7 +30,8 @@ VlanProber::VlanProber(const port::XdpSettings& settings, Side side, NodeIndex s
       settings_hash_(hash_vlan_settings(settings, side)),
       key_(key),
       gateway_reply_counts_(gateway_reply_counts),
-      send_frame_(std::move(send_frame)) {
+      send_frame_(std::move(send_frame)),
+      get_arp_sender_(std::move(get_arp_sender)) {
   const port::VlanTags& longest_tags = find_longest_tags(settings);
   for (const port::VlanTags& tags : settings.vlans)
     vlans_.push_back({.tags = tags,
@@ -85,8 +87,9 @@ void VlanProber::probe_vlan(std::size_t index) {
     send_message(vlan, kBroadcastMac, kVlanProbe, round_);
   if (!is_due || !gateway_) return;
   ++vlan.unanswered_arp_count;
-  send_frame_(build_arp_frame({kBroadcastMac, mac_, vlan.tags}, {true, mac_, {}, {}, *gateway_}),
-              vlan.has_full_size_probes);
+  send_frame_(
+      build_arp_frame({kBroadcastMac, mac_, vlan.tags}, {true, mac_, get_arp_sender_(), {}, *gateway_}),
+      vlan.has_full_size_probes);
 }
 
 void VlanProber::finish_round() {

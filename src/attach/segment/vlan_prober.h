@@ -2,7 +2,7 @@
 // clock. Only the link thread uses it, and with a single VLAN it does nothing.
 //
 // Each round sends one probe in each VLAN, to the node that last answered there. While none does, the probe
-// is a broadcast, and the gateway gets an ARP probe too. A VLAN works if either is answered. Each answer
+// is a broadcast, and the gateway gets an ARP request too. A VLAN works if either is answered. Each answer
 // lists its sender's working VLANs, so a VLAN in which no node gets an answer impairs none.
 //
 // Time is counted in rounds, so a pause of the owner ages nothing.
@@ -18,13 +18,15 @@ namespace ftnat::attach {
 class VlanProber {
  public:
   using FrameSender = std::function<void(const ControlFrame& frame, bool is_full_size)>;
+  using AddressGetter = std::function<Ipv4Address()>;
 
   // gateway_reply_counts has the gateway's ARP replies in each VLAN, and outlives the prober.
+  // get_arp_sender returns the sender address of an ARP request to the gateway.
   VlanProber(const port::XdpSettings& settings, Side side, NodeIndex self, const port::MacAddress& mac,
              const peer::SharedKey& key, std::span<const Counter> gateway_reply_counts,
-             FrameSender send_frame);
+             FrameSender send_frame, AddressGetter get_arp_sender);
 
-  // The VLAN with the longest frames. Its probes have the full size, unless PeerPathProber covers it.
+  // The VLAN with the longest frames. Its probes have the full size, unless LinkProber covers it.
   static const port::VlanTags& find_longest_tags(const port::XdpSettings& settings);
 
   // Ignores a frame that is neither a VLAN probe nor an answer.
@@ -58,6 +60,7 @@ class VlanProber {
   const peer::SharedKey key_;
   const std::span<const Counter> gateway_reply_counts_;
   const FrameSender send_frame_;
+  const AddressGetter get_arp_sender_;
   std::vector<Vlan> vlans_;
   std::uint64_t round_ = generate_random_word() >> 1;  // Random, so that recorded answers do not count.
   std::size_t next_index_ = 0;

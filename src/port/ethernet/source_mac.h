@@ -18,6 +18,8 @@ static_assert(ForwardingLimits().read_lease_ns.get_value() >> kTickShift == kTok
 // it.
 class alignas(kCacheLineBytes) SourceMac {
  public:
+  static constexpr std::uint32_t kNoToken = UINT32_MAX;
+
   SourceMac(const MacAddress& own_mac, const XdpSettings& settings, NodeIndex self)
       : own_mac_(own_mac), group_id_(settings.group_id), self_(self) {
     if (!settings.requires_switch_filter) clear_token();
@@ -36,10 +38,16 @@ class alignas(kCacheLineBytes) SourceMac {
     return std::bit_cast<MacAddress>(
         TokenMac{kTokenMacMarker, group_id_, htonl(self_ << kTokenBits | token)});
   }
+  // The virtual MAC of claim_index. With a token, as the source address of a frame to the switch filter.
+  [[nodiscard]] MacAddress make_virtual_address(std::uint32_t claim_index,
+                                                std::uint32_t token = kNoToken) const {
+    return std::bit_cast<MacAddress>(
+        token == kNoToken
+            ? TokenMac{kVirtualMacMarker, group_id_, htonl(claim_index << kTokenBits)}
+            : TokenMac{kVirtualTokenMacMarker, group_id_, htonl(claim_index << kTokenBits | token)});
+  }
 
  private:
-  static constexpr std::uint32_t kNoToken = UINT32_MAX;
-
   const MacAddress own_mac_;
   const std::uint8_t group_id_;
   const NodeIndex self_;

@@ -5,7 +5,7 @@
 
 #include "base/clock.h"
 #include "base/logging.h"
-#include "port/path_monitor.h"
+#include "port/path_meter.h"
 
 namespace ftnat::port {
 namespace {
@@ -68,13 +68,12 @@ std::size_t DataSocket::flush_frames(DataChannel& channel, const DataHeader& hea
 void DataSocket::send_probe(DataChannel& channel, DataHeader header, DataProbe probe) const {
   std::array<std::uint8_t, kMaxProbeMtu> buffer;
   const MutableBytes datagram =
-      MutableBytes(buffer).first(PathMonitor::is_full_size(probe.sequence)
+      MutableBytes(buffer).first(PathMeter::is_full_size(probe.sequence)
                                      ? std::min(channel.path.mtu, kMaxProbeMtu) - kIpAndUdpHeaderBytes
                                      : sizeof header + sizeof(DataProbe));
   std::ranges::fill(datagram, 0);
   header.is_probe = 1;
   probe.host_fault_count += count_host_faults();
-  probe.gap_count = channel.gap_count;
   std::memcpy(datagram.data(), &header, sizeof header);
   std::memcpy(&datagram[sizeof header], &probe, sizeof probe);
   channel.cipher.seal_datagram(datagram);

@@ -21,11 +21,6 @@ struct DataChannel {
     uses_min_mtu = is_minimal;
     encoder.set_mtu(is_minimal ? kMinTunnelMtu : path.mtu);
   }
-  // Call it for each authentic datagram.
-  void record_arrival(std::uint64_t sequence) {
-    gap_count += sequence > received_sequence + 1;
-    received_sequence = std::max(received_sequence, sequence);
-  }
 
   DataPath path;
   DataCipher cipher;
@@ -33,8 +28,6 @@ struct DataChannel {
   bool uses_min_mtu = false;  // For frames. Probes keep testing path.mtu.
   std::size_t pending_frame_count = 0;
   std::size_t refused_frame_count = 0;  // Since the last flush.
-  std::uint64_t received_sequence = 0;  // The highest.
-  std::uint32_t gap_count = 0;          // In the received sequence numbers.
 };
 
 class DataSocket {
@@ -52,7 +45,7 @@ class DataSocket {
   void send_frames(std::span<const Frame> frames, DataChannel& channel, const DataHeader& header);
   // Returns how many frames since the previous flush were refused. They are the last ones.
   std::size_t flush_frames(DataChannel& channel, const DataHeader& header);
-  // Sends a probe or its answer, at the size that PathMonitor gives its sequence number. Adds
+  // Sends a probe or its answer, at the size that PathMeter gives its sequence number. Adds
   // count_host_faults() to host_fault_count.
   void send_probe(DataChannel& channel, DataHeader header, DataProbe probe) const;
   // Any thread. The kernel's count of dropped datagrams includes those with a wrong checksum, which are a

@@ -11,6 +11,7 @@ namespace {
 constexpr MonotonicNs kGatewayHeartbeatIntervalNs = 2 * kMillisecondNs;
 constexpr MonotonicNs kGatewayHeartbeatTimeoutNs = 15 * kMillisecondNs;
 constexpr MonotonicNs kSteeringLogIntervalNs = 100 * kMillisecondNs;
+constexpr MonotonicNs kImpairmentLogDelayNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kLongSleepDelayNs = 100 * kMillisecondNs;
 constexpr std::string_view kOverloadImpairment =
     "the gateway drops frames because a thread does not keep up; give it more CPU time";
@@ -262,7 +263,7 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
                              pool.assembler.get_version(),
                              {subnet.address, subnet.length, network_.get_max_mtus()},
                              !network_.steering->get_path_fault(now_ns).empty(),
-                             !find_possible_impairment().empty()};
+                             !get_quality().impairment.empty()};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
 }
 
@@ -285,20 +286,17 @@ void Gateway::update_required_mtus(MonotonicNs now_ns) {
   network_.set_mtus(get_min_mtus(mtus, network_.get_max_mtus()));
 }
 
-std::string_view Gateway::find_impairment() const {
+PathQuality Gateway::get_quality() const {
+  PathQuality quality = network_.steering->get_path_quality();
   const SideMtus max_mtus = network_.get_max_mtus();
-  if (max_mtus[0] < required_mtus_[0]) return "the inside interface has an MTU below the group's inside_mtu";
-  if (max_mtus[1] < required_mtus_[1])
-    return "the outside interface has an MTU below the group's outside_mtu";
-  const std::string_view impairment = network_.steering->get_path_quality().impairment;
-  return impairment.empty() ? overload_hold_down_.get_impairment() : impairment;
-}
-
-std::string_view Gateway::find_possible_impairment() const {
-  const std::string_view impairment = find_impairment();
-  return impairment.empty() && network_.steering->get_path_quality().is_only_peer_path_impaired
-             ? "probes between this gateway and the other one fail, so the link of either is faulty"
-             : impairment;
+  if (max_mtus[0] < required_mtus_[0]) {
+    quality.override_impairment("the inside interface has an MTU below the group's inside_mtu");
+  } else if (max_mtus[1] < required_mtus_[1]) {
+    quality.override_impairment("the outside interface has an MTU below the group's outside_mtu");
+  } else if (!quality.is_degraded() && !overload_hold_down_.get_impairment().empty()) {
+    quality.override_impairment(overload_hold_down_.get_impairment());
+  }
+  return quality;
 }
 
 void Gateway::update_steering(MonotonicNs now_ns) {
@@ -323,10 +321,14 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
   for (const ForwarderState& node : router_.get_states())
     state.health =
         std::max(state.health, node.is_suspected ? std::min(node.health, Health::kDegraded) : node.health);
-  if (!find_impairment().empty()) state.health = std::min(state.health, Health::kDegraded);
-  const std::string_view impairment = find_possible_impairment();
-  if (std::exchange(logged_impairment_, impairment) != impairment && !impairment.empty())
-    log_warning("{}", impairment);
+  const PathQuality quality = get_quality();
+  if (quality.is_degraded()) state.health = std::min(state.health, Health::kDegraded);
+  // A link is unmeasured for a moment after the start.
+  if (quality.impairment.empty() || impairment_log_ns_ == 0)
+    impairment_log_ns_ = now_ns + kImpairmentLogDelayNs;
+  if (now_ns >= impairment_log_ns_ && logged_impairment_ != quality.impairment)
+    log_warning("{}", quality.impairment);
+  if (now_ns >= impairment_log_ns_ || quality.impairment.empty()) logged_impairment_ = quality.impairment;
   if (!network_.steering->get_path_fault(now_ns).empty()) state.health = Health::kWithdrawn;
   if (now_ns < next_heartbeat_ns_ && state.health == reported_state_.health &&
       state.primary_epoch == reported_state_.primary_epoch)

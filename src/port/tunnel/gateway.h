@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "peer/acceptor.h"
+#include "port/hold_down_timer.h"
 #include "port/tunnel/gateway_queue.h"
 #include "port/tunnel/pool_transfer.h"
 #include "port/tunnel/session.h"
@@ -62,9 +63,8 @@ class Gateway {
   void update_only_gateway(MonotonicNs now_ns);
   void update_required_mtus(MonotonicNs now_ns);
   // Thread 0 calls these.
-  [[nodiscard]] std::string_view find_impairment() const;
-  // That, or else a fault that may be the other gateway's. Either ends the group's protection.
-  [[nodiscard]] std::string_view find_possible_impairment() const;
+  // Of the network port, with the gateway's own impairments.
+  [[nodiscard]] PathQuality get_quality() const;
   void update_steering(MonotonicNs now_ns);
   void send_network_heartbeat(MonotonicNs now_ns);
 
@@ -87,6 +87,7 @@ class Gateway {
   SideMtus required_mtus_{};             // Of the nodes' policy, which may differ from the gateway's file.
   HoldDownTimer overload_hold_down_;
   std::string_view logged_impairment_;
+  MonotonicNs impairment_log_ns_ = 0;
   ForwarderSet logged_forwarders_;
   MonotonicNs next_steering_log_ns_ = 0;
   // The acceptor's thread only.

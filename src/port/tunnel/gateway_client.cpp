@@ -15,10 +15,13 @@ constexpr MonotonicNs kMaxReportIntervalNs = 5 * kMillisecondNs;
 constexpr MonotonicNs kMaxOutageStepNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kPoolResendIntervalNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kFaultWarningDelayNs = kSecondNs;
-constexpr ImpairmentTexts kTunnelImpairments{
-    .loss = "the tunnel loses packets",
-    .delay = "the tunnel delays packets",
-    .mtu = "the tunnel loses packets of its full MTU; repair the link, or lower tunnel.max_mtu"};
+
+std::string_view describe_tunnel(const PathMeasurement& path, Side /*side*/) {
+  const Impairment impairment = find_impairment(path);
+  if (impairment == Impairment::kMtu)
+    return "the tunnel loses packets of its full MTU; repair the link, or lower tunnel.max_mtu";
+  return impairment == Impairment::kDelay ? "the tunnel delays packets" : "the tunnel loses packets";
+}
 
 Epoch get_member_epoch(const SteeringHeartbeat& heartbeat) {
   const bool has_primary = std::ranges::any_of(heartbeat.nodes, [&](const ForwarderState& node) {
@@ -36,6 +39,7 @@ GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_i
       silence_timeout_ns_(convert_ms_to_ns(options.silence_timeout_ms)),
       connections_(std::move(connections)),
       socket_(create_bound_socket(SOCK_DGRAM, {get_listen_endpoint(address_).address, 0})),
+      judge_(describe_tunnel),
       dialer_(options, self, address_, create_parameters()) {
   outside_subnet_.set({{}, 32});
   max_mtus_.set(kUnlimitedMtus);
@@ -45,9 +49,7 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, OtherGate
                                    MonotonicNs now_ns) {
   update_session(now_ns);
   receive_statuses();
-  update_impairment(heartbeat, now_ns);
-  // The traffic can then move to that gateway, and needs no other node.
-  if (others.is_intact) quality_.should_keep_traffic = false;
+  update_quality(heartbeat, others.is_intact, now_ns);
   send_pool_if_due(now_ns);
   if (!std::exchange(is_report_pending_, true)) silence_.restart(now_ns);
   const MonotonicNs silence_ns = silence_.advance_to(now_ns, kMaxReportIntervalNs);
@@ -136,12 +138,19 @@ void GatewayClient::send_pool_if_due(MonotonicNs now_ns) {
     session_->send_message(socket_, self_, get_object_bytes(chunk));
 }
 
-void GatewayClient::update_impairment(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
-  Impairment impairment = Impairment::kNone;
+void GatewayClient::update_quality(const SteeringHeartbeat& heartbeat, bool has_intact_gateway,
+                                   MonotonicNs now_ns) {
+  constexpr PathMeasurement kIntactPath{.answered_count = 1};
+  PathMeasurement path;
   for (const QueueConnection* connection : connections_)
-    impairment = std::max(impairment, connection->get_impairment());
-  hold_down_.update_impairment(kTunnelImpairments.get_text(impairment), now_ns);
-  quality_ = hold_down_.create_quality(heartbeat);
+    path = combine_measurements(path, connection->get_measurement());
+  // Silence is a path fault instead, which ends with the first answer.
+  if (!path.is_measured() || (path.is_silent() && find_impairment(path) != Impairment::kDelay))
+    path = kIntactPath;
+  // The traffic can move to an intact gateway, and then needs no other node.
+  constexpr PathReport kIntactReport = {kIntactPath, kIntactPath};
+  quality_ = judge_.judge_paths(
+      {path, path}, has_intact_gateway ? std::span(&kIntactReport, 1) : heartbeat.get_peer_reports(), now_ns);
 }
 
 MonotonicNs GatewayClient::get_data_silence_ns() const {
@@ -159,7 +168,7 @@ Health GatewayClient::get_path_health() const {
 }
 
 void GatewayClient::log_lasting_fault(MonotonicNs now_ns) {
-  const std::string_view fault = get_path_fault().empty() ? hold_down_.get_impairment() : get_path_fault();
+  const std::string_view fault = get_path_fault().empty() ? quality_.impairment : get_path_fault();
   if (fault.empty() || next_log_ns_ == 0) next_log_ns_ = now_ns + kFaultWarningDelayNs;
   if (now_ns < next_log_ns_) return;
   next_log_ns_ = now_ns + kSocketLogIntervalNs;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/background_loop.h"
+#include "port/path_judge.h"
 #include "port/tunnel/gateway_dialer.h"
 #include "port/tunnel/tunnel_queue.h"
 
@@ -41,7 +42,7 @@ class GatewayClient {
   void update_session(MonotonicNs now_ns);
   void receive_statuses();
   void send_pool_if_due(MonotonicNs now_ns);
-  void update_impairment(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  void update_quality(const SteeringHeartbeat& heartbeat, bool has_intact_gateway, MonotonicNs now_ns);
   [[nodiscard]] MonotonicNs get_data_silence_ns() const;
   [[nodiscard]] Health get_path_health() const;
   void log_lasting_fault(MonotonicNs now_ns);
@@ -58,7 +59,7 @@ class GatewayClient {
   bool is_report_pending_ = false;
   SilenceTimer silence_;  // Since the first unanswered report.
   SilenceTimer other_gateways_outage_;
-  HoldDownTimer hold_down_;
+  PathJudge judge_;
   PathQuality quality_;
   SharedValue<std::vector<PoolChunk>> pool_chunks_;
   Counter pool_version_;  // Follows pool_chunks_, whose lock orders its contents.

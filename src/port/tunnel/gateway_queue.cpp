@@ -104,7 +104,6 @@ bool GatewayQueue::accept_datagram(const DataHeader& header, MutableBytes datagr
     counters_.unauthenticated_datagrams.add();
     return false;
   }
-  channels_[node]->record_arrival(header.sequence);
   received_sequences_[node] = static_cast<std::uint32_t>(header.sequence);
   const MonotonicNs now_ns = get_monotonic_ns();
   if (const std::optional<DataProbe> probe = parse_data_probe(header, datagram)) {

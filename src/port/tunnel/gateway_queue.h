@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/threads.h"
-#include "port/path_monitor.h"
+#include "port/path_meter.h"
 #include "port/router.h"
 #include "port/tunnel/data_socket.h"
 #include "port/tunnel/drop_monitor.h"

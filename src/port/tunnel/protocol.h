@@ -101,12 +101,12 @@ struct DataHeader {
 };
 static_assert(sizeof(DataHeader) == 40);
 
-// A probe of a node's PathMonitor, or the gateway's answer.
+// A probe of a node's PathMeter, or the gateway's answer.
 struct DataProbe {
   std::uint64_t sequence = 0;
   MonotonicNs sent_ns = 0;             // Of the probe, on the node's clock.
-  std::uint32_t host_fault_count = 0;  // The sender's part. See PathMonitor::handle_answer().
-  std::uint32_t gap_count = 0;         // The sender's DataChannel::gap_count.
+  std::uint32_t host_fault_count = 0;  // The sender's part. See PathMeter::handle_answer().
+  std::uint32_t reserved = 0;
 };
 
 // One queue's share of a session, as one end sees it.

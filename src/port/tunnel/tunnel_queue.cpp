@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/clock.h"
+#include "base/hash.h"
 #include "base/logging.h"
 
 namespace ftnat::port {
@@ -27,10 +28,11 @@ MonotonicNs GatewayClock::convert_time(MonotonicNs local_ns) const {
   return gateway_ns_ + elapsed_ns - max_drift_ns;
 }
 
-QueueConnection::QueueConnection(const HostPort& gateway, bool encrypt_frames, NodeIndex self,
+QueueConnection::QueueConnection(const HostPort& gateway, const TunnelOptions& options, NodeIndex self,
                                  PortQueue& buffers)
     : self_(self),
-      encrypt_frames_(encrypt_frames),
+      encrypt_frames_(options.encrypt_frames),
+      probe_interval_ns_(PathMeter::kMinIntervalNs * static_cast<std::int64_t>(options.queue_count)),
       socket_(gateway, buffers, std::bind_front(&QueueConnection::accept_datagram, this)) {}
 
 void QueueConnection::set_path(const DataPath& path) {
@@ -42,24 +44,25 @@ void QueueConnection::set_path(const DataPath& path) {
 
 void QueueConnection::run_probe(MonotonicNs now_ns) {
   update_channel();
-  if (!channel_ || !monitor_.start_probe(now_ns)) return;
+  if (!channel_ || now_ns < meter_.get_next_probe_ns()) return;
   if (!std::exchange(is_probe_pending_, true)) silence_.restart(now_ns);
-  silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * PathMonitor::kProbeIntervalNs)
+  silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * PathMeter::kMaxIntervalNs)
                                 : kNeverAnsweredNs);
   was_suspended_.set(suspension_.was_suspended(now_ns));
   has_new_clock_.set(now_ns < new_clock_end_ns_);
-  impairment_.set(monitor_.get_impairment());
+  const PathMeasurement measurement = meter_.measure_path();
+  measurement_.set(measurement);
   if (socket_.get_incomplete_frame_count() != logged_incomplete_count_ && now_ns >= next_log_ns_) {
     logged_incomplete_count_ = socket_.get_incomplete_frame_count();
     next_log_ns_ = now_ns + kSocketLogIntervalNs;
     log_warning("tunnel: {} frames from {} were incomplete so far", logged_incomplete_count_,
                 to_string(channel_->path.destination));
   }
-  channel_->select_mtu(monitor_.get_impairment() == Impairment::kMtu);
-  monitor_.send_probes([&](std::uint64_t sequence) {
+  channel_->select_mtu(measurement.passes_only_small_probes != 0);
+  while (const std::optional<std::uint64_t> sequence = meter_.take_due_probe(now_ns)) {
     socket_.send_probe(*channel_, {.node = self_, .requests_min_mtu = channel_->uses_min_mtu},
-                       {sequence, now_ns});
-  });
+                       {*sequence, now_ns});
+  }
 }
 
 std::size_t QueueConnection::send_frames(std::span<const Frame> frames, MonotonicNs token_ns) {
@@ -76,7 +79,7 @@ void QueueConnection::update_channel() {
   channel_ = std::move(next_channel_);
   if (clock_.has_sample()) previous_clock_ = std::exchange(clock_, {});
   acknowledged_sequence_ = 0;
-  monitor_ = PathMonitor();
+  meter_ = PathMeter(generate_random_word(), probe_interval_ns_);
 }
 
 // A gateway's new or rebooted machine looks like this node's suspension. Every node sees it, so it must not
@@ -93,7 +96,6 @@ void QueueConnection::compare_clocks(MonotonicNs gateway_ns, MonotonicNs now_ns)
 bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes datagram) {
   update_channel();
   if (!channel_ || !channel_->cipher.open_datagram(datagram)) return false;
-  channel_->record_arrival(header.sequence);
   const MonotonicNs now_ns = get_monotonic_ns();  // After the arrival, or the sample would be no lower bound.
   if (previous_clock_.has_sample()) compare_clocks(header.time_ns, now_ns);
   suspension_.check_lower_bound(header.time_ns, now_ns);
@@ -110,9 +112,7 @@ bool QueueConnection::accept_datagram(const DataHeader& header, MutableBytes dat
   if (answer) {
     suspension_.add_upper_bound(header.time_ns, answer->sent_ns);
     // A backlog of this socket counts as a delay: unlike the gateway's, it does not affect the other nodes.
-    monitor_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_drops());
-    monitor_.record_traffic(header.sequence + header.acknowledged_sequence,
-                            channel_->gap_count + answer->gap_count);
+    meter_.handle_answer(answer->sequence, answer->host_fault_count + socket_.count_drops(), now_ns);
     return false;
   }
   if (clock_.convert_time(now_ns) - header.time_ns <= kMaxFrameAgeNs) return true;
@@ -130,7 +130,7 @@ TunnelQueue::TunnelQueue(const TunnelOptions& options, NodeIndex self, std::size
   memory_.prefault(memory_.size());
   std::iota(free_handles_.begin(), free_handles_.end(), 0);
   for (const HostPort& gateway : options.gateways) {
-    connections_.emplace_back(gateway, options.encrypt_frames, self, *this);
+    connections_.emplace_back(gateway, options, self, *this);
     descriptors_.push_back({connections_.back().get_socket().get_descriptor(), POLLIN});
   }
   descriptors_.push_back(waker_.create_poll_entry());

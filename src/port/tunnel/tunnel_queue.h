@@ -7,7 +7,7 @@
 #include "base/poll_waker.h"
 #include "base/threads.h"
 #include "base/watched_mutex.h"
-#include "port/path_monitor.h"
+#include "port/path_meter.h"
 #include "port/silence_timer.h"
 #include "port/suspension_detector.h"
 #include "port/tunnel/data_socket.h"
@@ -35,14 +35,14 @@ class QueueConnection {
  public:
   static constexpr MonotonicNs kNeverAnsweredNs = std::numeric_limits<MonotonicNs>::max();
 
-  QueueConnection(const HostPort& gateway, bool encrypt_frames, NodeIndex self, PortQueue& buffers);
+  QueueConnection(const HostPort& gateway, const TunnelOptions& options, NodeIndex self, PortQueue& buffers);
 
   // The link thread's methods.
   [[nodiscard]] std::uint16_t get_port() const { return socket_.get_port(); }
   void set_path(const DataPath& path);
   // For how long the worker has probed without an answer. It does not grow while the worker does not run.
   [[nodiscard]] MonotonicNs get_silence_ns() const { return silence_ns_.get(); }
-  [[nodiscard]] Impairment get_impairment() const { return impairment_.get(); }
+  [[nodiscard]] PathMeasurement get_measurement() const { return measurement_.get(); }
   [[nodiscard]] bool was_suspended() const { return was_suspended_.get(); }
   // Whether a new session has just begun with a jump of the gateway's clock, which may hide a suspension.
   [[nodiscard]] bool has_new_clock() const { return has_new_clock_.get(); }
@@ -66,6 +66,7 @@ class QueueConnection {
 
   const std::uint16_t self_;
   const bool encrypt_frames_;
+  const MonotonicNs probe_interval_ns_;  // The queues share the probes of the path.
   DataSocket socket_;
   std::unique_ptr<DataChannel> channel_;
   GatewayClock clock_;
@@ -77,8 +78,8 @@ class QueueConnection {
   std::uint32_t acknowledged_sequence_ = 0;
   bool was_answered_ = false;
   bool is_probe_pending_ = false;
-  PathMonitor monitor_;
-  Relaxed<Impairment> impairment_;
+  PathMeter meter_{0, probe_interval_ns_};
+  Relaxed<PathMeasurement> measurement_;
   SilenceTimer silence_;
   Relaxed<MonotonicNs> silence_ns_;
   Counter expired_datagram_count_;

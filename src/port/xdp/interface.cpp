@@ -143,10 +143,14 @@ Interface read_interface(const std::string& name) {
 void check_interface(const Interface& interface, const XdpSettings& settings, std::uint32_t worker_count,
                      std::uint32_t required_mtu) {
   const std::string& name = interface.name;
-  require_property(interface.mac[0] != kTokenMacMarker || interface.mac[1] != settings.group_id, name,
-                   "has a MAC address that starts with 0e:{1:02x}, like this group's token MACs; change the "
-                   "address or group_id",
-                   settings.group_id);
+  const std::uint8_t marker = interface.mac[0];
+  require_property(
+      interface.mac[1] != settings.group_id ||
+          (marker != kTokenMacMarker && marker != kVirtualTokenMacMarker && marker != kVirtualMacMarker),
+      name,
+      "has a MAC address that starts with {1:02x}:{2:02x}, like this group's token MACs; change the "
+      "address or group_id",
+      marker, settings.group_id);
   require_property<std::runtime_error>((rtnl_link_get_flags(find_link(0, name).get()) & IFF_UP) != 0, name,
                                        "is down; run `ip link set {0} up`");
   check_addresses(interface, settings.attachment);

@@ -34,6 +34,7 @@ struct SteeringConstants {
   __u32 side_tags[2];  // Interface::vlan_tag, or kAbsentSideTag if the device does not carry the side.
   __be32 host_addresses[2][kMaxHostAddressCount];  // Interface::addresses, then zeros.
   __u8 macs[2][6];
+  __u8 virtual_mac_group_id;  // On a segment, the group_id of the outside's virtual MACs. Otherwise 0.
 };
 
 // outer_word is the four bytes after a frame's source address, in host byte order. A side without a tag of
@@ -68,10 +69,14 @@ static inline __attribute__((always_inline)) struct FrameVerdict classify_side_f
   enum { kIpv4 = 0x0800, kArp = 0x0806, kVlan = 0x8100, kServiceVlan = 0x88A8 };
   // From the EtherType on.
   enum { kTtlOffset = 10, kProtocolOffset = 11, kSourceOffset = 14, kDestinationOffset = 18, kIpEnd = 22 };
+  enum { kIcmp = 1, kEchoReply = 0, kIcmpEnd = kIpEnd + 8 };
   struct FrameVerdict verdict = {kForeignFrame, side, 0};
-  for (int index = 0; index < 6; ++index) {
-    if (frame[index] != constants->macs[side][index]) return verdict;
-  }
+  __u8 mac_difference = 0;
+  for (int index = 0; index < 6; ++index) mac_difference |= frame[index] ^ constants->macs[side][index];
+  const __u32 mac_suffix = load_frame_word(frame + 2);
+  if (mac_difference != 0 && (side == 0 || frame[0] != kVirtualMacMarker || frame[1] == 0 ||
+                              frame[1] != constants->virtual_mac_group_id || (mac_suffix & kTokenMask) != 0))
+    return verdict;
   verdict.kind = kKernelFrame;
   const __u8* type = frame + (constants->side_tags[side] != 0 ? 16 : 12);
   if (constants->host_addresses[side][0] != 0) {
@@ -92,6 +97,12 @@ static inline __attribute__((always_inline)) struct FrameVerdict classify_side_f
     if (ether_type == kIpv4 && type + kIpEnd <= end && type[kProtocolOffset] == kIpProtocolProbe &&
         type[kTtlOffset] >= kProbeTtl - 1 &&
         load_frame_word(type + kSourceOffset) == load_frame_word(type + kDestinationOffset))
+      return verdict;
+    // The reply to a probe has the end of the MAC address as its identifier and sequence number, which no
+    // remote host knows.
+    if (ether_type == kIpv4 && type + kIcmpEnd <= end && type[kProtocolOffset] == kIcmp &&
+        type[kIpEnd] == kEchoReply && mac_difference == 0 &&
+        load_frame_word(type + kIcmpEnd - 4) == mac_suffix)
       return verdict;
   }
   verdict.kind = kNatFrame;

@@ -6,12 +6,19 @@
 // The token is the switch's clock, in ticks, from the filter's latest reply. The filter clears it in the
 // frames that it passes, so the switch learns one address for each node. The first byte marks a locally
 // administered unicast address.
+//
+// The on-link pool has a virtual MAC for each claim, which moves to the claim's owner:
+//   16 : group ID : claim index (2 bits) and zeros
+// With the switch filter, a frame from it starts with 12 and has a token, and the filter restores the
+// address.
 #pragma once
 
 #include <linux/types.h>
 
 enum {
   kTokenMacMarker = 0x0E,
+  kVirtualMacMarker = 0x16,
+  kVirtualTokenMacMarker = 0x12,
   kTokenBits = 30,
   kTokenMask = (1 << kTokenBits) - 1,
   kTickShift = 24,           // A tick has 2^24 ns.
@@ -29,7 +36,9 @@ enum {
   kVlanProbe = 7,
   kVlanAnswer = 8,
   kNeighbourList = 9,
-  kPathProbeCopy = 10,  // Of an IPv4 kPathProbe, with kEtherTypeProbe. It gets no answer.
+  kRouterProbe = 11,
+  // In ProbeHeader::node of a kFenceReply: the filter knows kVirtualTokenMacMarker.
+  kFencesVirtualMacs = 1,
 };
 
 struct __attribute__((packed)) TokenMac {

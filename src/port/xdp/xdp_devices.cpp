@@ -24,8 +24,9 @@ bool has_device(const auto& devices, const Device& device) {
   return std::ranges::count(devices, device.index, &Device::index) != 0;
 }
 
-SteeringConstants make_steering_constants(const Device& device, const std::array<Interface, 2>& interfaces) {
-  SteeringConstants constants{};
+SteeringConstants make_steering_constants(const Device& device, const std::array<Interface, 2>& interfaces,
+                                          std::uint8_t virtual_mac_group_id) {
+  SteeringConstants constants{.virtual_mac_group_id = virtual_mac_group_id};
   for (std::size_t side = 0; side < interfaces.size(); ++side) {
     const Interface& interface = interfaces[side];
     constants.side_tags[side] = has_device(interface.devices, device) ? interface.vlan_tag : +kAbsentSideTag;
@@ -61,17 +62,19 @@ FileDescriptor attach_program(const BpfProgram& program, const Device& device) {
 
 }  // namespace
 
-XdpDevice::XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces)
+XdpDevice::XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces,
+                     std::uint8_t virtual_mac_group_id)
     : Device(device),
-      constants(make_steering_constants(device, interfaces)),
+      constants(make_steering_constants(device, interfaces, virtual_mac_group_id)),
       program(Bytes(steering_start, steering_end), get_object_bytes(constants)),
       link(attach_program(program, device)) {}
 
-XdpDevices::XdpDevices(const std::array<Interface, 2>& interfaces) : interfaces_(interfaces) {
+XdpDevices::XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id)
+    : interfaces_(interfaces) {
   for (const Interface& interface : interfaces) {
     for (const Device& device : interface.devices) {
       if (!has_device(devices_, device)) {
-        devices_.emplace_back(device, interfaces);
+        devices_.emplace_back(device, interfaces, virtual_mac_group_id);
       } else if (interfaces[0].vlan_tag == interfaces[1].vlan_tag) {
         throw InputError(fmt::format("interfaces {} and {} share {}, and need different VLANs",
                                      interfaces[0].name, interfaces[1].name, device.name));

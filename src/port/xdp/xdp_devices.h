@@ -11,7 +11,8 @@
 namespace ftnat::port {
 
 struct XdpDevice : Device {
-  XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces);
+  XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces,
+            std::uint8_t virtual_mac_group_id);
 
   SteeringConstants constants;
   BpfProgram program;
@@ -21,8 +22,8 @@ struct XdpDevice : Device {
 // Any thread may call it.
 class XdpDevices {
  public:
-  // `interfaces` is indexed by Side.
-  explicit XdpDevices(const std::array<Interface, 2>& interfaces);
+  // `interfaces` is indexed by Side. See SteeringConstants for virtual_mac_group_id.
+  explicit XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id = 0);
 
   [[nodiscard]] const std::array<Interface, 2>& get_interfaces() const { return interfaces_; }
   [[nodiscard]] const std::vector<XdpDevice>& get_devices() const { return devices_; }

@@ -25,11 +25,16 @@ constexpr std::uint32_t make_vlan_tag(std::uint16_t ether_type, std::uint16_t vl
 struct SegmentSettings {
   std::string interface;
   // On a shared segment:
-  std::vector<Ipv4Address> addresses;  // The group's 1 to kGroupSize addresses. One node claims each.
-  Ipv4Prefix subnet;                   // Contains `addresses` and `gateway`. Its addresses are on-link.
-  std::optional<Ipv4Address> gateway;  // The next hop for every other destination.
+  std::vector<Ipv4Address> addresses;        // The group's 1 to kGroupSize addresses. One node claims each.
+  Ipv4Prefix subnet;                         // Contains `addresses` and `gateway`. Its addresses are on-link.
+  std::optional<Ipv4Address> gateway;        // The next hop for every other destination.
+  std::vector<Ipv4Address> probe_addresses;  // By the index of a node, or of a gateway. May be empty.
   // Routed: the kernel's table through which the node and the routing daemon exchange routes.
   std::uint32_t route_table = 0;
+
+  [[nodiscard]] std::optional<Ipv4Address> get_probe_address(NodeIndex index) const {
+    return index < probe_addresses.size() ? std::optional(probe_addresses[index]) : std::nullopt;
+  }
 };
 
 enum class AttachmentKind { kSegment, kRouted };

@@ -1,0 +1,193 @@
+#include "port/path_meter.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "port/path_judge.h"
+
+namespace ftnat::port {
+namespace {
+
+// A meter, and a path whose faults a test sets.
+class MeteredPath {
+ public:
+  explicit MeteredPath(std::uint64_t seed = 1, MonotonicNs interval_ns = PathMeter::kMinIntervalNs)
+      : random_(seed), meter(random_(), interval_ns) {}
+
+  // Returns the worst impairment meanwhile.
+  Impairment run_for_ms(int duration_ms) {
+    Impairment worst = Impairment::kNone;
+    for (int time_ms = 1; time_ms <= duration_ms; ++time_ms) {
+      now_ns += kMillisecondNs;
+      while (!is_far_end_paused && !answers_.empty() && answers_.begin()->first <= now_ns)
+        meter.handle_answer(answers_.extract(answers_.begin()).mapped(), host_fault_count, now_ns);
+      while (const std::optional<std::uint64_t> sequence = meter.take_due_probe(now_ns)) {
+        last_sequence = *sequence;
+        const double ratio =
+            std::max(loss_ratio, PathMeter::is_full_size(*sequence) ? full_size_loss_ratio : 0);
+        const MonotonicNs jitter_ns = convert_ms_to_ns(random_() % (max_jitter_ms + 1));
+        if (static_cast<double>(random_() % 1'000'000) >= ratio * 1e6)
+          answers_.emplace(now_ns + round_trip_ns + jitter_ns, *sequence);
+      }
+      if (time_ms % 10 == 0) worst = std::max(worst, get_impairment());
+    }
+    return worst;
+  }
+  [[nodiscard]] Impairment get_impairment() const { return find_impairment(meter.measure_path()); }
+
+ private:
+  std::mt19937_64 random_;
+  std::multimap<MonotonicNs, std::uint64_t> answers_;
+
+ public:
+  PathMeter meter;
+  MonotonicNs now_ns = kSecondNs;
+  MonotonicNs round_trip_ns = kMillisecondNs;
+  std::uint64_t max_jitter_ms = 0;
+  double loss_ratio = 0;
+  double full_size_loss_ratio = 0;
+  bool is_far_end_paused = false;
+  std::uint32_t host_fault_count = 0;
+  std::uint64_t last_sequence = 0;
+};
+
+class PathMeterTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(path.run_for_ms(2000), Impairment::kNone); }
+
+  MeteredPath path;
+};
+
+TEST(PathMeter, IsUnmeasuredUntilAnAnswerOrTheTimeout) {
+  MeteredPath path;
+  path.loss_ratio = 1;
+  EXPECT_EQ(path.run_for_ms(250), Impairment::kUnmeasured);
+  path.run_for_ms(20);
+  EXPECT_TRUE(path.meter.measure_path().is_silent());
+}
+
+// The tunnel's queues share the probes of a path.
+TEST(PathMeter, FindsALossOfFivePercentOfTheFullSizeProbesWithin900Ms) {
+  for (const int queue_count : {1, 2, 4, 16}) {
+    int miss_count = 0;
+    for (int trial = 0; trial < 1000 / queue_count; ++trial) {
+      std::vector<MeteredPath> paths;
+      for (int index = 0; index < queue_count; ++index) {
+        paths.emplace_back(trial * queue_count + index, PathMeter::kMinIntervalNs * queue_count)
+            .run_for_ms(100);
+        paths.back().full_size_loss_ratio = 0.05;
+      }
+      PathMeasurement sum;
+      for (MeteredPath& path : paths) {
+        path.run_for_ms(900);
+        sum = combine_measurements(sum, path.meter.measure_path());
+      }
+      miss_count += find_impairment(sum) != Impairment::kLoss;
+    }
+    EXPECT_LE(miss_count, 1) << queue_count;
+  }
+}
+
+TEST_F(PathMeterTest, SendsAtAFixedRate) {
+  for (const double loss_ratio : {0.0, 0.5, 1.0}) {
+    path.loss_ratio = loss_ratio;
+    const std::uint64_t sequence = path.last_sequence;
+    path.run_for_ms(10'000);
+    EXPECT_NEAR(static_cast<double>(path.last_sequence - sequence), 4000, 60);
+  }
+}
+
+TEST_F(PathMeterTest, MeasuresTheLossRatio) {
+  path.loss_ratio = 0.2;
+  path.run_for_ms(2000);
+  const PathMeasurement measurement = path.meter.measure_path();
+  EXPECT_NEAR(1.0 * measurement.lost_count / measurement.count_probes(), 0.2, 0.06);
+}
+
+TEST_F(PathMeterTest, DetectsAnMtuLimitAndItsRepair) {
+  path.full_size_loss_ratio = 1;
+  EXPECT_EQ(path.run_for_ms(270), Impairment::kMtu);
+  path.run_for_ms(5000);
+  EXPECT_EQ(path.get_impairment(), Impairment::kMtu);
+  path.loss_ratio = 1;
+  path.run_for_ms(300);
+  EXPECT_TRUE(path.meter.measure_path().is_silent());
+  path.loss_ratio = path.full_size_loss_ratio = 0;
+  path.run_for_ms(10);
+  EXPECT_EQ(path.run_for_ms(2000), Impairment::kNone);
+}
+
+TEST_F(PathMeterTest, DetectsAGrowingQueue) {
+  for (int index = 0; index < 25; ++index) {
+    path.round_trip_ns += 10 * kMillisecondNs;
+    path.run_for_ms(10);
+  }
+  path.run_for_ms(100);
+  EXPECT_EQ(path.get_impairment(), Impairment::kDelay);
+}
+
+TEST_F(PathMeterTest, AcceptsALongerRouteUpToHalfOfTheReadLease) {
+  path.round_trip_ns = 200 * kMillisecondNs;
+  EXPECT_EQ(path.run_for_ms(120'000), Impairment::kDelay);
+  EXPECT_EQ(path.get_impairment(), Impairment::kNone);
+  path.round_trip_ns = 260 * kMillisecondNs;
+  path.run_for_ms(200'000);
+  EXPECT_EQ(path.get_impairment(), Impairment::kDelay);
+}
+
+TEST_F(PathMeterTest, ToleratesDistanceReorderingAndRareLosses) {
+  path.round_trip_ns = 60 * kMillisecondNs;
+  path.max_jitter_ms = 10;
+  path.loss_ratio = 0.0005;
+  EXPECT_EQ(path.run_for_ms(300'000), Impairment::kNone);
+}
+
+TEST_F(PathMeterTest, APauseOfEitherEndIsNoImpairment) {
+  for (int index = 0; index < 10; ++index) {
+    path.now_ns += kSecondNs;
+    EXPECT_EQ(path.run_for_ms(100), Impairment::kNone);
+    path.is_far_end_paused = true;
+    EXPECT_EQ(path.run_for_ms(200), Impairment::kNone);
+    path.is_far_end_paused = false;
+    EXPECT_EQ(path.run_for_ms(100), Impairment::kNone);
+  }
+}
+
+TEST_F(PathMeterTest, OnlyTheThirdInterruptionIn30SecondsIsAnImpairment) {
+  const auto interrupt_path = [&] {
+    path.loss_ratio = 1;
+    path.run_for_ms(60);
+    path.loss_ratio = 0;
+    return path.run_for_ms(10'000);
+  };
+  EXPECT_EQ(interrupt_path(), Impairment::kNone);
+  EXPECT_EQ(interrupt_path(), Impairment::kNone);
+  EXPECT_EQ(interrupt_path(), Impairment::kLoss);
+  EXPECT_EQ(path.run_for_ms(30'000), Impairment::kNone);
+  EXPECT_EQ(interrupt_path(), Impairment::kNone);
+}
+
+TEST_F(PathMeterTest, ASocketsDropsAreNoImpairment) {
+  for (int index = 0; index < 20; ++index) {
+    path.loss_ratio = 1;
+    path.run_for_ms(40);
+    ++path.host_fault_count;
+    path.loss_ratio = 0;
+    ASSERT_EQ(path.run_for_ms(100), Impairment::kNone);
+  }
+}
+
+TEST_F(PathMeterTest, IgnoresReplayedAndUnsolicitedAnswers) {
+  const std::uint64_t old_sequence = path.last_sequence - 1;
+  path.loss_ratio = 1;
+  for (int index = 0; index < 400; ++index) {
+    path.run_for_ms(10);
+    for (const std::uint64_t sequence : {old_sequence, path.last_sequence + 1, std::uint64_t{1}})
+      path.meter.handle_answer(sequence, 0, path.now_ns);
+    ASSERT_EQ(path.meter.measure_path().is_silent(), index >= 25) << index;
+  }
+}
+
+}  // namespace
+}  // namespace ftnat::port

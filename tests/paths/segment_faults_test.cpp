@@ -1,0 +1,269 @@
+// Link faults on a simulated segment: each of the table on each layout, and faults that all links share.
+#include <gmock/gmock.h>
+
+#include "tests/paths/link_fault.h"
+#include "tests/paths/simulated_segment.h"
+
+namespace ftnat::attach {
+namespace {
+
+struct SegmentLayout {
+  std::string name;
+  SegmentOptions options;
+  bool is_third_node_down = false;
+
+  friend std::ostream& operator<<(std::ostream& stream, const SegmentLayout& layout) {
+    return stream << layout.name;
+  }
+};
+
+std::vector<SegmentLayout> list_segment_layouts() {
+  std::vector<SegmentLayout> layouts;
+  for (const bool has_addresses : {true, false}) {
+    const std::string suffix = has_addresses ? "" : "_without_addresses";
+    layouts.push_back({"hot" + suffix, {.has_probe_addresses = has_addresses}});
+    layouts.push_back({"cold" + suffix, {.has_probe_addresses = has_addresses, .has_cold_standbys = true}});
+    layouts.push_back(
+        {"two_nodes" + suffix, {.has_probe_addresses = has_addresses, .has_cold_standbys = true}, true});
+    layouts.push_back({"gateways" + suffix,
+                       {.member_count = 2, .are_gateways = true, .has_probe_addresses = has_addresses}});
+  }
+  layouts.push_back({"on_link", {.has_inside_gateway = false}});
+  return layouts;
+}
+
+class SegmentLinkFault : public testing::TestWithParam<std::tuple<SegmentLayout, LinkFault>> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(segment.start_group());
+    if (layout.is_third_node_down) segment.crash_member(2);
+    ASSERT_EQ(segment.measure_disruption_ms(250), 0);
+  }
+
+  const SegmentLayout& layout = std::get<0>(GetParam());
+  const LinkFault& fault = std::get<1>(GetParam());
+  SimulatedSegment segment{layout.options};
+};
+
+TEST_P(SegmentLinkFault, MovesTheTrafficWithinASecondAndKeepsItAway) {
+  const NodeIndex member = segment.get_owner();
+  SwitchPort& port = segment.get_port(member, Side::kInside);
+  fault.impair_link(segment.get_switch(Side::kInside), port);
+  EXPECT_LT(segment.measure_disruption_ms(4000), 1000);
+  EXPECT_THAT(segment.get_reason(member),
+              testing::AllOf(testing::HasSubstr("the inside link"), testing::HasSubstr(fault.reason)));
+  EXPECT_EQ(segment.get_reason(segment.get_owner()), "");
+  repair_link(port);
+  segment.run_for(3 * kSecondNs);
+  EXPECT_EQ(segment.get_reason(member), "");
+}
+
+TEST_P(SegmentLinkFault, OfAStandbyIsReportedAndMovesNothing) {
+  const NodeIndex member = 1 - segment.get_owner();
+  fault.impair_link(segment.get_switch(Side::kInside), segment.get_port(member, Side::kInside));
+  EXPECT_EQ(segment.measure_disruption_ms(3000), 0);
+  EXPECT_EQ(segment.get_move_count(), 0);
+  EXPECT_THAT(segment.get_reason(member), testing::HasSubstr(fault.reason));
+  EXPECT_EQ(segment.get_reason(segment.get_owner()), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(, SegmentLinkFault,
+                         testing::Combine(testing::ValuesIn(list_segment_layouts()),
+                                          testing::ValuesIn(list_link_faults())),
+                         [](const auto& instance) {
+                           return std::get<0>(instance.param).name + "_" + std::get<1>(instance.param).name;
+                         });
+
+// The parameter is has_probe_addresses.
+class SegmentNodes : public testing::TestWithParam<bool> {
+ protected:
+  SimulatedSegment segment{{.has_probe_addresses = GetParam()}};
+  SimulatedSwitch& inside = segment.get_switch(Side::kInside);
+  SimulatedRouter& router = segment.get_router(Side::kInside);
+};
+
+TEST_P(SegmentNodes, ADeadPortLosesItsTrafficWithin100Ms) {
+  ASSERT_TRUE(segment.start_group());
+  SwitchPort& port = segment.get_port(0, Side::kOutside);
+  port.rx.filters = port.tx.filters = {is_any_frame};
+  EXPECT_LT(segment.measure_disruption_ms(2000), 100);
+  EXPECT_THAT(segment.get_reason(0), testing::HasSubstr("exchanges no frame"));
+  EXPECT_EQ(segment.get_reason(1) + segment.get_reason(2), "");
+}
+
+TEST_P(SegmentNodes, PausesAndRestartsImpairNoLink) {
+  ASSERT_TRUE(segment.start_group());
+  for (const int duration_ms : {20, 40, 80, 150, 300, 450, 900}) {
+    segment.pause_member(duration_ms % 3, convert_ms_to_ns(duration_ms));
+    for (int time_ms = 0; time_ms < duration_ms + 500; time_ms += 10) {
+      segment.run_for(10 * kMillisecondNs);
+      for (NodeIndex node = 0; node < kGroupSize; ++node)
+        ASSERT_THAT(segment.get_reason(node), testing::Not(testing::HasSubstr("packets"))) << duration_ms;
+    }
+    ASSERT_TRUE(segment.is_protected()) << duration_ms;
+  }
+  segment.start_member(2);
+  segment.run_for(100 * kMillisecondNs);
+  EXPECT_TRUE(segment.is_protected());
+}
+
+TEST_P(SegmentNodes, CongestionOfAllLinksMovesNoAddress) {
+  SimulatedSegment spread({.has_probe_addresses = GetParam(), .is_spread = true, .packets_per_second = 3600});
+  ASSERT_TRUE(spread.start_group());
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    spread.get_port(node, Side::kInside).rx = {.bits_per_second = 15'000'000,
+                                               .max_queue_ns = 30 * kMillisecondNs};
+  spread.run_for(5 * kSecondNs);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    EXPECT_THAT(spread.get_reason(node), testing::HasSubstr("the inside link"));
+    repair_link(spread.get_port(node, Side::kInside));
+  }
+  spread.run_for(4 * kSecondNs);
+  EXPECT_TRUE(spread.is_protected());
+  EXPECT_EQ(spread.get_move_count(), 0);
+  EXPECT_EQ(spread.get_handover_count(), 0);
+}
+
+TEST_P(SegmentNodes, AShortOutageOfTheRouterMovesNothing) {
+  ASSERT_TRUE(segment.start_group());
+  router.port.rx.filters = {is_any_frame};
+  segment.run_for(2 * kSecondNs);
+  repair_link(router.port);
+  EXPECT_EQ(segment.measure_disruption_ms(2000), 0);
+  EXPECT_TRUE(segment.is_protected());
+  EXPECT_EQ(segment.get_move_count() + segment.get_handover_count(), 0);
+}
+
+TEST_P(SegmentNodes, AnImpairedTrunkLeavesTheTrafficOnTheRoutersSwitch) {
+  ASSERT_TRUE(segment.start_group());
+  const auto is_behind_trunk = [&](const SwitchPort& port) {
+    return &port == &segment.get_port(0, Side::kInside) || &port == &segment.get_port(1, Side::kInside);
+  };
+  inside.filter_between_ports = [&](const SwitchPort& source, const SwitchPort& destination,
+                                    const auto& frame) {
+    return is_behind_trunk(source) != is_behind_trunk(destination) && is_large_frame(frame);
+  };
+  EXPECT_LT(segment.measure_disruption_ms(8000), 1000);
+  EXPECT_EQ(segment.get_owner(), 2);
+  for (const NodeIndex node : {0, 1}) EXPECT_THAT(segment.get_reason(node), testing::HasSubstr("MTU"));
+}
+
+TEST_P(SegmentNodes, AnIdleLinkHasTheDocumentedProbeLoad) {
+  for (NodeIndex node = 0; node < kGroupSize; ++node) segment.start_member(node);
+  segment.run_for(kSecondNs);
+  LinkDirection& link = segment.get_port(0, Side::kInside).tx;
+  link.byte_count = 0;
+  segment.run_for(kSecondNs);
+  // The heartbeats add 1.2 Mbit/s.
+  EXPECT_NEAR(static_cast<double>(link.byte_count) * 8 / 1e6 - 1.2, GetParam() ? 5.3 : 11.7, 0.4);
+}
+
+TEST_P(SegmentNodes, ARouterWithConflictDetectionGetsItsAddressAfterARestart) {
+  ASSERT_TRUE(segment.start_group());
+  router.restart_with_conflict_detection(9 * kSecondNs);
+  segment.run_for(11 * kSecondNs);
+  ASSERT_TRUE(router.has_address());
+  EXPECT_EQ(segment.measure_disruption_ms(2000), 0);
+  EXPECT_TRUE(segment.is_protected());
+}
+
+TEST_P(SegmentNodes, ARouterThatIgnoresSendersOutsideItsSubnetWithdrawsNoNodeForLong) {
+  ASSERT_TRUE(segment.start_group());
+  router.port.rx.filters = {match_arp_sender({{0xA9FE0000}, 16})};
+  EXPECT_EQ(segment.measure_disruption_ms(9000), 0);
+  EXPECT_TRUE(segment.is_protected());
+  segment.start_member(2);
+  segment.run_for(5 * kSecondNs);
+  EXPECT_TRUE(segment.is_protected());
+}
+
+INSTANTIATE_TEST_SUITE_P(, SegmentNodes, testing::Bool(), [](const auto& instance) {
+  return instance.param ? "with_addresses" : "without_addresses";
+});
+
+TEST(SegmentProbeAddresses, TwoFaultyLinksLeaveTheTrafficToTheThird) {
+  SimulatedSegment segment({});
+  ASSERT_TRUE(segment.start_group());
+  for (const NodeIndex node : {0, 1}) segment.get_port(node, Side::kInside).rx.filters = {is_large_frame};
+  EXPECT_LT(segment.measure_disruption_ms(8000), 1000);
+  EXPECT_EQ(segment.get_owner(), 2);
+}
+
+TEST(SegmentProbeAddresses, NeedNoIpv4BetweenTheNodes) {
+  SimulatedSegment segment({});
+  const SwitchPort& router_port = segment.get_router(Side::kInside).port;
+  segment.get_switch(Side::kInside).filter_between_ports =
+      [&](const SwitchPort& source, const SwitchPort& destination, const auto& frame) {
+        return &source != &router_port && &destination != &router_port && is_ip_frame(frame);
+      };
+  ASSERT_TRUE(segment.start_group());
+  segment.crash_member(2);
+  EXPECT_EQ(segment.measure_disruption_ms(3000), 0);
+  EXPECT_EQ(segment.get_reason(0) + segment.get_reason(1), "");
+}
+
+TEST(SegmentProbeAddresses, BehindARouterThatAnswersNoProbeTheGroupForwardsUnprotected) {
+  SimulatedSegment segment({});
+  segment.get_router(Side::kOutside).port.rx.filters = {is_forwarded_probe, is_echo_probe};
+  EXPECT_FALSE(segment.start_group());
+  EXPECT_EQ(segment.measure_disruption_ms(3000), 0);
+  EXPECT_EQ(segment.get_move_count(), 0);
+  EXPECT_THAT(segment.get_reason(0), testing::HasSubstr("nothing there answers probes"));
+  // It hides no fault of the other side.
+  segment.get_port(0, Side::kInside).rx.filters = {is_large_frame};
+  EXPECT_LT(segment.measure_disruption_ms(2000), 1000);
+}
+
+// The parameter is is_spread.
+class OnLinkPool : public testing::TestWithParam<bool> {
+ protected:
+  void start_nodes_in_turn() {
+    segment.start_member(0);
+    segment.run_for(GetParam() ? 30 * kSecondNs : kSecondNs);
+    for (const NodeIndex node : {1, 2}) segment.start_member(node);
+  }
+
+  SimulatedSegment segment{{.is_spread = GetParam(), .pool_prefix_length = 24}};
+  SimulatedRouter& router = segment.get_router(Side::kOutside);
+};
+
+TEST_P(OnLinkPool, ATakeoverNeedsNoArpFrameForItsAddresses) {
+  ASSERT_TRUE(segment.start_group());
+  segment.run_for(6 * kSecondNs);  // The router resolves every address.
+  router.port.rx.filters = {is_arp_frame};
+  segment.crash_member(0);
+  EXPECT_LT(segment.measure_disruption_ms(1000), 30);
+  segment.start_member(0);
+  segment.crash_member(1);
+  EXPECT_LT(segment.measure_disruption_ms(1000), 30);
+}
+
+TEST_P(OnLinkPool, ItsAddressesAreAnnouncedTwiceAndNotAtATakeover) {
+  int announcement_count = 0;
+  router.port.rx.filters = {[&](const port::EthernetFrame& frame) {
+    const std::optional<ArpPacket> packet = parse_arp(frame);
+    announcement_count += packet && packet->is_request && packet->sender_mac[0] == kVirtualMacMarker;
+    return false;
+  }};
+  start_nodes_in_turn();
+  segment.run_for(28 * kSecondNs);
+  EXPECT_EQ(announcement_count, 2 * 256);
+  segment.crash_member(0);
+  segment.run_for(kSecondNs);
+  EXPECT_EQ(announcement_count, 2 * 256);
+}
+
+TEST_P(OnLinkPool, ARouterWithAnArpLimitLearnsThatItsAddressesHaveMoved) {
+  const port::MacAddress old_mac = {2, 1, 1, 1, 1, 1};
+  for (std::uint32_t index = 0; index < 256; ++index) router.neighbours[{0xC6336400 + index}] = old_mac;
+  router.port.rx.filters = {segment.get_switch(Side::kOutside).create_rate_limit(100, 50, is_arp_frame)};
+  start_nodes_in_turn();
+  segment.run_for(28 * kSecondNs);
+  EXPECT_THAT(router.neighbours, testing::Not(testing::Contains(testing::Pair(testing::_, old_mac))));
+}
+
+INSTANTIATE_TEST_SUITE_P(, OnLinkPool, testing::Bool(),
+                         [](const auto& instance) { return instance.param ? "spread" : "primary"; });
+
+}  // namespace
+}  // namespace ftnat::attach
