@@ -30,6 +30,8 @@ struct BatchHeader {
   static constexpr std::uint64_t kFollowsRecovery = 1;
   // Within an epoch: the wall time since the previous batch has passed, though the group clock stood still.
   static constexpr std::uint64_t kFollowsOutage = 0x80;
+  static constexpr unsigned kRulesIdShift = 1;
+  static constexpr unsigned kRulesIdCount = 64;
   static constexpr unsigned kBranchIdShift = 8;
 
   std::uint64_t checksum = 0;    // XXH3 of the rest of the batch.
@@ -44,6 +46,8 @@ struct BatchHeader {
 
   [[nodiscard]] bool follows_recovery() const { return (flags & kFollowsRecovery) != 0; }
   [[nodiscard]] bool follows_outage() const { return (flags & kFollowsOutage) != 0; }
+  // Identifies the rules that chose the results in the batch's records. It is constant within an epoch.
+  [[nodiscard]] unsigned get_rules_id() const { return (flags >> kRulesIdShift) % kRulesIdCount; }
   // A branch is a part of the log in which a committed batch's index identifies it. A recovery or a start
   // from disk begins a new one, since either may resume before batches that were committed. 0 before release
   // 0.3.0.
@@ -70,7 +74,8 @@ constexpr std::uint64_t make_batch_flags(std::uint64_t last_branch_id, bool foll
 
 struct SegmentHeader {
   std::uint32_t size_bytes = 0;  // Header excluded.
-  std::uint32_t stream_index = 0;
+  // Identifies the numbering of the slots that the records name. Before version 5 it is a stream's index.
+  std::uint32_t slot_numbering_id = 0;
 };
 
 // The start of every record.
@@ -91,6 +96,12 @@ class BatchView {
   [[nodiscard]] BatchHeader get_header() const { return load_unaligned<BatchHeader>(data_); }
   [[nodiscard]] Bytes get_bytes() const { return {data_, get_header().size_bytes}; }
   [[nodiscard]] Bytes get_body() const { return get_bytes().subspan(sizeof(BatchHeader)); }
+
+  // That of every segment. Empty if there is none.
+  [[nodiscard]] std::optional<std::uint32_t> get_slot_numbering_id() const {
+    if (get_header().kind != BatchKind::kRecords || get_body().empty()) return std::nullopt;
+    return load_unaligned<SegmentHeader>(get_body().data()).slot_numbering_id;
+  }
 
   // Calls visit(Bytes segment) for each segment. A policy batch has none.
   template <class Visitor>

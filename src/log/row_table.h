@@ -29,6 +29,20 @@ class RowTable {
   RowTable(std::uint32_t table_index, std::size_t slot_count, CaptureSet& captures)
       : table_index_(table_index), slots_(slot_count), captures_(captures) {}
 
+  // A slot's own lock, for a table whose rows no other lock covers. It does not exclude readers.
+  // Acquire and release order the row.
+  [[nodiscard]] bool try_lock(std::uint32_t index) {
+    return (slots_[index].stamp.fetch_or(kLockBit, std::memory_order_acquire) & kLockBit) == 0;
+  }
+  void lock(std::uint32_t index) {
+    for (SpinWait wait; !try_lock(index);) wait.pause();
+  }
+  void unlock(std::uint32_t index) {
+    std::atomic<std::uint64_t>& stamp = slots_[index].stamp;
+    // Relaxed: another thread's try_lock() writes only the value that it has read.
+    stamp.store(stamp.load(std::memory_order_relaxed) & ~kLockBit, std::memory_order_release);
+  }
+
   // Reads the row and its batch together, under the slot's sequence lock.
   [[nodiscard, gnu::always_inline]] Version load(std::uint32_t index) const {
     const Slot& slot = slots_[index];
@@ -55,7 +69,7 @@ class RowTable {
       if (UndoLog::Entry* entry = captures_.undo_log.add_entry(writer, get_address(index), old_batch, batch))
         copy_row(slots_[index], entry->row.data());
     }
-    // Parallel replay can reuse a slot in an earlier batch than the one that freed it.
+    // A parallel load of a version 4 log can reuse a slot in an earlier batch than the one that freed it.
     restore(index, row, get_later_batch(batch, old_batch));
   }
 
@@ -70,8 +84,9 @@ class RowTable {
       slot.words[word].store(words[word], std::memory_order_release);  // Release: see load().
     }
     // Release: the words.
-    slot.stamp.store(batch.get_value() << kBatchShift | ((stamp + 2) & kCountMask),
-                     std::memory_order_release);
+    slot.stamp.store(
+        batch.get_value() << kBatchShift | ((stamp + kOneWrite) & kCountMask) | (stamp & kLockBit),
+        std::memory_order_release);
   }
 
   // Acquire: a pre-image that was saved before the change.
@@ -92,10 +107,12 @@ class RowTable {
   void clear(std::size_t slot_count) const { slots_.clear(slot_count); }
 
  private:
-  // The stamp is the batch, a count of writes, and a bit that is set during a write.
+  // The stamp is the batch, a count of writes, the lock, and a bit that is set during a write.
   static constexpr unsigned kBatchShift = 18;
   static constexpr std::uint64_t kWritingBit = 1;
-  static constexpr std::uint64_t kCountMask = (1U << kBatchShift) - 2;
+  static constexpr std::uint64_t kLockBit = 2;
+  static constexpr std::uint64_t kOneWrite = 4;
+  static constexpr std::uint64_t kCountMask = (1U << kBatchShift) - kOneWrite;
 
   struct alignas(std::bit_ceil(8 + sizeof(Row) + (std::is_empty_v<Derived> ? 0 : sizeof(Derived)))) Slot {
     std::atomic<std::uint64_t> stamp;
@@ -130,6 +147,31 @@ class RowTable {
   std::uint32_t table_index_;
   LargeArray<Slot> slots_;
   CaptureSet& captures_;
+};
+
+// Holds the lock of at most one slot of a RowTable.
+template <class Table>
+class RowLock {
+ public:
+  explicit RowLock(Table& table) : table_(table) {}
+  RowLock(const RowLock&) = delete;
+  RowLock& operator=(const RowLock&) = delete;
+  ~RowLock() {
+    if (index_ != kNone) table_.unlock(index_);
+  }
+
+  void lock(std::uint32_t index) {
+    table_.lock(index);
+    adopt(index);
+  }
+  // The caller has locked the slot.
+  void adopt(std::uint32_t index) { index_ = index; }
+
+ private:
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+
+  Table& table_;
+  std::uint32_t index_ = kNone;
 };
 
 template <class Row>

@@ -74,7 +74,7 @@ bool Sequencer::seal_batch(BatchHeader header, BatchLog& log) {
   if (batch.empty()) return false;
   std::uint8_t* output = batch.data() + sizeof(BatchHeader);
   for (std::uint32_t index = 0; index < streams_.size(); ++index) {
-    const SegmentHeader segment{sealed_bytes_[index], index};
+    const SegmentHeader segment{sealed_bytes_[index], slot_numbering_id_};
     if (segment.size_bytes == 0) continue;
     Stream& stream = *streams_[index];
     const std::uint64_t tail = stream.tail_.load(std::memory_order_relaxed);  // Relaxed: as above.

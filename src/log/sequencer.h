@@ -36,6 +36,10 @@ class Stream {
   void prefetch() const { prefetch_for_write(&word_); }
 
   [[nodiscard]] std::size_t get_capacity_bytes() const { return ring_.size(); }
+  // A batch that is not after that of the next record. Relaxed: the batch index only grows.
+  [[nodiscard]] BatchIndex get_open_batch() const {
+    return BatchIndex{word_.load(std::memory_order_relaxed) >> kLengthBits};
+  }
   // Writer only. A batch that is not before that of any record so far.
   [[nodiscard]] BatchIndex get_last_batch() const { return cached_batch_; }
   // The bytes appended since construction. Writer only.
@@ -64,6 +68,8 @@ class Sequencer {
   [[nodiscard]] Stream& get_stream(std::size_t index) const { return *streams_[index]; }
   // Discards all unsealed records and opens `batch`. No writer may be running.
   void open_batch(BatchIndex batch);
+  // For the headers of all later segments.
+  void set_slot_numbering_id(std::uint32_t id) { slot_numbering_id_ = id; }
   // Whether any record is not yet in the log.
   [[nodiscard]] bool has_records() const;
   // Seals the open batch, which follows the end of `log`, and appends it with the epoch and times of
@@ -77,6 +83,7 @@ class Sequencer {
   std::vector<std::uint32_t> sealed_bytes_;  // By stream, of the batch that is sealed but not appended.
   std::size_t sealed_batch_bytes_ = 0;       // 0 if there is no such batch.
   BatchIndex open_batch_ = 0;
+  std::uint32_t slot_numbering_id_ = 0;
 };
 
 }  // namespace ftnat::log

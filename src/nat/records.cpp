@@ -1,7 +1,7 @@
 #include "nat/records.h"
 
 #include "base/copy_bytes.h"
-#include "nat/policy/policy.h"
+#include "nat/state/state.h"
 #include "packet/wire.h"
 
 namespace ftnat::nat {
@@ -114,15 +114,14 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
   return append_input(record, row_record_bytes, buffer);
 }
 
-Bytes encode_update_record(const StateRecord& record, std::uint32_t subscriber_sequence,
-                           const Connection& before, const Connection& after, StateRecordBuffer& buffer) {
+Bytes encode_update_record(const StateRecord& record, const Connection& before, const Connection& after,
+                           StateRecordBuffer& buffer) {
   const std::size_t row_record_bytes =
-      encode_update_row_record(before, after, record.input.key.side, subscriber_sequence, buffer.data());
+      encode_update_row_record(before, after, record.input.key.side, record.predicted_slot, buffer.data());
   return row_record_bytes == 0 ? Bytes() : append_input(record, row_record_bytes, buffer);
 }
 
-[[gnu::flatten]] bool decode_state_record(RowRecordView view, const AddressNumbering& numbering,
-                                          StateRecord& record) {
+[[gnu::flatten]] bool decode_state_record(RowRecordView view, const NatState& state, StateRecord& record) {
   const RowRecordHeader& header = view.get_header();
   const Bytes bytes = view.get_bytes();
   const InputTrailer trailer = get_trailer(bytes);
@@ -133,9 +132,15 @@ Bytes encode_update_record(const StateRecord& record, std::uint32_t subscriber_s
   record.time_ms = GroupTimeMs{trailer.time_ms};
   if (record.has_pool_access) record.pool = view.get_pool_access();
   if (!has_flow(record.type)) return true;
-  if (header.parts.connection_change == ConnectionChange::kNone) return false;
+  if (!header.has_slot) return false;
+  const SlotPart part = view.get_slot_part();
+  record.predicted_slot = part.slot;
+  record.slot_age = part.order;
   record.input.is_hint = trailer.is_hint;
-  record.input.key = view.get_key(numbering);
+  record.input.key =
+      header.has_key()
+          ? view.get_key(state.numbering)
+          : state.connections.load(part.slot).row.get_key(static_cast<Side>(header.parts.has_outside_key));
   if (!has_tcp_segment(record)) return packet::is_translated_protocol(record.input.key.protocol);
   if (trailer.row_record_bytes + get_segment_bytes(trailer) + sizeof trailer > bytes.size()) return false;
   const auto [sequence, last_word, acknowledgment] =
@@ -228,7 +233,8 @@ bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, 
     });
   });
   flush_buffer();
-  const log::SegmentHeader header{.size_bytes = static_cast<std::uint32_t>(output.size() - records_offset)};
+  const log::SegmentHeader header{static_cast<std::uint32_t>(output.size() - records_offset),
+                                  batch.get_slot_numbering_id().value_or(0)};
   std::memcpy(&output[records_offset - sizeof header], &header, sizeof header);
   if (header.size_bytes == 0) output.resize(records_offset - sizeof header);
   log::finish_batch(batch.get_header(), MutableBytes(output).subspan(batch_offset));

@@ -1,7 +1,7 @@
 // The log records of the NAT. None has a payload.
 //
 // A state record is an input, its order and its result. The result is a row record (row_record.h), which
-// already has the order and the input's key, so only the rest of the input follows it:
+// already has the order and names the row with the input's key, so only the rest of the input follows it:
 //
 //   row record | TcpSegment, for a TCP packet | zeros to a whole word | the time and some flags
 //
@@ -54,8 +54,9 @@ struct StateRecord {
   bool has_pool_access = false;
   std::uint32_t subscriber = 0;
   packet::FlowInput input;
-  std::uint32_t predicted_slot =
-      0;  // Any slot. It is not logged, and saves a look-up if it is the connection's.
+  // In replay the logged slot. Otherwise any slot, which saves a look-up if it is the connection's.
+  std::uint32_t predicted_slot = 0;
+  std::uint16_t slot_age = 0;  // In replay: see SlotPart::order.
   GroupTimeMs time_ms = 0;
   PoolAccess pool;
 };
@@ -68,11 +69,12 @@ using StateRecordBuffer = std::array<std::uint8_t, kMaxStateRecordBytes>;
 // Returns the front of `buffer`, with the record of an input and of the changes that it causes.
 Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, std::uint32_t port_block_size,
                           StateRecordBuffer& buffer);
-// The same for a packet that changes nothing but its connection's row. Empty if the two rows are equal.
-Bytes encode_update_record(const StateRecord& record, std::uint32_t subscriber_sequence,
-                           const Connection& before, const Connection& after, StateRecordBuffer& buffer);
-// Fills a new `record`. Returns false if `view`, whose subscriber is in range, has no valid input.
-bool decode_state_record(RowRecordView view, const AddressNumbering& numbering, StateRecord& record);
+// The same for an update of the row in record.predicted_slot that is ordered by that row. Empty if the two
+// rows are equal.
+Bytes encode_update_record(const StateRecord& record, const Connection& before, const Connection& after,
+                           StateRecordBuffer& buffer);
+// Fills a new `record`. Returns false if `view`, whose subscriber and slot are in range, has no valid input.
+bool decode_state_record(RowRecordView view, const NatState& state, StateRecord& record);
 
 // Followed by entry_count entries: a 32-bit counter index and a 16-bit IP length. Additions commute and no
 // verdict reads the counters, so these records need no order.

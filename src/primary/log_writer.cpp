@@ -62,6 +62,8 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
         history.is_from_one_state == log::History::kNoIntactState ||
         (history.is_from_one_state != 0 && !previous->get_data().history.is_unreplicated());
     policy = nat::derive_recovery_policy(rows_, end.group_time_ms, has_unknown_ports);
+  } else if (previous && previous->get_data().max_connections != rows_.layout.max_connections) {
+    policy = nat::derive_policy(rows_, previous->get_settings(), {});
   }
   if (policy) policy = policy->replace_history(rows_.layout, history);
   std::optional<PolicyBatch> policy_batch;
@@ -78,6 +80,7 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   end_ = follower_.state.get_position();
   FTNAT_ASSERT(end_.position == log_.get_position() && end_.position.epoch < epoch_);
   sequencer_.open_batch(end_.position.batch + 1);
+  sequencer_.set_slot_numbering_id(rows_.get_slot_numbering_id());
   group_clock_.continue_after(end_.group_time_ms, now_ns);
   policy_batch_ = std::exchange(first_policy_batch_, std::nullopt);
   needs_batch_ = !policy_batch_;
@@ -124,6 +127,7 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
       .group_time_ms = group_clock_.get_time(now_ns),
       .wall_time_ms = time.wall_ms,
       .flags = log::make_batch_flags(log_.get_branch_id(), follows_recovery, time.wall_ms)};
+  header.flags |= rows_.rules_id << log::BatchHeader::kRulesIdShift;
   if (outage_marker_.follows_outage(clocks)) header.flags |= log::BatchHeader::kFollowsOutage;
   if (has_batch) {
     if (!sequencer_.seal_batch(header, log_)) return false;

@@ -2,7 +2,9 @@
 
 #include "base/errors.h"
 #include "nat/policy/policy_conflicts.h"
+#include "recovery/migration/version4_rows.h"
 #include "recovery/record_prefetcher.h"
+#include "recovery/row_loader.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -23,23 +25,47 @@ std::span<Element> get_first_elements(std::vector<Element>& elements, std::size_
   return std::span(elements).first(count);
 }
 
+bool has_valid_slot(nat::RowRecordView record, bool has_batch_slots, std::size_t slot_count) {
+  const nat::RowRecordHeader& header = record.get_header();
+  if (!has_batch_slots || header.parts.connection_change == nat::ConnectionChange::kNone)
+    return !header.has_slot && !header.is_connection_event;
+  return header.has_slot && record.get_slot_part().slot - 1 < slot_count - 1;
+}
+
+// The object that orders a record first: its row, or else its subscriber.
+std::uint64_t get_order_key(const LoggedRecord& record) {
+  return record.view.is_ordered_by_row() ? std::uint64_t{1} << 32 | record.view.get_slot_part().slot
+                                         : record.view.get_header().subscriber;
+}
+
+// How many records of that object must precede it.
+std::uint32_t count_predecessors(const nat::NatState& state, nat::RowRecordView record) {
+  if (record.is_ordered_by_row()) {
+    const nat::SlotPart part = record.get_slot_part();
+    return static_cast<std::uint16_t>(part.order - state.connections.load(part.slot).row.sequence);
+  }
+  const nat::RowRecordHeader& header = record.get_header();
+  return header.subscriber_sequence - state.subscribers.load(header.subscriber).row.sequence;
+}
+
 }  // namespace
 
 bool LogApplier::apply_batches(std::span<const log::BatchView> batches, const ReplayOptions& options) {
   FTNAT_ASSERT(options.thread_count > 0);
-  // Threads run apart within a round, so its creations must fit the slots beyond the table's limit.
-  const std::size_t spare_slot_count = state_.get_replay_slot_limit() - state_.layout.max_connections;
-  const std::size_t max_round_bytes = std::min(options.thread_count * kMaxBytesPerThread,
-                                               spare_slot_count / 2 * nat::kMinInsertionRecordBytes);
   while (!batches.empty()) {
     std::size_t count = 1;
-    if (batches[0].get_header().kind == log::BatchKind::kPolicy) {
+    const log::BatchHeader first = batches[0].get_header();
+    if (first.kind == log::BatchKind::kPolicy) {
       if (!apply_policy_batch(batches[0])) return false;
     } else {
-      std::size_t size_bytes = batches[0].get_bytes().size();
+      const std::size_t max_round_bytes = get_max_round_bytes(first, options.thread_count);
+      std::size_t size_bytes = first.size_bytes;
       for (; count < batches.size(); ++count) {
         const log::BatchHeader header = batches[count].get_header();
-        if (header.kind == log::BatchKind::kPolicy || size_bytes + header.size_bytes > max_round_bytes) break;
+        // Another primary has other rules, and does not know when the slots were freed before its epoch.
+        if (header.kind == log::BatchKind::kPolicy || header.position.epoch != first.position.epoch ||
+            size_bytes + header.size_bytes > max_round_bytes)
+          break;
         size_bytes += header.size_bytes;
       }
       if (!apply_round(batches.first(count), size_bytes, options)) return false;
@@ -48,6 +74,15 @@ bool LogApplier::apply_batches(std::span<const log::BatchView> batches, const Re
     compile_staged_rules();
   }
   return true;
+}
+
+std::size_t LogApplier::get_max_round_bytes(const log::BatchHeader& header, std::size_t thread_count) const {
+  if (header.version > version4::kVersion) return thread_count * kMaxBytesPerThread;
+  // Those records have no slots. Threads run apart, so a round's insertions must fit beyond the table's
+  // limit.
+  const std::size_t spare_slot_count =
+      state_.connections.get_slot_count() - 1 - state_.layout.max_connections;
+  return std::min(thread_count * kMaxBytesPerThread, spare_slot_count / 2 * nat::kMinInsertionRecordBytes);
 }
 
 void LogApplier::compile_policy(log::BatchView batch) {
@@ -107,6 +142,9 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   const auto divisions =
       get_first_elements(divisions_, std::min(thread_count, size_bytes / kMinBytesPerDivision + 1));
   const auto lanes = get_first_elements(lanes_, lane_count);
+  const log::BatchHeader header = batches[0].get_header();
+  apply_record_ = header.get_rules_id() == state_.rules_id ? apply_own_record_ : load_row_record;
+  last_complete_batch_ = lane_count == 1 ? kMaxBatchIndex : header.position.batch - 1;
   std::atomic<bool> is_valid = true;  // The pool orders all other data.
   state_.replay_pool.run_tasks(
       divisions.size(), thread_count, options.cpus, [&](std::size_t index, std::size_t /*thread_index*/) {
@@ -120,6 +158,7 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
       lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
         lanes[index].waiting.clear();
         lanes[index].deferred.clear();
+        lanes[index].deferred_subscribers.clear();
         for (Division& division : divisions) {
           if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer))
             is_valid = false;
@@ -139,9 +178,12 @@ bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::si
   for (RecordList& records : lane_records) records.clear();
   division.rule_records.clear();
   const std::uint32_t subscriber_count = state_.numbering.get_count();
+  const std::uint32_t numbering_id = state_.get_policy().get_data().slot_numbering_id;
   bool is_valid = true;
   for (const log::BatchView batch : batches) {
     const BatchIndex batch_index = batch.get_header().position.batch;
+    const bool has_slots = batch.get_header().version > version4::kVersion;
+    if (has_slots && batch.get_slot_numbering_id().value_or(numbering_id) != numbering_id) return false;
     batch.visit_segments([&](Bytes segment) {
       log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
         if (type == static_cast<std::uint8_t>(nat::RecordType::kRuleBytes))
@@ -150,7 +192,8 @@ bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::si
         // Not const: g++ 12 keeps a const aggregate in memory, where its copy waits for the stores of its
         // fields.
         auto record = nat::RowRecordView::parse(bytes);
-        is_valid = is_valid && record && record->get_header().subscriber < subscriber_count;
+        is_valid = is_valid && record && record->get_header().subscriber < subscriber_count &&
+                   has_valid_slot(*record, has_slots, state_.connections.get_slot_count());
         if (!is_valid) return;
         lane_records[reduce_hash(record->get_header().subscriber * 0x9E3779B97F4A7C15ULL, lane_count)]
             .push_back({*record, batch_index});
@@ -164,14 +207,17 @@ bool LogApplier::execute_records(std::span<LoggedRecord> records, Lane& lane, st
   while (!records.empty()) {
     const auto group = records.first(std::min(records.size(), nat::kPrefetchGroupSize));
     records = records.subspan(group.size());
-    prefetch_records(state_, group, writer);
+    prefetch_records(state_, group);
     for (const LoggedRecord& next : records.first(std::min(records.size(), nat::kPrefetchGroupSize)))
       next.view.prefetch_bytes(nat::kTypicalStateRecordBytes);
     for (const LoggedRecord& record : group) {
       if (!lane.waiting.empty() && lane.waiting[0].batch != record.batch &&
           !execute_waiting_records(lane, writer))
         return false;
-      if (!is_ready(record.view)) {
+      if (!lane.deferred_subscribers.empty() &&
+          lane.deferred_subscribers.contains(record.view.get_header().subscriber)) [[unlikely]] {
+        lane.deferred.push_back(record);
+      } else if (!is_ready(record)) {
         lane.waiting.push_back(record);
       } else if (!apply_record_(state_, record, writer)) {
         return false;
@@ -183,27 +229,30 @@ bool LogApplier::execute_records(std::span<LoggedRecord> records, Lane& lane, st
 
 // Everything that these records depend on is in their batch or an earlier one.
 bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
-  std::ranges::sort(lane.waiting, {}, [this](const LoggedRecord& record) {
-    const nat::RowRecordHeader& header = record.view.get_header();
-    return std::pair(header.subscriber,
-                     header.subscriber_sequence - state_.subscribers.load(header.subscriber).row.sequence);
-  });
-  std::vector<std::span<const LoggedRecord>> queues;  // One for each subscriber.
+  // Another lane may change a slot meanwhile, so the rows are read before the sort.
+  std::vector<std::pair<std::pair<std::uint64_t, std::uint32_t>, LoggedRecord>> ranked;
+  for (const LoggedRecord& record : lane.waiting)
+    ranked.push_back({{get_order_key(record), count_predecessors(state_, record.view)}, record});
+  std::ranges::sort(ranked, {}, [](const auto& element) { return element.first; });
+  std::ranges::transform(ranked, lane.waiting.begin(), [](const auto& element) { return element.second; });
+  std::vector<std::span<const LoggedRecord>> queues;  // One for each order key.
   for (auto begin = lane.waiting.begin(), end = begin; begin != lane.waiting.end(); begin = end) {
-    while (end != lane.waiting.end() &&
-           end->view.get_header().subscriber == begin->view.get_header().subscriber)
-      ++end;
+    while (end != lane.waiting.end() && get_order_key(*end) == get_order_key(*begin)) ++end;
     queues.emplace_back(begin, end);
   }
   for (bool has_progressed = true; std::exchange(has_progressed, false);) {
     for (auto& queue : queues) {
-      for (; !queue.empty() && is_ready(queue[0].view); queue = queue.subspan(1), has_progressed = true) {
+      for (; !queue.empty() && is_ready(queue[0]); queue = queue.subspan(1), has_progressed = true) {
         if (!apply_record_(state_, queue[0], writer)) return false;
       }
     }
     std::erase_if(queues, [](auto queue) { return queue.empty(); });
   }
-  for (const auto queue : queues) lane.deferred.insert(lane.deferred.end(), queue.begin(), queue.end());
+  for (const auto queue : queues) {
+    lane.deferred.insert(lane.deferred.end(), queue.begin(), queue.end());
+    for (const LoggedRecord& record : queue)
+      lane.deferred_subscribers.insert(record.view.get_header().subscriber);
+  }
   lane.waiting.clear();
   return true;
 }
@@ -217,11 +266,25 @@ bool LogApplier::execute_deferred_records(std::span<Lane> lanes) {
     return std::pair(record.batch.get_value(), record.view.get_bytes().data());
   });
   Lane lane;
+  last_complete_batch_ = kMaxBatchIndex;  // One lane completes the batches in order.
   return execute_records(records, lane, 0) && lane.deferred.empty();
 }
 
-bool LogApplier::is_ready(nat::RowRecordView record) const {
+bool LogApplier::is_slot_ready(const LoggedRecord& logged) const {
+  const nat::RowRecordHeader& header = logged.view.get_header();
+  const nat::SlotPart part = logged.view.get_slot_part();
+  if (header.parts.connection_change == nat::ConnectionChange::kInsert)
+    return logged.batch <= last_complete_batch_ + part.order;
+  const nat::Connection row = state_.connections.load(part.slot).row;
+  return (row.protocol != packet::Protocol::kNone) & (row.subscriber == header.subscriber) &
+         (row.sequence == part.order);
+}
+
+bool LogApplier::is_ready(const LoggedRecord& logged) const {
+  if (logged.view.get_header().has_slot && !is_slot_ready(logged)) return false;
+  const nat::RowRecordView record = logged.view;
   const nat::RowRecordHeader& header = record.get_header();
+  if (record.is_ordered_by_row()) return true;
   if (state_.subscribers.load(header.subscriber).row.sequence != header.subscriber_sequence) return false;
   if (!header.parts.has_pool_access) return true;
   const nat::PoolAccess access = record.get_pool_access();

@@ -3,11 +3,13 @@
 // that stores its rows (row_loader.h).
 //
 // Subscribers are divided among lanes, and a thread runs one lane at a time. A record runs when its
-// subscriber, and its address if it has a pool access, have reached the recorded sequence numbers. A lane
-// never waits for another: it defers the few records whose turn has not come, and one thread runs those last.
+// subscriber, its connection and the address of its pool access have reached the sequence numbers that it has
+// of them. An insertion runs when every batch in which its slot may have been freed is complete. A lane never
+// waits for another: it defers the few records whose turn has not come, and one thread runs those last.
 #pragma once
 
 #include <future>
+#include <unordered_set>
 
 #include "nat/state/state.h"
 #include "recovery/record_prefetcher.h"
@@ -25,8 +27,9 @@ using RecordFunction = bool (*)(nat::NatState& state, const LoggedRecord& record
 
 class LogApplier {
  public:
-  LogApplier(nat::NatState& state, RecordFunction apply_record)
-      : state_(state), apply_record_(apply_record) {}
+  // apply_own_record gets the records with the state's rules ID. The rows of all others are stored.
+  LogApplier(nat::NatState& state, RecordFunction apply_own_record)
+      : state_(state), apply_own_record_(apply_own_record) {}
 
   // `batches` are consecutive and follow the state. Returns false if a record or a policy batch does not fit
   // the state, which is then unusable. Traffic counters are left to fold_counters().
@@ -48,12 +51,17 @@ class LogApplier {
   struct Lane {
     RecordList waiting;  // Of the current batch: its streams are not ordered.
     RecordList deferred;
+    // Their later batches are deferred too: a row's sequence number identifies a record only within its
+    // batch.
+    std::unordered_set<std::uint32_t> deferred_subscribers;
   };
 
   bool apply_policy_batch(log::BatchView batch);
   // Starts to compile the staged rules, once they are complete, on another thread. So replay, and the disk
   // log behind it, goes on until their policy batch, and a takeover before that does not wait for them.
   nat::RuleCompiler::Result compile_staged_rules();
+  [[nodiscard]] std::size_t get_max_round_bytes(const log::BatchHeader& header,
+                                                std::size_t thread_count) const;
   bool apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                    const ReplayOptions& options);
   // Each of these four returns false if a record is invalid.
@@ -62,10 +70,13 @@ class LogApplier {
   bool execute_records(std::span<LoggedRecord> records, Lane& lane, std::size_t writer);
   bool execute_waiting_records(Lane& lane, std::size_t writer);
   bool execute_deferred_records(std::span<Lane> lanes);
-  [[nodiscard]] bool is_ready(nat::RowRecordView record) const;
+  [[nodiscard]] bool is_slot_ready(const LoggedRecord& logged) const;
+  [[nodiscard]] bool is_ready(const LoggedRecord& logged) const;
 
   nat::NatState& state_;
-  const RecordFunction apply_record_;
+  const RecordFunction apply_own_record_;
+  RecordFunction apply_record_ = nullptr;  // For the present round.
+  BatchIndex last_complete_batch_ = 0;     // As every lane may assume.
   std::vector<Division> divisions_;
   std::vector<Lane> lanes_;
   LogPosition compiled_position_;

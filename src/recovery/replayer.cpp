@@ -12,15 +12,13 @@ bool has_logged_result(const LoggedRecord& logged, Bytes result) {
 }
 
 bool replay_record(nat::NatState& state, const LoggedRecord& logged, std::size_t writer) {
-  nat::StateRecord record{.predicted_slot = logged.predicted_slot};
-  if (!nat::decode_state_record(logged.view, state.numbering, record)) return false;
+  nat::StateRecord record;
+  if (!nat::decode_state_record(logged.view, state, record)) return false;
   const auto check_update = [&](Bytes result, BatchIndex /*dependency*/,
                                 const nat::Connection& /*connection*/) {
     return has_logged_result(logged, result) ? logged.batch : 0;
   };
-  if (record.type == nat::RecordType::kPacket &&
-      nat::try_update_connection(state, writer, record, check_update))
-    return true;
+  if (nat::try_update_connection</*kIsReplay=*/true>(state, writer, record, check_update)) return true;
   nat::Transaction transaction(state, writer, record);
   if (!transaction.plan(nat::CreationMode::kReplay)) return false;
   nat::StateRecordBuffer buffer;

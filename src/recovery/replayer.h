@@ -1,5 +1,6 @@
 // Replay: runs logged inputs through the same Transaction as live traffic, in the recorded order, on any
-// number of threads. It has no access to a traffic port, so it emits nothing.
+// number of threads. It has no access to a traffic port, so it emits nothing. Of a batch with another rules
+// ID it stores the logged rows instead.
 #pragma once
 
 #include "recovery/log_applier.h"

@@ -37,6 +37,8 @@ bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& cha
                           std::uint32_t taken_block) {
   const nat::Connection& connection = changes.connection;
   if (changes.connection_change == nat::ConnectionChange::kNone) return true;
+  if (!nat::is_supported_row(connection) || connection.sequence != changes.old_connection.sequence)
+    return false;
   if (changes.connection_change != nat::ConnectionChange::kInsert)
     return connection.subscriber == changes.subscriber_index &&
            nat::is_same_flow(changes.old_connection, connection);
@@ -49,7 +51,9 @@ bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& cha
 bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size_t writer) {
   const nat::RowRecordView record = logged.view;
   const nat::PortPool& pool = state.pool;
-  const std::lock_guard subscriber_guard(state.subscribers.get_derived(record.get_header().subscriber).lock);
+  std::unique_lock subscriber_guard(state.subscribers.get_derived(record.get_header().subscriber).lock,
+                                    std::defer_lock);
+  if (!record.is_ordered_by_row()) subscriber_guard.lock();
   std::unique_lock<SpinLock> address_guard;
   nat::RowChanges changes;
   std::uint32_t pool_block = nat::kNoIndex;
@@ -68,9 +72,13 @@ bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size
       !has_valid_connection(state, changes, pool_block)) {
     return false;
   }
-  if (changes.connection_change == nat::ConnectionChange::kInsert) {
-    changes.slot = state.slots.allocate(writer, state.get_replay_slot_limit());
+  log::RowLock connection_guard(state.connections);
+  if (!record.get_header().has_slot && changes.connection_change == nat::ConnectionChange::kInsert) {
+    changes.slot = state.slots.allocate(writer, state.connections.get_slot_count() - 1, kMaxBatchIndex);
     if (changes.slot == nat::kNoSlot) return false;
+    connection_guard.adopt(changes.slot);
+  } else if (!record.get_header().has_slot && changes.slot != nat::kNoSlot) {
+    connection_guard.lock(changes.slot);  // Another thread's allocation may try it.
   }
   nat::apply_row_changes(state, changes, logged.batch, writer);
   return true;

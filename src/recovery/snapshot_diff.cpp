@@ -33,7 +33,9 @@ class SnapshotDiff::SlotSet {
 void SnapshotDiff::compute(Bytes snapshot, std::size_t thread_count) {
   info_ = read_snapshot_info(state_, snapshot);
   policy_.reset();
-  if (const auto policy = state_.share_policy(); !policy || policy->get_batch() != info_.policy_batch) {
+  if (const auto policy = state_.share_policy();
+      !policy || policy->get_batch() != info_.policy_batch ||
+      policy->get_data().slot_numbering_id != info_.slot_numbering_id) {
     policy_ = read_snapshot_policy(state_, snapshot);
     if (policy_->get_address_count() < state_.pool.get_address_count()) throw describe_invalid_chunk(0);
     state_.pool.prefault(*policy_);
@@ -129,11 +131,10 @@ bool SnapshotDiff::apply(const StepCallback& start_step) {
   }
   if (policy_) state_.install_policy(policy_);
   state_.rule_stage.set_rules(std::move(staged_rules_));
-  state_.extend_loaded_slots(info_.connection_end_slot);
+  state_.slots.extend_to(info_.connection_end_slot);
   for (const nat::TableIndex table_index : nat::kLinkOrder) {
     if (!link_table(table_index, start_step)) return false;
   }
-  update_free_slots();
   restore_counters(start_step);
   return true;
 }
@@ -189,6 +190,11 @@ bool SnapshotDiff::link_table(nat::TableIndex table_index, const StepCallback& s
                                  std::size_t writer) {
         if (slot >= end_slot) return false;
         table.store(slot, after, info_.position.batch, writer);
+        if constexpr (std::same_as<Table, nat::ConnectionTable>) {
+          const bool is_used = after.protocol != packet::Protocol::kNone;
+          if (is_used != (before.protocol != packet::Protocol::kNone))
+            state_.slots.record_change(writer, slot, is_used);
+        }
         if constexpr (nat::LinkedTable<Table>) return nat::link_row(state_, slot, before, after);
         return true;
       };
@@ -196,21 +202,6 @@ bool SnapshotDiff::link_table(nat::TableIndex table_index, const StepCallback& s
     }
   });
   return is_valid;
-}
-
-void SnapshotDiff::update_free_slots() {
-  const std::uint32_t end_slot = state_.get_connection_end_slot();
-  const std::vector<Change>& changes = changes_[nat::kConnectionTable];
-  std::vector<bool> is_changed(end_slot);
-  for (const Change& change : changes) is_changed[change.slot] = true;
-  std::vector<std::uint32_t> free_slots = state_.slots.list_free_slots(end_slot);
-  std::erase_if(free_slots, [&](std::uint32_t slot) { return is_changed[slot]; });
-  for (const Change& change : changes) {
-    if (change.slot != nat::kNoSlot &&
-        load_unaligned<nat::Connection>(change.row).protocol == packet::Protocol::kNone)
-      free_slots.push_back(change.slot);
-  }
-  state_.slots.reset(end_slot, free_slots);
 }
 
 void SnapshotDiff::restore_counters(const StepCallback& start_step) {

@@ -53,7 +53,6 @@ class SnapshotDiff {
                        const StepCallback& start_step, Process process);
   bool unlink_table(nat::TableIndex table_index, const StepCallback& start_step);
   bool link_table(nat::TableIndex table_index, const StepCallback& start_step);
-  void update_free_slots();
   void restore_counters(const StepCallback& start_step);
 
   nat::NatState& state_;

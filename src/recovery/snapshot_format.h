@@ -33,7 +33,7 @@ struct SnapshotInfo {
   LogPosition position;  // The cut.
   GroupTimeMs group_time_ms = 0;
   BatchIndex base_batch = 0;  // 0: a full snapshot.
-  // Identifies the assignment of connections to slots. An increment applies only to its own slot layout ID.
+  // Identifies one unbroken life of a node's tables. An increment applies only to a base with its own ID.
   std::uint64_t slot_layout_id = 0;
   // The scanner fills in these four.
   std::uint64_t layout_hash = 0;
@@ -45,7 +45,7 @@ struct SnapshotInfo {
   WallTimeMs commit_time_ms = 0;  // When a batch near committed_position was sealed, or 0.
   // Not 0: it was migrated from files with LoadResult::may_lack_synced_batches.
   std::uint32_t is_from_damaged_files = 0;
-  std::uint32_t spare = 0;
+  std::uint32_t slot_numbering_id = 0;  // The policy's. The scanner fills it in.
 };
 static_assert(sizeof(SnapshotInfo) == 96);
 

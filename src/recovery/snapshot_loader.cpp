@@ -32,7 +32,7 @@ void SnapshotLoader::load_start(Bytes bytes) {
   state_.counters.reset_rule_counters();  // A snapshot leaves out the counters that are zero.
   state_.rule_stage.set_rules(read_staged_rules(bytes));
   state_.install_policy(policy);
-  state_.extend_loaded_slots(info_.connection_end_slot);
+  state_.slots.extend_to(info_.connection_end_slot);
 }
 
 bool SnapshotLoader::load_rows(Bytes payload) const {

@@ -46,6 +46,7 @@ void SnapshotScanner::write_start() {
   info_.layout_hash = compute_layout_hash(state_.layout);
   info_.policy_batch = policy_->get_batch();
   info_.connection_end_slot = state_.get_connection_end_slot();
+  info_.slot_numbering_id = policy_->get_data().slot_numbering_id;
   info_.max_connections = state_.layout.max_connections;
   auto policy =
       nat::encode_policy(policy_->get_data(), info_.base_batch != 0 && info_.policy_batch <= info_.base_batch
@@ -116,7 +117,7 @@ void SnapshotScanner::scan_table(const Table& table, std::uint32_t end_slot) {
     if (table.get_batch(slot) <= base) continue;
     // The writer of a row that has changed since the cut has saved its pre-image.
     const auto [row, batch] = table.load(slot);
-    if (batch > cut) continue;
+    if (batch > cut || (base == 0 && log::is_unused_row(row))) continue;
     write_entry(table.get_address(slot), row);
     ++entry_count;
   }

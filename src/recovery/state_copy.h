@@ -12,8 +12,10 @@ class TableTooSmallError : public InputError {
   using InputError::InputError;
 };
 
-// Makes the empty `destination` a state that is ready to run and equals `source`, with its connections in the
-// lowest slots. The layouts differ only in max_connections. Throws TableTooSmallError.
-void copy_state(nat::NatState& source, nat::NatState& destination, const ReplayOptions& options);
+// Makes the empty `destination` a state that is ready to run and equals `source`, which is at `position`.
+// The layouts differ only in max_connections. Returns whether the connections needed other slots. Throws
+// TableTooSmallError.
+bool copy_state(nat::NatState& source, LogPosition position, nat::NatState& destination,
+                const ReplayOptions& options);
 
 }  // namespace ftnat::recovery

@@ -11,6 +11,16 @@
 namespace ftnat::recovery {
 namespace {
 
+// Throws InputError, since ignoring that state would lose it.
+void check_format_level(Bytes encoded_policy) {
+  const std::uint16_t level = nat::decode_format_level(encoded_policy);
+  if (level <= nat::kFormatLevel) return;
+  throw InputError(
+      fmt::format("the saved state has format level {}, and this release reads levels up to {}; start the "
+                  "release that wrote it",
+                  level, nat::kFormatLevel));
+}
+
 class StateLoader {
  public:
   StateLoader(FileSystem& files, const ReplayOptions& options, const BatchVisitor& visit_batch,
@@ -33,7 +43,8 @@ class StateLoader {
     layout.max_connections = chain_[0].info.max_connections;
     nat::NatState saved(layout, state.get_writer_count());
     LoadResult result = load_files(saved);
-    copy_state(saved, state, options_);
+    // No batch with the new slots may extend the files.
+    if (copy_state(saved, result.end.position, state, options_)) result.log_id = 0;
     return result;
   }
 
@@ -51,6 +62,7 @@ class StateLoader {
         files_.read_file(file.name, [&](Bytes bytes) {
           info = parse_snapshot_info(bytes);
           if (info && load_unaligned<ChunkHeader>(bytes.data()).version != format_version_) info.reset();
+          if (info) check_format_level(get_policy_bytes(parse_chunk(bytes).value()));
         });
       } catch (const std::system_error& error) {
         read_error_ = error.what();
@@ -179,6 +191,7 @@ class StateLoader {
       last_seen_batch_ = std::max(last_seen_batch_, header.position.batch);
       if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
         continue;
+      if (header.kind == log::BatchKind::kPolicy) check_format_level(batch->get_body());
       batches.push_back(*batch);
       end = {header.position, header.group_time_ms};
     }

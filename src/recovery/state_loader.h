@@ -42,8 +42,9 @@ using BatchVisitor =
     std::function<void(LogPosition predecessor, log::BatchView batch, const nat::NatState& rows)>;
 
 // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch applied,
-// with the position before it. Stops at corrupt data. Throws OtherLayoutError or
-// TableTooSmallError. Ignores snapshots of any version but format_version, and converts no row.
+// with the position before it. Stops at corrupt data. Throws OtherLayoutError, TableTooSmallError, or
+// InputError for a later format level. Ignores snapshots of any version but format_version, and converts no
+// row.
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options = {},
                       const BatchVisitor& visit_batch = {},
                       std::uint16_t format_version = kSnapshotFormatVersion);

@@ -43,15 +43,14 @@ bool undo_batches_after(nat::NatState& state, BatchIndex last_batch) {
     if constexpr (nat::LinkedTable<Table>)
       is_valid = is_valid && nat::unlink_row(state, slot, present, restored);
   };
-  std::vector<std::uint32_t> refilled_slots;
   const auto restore_row = [&]<class Table>(Table& table, std::uint32_t slot, const auto& present,
                                             const auto& restored, BatchIndex batch) {
     table.restore(slot, restored, batch);
     if constexpr (nat::LinkedTable<Table>)
       is_valid = is_valid && nat::link_row(state, slot, present, restored);
     if constexpr (std::same_as<typename Table::RowType, nat::Connection>) {
-      if (log::is_unused_row(present) && !log::is_unused_row(restored)) refilled_slots.push_back(slot);
-      if (!log::is_unused_row(present) && log::is_unused_row(restored)) state.slots.release(0, slot);
+      if (log::is_unused_row(present) != log::is_unused_row(restored))
+        state.slots.record_change(0, slot, !log::is_unused_row(restored));
     }
   };
   for (std::size_t index = nat::kLinkOrder.size(); index-- > 0;)
@@ -62,7 +61,6 @@ bool undo_batches_after(nat::NatState& state, BatchIndex last_batch) {
   for (const nat::TableIndex table_index : nat::kLinkOrder)
     visit_pre_images(state, pre_images, table_index, restore_row);
   if (has_lost_policy) state.pool.remove_added_addresses();
-  state.slots.allocate_slots(refilled_slots);
   return is_valid;
 }
 

@@ -163,7 +163,7 @@ bool ReplayDriver::catch_up() {
   while (replay_batches(committed_batch, SIZE_MAX, get_update_threads())) {
   }
   if (state_.get_applied_batch() < committed_batch) return false;
-  // The rest may yet be lost. It takes one thread, since several can reuse a slot out of the batches' order.
+  // The rest may yet be lost. It is short, and takes one thread.
   rows_.captures.undo_log.set_recording(true);
   while (replay_batches(log_.get_last_batch(), SIZE_MAX, {})) {
   }

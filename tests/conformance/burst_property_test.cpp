@@ -120,7 +120,8 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     const BatchIndex end_batch = burst_nat_.get_log().get_last_batch() + 1;
     ASSERT_EQ(fold_counts(burst_nat_, last_batch, end_batch),
               fold_counts(reference_nat_, last_batch, end_batch));
-    ASSERT_EQ(burst_nat_.get_state().compute_digest(), reference_nat_.get_state().compute_digest());
+    ASSERT_EQ(burst_nat_.get_state().compute_digest(/*covers_slots=*/false),
+              reference_nat_.get_state().compute_digest(/*covers_slots=*/false));
     unheld_count += bursts_.get_unheld_frame_count();
     emitted_count += actual.frames.size();
     drop_reasons.insert(actual.drops.begin(), actual.drops.end());

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "audit/audit_file.h"
 #include "base/errors.h"
 #include "recovery/disk_store.h"
@@ -73,6 +75,22 @@ TEST_F(Migration, NodesAtOnePositionGetOneStateOnAnyNumberOfThreads) {
   EXPECT_EQ(migrate_and_load(image_), migrate_and_load(read_version1_image("crash/c"), {.thread_count = 3}));
   EXPECT_EQ(migrate_and_load(read_version1_image("clean-stop/a")).digest,
             migrate_and_load(read_version1_image("clean-stop/b")).digest);
+}
+
+// Each node of those versions chose its own slots, and the digest covers the slots.
+TEST_F(Migration, NodesOfVersion4GetTheSameSlots) {
+  std::set<std::uint64_t> old_digests;
+  std::set<std::uint64_t> digests;
+  for (const std::string node : {"a", "b", "c"}) {
+    const DiskImage image = read_fixture_image("version4/clean-stop/" + node);
+    MemoryDisk disk(image, [](bool) {});
+    nat::NatState state(get_version1_layout(), 1);
+    recovery::load_state(disk, state, {}, {}, 4);
+    old_digests.insert(state.compute_digest());
+    digests.insert(migrate_and_load(image).digest);
+  }
+  EXPECT_GT(old_digests.size(), 1U);
+  EXPECT_EQ(digests.size(), 1U);
 }
 
 // This node was deposed and fetched the state again, and has no snapshot of its new history yet.

@@ -158,7 +158,8 @@ def test_a_read_only_disk_is_migrated_in_memory(version, tmp_path):
 @pytest.mark.parametrize("stop_kind", ["clean-stop", "crash"])
 def test_the_due_events_of_version4_are_exported(stop_kind, tmp_path):
     fixture = f"version4/{stop_kind}"
-    host = ".".join(["127", *(str(random.randrange(100, 255)) for _ in range(3))])  # Keeps parallel tests apart.
+    # Keeps parallel tests apart.
+    host = ".".join(["127", *(str(random.randrange(100, 255)) for _ in range(3))])
     collectors = [address.replace(COLLECTOR_HOST, host) for address in COLLECTORS]
     with create_group(fixture, tmp_path, collectors) as group, SyslogCollector(collectors[1]) as collector:
         for path in tmp_path.glob("*/export-state"):

@@ -67,21 +67,5 @@ TEST_F(SubscriberLimits, TheConnectionRateIsExactForABurstAndForASecond) {
   }
 }
 
-TEST(SlotAllocatorTest, SlotsThatReplayCachedDoNotExceedTheLimit) {
-  constexpr std::uint32_t kLimit = 100'001;
-  for (const std::uint32_t replayed_count : {kLimit - 1, kLimit + 1000}) {
-    SlotAllocator slots(2 * kLimit, 2);
-    std::vector<std::uint32_t> used_slots(replayed_count);
-    for (std::uint32_t index = 0; index < replayed_count; ++index)
-      used_slots[index] = slots.allocate(index % 2, 2 * kLimit - 1);
-    for (const std::uint32_t slot : std::span(used_slots).first(2000)) {
-      slots.release(slot % 2, slot);
-      while (slots.allocate(0, kLimit) != kNoSlot || slots.allocate(1, kLimit) != kNoSlot)
-        ASSERT_LE(slots.get_used_count(), kLimit);
-    }
-    EXPECT_EQ(slots.get_used_count(), kLimit);
-  }
-}
-
 }  // namespace
 }  // namespace ftnat::nat::pool_test

@@ -15,7 +15,6 @@
 namespace ftnat::recovery {
 namespace {
 
-// Each role has its connections in other slots.
 enum class Role : std::uint8_t { kPrimary, kHot, kCold };
 
 // One node's disk, which follows a primary.
@@ -131,6 +130,23 @@ TEST(DiskLog, ALogThatIsTornAtAnyOffsetLoadsItsWholeBatches) {
   }
 }
 
+TEST(DiskLog, ALaterFormatLevelIsRefusedInTheLogAndInASnapshot) {
+  for (const bool is_in_log : {true, false}) {
+    DiskLogRun run(Role::kPrimary, 64, 1);
+    nat::NatState& state = run.primary.state;
+    const auto policy = state.get_policy().copy_with(
+        state.layout, [](nat::PolicyData& data) { data.format_level = nat::kFormatLevel + 1; });
+    const auto batch = log::build_batch({.kind = log::BatchKind::kPolicy, .position = {1, 2}},
+                                        nat::encode_policy(policy->get_data()));
+    EXPECT_FALSE(nat::decode_policy(log::BatchView(batch.data()).get_body()));
+    state.install_policy(policy);
+    if (is_in_log) run.write_batch(log::BatchView(batch.data()));
+    if (!is_in_log) run.write_snapshot(log::BatchView(batch.data()));
+    nat::NatState loaded(state.layout, 1);
+    EXPECT_THROW(load_state(*run.files, loaded), InputError);
+  }
+}
+
 // The new filtering mode would refuse some of the logged inbound connections.
 TEST(DiskLog, LoadsUnderAnotherFilteringMode) {
   DiskLogRun run(Role::kPrimary, 64, static_cast<std::uint64_t>(nat::Filtering::kEndpointIndependent));
@@ -148,6 +164,7 @@ class RowLoaderTest : public testing::Test {
   nat::RowChanges create_insertion(std::uint32_t subscriber, std::uint16_t inside_port) {
     return {.subscriber_index = subscriber,
             .connection_change = nat::ConnectionChange::kInsert,
+            .slot = next_slot_++,
             .connection = {.local_addresses = {Ipv4Address{}, state_.get_policy().get_address(0)},
                            .local_ports = {inside_port, nat::kFirstDynamicPort},
                            .protocol = packet::Protocol::kUdp}};
@@ -169,6 +186,7 @@ class RowLoaderTest : public testing::Test {
   RandomPrimary primary_{RandomPrimary::create_layout(64, nat::Filtering::kAddressDependent), 1};
   nat::NatState& state_ = primary_.state;
   BatchIndex batch_ = 2;
+  std::uint32_t next_slot_ = 1;
 };
 
 TEST_F(RowLoaderTest, RefusesASecondInsideEndpointForAPort) {
@@ -185,6 +203,7 @@ TEST_F(RowLoaderTest, TheAddedWordsOfARowSurviveRecordsUndoAndSnapshots) {
   const auto load_row = [](const nat::NatState& state) { return state.connections.load(1).row; };
   nat::RowChanges changes = create_insertion(0, 1);
   changes.connection_change = nat::ConnectionChange::kUpdate;
+  changes.slot = 1;
   changes.old_connection = changes.connection = load_row(state_);
   changes.connection.has_unconfirmed_reset = 1;
   changes.connection.auxiliary = 0xFEDCBA98;
@@ -194,7 +213,8 @@ TEST_F(RowLoaderTest, TheAddedWordsOfARowSurviveRecordsUndoAndSnapshots) {
   EXPECT_EQ(expected.auxiliary, 0xFEDCBA98);
 
   state_.captures.undo_log.set_recording(true);
-  std::swap(changes.old_connection, changes.connection);
+  changes.old_connection = changes.connection = expected;
+  changes.connection.has_unconfirmed_reset = changes.connection.auxiliary = 0;
   batch_ = 3;
   ASSERT_TRUE(load_changes(changes));
   EXPECT_FALSE(load_row(state_).has_unconfirmed_reset);
@@ -209,10 +229,73 @@ TEST_F(RowLoaderTest, TheAddedWordsOfARowSurviveRecordsUndoAndSnapshots) {
   EXPECT_EQ(load_row(loaded), expected);
 }
 
+TEST_F(RowLoaderTest, RefusesAUsedSlotAndAnotherSubscribersRow) {
+  nat::RowChanges changes = create_insertion(0, 2);
+  changes.connection.local_ports[1] += 1;
+  changes.slot = 1;
+  EXPECT_FALSE(load_changes(changes));
+  EXPECT_FALSE(
+      load_changes({.subscriber_index = 1, .connection_change = nat::ConnectionChange::kRemove, .slot = 1}));
+  changes.slot = 9;
+  EXPECT_TRUE(load_changes(changes));
+}
+
+TEST_F(RowLoaderTest, AnUpdateThatIsOrderedByItsRowChangesNothingElse) {
+  const nat::Connection row = state_.connections.load(1).row;
+  nat::RowChanges changes{.connection_change = nat::ConnectionChange::kUpdate,
+                          .slot = 1,
+                          .is_ordered_by_row = true,
+                          .old_connection = row,
+                          .connection = row};
+  changes.connection.flags = nat::Connection::kUnverified;
+  EXPECT_FALSE(load_changes(changes));
+  changes.connection.flags = row.flags;
+  changes.subscriber.paired_address = 1;
+  EXPECT_FALSE(load_changes(changes));
+  changes.subscriber.paired_address = 0;
+  batch_ = 3;
+  EXPECT_TRUE(load_changes(changes));
+  EXPECT_EQ(state_.connections.load(1).row.sequence, 1U);
+  EXPECT_EQ(state_.subscribers.get_batch(0), 2);
+}
+
+TEST_F(RowLoaderTest, RefusesTheValuesOfALaterFormatLevel) {
+  const nat::Connection row = state_.connections.load(1).row;
+  nat::RowChanges changes{.connection_change = nat::ConnectionChange::kUpdate,
+                          .slot = 1,
+                          .old_connection = row,
+                          .connection = row};
+  nat::StateRecordBuffer buffer;
+  const Bytes record = nat::encode_state_record({}, changes, 64, buffer);
+  for (const std::uint8_t bit : {0x10, 0x40}) {  // has_host_id and has_tagged_parts.
+    EXPECT_TRUE(nat::RowRecordView::parse(record));
+    buffer[7] ^= bit;
+    EXPECT_FALSE(nat::RowRecordView::parse(record));
+    buffer[7] ^= bit;
+  }
+  changes.connection.kind = static_cast<nat::ConnectionKind>(1);
+  EXPECT_FALSE(load_changes(changes));
+}
+
+TEST_F(RowLoaderTest, AConnectionEventHasAllThreeEndpoints) {
+  const nat::Connection row = state_.connections.load(1).row;
+  const nat::RowChanges changes{.connection_change = nat::ConnectionChange::kRemove,
+                                .slot = 1,
+                                .is_connection_event = true,
+                                .old_connection = row,
+                                .connection = row};
+  nat::StateRecordBuffer buffer;
+  const auto record = nat::RowRecordView::parse(nat::encode_state_record({}, changes, 64, buffer)).value();
+  EXPECT_EQ(record.get_inserted_keys(state_.numbering), row);
+  EXPECT_TRUE(load_changes(changes));
+  EXPECT_EQ(state_.slots.get_used_count(), 0U);
+}
+
 TEST_F(RowLoaderTest, InsertsAndRemovesAConnectionOnlyOnce) {
   nat::RowChanges changes = create_insertion(0, 1);
   EXPECT_FALSE(load_changes(changes));
   changes.connection_change = nat::ConnectionChange::kRemove;
+  changes.slot = 1;
   EXPECT_TRUE(load_changes(changes));
   EXPECT_FALSE(load_changes(changes));
   EXPECT_TRUE(load_changes({.subscriber_index = 0}, 0));

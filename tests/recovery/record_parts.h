@@ -19,4 +19,16 @@ inline std::uint16_t collect_record_parts(log::BatchView batch) {
   return parts;
 }
 
+// Calls visit(nat::RowRecordView) for each record that has a slot.
+template <class Visitor>
+void visit_slot_records(log::BatchView batch, Visitor visit) {
+  batch.visit_segments([&](Bytes segment) {
+    log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
+      if (!nat::is_state_record(type)) return;
+      if (const auto record = nat::RowRecordView::parse(bytes).value(); record.get_header().has_slot)
+        visit(record);
+    });
+  });
+}
+
 }  // namespace ftnat

@@ -1,9 +1,13 @@
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <set>
+
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
 #include "tests/mutants/mutant_switch.h"
 #include "tests/recovery/concurrent_nat.h"
+#include "tests/recovery/record_parts.h"
 #include "tests/recovery/store_writer.h"
 
 namespace ftnat::recovery {
@@ -17,17 +21,40 @@ class ReplayTest : public testing::TestWithParam<nat::Filtering> {
     batches_ = primary_.get_batches(0, primary_.log.get_last_batch());
   }
 
-  // Merges the record batches into one, as a log that was sealed late would be. Replay then needs the
-  // recorded order throughout, and the log is long enough for every thread.
-  std::vector<std::uint8_t> merge_batches() {
+  // Merges the record batches, as a log that was sealed late would be, as far as no slot is both freed and
+  // reused in one. Replay then needs the recorded order throughout. Each slot's age becomes the least.
+  std::vector<log::BatchView> merge_batches() {
+    std::vector<log::BatchView> merged{batches_[0]};
     std::vector<std::uint8_t> body;
-    for (const log::BatchView batch : batches_) {
-      if (batch.get_header().kind == log::BatchKind::kRecords)
-        body.insert(body.end(), batch.get_body().begin(), batch.get_body().end());
+    std::set<std::uint32_t> freed_slots;
+    const auto finish_batch = [&] {
+      const log::BatchHeader header{.position = {1, BatchIndex{merged.size() + 1}}};
+      merged.emplace_back(
+          merged_bytes_.emplace_back(log::build_batch(header, std::exchange(body, {}))).data());
+      freed_slots.clear();
+    };
+    for (const log::BatchView batch : std::span(batches_).subspan(1)) {
+      std::vector<std::uint8_t> bytes(batch.get_body().begin(), batch.get_body().end());
+      std::set<std::uint32_t> removed_slots;
+      visit_slot_records(batch, [&](nat::RowRecordView record) {
+        const nat::RowRecordHeader& header = record.get_header();
+        const std::uint32_t slot = record.get_slot_part().slot;
+        if (header.parts.connection_change == nat::ConnectionChange::kRemove) removed_slots.insert(slot);
+        if (header.parts.connection_change != nat::ConnectionChange::kInsert) return;
+        if (freed_slots.contains(slot)) finish_batch();
+        const std::size_t offset =
+            record.get_bytes().data() - batch.get_body().data() + header.get_slot_offset();
+        std::ranges::copy(get_object_bytes(std::uint16_t{1}),
+                          &bytes[offset + offsetof(nat::SlotPart, order)]);
+      });
+      freed_slots.merge(removed_slots);
+      body.insert(body.end(), bytes.begin(), bytes.end());
     }
-    return log::build_batch({.position = {1, 2}}, body);
+    finish_batch();
+    return merged;
   }
 
+  std::deque<std::vector<std::uint8_t>> merged_bytes_;
   ConcurrentNat primary_{GetParam()};
   std::vector<log::BatchView> batches_;
 };
@@ -36,9 +63,8 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
   std::vector<nat::NatEvent> events;
   for (const log::BatchView batch : batches_) nat::extract_events(batch, events);
   ASSERT_GT(std::ranges::count(events, nat::NatEventKind::kPortsReleased, &nat::NatEvent::kind), 10);
-  const auto merged = merge_batches();
-  ASSERT_GT(merged.size(), std::size_t{16} * 65536);
-  for (const auto& log : {batches_, std::vector{batches_[0], log::BatchView(merged.data())}}) {
+  ASSERT_GT(primary_.log.count_bytes_after(1), std::size_t{16} * 65536);  // Enough for every thread.
+  for (const auto& log : {batches_, merge_batches()}) {
     for (const std::size_t thread_count : {1, 4, 16}) {
       nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
       ASSERT_TRUE(Replayer(replica).replay(log, {.thread_count = thread_count}));
@@ -53,16 +79,33 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
   }
 }
 
-TEST_P(ReplayTest, GivesAnotherDigestIfTheOrderIsIgnored) {
+TEST_P(ReplayTest, FailsOrGivesAnotherDigestIfTheOrderIsIgnored) {
   const mutants::ScopedMutant mutant("ignore_recorded_order");
   nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
-  const auto merged = merge_batches();
-  ASSERT_TRUE(
-      Replayer(replica).replay(std::vector{batches_[0], log::BatchView(merged.data())}, {.thread_count = 4}));
-  EXPECT_NE(replica.compute_digest(), primary_.state.compute_digest());
+  EXPECT_FALSE(Replayer(replica).replay(merge_batches(), {.thread_count = 4}) &&
+               replica.compute_digest() == primary_.state.compute_digest());
 }
 
-// The creations are in the first stream, so replay runs them before the removals that made room for them.
+TEST_P(ReplayTest, FailsIfASlotsReuseDoesNotWaitForItsRemoval) {
+  const mutants::ScopedMutant mutant("reuse_slot_before_removal");
+  nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
+  EXPECT_FALSE(Replayer(replica).replay(batches_, {.uses_idle_workers = true}));
+}
+
+TEST_P(ReplayTest, StoresTheLoggedRowsOfOtherRules) {
+  auto data = primary_.state.get_policy().get_data();
+  data.hash_key[0] ^= 1;  // These rules choose other ports.
+  const auto barrier = log::build_batch(batches_[0].get_header(), nat::encode_policy(data));
+  batches_[0] = log::BatchView(barrier.data());
+  nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
+  replica.rules_id = nat::kRulesId + 1;
+  ASSERT_TRUE(Replayer(replica).replay(batches_, {.thread_count = 4}));
+  replica.install_policy(primary_.state.share_policy());
+  EXPECT_EQ(replica.compute_digest(), primary_.state.compute_digest());
+}
+
+// The creations are in the first stream, so replay runs them before the removals that made room for them
+// under the limit.
 TEST(ReplayOfAFullTable, SurvivesABatchThatReplacesEveryConnection) {
   const nat::NatLayout layout{.inside_prefixes = {{Ipv4Address{0x64400000}, 16}}, .max_connections = 1000};
   nat::NatState primary(layout, 2);

@@ -105,7 +105,7 @@ TEST(SnapshotTest, RebuildRejectsAPortWithTwoInsideEndpoints) {
   while (replica.connections.load(slot).row.protocol == packet::Protocol::kNone) ++slot;
   nat::Connection duplicate = replica.connections.load(slot).row;
   duplicate.local_ports[0] = 9999;
-  replica.extend_loaded_slots(end_slot + 1);
+  replica.slots.extend_to(end_slot + 1);
   replica.connections.restore(end_slot, duplicate, 1);
   EXPECT_FALSE(replica.rebuild_derived_state(1));
 }

@@ -27,15 +27,8 @@ class UndoTest : public testing::TestWithParam<std::uint64_t> {
   }
   void check_slots() const {
     const nat::NatState& state = primary_.state;
-    std::vector<std::uint32_t> unused_slots;
-    for (std::uint32_t slot = 1; slot < state.slots.get_end_slot(); ++slot) {
-      const auto [row, batch] = state.connections.load(slot);
-      ASSERT_LE(batch, primary_.log.get_last_batch());
-      if (log::is_unused_row(row)) unused_slots.push_back(slot);
-    }
-    std::vector<std::uint32_t> free_slots = state.slots.list_free_slots(state.slots.get_end_slot());
-    std::ranges::sort(free_slots);
-    ASSERT_EQ(free_slots, unused_slots);
+    for (std::uint32_t slot = 1; slot < state.slots.get_end_slot(); ++slot)
+      ASSERT_LE(state.connections.get_batch(slot), primary_.log.get_last_batch());
     ASSERT_EQ(state.slots.get_used_count(), replica_.slots.get_used_count());
   }
 
@@ -74,6 +67,27 @@ TEST_P(UndoTest, LeavesTheStateAndARunningSnapshotAsIfTheTailHadNotExisted) {
     while (!is_loaded) is_loaded = loader.load_chunk(scanner.scan_chunk());
     ASSERT_TRUE(loaded.rebuild_derived_state(1));
     ASSERT_EQ(loaded.compute_digest(), cut_digest);
+  }
+}
+
+// Only a primary keeps the free slots and the expiry schedule, and its undo does not.
+TEST_P(UndoTest, EveryRowExpiresAndEverySlotIsFoundAfterAnUndoOrAReplay) {
+  primary_.state.captures.undo_log.set_recording(true);
+  run_steps(30, true);
+  replay_up_to(primary_.log.get_last_batch());
+  run_steps(30, false);
+  lose_random_tail();
+  replay_up_to(primary_.log.get_last_batch());
+  for (nat::NatState* state : {&primary_.state, &replica_}) {
+    log::Sequencer sequencer(1, log::Stream::kMaxCapacityBytes);
+    sequencer.open_batch(replayed_batch_ + 1);
+    nat::Executor executor(*state, sequencer.get_stream(0), 0);
+    ASSERT_TRUE(nat::Sweeper(executor, 0, 1, 0).sweep_all(1'000'000'000));
+    EXPECT_EQ(state->slots.get_used_count(), 0U);
+    std::size_t free_count = 0;
+    while (state->slots.allocate(0, 2 * layout_.max_connections + 1000, kMaxBatchIndex) != nat::kNoSlot)
+      ++free_count;
+    EXPECT_EQ(free_count, state->connections.get_slot_count() - 1);
   }
 }
 

@@ -51,6 +51,7 @@ Process::Process(World& world, NodeIndex self, bool bootstrap)
       port_(std::make_shared<SimulatedPort>(world, *this)) {
   clock_.set_true_wall_time(world.settings.has_true_wall_clocks);
   create_components();
+  if (world.settings.has_mixed_rules && self == 0) ++components_->state.rules_id;
   host_ = std::make_unique<ObservedHost>(world, *this, components_->host);
   if (world.settings.are_hosts_observed) {
     world_.log_checker.check_saved(self, components_->log.get_position());

@@ -64,6 +64,8 @@ void Policy::check_address_count(const NatLayout& layout, std::size_t address_co
 
 Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
     : data_(std::move(data)),
+      max_connections_(data_.max_connections == 0 ? layout.max_connections
+                                                  : std::min(data_.max_connections, layout.max_connections)),
       timeouts_(build_timeout_table(data_.settings.timeouts)),
       subscribers_(layout.inside_prefixes),
       exempt_prefixes_(remove_nested_prefixes(data_.settings.exempt_destinations)),

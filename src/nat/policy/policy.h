@@ -20,6 +20,9 @@ namespace ftnat::nat {
 
 constexpr std::uint32_t kBlockIndexBitCount = 28;
 
+// The highest PolicyData::format_level that this release reads and writes.
+constexpr std::uint16_t kFormatLevel = 0;
+
 using HashKey = std::array<std::uint8_t, 16>;
 
 // An address that a reload removed drains until it has no port block. Then it is retired, and an added
@@ -75,6 +78,12 @@ struct PolicyData {
 
   SettingsVersion version;
   log::History history;
+
+  // The rest are tagged sections. Zero means what a policy meant before format version 5.
+  std::uint16_t format_level = 0;     // No record, message or file of the group uses a later one.
+  std::uint32_t max_connections = 0;  // The limit. Each node's capacity is its own NatLayout's.
+  // Changes when a load moves the connections to other slots. Records apply only under their own ID.
+  std::uint32_t slot_numbering_id = 0;
 };
 
 // What a policy before `batch` demanded of a steady packet.
@@ -94,15 +103,16 @@ std::optional<std::vector<FirewallRule>> decode_rules(Bytes bytes);
 // With kStaged, staged_rules is encode_rules() of the policy's rules.
 std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource source = RuleSource::kInline,
                                         Bytes staged_rules = {});
-// These four ignore bytes after the encoding. The result is 0 or empty if `bytes` is not one.
+// These five ignore bytes after the encoding. The result is 0 or empty if `bytes` is not one.
 std::size_t get_encoded_policy_size(Bytes bytes);
 // With kStaged, staged_policy has the rules that staged_rules encodes.
 std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous = nullptr,
                                         Bytes staged_rules = {}, const Policy* staged_policy = nullptr);
 // Only the differences from the previous policy.
 std::optional<PolicyData> decode_policy_differences(Bytes bytes);
-// All but the rules, the version and the history.
 std::optional<PolicyData> decode_policy_without_rules(Bytes bytes);
+// Also of a policy above kFormatLevel, which the two that decode all sections refuse.
+std::uint16_t decode_format_level(Bytes bytes);
 
 class Policy {
  public:
@@ -113,12 +123,16 @@ class Policy {
   // Throws InputError if address_count exceeds that.
   static void check_address_count(const NatLayout& layout, std::size_t address_count);
 
-  // A copy with another history, and without a batch.
+  // A copy without a batch, whose data edit(PolicyData&) has changed.
+  template <class Edit>
+  [[nodiscard]] std::shared_ptr<Policy> copy_with(const NatLayout& layout, Edit edit) const {
+    PolicyData data = data_;
+    edit(data);
+    return std::make_shared<Policy>(layout, std::move(data), this);
+  }
   [[nodiscard]] std::shared_ptr<Policy> replace_history(const NatLayout& layout,
                                                         const log::History& history) const {
-    PolicyData data = data_;
-    data.history = history;
-    return std::make_shared<Policy>(layout, std::move(data), this);
+    return copy_with(layout, [&](PolicyData& data) { data.history = history; });
   }
 
   [[nodiscard]] const PolicyData& get_data() const { return data_; }
@@ -126,6 +140,8 @@ class Policy {
   [[nodiscard]] const RecoveryQuarantine& get_recovery() const { return data_.recovery; }
   [[nodiscard]] const TimeoutTable& get_timeouts() const { return timeouts_; }
   [[nodiscard]] const Firewall& get_firewall() const { return *firewall_; }
+  // The logged limit, within this node's capacity.
+  [[nodiscard]] std::uint32_t get_max_connections() const { return max_connections_; }
   // The batch that installed this policy. Every output waits for it.
   [[nodiscard]] BatchIndex get_batch() const { return batch_; }
   // `previous` is the policy that it replaces in the log, or null if that is unknown, as in a snapshot.
@@ -177,6 +193,7 @@ class Policy {
 
   PolicyData data_;
   BatchIndex batch_ = 0;
+  std::uint32_t max_connections_;
   TimeoutTable timeouts_;
   AddressNumbering subscribers_;
   std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.

@@ -87,7 +87,10 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .added_mappings = subtract_mappings(settings, previous_settings),
           .removed_mappings = subtract_mappings(previous_settings, settings),
           .version = version.value_or(previous ? previous->get_data().version : SettingsVersion()),
-          .history = previous ? previous->get_data().history : log::History()},
+          .history = previous ? previous->get_data().history : log::History(),
+          .format_level = previous ? previous->get_data().format_level : kFormatLevel,
+          .max_connections = state.layout.max_connections,
+          .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0},
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 

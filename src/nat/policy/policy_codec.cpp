@@ -1,9 +1,10 @@
 // The stored form of PolicyData, part of the log and snapshot formats:
 //
 //   32-bit size | the differences from the previous policy | the other members | RuleSource | rules, or their
-//   hash | SettingsVersion | log::History
+//   hash | SettingsVersion | log::History | tagged sections
 //
-// It ends early if the last one or two of these are zeroes.
+// It ends early where the rest is zeroes, and a section that is zero is absent. So a policy of format
+// versions 2 to 4 is one without sections.
 //
 // It is cereal's binary archive: the members in the order below, little-endian and without padding. A list is
 // a 32-bit count and its elements.
@@ -13,6 +14,7 @@
 #include <cereal/types/array.hpp>
 #include <sstream>
 
+#include "base/tagged_parts.h"
 #include "nat/policy/policy.h"
 
 namespace ftnat::nat {
@@ -77,7 +79,7 @@ std::vector<std::uint8_t> write_archive(Write write) {
   return {data, data + stream.view().size()};
 }
 
-// Calls read(archive, has_input). Returns false if `bytes` are too few or invalid.
+// Calls read(archive, get_unread_bytes). Returns false if `bytes` are too few or invalid.
 template <class Read>
 bool read_archive(Bytes bytes, Read read) try {
   struct Buffer : std::streambuf {
@@ -87,7 +89,7 @@ bool read_archive(Bytes bytes, Read read) try {
   buffer.setg(data, data, data + bytes.size());
   std::istream stream(&buffer);
   cereal::BinaryInputArchive archive(stream);
-  read(archive, [&] { return buffer.in_avail() > 0; });
+  read(archive, [&] { return bytes.last(buffer.in_avail()); });
   return true;
 } catch (const cereal::Exception&) {
   return false;
@@ -160,10 +162,66 @@ void serialize_differences(Archive& archive, PolicyData& data) {
 template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
-         version, history] = data;
+         version, history, format_level, max_connections, slot_numbering_id] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
+}
+
+enum class Section : std::uint8_t { kFormatLevel = 1, kMaxConnections = 2, kSlotNumberingId = 3 };
+
+// Calls visit(section, member) for each section, in the order of the tags.
+template <class Visitor>
+void visit_sections(PolicyData& data, Visitor visit) {
+  visit(Section::kFormatLevel, data.format_level);
+  visit(Section::kMaxConnections, data.max_connections);
+  visit(Section::kSlotNumberingId, data.slot_numbering_id);
+}
+
+std::vector<std::uint8_t> encode_sections(PolicyData& data) {
+  std::vector<std::uint8_t> bytes;
+  visit_sections(data, [&]<class Member>(Section section, Member& member) {
+    if (member != Member())
+      append_tagged_part(bytes, section, write_archive([&](auto& archive) { archive(member); }));
+  });
+  return bytes;
+}
+
+// Stops at an unknown tag, or at a level above kFormatLevel.
+bool decode_sections(Bytes bytes, PolicyData& data) {
+  return visit_tagged_parts<Section>(bytes, [&](Section tag, Bytes value) {
+    bool is_valid = false;
+    visit_sections(data, [&](Section section, auto& member) {
+      if (section != tag) return;
+      is_valid = read_archive(value, [&](auto& archive, auto get_unread_bytes) {
+        archive(member);
+        require(get_unread_bytes().empty());
+      });
+    });
+    return is_valid && data.format_level <= kFormatLevel;
+  });
+}
+
+struct RuleReference {
+  RuleSource source{};
+  XXH64_hash_t staged_hash = 0;
+};
+
+// `data` gets the rules only if they are inline.
+bool decode_members(Bytes bytes, PolicyData& data, RuleReference& rules) {
+  return read_archive(get_contents(bytes), [&](auto& archive, auto get_unread_bytes) {
+    serialize_without_rules(archive, data);
+    archive(rules.source);
+    if (rules.source == RuleSource::kInline) archive(List(data.settings.firewall_rules));
+    if (rules.source == RuleSource::kStaged) archive(rules.staged_hash);
+    if (!get_unread_bytes().empty()) archive(data.version);
+    if (!get_unread_bytes().empty()) archive(cereal::binary_data(&data.history, sizeof data.history));
+    require(decode_sections(get_unread_bytes(), data) && rules.source <= RuleSource::kStaged &&
+            data.recovery.optional_tick_count <= data.recovery.end_tick &&
+            data.settings.firewall_rules.size() <= kMaxFirewallRuleCount &&
+            data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber &&
+            data.max_connections <= kMaxConnectionCount);
+  });
 }
 
 }  // namespace
@@ -175,7 +233,8 @@ std::vector<std::uint8_t> encode_rules(const std::vector<FirewallRule>& rules) {
 
 std::optional<std::vector<FirewallRule>> decode_rules(Bytes bytes) {
   std::vector<FirewallRule> rules;
-  const bool is_valid = read_archive(bytes, [&](auto& archive, auto /*has_input*/) { archive(List(rules)); });
+  const bool is_valid =
+      read_archive(bytes, [&](auto& archive, auto /*get_unread_bytes*/) { archive(List(rules)); });
   return is_valid && rules.size() <= kMaxFirewallRuleCount ? std::optional(std::move(rules)) : std::nullopt;
 }
 
@@ -187,9 +246,11 @@ std::vector<std::uint8_t> encode_policy(const PolicyData& data, RuleSource sourc
     archive(source);
     if (source == RuleSource::kInline) archive(List(members.settings.firewall_rules));
     if (source == RuleSource::kStaged) archive(XXH3_64bits(staged_rules.data(), staged_rules.size()));
-    const bool has_history = data.history != log::History();
+    const std::vector<std::uint8_t> sections = encode_sections(members);
+    const bool has_history = !sections.empty() || data.history != log::History();
     if (has_history || data.version != SettingsVersion()) archive(members.version);
     if (has_history) archive(cereal::binary_data(&data.history, sizeof data.history));
+    if (!sections.empty()) archive(cereal::binary_data(sections.data(), sections.size()));
   });
   std::ranges::copy(get_object_bytes(static_cast<std::uint32_t>(bytes.size())), bytes.begin());
   return bytes;
@@ -204,43 +265,38 @@ std::size_t get_encoded_policy_size(Bytes bytes) {
 std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous, Bytes staged_rules,
                                         const Policy* staged_policy) {
   PolicyData data;
-  std::vector<FirewallRule>& rules = data.settings.firewall_rules;
-  const bool is_valid = read_archive(get_contents(bytes), [&](auto& archive, auto has_input) {
-    serialize_without_rules(archive, data);
-    RuleSource source{};
-    archive(source);
-    if (source == RuleSource::kInline) {
-      archive(List(rules));
-    } else if (source == RuleSource::kStaged) {
-      XXH64_hash_t hash = 0;
-      archive(hash);
-      require(hash == XXH3_64bits(staged_rules.data(), staged_rules.size()) && staged_policy != nullptr);
-      rules = staged_policy->get_settings().firewall_rules;
-    } else {
-      require(source == RuleSource::kPrevious && previous != nullptr);
-      rules = previous->get_settings().firewall_rules;
-    }
-    if (has_input()) archive(data.version);
-    if (has_input()) archive(cereal::binary_data(&data.history, sizeof data.history));
-    require(data.recovery.optional_tick_count <= data.recovery.end_tick &&
-            rules.size() <= kMaxFirewallRuleCount &&
-            data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber);
-  });
-  return is_valid ? std::optional(std::move(data)) : std::nullopt;
+  RuleReference rules;
+  if (!decode_members(bytes, data, rules)) return std::nullopt;
+  if (rules.source == RuleSource::kInline) return data;
+  const bool is_staged = rules.source == RuleSource::kStaged;
+  const Policy* const source = is_staged ? staged_policy : previous;
+  if (source == nullptr ||
+      (is_staged && rules.staged_hash != XXH3_64bits(staged_rules.data(), staged_rules.size())))
+    return std::nullopt;
+  data.settings.firewall_rules = source->get_settings().firewall_rules;
+  return data;
 }
 
 std::optional<PolicyData> decode_policy_without_rules(Bytes bytes) {
   PolicyData data;
-  const bool is_valid = read_archive(get_contents(bytes), [&](auto& archive, auto /*has_input*/) {
-    serialize_without_rules(archive, data);
-  });
-  return is_valid ? std::optional(std::move(data)) : std::nullopt;
+  RuleReference rules;
+  if (!decode_members(bytes, data, rules)) return std::nullopt;
+  data.settings.firewall_rules.clear();
+  return data;
+}
+
+std::uint16_t decode_format_level(Bytes bytes) {
+  PolicyData data;
+  RuleReference rules;
+  decode_members(bytes, data, rules);  // The level is the first section.
+  return data.format_level;
 }
 
 std::optional<PolicyData> decode_policy_differences(Bytes bytes) {
   PolicyData data;
-  const bool is_valid = read_archive(
-      get_contents(bytes), [&](auto& archive, auto /*has_input*/) { serialize_differences(archive, data); });
+  const bool is_valid = read_archive(get_contents(bytes), [&](auto& archive, auto /*get_unread_bytes*/) {
+    serialize_differences(archive, data);
+  });
   return is_valid ? std::optional(std::move(data)) : std::nullopt;
 }
 

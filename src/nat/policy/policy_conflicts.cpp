@@ -37,6 +37,8 @@ void check_added_mappings(const NatState& state, const Policy& policy) {
 
 void check_policy_conflicts(const NatState& state, const Policy& policy) {
   const auto previous = state.share_policy();
+  if (previous && policy.get_data().slot_numbering_id != previous->get_data().slot_numbering_id)
+    throw InputError("the policy is of another numbering of the slots");
   for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
     if (index >= policy.get_address_count() ||
         (policy.get_address(index) != previous->get_address(index) &&

@@ -4,6 +4,9 @@
 // Each slot has a tick that is not after its deadline, so extending a deadline writes nothing here; the
 // sweeper finds the tick due, reads the row and reschedules it. Each page of slots has the minimum of its
 // ticks.
+//
+// Only the primary schedules connections. Replay marks their pages as incomplete instead, and the sweeper of
+// a new primary reads the rows of each such page once.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +14,7 @@
 #include <vector>
 
 #include "base/prefetch_list.h"
+#include "base/threads.h"
 
 namespace ftnat::nat {
 
@@ -35,7 +39,9 @@ class ExpirySchedule {
   static constexpr std::uint32_t kPageSlots = 512;
 
   explicit ExpirySchedule(std::size_t slot_count)
-      : ticks_(count_pages(slot_count) * kPageSlots), page_ticks_(count_pages(slot_count)) {}
+      : ticks_(count_pages(slot_count) * kPageSlots),
+        page_ticks_(count_pages(slot_count)),
+        is_page_complete_(count_pages(slot_count)) {}
   static std::size_t count_pages(std::size_t slot_count) {
     return (slot_count + kPageSlots - 1) / kPageSlots;
   }
@@ -44,6 +50,25 @@ class ExpirySchedule {
     ticks_[slot] = tick;  // Sequentially consistent, like the reset in collect_page(): one sees the other.
     lower_page_tick(slot / kPageSlots, tick);
   }
+  // The slot's row has changed without schedule(). It only reads in the common case, since all replay threads
+  // share the line.
+  void mark_incomplete(std::uint32_t slot) {
+    if (is_page_complete_[slot / kPageSlots].get()) is_page_complete_[slot / kPageSlots].set(false);
+  }
+  // If the page is incomplete, schedules each of its slots no later than get_tick(slot), which may be
+  // kNoTick.
+  template <class GetTick>
+  void complete_page(std::size_t page, GetTick get_tick) {
+    if (is_page_complete_[page].get()) return;
+    Tick earliest = kNoTick;
+    for (std::uint32_t slot = page * kPageSlots; slot < (page + 1) * kPageSlots; ++slot) {
+      const Tick tick = get_tick(slot);
+      lower_tick(ticks_[slot], tick);  // A writer may have scheduled a later change of the row.
+      if (is_before(tick, earliest)) earliest = tick;
+    }
+    lower_page_tick(page, earliest);
+    is_page_complete_[page].set(true);
+  }
   // Replaces a collected tick, unless a writer has scheduled the slot since. kNoTick unschedules it.
   void reschedule(DueSlot due, Tick tick) {
     if (ticks_[due.slot].compare_exchange_strong(due.tick, tick))
@@ -51,7 +76,6 @@ class ExpirySchedule {
   }
   // Appends the page's due slots to due_slots. The caller reschedules each.
   void collect_page(std::size_t page, Tick now, std::vector<DueSlot>& due_slots);
-  [[nodiscard]] bool is_scheduled(std::uint32_t slot) const { return ticks_[slot] != kNoTick; }
 
   [[nodiscard]] const void* locate(std::uint32_t slot) const { return &ticks_[slot]; }
   // The lines that schedule() needs.
@@ -66,20 +90,23 @@ class ExpirySchedule {
   void clear(std::size_t slot_count) const {
     ticks_.clear(slot_count);
     page_ticks_.clear(count_pages(slot_count));
+    is_page_complete_.clear(count_pages(slot_count));
   }
 
  private:
   // Subtracting 1 makes kNoTick the greatest value.
   static bool is_before(Tick tick, Tick other) { return tick - 1 < other - 1; }
   static bool is_due(Tick tick, Tick now) { return tick - 1 < now; }
-  void lower_page_tick(std::size_t page, Tick tick) {
-    Tick current = page_ticks_[page];
-    while (is_before(tick, current) && !page_ticks_[page].compare_exchange_weak(current, tick)) {
+  static void lower_tick(std::atomic<Tick>& target, Tick tick) {
+    Tick current = target;
+    while (is_before(tick, current) && !target.compare_exchange_weak(current, tick)) {
     }
   }
+  void lower_page_tick(std::size_t page, Tick tick) { lower_tick(page_ticks_[page], tick); }
 
   LargeArray<std::atomic<Tick>> ticks_;
   LargeArray<std::atomic<Tick>> page_ticks_;
+  LargeArray<Relaxed<bool>> is_page_complete_;
 };
 
 }  // namespace ftnat::nat

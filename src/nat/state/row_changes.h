@@ -32,9 +32,15 @@ struct RowChanges {
   SubscriberRow subscriber;
 
   ConnectionChange connection_change = ConnectionChange::kNone;
-  std::uint32_t slot = kNoSlot;  // For an insertion it is already allocated.
-  Connection old_connection{};   // Zero for an insertion.
-  Connection connection{};       // Equal to old_connection for a removal.
+  std::uint32_t slot = kNoSlot;
+  // The slot and the deadline come from a record. Otherwise this node has chosen them, an insertion's slot is
+  // already allocated, and the allocator and the expiry schedule stay complete.
+  bool is_replayed = false;
+  bool is_ordered_by_row = false;    // See SlotPart.
+  bool is_connection_event = false;  // See RowRecordHeader.
+  std::uint16_t slot_age = 0;        // See SlotPart::order.
+  Connection old_connection{};       // Zero for an insertion.
+  Connection connection{};           // Equal to old_connection for a removal.
 
   bool changes_reservations = false;
   // The batch is not known until the record is logged, so apply_row_changes() writes it: to the sets from
@@ -52,17 +58,23 @@ struct RowChanges {
 };
 
 // Stores the rows as of `batch`, and keeps the derived state in step. The caller holds the subscriber's lock,
-// and that of changes.address_index.
+// that of changes.address_index and, on the primary, that of the connection.
 void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer);
 
-// Its part for ConnectionChange::kUpdate.
+// Its part for ConnectionChange::kUpdate. If the flags are equal it needs no subscriber's lock.
 [[gnu::always_inline]] inline void apply_connection_update(NatState& state, std::uint32_t slot,
-                                                           const Connection& before, const Connection& after,
-                                                           BatchIndex batch, std::size_t writer) {
+                                                           const Connection& before, Connection after,
+                                                           BatchIndex batch, std::size_t writer,
+                                                           bool is_replayed) {
+  after.sequence = before.sequence + 1;
   state.connections.store(slot, after, batch, writer);
   if (after.flags != before.flags) state.update_flag_state(before, after);
-  if (after.deadline_ms < before.deadline_ms || after.has_unconfirmed_reset > before.has_unconfirmed_reset)
+  if (is_replayed) {
+    state.expiries.mark_incomplete(slot);
+  } else if (after.deadline_ms < before.deadline_ms ||
+             after.has_unconfirmed_reset > before.has_unconfirmed_reset) {
     state.expiries.schedule(slot, after.get_sweep_tick());
+  }
 }
 
 }  // namespace ftnat::nat

@@ -34,6 +34,11 @@ bool call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t s
 
 }  // namespace
 
+bool is_supported_row(const Connection& row) {
+  return row.kind == ConnectionKind::kFlow && !row.has_flag(Connection::kExtended) && row.class_index == 0 &&
+         row.filtering == 0 && row.spare == 0;
+}
+
 bool is_same_flow(const Connection& left, const Connection& right) {
   constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
   return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
@@ -91,8 +96,9 @@ bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, c
 
 bool link_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after) {
   if (after.protocol == packet::Protocol::kNone) return true;
+  if (!is_supported_row(after)) return false;
+  state.expiries.mark_incomplete(slot);
   if (is_same_flow(before, after)) {
-    state.expiries.schedule(slot, after.get_sweep_tick());
     if (before.flags == after.flags) return true;
     const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
     state.update_flag_state(before, after);

@@ -24,6 +24,8 @@ inline bool unlink_row(NatState&, std::uint32_t, const QuarantineRow&, const Qua
 bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, const QuarantineRow& after);
 inline void add_row_prefetches(const NatState&, const QuarantineRow&, const QuarantineRow&, PrefetchList&) {}
 
+// False if it has a value that docs/disk-format.md reserves for a later format level.
+bool is_supported_row(const Connection& row);
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
 bool is_same_flow(const Connection& left, const Connection& right);
 // Whether a new connection agrees with the other rows of its subscriber, whose lock the caller holds. The

@@ -28,14 +28,18 @@ constexpr std::size_t kConnectionWordsOffset = sizeof(Connection) - sizeof(Conne
 
 static_assert(kConnectionWordsOffset == offsetof(Connection, subscriber) + sizeof(Connection::subscriber));
 static_assert(sizeof(StoredKey) == 12 && sizeof(StoredReservations) == 32 && sizeof(StoredBlock) == 16);
-static_assert(kMaxRowRecordBytes ==
-              sizeof(RowRecordHeader) + sizeof(PoolAccess) + sizeof(StoredKey) + sizeof(Ipv4Address) +
-                  sizeof(ConnectionWords) + sizeof(SubscriberRow) - sizeof(SubscriberRow::sequence) +
-                  sizeof(StoredReservations) + RowChanges::kMaxBlockCount * sizeof(StoredBlock));
+static_assert(kMaxRowRecordBytes == sizeof(RowRecordHeader) + sizeof(PoolAccess) + sizeof(SlotPart) +
+                                        sizeof(StoredKey) + sizeof(Ipv4Address) + sizeof(ConnectionWords) +
+                                        sizeof(SubscriberRow) - sizeof(SubscriberRow::sequence) +
+                                        sizeof(StoredReservations) +
+                                        RowChanges::kMaxBlockCount * sizeof(StoredBlock));
 
 // RowRecordHeader::subscriber and the bits above it.
-std::uint32_t pack_subscriber_word(std::uint32_t subscriber, unsigned word_mask) {
-  return subscriber | word_mask >> kFirstAddedWord << kSubscriberBitCount;
+std::uint32_t pack_subscriber_word(std::uint32_t subscriber, unsigned word_mask, bool has_slot,
+                                   bool is_connection_event) {
+  const unsigned bits =
+      word_mask >> kFirstAddedWord | unsigned{is_connection_event} << 3 | unsigned{has_slot} << 5;
+  return subscriber | bits << kSubscriberBitCount;
 }
 
 const std::uint8_t* locate_words(const Connection& connection) {
@@ -100,12 +104,16 @@ class PartWriter {
     }
     return mask;
   }
+  void write_slot(std::uint32_t slot, std::uint16_t order, std::uint8_t flags, bool is_ordered_by_row) {
+    write_fields(slot, order, flags, std::uint8_t{is_ordered_by_row});
+  }
+  // A StoredKey and the external address.
+  void write_key(const Connection& row) {
+    write_fields(row.remote_address, row.remote_port, row.protocol, row.flags, row.local_ports[0],
+                 row.local_ports[1], row.get_local_endpoint(Side::kOutside).address);
+  }
   // Returns the mask of the ConnectionWords.
-  [[gnu::always_inline]] unsigned write_connection(const Connection& before, const Connection& after,
-                                                   bool has_external_address) {
-    write_fields(after.remote_address, after.remote_port, after.protocol, after.flags, after.local_ports[0],
-                 after.local_ports[1]);  // A StoredKey.
-    write_part(after.get_local_endpoint(Side::kOutside).address, has_external_address);
+  [[gnu::always_inline]] unsigned write_words(const Connection& before, const Connection& after) {
     return write_differences<ConnectionWords>(locate_words(before), locate_words(after));
   }
   [[nodiscard]] const std::uint8_t* get_end() const { return output_; }
@@ -146,9 +154,12 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   const bool is_insertion = changes.connection_change == ConnectionChange::kInsert;
   unsigned connection_word_mask = 0;
-  if (changes.connection_change != ConnectionChange::kNone) {
-    connection_word_mask = writer.write_connection(changes.old_connection, connection,
-                                                   is_insertion | (key_side == Side::kOutside));
+  const bool has_slot = changes.connection_change != ConnectionChange::kNone;
+  if (has_slot) {
+    writer.write_slot(changes.slot, is_insertion ? changes.slot_age : changes.old_connection.sequence,
+                      connection.flags, changes.is_ordered_by_row);
+    if (is_insertion || changes.is_connection_event) writer.write_key(connection);
+    connection_word_mask = writer.write_words(changes.old_connection, connection);
   }
   const SubscriberRow& subscriber = changes.subscriber;
   const SubscriberRow& old_subscriber = changes.old_subscriber;
@@ -176,22 +187,48 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
                              .has_reservations = has_reservations,
                              .has_blocks = changes.block_count != 0};
   PartWriter(output + offsetof(RowRecordHeader, parts))
-      .write_fields(parts, pack_subscriber_word(changes.subscriber_index, connection_word_mask),
-                    changes.old_subscriber.sequence);
+      .write_fields(parts,
+                    pack_subscriber_word(changes.subscriber_index, connection_word_mask, has_slot,
+                                         changes.is_connection_event),
+                    changes.is_ordered_by_row ? 0 : changes.old_subscriber.sequence);
   return writer.get_end() - output;
 }
 
 std::size_t encode_update_row_record(const Connection& before, const Connection& after, Side key_side,
-                                     std::uint32_t subscriber_sequence, std::uint8_t* output) {
+                                     std::uint32_t slot, std::uint8_t* output) {
   PartWriter writer(output + sizeof(RowRecordHeader));
-  const unsigned word_mask = writer.write_connection(before, after, key_side == Side::kOutside);
-  if (word_mask == 0 && before.flags == after.flags) return 0;
+  writer.write_slot(slot, before.sequence, after.flags, /*is_ordered_by_row=*/true);
+  const unsigned word_mask = writer.write_words(before, after);
+  if (word_mask == 0) return 0;
   const RowRecordParts parts{.connection_change = ConnectionChange::kUpdate,
                              .has_outside_key = key_side == Side::kOutside,
                              .connection_word_mask = static_cast<std::uint16_t>(word_mask)};
   PartWriter(output + offsetof(RowRecordHeader, parts))
-      .write_fields(parts, pack_subscriber_word(after.subscriber, word_mask), subscriber_sequence);
+      .write_fields(parts, pack_subscriber_word(after.subscriber, word_mask, true, false), std::uint32_t{0});
   return writer.get_end() - output;
+}
+
+// All but the words that the record stores.
+bool RowRecordView::decode_connection(const NatState& state, RowChanges& changes) const {
+  const RowRecordHeader& header = get_header();
+  const bool is_insertion = changes.connection_change == ConnectionChange::kInsert;
+  if (header.has_slot) {
+    changes.slot = get_slot_part().slot;
+    changes.is_replayed = true;
+    changes.is_ordered_by_row = get_slot_part().is_ordered_by_row != 0;
+  } else if (!is_insertion) {
+    changes.slot = state.find_connection(get_key(state.numbering)).slot;
+  }
+  changes.old_connection = state.connections.load(changes.slot).row;
+  if (is_insertion) {
+    changes.connection = get_inserted_keys(state.numbering);
+  } else {
+    changes.connection = changes.old_connection;
+    changes.connection.flags = header.has_slot
+                                   ? get_slot_part().flags
+                                   : load_unaligned<StoredKey>(data_ + header.get_key_offset()).flags;
+  }
+  return is_insertion == (changes.old_connection.protocol == packet::Protocol::kNone);
 }
 
 bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) const {
@@ -199,21 +236,21 @@ bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) c
   PartReader reader(get_bytes().subspan(header.get_key_end_offset()));
   Connection& connection = changes.connection;
   changes.connection_change = header.parts.connection_change;
-  if (header.parts.connection_change == ConnectionChange::kInsert) {
-    connection = get_inserted_keys(state.numbering);
-  } else if (header.parts.connection_change != ConnectionChange::kNone) {
-    const FoundConnection found = state.find_connection(get_key(state.numbering));
-    if (found.slot == kNoSlot) return false;
-    changes.slot = found.slot;
-    connection = changes.old_connection = found.version.row;
-    connection.flags = load_unaligned<StoredKey>(data_ + header.get_key_offset()).flags;
-  }
+  if (changes.connection_change != ConnectionChange::kNone && !decode_connection(state, changes))
+    return false;
   auto words = load_unaligned<ConnectionWords>(locate_words(connection));
   reader.read_differences(header.parts.connection_word_mask | header.added_word_mask << kFirstAddedWord,
                           words);
   std::memcpy(reinterpret_cast<std::uint8_t*>(&connection) + kConnectionWordsOffset, &words, sizeof words);
 
   changes.subscriber_index = header.subscriber;
+  if (changes.is_ordered_by_row) {
+    const RowRecordParts expected_parts{.connection_change = ConnectionChange::kUpdate,
+                                        .has_outside_key = header.parts.has_outside_key,
+                                        .connection_word_mask = header.parts.connection_word_mask};
+    return std::memcmp(&header.parts, &expected_parts, sizeof expected_parts) == 0 &&
+           connection.flags == changes.old_connection.flags && !reader.has_overrun();
+  }
   changes.subscriber = changes.old_subscriber = state.subscribers.load(header.subscriber).row;
   changes.subscriber.sequence = header.subscriber_sequence + 1;
   if (header.parts.has_paired_address) changes.subscriber.paired_address = reader.read_part<std::uint32_t>();

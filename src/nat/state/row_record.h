@@ -3,8 +3,8 @@
 //
 //   RowRecordHeader | the parts that the header names, in the order of its bits | zeros to a whole word
 //
-// Example: a packet extends a UDP deadline. The record has the header (12 bytes), the connection's key and
-// flags (12) and the one 32-bit word of the row that changed.
+// Example: a packet extends a UDP deadline. The record has the header (12 bytes), the SlotPart (8)
+// and the one 32-bit word of the row that changed.
 #pragma once
 
 #include "base/memory.h"
@@ -34,7 +34,7 @@ static_assert(sizeof(PoolAccess) == 16);
 struct [[gnu::packed, gnu::may_alias]] RowRecordParts {
   std::uint16_t has_pool_access : 1;
   ConnectionChange connection_change : 2;
-  std::uint16_t has_outside_key : 1;  // The connection is found by its external endpoint, not its inside one.
+  std::uint16_t has_outside_key : 1;  // The input has the external endpoint, not the inside one.
   std::uint16_t
       connection_word_mask : 6;  // Which of the six 32-bit words from the row's deadline are stored.
   std::uint16_t has_paired_address : 1;
@@ -43,12 +43,21 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordParts {
   std::uint16_t takes_reserved_port : 1;
   std::uint16_t has_reservations : 1;
   std::uint16_t has_blocks : 1;
-
-  // Only then can a deadline fall, but for a termination.
-  [[nodiscard]] bool may_change_timeout_class() const { return (connection_word_mask & 2) != 0; }
 };
 
-// The inside address is the subscriber's. The external address follows for an insertion or an outside key.
+// Names the connection of a record, and orders the record among those of its slot.
+struct SlotPart {
+  std::uint32_t slot;
+  // The row's sequence number before the record. For an insertion, the slot's age: at least this many batches
+  // before the record's, and at least one, it was freed or the epoch began.
+  std::uint16_t order;
+  std::uint8_t flags;  // The row's new ones.
+  // Not 0: the record reads and changes only its row, and not the flags. It has no subscriber sequence
+  // number.
+  std::uint8_t is_ordered_by_row;
+};
+
+// The inside address is the subscriber's. The external address follows, but see get_key_end_offset().
 struct StoredKey {
   Ipv4Address remote_address;
   std::uint16_t remote_port;
@@ -66,43 +75,57 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   RowRecordParts parts;
   std::uint32_t subscriber : kSubscriberBitCount;
   std::uint32_t added_word_mask : 2;  // Continues connection_word_mask, for the row's last two words.
-  std::uint32_t spare : 4;
-  std::uint32_t subscriber_sequence;  // The subscriber's sequence number before the record.
+  std::uint32_t has_host_id : 1;      // Reserved.
+  // It has the connection's key, so that a reader of the batch alone knows all three endpoints.
+  std::uint32_t is_connection_event : 1;
+  std::uint32_t has_tagged_parts : 1;  // Reserved: no record has a tag yet.
+  std::uint32_t has_slot : 1;          // Every record with a connection has, since format version 5.
+  std::uint32_t subscriber_sequence;   // The subscriber's sequence number before the record.
 
-  [[nodiscard]] std::size_t get_key_offset() const {
+  [[nodiscard]] bool has_key() const {
+    return has_whole_key() | ((parts.connection_change != ConnectionChange::kNone) & !has_slot);
+  }
+  [[nodiscard]] std::size_t get_slot_offset() const {
     return sizeof *this + parts.has_pool_access * sizeof(PoolAccess);
   }
+  [[nodiscard]] std::size_t get_key_offset() const { return get_slot_offset() + has_slot * sizeof(SlotPart); }
+  // A record without a slot finds its row by the input's key, which alone may lack the external address.
   [[nodiscard]] std::size_t get_key_end_offset() const {
-    const bool has_key = parts.connection_change != ConnectionChange::kNone;
-    const bool has_external_address =
-        (parts.connection_change == ConnectionChange::kInsert) | (parts.has_outside_key != 0);
-    return get_key_offset() + has_key * sizeof(StoredKey) + has_external_address * sizeof(Ipv4Address);
+    const bool has_external_address = has_whole_key() | ((parts.has_outside_key != 0) & !has_slot);
+    return get_key_offset() + has_key() * sizeof(StoredKey) + has_external_address * sizeof(Ipv4Address);
+  }
+
+ private:
+  [[nodiscard]] bool has_whole_key() const {
+    return (parts.connection_change == ConnectionChange::kInsert) | (is_connection_event != 0);
   }
 };
 static_assert(sizeof(RowRecordHeader) == 12);
 
 constexpr std::size_t kMinInsertionRecordBytes = 32;
-constexpr std::size_t kMaxRowRecordBytes = 208;
+constexpr std::size_t kMaxRowRecordBytes = 216;
 
 // Writes the record of `changes` to `output`, which has room for kMaxRowRecordBytes, and returns its size
 // without padding. The caller fills in the type and word_count. pool_access may be null.
-// key_side chooses the key by which a reader finds the connection; it is kInside if there is none.
+// key_side is that of the input's key; it is kInside if there is none.
 std::size_t encode_row_record(const RowChanges& changes, Side key_side, const PoolAccess* pool_access,
                               std::uint32_t port_block_size, std::uint8_t* output);
 
-// The same for changes to nothing but a connection's row. Returns 0 if the two rows are equal.
+// The same for an update that is ordered by its row. Returns 0 if the two rows are equal.
 std::size_t encode_update_row_record(const Connection& before, const Connection& after, Side key_side,
-                                     std::uint32_t subscriber_sequence, std::uint8_t* output);
+                                     std::uint32_t slot, std::uint8_t* output);
 
-// A view of a record that is long enough for its header, its pool access and its connection's key. Bytes
-// after its last part are ignored.
+// A view of a record that is long enough for its header, its pool access, its slot and its key, and has no
+// reserved bit. Bytes after its last part are ignored.
 class RowRecordView {
  public:
   RowRecordView() = default;
   // `record` is one whole record of a batch.
   static std::optional<RowRecordView> parse(Bytes record) {
     const RowRecordView view(record.data());
-    if (record.size() < sizeof(RowRecordHeader) || record.size() < view.get_header().get_key_end_offset())
+    if (record.size() < sizeof(RowRecordHeader)) return std::nullopt;
+    const RowRecordHeader& header = view.get_header();
+    if (record.size() < header.get_key_end_offset() || header.has_host_id || header.has_tagged_parts)
       return std::nullopt;
     return view;
   }
@@ -121,17 +144,28 @@ class RowRecordView {
     return load_unaligned<PoolAccess>(data_ + sizeof(RowRecordHeader));
   }
 
-  // The rest need a subscriber that is in range, and the first two a connection change.
-  // The key that finds the connection.
+  [[nodiscard]] bool is_ordered_by_row() const {
+    return get_header().has_slot && get_slot_part().is_ordered_by_row != 0;
+  }
+  // Only with has_slot.
+  [[nodiscard]] SlotPart get_slot_part() const {
+    return load_unaligned<SlotPart>(data_ + get_header().get_slot_offset());
+  }
+
+  // The rest need a subscriber and a slot that are in range, and the first two has_key().
+  // The key on the input's side.
   [[nodiscard]] packet::FlowKey get_key(const AddressNumbering& numbering) const;
   // For an insertion: the connection with both keys and its flags, and zero in its other words.
   [[nodiscard]] Connection get_inserted_keys(const AddressNumbering& numbering) const;
-  // Fills a new `changes` from the record and the rows of `state` that it follows, but allocates no slot.
-  // Returns false if the record is too short or its connection is missing. It does not check the values.
+  // Fills a new `changes` from the record and the rows of `state` that it follows, and without has_slot
+  // leaves an insertion without one. Returns false if the record is too short, or does not fit its slot. It
+  // does not check the values.
   bool decode_changes(const NatState& state, RowChanges& changes) const;
 
  private:
   explicit RowRecordView(const std::uint8_t* data) : data_(data) {}
+
+  bool decode_connection(const NatState& state, RowChanges& changes) const;
 
   const std::uint8_t* data_ = nullptr;
 };

@@ -7,12 +7,9 @@
 namespace ftnat::nat {
 namespace {
 
-// The indexes hold 1.5 times their nominal size. Replay may run all creations of a batch before its removals,
-// and one batch can replace every connection of a small table, so that gets over twice max_connections slots.
 std::size_t get_nominal_size(const NatLayout& layout) {
-  return layout.max_connections + 64 + std::min<std::size_t>(layout.max_connections / 2, 65'536);
+  return get_nominal_slot_count(layout.max_connections);
 }
-std::size_t get_slot_count(const NatLayout& layout) { return get_nominal_size(layout) * 7 / 5; }
 
 log::SnapshotCapture create_capture(const NatLayout& layout, std::size_t writer_count) {
   return {writer_count, std::max<std::size_t>(layout.max_connections / 20,
@@ -39,13 +36,13 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomS
       counters(get_traffic_counter(numbering.get_count(), Side::kInside)),
       subscribers(kSubscriberTable, numbering.get_count(), captures),
       reservations(kReservationTable, numbering.get_count(), captures),
-      connections(kConnectionTable, get_slot_count(layout), captures),
+      connections(kConnectionTable, get_max_slot_count(layout.max_connections), captures),
       pool(layout, captures),
       flow_index(2 * get_nominal_size(layout), random),
       mappings((layout.filtering == Filtering::kAddressAndPortDependent ? 1 : 2) * get_nominal_size(layout),
                random),
-      slots(get_slot_count(layout), writer_count),
-      expiries(get_slot_count(layout)),
+      slots(connections, writer_count),
+      expiries(connections.get_slot_count()),
       writer_count_(writer_count) {}
 
 void NatState::prefault() const {
@@ -55,14 +52,14 @@ void NatState::prefault() const {
   connections.prefault(get_nominal_size(layout));
   flow_index.prefault();
   mappings.prefault();
-  slots.prefault(get_nominal_size(layout));
+  slots.prefault();
   expiries.prefault(get_nominal_size(layout));
 }
 
 std::size_t NatState::estimate_size_bytes(std::size_t address_count) const {
   return counters.get_slot_count() * sizeof(CounterRow) +
          subscribers.get_slot_count() * (subscribers.get_slot_bytes() + reservations.get_slot_bytes()) +
-         get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick) + sizeof(std::uint32_t)) +
+         get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick)) +
          flow_index.get_size_bytes() + mappings.get_size_bytes() + pool.estimate_size_bytes(address_count);
 }
 
@@ -144,7 +141,6 @@ void NatState::link_connection(std::uint32_t slot, const Connection& connection)
     pool.link_port(usage, pool.find_block(*policy_, external), external.port);
   }
   update_flag_state({}, connection);
-  expiries.schedule(slot, connection.get_sweep_tick());
   for (const Side side : {Side::kInside, Side::kOutside}) {
     flow_index.insert(flow_index.compute_hash(connection.get_key(side)), slot);
   }
@@ -164,6 +160,15 @@ void NatState::unlink_connection(std::uint32_t slot, const Connection& connectio
   }
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   pool.unlink_port(usage, pool.find_block(*policy_, external), external.port);
+}
+
+void NatState::complete_expiry_page(std::size_t page) {
+  const std::uint32_t end_slot = get_connection_end_slot();
+  expiries.complete_page(page, [&](std::uint32_t slot) {
+    if (slot >= end_slot) return kNoTick;
+    const Connection row = connections.load(slot).row;
+    return row.protocol == packet::Protocol::kNone ? kNoTick : row.get_sweep_tick();
+  });
 }
 
 std::uint32_t NatState::add_link_prefetches(const Connection& connection, PrefetchList& list) const {
@@ -210,20 +215,19 @@ void NatState::clear() {
     flow_index.clear();
     mappings.clear();
   }
-  slots.reset(1, {});
-  loaded_end_slot_.set(0);
+  slots.reset(1, 0);
   const std::lock_guard guard(policy_mutex_);
   cleared_policy_ = std::exchange(policy_, nullptr);
 }
 
-// A sum, so that the order of the slots does not matter.
-std::uint64_t NatState::compute_digest() const {
+std::uint64_t NatState::compute_digest(bool covers_slots) const {
   if (policy_ == nullptr) return 0;
   const auto encoded_policy = encode_policy(policy_->get_data());
   std::uint64_t digest = XXH3_64bits(encoded_policy.data(), encoded_policy.size());
   for (std::uint32_t slot = 1; slot < get_connection_end_slot(); ++slot) {
     const Connection connection = connections.load(slot).row;
-    if (connection.protocol != packet::Protocol::kNone) digest += hash_values(connection);
+    if (connection.protocol != packet::Protocol::kNone)
+      digest += hash_values(covers_slots ? slot : kNoSlot, connection);
     if (connection.has_flag(Connection::kTerminated)) --digest;
     if (connection.has_flag(Connection::kUnverified)) --digest;
   }

@@ -24,6 +24,10 @@ namespace ftnat::nat {
 // evicts its own lines and TLB entries (journal/connection-cost.md).
 constexpr std::size_t kPrefetchGroupSize = 64;
 
+// Identifies the rules that turn an input into its logged result. A release that changes any result takes the
+// next value, modulo BatchHeader::kRulesIdCount. A replica stores the logged rows of other rules.
+constexpr unsigned kRulesId = 0;
+
 // The result of a look-up. `slot` is kNoSlot after a miss.
 struct FoundConnection {
   std::uint32_t slot = kNoSlot;
@@ -38,9 +42,6 @@ class NatState {
   void prefault() const;
   [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
   [[nodiscard]] std::size_t get_writer_count() const { return writer_count_; }
-  // The number of slots that replay may use: it can run creations ahead of the removals that made room for
-  // them.
-  [[nodiscard]] std::uint32_t get_replay_slot_limit() const { return connections.get_slot_count() - 1; }
 
   // For writers and workers, which never run during install_policy(). There must be a policy.
   [[nodiscard]] const Policy& get_policy() const { return *policy_; }
@@ -50,7 +51,11 @@ class NatState {
   // sender may time out while they compile.
   [[nodiscard]] std::shared_ptr<const Policy> share_last_policy() const;
   void install_policy(std::shared_ptr<const Policy> policy);
-  // For any thread.
+  // These two are for any thread.
+  [[nodiscard]] std::uint32_t get_slot_numbering_id() const {
+    const auto policy = share_policy();
+    return policy ? policy->get_data().slot_numbering_id : 0;
+  }
   [[nodiscard]] bool has_exempt_connections() const {
     return exempt_count_.load(std::memory_order_relaxed) != 0;
   }
@@ -81,6 +86,8 @@ class NatState {
   void add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
   // Updates what is derived from a connection's flags: its filter permission and its subscriber's counts.
   void update_flag_state(const Connection& before, const Connection& after);
+  // For the sweeper that has the page: schedules the rows that this node has not changed as the primary.
+  void complete_expiry_page(std::size_t page);
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key) const;
 
@@ -89,7 +96,8 @@ class NatState {
   // Builds the derived state of loaded rows. Returns false if the rows contradict each other.
   bool rebuild_derived_state(std::size_t thread_count, std::span<const int> cpus = {});
   // Equal on two nodes if their logged state and what is derived from it are equal. Excludes the counters.
-  [[nodiscard]] std::uint64_t compute_digest() const;
+  // Without covers_slots, it does not depend on the order in which the connections opened.
+  [[nodiscard]] std::uint64_t compute_digest(bool covers_slots = true) const;
 
   // Calls visit(table, end_slot) with the table of table_index and the end of its slots in use.
   template <class Visitor>
@@ -102,15 +110,10 @@ class NatState {
     if (table_index == kBlockTable) visit(pool.blocks, pool.get_block_count());
     if (table_index == kQuarantineTable) visit(pool.quarantined_ports, pool.get_quarantined_group_count());
   }
-  [[nodiscard]] std::uint32_t get_connection_end_slot() const {
-    return std::max(slots.get_end_slot(), loaded_end_slot_.get());
-  }
-  // A snapshot is about to store connections in slots before end_slot.
-  void extend_loaded_slots(std::uint32_t end_slot) {
-    loaded_end_slot_.set(std::max(end_slot, loaded_end_slot_.get()));
-  }
+  [[nodiscard]] std::uint32_t get_connection_end_slot() const { return slots.get_end_slot(); }
 
   const NatLayout layout;
+  unsigned rules_id = kRulesId;  // It does not change once the state has a policy.
   const AddressNumbering numbering;
   OwnAddresses own_addresses{layout.own_addresses};
   SharedForeignAddresses foreign_addresses;
@@ -121,7 +124,7 @@ class NatState {
   CounterTable counters;
   SubscriberTable subscribers;
   ReservationTable reservations;
-  log::RowTable<Connection> connections;
+  ConnectionTable connections;
   PortPool pool;
   FlowIndex flow_index;
   MappingTable mappings;
@@ -135,7 +138,6 @@ class NatState {
   [[nodiscard]] bool has_permission(const Connection& connection) const;
 
   std::size_t writer_count_;
-  Relaxed<std::uint32_t> loaded_end_slot_;
   std::shared_ptr<const Policy> policy_;
   alignas(kCacheLineBytes) mutable WatchedMutex policy_mutex_;
   std::shared_ptr<const Policy> cleared_policy_ GUARDED_BY(policy_mutex_);

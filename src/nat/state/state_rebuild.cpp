@@ -4,8 +4,7 @@
 namespace ftnat::nat {
 
 bool NatState::rebuild_derived_state(std::size_t thread_count, std::span<const int> cpus) {
-  const std::uint32_t end_slot = get_connection_end_slot();
-  slots.reset(end_slot, {});
+  slots.reset(get_connection_end_slot(), 0);
   if (policy_ == nullptr) return true;
   bool is_valid = true;
   const auto link_table = [&]<class Table>(Table& table, std::uint32_t table_end_slot) {
@@ -22,11 +21,10 @@ bool NatState::rebuild_derived_state(std::size_t thread_count, std::span<const i
     visit_table(table_index, link_table);
     if (!is_valid) return false;
   }
-  std::vector<std::uint32_t> free_slots;
-  for (std::uint32_t slot = end_slot - 1; slot > kNoSlot; --slot) {
-    if (!expiries.is_scheduled(slot)) free_slots.push_back(slot);
-  }
-  slots.reset(end_slot, free_slots);
+  std::uint32_t used_count = 0;
+  for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index)
+    used_count += subscribers.get_derived(index).connection_count.get();
+  slots.reset(get_connection_end_slot(), used_count);
   return true;
 }
 

@@ -17,14 +17,15 @@ class OptionalIndex {
 };
 
 struct SubscriberRow {
-  std::uint32_t sequence;  // The number of records that have changed this subscriber, modulo 2^32.
+  std::uint32_t sequence;  // The number of records that it has ordered, modulo 2^32.
   // 1 + the index of the address for new mappings (RFC 6888 REQ-2); 0: none. Without a mapping it may change.
   std::uint32_t paired_address;
   // The theoretical arrival time of the connection rate limit (GCRA), by the Side that opens the connection.
   std::array<std::uint64_t, 2> rate_arrivals_us;
 };
 
-// `lock` covers the subscriber's row, these fields, and its port blocks, mappings and connections.
+// `lock` covers the subscriber's row, these fields, its port blocks and mappings, and the keys and flags of
+// its connections. A connection's own lock, which is taken second, covers its whole row.
 struct SubscriberUsage {
   SpinLock lock;
   Relaxed<std::uint32_t> connection_count;

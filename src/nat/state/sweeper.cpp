@@ -82,8 +82,9 @@ void Sweeper::collect_page(std::size_t index, GroupTimeMs now) {
   if (index < count_block_pages()) {
     state_.pool.quarantines.collect_page(get_page(index), get_current_tick(now), due_blocks_);
   } else if (index < count_all_pages()) {
-    state_.expiries.collect_page(get_page(index - count_block_pages()), get_expiry_tick(now),
-                                 due_connections_);
+    const std::size_t page = get_page(index - count_block_pages());
+    state_.complete_expiry_page(page);
+    state_.expiries.collect_page(page, get_expiry_tick(now), due_connections_);
   }
 }
 

@@ -99,7 +99,7 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
   std::uint32_t full_address = kNoIndex;
   for (bool may_retry = true;; may_retry = reclaim_blocks(*this, full_address, record.time_ms)) {
     if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
-    Transaction transaction(state_, writer_, record, durable_batch_);
+    Transaction transaction(state_, writer_, record, durable_batch_, stream_.get_open_batch());
     const bool is_change =
         transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused, hairpin_peer);
     full_address = transaction.get_ports().get_full_address();

@@ -18,6 +18,7 @@ StandaloneNat::StandaloneNat(const NatLayout& layout, const NatSettings& setting
 void StandaloneNat::resume(LogPosition position) {
   log_.reset(position);
   sequencer_.open_batch(position.batch + 1);
+  sequencer_.set_slot_numbering_id(state_.get_slot_numbering_id());
   header_.position.epoch = position.epoch + 1;
 }
 
@@ -25,13 +26,19 @@ void StandaloneNat::advance_time(GroupTimeMs now) {
   header_.group_time_ms = now;
   log::Stream& stream = executor_.get_stream();
   if (get_current_tick(now) != std::exchange(swept_tick_, get_current_tick(now))) {
+    const std::uint64_t connection_count = state_.slots.get_used_count();
     while (!sweeper_.sweep_all(now)) seal_batch();
+    freed_slot_count_ += connection_count - state_.slots.get_used_count();
+    // A slot is not reused in the batch that freed it.
+    if (freed_slot_count_ >= (state_.connections.get_slot_count() - state_.layout.max_connections) / 2)
+      seal_batch();
   }
   if (!stream.has_space(stream.get_capacity_bytes() * 3 / 4)) seal_batch();
 }
 
 void StandaloneNat::seal_batch() {
   executor_.flush_traffic();
+  freed_slot_count_ = 0;
   log_.release_batches(log_.get_last_batch());
   FTNAT_ASSERT(sequencer_.seal_batch(header_, log_));
 }

@@ -1,5 +1,6 @@
 #include "nat/translate/transaction.h"
 
+#include "nat/translate/connection_update.h"
 #include "nat/translate/destination.h"
 
 namespace ftnat::nat {
@@ -18,14 +19,16 @@ std::uint64_t compute_arrival_interval_us(std::uint64_t start_us, std::uint64_t 
 
 }  // namespace
 
-Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& record, BatchIndex durable_batch)
+Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& record, BatchIndex durable_batch,
+                         BatchIndex open_batch)
     : state_(state),
       policy_(state.get_policy()),
       writer_(writer),
       record_(record),
       usage_(state.subscribers.get_derived(record.subscriber)),
       subscriber_guard_(usage_.lock),
-      durable_batch_(durable_batch) {
+      durable_batch_(durable_batch),
+      open_batch_(open_batch) {
   const auto version = state.subscribers.load(record.subscriber);
   changes_.subscriber_index = record.subscriber;
   changes_.old_subscriber = changes_.subscriber = version.row;
@@ -34,6 +37,7 @@ Transaction::Transaction(NatState& state, std::size_t writer, StateRecord& recor
 
 bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) {
   mode_ = mode;
+  changes_.is_replayed = mode == CreationMode::kReplay;
   hairpin_peer_ = hairpin_peer;
   bool changes_only_ports = false;
   switch (record_.type) {
@@ -60,6 +64,12 @@ bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) 
       break;
   }
   if (changes_.connection_change == ConnectionChange::kNone && !changes_only_ports) return false;
+  changes_.is_ordered_by_row = changes_.connection.flags == changes_.old_connection.flags &&
+                               reads_only_its_row(record_, changes_.old_connection);
+  if (changes_.is_ordered_by_row) {
+    dependency_ = get_later_batch(state_.connections.get_batch(changes_.slot), policy_.get_batch());
+    return true;
+  }
   ++changes_.subscriber.sequence;
   if (changes_.changes_reservations || changes_only_ports) ports_.complete_plan();
   return true;
@@ -68,8 +78,10 @@ bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) 
 bool Transaction::find_own_connection() {
   const FoundConnection found = state_.find_connection(record_.input.key, record_.predicted_slot);
   if (found.slot == kNoSlot || found.version.row.subscriber != record_.subscriber) return false;
-  changes_.slot = found.slot;
-  changes_.old_connection = changes_.connection = found.version.row;
+  if (std::exchange(changes_.slot, found.slot) == kNoSlot) connection_guard_.lock(found.slot);
+  const auto [row, batch] = state_.connections.load(found.slot);
+  changes_.old_connection = changes_.connection = row;
+  dependency_ = get_later_batch(dependency_, batch);
   return true;
 }
 
@@ -261,9 +273,9 @@ bool Transaction::is_within_connection_quota() const {
 bool Transaction::is_within_inbound_limit() const {
   if (record_.input.key.side == Side::kInside || mode_ == CreationMode::kReplay) return true;
   const std::uint64_t used_count = state_.slots.get_used_count();
-  return used_count >= state_.layout.max_connections ||  // That is DropReason::kTableFull.
+  return used_count >= policy_.get_max_connections() ||  // That is DropReason::kTableFull.
          used_count + state_.get_unverified_count() + usage_.unverified_count.get() <
-             state_.layout.max_connections;
+             policy_.get_max_connections();
 }
 
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
@@ -276,11 +288,21 @@ packet::DropReason Transaction::plan_insertion() {
   const bool is_replay = mode_ == CreationMode::kReplay;
   if (!is_replay) record_.waits_for_disk = get_port_batch() > durable_batch_;
   if (record_.waits_for_disk) changes_.connection.flags |= Connection::kWaitsForDisk;
-  changes_.slot = state_.slots.allocate(
-      writer_, is_replay ? state_.get_replay_slot_limit() : state_.layout.max_connections);
+  return plan_slot();
+}
+
+packet::DropReason Transaction::plan_slot() {
+  if (mode_ == CreationMode::kReplay) {
+    changes_.slot = record_.predicted_slot;
+    changes_.slot_age = record_.slot_age;
+    const bool is_free = state_.connections.load(changes_.slot).row.protocol == packet::Protocol::kNone;
+    return is_free ? packet::DropReason::kNone : packet::DropReason::kTableFull;
+  }
+  changes_.slot = state_.slots.allocate(writer_, policy_.get_max_connections(), open_batch_);
   if (changes_.slot == kNoSlot) return packet::DropReason::kTableFull;
-  // No cut may contain this record without the one that freed the slot.
-  dependency_ = get_later_batch(dependency_, state_.connections.get_batch(changes_.slot));
+  connection_guard_.adopt(changes_.slot);
+  const BatchIndex age = open_batch_ - state_.connections.get_batch(changes_.slot);
+  changes_.slot_age = std::min<std::uint64_t>(age.get_value(), UINT16_MAX);
   return packet::DropReason::kNone;
 }
 

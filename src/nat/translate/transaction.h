@@ -14,15 +14,16 @@ namespace ftnat::nat {
 enum class CreationMode : std::uint8_t {
   kAllowed,
   kRefused,  // Overload: a packet that would open a connection is dropped.
-  kReplay,   // The table had room. The record shows where a block was taken, and a wait for the disks.
+  kReplay,   // The table had room. The record shows the slot, where a block was taken, and a wait for the
+             // disks.
 };
 
 class Transaction {
  public:
   // `record` has its type, its time, its input and a subscriber in range; a block release also has its pool
-  // access. Two disks have the log up to durable_batch.
+  // access. Two disks have the log up to durable_batch. The record will not be in a batch before open_batch.
   Transaction(NatState& state, std::size_t writer, StateRecord& record,
-              BatchIndex durable_batch = kMaxBatchIndex);
+              BatchIndex durable_batch = kMaxBatchIndex, BatchIndex open_batch = kMaxBatchIndex);
 
   // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
   // must call apply() or discard the state, unless it is a termination. A refused packet may turn the record
@@ -62,6 +63,7 @@ class Transaction {
   packet::DropReason check_firewall(Side side);  // `side` sent the first packet.
   packet::DropReason charge_connection_rate();
   packet::DropReason plan_insertion();
+  packet::DropReason plan_slot();
   packet::DropReason plan_mapping();
   [[nodiscard]] BatchIndex get_port_batch() const;
 
@@ -71,7 +73,9 @@ class Transaction {
   StateRecord& record_;
   SubscriberUsage& usage_;
   std::lock_guard<SpinLock> subscriber_guard_;
+  log::RowLock<ConnectionTable> connection_guard_{state_.connections};
   BatchIndex durable_batch_;
+  BatchIndex open_batch_;
 
   CreationMode mode_ = CreationMode::kAllowed;
   std::optional<Endpoint> hairpin_peer_;

@@ -119,7 +119,7 @@ void convert_rows(const version1::Rows& rows, nat::NatState& state) {
     if (!log::is_unused_row(subscriber.row)) state.subscribers.restore(index, convert(subscriber.row), batch);
     for (const auto& row : subscriber.connections) state.connections.restore(slot++, convert(row), batch);
   }
-  state.extend_loaded_slots(slot);
+  state.slots.extend_to(slot);
   for (std::uint32_t index = 0; index < rows.address_sequences.size(); ++index)
     state.pool.addresses.restore(index, {.sequence = rows.address_sequences[index]}, batch);
   for (std::uint32_t index = 0; index < rows.blocks.size(); ++index)

@@ -8,6 +8,7 @@
 #include "recovery/migration/conversion.h"
 #include "recovery/migration/version2_tcp.h"
 #include "recovery/migration/version4_rows.h"
+#include "recovery/slot_numbering.h"
 #include "recovery/snapshot_scanner.h"
 
 namespace ftnat::recovery {
@@ -128,6 +129,7 @@ void write_migrated_snapshot(FileSystem& files, nat::NatState& state, const Load
   // The older formats count as originals, and the current one only with an owner file.
   if (!read_state_owner(files).has_file)
     write_state_owner(files, {.group_id = state.get_policy().get_data().history.group_id});
+  renumber_slots(state, end.position, {.thread_count = options.thread_count});
   DiskStore store(files);
   store.release_retained_states();  // Their events have been flushed too.
   SnapshotScanner scanner(state, 0, info);
@@ -231,7 +233,7 @@ class Version1Migration {
     std::size_t count = 0;
     for (const version1::Subscriber& subscriber : rows.subscribers) count += subscriber.connections.size();
     const bool is_smaller = layout_.max_connections < rows.info.max_connections;
-    if (count > (is_smaller ? layout_.max_connections : state.get_replay_slot_limit()))
+    if (count > (is_smaller ? layout_.max_connections : state.connections.get_slot_count() - 1))
       throw describe_layout_error(fmt::format("{} connections, more than nat.max_connections", count));
   }
 
