@@ -1,5 +1,7 @@
 # CI fails on a contended host
 
+[A later design](checks-that-can-fail.md) deleted the deductions that this entry describes.
+
 **Found by** `.ci/run` at 3332d745. The hypervisor withheld CPU time, link threads were delayed for up to 114 ms, and the run took 2,077 s instead of about 950.
 `System.faults`, `System.Fleet_changes`, the real clients and the tests under TSan failed. Only the first failure's output was kept.
 

@@ -65,3 +65,22 @@ move away from a foreign process, so a busy machine is better served by plain `c
 | The conformance tests and two fuzzers built a node's 25 MB fragment cache for each takeover and each input. Only the fragment tests still do | 60% of their profile under ASan |
 | The lint, about 3,800 s of CPU time, runs at idle priority beside the builds and the sanitizers' tests | The builds no longer share their CPUs with it |
 | The longest layers start first, `nat` and `recovery` count as one job each, and `Upgrade` is two tests | No step waits for a test that started last |
+
+## From 2,195 s
+
+[The tests no longer need CPUs of their own](checks-that-can-fail.md), so the serial phase and its pinning went, and the real clients run 11 tests at once, not 3.
+One run of a3e081f2 on a 32-core VM that did nothing else, with three builds at once, then the test steps in turn, and the lint at idle priority:
+
+| Step | Wall time (s) | Busy CPUs |
+| --- | --- | --- |
+| Packages | 45 | |
+| Release, TSan and ASan builds | 239, 166, 303 | 31 |
+| Release tests | 247 | 30, with the lint |
+| Real clients | 222, of which about 100 were one test's timeout | 1 to 6 after the lint's end |
+| TSan, ASan | 404, 465 | 10 to 15, and up to 10 stolen |
+
+It took 1,687 s. The probe before the last two steps found 19% and 11% steal time, and halved their jobs. The job count now falls only by the stolen CPUs.
+The release and client tests mostly wait, so the sanitizers' builds moved beside them, at idle priority.
+
+The run used about 27,000 s of CPU time, so no order of the steps gets below about 850 s on 32 cores. Running both sanitizers' tests at once would come nearer to that,
+but would take CPU time from the tests that are the most likely to time out.

@@ -1,5 +1,7 @@
 # The fleet's system tests failed on a contended host
 
+[A later design](checks-that-can-fail.md) deleted the deductions that this entry describes.
+
 **Found by** CI, where one test of `System.Fleet_changes` failed while the hypervisor withheld half of the CPU time. Its output was not kept. A fixer (a model) then ran two fleets at once on three CPUs,
 of which the hypervisor withheld up to 58% and a real-time process took up to 45%. Every failure was a wrong assumption of a test. None was a bug of the fleet.
 

@@ -1,5 +1,7 @@
 # The tests with real clients on a contended host
 
+[A later design](checks-that-can-fail.md) deleted the deductions that this entry describes.
+
 **Found** in CI, where the hypervisor withheld about half of the CPU time. At about 50% steal time on five CPUs, 3 of the 110 tests failed here, in 653 s.
 The other rows come from runs with further, emulated stalls, or from reading.
 

@@ -1,5 +1,7 @@
 # C++ tests that failed on a contended host
 
+[A later design](checks-that-can-fail.md) deleted the deductions that this entry describes.
+
 **Found** by CI, on a host whose hypervisor withheld half of the CPU time. The tests with threads or clocks were then run on six CPUs of such a host, beside builds or beside real-time
 threads that took another 20 to 40% of each CPU. No failure showed a wrong answer of a node.
 
