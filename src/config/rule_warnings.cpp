@@ -25,8 +25,27 @@ class ValueRanges {
     merge_ranges(UINT16_MAX);
   }
 
+  // Moves each bound up to the next value of `domain`. Two results contain each other exactly if their parts
+  // in `domain` do, and unlike those parts they have no more ranges than before.
+  [[nodiscard]] ValueRanges align_to(const ValueRanges& domain) const {
+    const auto align_bound = [&](std::uint64_t bound) {
+      const auto next = std::ranges::upper_bound(domain.ranges_, bound, {}, &Range::end);
+      return next == domain.ranges_.end() ? domain.ranges_.back().end : std::max(bound, next->begin);
+    };
+    ValueRanges aligned = *this;
+    for (Range& range : aligned.ranges_) range = {align_bound(range.begin), align_bound(range.end)};
+    std::erase_if(aligned.ranges_, [](Range range) { return range.begin == range.end; });
+    if (!aligned.ranges_.empty()) aligned.merge_ranges(UINT32_MAX);
+    return aligned;
+  }
+
   [[nodiscard]] std::uint32_t get_bound(bool is_upper) const {
     return is_upper ? ranges_.back().end - 1 : ranges_.front().begin;
+  }
+  // The highest value up to `value`, which is at least the lowest one.
+  [[nodiscard]] std::uint32_t round_down(std::uint32_t value) const {
+    const auto next = std::ranges::upper_bound(ranges_, value, {}, &Range::begin);
+    return std::min<std::uint64_t>(value, (next - 1)->end - 1);
   }
   [[nodiscard]] bool contains(const ValueRanges& other) const {
     return std::ranges::all_of(other.ranges_, [this](Range range) {
@@ -62,19 +81,27 @@ class ValueRanges {
 };
 
 struct RuleRanges {
-  explicit RuleRanges(const nat::FirewallRule& rule)
+  RuleRanges(const nat::FirewallRule& rule, const ValueRanges& inside)
       : sources(rule.sources),
         destinations(rule.destinations),
+        subscribers{sources.align_to(inside), destinations.align_to(inside)},
         source_ports(rule.source_ports),
         destination_ports(rule.destination_ports) {}
 
-  [[nodiscard]] bool contains(const RuleRanges& other) const {
-    return sources.contains(other.sources) && destinations.contains(other.destinations) &&
+  [[nodiscard]] const ValueRanges& get_remote_hosts(Side side) const {
+    return side == Side::kInside ? destinations : sources;
+  }
+  // For first packets from `side`.
+  [[nodiscard]] bool contains(const RuleRanges& other, Side side) const {
+    return subscribers[to_index(side)].contains(other.subscribers[to_index(side)]) &&
+           get_remote_hosts(side).contains(other.get_remote_hosts(side)) &&
            source_ports.contains(other.source_ports) && destination_ports.contains(other.destination_ports);
   }
 
   ValueRanges sources;
   ValueRanges destinations;
+  std::array<ValueRanges, 2>
+      subscribers;  // By the side of the first packet. Aligned to the inside addresses.
   ValueRanges source_ports;
   ValueRanges destination_ports;
 };
@@ -83,10 +110,11 @@ class RuleAnalyzer {
  public:
   RuleAnalyzer(const nat::NatLayout& layout, const nat::NatSettings& settings)
       : rules_(settings.firewall_rules),
-        ranges_(rules_.begin(), rules_.end()),
         firewall_(rules_),
         inside_(layout.inside_prefixes),
-        pool_(settings.external_prefixes) {}
+        pool_(settings.external_prefixes) {
+    for (const nat::FirewallRule& rule : rules_) ranges_.emplace_back(rule, inside_);
+  }
 
   // What follows the rule's key in its warning. Empty if it has none.
   [[nodiscard]] std::string describe_fault(std::uint32_t index) const {
@@ -140,15 +168,15 @@ class RuleAnalyzer {
   [[nodiscard]] std::optional<std::uint32_t> find_covering_rule(std::uint32_t index,
                                                                 PacketClass packet_class) const {
     const RuleRanges& ranges = ranges_[index];
+    const auto [side, protocol] = packet_class;
     for (const bool is_upper : {false, true}) {
-      const auto get_endpoint = [is_upper](const ValueRanges& addresses, const ValueRanges& ports) {
-        return Endpoint{{addresses.get_bound(is_upper)},
-                        static_cast<std::uint16_t>(ports.get_bound(is_upper))};
-      };
-      const auto first = firewall_.find_rule(packet_class.first, packet_class.second,
-                                             get_endpoint(ranges.sources, ranges.source_ports),
-                                             get_endpoint(ranges.destinations, ranges.destination_ports));
-      if (first && *first < index && ranges_[*first].contains(ranges)) return first;
+      Ipv4Address source{inside_.round_down(ranges.subscribers[to_index(side)].get_bound(is_upper))};
+      Ipv4Address destination{ranges.get_remote_hosts(side).get_bound(is_upper)};
+      if (side == Side::kOutside) std::swap(source, destination);
+      const auto first = firewall_.find_rule(
+          side, protocol, {source, static_cast<std::uint16_t>(ranges.source_ports.get_bound(is_upper))},
+          {destination, static_cast<std::uint16_t>(ranges.destination_ports.get_bound(is_upper))});
+      if (first && *first < index && ranges_[*first].contains(ranges, side)) return first;
     }
     return std::nullopt;
   }
@@ -166,7 +194,7 @@ class RuleAnalyzer {
   }
 
   const std::vector<nat::FirewallRule>& rules_;
-  const std::vector<RuleRanges> ranges_;  // By rule.
+  std::vector<RuleRanges> ranges_;  // By rule.
   const nat::Firewall firewall_;
   const ValueRanges inside_;
   const ValueRanges pool_;

@@ -67,6 +67,30 @@ TEST(RuleWarnings, NameTheEarlierRulesThatCoverARule) {
   EXPECT_THAT(find_warnings({tcp_rule, udp_rule, {.destination_ports = {{22, 22}, {31, 31}}}}), IsEmpty());
 }
 
+TEST(RuleWarnings, CompareTheSubscribersEndOnlyWithinTheInsidePrefixes) {
+  const std::vector<Ipv4Prefix> inside_prefixes = {{{0x0A000000}, 24}, kInsidePrefix};
+  for (const nat::RuleDirection direction : {kOutbound, kInbound}) {
+    const auto count_warnings = [&](const std::vector<Ipv4Prefix>& first,
+                                    const std::vector<Ipv4Prefix>& second) {
+      std::vector<nat::FirewallRule> rules(2, {.direction = direction});
+      const auto subscribers =
+          direction == kOutbound ? &nat::FirewallRule::sources : &nat::FirewallRule::destinations;
+      rules[0].*subscribers = first;
+      rules[1].*subscribers = second;
+      return find_rule_warnings({.inside_prefixes = inside_prefixes},
+                                {.external_prefixes = {kPoolPrefix}, .firewall_rules = rules})
+          .size();
+    };
+    EXPECT_EQ(count_warnings(inside_prefixes, {}), 1U);
+    EXPECT_EQ(count_warnings({inside_prefixes[0]}, {{{0x0A000000}, 8}, kRemotePrefix}), 1U);
+    EXPECT_EQ(count_warnings({kInsidePrefix}, {{kInsidePrefix.address, 10}, {{0x01000000}, 8}}), 1U);
+    EXPECT_EQ(count_warnings({kInsidePrefix}, {}), 0U);
+    EXPECT_EQ(count_warnings({inside_prefixes[0], {kInsidePrefix.address, 25}}, {}), 0U);
+  }
+  // The remote end can be any address.
+  EXPECT_THAT(find_warnings({{.sources = {kInsidePrefix}}, {}}), IsEmpty());
+}
+
 TEST(RuleWarnings, AreLimitedInNumber) {
   const auto warnings = find_warnings(std::vector<nat::FirewallRule>(nat::kMaxFirewallRuleCount));
   ASSERT_EQ(warnings.size(), kMaxRuleWarningCount + 1);
