@@ -6,7 +6,9 @@
 #include "base/errors.h"
 #include "base/logging/service_logger.h"
 #include "base/stop_signal.h"
+#include "cli/command_line.h"
 #include "cli/operator_options.h"
+#include "config/rule_warnings.h"
 #include "fleet/agent.h"
 #include "fleet/apply.h"
 #include "fleet/fleet_file.h"
@@ -88,19 +90,42 @@ void show_status(const fleet::Fleet& fleet, const FleetArguments& arguments) {
   if (arguments.wait_s != 0 && !status.is_protected) throw CLI::RuntimeError(1);
 }
 
-void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/) {
+// Shards often share their rules, so each warning is printed once, with the shards that have it.
+void print_rule_warnings(const fleet::Fleet& fleet) {
+  std::vector<std::string> warnings;
+  std::map<std::string, std::vector<std::string>> shard_names;  // By warning.
+  for (const auto& [name, shard] : fleet.shards) {
+    for (const std::string& warning : config::find_rule_warnings(shard.config.layout, shard.config.nat)) {
+      if (!shard_names.contains(warning)) warnings.push_back(warning);
+      shard_names[warning].push_back(name);
+    }
+  }
+  for (const std::string& warning : warnings)
+    print_error(fmt::format("warning: in shard {}: {}", fmt::join(shard_names[warning], ", "), warning));
+}
+
+void check_local_settings_and_rules(const fleet::Fleet& fleet) {
   peer::check_key_file_mode(fleet.local.key_file);
+  print_rule_warnings(fleet);
+}
+
+void print_fleet_summary(const fleet::Fleet& fleet) {
   std::size_t slot_count = 0;
   for (const auto& [name, machine] : fleet.machines) slot_count += machine.slot_count;
   fmt::print("{}: {} machines, {} shards, {} spare slots\n", fleet.path.string(), fleet.machines.size(),
              fleet.shards.size(), slot_count - kGroupSize * fleet.shards.size());
 }
 
+void check_fleet(const fleet::Fleet& fleet, const FleetArguments& /*arguments*/) {
+  check_local_settings_and_rules(fleet);
+  print_fleet_summary(fleet);
+}
+
 void apply_fleet(const fleet::Fleet& fleet, const FleetArguments& arguments) {
-  peer::check_key_file_mode(fleet.local.key_file);
+  check_local_settings_and_rules(fleet);
   fleet::FleetStore store(fleet);
   fleet::apply_file(store, fleet, arguments.may_restart, arguments.apply_wait_s);
-  check_fleet(fleet, arguments);
+  print_fleet_summary(fleet);
 }
 
 void write_drain(fleet::FleetStore& store, const std::string& machine, std::optional<fleet::Drain> drain) {
