@@ -1,6 +1,6 @@
 # A recovery counts a damaged disk as its second state, and binds ports twice
 
-**Found by** an independent tester (a model), area: core. Rank 2. **Fixed for corrupt files; open for an earlier copy of a disk.**
+**Found by** an independent tester (a model), area: core. Rank 2. **Fixed for corrupt files, and [later](directory-owners.md) for an earlier copy of a disk.**
 
 **Symptom.** Node c is down while a and b open 8,000 flows. Both crash, a for good, and one bit of b's log is corrupt. After `ftnat recover` on b and c, 1,020 to 1,048 of 2,000 new flows
 got the port of an earlier flow, in 3 of 3 runs. With an earlier copy of b's disk, 1,006 did. With an empty disk, which loses more, none did.

@@ -1,6 +1,6 @@
 # Another group's disk keeps a cleanly stopped group down
 
-**Partly open. Found by** an independent tester (a model), area core. Rank 3. 0.3.0 has it too, and no data is lost.
+**[Fixed later](directory-owners.md), unless the disk is an original with the same key. Found by** an independent tester (a model), area core. Rank 3. 0.3.0 has it too, and no data is lost.
 
 **Symptom.** If that group had other `nat.inside_prefixes`, the node exited with 2 and its peers waited. If it has the same and ran more recently, all three wait. Both messages name the remedy.
 

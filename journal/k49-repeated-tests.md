@@ -40,3 +40,10 @@ None showed a fault of the nodes.
 - A promise check once lost a last fragment. Eight runs with twelve times as many fragments did not repeat that.
 - In the host's stalls, two groups had outages of up to 12 s and were never protected again. Their final probes reported three hairpins as broken. The probes may merely have been lost.
 - One later run of `System.faults`, at a load average of 200, failed seven tests in the bench's own verdict, the false-alarm test among them. That file still needs CPUs of its own.
+
+## Two leads, checked again
+
+- **Never protected again.** Not repeated. Three real nodes under load had random subsets stopped with SIGSTOP for 20 ms to 4 s, in six rounds of 12 s. The group was `protected` within 1.0 s after each round,
+  and kept all 29,795 connections. The traffic generator and the kernel kept running, unlike in a host's stall.
+- **Packets of established connections that waited 207 ms on lossy peer links.** Not measured: the kernel had no `netem`, and the busy host alone caused gaps of 134 ms. By reasoning, a packet that needs the primary
+  waits for the link's TCP connection, which recovers from a repeated loss only by its timeout of at least 200 ms, or by being replaced after 150 ms of silence.
