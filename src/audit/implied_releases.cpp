@@ -118,7 +118,8 @@ std::optional<std::size_t> find_previous_group(const std::vector<GroupFiles>& gr
   WallTimeMs previous_end_ms{INT64_MIN};
   for (std::size_t index = 1; index < groups.size(); ++index) {
     const std::vector<AuditSpan>& spans = groups[index].coverage.get_spans();
-    if (spans.empty() || groups[index].id == groups[next_index].id) continue;
+    if (spans.empty() || groups[index].id == groups[next_index].id || groups[index].id == groups[0].id)
+      continue;
     const WallTimeMs end_ms = spans.back().last_time.wall_ms;
     if (end_ms > first_span.first_time.wall_ms || end_ms <= previous_end_ms) continue;
     previous_index = index;

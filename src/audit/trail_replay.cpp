@@ -22,9 +22,9 @@ void add_gap_warnings(const AuditHistory& history, WallTimeMs since_ms, std::vec
 }
 
 // A file without spans covers an unknown time.
-void check_listed_files(const GroupFiles& group) {
+void add_file_warnings(const GroupFiles& group, std::vector<std::string>& warnings) {
   for (const AuditFile& file : group.files) {
-    if (file.defect != FileDefect::kNone) throw std::runtime_error(file.error);
+    if (file.defect != FileDefect::kNone) warnings.push_back(file.error);
   }
 }
 
@@ -36,7 +36,7 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
   std::vector<AuditFile> files;
   BatchSet expected_batches;
   for (const GroupFiles& group : groups) {
-    check_listed_files(group);
+    add_file_warnings(group, warnings);
     for (AuditFile file : group.files) {
       std::erase_if(file.spans, [&](const AuditSpan& span) { return span.last_time.wall_ms < since_ms; });
       expected_batches |= list_file_batches(file);
@@ -68,7 +68,7 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
     send_events(round.events);
   }
   if (!cursor.select_due(expected_batches).is_empty())
-    throw std::runtime_error("a file of the trail is damaged or gone, so its events were not sent");
+    warnings.emplace_back("a file of the trail is damaged or gone");
   std::ranges::sort(warnings);
   warnings.erase(std::unique(warnings.begin(), warnings.end()), warnings.end());
   return warnings;
@@ -77,10 +77,10 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
 std::vector<std::string> replay_open_holdings(const std::vector<GroupFiles>& groups,
                                               const EventRoundSink& send_events) {
   const GroupFiles& group = groups.front();
-  check_listed_files(group);
   const std::vector<AuditHistory> histories = list_histories(group.coverage);
-  if (histories.empty()) return {"the trail has no records"};
+  if (histories.empty()) return {"the trail has no readable records"};
   std::vector<std::string> warnings;
+  add_file_warnings(group, warnings);
   add_gap_warnings(histories.front(), WallTimeMs{INT64_MIN}, warnings);
   if (const AuditSpan* baseline = histories.front().find_baseline();
       baseline && baseline->has_flag(AuditSpan::kIncomplete))

@@ -192,7 +192,8 @@ TEST_F(ImpliedReleases, AReplayReportsWhatTheTrailLacks) {
   EXPECT_EQ(replay_events(log_[25].header.wall_time_ms).at(0).wall_time_ms, log_[25].header.wall_time_ms);
   const std::filesystem::path path = list_audit_files(make_options("a").directory).at(0);
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
-  EXPECT_THROW(replay_events_since(list_groups(), kStartMs, ignore_events), std::runtime_error);
+  EXPECT_THAT(replay_events_since(list_groups(), kStartMs, ignore_events),
+              testing::Contains(testing::HasSubstr("damaged")));
   EXPECT_THROW(replay_open_holdings(list_groups(), ignore_events), std::runtime_error);
 }
 

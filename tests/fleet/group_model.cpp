@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "fleet/address_ledger.h"
-#include "group/abandoned_incarnation.h"
+#include "fleet/state.h"
 #include "group/epoch.h"
 
 namespace ftnat::fleet {
