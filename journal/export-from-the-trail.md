@@ -47,6 +47,18 @@ None was benchmarked.
 | Blocks without a release after ten recoveries, one run | 3 to 11 in some runs | 0 of 2,636 |
 | Memory for an unreachable collector, by the limits in the code | 160 MiB for each | 10 MiB for all, plus the events since the last listing of the trail, the refusals, and one file for each sender |
 
+Three nodes ran for 100 s under block churn and about 30 random faults: crashes, restarts, emptied disks, switchovers, stops of the group, recoveries, new groups, static mappings and collector outages.
+A checker applied each collector's events by their times, without exact duplicates. One run each; IPFIX and syslog had the same counts.
+
+| Program | Consistent events | Repeats of a recovery | Other repeats | Allocations of a block that another subscriber held | Releases without a holding | Blocks open once all had expired |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 29,878 | 3,416 | 460 | 3,403 | 0 | 332 |
+| Now, the same seed | 37,070 | 3,337 | 0 | 0 | 0 | 0 |
+| Now, `audit = false`, another seed | 30,894 | 8,126 | 0 | 0 | 0 | 0 |
+
+On a trail of 20 million records over 2 million blocks, with an IPFIX collector on loopback, one run on an overloaded host: `ftnat export --holdings` took 5.2 s (3.4 s of user time) and 359 MiB, and
+`--since` sent every record in 21.4 s (5.8 s) and 437 MiB. The releases of a new group use the first one's fold.
+
 Tests: `ImpliedReleases.*` applies the events as a collector does, through random restarts, recoveries and new groups. `ExportSourceTest.*`, `ExportFromTrail.*`, `EventRecorder.*`, and
 `ExportDelivery.TheMigrationOfVersion1KeepsEachCollectorsDueEvents`, whose fixture the classes of 0.4.0 wrote.
 
