@@ -13,10 +13,18 @@ constexpr MonotonicNs kRemovalTimeoutNs = 20 * kSecondNs;
 
 }  // namespace
 
-MappingRemoval::MappingRemoval(LogWriter& writer, nat::NatState& rows,
-                               const std::vector<nat::StaticMapping>& mappings)
-    : OperatorChange(writer), rows_(rows), mappings_(mappings), end_slot_(rows.get_connection_end_slot()) {
-  rows_.closed_mappings.close_mappings(mappings);
+MappingRemoval::MappingRemoval(LogWriter& writer, nat::NatState& rows, const nat::Policy& policy)
+    : OperatorChange(writer),
+      rows_(rows),
+      mappings_(policy.get_data().removed_mappings),
+      end_slot_(rows.get_connection_end_slot()) {
+  nat::ClosedMappings::Additions additions;
+  for (const nat::StaticMapping& mapping : policy.get_data().added_mappings) {
+    additions.inside_endpoints.emplace_back(mapping.protocol, mapping.inside);
+    if (const std::uint32_t block = rows.pool.find_block(policy, mapping.external); block != nat::kNoIndex)
+      additions.blocks.push_back(block);
+  }
+  rows_.closed_mappings.close_mappings(mappings_, std::move(additions));
 }
 
 std::optional<MonotonicNs> MappingRemoval::step(MonotonicNs now_ns) {

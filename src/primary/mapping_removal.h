@@ -9,8 +9,9 @@ namespace ftnat::primary {
 
 class MappingRemoval final : public OperatorChange {
  public:
-  // The workers are paused. `mappings` outlives this object, and they stay closed until its destruction.
-  MappingRemoval(LogWriter& writer, nat::NatState& rows, const std::vector<nat::StaticMapping>& mappings);
+  // The workers are paused. `policy` outlives this object, and its removed mappings stay closed until this
+  // object's destruction.
+  MappingRemoval(LogWriter& writer, nat::NatState& rows, const nat::Policy& policy);
   ~MappingRemoval() override { rows_.closed_mappings.reopen_mappings(); }
 
   // Needs running workers. Returns nothing once the mappings have no row.

@@ -129,7 +129,7 @@ bool SettingsChange::start_mapping_removal() {
     if (std::ranges::none_of(mappings, std::bind_front(nat::has_inside_endpoint_rows, std::cref(rows_))))
       return;
     nat::check_added_mappings(rows_, policy);  // A refused reload must end no connection.
-    mapping_removal_.emplace(writer_, rows_, mappings);
+    mapping_removal_.emplace(writer_, rows_, policy);
   });
   return mapping_removal_.has_value();
 }

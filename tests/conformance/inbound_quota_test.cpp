@@ -107,6 +107,28 @@ TEST_P(InboundQuota, FloodLeavesHalfOfTheFreeEntriesAndAdmitsToOtherSubscribers)
   }
 }
 
+TEST_P(InboundQuota, FloodFromFixedSourcesGivesWayToLaterConnections) {
+  layout.max_connections = 10;
+  settings.timeouts.udp_ms = settings.timeouts.tcp_transitory_ms = 1000;
+  for (const auto protocol : {packet::Protocol::kUdp, packet::Protocol::kTcp}) {
+    const Endpoint external{kFirstExternal, 80};
+    settings.static_mappings = {{protocol, kSubscriberA, external}};
+    start_nat();
+    std::uint32_t flood_count = 0;
+    std::uint32_t outbound_count = 0;
+    // Each packet of the flood finds its row live, or expired and not yet removed.
+    for (int step = 0; step < 16; ++step, advance_seconds(0.25)) {
+      flood_count = outbound_count = 0;
+      for (std::uint16_t index = 0; index < 4; ++index)
+        flood_count += send(make_request(protocol, get_nth_remote(index), external)) == "pass";
+      for (std::uint16_t index = 0; index < 7; ++index)
+        outbound_count += send(make_udp(kSubscriberB, get_nth_remote(index))) == "pass";
+    }
+    EXPECT_EQ(outbound_count, 7U) << packet::get_name(protocol);
+    EXPECT_EQ(flood_count, 1U) << packet::get_name(protocol);
+  }
+}
+
 TEST_P(InboundQuota, CompletedHandshakesCanUseTheWholeTable) {
   layout.max_connections = 10;
   const Endpoint external = open_port(packet::Protocol::kTcp, nat::Filtering::kAddressAndPortDependent);

@@ -272,6 +272,28 @@ TEST_F(MappingRemovalTest, ARefusedReloadEndsNoConnection) {
                   .version.row.is_live(node_.group_clock.get_time(node_.clock.now_ns)));
 }
 
+TEST_F(MappingRemovalTest, AnAddedMappingsInsideEndpointGetsNoDynamicPortMeanwhile) {
+  std::future<void> result = change_mappings({make_mapping(2000, 500)});
+  node_.run_steps(100);
+  EXPECT_EQ(node_.send_packet(2000).drop_reason, packet::DropReason::kMappingRemoved);
+  EXPECT_EQ(node_.send_packet(2001).drop_reason, packet::DropReason::kNone);
+  ASSERT_EQ(node_.run_request(std::move(result)), "");
+  EXPECT_EQ(node_.send_packet(2000).translated.port, 500);
+  expect_identical_replay();
+}
+
+TEST_F(MappingRemovalTest, AnAddedMappingsBlockGetsNoOwnerMeanwhile) {
+  std::vector<nat::StaticMapping> mappings;
+  for (std::uint32_t block = 0; block < node_.rows.pool.get_block_count(); ++block)
+    mappings.push_back(make_mapping(3000 + block, node_.rows.pool.get_first_port(block)));
+  std::future<void> result = change_mappings(mappings);
+  node_.run_steps(100);
+  EXPECT_FALSE(node_.executor.reserve_ports(1, node_.group_clock.get_time(node_.clock.now_ns)));
+  EXPECT_EQ(node_.send_packet(2000).drop_reason, packet::DropReason::kMappingRemoved);
+  ASSERT_EQ(node_.run_request(std::move(result)), "");
+  expect_identical_replay();
+}
+
 TEST_F(MappingRemovalTest, TheMappingReopensIfItsRowsAreNotRemovedInTime) {
   node_.is_sweeping = false;
   EXPECT_TRUE(node_.run_request(change_mappings({})).ends_with("reload again"));

@@ -31,6 +31,8 @@ class PortTransaction {
   bool plan_quarantine_end();
 
   [[nodiscard]] bool has_bound_port() const { return bound_block_ != kNoIndex; }
+  // The block of the pool access, or kNoIndex.
+  [[nodiscard]] std::uint32_t get_accessed_block() const { return block_; }
   // After plan_binding().
   [[nodiscard]] Endpoint get_external_endpoint() const { return external_; }
   // The batch that reserved its port, or kMaxBatchIndex if none did.

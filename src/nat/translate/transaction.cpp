@@ -58,7 +58,7 @@ bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) 
       changes_only_ports = ports_.plan_quarantine_end();
       break;
     case RecordType::kReservation:
-      changes_only_ports = ports_.plan_reservation(mode == CreationMode::kReplay);
+      changes_only_ports = ports_.plan_reservation(mode == CreationMode::kReplay) && !takes_closed_block();
       break;
     default:
       break;
@@ -109,6 +109,11 @@ ConnectionChange Transaction::plan_packet() {
     after.flags &= ~Connection::kWaitsForDisk;
   }
   if (exists && before.is_live(record_.time_ms)) {
+    if (before.has_flag(Connection::kUnverified) && TcpTracker::is_opening_segment(record_.input.tcp) &&
+        !is_within_inbound_limit()) {
+      drop_reason_ = packet::DropReason::kInboundLimit;
+      return ConnectionChange::kNone;
+    }
     drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts());
     if (drop_reason_ == packet::DropReason::kNone && before.is_reopened_by(record_.input))
       return plan_reopening();
@@ -117,6 +122,8 @@ ConnectionChange Transaction::plan_packet() {
   // A connection that is past its deadline but not yet removed is judged as a new one, and keeps its mapping.
   drop_reason_ = plan_opening();
   if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
+  if (drop_reason_ == packet::DropReason::kNone && exists && !is_within_inbound_limit())
+    drop_reason_ = packet::DropReason::kInboundLimit;
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   return exists ? ConnectionChange::kUpdate : ConnectionChange::kInsert;
 }
@@ -178,6 +185,10 @@ bool Transaction::would_keep_address_from_draining() const {
 
 bool Transaction::is_mapping_closed() const {
   return mode_ != CreationMode::kReplay && state_.closed_mappings.has_mapping_of(changes_.connection);
+}
+
+bool Transaction::takes_closed_block() const {
+  return mode_ != CreationMode::kReplay && state_.closed_mappings.has_block(ports_.get_accessed_block());
 }
 
 packet::DropReason Transaction::judge_first_packet() {
@@ -269,13 +280,20 @@ bool Transaction::is_within_connection_quota() const {
 
 // Unverified connections never outnumber the free entries, so a flood takes at most half of those that the
 // other connections leave. The subscriber's own count twice, so its flood stops before the limit of the
-// others. Like the room in the table, replay takes the result from the record's existence.
+// others. A packet that would prolong such a row is judged as if the row were new, or a flood from fixed
+// sources would keep the share of an emptier table. Like the room in the table, replay takes the result from
+// the record's existence.
 bool Transaction::is_within_inbound_limit() const {
   if (record_.input.key.side == Side::kInside || mode_ == CreationMode::kReplay) return true;
+  const bool has_row = changes_.slot != kNoSlot;
   const std::uint64_t used_count = state_.slots.get_used_count();
-  return used_count >= policy_.get_max_connections() ||  // That is DropReason::kTableFull.
-         used_count + state_.get_unverified_count() + usage_.unverified_count.get() <
-             policy_.get_max_connections();
+  if (!has_row && used_count >= policy_.get_max_connections())
+    return true;  // That is DropReason::kTableFull.
+  const std::uint64_t own_weight = changes_.old_connection.has_flag(Connection::kUnverified) ? 3
+                                   : has_row                                                 ? 1
+                                                                                             : 0;
+  return used_count + state_.get_unverified_count() + usage_.unverified_count.get() <
+         policy_.get_max_connections() + own_weight;
 }
 
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
@@ -319,11 +337,15 @@ packet::DropReason Transaction::plan_mapping() {
     after.set_local_endpoint(Side::kOutside, *external);
     return packet::DropReason::kNone;
   }
+  if (mode_ != CreationMode::kReplay &&
+      state_.closed_mappings.has_added_endpoint(key.protocol, get_local_endpoint(key)))
+    return packet::DropReason::kMappingRemoved;
   if (usage_.port_count.get() >= policy_.get_settings().max_ports_per_subscriber)
     return packet::DropReason::kPortQuota;
   const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
   after.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
-  return reason;
+  return reason == packet::DropReason::kNone && takes_closed_block() ? packet::DropReason::kMappingRemoved
+                                                                     : reason;
 }
 
 // A batch that is not before the one that set the new connection's external port aside for its subscriber.

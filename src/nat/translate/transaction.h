@@ -55,6 +55,7 @@ class Transaction {
   packet::DropReason admit_inbound();
   [[nodiscard]] bool would_keep_address_from_draining() const;
   [[nodiscard]] bool is_mapping_closed() const;
+  [[nodiscard]] bool takes_closed_block() const;
   // What applies to every new connection, also to one that needs no new row.
   packet::DropReason judge_first_packet();
   packet::DropReason judge_waiting_row();
