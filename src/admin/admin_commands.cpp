@@ -231,16 +231,23 @@ nlohmann::json AdminCommands::forward_settings(const nlohmann::json& request, co
     check_client();
     if (!request.contains("text")) check_file_unchanged(node_.get_config().path, text);
   };
-  // Another client's reload has succeeded in each attempt that fails.
-  for (std::size_t attempt = 0; attempt < kGroupSize * kMaxAdminClientCount; ++attempt) {
-    nlohmann::json comparison = forward_comparison(request, text, settings_digest);
-    const nlohmann::json reload = {{"command", "reload_settings"},
-                                   {"text", text},
-                                   {"expected_settings_digest", comparison.at("previous_settings_digest")}};
-    if (!forwarder_.run_request(reload, /*is_read_only=*/false, {}, check_request).contains("is_stale"))
-      return comparison;
+  bool was_interrupted = false;
+  try {
+    // Another client's reload has succeeded in each attempt that fails.
+    for (std::size_t attempt = 0; attempt < kGroupSize * kMaxAdminClientCount; ++attempt) {
+      nlohmann::json comparison = forward_comparison(request, text, settings_digest);
+      const nlohmann::json reload = {{"command", "reload_settings"},
+                                     {"text", text},
+                                     {"expected_settings_digest", comparison.at("previous_settings_digest")}};
+      if (!forwarder_.run_request(reload, /*is_read_only=*/false, {}, check_request, &was_interrupted)
+               .contains("is_stale"))
+        return comparison;
+    }
+    throw std::runtime_error("other reloads keep changing [nat] and [firewall]; nothing was applied");
+  } catch (const std::runtime_error& error) {
+    if (!was_interrupted) throw;
+    throw std::runtime_error(describe_failed_repetition(error.what()));
   }
-  throw std::runtime_error("other reloads keep changing [nat] and [firewall]; nothing was applied");
 }
 
 nlohmann::json AdminCommands::forward_comparison(const nlohmann::json& request, const std::string& text,

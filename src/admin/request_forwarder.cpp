@@ -12,6 +12,12 @@ constexpr MonotonicNs kRefusalTimeoutNs = 3 * kSecondNs;
 constexpr std::chrono::milliseconds kAttemptInterval(5);
 constexpr std::size_t kTextPartBytes = std::size_t{1} << 20;
 
+// The peer failed after it had received the whole request.
+class InterruptedError : public NotPrimaryError {
+ public:
+  using NotPrimaryError::NotPrimaryError;
+};
+
 Bytes get_line_bytes(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }
@@ -30,6 +36,12 @@ NodeIndex find_primary(const group::MemberStatus& status) {
 
 void check_client() {
   if (has_client_disconnected()) throw std::runtime_error("the client is gone, or the node stops");
+}
+
+std::string describe_failed_repetition(std::string_view error_message) {
+  return fmt::format(
+      "the request was interrupted and may or may not have taken effect; its repetition failed: {}",
+      error_message.substr(0, error_message.rfind("; nothing was applied")));
 }
 
 RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler, StateDescriber describe_state,
@@ -53,7 +65,8 @@ RequestForwarder::~RequestForwarder() {
 
 nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_read_only,
                                              const AdminLineSink& write_line,
-                                             const std::function<void()>& check_request) {
+                                             const std::function<void()>& check_request,
+                                             bool* was_interrupted) {
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   std::uint64_t line_count = 0;
   // A switchover that fails causes an election itself.
@@ -69,12 +82,18 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
   };
   std::optional<Epoch> refusing_epoch;
   MonotonicNs refusal_deadline_ns = 0;
+  std::optional<Epoch> attempt_epoch;  // Of the last attempt that had a target.
+  const auto record_interruption = [&](bool is_interrupted) {
+    if (is_interrupted && was_interrupted != nullptr) *was_interrupted = true;
+  };
   for (;; std::this_thread::sleep_for(kAttemptInterval)) {
+    const group::MemberStatus status = node_.get_member_status();
+    record_interruption(attempt_epoch && (*attempt_epoch != status.epoch || !status.has_primary()));
     check_request();
     try {
-      const group::MemberStatus status = node_.get_member_status();
       const NodeIndex target =
           is_read_only && status.health != Health::kWithdrawn ? node_.get_index() : find_primary(status);
+      attempt_epoch = status.epoch;
       const auto run_on_target = [&](const nlohmann::json& attempt) {
         return target == node_.get_index() ? handler_(attempt, count_line)
                                            : send_request(target, attempt, count_line, kRequestTimeoutNs,
@@ -87,6 +106,7 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       request["limit"] = limit - line_count;
       return run_on_target(request);
     } catch (const NotPrimaryError& error) {
+      record_interruption(dynamic_cast<const InterruptedError*>(&error) != nullptr);
       if (is_read_only && line_count > 0)
         throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
       const Epoch epoch = node_.get_member_status().epoch;
@@ -149,7 +169,7 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
                       name, error.what());
       // The next primary applies or confirms the settings.
       if (should_announce || request.value("command", "") == "reload_settings")
-        throw NotPrimaryError(message);
+        throw InterruptedError(message);
       throw std::runtime_error(message);
     }
   };

@@ -27,6 +27,10 @@ constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the com
 // Throws if the calling thread's client is gone: an abandoned command must not undo a later one.
 void check_client();
 
+// The message of an error that follows an interrupted attempt, so that it does not deny that attempt's
+// effect.
+std::string describe_failed_repetition(std::string_view error_message);
+
 class RequestForwarder {
  public:
   using StateDescriber = std::function<nlohmann::json()>;
@@ -43,9 +47,11 @@ class RequestForwarder {
   // that runs it fails, a reload or a termination is repeated too, and any other request throws
   // std::runtime_error.
   // check_request() throws if the request is obsolete. It is called before each attempt, and again after a
-  // peer's first message.
+  // peer's first message. *was_interrupted is set if a failed attempt may have taken effect, because its node
+  // failed or an election followed it.
   nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line,
-                             const std::function<void()>& check_request = check_client);
+                             const std::function<void()>& check_request = check_client,
+                             bool* was_interrupted = nullptr);
   // One attempt on `peer`.
   nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line,
                               MonotonicNs timeout_ns = kRequestTimeoutNs,

@@ -69,5 +69,28 @@ TEST(RequestForwarder, RepeatsARequestForAsLongAsItWritesLines) {
   EXPECT_THROW(run_slow_termination(/*writes_lines=*/false), std::runtime_error);
 }
 
+TEST(RequestForwarder, ReportsAnAttemptThatAnElectionInterrupted) {
+  for (const bool has_election : {false, true}) {
+    PrimaryNode node;
+    int attempt_count = 0;
+    const auto run_attempt = [&](const nlohmann::json& /*request*/, const AdminLineSink& /*write_line*/) {
+      if (++attempt_count == 2) return nlohmann::json();
+      if (has_election) ++node.epoch;
+      throw NotPrimaryError("the attempt has failed");
+    };
+    bool was_interrupted = false;
+    RequestForwarder(node, run_attempt, /*describe_state=*/{})
+        .run_request({{"command", "reload_settings"}}, /*is_read_only=*/false, {}, check_client,
+                     &was_interrupted);
+    EXPECT_EQ(was_interrupted, has_election);
+  }
+}
+
+TEST(RequestForwarder, AFailedRepetitionDoesNotDenyTheFirstAttemptsEffect) {
+  EXPECT_EQ(describe_failed_repetition("the settings have changed; nothing was applied"),
+            "the request was interrupted and may or may not have taken effect; its repetition failed: the "
+            "settings have changed");
+}
+
 }  // namespace
 }  // namespace ftnat::admin
