@@ -3,14 +3,13 @@ import json
 import subprocess
 from pathlib import Path
 
-from cluster import FTNAT, run_shell
+from harness.case import FTNAT
 
-WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[2] / "workloads"
+WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[3] / "workloads"
 
 
 class Bench:
     def __init__(self, directory, workload, *options):
-        run_shell("ip link set lo up")
         self.output_path = directory / "bench.log"
         self._report_path = directory / "report.json"
         with open(self.output_path, "w") as output:

@@ -1,4 +1,4 @@
-"""A fleet of four machines on the shared segments of linux_harness, with a real etcd.
+"""A fleet of four machines on the shared segments of harness.network, with a real etcd.
 
 The machines are a, b, c and d. Their link `peers` carries both the members' and etcd's traffic.
 """
@@ -6,7 +6,8 @@ import json
 import os
 import subprocess
 
-from linux_harness import FTNAT, POOL, SIDES, SegmentNetwork, wait_until
+from harness.case import FTNAT, wait_until
+from harness.network import POOL, SIDES, SegmentNetwork
 
 
 MACHINES = ("a", "b", "c", "d")

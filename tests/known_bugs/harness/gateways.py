@@ -2,7 +2,7 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "real_clients"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "real_clients"))
 
 from group import Group, GroupOptions  # noqa: E402
 from link_faults import FullSizeTraffic  # noqa: E402

@@ -3,8 +3,8 @@ import subprocess
 import threading
 import time
 
-from linux_harness import (FTNAT, IS_CONTROL, NODES, POOL, SIDES, Recorder, SegmentNetwork, list_threads,
-                           stall_thread)
+from harness.case import FTNAT, IS_CONTROL, list_threads, stall_thread
+from harness.network import NODES, POOL, Recorder, SIDES, SegmentNetwork
 
 FAULT_DURATION_S = 6
 NEW_FLOW_RATE = 50

@@ -1,8 +1,4 @@
-"""Three `ftnat run` processes, each with its own network namespace and tmpfs, and a checked traffic source.
-
-Run from the root of a built checkout. Needs root, g++, ip, tc, nft and unshare.
-"""
-import collections
+"""Three `ftnat run` processes, each with a network namespace and a tmpfs, and a checked traffic source."""
 import contextlib
 import ctypes
 import json
@@ -13,23 +9,16 @@ import signal
 import socket
 import struct
 import subprocess
-import sys
-import tempfile
 import time
-import traceback
 from pathlib import Path
 
-from namespaces import get_isolated_command
-from wire import Wire
+from harness.case import FTNAT, SOURCE_DIRECTORY, list_threads, poll_until, run_shell, stall_thread
+from harness.wire import PROMISE_WIRE, Wire
 
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parent
-FTNAT = Path(os.environ.get("FTNAT", "build/release/ftnat")).resolve()
-PROMISE_WIRE = Path(os.environ.get("PROMISE_WIRE", "build/release/tests/promise/promise_wire")).resolve()
 NAMES = "abc"
 ADDRESSES = {name: f"192.0.2.{index + 1}" for index, name in enumerate(NAMES)}
 VIOLATION_KEYS = ("changed", "double", "duplicate", "misdelivered")
-IS_CONTROL = "--control" in sys.argv
 DEFAULT_SETTINGS = {
     "nat": {
         "inside_prefixes": "100.64.0.0/20",
@@ -44,18 +33,6 @@ DEFAULT_SETTINGS = {
 }
 
 
-def run_shell(script):
-    subprocess.run(["sh", "-ec", script], check=True)
-
-
-def wait_until(predicate, timeout_s=30):
-    """Returns the predicate's first true result, or its last result after timeout_s."""
-    deadline_s = time.monotonic() + timeout_s
-    while not (result := predicate()) and time.monotonic() < deadline_s:
-        time.sleep(0.02)
-    return result
-
-
 def randomize_monotonic_clock():
     """Gives the next executable of this process the uptime of another machine, in a time namespace."""
     clone_newtime = 0x80
@@ -64,37 +41,7 @@ def randomize_monotonic_clock():
     Path("/proc/self/timens_offsets").write_text(f"monotonic {uptime_s - int(time.monotonic())} 0")
 
 
-def run_isolated(function):
-    """Exits with function(directory), called in new namespaces, or with 2 if it raises an exception."""
-    if "CLUSTER_DIRECTORY" not in os.environ:
-        with tempfile.TemporaryDirectory() as directory:
-            sys.exit(
-                subprocess.run(
-                    get_isolated_command(), env={**os.environ, "CLUSTER_DIRECTORY": directory}
-                ).returncode
-            )
-    directory = Path(os.environ["CLUSTER_DIRECTORY"])
-    try:
-        run_shell(f"mount -t tmpfs tmpfs {directory}")
-        exit_code = function(directory)
-    except Exception as error:
-        traceback.print_exc()
-        print(f"HARNESS FAILURE: {error!r}")
-        exit_code = 2
-    if log_directory := os.environ.get("LOG_DIRECTORY"):
-        os.makedirs(log_directory, exist_ok=True)
-        for path in directory.glob("*.log"):
-            shutil.copy(path, log_directory)
-    sys.stdout.flush()
-    os._exit(exit_code)  # The end of the PID namespace's first process ends all the others.
-
-
-def report_result(has_bug, description):
-    print(f"{'BUG' if has_bug else 'OK'}: {description}")
-    return int(bool(has_bug))
-
-
-class Cluster:
+class RingGroup:
     has_disk_faults = False
 
     def __init__(
@@ -120,8 +67,8 @@ class Cluster:
             f"test -e {build}/traffic || g++ -std=c++20 -O2 -o {build}/traffic"
             f" {SOURCE_DIRECTORY}/traffic.cpp;test -e {build}/disk_fault.so ||g++ -std=c++20 -O2"
             f" -U_FORTIFY_SOURCE -shared -fPIC -o {build}/disk_fault.so"
-            f" {SOURCE_DIRECTORY}/disk_fault.cpp;{FTNAT} keygen {directory}/group.key >/dev/null;mount -t"
-            " tmpfs tmpfs /run; ip link set lo up; ip link add switch up type bridge; ip address add"
+            f" {SOURCE_DIRECTORY}/disk_fault.cpp;{FTNAT} keygen {directory}/group.key >/dev/null;"
+            " ip link add switch up type bridge; ip address add"
             " 192.0.2.9/24 dev switch"
         )
         for name, address in ADDRESSES.items():
@@ -215,9 +162,6 @@ class Cluster:
             f"cat /dev/zero >> {self.get_disk(name)}/filler", shell=True, stderr=subprocess.DEVNULL
         )
 
-    def free_disk(self, name):
-        (self.get_disk(name) / "filler").unlink(missing_ok=True)
-
     def start_nodes(self, names, *options, has_disk_faults=False):
         for name in names:
             preload = (
@@ -260,21 +204,12 @@ class Cluster:
 
     @contextlib.contextmanager
     def stall_threads(self, name, thread_name):
-        ptrace_detach, ptrace_seize, ptrace_interrupt, wait_all = 17, 0x4206, 0x4207, 0x40000000
-        ptrace, thread_ids = ctypes.CDLL(None).ptrace, []
-        for task in Path(f"/proc/{self.processes[name].pid}/task").iterdir():
-            with contextlib.suppress(OSError):  # The thread has ended.
-                if (task / "comm").read_text().strip() == thread_name and ptrace(
-                    ptrace_seize, int(task.name), None, None
-                ) == 0:
-                    ptrace(ptrace_interrupt, int(task.name), None, None)
-                    os.waitpid(int(task.name), wait_all)
-                    thread_ids.append(int(task.name))
-        try:
+        with contextlib.ExitStack() as stalls:
+            for thread_id, other_name in list_threads(self.processes[name]):
+                if other_name == thread_name:
+                    with contextlib.suppress(ProcessLookupError):  # The thread has ended.
+                        stalls.enter_context(stall_thread(thread_id))
             yield
-        finally:
-            for thread_id in thread_ids:
-                ptrace(ptrace_detach, thread_id, None, None)
 
     def wait_for_exit(self, names, timeout_s=60):
         return [self.processes.pop(name).wait(timeout_s) for name in names]
@@ -326,7 +261,7 @@ class Cluster:
                 return name
 
     def wait_for_protection(self, timeout_s=30):
-        primary = wait_until(self.find_primary, timeout_s)
+        primary = poll_until(self.find_primary, timeout_s)
         assert primary, f"the group is not protected after {timeout_s} s: {self.describe_nodes()}"
         return primary
 
@@ -355,24 +290,14 @@ class Cluster:
         self.start_nodes(NAMES, "--bootstrap", **options)
         return self.wait_for_protection()
 
-    def delay_links(self, delay_ms):
-        """Replaces the bridge with a process that delays each frame. Call it at most once."""
-        run_shell(
-            f"g++ -std=c++20 -O2 -o {self.directory}/delay_switch {SOURCE_DIRECTORY}/delay_switch.cpp; ip"
-            " link delete switch"
-        )
-        subprocess.Popen(
-            [self.directory / "delay_switch", str(delay_ms), str(delay_ms), *(f"to-{name}" for name in NAMES)]
-        )
-
     def set_primary(self, name):
-        assert wait_until(
+        assert poll_until(
             lambda: self.run_command("switchover", "--to", name)[0] == 0
             and self.wait_for_protection() == name
         )
 
     def wait_for_service(self, timeout_s=30):
-        return wait_until(lambda: self.find_primary(needs_protection=False), timeout_s)
+        return poll_until(lambda: self.find_primary(needs_protection=False), timeout_s)
 
     def cut_power(self, names):
         """Kills nodes that were started with has_disk_faults, and discards the data that they had not
@@ -387,7 +312,7 @@ class Cluster:
             self.set_disk_fault(name)
 
     def recover_group(self):
-        assert wait_until(
+        assert poll_until(
             lambda: all(self.get_status(name) for name in self.processes)
         ), self.describe_nodes()
         time.sleep(1)
@@ -399,7 +324,7 @@ class Cluster:
     def open_flows(self, count, connection_rate=20000):
         end_count = self.get_statistics()["opened"] + count
         self.set_load(10**7, 0, connection_rate)
-        assert wait_until(lambda: self.get_statistics()["opened"] >= end_count, 60), self.get_statistics()
+        assert poll_until(lambda: self.get_statistics()["opened"] >= end_count, 60), self.get_statistics()
         self.set_load(10**7, 0, 0)
         time.sleep(0.1)
 
@@ -447,11 +372,6 @@ class Cluster:
         with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE) as netlink:
             netlink.send(struct.pack("IHHII", 16 + len(body), set_link, request_and_ack, 0, 0) + body)
             assert netlink.recv(4096)[16:20] == bytes(4), "cannot set the bridge port's state"
-
-    def count_drops(self, names=NAMES):
-        return sum(
-            (collections.Counter(self.get_status(name)["drops"]) for name in names), collections.Counter()
-        )
 
     def limit_links(self, rate):
         for name in NAMES:

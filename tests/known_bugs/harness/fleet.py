@@ -2,148 +2,34 @@
 gateway for each shard.
 
 etcd and the gateways run on the bridge's address. The network end of each gateway's ring is
-tests/promise/promise_wire. Run from the root of a built checkout, as root. Needs etcd, ip, nft and
-unshare; etcdctl for backups. """
+tests/promise/promise_wire.
+"""
 import json
 import os
-import shutil
 import signal
 import subprocess
-import sys
-import tempfile
-import threading
-import time
-import traceback
-from frames import ENTRY_HEADER, INSIDE, Packet, UDP, build_frame, parse_frame, split_entries
-from ipaddress import IPv4Address
 from pathlib import Path
 
-from namespaces import get_isolated_command
+from harness.case import FTNAT, run_shell, wait_until
+from harness.wire import INSIDE, REMOTE, UDP, Wire, build_packet, format_endpoint, parse_address
 
-FTNAT = Path(os.environ.get("FTNAT", "build/release/ftnat")).resolve()
-WIRE = Path(os.environ.get("PROMISE_WIRE", "build/release/tests/promise/promise_wire")).resolve()
 GATEWAY_HOST = "192.0.2.1"
 ETCD_HOSTS = ["192.0.2.2", "192.0.2.3", "192.0.2.4"]  # Three endpoints of one etcd process.
-REMOTE_ADDRESS = "198.51.100.9"
-IS_CONTROL = "--control" in sys.argv
 
 
-def run_shell(command):
-    subprocess.run(command, shell=True, check=True)
+class ShardWire(Wire):
+    """Sends UDP packets into a shard's gateway. Endpoints are "ADDRESS:PORT"."""
 
+    def translate_packets(self, inside_endpoints, timeout_s=1):
+        """Returns the external endpoint of each emitted packet, or None."""
+        sources = [(parse_address(address), int(port))
+                   for address, port in (endpoint.split(":") for endpoint in inside_endpoints)]
+        emissions = self.exchange_packets(INSIDE, [build_packet(UDP, source, REMOTE) for source in sources],
+                                          timeout_s)
+        return [emission and format_endpoint(emission.source) for emission in emissions]
 
-def log_step(text):
-    print(f"{time.strftime('%H:%M:%S')}.{int(time.time() % 1 * 1000):03d} {text}", flush=True)
-
-
-def wait_until(predicate, timeout_s=30, description="the condition"):
-    deadline = time.monotonic() + timeout_s
-    while not (result := predicate()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{description} is false after {timeout_s} s")
-        time.sleep(0.05)
-    return result
-
-
-def run_case(check):
-    """Runs check(fleet) in new namespaces. It returns (has_bug, result_line). Exits with 1, 0, or 2 on an
-    exception."""
-    if "FLEET_CASE_DIRECTORY" not in os.environ:
-        directory = tempfile.mkdtemp(prefix="fleet-")
-        try:
-            code = subprocess.run(
-                get_isolated_command(),
-                env={**os.environ, "FLEET_CASE_DIRECTORY": directory},
-            ).returncode
-        finally:
-            if not os.environ.get("KEEP_DIRECTORY"):
-                shutil.rmtree(directory, ignore_errors=True)
-        sys.exit(code if code in (0, 1) else 2)
-    try:
-        if os.environ.get("KEEP_DIRECTORY"):
-            log_step(os.environ["FLEET_CASE_DIRECTORY"])
-        fleet = Fleet(Path(os.environ["FLEET_CASE_DIRECTORY"]))
-        try:
-            has_bug, line = check(fleet)
-        finally:
-            for path in (
-                fleet.directory.glob("m*/data/*/*/node.log") if os.environ.get("KEEP_DIRECTORY") else []
-            ):
-                shutil.copy(path, fleet.directory / f"node-{path.parts[-2]}-{path.parts[-3]}.log")
-        print(("BUG: " if has_bug else "ok: ") + line, flush=True)
-        os._exit(int(bool(has_bug)))  # The end of process 1 kills the namespace's other processes.
-    except Exception as error:
-        traceback.print_exc()
-        print(f"HARNESS FAILED: {error}", flush=True)
-        os._exit(2)
-
-
-def format_endpoint(endpoint):
-    return f"{IPv4Address(endpoint[0])}:{endpoint[1]}"
-
-
-def parse_endpoint(text):
-    address, port = text.split(":")
-    return int(IPv4Address(address)), int(port)
-
-
-class Wire:
-    """Sends UDP packets into a shard's gateway and collects what it emits."""
-
-    def __init__(self, ring_path, queue_count=1):
-        self.process = subprocess.Popen(
-            [WIRE, ring_path, str(queue_count), "primary", os.devnull],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            bufsize=0,
-        )
-        assert self.process.stdout.read(1) == b"\n"
-        self.lock, self.serial, self.callbacks, self.duplicate_count = threading.Lock(), 0, {}, 0
-        threading.Thread(target=self.read_frames, daemon=True).start()
-
-    def read_frames(self):
-        received = b""
-        while data := self.process.stdout.read(65536):
-            entries, received = split_entries(received + data)
-            for *_, frame in entries:
-                if packet := parse_frame(frame):
-                    callback = self.callbacks.pop(packet.serial, None)
-                    if callback:
-                        callback(packet)
-                    else:
-                        self.duplicate_count += 1
-
-    def send_packet(self, side, source, destination, callback):
-        with self.lock:
-            self.serial += 1
-            self.callbacks[self.serial] = callback
-            frame = build_frame(Packet(UDP, source, destination, self.serial))
-            self.process.stdin.write(ENTRY_HEADER.pack(0, 0, len(frame), 0, False, 0, 0, side, 0) + frame)
-
-    def translate_packet(self, inside, remote_port=4000, timeout_s=1):
-        """Returns the external endpoint of the emitted packet, or None."""
-        event, emitted = threading.Event(), []
-        self.send_packet(
-            INSIDE,
-            parse_endpoint(inside),
-            (int(IPv4Address(REMOTE_ADDRESS)), remote_port),
-            lambda packet: (emitted.append(packet), event.set()),
-        )
-        return format_endpoint(emitted[0].source) if event.wait(timeout_s) else None
-
-    def count_emitted(self, insides, remote_port=4000, timeout_s=1):
-        emitted = []
-        for inside in insides:
-            self.send_packet(
-                INSIDE,
-                parse_endpoint(inside),
-                (int(IPv4Address(REMOTE_ADDRESS)), remote_port),
-                emitted.append,
-            )
-        deadline = time.monotonic() + timeout_s
-        while len(emitted) < len(insides) and time.monotonic() < deadline:
-            time.sleep(0.01)
-        return len(emitted)
+    def translate_packet(self, inside_endpoint, timeout_s=1):
+        return self.translate_packets([inside_endpoint], timeout_s)[0]
 
 
 class Fleet:
@@ -159,7 +45,7 @@ class Fleet:
             "nat.max_connections": 50000,
         }
         run_shell(
-            "ip link set lo up && mount -t tmpfs tmpfs /run && ip link add br0 type bridge && "
+            "ip link add br0 type bridge && "
             "ip link set br0 address 02:00:00:00:01:01 up"
         )
         for host in [GATEWAY_HOST, *ETCD_HOSTS]:
@@ -246,23 +132,6 @@ class Fleet:
             *options,
         )
 
-    def run_etcdctl(self, *arguments):
-        return subprocess.run(
-            ["etcdctl", "--endpoints", f"http://{ETCD_HOSTS[0]}:2379", *arguments],
-            cwd=self.directory,
-            env={"PATH": os.environ["PATH"], "ETCDCTL_API": "3"},
-            capture_output=True,
-            text=True,
-        )
-
-    def replace_etcd(self, backup_name=None):
-        """Restarts etcd empty, or from a file of `etcdctl snapshot save`."""
-        self.stop_processes(["etcd"], signal.SIGKILL)
-        shutil.rmtree("/run/etcd")
-        if backup_name:
-            self.run_etcdctl("snapshot", "restore", backup_name, "--data-dir", "/run/etcd").check_returncode()
-        self.start_etcd()
-
     def start_agents(self, machines):
         for machine in machines:
             self.start_process(
@@ -280,7 +149,7 @@ class Fleet:
 
     def start_gateway(self, shard, queue_count=1):
         if shard not in self.wires:
-            self.wires[shard] = Wire(f"/run/{shard}.ring", queue_count)
+            self.wires[shard] = ShardWire(f"/run/{shard}.ring", queue_count, "primary", os.devnull)
         self.start_process(
             f"gateway-{shard}", self.program, "fleet", "gateway", "--config", "fleet.toml", "--shard", shard
         )
@@ -321,7 +190,7 @@ class Fleet:
         return json.loads(text) if code == 0 else None
 
     def get_shard_status(self, shard):
-        return wait_until(self.get_status, description="`fleet status` succeeds")["shards"][shard]
+        return wait_until(self.get_status, "answer of `fleet status`")["shards"][shard]
 
     def get_member_machines(self, shard):
         return [member["machine"] for member in self.get_shard_status(shard)["members"]]
@@ -361,9 +230,6 @@ class Fleet:
             ["nsenter", f"--net=/run/netns/{machine}", "nft", "-f", "-"], input=rules, text=True, check=True
         )
 
-    def restore_links(self, machine):
-        run_shell(f"nsenter --net=/run/netns/{machine} nft delete table ip cut")
-
     def fill_disk(self, machine):
         assert os.path.ismount(self.directory / machine / "data")
         with open(self.directory / machine / "data" / ".filler", "ab", buffering=0) as file:
@@ -372,16 +238,3 @@ class Fleet:
                     file.write(bytes(1 << 20))
             except OSError:
                 pass
-
-    def look_up_port(self, machine, endpoint, time_s, *options):
-        code, text = self.run_program(
-            "lookup",
-            endpoint,
-            "--at",
-            f"{time_s:.3f}",
-            "--fleet",
-            f"{machine}/fleet.toml",
-            "--json",
-            *options,
-        )
-        return code, json.loads(text) if code in (0, 1, 3) else text

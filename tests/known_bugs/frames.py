@@ -1,1 +1,0 @@
-../promise/frames.py
