@@ -70,15 +70,9 @@ struct SteeringHeartbeat {
   // The number of those peers that are not impaired, and their greatest PathQuality::routed_address_count.
   std::size_t unimpaired_peer_count = 0;
   std::uint64_t peer_routed_address_count = 0;
-  // What the peers that could forward have published. The first peer_report_count elements are valid.
-  std::array<PathReport, kGroupSize - 1> peer_reports;
-  std::size_t peer_report_count = 0;
+  PeerReports peer_reports;
   // Of a gateway: every node that forwards says that no other gateway answers.
   bool is_only_gateway = false;
-
-  [[nodiscard]] std::span<const PathReport> get_peer_reports() const {
-    return std::span(peer_reports).first(peer_report_count);
-  }
 };
 
 // What a node's traffic port knows about a path that passes frames.
@@ -87,6 +81,8 @@ struct PathQuality {
   // text is a constant.
   std::string_view impairment;
   PathReport report;  // For the other nodes.
+  // By node: this one is degraded for its benefit. That node may be impaired too.
+  std::array<bool, kGroupSize> is_peer_better{};
   // With the routed attachment, the destinations that have a route. Otherwise 0.
   std::uint64_t routed_address_count = 0;
   // With the routed attachment: the silent peer whose traffic this node attracts. The third node then does
@@ -101,9 +97,10 @@ struct PathQuality {
   bool lacks_bfd = false;
 
   [[nodiscard]] bool is_degraded() const { return !impairment.empty() && !should_keep_traffic; }
-  // For an impairment that no measurement compares, such as a stalled thread.
+  // For an impairment that no measurement compares, such as a stalled thread. No peer yields to this node.
   void override_impairment(std::string_view text) {
     impairment = text;
+    report = {};
     should_keep_traffic = should_keep_role = false;
   }
 };

@@ -36,5 +36,7 @@ static_assert(sizeof(PathMeasurement) == 8 && std::has_unique_object_representat
 
 // Indexed by Side. The tunnel carries both sides, so its two elements are equal.
 using PathReport = std::array<PathMeasurement, 2>;
+// By the index of a node or a gateway. One that could not take the traffic has an unmeasured report.
+using PeerReports = std::array<PathReport, kGroupSize>;
 
 }  // namespace ftnat

@@ -474,7 +474,7 @@ void Member::Protocol::send_steering_heartbeat() {
                              state.is_serving ? state.claimed_epoch : 0, state.outranks_third_node};
     if (detector_.is_suspected(peer) || !received.has_flag(Heartbeat::kCanForward)) continue;
     heartbeat.can_peer_forward = true;
-    heartbeat.peer_reports[heartbeat.peer_report_count++] = received.path_report;
+    heartbeat.peer_reports[peer] = received.path_report;
     if (received.has_flag(Heartbeat::kHasImpairedPath)) continue;
     ++heartbeat.unimpaired_peer_count;
     heartbeat.peer_routed_address_count =

@@ -181,7 +181,9 @@ bool Primary::reaches_more_disks(NodeIndex peer) const {
 
 bool Primary::should_hand_over(NodeIndex peer) const {
   if (!can_take_over(peer) || is_target_excluded_[peer] || context_.now_ns > last_attempt_ns_) return false;
-  if (!context_.condition.fault.empty() || reaches_more_disks(peer)) return true;
+  if (!context_.condition.fault.empty() || reaches_more_disks(peer) ||
+      context_.condition.path.is_peer_better[peer])
+    return true;
   if (!context_.condition.path.impairment.empty() && !context_.condition.path.should_keep_role &&
       !membership_.get_heartbeat(peer).has_flag(Heartbeat::kHasImpairedPath))
     return true;

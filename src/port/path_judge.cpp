@@ -50,19 +50,6 @@ bool is_own_fault(const PathMeasurement& path) {
   return is_faulty(path) && path.reference != PathReference::kOnlyPeer;
 }
 
-bool is_report_worse(const PathReport& report, const PathReport& other) {
-  bool has_worse_side = false;
-  bool has_better_side = false;
-  for (std::size_t side = 0; side < report.size(); ++side) {
-    has_worse_side |= is_measurably_worse(report[side], other[side]);
-    has_better_side |= is_measurably_worse(other[side], report[side]);
-  }
-  const PathMeasurement& worst = select_worse_path(report[0], report[1]);
-  const PathMeasurement& other_worst = select_worse_path(other[0], other[1]);
-  return has_worse_side && (has_better_side ? is_measurably_worse(worst, other_worst)
-                                            : !is_measurably_worse(other_worst, worst));
-}
-
 // Whether it shows no sign of congestion.
 bool is_idle(const PathMeasurement& path) {
   constexpr std::uint32_t kMinQueueDelayMs = 10;
@@ -102,8 +89,17 @@ const PathMeasurement& select_worse_path(const PathMeasurement& first, const Pat
   return get_severity(second) > get_severity(first) ? second : first;
 }
 
-bool should_demote(const PathReport& report, std::span<const PathReport> others) {
-  return std::ranges::any_of(others, [&](const PathReport& other) { return is_report_worse(report, other); });
+bool is_report_worse(const PathReport& report, const PathReport& other) {
+  bool has_worse_side = false;
+  bool has_better_side = false;
+  for (std::size_t side = 0; side < report.size(); ++side) {
+    has_worse_side |= is_measurably_worse(report[side], other[side]);
+    has_better_side |= is_measurably_worse(other[side], report[side]);
+  }
+  const PathMeasurement& worst = select_worse_path(report[0], report[1]);
+  const PathMeasurement& other_worst = select_worse_path(other[0], other[1]);
+  return has_worse_side && (has_better_side ? is_measurably_worse(worst, other_worst)
+                                            : !is_measurably_worse(other_worst, worst));
 }
 
 bool PathJudge::ConfirmationTimer::confirm_condition(bool is_met, MonotonicNs duration_ns,
@@ -112,7 +108,7 @@ bool PathJudge::ConfirmationTimer::confirm_condition(bool is_met, MonotonicNs du
   return start_ns_ && now_ns - *start_ns_ >= duration_ns;
 }
 
-PathQuality PathJudge::judge_paths(const PathReport& measured, std::span<const PathReport> others,
+PathQuality PathJudge::judge_paths(const PathReport& measured, const PeerReports& others,
                                    MonotonicNs now_ns) {
   const PathReport current = bridge_gaps(measured, now_ns);
   if (is_fault_refuted(current)) {
@@ -128,23 +124,31 @@ PathQuality PathJudge::judge_paths(const PathReport& measured, std::span<const P
       (has_fault || !std::ranges::all_of(current, &PathMeasurement::is_measured)))
     quality.impairment = describe_report(current);
   const bool is_clearly_worse = check_clear_demotion(quality.report, others, now_ns);
-  const bool is_worse = should_demote(quality.report, others);
+  std::array<bool, kGroupSize> is_peer_better{};
+  for (NodeIndex node = 0; node < kGroupSize; ++node)
+    is_peer_better[node] = is_report_worse(quality.report, others[node]);
+  const bool is_worse = std::ranges::count(is_peer_better, true) != 0;
   const bool is_demotion_clear =
       clear_demotion_timer_.confirm_condition(is_clearly_worse, kConfirmationNs, now_ns);
   is_demoted_ = demotion_timer_.confirm_condition(is_worse, kCongestionOnsetNs, now_ns) ||
                 is_demotion_clear || (is_demoted_ && is_worse);
   was_demoted_ = (was_demoted_ || is_demoted_) && !hold_down_.get_impairment().empty();
   quality.should_keep_traffic = quality.should_keep_role = !is_demoted_;
+  if (is_demoted_) quality.is_peer_better = is_peer_better;
   return quality;
 }
 
 // Whether another candidate is better on a side that has had no common fault lately.
-bool PathJudge::check_clear_demotion(const PathReport& report, std::span<const PathReport> others,
+bool PathJudge::check_clear_demotion(const PathReport& report, const PeerReports& others,
                                      MonotonicNs now_ns) {
   bool is_clear = false;
   for (std::size_t side = 0; side < report.size(); ++side) {
     const auto has_fault = [side](const PathReport& other) { return is_own_fault(other[side]); };
-    const bool is_common = has_fault(report) && !others.empty() && std::ranges::all_of(others, has_fault);
+    const auto is_without_fault = [&](const PathReport& other) {
+      return other[side].is_measured() && !has_fault(other);
+    };
+    const bool is_common = has_fault(report) && std::ranges::any_of(others, has_fault) &&
+                           std::ranges::none_of(others, is_without_fault);
     CommonFault& common = common_faults_[side];
     if (common.timer.confirm_condition(is_common, kCongestionOnsetNs, now_ns))
       common.end_ns = now_ns + kCongestionOnsetNs;

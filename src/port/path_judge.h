@@ -14,7 +14,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "base/forwarding.h"
 #include "port/hold_down_timer.h"
@@ -35,8 +34,8 @@ const PathMeasurement& select_less_lossy_path(const PathMeasurement& first, cons
 // For a candidate whose traffic uses both paths.
 const PathMeasurement& select_worse_path(const PathMeasurement& first, const PathMeasurement& second);
 
-// Rule 2. `others` has the reports of the other candidates.
-bool should_demote(const PathReport& report, std::span<const PathReport> others);
+// Rule 2, for both sides. A fault on one side does not yield to a worse one on the other.
+bool is_report_worse(const PathReport& report, const PathReport& other);
 
 // Applies the rules over time, for one candidate.
 //
@@ -51,8 +50,8 @@ class PathJudge {
 
   explicit PathJudge(Describer describe_path) : describe_path_(describe_path) {}
 
-  // The result has `report`, `impairment`, should_keep_traffic and should_keep_role.
-  PathQuality judge_paths(const PathReport& measured, std::span<const PathReport> others, MonotonicNs now_ns);
+  // The result has `report`, `impairment`, is_peer_better, should_keep_traffic and should_keep_role.
+  PathQuality judge_paths(const PathReport& measured, const PeerReports& others, MonotonicNs now_ns);
 
  private:
   // Tells whether a condition has lasted.
@@ -74,7 +73,7 @@ class PathJudge {
     MonotonicNs expiry_ns = 0;
   };
 
-  bool check_clear_demotion(const PathReport& report, std::span<const PathReport> others, MonotonicNs now_ns);
+  bool check_clear_demotion(const PathReport& report, const PeerReports& others, MonotonicNs now_ns);
   [[nodiscard]] bool is_fault_refuted(const PathReport& report) const;
   PathReport bridge_gaps(PathReport report, MonotonicNs now_ns);
   PathReport hold_faults(PathReport report, MonotonicNs now_ns);

@@ -45,10 +45,11 @@ TEST(PathJudge, DemotesOnlyAPathThatIsMeasurablyWorse) {
       {"both unmeasured", kUnmeasured, kUnmeasured, false},
   };
   for (const Row& row : kRows) {
-    const PathReport other = {kIntact, row.other};
-    EXPECT_EQ(should_demote({kIntact, row.path}, {&other, 1}), row.is_demoted) << row.description;
+    EXPECT_EQ(is_report_worse({kIntact, row.path}, {kIntact, row.other}), row.is_demoted) << row.description;
   }
-  EXPECT_FALSE(should_demote({kLowMtu, kLowMtu}, {}));
+  EXPECT_FALSE(is_report_worse({kLowMtu, kLowMtu}, {}));
+  EXPECT_FALSE(is_report_worse({create_lossy_path(5), kIntact}, {kIntact, kLowMtu}));
+  EXPECT_TRUE(is_report_worse({kIntact, kLowMtu}, {create_lossy_path(5), kIntact}));
 }
 
 TEST(PathJudge, NeverDemotesEveryCandidate) {
@@ -62,8 +63,11 @@ TEST(PathJudge, NeverDemotesEveryCandidate) {
     for (const PathReport& second : reports) {
       for (const PathReport& third : reports) {
         const std::array group = {first, second, third};
-        ASSERT_FALSE(std::ranges::all_of(
-            group, [&](const PathReport& report) { return should_demote(report, group); }))
+        ASSERT_FALSE(std::ranges::all_of(group,
+                                         [&](const PathReport& report) {
+                                           return std::ranges::any_of(
+                                               group, std::bind_front(is_report_worse, report));
+                                         }))
             << &first - reports.data() << ", " << &second - reports.data() << ", " << &third - reports.data();
       }
     }
@@ -76,7 +80,7 @@ class PathJudgeTest : public testing::Test {
     const PathReport other = {other_path, other_path};
     PathQuality quality;
     for (int time_ms = 0; time_ms < duration_ms; ++time_ms)
-      quality = judge_.judge_paths({path, path}, {&other, 1}, now_ns_ += kMillisecondNs);
+      quality = judge_.judge_paths({path, path}, {other}, now_ns_ += kMillisecondNs);
     return quality;
   }
 

@@ -53,10 +53,8 @@ class RoutedLinks : public testing::Test {
       for (Node& node : nodes) {
         if (clock.now_ns >= node.step_ns) node.step_ns = node.prober->step(clock.now_ns);
         if (step % 4 != 0) continue;
-        const std::array reports = {nodes[0].quality.report, nodes[1].quality.report,
-                                    nodes[2].quality.report};
-        std::vector<PathReport> others(reports.begin(), reports.end());
-        others.erase(others.begin() + (&node - nodes.data()));
+        PeerReports others = {nodes[0].quality.report, nodes[1].quality.report, nodes[2].quality.report};
+        others.at(&node - nodes.data()) = {};
         node.quality = node.judge.judge_paths({node.prober->get_measurement(), {.answered_count = 1}}, others,
                                               clock.now_ns);
         node.degraded_ms += node.quality.is_degraded();

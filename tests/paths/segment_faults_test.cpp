@@ -203,7 +203,7 @@ TEST(SegmentProbeAddresses, NeedNoIpv4BetweenTheNodes) {
 }
 
 TEST(SegmentProbeAddresses, BehindARouterThatAnswersNoProbeTheGroupForwardsUnprotected) {
-  SimulatedSegment segment({});
+  SimulatedSegment segment({.has_cold_standbys = true});
   segment.get_router(Side::kOutside).port.rx.filters = {is_forwarded_probe, is_echo_probe};
   EXPECT_FALSE(segment.start_group());
   EXPECT_EQ(segment.measure_disruption_ms(3000), 0);

@@ -104,7 +104,11 @@ void SimulatedSegment::run_for(MonotonicNs duration_ns) {
     const std::uint64_t first_turn = random_();
     for (NodeIndex offset = 0; offset <= kGroupSize; ++offset) {
       const NodeIndex turn = (first_turn + offset) % (kGroupSize + 1);
-      turn == kGroupSize ? send_traffic() : step_member(turn);
+      if (turn == kGroupSize) {
+        send_traffic();
+      } else {
+        step_member(turn);
+      }
     }
     count_moves();
   }
@@ -180,9 +184,12 @@ void SimulatedSegment::update_primary() {
   };
   for (NodeIndex member = 0; member < options_.member_count; ++member) {
     if (member == primary_ || !can_forward(member)) continue;
-    if (can_forward(primary_) && (get_reason(primary_).empty() || !get_reason(member).empty() ||
-                                  members_[primary_]->attachment->get_path_quality().should_keep_role))
-      continue;
+    if (can_forward(primary_)) {
+      const PathQuality quality = members_[primary_]->attachment->get_path_quality();
+      const bool yields_to_intact_node =
+          !quality.impairment.empty() && !quality.should_keep_role && get_reason(member).empty();
+      if (!yields_to_intact_node && !quality.is_peer_better[member]) continue;
+    }
     primary_ = member;
     ++epoch_;
     ++handover_count_;

@@ -161,6 +161,7 @@ std::uint64_t SimulatedQueue::count_losses() const {
 
 // A machine that has been replaced is no longer attached to the router.
 void SimulatedPort::send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+  if (judge_paths) quality_ = judge_paths(heartbeat, now_ns);
   if (choose_outranked_node) outranked_node_ = choose_outranked_node(heartbeat, now_ns);
   if (has_carrier() && world_.machines[process_.get_node()].process.get() == &process_ &&
       !process_.has_exited())

@@ -87,8 +87,10 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
     return has_carrier() || is_fault_at_gateway_ ? "" : "no carrier";
   }
   PathQuality get_path_quality() override {
-    return {.outranked_node = outranked_node_,
-            .is_network_unreachable = !has_carrier() && is_fault_at_gateway_};
+    PathQuality quality = quality_;
+    quality.outranked_node = outranked_node_;
+    quality.is_network_unreachable = !has_carrier() && is_fault_at_gateway_;
+    return quality;
   }
   Epoch get_fence_epoch() override {
     return world_.settings.is_fence_visible ? world_.far_end.fence_epoch : initial_fence_epoch_;
@@ -99,6 +101,8 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   MonotonicNs token_delay_ns = 0;  // A worker blocks for so long, just before that check.
   // If set, it is called with each heartbeat, and gives PathQuality::outranked_node.
   std::function<std::optional<NodeIndex>(const SteeringHeartbeat&, MonotonicNs)> choose_outranked_node;
+  // The same for the other fields of PathQuality.
+  std::function<PathQuality(const SteeringHeartbeat&, MonotonicNs)> judge_paths;
 
  private:
   World& world_;
@@ -108,6 +112,7 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   MonotonicNs carrier_ns_ = 0;  // When the carrier returns.
   bool is_fault_at_gateway_ = false;
   std::optional<NodeIndex> outranked_node_;
+  PathQuality quality_;
 };
 
 }  // namespace ftnat::simulation

@@ -76,7 +76,7 @@ void RoutedAttachment::update_node_need(const SteeringHeartbeat& heartbeat, Mono
 
 void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   quality_ = judge_.judge_paths({probers_[0].get_measurement(), probers_[1].get_measurement()},
-                                heartbeat.get_peer_reports(), now_ns);
+                                heartbeat.peer_reports, now_ns);
   const std::string_view path_impairment = quality_.impairment;
   const std::uint64_t peer_routed_address_count = heartbeat.peer_routed_address_count;
   quality_.lacks_bfd = std::ranges::any_of(sessions_, &SessionMonitor::lacks_bfd);

@@ -114,15 +114,14 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
 }
 
 void SegmentAttachment::update_quality(MonotonicNs now_ns) {
-  std::array<PathReport, kGroupSize> reports;
-  std::size_t report_count = 0;
+  PeerReports reports;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     if (segment_router_.get_states()[node] != port::kAbsentForwarder)
-      reports[report_count++] = newest_heartbeats_[node].report;
+      reports[node] = newest_heartbeats_[node].report;
   }
   quality_ = judge_.judge_paths(
       {probers_[0].get_link_prober().get_measurement(), probers_[1].get_link_prober().get_measurement()},
-      std::span(reports).first(report_count), now_ns);
+      reports, now_ns);
   // Another node's port passes that VLAN.
   vlan_hold_down_.update_impairment(
       probers_[0].has_missing_vlan()   ? "the inside link does not pass every VLAN of datapath.xdp.vlans"

@@ -148,9 +148,10 @@ void GatewayClient::update_quality(const SteeringHeartbeat& heartbeat, bool has_
   if (!path.is_measured() || (path.is_silent() && find_impairment(path) != Impairment::kDelay))
     path = kIntactPath;
   // The traffic can move to an intact gateway, and then needs no other node.
-  constexpr PathReport kIntactReport = {kIntactPath, kIntactPath};
-  quality_ = judge_.judge_paths(
-      {path, path}, has_intact_gateway ? std::span(&kIntactReport, 1) : heartbeat.get_peer_reports(), now_ns);
+  constexpr PeerReports kIntactGateway = {PathReport{kIntactPath, kIntactPath}};
+  quality_ =
+      judge_.judge_paths({path, path}, has_intact_gateway ? kIntactGateway : heartbeat.peer_reports, now_ns);
+  if (has_intact_gateway) quality_.is_peer_better = {};
 }
 
 MonotonicNs GatewayClient::get_data_silence_ns() const {
