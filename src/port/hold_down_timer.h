@@ -11,8 +11,9 @@ namespace ftnat::port {
 
 class HoldDownTimer {
  public:
-  // measured_impairment is a constant text, or empty if there is none now.
-  void update_impairment(std::string_view measured_impairment, MonotonicNs now_ns) {
+  // measured_impairment is a constant text, or empty if there is none now. extra_ns adds to the hold-down
+  // time.
+  void update_impairment(std::string_view measured_impairment, MonotonicNs now_ns, MonotonicNs extra_ns = 0) {
     if (measured_impairment.empty()) {
       if (now_ns >= end_ns_) impairment_ = {};
       return;
@@ -27,7 +28,7 @@ class HoldDownTimer {
       impairment_ = measured_impairment;
       next_text_change_ns_ = now_ns + kSecondNs;
     }
-    end_ns_ = now_ns + duration_ns_;
+    end_ns_ = std::max(end_ns_, now_ns + duration_ns_ + extra_ns);
   }
   [[nodiscard]] std::string_view get_impairment() const { return impairment_; }
 

@@ -6,12 +6,16 @@ namespace {
 // A faulty path has lost at least kMinLostCount probes, and one in kMaxProbesPerLoss.
 constexpr std::uint32_t kMinLostCount = 3;
 constexpr std::uint32_t kMaxProbesPerLoss = 200;
+constexpr std::uint32_t kMaxIdleDelayMs = 10;
 constexpr std::uint32_t kMinFaultyDelayMs = 100;
 // Between the odds of a loss, or the delays, of two paths of which one is measurably worse.
 constexpr std::uint64_t kMinWorseFactor = 4;
 
 constexpr MonotonicNs kConfirmationNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kCongestionOnsetNs = 600 * kMillisecondNs;
+constexpr MonotonicNs kCongestionEndNs = kSecondNs;  // Its losses stay in the measurements for this long.
+// A loss stays in the measurement for a second, whereas a queue drains as soon as the traffic has moved.
+constexpr MonotonicNs kDelayPersistenceNs = 1300 * kMillisecondNs;
 // A path may lack a measurement for this long, as while its reference changes.
 constexpr MonotonicNs kMaxMeasurementGapNs = 500 * kMillisecondNs;
 // A lesser fault replaces the worst one after this. It exceeds the time in which a repaired fault fades.
@@ -23,9 +27,12 @@ bool is_lossy(const PathMeasurement& path) {
 
 bool has_more_loss(const PathMeasurement& path, const PathMeasurement& other) {
   constexpr std::uint64_t kChanceAnswerCount = 4;  // Behind a low rate limit, a few answers prove nothing.
+  constexpr std::uint64_t kChanceLossCount = 2;    // Nor do a few losses, if the other path has a queue too.
+  const std::uint64_t other_lost_count =
+      other.lost_count + (other.delay_ms > kMaxIdleDelayMs ? kChanceLossCount : 0);
   return is_lossy(path) &&
          std::uint64_t{path.lost_count} * other.answered_count >
-             kMinWorseFactor * other.lost_count * (path.answered_count + kChanceAnswerCount);
+             kMinWorseFactor * other_lost_count * (path.answered_count + kChanceAnswerCount);
 }
 
 bool has_more_delay(const PathMeasurement& path, const PathMeasurement& other) {
@@ -52,8 +59,7 @@ bool is_own_fault(const PathMeasurement& path) {
 
 // Whether it shows no sign of congestion.
 bool is_idle(const PathMeasurement& path) {
-  constexpr std::uint32_t kMinQueueDelayMs = 10;
-  return path.lost_count * kMaxProbesPerLoss < path.count_probes() && path.delay_ms < kMinQueueDelayMs;
+  return path.lost_count * kMaxProbesPerLoss < path.count_probes() && path.delay_ms <= kMaxIdleDelayMs;
 }
 
 }  // namespace
@@ -118,7 +124,9 @@ PathQuality PathJudge::judge_paths(const PathReport& measured, const PeerReports
   const bool has_fault =
       fault_timer_.confirm_condition(std::ranges::any_of(current, is_faulty), kConfirmationNs, now_ns);
   const bool has_own_fault = has_fault && std::ranges::any_of(current, is_own_fault);
-  hold_down_.update_impairment(has_own_fault ? describe_report(current) : std::string_view(), now_ns);
+  const bool has_delay = std::ranges::count(current, Impairment::kDelay, find_impairment) != 0;
+  hold_down_.update_impairment(has_own_fault ? describe_report(current) : std::string_view(), now_ns,
+                               has_delay ? kDelayPersistenceNs : MonotonicNs{0});
   PathQuality quality{.impairment = hold_down_.get_impairment(), .report = hold_faults(current, now_ns)};
   if (quality.impairment.empty() &&
       (has_fault || !std::ranges::all_of(current, &PathMeasurement::is_measured)))
@@ -143,15 +151,16 @@ bool PathJudge::check_clear_demotion(const PathReport& report, const PeerReports
                                      MonotonicNs now_ns) {
   bool is_clear = false;
   for (std::size_t side = 0; side < report.size(); ++side) {
-    const auto has_fault = [side](const PathReport& other) { return is_own_fault(other[side]); };
-    const auto is_without_fault = [&](const PathReport& other) {
-      return other[side].is_measured() && !has_fault(other);
+    const auto is_congested = [side](const PathReport& other) {
+      return other[side].is_measured() && !is_idle(other[side]) &&
+             other[side].reference != PathReference::kOnlyPeer;
     };
-    const bool is_common = has_fault(report) && std::ranges::any_of(others, has_fault) &&
-                           std::ranges::none_of(others, is_without_fault);
+    const auto is_intact = [side](const PathReport& other) { return is_idle(other[side]); };
+    const bool is_common = is_congested(report) && std::ranges::any_of(others, is_congested) &&
+                           std::ranges::none_of(others, is_intact);
     CommonFault& common = common_faults_[side];
     if (common.timer.confirm_condition(is_common, kCongestionOnsetNs, now_ns))
-      common.end_ns = now_ns + kCongestionOnsetNs;
+      common.end_ns = now_ns + kCongestionEndNs;
     is_clear |= now_ns >= common.end_ns && std::ranges::any_of(others, [&](const PathReport& other) {
                   return is_idle(other[side]) && is_measurably_worse(report[side], other[side]) &&
                          is_report_worse(report, other);

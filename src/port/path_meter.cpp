@@ -17,6 +17,7 @@ constexpr MonotonicNs kInterruptionWindowNs = 30 * kSecondNs;
 // paused far end, which answers its old probes all at once, is no standing queue.
 constexpr int kMinDelayAnswerCount = 3;
 constexpr MonotonicNs kMinDelayDurationNs = 40 * kMillisecondNs;
+constexpr std::uint16_t kMinQueueDelayMs = 15;
 constexpr MonotonicNs kBaseRotationIntervalNs = 60 * kSecondNs;
 
 std::uint16_t saturate_count(std::uint64_t count) { return std::min<std::uint64_t>(count, UINT16_MAX); }
@@ -32,13 +33,20 @@ PathMeter::PathMeter(std::uint64_t seed, MonotonicNs interval_ns)
       base_round_trips_ns_{kAnswerTimeoutNs, kAnswerTimeoutNs} {}
 
 std::optional<std::uint64_t> PathMeter::take_due_probe(MonotonicNs now_ns) {
-  if (now_ns < next_probe_ns_) return std::nullopt;
-  const MonotonicNs jitter_ns{static_cast<std::int64_t>(random_() % interval_ns_.get_value())};
-  next_probe_ns_ = std::max(next_probe_ns_, now_ns - kMaxProbeBacklogNs) + interval_ns_ / 2 + jitter_ns;
-  probes_[++sent_sequence_ % probes_.size()] = {.send_ns = now_ns, .outcome = Outcome::kPending};
-  if (overdue_count_++ == 0) overdue_timer_.restart(now_ns);
-  overdue_timer_.advance_to(now_ns, 2 * kMaxIntervalNs);
-  return sent_sequence_;
+  while (now_ns >= next_probe_ns_) {
+    const MonotonicNs jitter_ns{static_cast<std::int64_t>(random_() % interval_ns_.get_value())};
+    next_probe_ns_ = std::max(next_probe_ns_, now_ns - kMaxProbeBacklogNs) + interval_ns_ / 2 + jitter_ns;
+    Probe& probe = probes_[++sent_sequence_ % probes_.size()] = {};
+    if (sent_sequence_ % kSmallProbePeriod == 1) has_standing_queue_ = measure_delay_ms() >= kMinQueueDelayMs;
+    // Of each eight, the small one and two others remain.
+    if (has_standing_queue_ && is_full_size(sent_sequence_) && sent_sequence_ % kSmallProbePeriod % 3 != 0)
+      continue;
+    probe = {.send_ns = now_ns, .outcome = Outcome::kPending};
+    if (overdue_count_++ == 0) overdue_timer_.restart(now_ns);
+    overdue_timer_.advance_to(now_ns, 4 * kMaxIntervalNs);
+    return sent_sequence_;
+  }
+  return std::nullopt;
 }
 
 void PathMeter::handle_answer(std::uint64_t sequence, std::uint32_t host_fault_count, MonotonicNs now_ns) {
@@ -59,7 +67,8 @@ void PathMeter::handle_answer(std::uint64_t sequence, std::uint32_t host_fault_c
     ++small_answer_count_;
     return;
   }
-  if (is_counted && sequence > full_size_sequence_ + count_intervals(kMinInterruptionNs) + 1)
+  if (is_counted && !has_standing_queue_ &&
+      sequence > full_size_sequence_ + count_intervals(kMinInterruptionNs) + 1)
     record_interruption(now_ns);
   full_size_sequence_ = std::max(full_size_sequence_, sequence);
   overdue_count_ = small_answer_count_ = 0;

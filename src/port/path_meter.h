@@ -9,6 +9,9 @@
 // limit evenly. Seven of eight probes are as large as the largest packet, since bit errors mostly hit those.
 // The small ones tell a low MTU from silence.
 //
+// Only a standing queue changes the rate: five of the seven are then left out. They would add to the
+// congestion, and so delay the claim or the BGP update that moves the traffic away.
+//
 // The windows count probes, so a pause of the owner ages nothing.
 #pragma once
 
@@ -86,6 +89,7 @@ class PathMeter {
   // The least round trips of this minute and of the last, so that the base follows a longer route.
   std::array<MonotonicNs, 2> base_round_trips_ns_;
   MonotonicNs base_rotation_ns_ = 0;
+  bool has_standing_queue_ = false;
 };
 
 // The measurement of a path that both meters probe.

@@ -12,6 +12,9 @@ struct LinkFault {
   std::string reason;  // A part of the faulty member's status.
   std::function<void(SimulatedSwitch& ethernet, SwitchPort& port)> impair_link;
 
+  // The link then passes the probes while it has no traffic.
+  [[nodiscard]] bool is_throttle() const { return name.find("throttled") != std::string::npos; }
+
   friend std::ostream& operator<<(std::ostream& stream, const LinkFault& fault) {
     return stream << fault.name;
   }

@@ -111,15 +111,21 @@ TEST_F(PathJudgeTest, ACommonFaultMovesNeitherTrafficNorRoleAtItsStartOrItsEnd) 
 
 TEST_F(PathJudgeTest, TheHoldDownDoublesWhileTheFaultReturnsWithTheTraffic) {
   for (const int hold_down_ms : {1000, 2000, 4000, 8000, 16'000, 16'000}) {
-    EXPECT_TRUE(run_for_ms(60, kDelayed, kIntact).is_degraded());
+    EXPECT_TRUE(run_for_ms(60, kLowMtu, kIntact).is_degraded());
     const PathQuality quality = run_for_ms(hold_down_ms - 10, kIntact, kIntact);
     EXPECT_TRUE(quality.is_degraded());
-    EXPECT_EQ(quality.report[0], kDelayed);
+    EXPECT_EQ(quality.report[0], kLowMtu);
     EXPECT_EQ(run_for_ms(20, kIntact, kIntact).impairment, "");
   }
   run_for_ms(10'000, kIntact, kIntact);
-  run_for_ms(60, kDelayed, kIntact);
+  run_for_ms(60, kLowMtu, kIntact);
   EXPECT_EQ(run_for_ms(1010, kIntact, kIntact).impairment, "");
+}
+
+TEST_F(PathJudgeTest, AQueueThatHasDrainedKeepsTheTrafficAwayForOverTwoSeconds) {
+  run_for_ms(60, kDelayed, kIntact);
+  EXPECT_TRUE(run_for_ms(2290, kIntact, kIntact).is_degraded());
+  EXPECT_FALSE(run_for_ms(20, kIntact, kIntact).is_degraded());
 }
 
 TEST_F(PathJudgeTest, ADemotedPathGetsTrafficAgainWhenTheOtherCongests) {

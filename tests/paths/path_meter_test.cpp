@@ -24,6 +24,7 @@ class MeteredPath {
         meter.handle_answer(answers_.extract(answers_.begin()).mapped(), host_fault_count, now_ns);
       while (const std::optional<std::uint64_t> sequence = meter.take_due_probe(now_ns)) {
         last_sequence = *sequence;
+        full_size_count += PathMeter::is_full_size(*sequence);
         const double ratio =
             std::max(loss_ratio, PathMeter::is_full_size(*sequence) ? full_size_loss_ratio : 0);
         const MonotonicNs jitter_ns = convert_ms_to_ns(random_() % (max_jitter_ms + 1));
@@ -50,6 +51,7 @@ class MeteredPath {
   bool is_far_end_paused = false;
   std::uint32_t host_fault_count = 0;
   std::uint64_t last_sequence = 0;
+  int full_size_count = 0;
 };
 
 class PathMeterTest : public testing::Test {
@@ -95,6 +97,16 @@ TEST_F(PathMeterTest, SendsAtAFixedRate) {
     const std::uint64_t sequence = path.last_sequence;
     path.run_for_ms(10'000);
     EXPECT_NEAR(static_cast<double>(path.last_sequence - sequence), 4000, 60);
+  }
+}
+
+TEST_F(PathMeterTest, SendsFewerFullSizeProbesIntoAStandingQueue) {
+  for (const auto& [round_trip_ms, expected_count] : {std::pair(30, 1000), std::pair(10, 3500)}) {
+    path.round_trip_ns = convert_ms_to_ns(round_trip_ms);
+    path.run_for_ms(200);
+    path.full_size_count = 0;
+    EXPECT_EQ(path.run_for_ms(10'000), Impairment::kNone);
+    EXPECT_NEAR(path.full_size_count, expected_count, 60);
   }
 }
 

@@ -1,5 +1,7 @@
 // The routed attachment's probers and judges, with three nodes and two routers on one simulated switch.
 #include <gmock/gmock.h>
+#include <netinet/if_ether.h>
+#include <netinet/ip.h>
 
 #include "attach/attachment.h"
 #include "attach/routed/router_prober.h"
@@ -50,6 +52,15 @@ class RoutedLinks : public testing::Test {
     for (int step = 0; step < 4 * duration_ms; ++step) {
       clock.now_ns += kMillisecondNs / 4;
       ethernet.deliver_due_frames();
+      if (has_traffic && step % 6 == 0 && !nodes[0].quality.is_degraded()) {  // 8 Mbit/s.
+        routers[0].send_traffic({0xC0000210}, 0);
+        const ControlFrame header =
+            build_control_frame({routers[0].get_mac(), {2, 0, 7, 7, 7, 0}, {}, ETHERTYPE_IP},
+                                get_object_bytes(iphdr{.protocol = IPPROTO_UDP}));
+        FrameBytes frame(header.begin(), header.end());
+        frame.resize(1514);
+        ethernet.send_frame(*nodes[0].port, frame);
+      }
       for (Node& node : nodes) {
         if (clock.now_ns >= node.step_ns) node.step_ns = node.prober->step(clock.now_ns);
         if (step % 4 != 0) continue;
@@ -72,6 +83,7 @@ class RoutedLinks : public testing::Test {
     EXPECT_EQ(nodes[1].degraded_ms + nodes[2].degraded_ms, 0);
   }
 
+  bool has_traffic = false;  // Through node 0, until it is degraded.
   ManualClock clock;
   SimulatedSwitch ethernet{clock, 1};
   std::array<SimulatedRouter, 2> routers = {
@@ -86,13 +98,14 @@ class RoutedLinks : public testing::Test {
 class RoutedLinkFault : public RoutedLinks, public testing::WithParamInterface<std::size_t> {};
 
 TEST_P(RoutedLinkFault, EachDemotesItsNodeWithinASecondUntilTheRepair) {
+  has_traffic = true;
   start_nodes(GetParam());
   for (const LinkFault& fault : list_link_faults()) {
     SCOPED_TRACE(fault.name);
     fault.impair_link(ethernet, *nodes[0].port);
     expect_demotion(fault.reason);
     repair_link(*nodes[0].port);
-    run_for_ms(3000);
+    run_for_ms(4000);
     EXPECT_EQ(nodes[0].quality.impairment, "");
     run_for_ms(10'000);  // Resets the hold-down time.
   }
