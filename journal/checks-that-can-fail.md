@@ -29,6 +29,8 @@ Wrong guesses:
 
 - `drop_held_at_takeover` was the first control of a switchover's loss. On AF_XDP, four of five switchovers had no held packet, and its median was 0. The control now also delays the promotion by 20 ms.
 - `lease_ms = 200` gave 149 ms on the ring, but 93 to 140 ms on AF_XDP, which is too near the bound of 100 for a control.
+- The bound on the delay was 100 ms, the control's promotion 200 ms (as in the table), and AF_XDP's figure the maximum over the whole fault. With real-time threads that took each CPU
+  for up to 150 ms, 15% of the time, that median reached 102 ms. It now covers only the packets sent around the election, the bound is 150 ms, and the control takes 250.
 - A promotion that takes 200 ms costs a switchover on the ring over 550 ms. The cause was not traced.
 
 ## Each replaced check

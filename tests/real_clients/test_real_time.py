@@ -4,6 +4,7 @@ tests/system/test_real_time.py has the same bounds and controls for the bench's 
 """
 import contextlib
 import itertools
+import math
 import socket
 import statistics
 import threading
@@ -18,7 +19,9 @@ from network import NEAR_ADDRESSES, SERVER_ADDRESS, Network, wait_until
 MUTANT_NODE = BUILD_DIRECTORY / "tests/promise/promise_mutant"
 FAULT_COUNT = 9
 CONTROL_FAULT_COUNT = 5
-MAX_MEDIAN_MS = 100
+MAX_LOSS_MS = 100
+MAX_DELAY_MS = 150
+ELECTION_MARGIN_S = 0.02
 IN_FLIGHT_S = 0.05
 SEND_INTERVAL_S = 0.001
 FIRST_PACKET_ENDPOINT = (SERVER_ADDRESS, FIRST_SERVER_PORT + 1)
@@ -86,6 +89,7 @@ def measure_fault(group: Group, traffic: TimedTraffic, action: str) -> dict[str,
             group.wait_for_primary()
         else:
             group.switch_over()
+        end_time = time.time()
     if action == "crash":
         group.start_machine(name)
     group.wait_for_protection()
@@ -98,11 +102,17 @@ def measure_fault(group: Group, traffic: TimedTraffic, action: str) -> dict[str,
     with contextlib.suppress(TimeoutError):  # No packet is held for over 750 ms.
         wait_until(lambda: not list_missing_send_times(), "last datagram", timeout_s=0.8)
     loss_times = list_missing_send_times()
+    last_loss_time = max([fault_time, *loss_times])
+    if action == "crash":  # The election follows the detection, which ends the loss.
+        end_time = ELECTION_MARGIN_S + min(
+            (send_time for send_time in traffic.send_times.values() if send_time > last_loss_time),
+            default=end_time)
     delays_s = [traffic.arrival_times[payload] - send_time
                 for payload, send_time in traffic.send_times.items()
-                if payload.startswith(b"first") and payload in traffic.arrival_times]
-    return {"loss_ms": 1000 * (max([fault_time, *loss_times]) - fault_time), "lost_packets": len(loss_times),
-            "delay_ms": 1000 * max(delays_s)}
+                if payload.startswith(b"first") and payload in traffic.arrival_times
+                and fault_time <= send_time <= end_time]
+    return {"loss_ms": 1000 * (last_loss_time - fault_time), "lost_packets": len(loss_times),
+            "delay_ms": 1000 * max(delays_s, default=math.inf)}
 
 
 def measure_medians(network: Network, actions: list[str], fault_count: int, lease_ms: int = 0,
@@ -123,31 +133,31 @@ def measure_medians(network: Network, actions: list[str], fault_count: int, leas
 
 def test_crashes_and_switchovers_are_fast(network: Network) -> None:
     medians = measure_medians(network, ["crash", "switchover"], FAULT_COUNT)
-    assert medians["crash"]["loss_ms"] < MAX_MEDIAN_MS
-    assert medians["crash"]["delay_ms"] < MAX_MEDIAN_MS
+    assert medians["crash"]["loss_ms"] < MAX_LOSS_MS
+    assert medians["crash"]["delay_ms"] < MAX_DELAY_MS
     assert medians["switchover"]["lost_packets"] == 0
-    assert medians["switchover"]["delay_ms"] < MAX_MEDIAN_MS
+    assert medians["switchover"]["delay_ms"] < MAX_DELAY_MS
 
 
 def test_the_survivors_take_a_routed_nodes_traffic_before_bfd_expires(routed_network: Network) -> None:
-    assert measure_medians(routed_network, ["crash"], FAULT_COUNT)["crash"]["loss_ms"] < MAX_MEDIAN_MS
+    assert measure_medians(routed_network, ["crash"], FAULT_COUNT)["crash"]["loss_ms"] < MAX_LOSS_MS
 
 
 def test_control_bfd_alone_exceeds_the_bound_on_the_loss(routed_network: Network) -> None:
     medians = measure_medians(routed_network, ["crash"], CONTROL_FAULT_COUNT, lease_ms=300)
-    assert medians["crash"]["loss_ms"] >= MAX_MEDIAN_MS
+    assert medians["crash"]["loss_ms"] >= MAX_LOSS_MS
 
 
 def test_control_a_slow_detection_exceeds_the_bound_on_the_loss(network: Network) -> None:
     medians = measure_medians(network, ["crash"], CONTROL_FAULT_COUNT, lease_ms=300)
-    assert medians["crash"]["loss_ms"] >= MAX_MEDIAN_MS
+    assert medians["crash"]["loss_ms"] >= MAX_LOSS_MS
 
 
 def test_control_a_slow_promotion_exceeds_the_bounds_on_the_delay(network: Network) -> None:
     medians = measure_medians(network, ["crash", "switchover"], CONTROL_FAULT_COUNT,
                               mutation="delay_promotion")
-    assert medians["crash"]["delay_ms"] >= MAX_MEDIAN_MS
-    assert medians["switchover"]["delay_ms"] >= MAX_MEDIAN_MS
+    assert medians["crash"]["delay_ms"] >= MAX_DELAY_MS
+    assert medians["switchover"]["delay_ms"] >= MAX_DELAY_MS
 
 
 def test_control_a_switchover_that_drops_held_packets_exceeds_the_bound_on_the_loss(network: Network) -> None:

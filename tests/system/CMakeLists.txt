@@ -21,3 +21,4 @@ foreach(script ${scripts})
 endforeach()
 
 set_tests_properties(System.faults PROPERTIES PROCESSORS 6 COST 500)  # It runs three groups at once.
+set_tests_properties(System.real_time System.Fleet_changes System.Fleet_machines PROPERTIES COST 400)

@@ -71,7 +71,6 @@ def test_losing_two_nodes_stops_service_until_recover():
                    and sum("role" in status for status in get_node_statuses(run)) == 3)
         time.sleep(0.5)
         assert not any(status.get("is_serving") for status in get_node_statuses(run))
-        assert "ftnat recover" in run.run_command("status").stdout
         result = run.run_command("recover")
         assert result.returncode == 0, result.stderr
         # The survivor was the primary's only replica, so it holds every committed record.

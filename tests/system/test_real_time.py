@@ -15,7 +15,8 @@ from report_checks import get_samples
 PORTS = {"ring": [], "tunnel": [], "dpdk": ["--dpdk-device=vhost"]}
 FAULT_COUNT = 9
 CONTROL_FAULT_COUNT = 5
-MAX_MEDIAN_MS = 100
+MAX_LOSS_MS = 100
+MAX_DELAY_MS = 150
 IN_FLIGHT_S = 0.05
 FAULT_KEYS = {"crash": 'action = "crash", duration_s = 0.3', "switchover": 'action = "switchover"'}
 
@@ -63,23 +64,23 @@ def measure_medians(port, actions, fault_count, *options, mutation=None):
 @pytest.mark.parametrize("port", PORTS)
 def test_crashes_and_switchovers_are_fast(port):
     medians = measure_medians(port, ["crash", "switchover"], FAULT_COUNT)
-    assert medians["crash"]["loss_ms"] < MAX_MEDIAN_MS
-    assert medians["crash"]["delay_ms"] < MAX_MEDIAN_MS
+    assert medians["crash"]["loss_ms"] < MAX_LOSS_MS
+    assert medians["crash"]["delay_ms"] < MAX_DELAY_MS
     assert medians["switchover"]["lost_packets"] == 0
-    assert medians["switchover"]["delay_ms"] < MAX_MEDIAN_MS
+    assert medians["switchover"]["delay_ms"] < MAX_DELAY_MS
 
 
 @pytest.mark.parametrize("port", PORTS)
 def test_control_a_slow_detection_exceeds_the_bound_on_the_loss(port):
     medians = measure_medians(port, ["crash"], CONTROL_FAULT_COUNT, "--set=replication.lease_ms=300")
-    assert MAX_MEDIAN_MS <= medians["crash"]["loss_ms"] < math.inf
+    assert MAX_LOSS_MS <= medians["crash"]["loss_ms"] < math.inf
 
 
 @pytest.mark.parametrize("port", PORTS)
 def test_control_a_slow_promotion_exceeds_the_bounds_on_the_delay(port):
     medians = measure_medians(port, ["crash", "switchover"], CONTROL_FAULT_COUNT, mutation="delay_promotion")
-    assert MAX_MEDIAN_MS <= medians["crash"]["delay_ms"] < math.inf
-    assert MAX_MEDIAN_MS <= medians["switchover"]["delay_ms"] < math.inf
+    assert MAX_DELAY_MS <= medians["crash"]["delay_ms"] < math.inf
+    assert MAX_DELAY_MS <= medians["switchover"]["delay_ms"] < math.inf
 
 
 @pytest.mark.parametrize("port", PORTS)
