@@ -979,6 +979,15 @@ TEST_F(XdpPortTest, TheVirtualMacFollowsTheClaimAndTheFilterDropsAStaleOne) {
   EXPECT_FALSE(poll_until([&] { return is_virtual_mac_at("a"); }, kSilenceMs));
 }
 
+TEST_F(XdpPortTest, ANodeWithoutTheClaimDropsAFloodedFrameForTheVirtualMac) {
+  const auto port = open_port("a");
+  server->send_ip(kVirtualMac, kOnLinkPoolAddress, 1);
+  server->send_ip(read_interface("a-out").mac, kOnLinkPoolAddress, 2);
+  Frame frame{};
+  ASSERT_TRUE(poll_until([&] { return port->get_queue().receive({&frame, 1}) == 1; }));
+  EXPECT_EQ(load_unaligned<iphdr>(frame.data + ETH_HLEN).id, 2);
+}
+
 TEST_F(XdpPortTest, AnswersArpForTheCurrentPool) {
   const auto port = open_primary("a", 1);
   port->set_pool({{kOnLinkServer, 32}});

@@ -239,6 +239,15 @@ TEST_P(OnLinkPool, ATakeoverNeedsNoArpFrameForItsAddresses) {
   EXPECT_LT(segment.measure_disruption_ms(1000), 30);
 }
 
+TEST_P(OnLinkPool, OnlyOneNodeForwardsAFloodedFrame) {
+  ASSERT_TRUE(segment.start_group());
+  segment.run_for(6 * kSecondNs);
+  const std::int64_t packet_count = segment.count_unforwarded_packets();
+  segment.get_switch(Side::kOutside).forget_addresses();
+  EXPECT_EQ(segment.measure_disruption_ms(2750), 0);
+  EXPECT_EQ(segment.count_unforwarded_packets(), packet_count);
+}
+
 TEST_P(OnLinkPool, ItsAddressesAreAnnouncedTwiceAndNotAtATakeover) {
   int announcement_count = 0;
   router.port.rx.filters = {[&](const port::EthernetFrame& frame) {

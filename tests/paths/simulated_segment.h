@@ -49,6 +49,8 @@ class SimulatedSegment {
   [[nodiscard]] NodeIndex get_owner() const;
   // How often that has changed, for any address.
   [[nodiscard]] int get_move_count() const { return move_count_; }
+  // The packets that the routers have sent, less those that a member has forwarded.
+  [[nodiscard]] std::int64_t count_unforwarded_packets() const { return packet_count_ - forwarded_count_; }
   [[nodiscard]] int get_handover_count() const { return handover_count_; }
   // The member's path fault or impairment.
   [[nodiscard]] std::string get_reason(NodeIndex member) const;
@@ -90,6 +92,7 @@ class SimulatedSegment {
   std::uint32_t packet_count_ = 0;
   std::map<std::uint32_t, MonotonicNs> undelivered_;  // The send time of each packet.
   std::map<Ipv4Address, port::MacAddress> owner_macs_;
+  std::int64_t forwarded_count_ = 0;
   int move_count_ = 0;
   int handover_count_ = 0;
 };

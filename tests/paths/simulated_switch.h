@@ -46,6 +46,7 @@ class SimulatedSwitch {
   SwitchPort& add_port() { return ports_.emplace_back(); }
   void send_frame(SwitchPort& source, Bytes frame);
   void deliver_due_frames();
+  void forget_addresses() { learned_ports_.clear(); }
 
   // These two make filters for the frames that `matches` selects.
   FrameFilter create_random_loss(double loss_ratio, FrameFilter matches = is_any_frame);

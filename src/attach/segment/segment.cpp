@@ -16,6 +16,8 @@ constexpr MonotonicNs kIdleStepIntervalNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kMinAnnouncementIntervalNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kMaxAnnouncementIntervalNs = 2 * kSecondNs;
 constexpr MonotonicNs kPoolRepetitionIntervalNs = 100 * kMillisecondNs;  // For each frame.
+// A node forwards for a claim that it has lost until the switch must have learned the next owner.
+constexpr MonotonicNs kVirtualMacGraceNs = 250 * kMillisecondNs;
 constexpr MonotonicNs kLearningFrameIntervalNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kGatewayProbeIntervalNs = kSecondNs;
 constexpr std::uint64_t kMaxUnansweredProbeCount = 3;
@@ -107,6 +109,12 @@ void Segment::set_pool(const AddressSet& pool) {
 }
 
 void Segment::set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, MonotonicNs now_ns) {
+  std::uint8_t virtual_mac_mask = 0;
+  for (std::size_t index = 0; index < kGroupSize; ++index) {
+    if ((claim_mask >> index & 1) != 0) virtual_mac_end_times_ns_[index] = now_ns + kVirtualMacGraceNs;
+    virtual_mac_mask |= (now_ns < virtual_mac_end_times_ns_[index]) << index;
+  }
+  source_mac_.set_virtual_mac_mask(virtual_mac_mask);
   const std::uint8_t previous_mask = claim_mask_.exchange(claim_mask);
   repeat_announcements(claim_expiry_ns_.exchange(expiry_ns) <= now_ns ? UINT8_MAX : ~previous_mask);
 }

@@ -124,6 +124,7 @@ class Segment final : public Task, public port::NextHopResolver {
   NeighbourSharer sharer_;
   PollWaker waker_;
   port::SourceMac source_mac_;
+  std::array<MonotonicNs, kGroupSize> virtual_mac_end_times_ns_{};  // By claim. Only set_claims() uses it.
   // The link thread's requests. Sequentially consistent: the task sees the claim that it is asked to
   // announce.
   std::atomic<MonotonicNs> claim_expiry_ns_{MonotonicNs{0}};

@@ -32,7 +32,13 @@ EthernetQueue::EthernetQueue(std::unique_ptr<DeviceQueue> device, const NextHopR
 std::size_t EthernetQueue::receive(std::span<Frame> frames) {
   retry_waiting_frames();
   token_ns_.set(kNoTokenNs);
-  return device_->receive(frames);
+  const std::span<Frame> received = frames.first(device_->receive(frames));
+  const auto drop_flooded_frame = [this](const Frame& frame) {
+    if (!sources_[to_index(Side::kOutside)]->is_for_other_node(frame.data)) return false;
+    release({&frame, 1});
+    return true;
+  };
+  return std::ranges::remove_if(received, drop_flooded_frame).begin() - received.begin();
 }
 
 FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {

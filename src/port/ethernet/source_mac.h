@@ -47,11 +47,22 @@ class alignas(kCacheLineBytes) SourceMac {
             : TokenMac{kVirtualTokenMacMarker, group_id_, htonl(claim_index << kTokenBits | token)});
   }
 
+  // Bit i: the node forwards the frames for the virtual MAC of claim i.
+  void set_virtual_mac_mask(std::uint8_t mask) {
+    if (virtual_mac_mask_.get() != mask) virtual_mac_mask_.set(mask);
+  }
+  // A switch that has forgotten a virtual MAC floods its frames to every node, and only one may forward them.
+  [[nodiscard]] bool is_for_other_node(const std::uint8_t* frame) const {
+    return frame[0] == kVirtualMacMarker && frame[1] == group_id_ &&
+           (virtual_mac_mask_.get() >> (frame[2] >> (kTokenBits - 24)) & 1) == 0;
+  }
+
  private:
   const MacAddress own_mac_;
   const std::uint8_t group_id_;
   const NodeIndex self_;
   Relaxed<std::uint32_t> token_;
+  Relaxed<std::uint8_t> virtual_mac_mask_;
 };
 
 }  // namespace ftnat::port
