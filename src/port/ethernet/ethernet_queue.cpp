@@ -38,7 +38,7 @@ std::size_t EthernetQueue::receive(std::span<Frame> frames) {
     release({&frame, 1});
     return true;
   };
-  return std::ranges::remove_if(received, drop_flooded_frame).begin() - received.begin();
+  return std::remove_if(received.begin(), received.end(), drop_flooded_frame) - received.begin();
 }
 
 FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
