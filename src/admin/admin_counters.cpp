@@ -16,14 +16,15 @@ struct SubscriberCounters {
 };
 
 // Those of the subscribers from first_index that have passed a packet.
-std::vector<SubscriberCounters> read_counters(const nat::NatState& state, std::uint32_t first_index) {
+std::vector<SubscriberCounters> read_counters(const nat::NatState& state, const nat::AddressRanges& numbering,
+                                              std::uint32_t first_index) {
   std::vector<SubscriberCounters> rows;
-  const std::uint32_t end_index = std::min(first_index + kScanSubscriberCount, state.numbering.get_count());
+  const std::uint32_t end_index = std::min(first_index + kScanSubscriberCount, numbering.get_count());
   for (std::uint32_t index = first_index; index < end_index; ++index) {
     const nat::CounterRow outbound = state.counters.load(nat::get_traffic_counter(index, Side::kInside));
     const nat::CounterRow inbound = state.counters.load(nat::get_traffic_counter(index, Side::kOutside));
     if (outbound.packet_count + inbound.packet_count == 0) continue;
-    rows.push_back({state.numbering.get_address(index), outbound, inbound});
+    rows.push_back({numbering.get_address(index), outbound, inbound});
   }
   return rows;
 }
@@ -39,9 +40,9 @@ nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
   std::uint64_t count = 0;
   for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
     std::vector<SubscriberCounters> rows;
-    node_.read_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
-      rows = read_counters(state, index);
-      end_index = state.numbering.get_count();
+    node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
+      rows = read_counters(state, policy.get_numbering(), index);
+      end_index = policy.get_numbering().get_count();
     });
     for (const auto& [address, outbound, inbound] : rows) {
       write_line(fmt::format(

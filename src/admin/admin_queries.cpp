@@ -90,7 +90,7 @@ std::string format_connection(const nat::Connection& connection, GroupTimeMs now
 
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
                                                 Ipv4Address address, GroupTimeMs now) {
-  const std::optional<std::uint32_t> index = state.numbering.find_index(address);
+  const std::optional<std::uint32_t> index = policy.get_numbering().find_index(address);
   if (!index) throw InputError(fmt::format("{} is not in nat.inside_prefixes", to_string(address)));
   const nat::SubscriberUsage& usage = state.subscribers.get_derived(*index);
   const nat::NatSettings& settings = policy.get_settings();

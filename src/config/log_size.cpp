@@ -31,7 +31,8 @@ std::size_t get_stream_bytes(const Config& config) {
   return std::min(log::Stream::kMaxCapacityBytes, std::bit_floor(max_batch_bytes / get_stream_count(config)));
 }
 
-std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::PolicyData* previous) {
+std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::PolicyData* previous,
+                                 std::size_t added_prefix_count) {
   nat::PolicyData data{.settings = settings, .added_mappings = settings.static_mappings};
   std::size_t range_count = settings.external_prefixes.size();
   if (previous != nullptr) {
@@ -48,13 +49,16 @@ std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::Po
         });
   }
   data.address_ranges.resize(range_count);
+  // Each range of subscribers can split an added prefix.
+  const std::size_t inside_count = previous != nullptr ? previous->subscriber_ranges.size() : 0;
+  data.subscriber_ranges.resize(inside_count * (added_prefix_count == 0 ? 1 : 2) + added_prefix_count);
   // A batch never wraps, so only one of under half the ring fits at every offset.
   return nat::encode_policy(data).size() * 9 / 4;
 }
 
 std::size_t get_required_log_bytes(const Config& config) {
   return std::max(kMinBatchesPerLog * kMinStreamBytes * get_stream_count(config),
-                  get_policy_log_bytes(config.nat, nullptr));
+                  get_policy_log_bytes(config.nat, nullptr, config.layout.inside_prefixes.size()));
 }
 
 }  // namespace ftnat::config

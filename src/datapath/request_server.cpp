@@ -167,7 +167,7 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
 }
 
 void RequestServer::prefetch_requests(std::span<const Request> requests) {
-  const std::uint32_t subscriber_count = executor_.get_state().numbering.get_count();
+  const std::uint32_t subscriber_count = executor_.get_state().subscribers.get_slot_count();
   for (const Request& request : requests.first(std::min(requests.size(), nat::kPrefetchGroupSize))) {
     prefetcher_.add_input(request.route_request.input,
                           request.subscriber < subscriber_count ? request.subscriber : nat::kNoIndex);

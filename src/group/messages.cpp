@@ -47,20 +47,48 @@ std::optional<Message> parse_message(Bytes payload) {
   return message;
 }
 
+constexpr std::size_t kSummaryBitmapBytes = sizeof(StateSummary) / 8;
+
+std::optional<StateSummary> decode_summary(Bytes value) {
+  std::size_t offset = kSummaryBitmapBytes;
+  if (value.size() < offset) return std::nullopt;
+  std::array<std::uint8_t, sizeof(StateSummary)> summary_bytes{};
+  for (std::size_t index = 0; index < summary_bytes.size(); ++index) {
+    if ((value[index / 8] >> index % 8 & 1) == 0) continue;
+    if (offset == value.size()) return std::nullopt;
+    summary_bytes[index] = value[offset++];
+  }
+  if (offset != value.size()) return std::nullopt;
+  return load_unaligned<StateSummary>(summary_bytes.data());
+}
+
+// Returns false if the heartbeat is truncated or a part is malformed.
+bool read_heartbeat_parts(Bytes payload, std::optional<StateSummary>& summary) {
+  const auto read_part = [&](HeartbeatTag tag, Bytes value) {
+    if (tag != HeartbeatTag::kStateSummary) return true;
+    summary = decode_summary(value);
+    return summary.has_value();
+  };
+  return payload.size() >= sizeof(Heartbeat) &&
+         visit_tagged_parts<HeartbeatTag>(payload.subspan(sizeof(Heartbeat)), read_part);
+}
+
 }  // namespace
 
 HeartbeatWithSummary::HeartbeatWithSummary(const Heartbeat& heartbeat, const StateSummary& summary) {
-  std::ranges::copy(get_object_bytes(heartbeat), bytes_.begin());
+  std::vector<std::uint8_t> value(kSummaryBitmapBytes);
   const Bytes summary_bytes = get_object_bytes(summary);
   for (std::size_t index = 0; index < summary_bytes.size(); ++index) {
     if (summary_bytes[index] == 0) continue;
-    bytes_[sizeof(Heartbeat) + index / 8] |= 1U << index % 8;
-    bytes_[size_bytes_++] = summary_bytes[index];
+    value[index / 8] |= 1U << index % 8;
+    value.push_back(summary_bytes[index]);
   }
+  std::ranges::copy(get_object_bytes(heartbeat), std::back_inserter(bytes_));
+  append_tagged_part(bytes_, HeartbeatTag::kStateSummary, value);
 }
 
 std::optional<Heartbeat> parse_heartbeat(Bytes payload) {
-  if (payload.size() != sizeof(Heartbeat) && !parse_state_summary(payload)) return std::nullopt;
+  if (std::optional<StateSummary> summary; !read_heartbeat_parts(payload, summary)) return std::nullopt;
   payload = payload.first(sizeof(Heartbeat));
   if (!std::ranges::equal(payload.last(kMaxByteValues.size()), kMaxByteValues, std::less_equal())) {
     return std::nullopt;
@@ -71,16 +99,8 @@ std::optional<Heartbeat> parse_heartbeat(Bytes payload) {
 }
 
 std::optional<StateSummary> parse_state_summary(Bytes heartbeat_payload) {
-  std::size_t offset = HeartbeatWithSummary::kMinBytes;
-  if (heartbeat_payload.size() < offset) return std::nullopt;
-  std::array<std::uint8_t, sizeof(StateSummary)> summary_bytes{};
-  for (std::size_t index = 0; index < summary_bytes.size(); ++index) {
-    if ((heartbeat_payload[sizeof(Heartbeat) + index / 8] >> index % 8 & 1) == 0) continue;
-    if (offset == heartbeat_payload.size()) return std::nullopt;
-    summary_bytes[index] = heartbeat_payload[offset++];
-  }
-  if (offset != heartbeat_payload.size()) return std::nullopt;
-  return load_unaligned<StateSummary>(summary_bytes.data());
+  std::optional<StateSummary> summary;
+  return read_heartbeat_parts(heartbeat_payload, summary) ? summary : std::nullopt;
 }
 
 std::optional<LoadingNotice> parse_loading_notice(Bytes payload) {
@@ -96,7 +116,10 @@ std::optional<Padding> parse_padding(Bytes payload) {
 }
 
 std::optional<Ack> parse_ack(Bytes payload) {
-  return payload.size() == sizeof(Ack) ? parse_message<Ack>(payload) : std::nullopt;
+  const auto ack = parse_message<Ack>(payload);
+  const auto skip_part = [](std::uint8_t /*tag*/, Bytes /*value*/) { return true; };
+  return ack && visit_tagged_parts<std::uint8_t>(payload.subspan(sizeof(Ack)), skip_part) ? ack
+                                                                                          : std::nullopt;
 }
 
 std::optional<RequestsHeader> parse_requests_header(Bytes payload) {

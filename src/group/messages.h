@@ -5,16 +5,19 @@
 // travels on the message connection: a BatchesHeader and batches one way, an Ack the other.
 // The workers' requests to the primary share that connection.
 //
-// While a node starts or fetches, and during a recovery, the sender's StateSummary follows the heartbeat.
+// Tagged parts may follow a heartbeat or an Ack. A receiver skips those that it does not know, so that a
+// later release can add some. The only one so far is the sender's StateSummary, while it starts or fetches
+// and during a recovery.
 #pragma once
 
 #include <optional>
 
+#include "base/tagged_parts.h"
 #include "group/member_options.h"
 
 namespace ftnat::group {
 
-constexpr std::uint32_t kGroupProtocolVersion = 4;
+constexpr std::uint32_t kGroupProtocolVersion = 5;
 constexpr std::uint8_t kNoNode = kGroupSize;
 constexpr int kHeartbeatsPerTimeout = 4;
 constexpr MonotonicNs kMinHeartbeatIntervalNs = 250 * kMicrosecondNs;
@@ -206,19 +209,21 @@ struct LoadingNotice {
   MessageKind kind = MessageKind::kLoading;
 };
 
+enum class HeartbeatTag : std::uint8_t { kStateSummary = 1 };
+
 // The summary is a bitmap of its bytes that are not 0, and then those bytes. So the packet fits an MTU of
 // 576, and a node whose links pass no more can still take part in a start.
 class HeartbeatWithSummary {
  public:
-  static constexpr std::size_t kMinBytes = sizeof(Heartbeat) + sizeof(StateSummary) / 8;
+  static constexpr std::size_t kMinBytes =
+      sizeof(Heartbeat) + kTaggedPartHeaderBytes + sizeof(StateSummary) / 8;
   static constexpr std::size_t kMaxBytes = kMinBytes + sizeof(StateSummary);
 
   HeartbeatWithSummary(const Heartbeat& heartbeat, const StateSummary& summary);
-  [[nodiscard]] Bytes get_bytes() const { return {bytes_.data(), size_bytes_}; }
+  [[nodiscard]] Bytes get_bytes() const { return bytes_; }
 
  private:
-  std::array<std::uint8_t, kMaxBytes> bytes_{};
-  std::size_t size_bytes_ = kMinBytes;
+  std::vector<std::uint8_t> bytes_;
 };
 
 // Each returns nothing for another kind, version or size, or for a field that is out of range.

@@ -139,7 +139,7 @@ Bytes encode_update_record(const StateRecord& record, const Connection& before, 
   record.input.is_hint = trailer.is_hint;
   record.input.key =
       header.has_key()
-          ? view.get_key(state.numbering)
+          ? view.get_key(state.get_numbering())
           : state.connections.load(part.slot).row.get_key(static_cast<Side>(header.parts.has_outside_key));
   if (!has_tcp_segment(record)) return packet::is_translated_protocol(record.input.key.protocol);
   if (trailer.row_record_bytes + get_segment_bytes(trailer) + sizeof trailer > bytes.size()) return false;

@@ -51,6 +51,7 @@ std::vector<peer::CompatibilityItem> get_compatibility_items(const config::Confi
                                        "endpoint_independent"};
   return {{"log format version", std::to_string(log::kLogFormatVersion)},
           {"snapshot format version", std::to_string(recovery::kSnapshotFormatVersion)},
+          peer::make_version_item("the format level", nat::kOldestFormatLevel, nat::kFormatLevel),
           {"nat.port_block_size", std::to_string(layout.port_block_size)},
           {"nat.inside_prefixes",
            fmt::format("{}(hash {:016x})", prefixes, recovery::compute_layout_hash(layout))},

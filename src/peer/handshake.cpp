@@ -3,13 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/errors.h"
 
 namespace ftnat::peer {
 namespace {
 
-constexpr std::uint8_t kProtocolVersion = 4;
+// Of the hello's own layout. What follows it has ranges of versions, so this need not change again.
+constexpr std::uint8_t kProtocolVersion = 5;
 constexpr std::size_t kMaxHelloBytes = std::size_t{256} << 10;
 
 // The parameters follow, and then the items' names and values, each ended by a zero byte.
@@ -26,6 +28,18 @@ static_assert(sizeof(HelloHeader) == 12);
 std::string describe_value(const std::vector<CompatibilityItem>& items, const std::string& name) {
   const auto item = std::ranges::find(items, name, &CompatibilityItem::name);
   return item == items.end() ? "not set" : '"' + item->value + '"';
+}
+
+// The two are results of describe_value().
+bool are_compatible(const std::string& left, const std::string& right) {
+  static const std::regex range_pattern(R"x("versions (\d{1,9}) to (\d{1,9})")x");
+  std::smatch left_range;
+  std::smatch right_range;
+  if (!std::regex_match(left, left_range, range_pattern) ||
+      !std::regex_match(right, right_range, range_pattern))
+    return left == right;
+  return std::max(std::stoul(left_range[1]), std::stoul(right_range[1])) <=
+         std::min(std::stoul(left_range[2]), std::stoul(right_range[2]));
 }
 
 std::vector<CompatibilityItem> parse_items(Bytes bytes) {
@@ -45,13 +59,17 @@ void append_bytes(std::vector<std::uint8_t>& buffer, const auto& bytes) {
 
 }  // namespace
 
+CompatibilityItem make_version_item(std::string name, unsigned oldest_version, unsigned newest_version) {
+  return {std::move(name), fmt::format("versions {} to {}", oldest_version, newest_version)};
+}
+
 std::optional<std::string> find_incompatibility(const std::vector<CompatibilityItem>& local_items,
                                                 const std::vector<CompatibilityItem>& peer_items) {
   for (const auto* items : {&local_items, &peer_items}) {
     for (const CompatibilityItem& item : *items) {
       const std::string local_value = describe_value(local_items, item.name);
       const std::string peer_value = describe_value(peer_items, item.name);
-      if (local_value != peer_value) {
+      if (!are_compatible(local_value, peer_value)) {
         return fmt::format("{} is {} on this node and {} on the peer", item.name, local_value, peer_value);
       }
     }

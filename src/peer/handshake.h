@@ -22,6 +22,9 @@ struct CompatibilityItem {
   std::string value;
 };
 
+// An item on which two ends agree if they have a version in common, so that releases can run side by side.
+CompatibilityItem make_version_item(std::string name, unsigned oldest_version, unsigned newest_version);
+
 // Names the first item that differs, with both values.
 std::optional<std::string> find_incompatibility(const std::vector<CompatibilityItem>& local_items,
                                                 const std::vector<CompatibilityItem>& peer_items);

@@ -62,7 +62,7 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
         history.is_from_one_state == log::History::kNoIntactState ||
         (history.is_from_one_state != 0 && !previous->get_data().history.is_unreplicated());
     policy = nat::derive_recovery_policy(rows_, end.group_time_ms, has_unknown_ports);
-  } else if (previous && previous->get_data().max_connections != rows_.layout.max_connections) {
+  } else if (previous && !nat::has_logged_layout(rows_, *previous)) {
     policy = nat::derive_policy(rows_, previous->get_settings(), {});
   }
   if (policy) policy = policy->replace_history(rows_.layout, history);

@@ -177,7 +177,7 @@ bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::si
   const auto lane_records = get_first_elements(division.lane_records, lane_count);
   for (RecordList& records : lane_records) records.clear();
   division.rule_records.clear();
-  const std::uint32_t subscriber_count = state_.numbering.get_count();
+  const std::uint32_t subscriber_count = state_.get_numbering().get_count();
   const std::uint32_t numbering_id = state_.get_policy().get_data().slot_numbering_id;
   bool is_valid = true;
   for (const log::BatchView batch : batches) {

@@ -31,7 +31,7 @@ class GroupPrefetcher {
       if (header.has_slot) {
         list_.add_write(state.connections.locate(record.view.get_slot_part().slot));
       } else if (change != nat::ConnectionChange::kNone) [[unlikely]] {
-        list_.add_read(index_.locate(index_.compute_hash(record.view.get_key(state.numbering))));
+        list_.add_read(index_.locate(index_.compute_hash(record.view.get_key(state.get_numbering()))));
       }
       insertions_.add_record(record, change == nat::ConnectionChange::kInsert);
       removals_.add_record(record, (change == nat::ConnectionChange::kRemove) & (header.has_slot != 0));
@@ -43,7 +43,7 @@ class GroupPrefetcher {
   // The lines that the records name.
   void prefetch_named_lines() {
     for (const LoggedRecord* record : insertions_.get_records()) {
-      const nat::Connection connection = record->view.get_inserted_keys(state_.numbering);
+      const nat::Connection connection = record->view.get_inserted_keys(state_.get_numbering());
       for (const Side side : {Side::kInside, Side::kOutside}) {
         hashes_[hash_count_] = index_.compute_hash(connection.get_key(side));
         list_.add_write(index_.locate(hashes_[hash_count_++]));

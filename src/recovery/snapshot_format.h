@@ -11,7 +11,7 @@
 #include <optional>
 #include <vector>
 
-#include "nat/policy/settings.h"
+#include "nat/policy/policy.h"
 
 namespace ftnat::recovery {
 
@@ -74,5 +74,12 @@ inline Bytes get_policy_bytes(const Chunk& start_chunk) {
 
 // Covers the parts of the layout that give the rows their meaning: the inside prefixes and the block size.
 std::uint64_t compute_layout_hash(const nat::NatLayout& layout);
+// Whether the tables of `layout` can hold the snapshot. A policy that numbers no subscribers, like those
+// before version 5, needs the same layout hash.
+inline bool fits_layout(const SnapshotInfo& info, const nat::PolicyData& policy,
+                        const nat::NatLayout& layout) {
+  return policy.subscriber_ranges.empty() ? info.layout_hash == compute_layout_hash(layout)
+                                          : nat::fits_layout(policy, layout);
+}
 
 }  // namespace ftnat::recovery

@@ -34,11 +34,8 @@ SnapshotInfo read_snapshot_info(const nat::NatState& state, Bytes start_chunk) {
       info->policy_batch > info->position.batch) {
     throw describe_invalid_chunk(0);
   }
-  if (info->layout_hash != compute_layout_hash(state.layout) ||
-      info->connection_end_slot > state.connections.get_slot_count()) {
-    throw SnapshotError(
-        "the snapshot is of other nat.inside_prefixes, nat.port_block_size or nat.max_connections");
-  }
+  if (info->connection_end_slot > state.connections.get_slot_count())
+    throw SnapshotError("the snapshot is of a larger nat.max_connections");
   return *info;
 }
 
@@ -47,9 +44,12 @@ std::shared_ptr<nat::Policy> read_snapshot_policy(const nat::NatState& state, By
   const auto previous = state.share_policy();
   auto data = nat::decode_policy(get_policy_bytes(chunk), previous.get());
   if (!data) throw describe_invalid_chunk(0);
+  const SnapshotInfo info = parse_snapshot_info(start_chunk).value();
+  if (!fits_layout(info, *data, state.layout))
+    throw SnapshotError("the snapshot is of other nat.inside_prefixes or another nat.port_block_size");
   auto policy =
       std::make_shared<nat::Policy>(state.layout, std::move(*data), state.share_last_policy().get());
-  policy->set_batch(load_unaligned<BatchIndex>(&chunk.payload[offsetof(SnapshotInfo, policy_batch)]));
+  policy->set_batch(info.policy_batch);
   return policy;
 } catch (const InputError& error) {
   throw SnapshotError(error.what());

@@ -14,7 +14,7 @@ inline std::uint64_t estimate_snapshot_bytes(const nat::NatState& rows) {
   for (std::uint32_t index = 0; index < rows.pool.get_address_count(); ++index)
     block_count += rows.pool.addresses.get_derived(index).owned_block_count.get();
   return rows.slots.get_used_count() * kConnectionBytes + block_count * kBlockBytes +
-         std::min<std::uint64_t>(block_count, rows.numbering.get_count()) * kSubscriberBytes;
+         std::min<std::uint64_t>(block_count, rows.subscribers.get_slot_count()) * kSubscriberBytes;
 }
 
 }  // namespace ftnat::recovery

@@ -11,10 +11,12 @@
 namespace ftnat::recovery {
 namespace {
 
-// Throws InputError, since ignoring that state would lose it.
-void check_format_level(Bytes encoded_policy) {
+// Without its rules. Empty if it is invalid. Throws InputError for a later level, since ignoring that state
+// would lose it.
+std::optional<nat::PolicyData> read_policy(Bytes encoded_policy) {
+  if (auto policy = nat::decode_policy_without_rules(encoded_policy)) return policy;
   const std::uint16_t level = nat::decode_format_level(encoded_policy);
-  if (level <= nat::kFormatLevel) return;
+  if (level <= nat::kFormatLevel) return std::nullopt;
   throw InputError(
       fmt::format("the saved state has format level {}, and this release reads levels up to {}; start the "
                   "release that wrote it",
@@ -32,10 +34,24 @@ class StateLoader {
         format_version_(format_version) {}
 
   LoadResult load(nat::NatState& state) {
-    find_snapshot_chain();
-    if (!chain_.empty() && chain_[0].info.layout_hash != compute_layout_hash(state.layout)) {
+    find_snapshot_chain(state.layout);
+    if (!std::ranges::all_of(chain_, &Snapshot::fits_layout)) throw describe_other_layout();
+    try {
+      return load_into(state);
+    } catch (const OtherLayoutError&) {
+      state.clear();
       throw describe_other_layout();
     }
+  }
+
+ private:
+  struct Snapshot {
+    StateFile file;
+    SnapshotInfo info;
+    bool fits_layout = false;
+  };
+
+  LoadResult load_into(nat::NatState& state) {
     if (chain_.empty() || chain_[0].info.max_connections <= state.layout.max_connections)
       return load_files(state);
     // Increments refer to slots, and the log may need the room, so both are applied at the saved size.
@@ -48,21 +64,18 @@ class StateLoader {
     return result;
   }
 
- private:
-  struct Snapshot {
-    StateFile file;
-    SnapshotInfo info;
-  };
-
-  void find_snapshot_chain() {
+  void find_snapshot_chain(const nat::NatLayout& layout) {
     for (const StateFile& file : state_files_) {
       if (file.is_log) continue;
       std::optional<SnapshotInfo> info;
+      bool is_fitting = true;
       try {
         files_.read_file(file.name, [&](Bytes bytes) {
           info = parse_snapshot_info(bytes);
           if (info && load_unaligned<ChunkHeader>(bytes.data()).version != format_version_) info.reset();
-          if (info) check_format_level(get_policy_bytes(parse_chunk(bytes).value()));
+          if (!info) return;
+          const auto policy = read_policy(get_policy_bytes(parse_chunk(bytes).value()));
+          is_fitting = !policy || fits_layout(*info, *policy, layout);
         });
       } catch (const std::system_error& error) {
         read_error_ = error.what();
@@ -76,7 +89,7 @@ class StateLoader {
       if (info->base_batch == 0 || (!chain_.empty() && chain_.back().file.log_id == file.log_id &&
                                     chain_.back().info.slot_layout_id == info->slot_layout_id &&
                                     chain_.back().info.position.batch == info->base_batch)) {
-        chain_.push_back({file, *info});
+        chain_.push_back({file, *info, is_fitting});
       }
     }
   }
@@ -116,7 +129,8 @@ class StateLoader {
   LoadResult load_files(nat::NatState& state) {
     for (bool uses_log = true; !chain_.empty();) {
       if (!load_snapshots(state)) continue;
-      const auto& [file, info] = chain_.back();
+      const StateFile& file = chain_.back().file;
+      const SnapshotInfo& info = chain_.back().info;
       StatePosition end{info.position, info.group_time_ms};
       // Another load might get further in damaged files, and would then join two different logs.
       if (!uses_log || load_log(state, end)) {
@@ -162,7 +176,7 @@ class StateLoader {
     bool is_consistent = true;
     const auto load_file = [&](Bytes bytes) {
       LogPosition predecessor = end.position;
-      const std::vector<log::BatchView> batches = parse_next_batches(bytes, end);
+      const std::vector<log::BatchView> batches = parse_next_batches(bytes, state.layout, end);
       is_consistent = applier.apply_batches(batches, options_);
       if (!is_consistent) return;
       fold_counters(state.counters, batches);
@@ -183,7 +197,8 @@ class StateLoader {
 
   // The batches of a log file that follow `end`, which it advances. A file ends at its first torn or corrupt
   // batch. Batches after a gap never follow `end`.
-  std::vector<log::BatchView> parse_next_batches(Bytes bytes, StatePosition& end) {
+  std::vector<log::BatchView> parse_next_batches(Bytes bytes, const nat::NatLayout& layout,
+                                                 StatePosition& end) {
     std::vector<log::BatchView> batches;
     for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
       const log::BatchHeader header = batch->get_header();
@@ -191,7 +206,10 @@ class StateLoader {
       last_seen_batch_ = std::max(last_seen_batch_, header.position.batch);
       if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
         continue;
-      if (header.kind == log::BatchKind::kPolicy) check_format_level(batch->get_body());
+      const auto policy =
+          header.kind == log::BatchKind::kPolicy ? read_policy(batch->get_body()) : std::nullopt;
+      if (policy && !nat::fits_layout(*policy, layout))
+        throw OtherLayoutError("the log has more subscribers");
       batches.push_back(*batch);
       end = {header.position, header.group_time_ms};
     }

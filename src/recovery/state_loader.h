@@ -28,7 +28,7 @@ struct LoadResult {
   }
 };
 
-// A saved state has other inside prefixes or another block size, so only this much of it can be read.
+// A saved state has a subscriber outside the inside prefixes, or another block size. Only this much is read.
 struct OtherLayoutError : InputError {
   using InputError::InputError;
 

@@ -79,7 +79,7 @@ void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, const log::Hist
   for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
     if (!pool.is_allocated(block)) continue;
     const std::uint16_t first_port = pool.get_first_port(block);
-    events.push_back({0, rows_.numbering.get_address(pool.get_owner(block)),
+    events.push_back({0, policy->get_numbering().get_address(pool.get_owner(block)),
                       policy->get_address(pool.get_address_index(block)), first_port,
                       static_cast<std::uint16_t>(first_port + pool.get_block_size() - 1)});
   }

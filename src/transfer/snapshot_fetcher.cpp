@@ -17,7 +17,7 @@ constexpr double kIncrementLagRatio = 0.5;
 // A full snapshot of full tables, if each subscriber has sent and received and has one port block.
 std::size_t estimate_snapshot_bytes(const nat::NatState& rows) {
   return std::size_t{rows.layout.max_connections} * (5 + sizeof(nat::Connection)) +
-         std::min<std::size_t>(rows.numbering.get_count(), rows.layout.max_connections) * 80;
+         std::min<std::size_t>(rows.subscribers.get_slot_count(), rows.layout.max_connections) * 80;
 }
 
 }  // namespace

@@ -236,7 +236,7 @@ class ReloadProperty : public Stateful {
     };
     for (auto& [first_port, block] : blocks_) {
       const std::set<Endpoint> ports =
-          list_dynamic_ports(get_state().numbering.get_address(block.subscriber));
+          list_dynamic_ports(get_state().get_numbering().get_address(block.subscriber));
       const Endpoint last_port{first_port.address,
                                static_cast<std::uint16_t>(first_port.port + layout.port_block_size - 1)};
       if (block.has_mapping && ports.lower_bound(first_port) == ports.upper_bound(last_port)) {

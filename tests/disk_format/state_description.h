@@ -34,7 +34,7 @@ inline std::string describe_state(const nat::NatState& state, LogPosition positi
         to_string(Endpoint{row.remote_address, row.remote_port}), row.flags, GroupTimeMs{row.deadline_ms},
         fmt::join(std::bit_cast<std::array<std::uint32_t, 4>>(row.tcp), " ")));
   }
-  for (std::uint32_t index = 0; index < state.numbering.get_count(); ++index) {
+  for (std::uint32_t index = 0; index < state.get_numbering().get_count(); ++index) {
     const nat::SubscriberRow row = state.subscribers.load(index).row;
     const auto sets = state.reservations.load(index).row.sets;
     lines.push_back(

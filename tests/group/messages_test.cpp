@@ -30,5 +30,22 @@ TEST(HeartbeatWithSummaryTest, AnotherSizeIsRefused) {
   }
 }
 
+TEST(GroupMessages, AnUnknownTaggedPartIsSkipped) {
+  const auto add_part = [](Bytes message) {
+    std::vector bytes(message.begin(), message.end());
+    append_tagged_part(bytes, 9, get_object_bytes(UINT64_MAX));
+    return bytes;
+  };
+  const Heartbeat heartbeat{.sequence = 7};
+  EXPECT_EQ(parse_heartbeat(add_part(get_object_bytes(heartbeat))).value().sequence, 7U);
+  EXPECT_FALSE(parse_state_summary(add_part(get_object_bytes(heartbeat))));
+  const auto payload = add_part(HeartbeatWithSummary(heartbeat, {.position = {3, 500}}).get_bytes());
+  EXPECT_EQ(parse_heartbeat(payload).value().sequence, 7U);
+  EXPECT_EQ(parse_state_summary(payload).value().position.batch, 500);
+  const auto ack = add_part(get_object_bytes(Ack{.session = 5}));
+  EXPECT_EQ(parse_ack(ack).value().session, 5U);
+  EXPECT_FALSE(parse_ack(Bytes(ack).first(ack.size() - 1)));
+}
+
 }  // namespace
 }  // namespace ftnat::group

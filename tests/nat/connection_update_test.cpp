@@ -37,8 +37,8 @@ class ConnectionUpdateTest : public testing::TestWithParam<int> {
     const std::uint32_t subscriber = draw_below(2);
     StateRecord record{.subscriber = subscriber, .time_ms = time_ms};
     packet::FlowInput& input = record.input;
-    input.key = {state_.numbering.get_address(subscriber), Ipv4Address{0xC6130001 + draw_below(2)}, 1000, 80,
-                 std::array{kTcp, kTcp, kTcp, kUdp, kIcmp}[draw_below(5)]};
+    input.key = {state_.get_numbering().get_address(subscriber), Ipv4Address{0xC6130001 + draw_below(2)},
+                 1000, 80, std::array{kTcp, kTcp, kTcp, kUdp, kIcmp}[draw_below(5)]};
     const auto [slot, version] = state_.find_connection(input.key);
     if (slot != kNoSlot && draw_below(2) == 0) input.key = version.row.get_key(Side::kOutside);
     if (input.key.protocol == kTcp) input.tcp = draw_segment();

@@ -1,4 +1,5 @@
-// A node that has saved its state with a larger nat.max_connections goes back to a smaller one.
+// A node that has saved its state with a larger nat.max_connections goes back to a smaller one, and a
+// group gets more subscribers.
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -66,6 +67,23 @@ TEST_F(OperationsTableSize, AGroupShrinksOnlyIfItsConnectionsFit) {
   set_max_connections(100);
   restart_group();
   EXPECT_EQ(send_datagrams({reply}, Side::kOutside).size(), 1U);
+  EXPECT_EQ(run_json_command({"subscriber", "100.64.7.208"})["outbound"]["packets"], 1);
+}
+
+TEST_F(OperationsTableSize, AGroupKeepsItsConnectionsAndCountersWhenItGetsAnInsidePrefix) {
+  start_group();
+  const Datagram reply = fill_table();
+  stop_nodes({0, 1, 2});
+  config_.layout.inside_prefixes.insert(config_.layout.inside_prefixes.begin(), {{0x0A000000}, 24});
+  write_config();
+  restart_group();
+  Datagram request = make_requests(0, 1).at(0);
+  request.source.address = {0x0A000001};
+  const Datagram new_reply{kServer, send_datagrams({request}, Side::kInside).at(0).source};
+  const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
+  EXPECT_EQ(run_command({"switchover", "--to", config_.nodes[replica].name}).exit_code, 0);
+  EXPECT_EQ(send_datagrams({reply}, Side::kOutside).at(0).destination, make_requests(2000, 1).at(0).source);
+  EXPECT_EQ(send_datagrams({new_reply}, Side::kOutside).at(0).destination, request.source);
   EXPECT_EQ(run_json_command({"subscriber", "100.64.7.208"})["outbound"]["packets"], 1);
 }
 

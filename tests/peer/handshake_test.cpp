@@ -50,6 +50,18 @@ TEST_F(HandshakeTest, CarriesAHelloOfManyRecordsInBothDirections) {
   EXPECT_NE(find_incompatibility(hello.items, pair.acceptor.get_peer_hello().items), std::nullopt);
 }
 
+TEST(CompatibilityItems, RangesOfVersionsMustOverlap) {
+  const auto find_difference = [](const CompatibilityItem& item) {
+    return find_incompatibility({make_version_item("level", 9, 10)}, {item}).value_or("");
+  };
+  for (const auto& [oldest, newest] : {std::pair{9, 10}, {8, 9}, {10, 11}, {0, 100}})
+    EXPECT_EQ(find_difference(make_version_item("level", oldest, newest)), "");
+  EXPECT_EQ(find_difference(make_version_item("level", 11, 12)),
+            R"(level is "versions 9 to 10" on this node and "versions 11 to 12" on the peer)");
+  EXPECT_NE(find_difference(make_version_item("level", 7, 8)), "");
+  EXPECT_NE(find_difference({"level", "9"}), "");
+}
+
 TEST_F(HandshakeTest, FailsWithAnyDamagedByte) {
   const Hello hello{Purpose::kBulk, {{"format", "1"}}, {7}};
   HandshakePair intact_pair(dialer_, acceptor_, hello);

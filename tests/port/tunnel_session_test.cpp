@@ -154,6 +154,17 @@ TEST_F(TunnelSessionTest, IgnoresAReportThatIsNotTheLatest) {
   EXPECT_EQ(exchange_report(session, {}).fence_epoch, 0U);
 }
 
+TEST_F(TunnelSessionTest, TakesAReportThatALaterReleaseHasExtended) {
+  TunnelSession session = start_session();
+  struct {
+    NodeReport report = kPrimaryReport;
+    std::uint64_t addition = UINT64_MAX;
+  } message;
+  message.report.counter = ++report_counter_;
+  session.send_message(control_socket_, 0, get_object_bytes(message));
+  EXPECT_EQ(exchange_report(session, {}).fence_epoch, kEpoch);
+}
+
 TEST_F(TunnelSessionTest, ANewSessionInvalidatesTheOldReports) {
   TunnelSession old_session = start_session();
   exchange_report(old_session, {});

@@ -70,7 +70,7 @@ std::vector<std::uint8_t> get_event_bytes(log::BatchView batch) {
 // The digest leaves these batches out. An earlier one would let a packet leave before its port is on the
 // disks.
 void expect_no_earlier_reservation_batch(const nat::NatState& loaded, const nat::NatState& primary) {
-  for (std::uint32_t subscriber = 0; subscriber < primary.numbering.get_count(); ++subscriber) {
+  for (std::uint32_t subscriber = 0; subscriber < primary.get_numbering().get_count(); ++subscriber) {
     const auto [row, batch] = loaded.reservations.load(subscriber);
     const auto [expected_row, expected_batch] = primary.reservations.load(subscriber);
     EXPECT_GE(row.unsynced_batch, expected_row.unsynced_batch);
@@ -145,6 +145,30 @@ TEST(DiskLog, ALaterFormatLevelIsRefusedInTheLogAndInASnapshot) {
     nat::NatState loaded(state.layout, 1);
     EXPECT_THROW(load_state(*run.files, loaded), InputError);
   }
+}
+
+TEST(DiskLog, LoadsUnderMoreInsidePrefixesAndIsRefusedUnderFewer) {
+  DiskLogRun run(Role::kPrimary, 64, 1);
+  for (int step = 0; step < 50; ++step)
+    run.primary.run_step([&](log::BatchView batch) { run.write_batch(batch); });
+  nat::NatLayout layout = run.primary.state.layout;
+  layout.inside_prefixes.insert(layout.inside_prefixes.begin(), {{0x0A000000}, 24});
+  nat::NatState grown(layout, 1);
+  const LogPosition position = load_state(*run.files, grown).end.position;
+  ASSERT_EQ(position, run.primary.log.get_position());
+  EXPECT_EQ(grown.compute_digest(), run.primary.state.compute_digest());
+
+  // Only the log has the added subscribers.
+  const auto policy = nat::derive_policy(grown, grown.get_policy().get_settings(), {});
+  const auto batch = log::build_batch({.kind = log::BatchKind::kPolicy, .position = {1, position.batch + 1}},
+                                      nat::encode_policy(policy->get_data()));
+  run.write_batch(log::BatchView(batch.data()));
+  nat::NatState loaded(layout, 1);
+  load_state(*run.files, loaded);
+  EXPECT_EQ(loaded.get_numbering().find_index({0x0A000000}), 32U);
+  nat::NatState smaller(run.primary.state.layout, 1);
+  EXPECT_THROW(load_state(*run.files, smaller), OtherLayoutError);
+  EXPECT_EQ(smaller.share_policy(), nullptr);
 }
 
 // The new filtering mode would refuse some of the logged inbound connections.
@@ -286,7 +310,7 @@ TEST_F(RowLoaderTest, AConnectionEventHasAllThreeEndpoints) {
                                 .connection = row};
   nat::StateRecordBuffer buffer;
   const auto record = nat::RowRecordView::parse(nat::encode_state_record({}, changes, 64, buffer)).value();
-  EXPECT_EQ(record.get_inserted_keys(state_.numbering), row);
+  EXPECT_EQ(record.get_inserted_keys(state_.get_numbering()), row);
   EXPECT_TRUE(load_changes(changes));
   EXPECT_EQ(state_.slots.get_used_count(), 0U);
 }

@@ -46,7 +46,7 @@ class SnapshotDiffTest : public testing::TestWithParam<nat::Filtering> {
   BatchIndex cut_ = 0;
 };
 
-// Replay reads every index, and moves the replica's connections to other slots than the primary's.
+// Replay reads every index.
 TEST_P(SnapshotDiffTest, TheStateIsReadyToReplayAfterEachSnapshot) {
   load_snapshot(replica_, advance_primary(100, 0));
   for (int round = 0; round < 3; ++round) {

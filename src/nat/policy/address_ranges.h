@@ -51,7 +51,7 @@ class AddressRanges {
   std::uint32_t count_ = 0;
 };
 
-// A subscriber is its address's index in the inside prefixes, which are disjoint.
+// Numbers the addresses of disjoint prefixes in their sorted order.
 class AddressNumbering : public AddressRanges {
  public:
   explicit AddressNumbering(std::vector<Ipv4Prefix> prefixes);

@@ -48,7 +48,53 @@ void merge_oldest_limits(std::vector<ReplacedLimits>& limits) {
   limits[1] = upper;
 }
 
+std::vector<PoolRange> list_inside_ranges(const NatLayout& layout) {
+  std::vector<PoolRange> ranges;
+  for (const Ipv4Prefix& prefix : layout.inside_prefixes)
+    ranges.push_back({prefix.address, static_cast<std::uint32_t>(prefix.get_address_count())});
+  return ranges;
+}
+
+// The addresses of `ranges` that `excluded` lacks, as sorted ranges of which no two are adjacent.
+std::vector<PoolRange> subtract_ranges(std::vector<PoolRange> ranges, std::vector<PoolRange> excluded) {
+  const auto get_end = [](const PoolRange& range) { return std::uint64_t{range.first.value} + range.count; };
+  std::ranges::sort(ranges, {}, &PoolRange::first);
+  std::ranges::sort(excluded, {}, &PoolRange::first);
+  std::vector<PoolRange> rest;
+  auto next = excluded.begin();
+  for (const PoolRange& range : ranges) {
+    for (std::uint64_t first = range.first.value; first < get_end(range);) {
+      while (next != excluded.end() && get_end(*next) <= first) ++next;
+      if (next != excluded.end() && next->first.value <= first) {
+        first = get_end(*next);
+        continue;
+      }
+      const std::uint64_t end = next == excluded.end()
+                                    ? get_end(range)
+                                    : std::min<std::uint64_t>(get_end(range), next->first.value);
+      if (rest.empty() || get_end(rest.back()) != first)
+        rest.push_back({{static_cast<std::uint32_t>(first)}});
+      rest.back().count += end - first;
+      first = end;
+    }
+  }
+  return rest;
+}
+
 }  // namespace
+
+std::vector<PoolRange> extend_subscriber_ranges(std::vector<PoolRange> ranges, const NatLayout& layout) {
+  std::ranges::copy(subtract_ranges(list_inside_ranges(layout), ranges), std::back_inserter(ranges));
+  return ranges;
+}
+
+bool fits_layout(const PolicyData& data, const NatLayout& layout) {
+  const auto has_block_size = [&](const BlockRange& range) {
+    return range.block_size == layout.port_block_size;
+  };
+  return std::ranges::all_of(data.block_ranges, has_block_size) &&
+         subtract_ranges(data.subscriber_ranges, list_inside_ranges(layout)).empty();
+}
 
 std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
   return std::min(kMaxExternalAddressCount, kMaxBlockCount / (kDynamicPortCount / layout.port_block_size));
@@ -67,12 +113,17 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
       max_connections_(data_.max_connections == 0 ? layout.max_connections
                                                   : std::min(data_.max_connections, layout.max_connections)),
       timeouts_(build_timeout_table(data_.settings.timeouts)),
-      subscribers_(layout.inside_prefixes),
+      subscriber_ranges_(data_.subscriber_ranges.empty() ? extend_subscriber_ranges({}, layout)
+                                                         : data_.subscriber_ranges),
       exempt_prefixes_(remove_nested_prefixes(data_.settings.exempt_destinations)),
       firewall_(previous != nullptr &&
                         previous->get_settings().firewall_rules == data_.settings.firewall_rules
                     ? previous->firewall_
                     : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
+  if (!fits_layout(data_, layout))
+    throw InputError("the policy has other nat.inside_prefixes or another nat.port_block_size");
+  for (const PoolRange& range : subscriber_ranges_) subscribers_.add_range(range.first, range.count);
+  if (!subscribers_.finish_ranges()) throw InputError("nat.inside_prefixes: an address is listed twice");
   for (const PoolRange& range : data_.address_ranges) {
     check_address_count(layout, address_states_.size() + range.count);
     addresses_.add_range(range.first, range.count);

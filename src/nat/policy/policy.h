@@ -1,5 +1,6 @@
-// The configuration as replicated state: the settings, the numbering of the external addresses and the key of
-// the port hash, with the look-up structures for them. Immutable once installed. A policy batch replaces it.
+// The configuration as replicated state: the settings, the numbering of subscribers and addresses and the key
+// of the port hash, with the look-up structures for them. Immutable once installed. A policy batch replaces
+// it.
 #pragma once
 
 #include <algorithm>
@@ -20,8 +21,9 @@ namespace ftnat::nat {
 
 constexpr std::uint32_t kBlockIndexBitCount = 28;
 
-// The highest PolicyData::format_level that this release reads and writes.
+// The values of PolicyData::format_level at which this release can run: its own, and the one before.
 constexpr std::uint16_t kFormatLevel = 0;
+constexpr std::uint16_t kOldestFormatLevel = std::max(kFormatLevel - 1, 0);
 
 using HashKey = std::array<std::uint8_t, 16>;
 
@@ -29,10 +31,23 @@ using HashKey = std::array<std::uint8_t, 16>;
 // address can take its index.
 enum class AddressState : std::uint8_t { kActive, kDraining, kRetired };
 
+// Consecutive addresses with consecutive indexes, which continue those of the range before it.
 struct PoolRange {
   Ipv4Address first;
   std::uint32_t count = 0;
   AddressState state = AddressState::kActive;
+  bool operator==(const PoolRange&) const = default;
+};
+
+// The port blocks of consecutive address indexes, which continue those of the range before it. At format
+// level 0 one range has all addresses, in pool 0 and from block 0.
+struct BlockRange {
+  std::uint32_t address_count = 0;
+  std::uint16_t pool = 0;
+  std::uint16_t block_size = 0;
+  std::uint32_t first_block = 0;
+  std::uint32_t first_group = 0;
+  bool operator==(const BlockRange&) const = default;
 };
 
 // See recovery_quarantine.h.
@@ -84,7 +99,16 @@ struct PolicyData {
   std::uint32_t max_connections = 0;  // The limit. Each node's capacity is its own NatLayout's.
   // Changes when a load moves the connections to other slots. Records apply only under their own ID.
   std::uint32_t slot_numbering_id = 0;
+  // Numbers the subscribers, and only grows at its end. Empty: the NatLayout's inside prefixes, sorted.
+  std::vector<PoolRange> subscriber_ranges;
+  std::vector<BlockRange> block_ranges;  // Empty: the NatLayout's block size.
 };
+
+// `ranges`, and then the addresses of the layout's inside prefixes that they lack.
+std::vector<PoolRange> extend_subscriber_ranges(std::vector<PoolRange> ranges, const NatLayout& layout);
+// Whether the tables of `layout` can hold a state with this policy: its inside prefixes have every
+// subscriber, and the block size is the same. A policy without those two sections fits.
+bool fits_layout(const PolicyData& data, const NatLayout& layout);
 
 // What a policy before `batch` demanded of a steady packet.
 struct ReplacedLimits {
@@ -116,7 +140,8 @@ std::uint16_t decode_format_level(Bytes bytes);
 
 class Policy {
  public:
-  // Throws InputError if the pool has more addresses or port blocks than the tables can number.
+  // Throws InputError unless fits_layout(), or if the pool has more addresses or port blocks than the tables
+  // can number.
   // It shares the compiled rules of `previous` if they are equal.
   Policy(const NatLayout& layout, PolicyData data, const Policy* previous = nullptr);
   static std::uint32_t get_max_address_count(const NatLayout& layout);
@@ -154,6 +179,10 @@ class Policy {
     return {data_.settings.outside_mtu, data_.settings.inside_mtu};
   }
 
+  // From an inside address to its subscriber's index, and back.
+  [[nodiscard]] const AddressRanges& get_numbering() const { return subscribers_; }
+  // The layout's, if the data has none.
+  [[nodiscard]] const std::vector<PoolRange>& get_subscriber_ranges() const { return subscriber_ranges_; }
   [[nodiscard]] bool is_inside(Ipv4Address address) const {
     return subscribers_.find_index(address).has_value();
   }
@@ -195,7 +224,8 @@ class Policy {
   BatchIndex batch_ = 0;
   std::uint32_t max_connections_;
   TimeoutTable timeouts_;
-  AddressNumbering subscribers_;
+  std::vector<PoolRange> subscriber_ranges_;
+  AddressRanges subscribers_;
   std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.
   std::shared_ptr<const Firewall> firewall_;
   std::vector<AddressState> address_states_;

@@ -76,12 +76,15 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
+  const std::vector<PoolRange> address_ranges = number_addresses(state, previous.get(), settings);
+  BlockRange block_range{.block_size = static_cast<std::uint16_t>(state.layout.port_block_size)};
+  for (const PoolRange& range : address_ranges) block_range.address_count += range.count;
   return std::make_shared<Policy>(
       state.layout,
       PolicyData{
           .hash_key = previous ? previous->get_data().hash_key : hash_key,
           .settings = settings,
-          .address_ranges = number_addresses(state, previous.get(), settings),
+          .address_ranges = address_ranges,
           .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
           .added_mappings = subtract_mappings(settings, previous_settings),
@@ -90,8 +93,16 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .history = previous ? previous->get_data().history : log::History(),
           .format_level = previous ? previous->get_data().format_level : kFormatLevel,
           .max_connections = state.layout.max_connections,
-          .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0},
+          .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0,
+          .subscriber_ranges = extend_subscriber_ranges(
+              previous ? previous->get_subscriber_ranges() : std::vector<PoolRange>(), state.layout),
+          .block_ranges = {block_range}},
       compiled_rules != nullptr ? compiled_rules : previous.get());
+}
+
+bool has_logged_layout(const NatState& state, const Policy& policy) {
+  return policy.get_data().max_connections == state.layout.max_connections &&
+         policy.get_numbering().get_count() == state.subscribers.get_slot_count();
 }
 
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,

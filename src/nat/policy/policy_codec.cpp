@@ -123,6 +123,11 @@ void serialize(Archive& archive, PoolRange& range) {
 }
 
 template <class Archive>
+void serialize(Archive& archive, BlockRange& range) {
+  archive(range.address_count, range.pool, range.block_size, range.first_block, range.first_group);
+}
+
+template <class Archive>
 void serialize(Archive& archive, SettingsVersion& version) {
   archive(version.file_version, version.granted_address_count);
 }
@@ -162,13 +167,20 @@ void serialize_differences(Archive& archive, PolicyData& data) {
 template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
-         version, history, format_level, max_connections, slot_numbering_id] = data;
+         version, history, format_level, max_connections, slot_numbering_id, subscriber_ranges,
+         block_ranges] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
 }
 
-enum class Section : std::uint8_t { kFormatLevel = 1, kMaxConnections = 2, kSlotNumberingId = 3 };
+enum class Section : std::uint8_t {
+  kFormatLevel = 1,
+  kMaxConnections = 2,
+  kSlotNumberingId = 3,
+  kSubscriberRanges = 4,
+  kBlockRanges = 5
+};
 
 // Calls visit(section, member) for each section, in the order of the tags.
 template <class Visitor>
@@ -176,13 +188,37 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kFormatLevel, data.format_level);
   visit(Section::kMaxConnections, data.max_connections);
   visit(Section::kSlotNumberingId, data.slot_numbering_id);
+  visit(Section::kSubscriberRanges, data.subscriber_ranges);
+  visit(Section::kBlockRanges, data.block_ranges);
+}
+
+template <class Archive, class Member>
+void serialize_section(Archive& archive, Member& member) {
+  if constexpr (std::ranges::range<Member>) {
+    archive(List(member));
+  } else {
+    archive(member);
+  }
+}
+
+// False for the values that docs/disk-format.md reserves for later levels.
+bool has_supported_ranges(const PolicyData& data) {
+  std::uint32_t address_count = 0;
+  for (const PoolRange& range : data.address_ranges) address_count += range.count;
+  const auto is_supported = [](const PoolRange& range) {
+    return range.count != 0 && range.state == AddressState::kActive;
+  };
+  return std::ranges::all_of(data.subscriber_ranges, is_supported) &&
+         (data.block_ranges.empty() ||
+          data.block_ranges == std::vector<BlockRange>{{address_count, 0, data.block_ranges[0].block_size}});
 }
 
 std::vector<std::uint8_t> encode_sections(PolicyData& data) {
   std::vector<std::uint8_t> bytes;
   visit_sections(data, [&]<class Member>(Section section, Member& member) {
     if (member != Member())
-      append_tagged_part(bytes, section, write_archive([&](auto& archive) { archive(member); }));
+      append_tagged_part(bytes, section,
+                         write_archive([&](auto& archive) { serialize_section(archive, member); }));
   });
   return bytes;
 }
@@ -194,7 +230,7 @@ bool decode_sections(Bytes bytes, PolicyData& data) {
     visit_sections(data, [&](Section section, auto& member) {
       if (section != tag) return;
       is_valid = read_archive(value, [&](auto& archive, auto get_unread_bytes) {
-        archive(member);
+        serialize_section(archive, member);
         require(get_unread_bytes().empty());
       });
     });
@@ -216,7 +252,8 @@ bool decode_members(Bytes bytes, PolicyData& data, RuleReference& rules) {
     if (rules.source == RuleSource::kStaged) archive(rules.staged_hash);
     if (!get_unread_bytes().empty()) archive(data.version);
     if (!get_unread_bytes().empty()) archive(cereal::binary_data(&data.history, sizeof data.history));
-    require(decode_sections(get_unread_bytes(), data) && rules.source <= RuleSource::kStaged &&
+    require(decode_sections(get_unread_bytes(), data) && has_supported_ranges(data) &&
+            rules.source <= RuleSource::kStaged &&
             data.recovery.optional_tick_count <= data.recovery.end_tick &&
             data.settings.firewall_rules.size() <= kMaxFirewallRuleCount &&
             data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber &&

@@ -7,8 +7,10 @@
 namespace ftnat::nat {
 
 bool has_inside_endpoint_rows(const NatState& state, const StaticMapping& mapping) {
-  Connection connection{.protocol = mapping.protocol,
-                        .subscriber = state.numbering.find_index(mapping.inside.address).value_or(0)};
+  const auto policy = state.share_policy();
+  const auto subscriber = policy ? policy->get_numbering().find_index(mapping.inside.address) : std::nullopt;
+  if (!subscriber) return false;
+  Connection connection{.protocol = mapping.protocol, .subscriber = *subscriber};
   connection.set_local_endpoint(Side::kInside, mapping.inside);
   const std::lock_guard guard(state.subscribers.get_derived(connection.subscriber).lock);
   return state.mappings.find(get_mapping_key(connection)).has_value();
@@ -30,7 +32,8 @@ void check_added_mappings(const NatState& state, const Policy& policy) {
     if (block != kNoIndex && state.pool.get_owner(block) != kNoIndex) {
       throw InputError(fmt::format(
           "nat.static_mapping: {} is in a port block that subscriber {} holds; choose another port",
-          to_string(mapping.external), to_string(state.numbering.get_address(state.pool.get_owner(block)))));
+          to_string(mapping.external),
+          to_string(policy.get_numbering().get_address(state.pool.get_owner(block)))));
     }
   }
 }
@@ -39,6 +42,10 @@ void check_policy_conflicts(const NatState& state, const Policy& policy) {
   const auto previous = state.share_policy();
   if (previous && policy.get_data().slot_numbering_id != previous->get_data().slot_numbering_id)
     throw InputError("the policy is of another numbering of the slots");
+  if (previous &&
+      std::ranges::mismatch(previous->get_subscriber_ranges(), policy.get_subscriber_ranges()).in1 !=
+          previous->get_subscriber_ranges().end())
+    throw InputError("the policy renumbers the subscribers");
   for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
     if (index >= policy.get_address_count() ||
         (policy.get_address(index) != previous->get_address(index) &&

@@ -40,7 +40,7 @@ void IdleReserver::run_step(GroupTimeMs now) {
       was_in_quarantine != is_in_quarantine_ || (has_finished && now >= next_pass_ms_)) {
     next_pass_ms_ = now + kPassIntervalMs;
     addresses_ = get_share(policy.get_address_count());
-    subscribers_ = get_share(state_.numbering.get_count());
+    subscribers_ = get_share(state_.get_numbering().get_count());
   }
   log::Stream& stream = executor_.get_stream();
   for (int count = 0; count < kVisitsPerStep && credit_ >= 1; ++count) {
@@ -94,7 +94,7 @@ bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, 
     if (!executor.get_stream().has_space(executor.get_stream().get_capacity_bytes() / 2)) return false;
     const std::uint32_t block = pool.find_block(policy, mapping.external);
     release_if_spare(executor, block, now);
-    const auto subscriber = state.numbering.find_index(mapping.inside.address);
+    const auto subscriber = state.get_numbering().find_index(mapping.inside.address);
     if (!subscriber) continue;
     for (const ReservedPorts& set : state.reservations.load(*subscriber).row.sets) {
       const std::uint32_t reserved_block = pool.get_block(set.group);

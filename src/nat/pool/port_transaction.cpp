@@ -234,8 +234,9 @@ bool PortTransaction::plan_reservation(bool is_replay) {
   const std::uint32_t port_count = get_usage().port_count.get();
   if (port_count != 0) changes_.reservations.active_tick = get_tick_after(record_.time_ms);
   const std::int64_t quota = get_policy().get_settings().max_ports_per_subscriber;
-  std::uint64_t hash = compute_port_hash(get_policy(), {state_.numbering.get_address(record_.subscriber), 0},
-                                         changes_.subscriber.sequence);
+  std::uint64_t hash =
+      compute_port_hash(get_policy(), {state_.get_numbering().get_address(record_.subscriber), 0},
+                        changes_.subscriber.sequence);
   bool has_reserved = false;
   for (ReservedPorts& set : std::span(changes_.reservations.sets).subspan(changes_.first_new_set)) {
     const auto count = static_cast<int>(
@@ -269,7 +270,7 @@ std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay
 }
 
 std::optional<std::uint32_t> PortTransaction::find_static_address() const {
-  return get_policy().find_static_address_index(state_.numbering.get_address(record_.subscriber));
+  return get_policy().find_static_address_index(state_.get_numbering().get_address(record_.subscriber));
 }
 
 // The allocated blocks of an address that the subscriber leaves stay with it for their quarantine, on top of
@@ -472,7 +473,7 @@ void PortTransaction::complete_plan() {
   const std::uint16_t first_port = pool_.get_first_port(block_);
   record_.pool = {get_policy().get_address(pool_.get_address_index(block_)),
                   static_cast<std::uint32_t>(address_.sequence),
-                  state_.numbering.get_address(record_.subscriber), first_port,
+                  state_.get_numbering().get_address(record_.subscriber), first_port,
                   static_cast<std::uint16_t>(first_port + pool_.get_block_size() - 1)};
   changes_.address_index = pool_.get_address_index(block_);
   if (record_.type == RecordType::kBlockRelease || record_.type == RecordType::kSpareRelease) {

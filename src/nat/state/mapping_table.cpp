@@ -4,7 +4,7 @@
 namespace ftnat::nat {
 
 std::optional<MappingTable::Element> MappingTable::find_element(const MappingKey& key) const {
-  const bool is_permission = (key.word_ & MappingKey::kPermissionBit) != 0;
+  const bool is_permission = key.is_permission();
   const std::size_t home = get_home(key);
   std::size_t bucket_index = home;
   do {
@@ -25,7 +25,8 @@ std::optional<Endpoint> MappingTable::find(const MappingKey& key) const {
   const auto element = find_element(key);
   if (!element) return std::nullopt;
   const Bucket& bucket = buckets_[element->bucket];
-  return Endpoint{bucket.addresses[element->index], bucket.ports[element->index]};
+  const auto& addresses = key.is_permission() ? permitted_hosts_[element->bucket] : bucket.addresses;
+  return Endpoint{addresses[element->index], bucket.ports[element->index]};
 }
 
 std::uint32_t MappingTable::count_references(const MappingKey& key) const {
@@ -57,7 +58,9 @@ bool MappingTable::add_reference(const MappingKey& key, Endpoint value) {
       // Acquire: the previous owner has finished with the value.
       if (word == 0 && bucket.words[index].compare_exchange_strong(word, key.word_ + kOneReference,
                                                                    std::memory_order_acquire)) {
-        bucket.addresses[index] = value.address;
+        bucket.addresses[index] = key.is_permission() ? key.remote_address_ : value.address;
+        if (key.is_permission() && permitted_hosts_[bucket_index][index] != value.address)
+          permitted_hosts_[bucket_index][index] = value.address;
         bucket.ports[index] = value.port;
         return true;
       }

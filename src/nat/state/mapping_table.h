@@ -1,8 +1,8 @@
 // Mappings and filter permissions. Both are derived from the connections, and live as long as one refers to
 // them.
 //
-// A mapping takes a subscriber's inside port to its external endpoint, whatever the remote end (RFC 4787
-// REQ-1). A permission takes an external endpoint and a remote address to the inside port, and admits a new
+// A mapping takes a host's inside port to its external endpoint, whatever the remote end (RFC 4787
+// REQ-1). A permission takes an external endpoint and a remote address to the inside one, and admits a new
 // inbound connection (REQ-8); with endpoint-independent filtering the remote address is 0.
 #pragma once
 
@@ -12,41 +12,47 @@
 
 #include "base/hash.h"
 #include "base/prefetch_list.h"
-#include "packet/flow.h"
+#include "nat/policy/settings.h"
 
 namespace ftnat::nat {
 
+// A subscriber with several hosts stores each one's ID as the inside address: 224.0.0.0 plus the host's
+// index. An IPv4 subscriber is its only host.
+constexpr std::uint32_t kFirstHostId = 0xE000'0000;
+constexpr bool is_host_id(Ipv4Address address) { return address.value - kFirstHostId < kMaxSubscriberCount; }
+
 class MappingKey {
  public:
-  static MappingKey for_mapping(std::uint32_t subscriber, packet::Protocol protocol,
-                                std::uint16_t inside_port) {
-    return {pack(subscriber, protocol, inside_port), {}};
+  // By host, or two hosts of one subscriber with equal inside ports would share an external port.
+  static MappingKey for_mapping(std::uint32_t subscriber, packet::Protocol protocol, Endpoint inside) {
+    const bool has_host_id = is_host_id(inside.address);
+    const std::uint32_t host =
+        has_host_id ? inside.address.value - kFirstHostId + kMaxSubscriberCount : subscriber;
+    return {std::uint64_t{host} << 18 | encode_protocol(protocol) << 16 | inside.port, {}};
   }
+  // Its protocol is with the address, since 0 in the bits of a mapping's protocol marks a permission.
   static MappingKey for_permission(std::uint32_t external_address_index, packet::Protocol protocol,
                                    std::uint16_t external_port, Ipv4Address remote_address) {
-    return {pack(external_address_index, protocol, external_port) | kPermissionBit, remote_address};
+    return {(std::uint64_t{external_address_index} << 2 | encode_protocol(protocol)) << 18 | external_port,
+            remote_address};
   }
-  [[nodiscard]] Ipv4Address get_remote_address() const { return remote_address_; }
 
  private:
   friend class MappingTable;
-  static constexpr std::uint64_t kPermissionBit = std::uint64_t{1} << 44;
 
   MappingKey(std::uint64_t word, Ipv4Address remote_address) : word_(word), remote_address_(remote_address) {}
-  static std::uint64_t pack(std::uint32_t index, packet::Protocol protocol, std::uint16_t port) {
-    const std::uint64_t protocol_code = protocol == packet::Protocol::kTcp   ? 1
-                                        : protocol == packet::Protocol::kUdp ? 2
-                                                                             : 3;
-    return std::uint64_t{index} << 18 | protocol_code << 16 | port;
+  static std::uint64_t encode_protocol(packet::Protocol protocol) {
+    return protocol == packet::Protocol::kTcp ? 1 : protocol == packet::Protocol::kUdp ? 2 : 3;
   }
+  [[nodiscard]] bool is_permission() const { return (word_ >> 16 & 3) == 0; }
 
   std::uint64_t word_;
   Ipv4Address remote_address_;
 };
 
 // A hash table with reference counts, probed like FlowIndex. The caller holds the lock of the key's
-// subscriber, which for a permission is the owner of its port block. The value of a permission is its remote
-// address and the inside port.
+// subscriber, which for a permission is the owner of its port block. The value of a mapping is its external
+// endpoint, and that of a permission its inside one, with the address 0 unless that is a host ID.
 class MappingTable {
  public:
   // Sized for a load of two thirds at key_count. The caller never fills it.
@@ -72,6 +78,7 @@ class MappingTable {
   void clear() const {
     buckets_.clear();
     terminated_counts_.clear();
+    permitted_hosts_.clear();
   }
   [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }
 
@@ -81,7 +88,7 @@ class MappingTable {
 
   struct alignas(kCacheLineBytes) Bucket {
     std::array<std::atomic<std::uint64_t>, kBucketSize> words;  // The reference count above the key; 0: free.
-    std::array<Ipv4Address, kBucketSize> addresses;
+    std::array<Ipv4Address, kBucketSize> addresses;  // The external one, or a permission's remote one.
     std::array<std::uint16_t, kBucketSize> ports;
     std::atomic<std::uint32_t> spill_count;
   };
@@ -102,6 +109,8 @@ class MappingTable {
   LargeArray<Bucket> buckets_;
   // By bucket. Only a termination commits its page.
   LargeArray<std::array<std::uint32_t, kBucketSize>> terminated_counts_{buckets_.size()};
+  // Likewise: only a permission of a host ID commits its page.
+  LargeArray<std::array<Ipv4Address, kBucketSize>> permitted_hosts_{buckets_.size()};
 };
 
 }  // namespace ftnat::nat

@@ -42,7 +42,8 @@ bool is_supported_row(const Connection& row) {
 bool is_same_flow(const Connection& left, const Connection& right) {
   constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
   return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
-         left.subscriber == right.subscriber && ((left.flags ^ right.flags) & kMappingFlags) == 0;
+         left.subscriber == right.subscriber && left.kind == right.kind &&
+         ((left.flags ^ right.flags) & kMappingFlags) == 0;
 }
 
 bool can_link_connection(const NatState& state, const Connection& connection, std::uint32_t taken_block) {
@@ -60,7 +61,7 @@ bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, con
 
 bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
   if (after.owner == 0) return true;
-  if (after.owner > state.numbering.get_count()) return false;
+  if (after.owner > state.get_numbering().get_count()) return false;
   state.pool.quarantines.schedule(slot, std::max<Tick>(after.quarantine_end_tick, 1));
   return call_with_block_locks(state, slot, after.owner - 1,
                                before.owner == after.owner ? &PortPool::update_block : &PortPool::link_block);
@@ -75,7 +76,7 @@ bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, 
 
 void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockRow& other,
                         PrefetchList& list) {
-  if (row.owner != other.owner && row.owner - 1U < state.numbering.get_count())
+  if (row.owner != other.owner && row.owner - 1U < state.subscribers.get_slot_count())
     list.add_write(state.subscribers.locate(row.owner - 1));
 }
 
@@ -83,7 +84,7 @@ bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, c
   if (before.protocol == packet::Protocol::kNone || is_same_flow(before, after)) return true;
   const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);
   state.unlink_connection(slot, before);
-  if (before.has_flag(Connection::kStatic | Connection::kExempt)) return true;
+  if (!before.get_links().binds_port) return true;
   const std::uint32_t block =
       state.pool.find_block(state.get_policy(), before.get_local_endpoint(Side::kOutside));
   state.pool.update_block(state.subscribers.get_derived(before.subscriber), block);  // It may be spare again.
@@ -105,7 +106,7 @@ bool link_row(NatState& state, std::uint32_t slot, const Connection& before, con
     return true;
   }
   if (slot == kNoSlot ||
-      state.numbering.find_index(after.get_local_endpoint(Side::kInside).address) != after.subscriber) {
+      state.get_numbering().find_index(after.get_local_endpoint(Side::kInside).address) != after.subscriber) {
     return false;
   }
   const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
@@ -116,7 +117,7 @@ bool link_row(NatState& state, std::uint32_t slot, const Connection& before, con
 
 void add_row_prefetches(const NatState& state, const Connection& row, const Connection& other,
                         PrefetchList& list) {
-  if (row.protocol != packet::Protocol::kNone && row.subscriber < state.numbering.get_count() &&
+  if (row.protocol != packet::Protocol::kNone && row.subscriber < state.subscribers.get_slot_count() &&
       !is_same_flow(row, other)) {
     state.add_link_prefetches(row, list);
   }

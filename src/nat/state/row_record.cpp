@@ -217,11 +217,11 @@ bool RowRecordView::decode_connection(const NatState& state, RowChanges& changes
     changes.is_replayed = true;
     changes.is_ordered_by_row = get_slot_part().is_ordered_by_row != 0;
   } else if (!is_insertion) {
-    changes.slot = state.find_connection(get_key(state.numbering)).slot;
+    changes.slot = state.find_connection(get_key(state.get_numbering())).slot;
   }
   changes.old_connection = state.connections.load(changes.slot).row;
   if (is_insertion) {
-    changes.connection = get_inserted_keys(state.numbering);
+    changes.connection = get_inserted_keys(state.get_numbering());
   } else {
     changes.connection = changes.old_connection;
     changes.connection.flags = header.has_slot

@@ -154,9 +154,9 @@ class RowRecordView {
 
   // The rest need a subscriber and a slot that are in range, and the first two has_key().
   // The key on the input's side.
-  [[nodiscard]] packet::FlowKey get_key(const AddressNumbering& numbering) const;
+  [[nodiscard]] packet::FlowKey get_key(const AddressRanges& numbering) const;
   // For an insertion: the connection with both keys and its flags, and zero in its other words.
-  [[nodiscard]] Connection get_inserted_keys(const AddressNumbering& numbering) const;
+  [[nodiscard]] Connection get_inserted_keys(const AddressRanges& numbering) const;
   // Fills a new `changes` from the record and the rows of `state` that it follows, and without has_slot
   // leaves an insertion without one. Returns false if the record is too short, or does not fit its slot. It
   // does not check the values.
@@ -170,7 +170,7 @@ class RowRecordView {
   const std::uint8_t* data_ = nullptr;
 };
 
-inline packet::FlowKey RowRecordView::get_key(const AddressNumbering& numbering) const {
+inline packet::FlowKey RowRecordView::get_key(const AddressRanges& numbering) const {
   const RowRecordHeader& header = get_header();
   const std::uint8_t* data = data_ + header.get_key_offset();
   // No branch on the side, which is random. Without an outside key, the word that is read is ignored.
@@ -186,7 +186,7 @@ inline packet::FlowKey RowRecordView::get_key(const AddressNumbering& numbering)
                                static_cast<Side>(side));
 }
 
-inline Connection RowRecordView::get_inserted_keys(const AddressNumbering& numbering) const {
+inline Connection RowRecordView::get_inserted_keys(const AddressRanges& numbering) const {
   const RowRecordHeader& header = get_header();
   const std::uint8_t* data = data_ + header.get_key_offset();
   const auto key = load_unaligned<StoredKey>(data);

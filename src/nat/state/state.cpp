@@ -11,6 +11,10 @@ std::size_t get_nominal_size(const NatLayout& layout) {
   return get_nominal_slot_count(layout.max_connections);
 }
 
+std::uint32_t count_inside_addresses(const NatLayout& layout) {
+  return AddressNumbering(layout.inside_prefixes).get_count();
+}
+
 log::SnapshotCapture create_capture(const NatLayout& layout, std::size_t writer_count) {
   return {writer_count, std::max<std::size_t>(layout.max_connections / 20,
                                               std::min<std::size_t>(16 * get_nominal_size(layout), 262'144))};
@@ -27,15 +31,14 @@ std::uint64_t hash_values(const Values&... values) {
 
 NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomSource& random)
     : layout(std::move(nat_layout)),
-      numbering(layout.inside_prefixes),
       captures{{create_capture(layout, writer_count), create_capture(layout, writer_count),
                 create_capture(layout, writer_count)},
                log::UndoLog(writer_count)},
       worker_gate(writer_count),
       replay_pool("replay", writer_count),
-      counters(get_traffic_counter(numbering.get_count(), Side::kInside)),
-      subscribers(kSubscriberTable, numbering.get_count(), captures),
-      reservations(kReservationTable, numbering.get_count(), captures),
+      counters(get_traffic_counter(count_inside_addresses(layout), Side::kInside)),
+      subscribers(kSubscriberTable, count_inside_addresses(layout), captures),
+      reservations(kReservationTable, subscribers.get_slot_count(), captures),
       connections(kConnectionTable, get_max_slot_count(layout.max_connections), captures),
       pool(layout, captures),
       flow_index(2 * get_nominal_size(layout), random),
@@ -107,6 +110,13 @@ MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key) cons
                                     checks_address ? inbound_key.remote_address : Ipv4Address{});
 }
 
+std::optional<Endpoint> NatState::find_permitted_endpoint(std::uint32_t subscriber,
+                                                          const packet::FlowKey& inbound_key) const {
+  std::optional<Endpoint> inside = mappings.find(get_permission_key(inbound_key));
+  if (inside && !is_host_id(inside->address)) inside->address = get_numbering().get_address(subscriber);
+  return inside;
+}
+
 void NatState::update_flag_state(const Connection& before, const Connection& after) {
   if (const bool is_added = after.has_flag(Connection::kUnverified);
       is_added != before.has_flag(Connection::kUnverified)) {
@@ -116,8 +126,7 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
   }
   const auto count_termination = [this](const Connection& connection, int change) {
     subscribers.get_derived(connection.subscriber).terminated_count.add(change);
-    if (!connection.has_flag(Connection::kExempt))
-      mappings.add_terminated(get_mapping_key(connection), change);
+    if (connection.get_links().has_mapping) mappings.add_terminated(get_mapping_key(connection), change);
   };
   if (before.has_flag(Connection::kTerminated)) count_termination(before, -1);
   if (after.has_flag(Connection::kTerminated)) count_termination(after, 1);
@@ -126,40 +135,38 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
     mappings.remove_reference(get_permission_key(before.get_key(Side::kOutside)));
     return;
   }
-  const MappingKey key = get_permission_key(after.get_key(Side::kOutside));
-  mappings.add_reference(key, {key.get_remote_address(), after.get_local_endpoint(Side::kInside).port});
+  const auto [address, port] = after.get_local_endpoint(Side::kInside);
+  mappings.add_reference(get_permission_key(after.get_key(Side::kOutside)),
+                         {is_host_id(address) ? address : Ipv4Address{}, port});
 }
 
 void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
+  const ConnectionLinks links = connection.get_links();
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   usage.connection_count.add();
   if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_add(1, std::memory_order_relaxed);
-  if (!connection.has_flag(Connection::kExempt) &&
-      mappings.add_reference(get_mapping_key(connection), external) &&
-      !connection.has_flag(Connection::kStatic)) {
+  if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
     pool.link_port(usage, pool.find_block(*policy_, external), external.port);
-  }
   update_flag_state({}, connection);
-  for (const Side side : {Side::kInside, Side::kOutside}) {
+  if (!links.has_flow_keys) return;
+  for (const Side side : {Side::kInside, Side::kOutside})
     flow_index.insert(flow_index.compute_hash(connection.get_key(side)), slot);
-  }
 }
 
 void NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
-  for (const Side side : {Side::kInside, Side::kOutside}) {
-    flow_index.erase(flow_index.compute_hash(connection.get_key(side)), slot);
+  const ConnectionLinks links = connection.get_links();
+  if (links.has_flow_keys) {
+    for (const Side side : {Side::kInside, Side::kOutside})
+      flow_index.erase(flow_index.compute_hash(connection.get_key(side)), slot);
   }
   update_flag_state(connection, {});
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
+  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   usage.connection_count.subtract();
   if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_sub(1, std::memory_order_relaxed);
-  if (connection.has_flag(Connection::kExempt) || !mappings.remove_reference(get_mapping_key(connection)) ||
-      connection.has_flag(Connection::kStatic)) {
-    return;
-  }
-  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
-  pool.unlink_port(usage, pool.find_block(*policy_, external), external.port);
+  if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
+    pool.unlink_port(usage, pool.find_block(*policy_, external), external.port);
 }
 
 void NatState::complete_expiry_page(std::size_t page) {

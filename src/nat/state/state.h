@@ -45,6 +45,8 @@ class NatState {
 
   // For writers and workers, which never run during install_policy(). There must be a policy.
   [[nodiscard]] const Policy& get_policy() const { return *policy_; }
+  // Likewise. The tables have room for all inside addresses of the layout, which may be more.
+  [[nodiscard]] const AddressRanges& get_numbering() const { return policy_->get_numbering(); }
   // For other threads. Null before the first policy batch.
   [[nodiscard]] std::shared_ptr<const Policy> share_policy() const;
   // The same, or else the one that clear() removed. A repeated fetch reuses its compiled rules, since the
@@ -90,6 +92,10 @@ class NatState {
   void complete_expiry_page(std::size_t page);
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key) const;
+  // The inside endpoint that a permission admits inbound_key to. The caller holds the lock of `subscriber`,
+  // who owns the key's port.
+  [[nodiscard]] std::optional<Endpoint> find_permitted_endpoint(std::uint32_t subscriber,
+                                                                const packet::FlowKey& inbound_key) const;
 
   // These need exclusive access.
   void clear();
@@ -114,7 +120,6 @@ class NatState {
 
   const NatLayout layout;
   unsigned rules_id = kRulesId;  // It does not change once the state has a policy.
-  const AddressNumbering numbering;
   OwnAddresses own_addresses{layout.own_addresses};
   SharedForeignAddresses foreign_addresses;
   ClosedMappings closed_mappings;
@@ -148,7 +153,7 @@ class NatState {
 
 inline MappingKey get_mapping_key(const Connection& connection) {
   return MappingKey::for_mapping(connection.subscriber, connection.protocol,
-                                 connection.get_local_endpoint(Side::kInside).port);
+                                 connection.get_local_endpoint(Side::kInside));
 }
 
 inline std::uint32_t NatState::add_mapping_prefetches(const Connection& connection,

@@ -86,7 +86,7 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
     }
     inside_address = mapping->inside.address;
   }
-  const auto subscriber = state.numbering.find_index(inside_address);
+  const auto subscriber = state.get_numbering().find_index(inside_address);
   if (!subscriber) return {.drop_reason = packet::DropReason::kSourceNotInside};
   return {.subscriber = *subscriber};
 }
@@ -201,7 +201,7 @@ void Executor::report_refusal(Transaction& transaction, const StateRecord& recor
     if (get_current_tick(record.time_ms) < next_tick) return;
     next_tick = get_tick_after(record.time_ms + kSubscriberNoticeIntervalMs);
   }
-  NoticeRecord notice{.kind = *kind, .inside_address = state_.numbering.get_address(record.subscriber)};
+  NoticeRecord notice{.kind = *kind, .inside_address = state_.get_numbering().get_address(record.subscriber)};
   if (*kind == NatEventKind::kAddressExhausted) {
     notice.word_count = 2;
     notice.protocol = record.input.key.protocol;

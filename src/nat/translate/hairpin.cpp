@@ -9,7 +9,7 @@ Endpoint predict_external_source(const NatState& state, const packet::FlowKey& k
   const Endpoint inside{key.local_address, key.local_port};
   if (const StaticMapping* mapping = policy.find_static_mapping(Side::kInside, key.protocol, inside))
     return mapping->external;
-  const auto subscriber = state.numbering.find_index(inside.address);
+  const auto subscriber = state.get_numbering().find_index(inside.address);
   if (!subscriber) return {};
   Connection connection{.protocol = key.protocol, .subscriber = *subscriber};
   connection.set_local_endpoint(Side::kInside, inside);
@@ -36,8 +36,8 @@ std::optional<Endpoint> find_hairpin_peer(const NatState& state, const packet::F
   const std::lock_guard guard(state.subscribers.get_derived(owner).lock);
   // The lock covers the permissions of a block only while the subscriber owns it.
   if (state.pool.get_owner(block) != owner) return std::nullopt;
-  const auto permission = state.mappings.find(state.get_permission_key(inbound_key));
-  return Endpoint{state.numbering.get_address(owner), permission ? permission->port : destination.port};
+  return state.find_permitted_endpoint(owner, inbound_key)
+      .value_or(Endpoint{state.get_numbering().get_address(owner), destination.port});
 }
 
 }  // namespace ftnat::nat

@@ -26,8 +26,8 @@ void TransactionPrefetcher::prefetch_openings(std::span<Input* const> openings) 
     const packet::FlowKey& key = input.flow->key;
     add_spill_prefetch(input);
     list_.add_write(state_.flow_index.locate(input.hash));
-    state_.mappings.add_prefetches(MappingKey::for_mapping(input.subscriber, key.protocol, key.local_port),
-                                   list_);
+    state_.mappings.add_prefetches(
+        MappingKey::for_mapping(input.subscriber, key.protocol, {key.local_address, key.local_port}), list_);
     list_.add_write(state_.reservations.locate(input.subscriber));
     state_.add_new_slot_prefetches(writer_, index, list_);
   }

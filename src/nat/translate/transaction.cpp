@@ -216,7 +216,7 @@ packet::DropReason Transaction::admit_outbound() {
 packet::DropReason Transaction::admit_inbound() {
   Connection& after = changes_.connection;
   const packet::FlowKey& key = record_.input.key;
-  const Ipv4Address inside_address = state_.numbering.get_address(record_.subscriber);
+  const Ipv4Address inside_address = state_.get_numbering().get_address(record_.subscriber);
   if (const auto* mapping =
           policy_.find_static_mapping(Side::kOutside, key.protocol, get_local_endpoint(key))) {
     if (mapping->inside.address != inside_address) return packet::DropReason::kUnsolicited;
@@ -227,9 +227,9 @@ packet::DropReason Transaction::admit_inbound() {
     const std::uint32_t block = state_.pool.find_block(policy_, get_local_endpoint(key));
     if (block == kNoIndex || state_.pool.get_owner(block) != record_.subscriber)
       return packet::DropReason::kUnsolicited;
-    const auto permission = state_.mappings.find(state_.get_permission_key(key));  // RFC 4787 REQ-8.
-    if (!permission) return packet::DropReason::kUnsolicited;
-    after.set_local_endpoint(Side::kInside, {inside_address, permission->port});
+    const auto inside = state_.find_permitted_endpoint(record_.subscriber, key);  // RFC 4787 REQ-8.
+    if (!inside) return packet::DropReason::kUnsolicited;
+    after.set_local_endpoint(Side::kInside, *inside);
   }
   // An untranslated connection to an exempt destination may already have the outbound key.
   const bool has_conflict = state_.find_connection(after.get_key(Side::kInside)).slot != changes_.slot;
@@ -361,7 +361,7 @@ BatchIndex Transaction::get_port_batch() const {
 ConnectionChange Transaction::plan_expiry() {
   if (!find_own_connection() || changes_.old_connection.deadline_ms > record_.time_ms)
     return ConnectionChange::kNone;
-  if (!changes_.old_connection.has_flag(Connection::kStatic | Connection::kExempt)) ports_.plan_unbinding();
+  if (changes_.old_connection.get_links().binds_port) ports_.plan_unbinding();
   return ConnectionChange::kRemove;
 }
 

@@ -171,7 +171,7 @@ void Translator::translate_fragment(Frame frame, const packet::Packet& packet,
 }
 
 void Translator::apply_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms) {
-  if (!report.is_valid(state_.numbering.get_count())) return;
+  if (!report.is_valid(state_.subscribers.get_slot_count())) return;
   FragmentCache::Result result = fragments_.add_report(peer, report, now_ms);
   check_cached_route(result);
   apply_cache_result(result, now_ms);

@@ -179,7 +179,7 @@ bool Gateway::learn_node_address(const peer::Handshake& handshake) {
   if (handshake.get_state() != peer::Handshake::State::kAuthenticated) return false;
   const NodeIndex node = handshake.get_peer();
   const peer::Hello& hello = handshake.get_peer_hello();
-  if (hello.items.empty() || hello.parameters.size() != sizeof(TunnelParameters)) return false;
+  if (hello.items.empty() || hello.parameters.size() < sizeof(TunnelParameters)) return false;
   if (hello.items.front().value == get_node_items(node).front().value) return false;
   const Epoch epoch = load_unaligned<TunnelParameters>(hello.parameters.data()).member_epoch;
   std::vector<peer::CompatibilityItem> items = get_tunnel_items(options_, node);
@@ -239,7 +239,7 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
   if (!node) return;
   std::optional<TunnelSession>& session = sessions_[*node];
   NodePool& pool = pools_[*node];
-  if (session && datagram.size() == sizeof(peer::DatagramHeader) + sizeof(PoolChunk)) {
+  if (session && datagram.size() >= sizeof(peer::DatagramHeader) + sizeof(PoolChunk)) {
     if (const auto chunk = session->open_message<PoolChunk>(datagram)) pool.assembler.add_chunk(*chunk);
     return;
   }

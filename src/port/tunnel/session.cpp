@@ -10,7 +10,8 @@ void TunnelSession::send_message(const FileDescriptor& socket, NodeIndex source,
 }
 
 std::vector<peer::CompatibilityItem> get_tunnel_items(const TunnelOptions& options, NodeIndex node) {
-  return {{"the address of node " + std::to_string(node),
+  return {peer::make_version_item("the tunnel protocol", 1, 1),
+          {"the address of node " + std::to_string(node),
            node < options.nodes.size() ? to_string(options.nodes[node]) : "none"},
           {"datapath.worker_count", std::to_string(options.queue_count)},
           {"tunnel.encrypt_frames", options.encrypt_frames ? "true" : "false"}};
@@ -28,7 +29,7 @@ std::optional<std::string> find_tunnel_refusal(const peer::Handshake& handshake)
   const peer::Hello& local_hello = handshake.get_local_hello();
   const peer::Hello& remote_hello = handshake.get_peer_hello();
   if (auto refusal = peer::find_incompatibility(local_hello.items, remote_hello.items)) return refusal;
-  if (remote_hello.parameters.size() != sizeof(TunnelParameters)) return std::nullopt;
+  if (remote_hello.parameters.size() < sizeof(TunnelParameters)) return std::nullopt;
   const auto local = load_unaligned<TunnelParameters>(local_hello.parameters.data());
   const auto remote = load_unaligned<TunnelParameters>(remote_hello.parameters.data());
   if (local.current_session_id == remote.current_session_id) return std::nullopt;  // The process has moved.
@@ -44,7 +45,7 @@ std::optional<std::string> find_tunnel_refusal(const peer::Handshake& handshake)
 std::optional<TunnelSession> create_tunnel_session(const peer::PendingConnection& connection) {
   const peer::Handshake& handshake = connection.handshake;
   if (handshake.get_state() != peer::Handshake::State::kAuthenticated || find_tunnel_refusal(handshake) ||
-      handshake.get_peer_hello().parameters.size() != sizeof(TunnelParameters)) {
+      handshake.get_peer_hello().parameters.size() < sizeof(TunnelParameters)) {
     return std::nullopt;
   }
   const auto local = load_unaligned<TunnelParameters>(handshake.get_local_hello().parameters.data());

@@ -25,7 +25,7 @@ constexpr SessionId kNoSession = 0;
 // The process that has a node's session at the gateway, if it is at another address than the dialer.
 enum class OtherMachine : std::uint16_t { kNone, kRunning, kMember };
 
-// What one end states about itself in its hello.
+// What one end states about itself in its hello. Bytes that follow are ignored.
 struct TunnelParameters {
   SessionId current_session_id = kNoSession;
   std::array<std::uint16_t, kMaxTunnelQueueCount> data_ports{};  // Of each queue.
@@ -39,11 +39,12 @@ static_assert(std::has_unique_object_representations_v<TunnelParameters>);
 
 struct TunnelSession {
   void send_message(const FileDescriptor& socket, NodeIndex source, Bytes message);
-  // Decrypts in place. Empty unless `datagram` is a new, authentic Message of this session.
+  // Decrypts in place. Empty unless `datagram` is a new, authentic Message of this session. It ignores what
+  // follows the Message, which a later release may add.
   template <class Message>
   std::optional<Message> open_message(MutableBytes datagram) {
     const std::optional<Bytes> payload = control_codec.open_datagram(datagram);
-    if (!payload || payload->size() != sizeof(Message)) return std::nullopt;
+    if (!payload || payload->size() < sizeof(Message)) return std::nullopt;
     return load_unaligned<Message>(payload->data());
   }
 
