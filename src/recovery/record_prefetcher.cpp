@@ -49,7 +49,6 @@ class GroupPrefetcher {
         list_.add_write(index_.locate(hashes_[hash_count_++]));
       }
       state_.add_mapping_prefetches(connection, list_);
-      list_.add_write(state_.reservations.locate(connection.subscriber));
     }
     for (const LoggedRecord* record : pool_changes_.get_records()) add_pool_prefetches(record->view);
     list_.issue();
@@ -61,7 +60,13 @@ class GroupPrefetcher {
     }
     for (const LoggedRecord* record : pool_changes_.get_records()) {
       const nat::RowRecordHeader& header = record->view.get_header();
-      if (header.parts.has_reservations) state_.add_open_block_prefetches(header.subscriber, list_);
+      if (!header.parts.has_reservations) continue;
+      state_.add_open_block_prefetches(header.subscriber, list_);
+      state_.add_second_set_prefetches(header.subscriber, list_);
+    }
+    for (const LoggedRecord* record : insertions_.get_records()) {
+      const std::uint32_t subscriber = record->view.get_header().subscriber;
+      list_.add_write(state_.subscriber_details.locate(subscriber), state_.may_need_details(subscriber));
     }
     for (const LoggedRecord* record : removals_.get_records()) {
       const nat::Connection connection = state_.connections.load(record->view.get_slot_part().slot).row;
@@ -75,7 +80,7 @@ class GroupPrefetcher {
  private:
   void add_pool_prefetches(nat::RowRecordView record) {
     const nat::RowRecordHeader& header = record.get_header();
-    if (header.parts.has_reservations) list_.add_write(state_.reservations.locate(header.subscriber));
+    if (header.parts.has_reservations) list_.add_write(state_.subscriber_details.locate(header.subscriber));
     if (!header.parts.has_pool_access) return;
     const nat::PoolAccess access = record.get_pool_access();
     const nat::PortPool& pool = state_.pool;

@@ -36,12 +36,13 @@ inline std::string describe_state(const nat::NatState& state, LogPosition positi
   }
   for (std::uint32_t index = 0; index < state.get_numbering().get_count(); ++index) {
     const nat::SubscriberRow row = state.subscribers.load(index).row;
-    const auto sets = state.reservations.load(index).row.sets;
-    lines.push_back(
-        fmt::format("subscriber {} sequence {} paired {} arrivals {} reserved {}:{:x} {}:{:x} packets {}",
-                    index, row.sequence, row.paired_address, fmt::join(row.rate_arrivals_us, " "),
-                    sets[0].group, sets[0].bits, sets[1].group, sets[1].bits,
-                    state.counters.load(nat::get_traffic_counter(index, Side::kInside)).packet_count));
+    const nat::SubscriberDetailRow details = state.subscriber_details.load(index).row;
+    const auto sets = state.load_reservations(index).row.sets;
+    lines.push_back(fmt::format(
+        "subscriber {} sequence {} paired {} arrivals {} reserved {}:{:x} {}:{:x} packets {}", index,
+        row.sequence, std::uint32_t{row.paired_address}, fmt::join(details.rate_arrivals_us, " "),
+        sets[0].group, sets[0].bits, sets[1].group, sets[1].bits,
+        state.counters.load(nat::get_traffic_counter(index, Side::kInside)).packet_count));
   }
   for (std::uint32_t block = 0; block < state.pool.get_block_count(); ++block) {
     const nat::BlockRow row = state.pool.blocks.load(block).row;

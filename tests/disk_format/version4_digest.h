@@ -26,8 +26,11 @@ inline std::uint64_t compute_version4_digest(const nat::NatState& state) {
     const std::uint32_t first_open_block =
         nat::BlockTree(pool.blocks, usage)
             .find_block(0, nat::kNoIndex, nat::BlockUsage::kOpen | nat::BlockUsage::kSpare);
-    digest += hash_values(index, state.subscribers.load(index).row,
-                          state.reservations.load(index).row.copy_without_batches(),
+    const nat::SubscriberRow row = state.subscribers.load(index).row;
+    const nat::RateArrivals arrivals_us = state.subscriber_details.load(index).row.rate_arrivals_us;
+    const std::array old_row{std::uint64_t{row.paired_address} << 32 | row.sequence, arrivals_us[0],
+                             arrivals_us[1]};
+    digest += hash_values(index, old_row, state.load_reservations(index).row.copy_without_batches(),
                           usage.connection_count.get(), usage.unverified_count.get(), usage.port_count.get(),
                           usage.block_count.get(), first_open_block);
   }

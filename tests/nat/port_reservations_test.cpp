@@ -10,6 +10,21 @@ namespace {
 
 using PortReservations = PoolTest;
 
+TEST_F(PortReservations, OnlyAMappingThatEmptiesASetWritesTheSecondRow) {
+  start_nat();
+  ASSERT_EQ(count_refusals(0, 1, 1), 0U);
+  const NatState& state = nat_->get_state();
+  std::uint32_t write_count = 0;
+  for (std::uint16_t port = 1; port <= 2 * Reservations::kMinSetSize; ++port) {
+    sync_disks();
+    const BatchIndex batch = state.subscriber_details.get_batch(0);
+    ASSERT_EQ(send(0, port).drop_reason, packet::DropReason::kNone);
+    write_count += state.subscriber_details.get_batch(0) != batch ? 1 : 0;
+    EXPECT_TRUE(state.subscribers.load(0).row.has_second_set);
+  }
+  EXPECT_EQ(write_count, 2U);
+}
+
 TEST_F(PortReservations, NothingUsesAPortBeforeTheDisksKnowIt) {
   start_nat();
   const Decision first = send(0, 1000);
@@ -71,7 +86,7 @@ TEST_F(PortReservations, IdleSubscribersDoNotWaitBeforeOrAfterTheirBlockIsReleas
   std::set<Endpoint> externals;
   for (int round = 0; round < 2; ++round) {
     for (std::uint32_t subscriber = 0; subscriber < 2048; ++subscriber) {
-      for (std::uint16_t port = 0; port < 2 * ReservationRow::kMinSetSize; ++port) {
+      for (std::uint16_t port = 0; port < 2 * Reservations::kMinSetSize; ++port) {
         const Decision decision = send(subscriber, port);
         ASSERT_EQ(decision.drop_reason, packet::DropReason::kNone);
         externals.insert(decision.translated);
@@ -80,7 +95,7 @@ TEST_F(PortReservations, IdleSubscribersDoNotWaitBeforeOrAfterTheirBlockIsReleas
     run_idle(3000);
     EXPECT_EQ(nat_->get_state().slots.get_used_count(), 0);
   }
-  EXPECT_GT(externals.size(), 2048 * 3 * ReservationRow::kMinSetSize);
+  EXPECT_GT(externals.size(), 2048 * 3 * Reservations::kMinSetSize);
 }
 
 TEST_F(PortReservations, TheirNumberFollowsTheRate) {

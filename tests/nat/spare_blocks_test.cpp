@@ -50,9 +50,9 @@ TEST_F(SpareBlocks, AreSpareAgainWhenTheirFirstMappingIsUndone) {
 TEST_F(SpareBlocks, ThatAnEarlierVersionReportedAreReleasedOnce) {
   start_nat();
   run_idle(100);
-  auto [row, batch] = nat_->get_state().reservations.load(0);
+  auto [row, batch] = nat_->get_state().subscriber_details.load(0);
   row.has_reported_spare_blocks = 8;
-  nat_->get_state().reservations.store(0, row, batch, 0);
+  nat_->get_state().subscriber_details.store(0, row, batch, 0);
   run_idle(200'000, 100);
   EXPECT_EQ(count_events(NatEventKind::kPortsReleased), 1);
   EXPECT_EQ(send(0, 1).drop_reason, packet::DropReason::kNone);

@@ -71,8 +71,8 @@ std::vector<std::uint8_t> get_event_bytes(log::BatchView batch) {
 // disks.
 void expect_no_earlier_reservation_batch(const nat::NatState& loaded, const nat::NatState& primary) {
   for (std::uint32_t subscriber = 0; subscriber < primary.get_numbering().get_count(); ++subscriber) {
-    const auto [row, batch] = loaded.reservations.load(subscriber);
-    const auto [expected_row, expected_batch] = primary.reservations.load(subscriber);
+    const auto [row, batch] = loaded.load_reservations(subscriber);
+    const auto [expected_row, expected_batch] = primary.load_reservations(subscriber);
     EXPECT_GE(row.unsynced_batch, expected_row.unsynced_batch);
     for (std::size_t index = 0; index < row.sets.size() && row.sets[index].bits != 0; ++index)
       EXPECT_GE(row.sets[index].get_batch(batch), expected_row.sets[index].get_batch(expected_batch));

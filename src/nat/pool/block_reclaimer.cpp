@@ -34,7 +34,7 @@ bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupT
     if (block == kNoIndex) break;
     const std::uint32_t owner = state.pool.get_owner(block);
     if (owner == kNoIndex) continue;
-    if (const Tick tick = state.reservations.load(owner).row.active_tick;
+    if (const Tick tick = state.load_reservations(owner).row.active_tick;
         tick < active_tick && !has_quarantined_ports(state, block, now)) {
       active_tick = tick;
       chosen_block = block;

@@ -66,7 +66,7 @@ bool IdleReserver::visit_next(GroupTimeMs now) {
 
 // The audit trail and IPFIX have them as allocated, until they are released.
 void IdleReserver::release_reported_spare_blocks(std::uint32_t subscriber, GroupTimeMs now) {
-  const ReservationRow row = state_.reservations.load(subscriber).row;
+  const Reservations row = state_.load_reservations(subscriber).row;
   if (row.has_reported_spare_blocks == 0) return;
   for (const ReservedPorts& set : row.sets) {
     if (set.bits != 0) release_if_spare(executor_, state_.pool.get_block(set.group), now);
@@ -76,7 +76,7 @@ void IdleReserver::release_reported_spare_blocks(std::uint32_t subscriber, Group
 // Reads without a lock, to save most subscribers a transaction.
 bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
   const PortPool& pool = state_.pool;
-  const ReservationRow row = state_.reservations.load(subscriber).row;
+  const Reservations row = state_.load_reservations(subscriber).row;
   if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).block_count.get() == 0) {
     // It leaves 2% below the spare limit, so that active subscribers seldom have to displace it.
     const std::uint32_t address_index = pool.choose_address(subscriber * 0x9E3779B97F4A7C15ULL, now);
@@ -96,7 +96,7 @@ bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, 
     release_if_spare(executor, block, now);
     const auto subscriber = state.get_numbering().find_index(mapping.inside.address);
     if (!subscriber) continue;
-    for (const ReservedPorts& set : state.reservations.load(*subscriber).row.sets) {
+    for (const ReservedPorts& set : state.load_reservations(*subscriber).row.sets) {
       const std::uint32_t reserved_block = pool.get_block(set.group);
       if (set.bits != 0 &&
           pool.get_address_index(reserved_block) != policy.find_address_index(mapping.external.address)) {

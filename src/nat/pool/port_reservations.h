@@ -8,23 +8,12 @@
 // up, and a new one is reserved behind it, which has the time of 8 mappings to reach the disks.
 #pragma once
 
-#include "nat/state/expiry_schedule.h"
 #include "nat/state/subscriber.h"
 
 namespace ftnat::nat {
 
-struct ReservedPorts {
-  std::uint64_t bits;  // Ports of the group. 0: the set is empty.
-  std::uint32_t group;
-  std::uint32_t batch_low_bits;  // Of the batch that reserved them.
-
-  // A batch that is not before the one that reserved them. row_batch is that of the row's last change.
-  [[nodiscard]] BatchIndex get_batch(BatchIndex row_batch) const {
-    return row_batch - static_cast<std::uint32_t>((row_batch - batch_low_bits).get_value());
-  }
-};
-
-struct ReservationRow {
+// Stored in the two rows of a subscriber (subscriber.h).
+struct Reservations {
   static constexpr std::uint32_t kMinSetSize = 8;
   static constexpr std::uint32_t kMaxSetSize = 64;
 
@@ -48,7 +37,7 @@ struct ReservationRow {
     return (sets[0].group == group ? sets[0].bits : 0) | (sets[1].group == group ? sets[1].bits : 0);
   }
   // For hashes and digests. Like a row's own batch, these batches only tell a primary what to wait for.
-  [[nodiscard]] ReservationRow copy_without_batches() const {
+  [[nodiscard]] Reservations copy_without_batches() const {
     return {{{{sets[0].bits, sets[0].group}, {sets[1].bits, sets[1].group}}},
             0,
             active_tick,
@@ -59,9 +48,5 @@ struct ReservationRow {
     if (sets[0].bits == 0) sets[0] = std::exchange(sets[1], {});
   }
 };
-static_assert(sizeof(ReservationRow) == 48);
-
-// By subscriber, and under its lock.
-using ReservationTable = log::RowTable<ReservationRow>;
 
 }  // namespace ftnat::nat

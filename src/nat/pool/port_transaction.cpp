@@ -54,7 +54,7 @@ std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
 // Pairs the subscriber with an active address on which it has a mapping, and returns whether there is one.
 // paired_address alone may name an address that the subscriber took while a reload had removed its own.
 bool PortTransaction::update_pairing() {
-  if (!pool_.is_active(changes_.subscriber.paired_address - 1)) changes_.subscriber.paired_address = 0;
+  if (!pool_.is_active(changes_.subscriber.get_paired_index())) changes_.subscriber.paired_address = 0;
   if (get_usage().port_count.get() == 0) return false;
   const std::uint32_t root = get_usage().root_block.get();  // Prefetched, unlike the other blocks.
   if ((is_on_paired_address(root) && pool_.count_bound_ports(root) != 0) ||
@@ -72,11 +72,29 @@ bool PortTransaction::update_pairing() {
   }
 }
 
+// Whether the record is a new mapping that takes a port of the first set and leaves the rest as they are. A
+// recovery's quarantine rows depend on both sets.
+bool PortTransaction::needs_only_first_set() const {
+  const ReservedPorts& set = changes_.subscriber.first_set;
+  if (record_.type != RecordType::kPacket || !has_active_mapping_ || (set.bits & (set.bits - 1)) == 0 ||
+      pool_.get_quarantined_group_count() != 0)
+    return false;
+  const std::uint32_t block = pool_.get_block(set.group);
+  return is_on_paired_address(block) && pool_.get_owner(block) == record_.subscriber &&
+         pool_.is_allocated(block) && (set.bits & ~get_free_ports(set.group)) == 0;
+}
+
 // Leaves out the ports that a new mapping may not take.
 void PortTransaction::load_reservations() {
   has_active_mapping_ = update_pairing();
   uses_upper_half_ = prefers_upper_half();
-  const auto [row, batch] = state_.reservations.load(record_.subscriber);
+  if (needs_only_first_set()) {
+    changes_.load_first_set();
+    reservation_batch_ =
+        changes_.subscriber.first_set.get_batch(state_.subscribers.get_batch(record_.subscriber));
+    return;
+  }
+  const auto [row, batch] = state_.load_reservations(record_.subscriber);
   changes_.old_reservations = changes_.reservations = row;
   for (ReservedPorts& set : changes_.reservations.sets) {
     if (set.bits == 0) continue;
@@ -170,7 +188,7 @@ bool PortTransaction::has_room_for_upper_block(std::uint32_t address_index) cons
 // The unlocked test of the fill is an input: the pool access names a free block of the paired address.
 // If the primary took that block only for lack of any port, it is the same one.
 bool PortTransaction::plan_upper_block(std::uint64_t hash, bool is_replay) {
-  const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
+  const std::uint32_t paired_index = changes_.subscriber.get_paired_index();
   if (paired_index == kNoIndex) return false;
   if (is_replay) {
     if (choose_address(hash, is_replay) != paired_index) return false;
@@ -214,15 +232,16 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   const std::uint32_t bit = choose_bit(ports.bits, hash);
   set.bits &= ~(std::uint64_t{1} << bit);
   changes_.reservations.remove_empty_sets();
-  external_ = {get_policy().get_address(changes_.subscriber.paired_address - 1),
+  external_ = {get_policy().get_address(changes_.subscriber.get_paired_index()),
                pool_.get_port(ports.group, bit)};
   bound_block_ = pool_.get_block(ports.group);
   // The pool access is the audit event of a spare block's allocation.
   if (block_ == kNoIndex && !pool_.is_allocated(bound_block_)) {
     block_ = bound_block_;
-    lock_address(changes_.subscriber.paired_address - 1);
+    lock_address(changes_.subscriber.get_paired_index());
   }
-  needs_reservation_ = changes_.reservations.has_empty_set();
+  needs_reservation_ = changes_.has_only_first_set ? !changes_.subscriber.has_second_set
+                                                   : changes_.reservations.has_empty_set();
   return packet::DropReason::kNone;
 }
 
@@ -240,7 +259,7 @@ bool PortTransaction::plan_reservation(bool is_replay) {
   bool has_reserved = false;
   for (ReservedPorts& set : std::span(changes_.reservations.sets).subspan(changes_.first_new_set)) {
     const auto count = static_cast<int>(
-        std::min<std::int64_t>({ReservationRow::get_set_size(port_count), pool_.get_block_size(),
+        std::min<std::int64_t>({Reservations::get_set_size(port_count), pool_.get_block_size(),
                                 quota - port_count - changes_.reservations.count_ports()}));
     if (count <= 0) break;
     const int expected_count = (count + 1) / 2;
@@ -284,7 +303,7 @@ bool PortTransaction::may_abandon_blocks() const {
 
 // The address of the subscriber's static mapping, or an emptier one if its own is overloaded, or kNoIndex.
 std::uint32_t PortTransaction::choose_better_address(std::uint64_t hash) const {
-  const std::uint32_t old_index = changes_.subscriber.paired_address - 1;
+  const std::uint32_t old_index = changes_.subscriber.get_paired_index();
   const auto static_index = find_static_address();
   if (static_index && (*static_index == old_index || pool_.is_available(*static_index))) return *static_index;
   if (!pool_.is_overloaded(old_index) || !may_abandon_blocks()) return kNoIndex;
@@ -297,7 +316,7 @@ std::uint32_t PortTransaction::choose_better_address(std::uint64_t hash) const {
 // Only a mapping pairs a subscriber with its address. The unlocked counts are inputs, which the pool access
 // logs.
 void PortTransaction::change_address(std::uint64_t hash, bool is_replay) {
-  const std::uint32_t old_index = changes_.subscriber.paired_address - 1;
+  const std::uint32_t old_index = changes_.subscriber.get_paired_index();
   if (old_index == kNoIndex) return;
   const std::uint32_t new_index = is_replay ? choose_address(hash, is_replay) : choose_better_address(hash);
   if (new_index != kNoIndex && new_index != old_index && try_take_block(new_index, hash, is_replay))
@@ -305,7 +324,7 @@ void PortTransaction::change_address(std::uint64_t hash, bool is_replay) {
 }
 
 packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_replay) {
-  const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
+  const std::uint32_t paired_index = changes_.subscriber.get_paired_index();
   if (paired_index != kNoIndex) {
     if (try_take_block(paired_index, hash, is_replay)) return packet::DropReason::kNone;
     if (has_active_mapping_) {  // RFC 7857 section 4: a full paired address does not spill.
@@ -327,7 +346,7 @@ packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_repla
 }
 
 bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
-  const std::uint32_t paired_index = changes_.subscriber.paired_address - 1;
+  const std::uint32_t paired_index = changes_.subscriber.get_paired_index();
   const std::uint32_t address_index =
       paired_index != kNoIndex ? paired_index : choose_address(hash, is_replay);
   if (address_index == kNoIndex) return false;
@@ -438,7 +457,7 @@ void PortTransaction::plan_unbinding() {
   const std::uint32_t port_count = pool_.count_bound_ports(block);
   if (port_count ==
       pool_.get_block_size()) {  // The port may be the only free one, which the next mapping takes.
-    const ReservedPorts set = state_.reservations.load(record_.subscriber).row.sets[0];
+    const ReservedPorts set = changes_.subscriber.first_set;
     const std::uint32_t reserved_block = pool_.get_block(set.group);
     needs_reservation_ =
         set.bits == 0 || !is_on_paired_address(reserved_block) || !pool_.is_allocated(reserved_block);
@@ -457,7 +476,7 @@ void PortTransaction::plan_stale_blocks() {
     if (block < pool_.get_block_count() && pool_.get_owner(block) == record_.subscriber)
       plan_quarantined_ports(state_, block, record_.time_ms, changes_);
   };
-  for (const ReservationRow& row : {changes_.old_reservations, changes_.reservations}) {
+  for (const Reservations& row : {changes_.old_reservations, changes_.reservations}) {
     for (const ReservedPorts& set : row.sets)
       plan_if_owned(set.bits != 0 ? pool_.get_block(set.group) : kNoIndex);
   }

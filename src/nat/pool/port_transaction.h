@@ -76,11 +76,12 @@ class PortTransaction {
     return get_policy().get_recovery().prefers_upper_half(record_.time_ms);
   }
   bool update_pairing();
+  [[nodiscard]] bool needs_only_first_set() const;
   void load_reservations();
   void drop_reservations();
   void drop_surplus_reservations();
   [[nodiscard]] bool is_on_paired_address(std::uint32_t block) const {
-    return pool_.get_address_index(block) == changes_.subscriber.paired_address - 1;
+    return pool_.get_address_index(block) == changes_.subscriber.get_paired_index();
   }
   [[nodiscard]] std::uint64_t get_free_ports(std::uint32_t group) const;
   [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count,

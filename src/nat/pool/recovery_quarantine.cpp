@@ -55,7 +55,7 @@ std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, 
   const std::uint64_t recorded_ports = pool.quarantined_ports.load(group).row.bits;
   if (row.generation == recovery.generation) return recorded_ports;
   return (recovery.has_previous_ended ? 0 : recorded_ports) | pool.get_bound_ports(group) |
-         state.reservations.load(row.owner - 1).row.get_ports(group);
+         state.load_reservations(row.owner - 1).row.get_ports(group);
 }
 
 bool has_quarantined_ports(const NatState& state, std::uint32_t block, GroupTimeMs now) {

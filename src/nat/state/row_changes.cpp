@@ -8,7 +8,7 @@ namespace {
 void apply_quarantine_change(NatState& state, std::uint32_t subscriber, const BlockChange& change,
                              BatchIndex batch, std::size_t writer) {
   PortPool& pool = state.pool;
-  const ReservationRow reservations = state.reservations.load(subscriber).row;
+  const Reservations reservations = state.load_reservations(subscriber).row;
   const std::uint32_t end_group = pool.get_first_group(change.block + 1);
   FTNAT_ASSERT(end_group <= pool.get_quarantined_group_count());
   for (std::uint32_t group = pool.get_first_group(change.block); group < end_group; ++group) {
@@ -33,14 +33,32 @@ void apply_block_change(NatState& state, std::uint32_t subscriber, const BlockCh
     pool.quarantines.schedule(change.block, change.row.quarantine_end_tick);
 }
 
-void apply_reservation_change(NatState& state, const RowChanges& changes, BatchIndex batch,
-                              std::size_t writer) {
-  ReservationRow row = changes.reservations;
-  for (ReservedPorts& set : std::span(row.sets).subspan(changes.first_new_set)) {
-    if (set.bits != 0) set.batch_low_bits = static_cast<std::uint32_t>(batch.get_value());
+void apply_subscriber_change(NatState& state, const RowChanges& changes, BatchIndex batch,
+                             std::size_t writer) {
+  SubscriberRow row = changes.subscriber;
+  const auto get_set = [&](std::size_t index) {
+    ReservedPorts set = changes.reservations.sets[index];
+    if (index >= changes.first_new_set && set.bits != 0)
+      set.batch_low_bits = static_cast<std::uint32_t>(batch.get_value());
+    return set;
+  };
+  if (changes.changes_reservations) row.first_set = get_set(0);
+  const bool changes_second_set = changes.changes_reservations && !changes.has_only_first_set;
+  const bool changes_rate = changes.rate_arrivals_us != changes.old_rate_arrivals_us;
+  const bool has_unsynced_port = changes.changes_reservations && changes.has_unsynced_port;
+  if (changes_second_set || changes_rate || has_unsynced_port) {
+    SubscriberDetailRow details = state.subscriber_details.load(changes.subscriber_index).row;
+    if (changes_second_set) {
+      details.second_set = get_set(1);
+      details.active_tick = changes.reservations.active_tick;
+      details.has_reported_spare_blocks = changes.reservations.has_reported_spare_blocks;
+      row.has_second_set = details.second_set.bits != 0;
+    }
+    if (changes_rate) details.rate_arrivals_us = changes.rate_arrivals_us;
+    if (has_unsynced_port) details.unsynced_batch = batch;
+    state.subscriber_details.store(changes.subscriber_index, details, batch, writer);
   }
-  if (changes.has_unsynced_port) row.unsynced_batch = batch;
-  state.reservations.store(changes.subscriber_index, row, batch, writer);
+  state.subscribers.store(changes.subscriber_index, row, batch, writer);
 }
 
 void apply_insertion(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer) {
@@ -80,15 +98,13 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
     const AddressRow row{state.pool.addresses.load(changes.address_index).row.sequence + 1};
     state.pool.addresses.store(changes.address_index, row, batch, writer);
   }
-  if (changes.changes_reservations) apply_reservation_change(state, changes, batch, writer);
   if (changes.connection_change == ConnectionChange::kInsert) {
     apply_insertion(state, changes, batch, writer);
   } else if (changes.connection_change == ConnectionChange::kUpdate) {
     apply_connection_update(state, changes.slot, changes.old_connection, changes.connection, batch, writer,
                             changes.is_replayed);
   }
-  if (!changes.is_ordered_by_row)
-    state.subscribers.store(changes.subscriber_index, changes.subscriber, batch, writer);
+  if (!changes.is_ordered_by_row) apply_subscriber_change(state, changes, batch, writer);
 }
 
 BlockChange& RowChanges::edit_block(const PortPool& pool, std::uint32_t block) {

@@ -26,10 +26,19 @@ struct RowChanges {
   BlockChange& edit_block(const PortPool& pool, std::uint32_t block);
   [[nodiscard]] std::span<const BlockChange> get_blocks() const { return {blocks.data(), block_count}; }
 
+  // Sets old_reservations and `reservations` for has_only_first_set, from old_subscriber.
+  void load_first_set() {
+    changes_reservations = has_only_first_set = true;
+    first_new_set = 2;
+    reservations = old_reservations = {.sets = {old_subscriber.first_set}};
+  }
+
   // Every row below is this subscriber's, before or after the change.
   std::uint32_t subscriber_index;
   SubscriberRow old_subscriber;
-  SubscriberRow subscriber;
+  SubscriberRow subscriber;             // apply_row_changes() takes its reserved ports from `reservations`.
+  RateArrivals old_rate_arrivals_us{};  // Both are zero unless the input has read them.
+  RateArrivals rate_arrivals_us{};
 
   ConnectionChange connection_change = ConnectionChange::kNone;
   std::uint32_t slot = kNoSlot;
@@ -43,12 +52,14 @@ struct RowChanges {
   Connection connection{};           // Equal to old_connection for a removal.
 
   bool changes_reservations = false;
+  // A port leaves the first set, which has more. The two Reservations have nothing else.
+  bool has_only_first_set = false;
   // The batch is not known until the record is logged, so apply_row_changes() writes it: to the sets from
-  // first_new_set on, and with has_unsynced_port to ReservationRow::unsynced_batch.
+  // first_new_set on, and with has_unsynced_port to Reservations::unsynced_batch.
   std::uint8_t first_new_set = 0;
   bool has_unsynced_port = false;
-  ReservationRow old_reservations;
-  ReservationRow reservations;
+  Reservations old_reservations;
+  Reservations reservations;
 
   // The address of the record's PoolAccess, whose sequence number advances. Only that block changes its
   // owner.

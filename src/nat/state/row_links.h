@@ -11,8 +11,8 @@
 namespace ftnat::nat {
 
 // Every table but the counters. A row refers only to earlier tables, so tables are unlinked in reverse.
-inline constexpr std::array kLinkOrder = {kSubscriberTable, kReservationTable, kAddressTable,
-                                          kBlockTable,      kQuarantineTable,  kConnectionTable};
+inline constexpr std::array kLinkOrder = {kSubscriberTable, kSubscriberDetailTable, kAddressTable,
+                                          kBlockTable,      kQuarantineTable,       kConnectionTable};
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
 bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
@@ -39,8 +39,8 @@ void add_row_prefetches(const NatState& state, const Connection& row, const Conn
 
 // The rows from which nothing is derived.
 template <class Row>
-concept UnlinkedRow =
-    std::same_as<Row, SubscriberRow> || std::same_as<Row, ReservationRow> || std::same_as<Row, AddressRow>;
+concept UnlinkedRow = std::same_as<Row, SubscriberRow> || std::same_as<Row, SubscriberDetailRow> ||
+    std::same_as<Row, AddressRow>;
 
 template <class Table>
 concept LinkedTable = !std::same_as<Table, CounterTable> && !UnlinkedRow<typename Table::RowType>;

@@ -30,7 +30,7 @@ static_assert(kConnectionWordsOffset == offsetof(Connection, subscriber) + sizeo
 static_assert(sizeof(StoredKey) == 12 && sizeof(StoredReservations) == 32 && sizeof(StoredBlock) == 16);
 static_assert(kMaxRowRecordBytes == sizeof(RowRecordHeader) + sizeof(PoolAccess) + sizeof(SlotPart) +
                                         sizeof(StoredKey) + sizeof(Ipv4Address) + sizeof(ConnectionWords) +
-                                        sizeof(SubscriberRow) - sizeof(SubscriberRow::sequence) +
+                                        sizeof(std::uint32_t) + sizeof(RateArrivals) +
                                         sizeof(StoredReservations) +
                                         RowChanges::kMaxBlockCount * sizeof(StoredBlock));
 
@@ -46,26 +46,26 @@ const std::uint8_t* locate_words(const Connection& connection) {
   return &get_object_bytes(connection)[kConnectionWordsOffset];
 }
 
-ReservationRow remove_reserved_port(ReservationRow row, std::uint16_t port, std::uint32_t port_block_size) {
+Reservations remove_reserved_port(Reservations row, std::uint16_t port, std::uint32_t port_block_size) {
   row.sets[0].bits &= ~(std::uint64_t{1} << (port - kFirstDynamicPort) % port_block_size % 64);
   row.remove_empty_sets();
   return row;
 }
 
-StoredReservations get_stored_form(const ReservationRow& row) {
+StoredReservations get_stored_form(const Reservations& row) {
   return {{row.sets[0].bits, row.sets[1].bits},
           {row.sets[0].group, row.sets[1].group},
           row.active_tick,
           row.has_reported_spare_blocks};
 }
 
-ReservationRow get_row(const StoredReservations& stored) {
+Reservations get_row(const StoredReservations& stored) {
   return {.sets = {{{stored.bits[0], stored.groups[0]}, {stored.bits[1], stored.groups[1]}}},
           .active_tick = stored.active_tick,
           .has_reported_spare_blocks = stored.has_reported_spare_blocks};
 }
 
-bool has_same_stored_form(const ReservationRow& left, const ReservationRow& right) {
+bool has_same_stored_form(const Reservations& left, const Reservations& right) {
   return (left.sets[0].bits == right.sets[0].bits) & (left.sets[1].bits == right.sets[1].bits) &
          (left.sets[0].group == right.sets[0].group) & (left.sets[1].group == right.sets[1].group) &
          (left.active_tick == right.active_tick) &
@@ -164,9 +164,9 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
   const SubscriberRow& subscriber = changes.subscriber;
   const SubscriberRow& old_subscriber = changes.old_subscriber;
   const bool has_paired_address = subscriber.paired_address != old_subscriber.paired_address;
-  if (has_paired_address) writer.write_part(subscriber.paired_address);
-  const unsigned rate_arrival_mask = writer.write_differences<decltype(subscriber.rate_arrivals_us)>(
-      &old_subscriber.rate_arrivals_us, &subscriber.rate_arrivals_us);
+  if (has_paired_address) writer.write_part(std::uint32_t{subscriber.paired_address});
+  const unsigned rate_arrival_mask =
+      writer.write_differences<RateArrivals>(&changes.old_rate_arrivals_us, &changes.rate_arrivals_us);
   const bool takes_reserved_port =
       changes.changes_reservations && is_insertion &&
       has_same_stored_form(remove_reserved_port(changes.old_reservations, external.port, port_block_size),
@@ -254,11 +254,22 @@ bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) c
   changes.subscriber = changes.old_subscriber = state.subscribers.load(header.subscriber).row;
   changes.subscriber.sequence = header.subscriber_sequence + 1;
   if (header.parts.has_paired_address) changes.subscriber.paired_address = reader.read_part<std::uint32_t>();
-  reader.read_differences(header.parts.rate_arrival_mask, changes.subscriber.rate_arrivals_us);
+  if (header.parts.rate_arrival_mask != 0) {
+    changes.rate_arrivals_us = changes.old_rate_arrivals_us =
+        state.subscriber_details.load(header.subscriber).row.rate_arrivals_us;
+    reader.read_differences(header.parts.rate_arrival_mask, changes.rate_arrivals_us);
+  }
 
-  if (header.parts.takes_reserved_port || header.parts.has_reservations) {
+  if (header.has_slot && header.parts.takes_reserved_port && !header.parts.has_reservations &&
+      std::popcount(changes.subscriber.first_set.bits) > 1) {
+    changes.load_first_set();
+    changes.has_unsynced_port = connection.has_flag(Connection::kWaitsForDisk);
+    changes.reservations =
+        remove_reserved_port(changes.reservations, connection.get_local_endpoint(Side::kOutside).port,
+                             state.layout.port_block_size);
+  } else if (header.parts.takes_reserved_port || header.parts.has_reservations) {
     changes.changes_reservations = changes.has_unsynced_port = true;
-    changes.old_reservations = state.reservations.load(header.subscriber).row;
+    changes.old_reservations = state.load_reservations(header.subscriber).row;
     changes.reservations = header.parts.has_reservations
                                ? get_row(reader.read_part<StoredReservations>())
                                : remove_reserved_port(changes.old_reservations,

@@ -38,7 +38,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomS
       replay_pool("replay", writer_count),
       counters(get_traffic_counter(count_inside_addresses(layout), Side::kInside)),
       subscribers(kSubscriberTable, count_inside_addresses(layout), captures),
-      reservations(kReservationTable, subscribers.get_slot_count(), captures),
+      subscriber_details(kSubscriberDetailTable, subscribers.get_slot_count(), captures),
       connections(kConnectionTable, get_max_slot_count(layout.max_connections), captures),
       pool(layout, captures),
       flow_index(2 * get_nominal_size(layout), random),
@@ -51,7 +51,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomS
 void NatState::prefault() const {
   counters.prefault();
   subscribers.prefault(subscribers.get_slot_count());
-  reservations.prefault(reservations.get_slot_count());
+  subscriber_details.prefault(subscriber_details.get_slot_count());
   connections.prefault(get_nominal_size(layout));
   flow_index.prefault();
   mappings.prefault();
@@ -61,7 +61,7 @@ void NatState::prefault() const {
 
 std::size_t NatState::estimate_size_bytes(std::size_t address_count) const {
   return counters.get_slot_count() * sizeof(CounterRow) +
-         subscribers.get_slot_count() * (subscribers.get_slot_bytes() + reservations.get_slot_bytes()) +
+         subscribers.get_slot_count() * (subscribers.get_slot_bytes() + subscriber_details.get_slot_bytes()) +
          get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick)) +
          flow_index.get_size_bytes() + mappings.get_size_bytes() + pool.estimate_size_bytes(address_count);
 }
@@ -199,11 +199,24 @@ void NatState::add_open_block_prefetches(std::uint32_t subscriber, PrefetchList&
     list.add_write(pool.blocks.locate(root_block));
     if (usage.port_count.get() == 0) pool.add_allocation_prefetches(root_block, list);
   }
-  for (const ReservedPorts& set : reservations.load(subscriber).row.sets) {
-    const std::uint32_t block = pool.get_block(set.group);
-    if (set.bits != 0 && block != root_block && block < pool.get_block_count())
-      list.add_write(pool.blocks.locate(block));
-  }
+  const ReservedPorts set = subscribers.load(subscriber).row.first_set;
+  const std::uint32_t block = pool.get_block(set.group);
+  if (set.bits != 0 && block != root_block && block < pool.get_block_count())
+    list.add_write(pool.blocks.locate(block));
+}
+
+bool NatState::may_need_details(std::uint32_t subscriber) const {
+  const SubscriberRow row = subscribers.load(subscriber).row;
+  return ((row.first_set.bits & (row.first_set.bits - 1)) == 0) | !row.has_second_set |
+         (subscribers.get_derived(subscriber).port_count.get() == 0) |
+         (pool.get_quarantined_group_count() != 0) |
+         (policy_->get_settings().max_connection_rate_per_subscriber != 0);
+}
+
+void NatState::add_second_set_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
+  const ReservedPorts set = subscriber_details.load(subscriber).row.second_set;
+  const std::uint32_t block = pool.get_block(set.group);
+  if (set.bits != 0 && block < pool.get_block_count()) list.add_write(pool.blocks.locate(block));
 }
 
 void NatState::clear() {
@@ -214,7 +227,7 @@ void NatState::clear() {
   exempt_count_ = 0;
   unverified_count_ = 0;
   subscribers.clear(subscribers.get_slot_count());
-  reservations.clear(reservations.get_slot_count());
+  subscriber_details.clear(subscriber_details.get_slot_count());
   connections.clear(get_connection_end_slot());
   expiries.clear(get_connection_end_slot());
   pool.clear();
@@ -245,10 +258,12 @@ std::uint64_t NatState::compute_digest(bool covers_slots) const {
     const std::uint32_t first_open_block =
         BlockTree(pool.blocks, usage).find_block(0, kNoIndex, BlockUsage::kOpen | BlockUsage::kSpare);
     digest += usage.terminated_count.get();  // The rows' flags have subtracted it.
-    digest +=
-        hash_values(index, subscribers.load(index).row, reservations.load(index).row.copy_without_batches(),
-                    usage.connection_count.get(), usage.unverified_count.get(), usage.port_count.get(),
-                    usage.block_count.get(), first_open_block);
+    SubscriberRow row = subscribers.load(index).row;
+    row.first_set.batch_low_bits = 0;
+    digest += hash_values(index, row, subscriber_details.load(index).row.rate_arrivals_us,
+                          load_reservations(index).row.copy_without_batches(), usage.connection_count.get(),
+                          usage.unverified_count.get(), usage.port_count.get(), usage.block_count.get(),
+                          first_open_block);
   }
   for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
     digest += hash_values(index, pool.addresses.load(index).row,

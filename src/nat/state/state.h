@@ -34,6 +34,11 @@ struct FoundConnection {
   log::RowTable<Connection>::Version version{};
 };
 
+struct ReservationVersion {
+  Reservations row;
+  BatchIndex batch;  // Not before their last change.
+};
+
 class NatState {
  public:
   // Each thread that changes the state has its own writer index below writer_count. Touches no memory.
@@ -66,6 +71,17 @@ class NatState {
     return unverified_count_.load(std::memory_order_relaxed);
   }
 
+  // Without the subscriber's lock, the two sets may be of different times.
+  [[nodiscard]] ReservationVersion load_reservations(std::uint32_t subscriber) const {
+    const auto [row, batch] = subscribers.load(subscriber);
+    const SubscriberDetailRow details = subscriber_details.load(subscriber).row;
+    return {{{row.first_set, details.second_set},
+             details.unsynced_batch,
+             details.active_tick,
+             details.has_reported_spare_blocks},
+            batch};
+  }
+
   // Takes no lock. A miss is final only under the lock of the key's subscriber.
   [[nodiscard]] FoundConnection find_connection(const packet::FlowKey& key) const;
   // The same, and faster if the connection is in predicted_slot.
@@ -84,8 +100,12 @@ class NatState {
   std::uint32_t add_mapping_prefetches(const Connection& connection, PrefetchList& list) const;
   // The slot that `writer` allocates after `distance` others.
   void add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const;
-  // The subscriber's root block, and those in which it binds ports next. Reads its two rows.
+  // The subscriber's root block, and the one in which it binds a port next. Reads its first row.
   void add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
+  // Whether its next new mapping is likely to need its second row. Reads the first.
+  [[nodiscard]] bool may_need_details(std::uint32_t subscriber) const;
+  // The block of its second set of reserved ports. Reads its second row.
+  void add_second_set_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
   // Updates what is derived from a connection's flags: its filter permission and its subscriber's counts.
   void update_flag_state(const Connection& before, const Connection& after);
   // For the sweeper that has the page: schedules the rows that this node has not changed as the primary.
@@ -110,7 +130,7 @@ class NatState {
   void visit_table(std::uint32_t table_index, Visitor visit) {
     if (table_index == kCounterTable) visit(counters, counters.get_slot_count());
     if (table_index == kSubscriberTable) visit(subscribers, subscribers.get_slot_count());
-    if (table_index == kReservationTable) visit(reservations, reservations.get_slot_count());
+    if (table_index == kSubscriberDetailTable) visit(subscriber_details, subscriber_details.get_slot_count());
     if (table_index == kAddressTable) visit(pool.addresses, pool.get_address_count());
     if (table_index == kConnectionTable) visit(connections, get_connection_end_slot());
     if (table_index == kBlockTable) visit(pool.blocks, pool.get_block_count());
@@ -128,7 +148,7 @@ class NatState {
   ThreadPool replay_pool;  // Its thread indexes are writer indexes.
   CounterTable counters;
   SubscriberTable subscribers;
-  ReservationTable reservations;
+  SubscriberDetailTable subscriber_details;
   ConnectionTable connections;
   PortPool pool;
   FlowIndex flow_index;

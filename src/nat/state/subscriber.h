@@ -1,6 +1,9 @@
+// A subscriber has two rows. The first shares a cache line with the lock and the counts, and has all that
+// most new connections need. The second has the rest (journal/subscriber-line.md).
 #pragma once
 
 #include "log/row_table.h"
+#include "nat/state/expiry_schedule.h"
 
 namespace ftnat::nat {
 
@@ -16,15 +19,44 @@ class OptionalIndex {
   Relaxed<std::uint32_t> successor_;
 };
 
+// One set of a subscriber's Reservations.
+struct ReservedPorts {
+  std::uint64_t bits;  // Ports of the group. 0: the set is empty.
+  std::uint32_t group;
+  std::uint32_t batch_low_bits;  // Of the batch that reserved them.
+
+  // A batch that is not before the one that reserved them. row_batch is that of the SubscriberRow.
+  [[nodiscard]] BatchIndex get_batch(BatchIndex row_batch) const {
+    return row_batch - static_cast<std::uint32_t>((row_batch - batch_low_bits).get_value());
+  }
+};
+
 struct SubscriberRow {
   std::uint32_t sequence;  // The number of records that it has ordered, modulo 2^32.
   // 1 + the index of the address for new mappings (RFC 6888 REQ-2); 0: none. Without a mapping it may change.
-  std::uint32_t paired_address;
-  // The theoretical arrival time of the connection rate limit (GCRA), by the Side that opens the connection.
-  std::array<std::uint64_t, 2> rate_arrivals_us;
-};
+  std::uint32_t paired_address : 31;
+  std::uint32_t has_second_set : 1;
+  ReservedPorts first_set;
 
-// `lock` covers the subscriber's row, these fields, its port blocks and mappings, and the keys and flags of
+  // kNoIndex if there is none.
+  [[nodiscard]] std::uint32_t get_paired_index() const { return paired_address - 1U; }
+};
+static_assert(sizeof(SubscriberRow) == 24);
+
+// The theoretical arrival time of the connection rate limit (GCRA), by the Side that opens the connection.
+using RateArrivals = std::array<std::uint64_t, 2>;
+
+// It changes only together with the SubscriberRow. See Reservations for the first four.
+struct SubscriberDetailRow {
+  ReservedPorts second_set;
+  BatchIndex unsynced_batch;
+  Tick active_tick;
+  std::uint32_t has_reported_spare_blocks;
+  RateArrivals rate_arrivals_us;
+};
+static_assert(sizeof(SubscriberDetailRow) == 48);
+
+// `lock` covers the subscriber's rows, these fields, its port blocks and mappings, and the keys and flags of
 // its connections. A connection's own lock, which is taken second, covers its whole row.
 struct SubscriberUsage {
   SpinLock lock;
@@ -38,12 +70,13 @@ struct SubscriberUsage {
 };
 
 using SubscriberTable = log::RowTable<SubscriberRow, SubscriberUsage>;
+using SubscriberDetailTable = log::RowTable<SubscriberDetailRow>;
 
 // The tables of logged state, in the order that a snapshot scans them: those that need the most pre-images
 // first.
 enum TableIndex : std::uint8_t {
   kSubscriberTable,
-  kReservationTable,
+  kSubscriberDetailTable,
   kAddressTable,
   kConnectionTable,
   kBlockTable,

@@ -168,7 +168,7 @@ bool Executor::reserve_ports(std::uint32_t subscriber, GroupTimeMs now) {
   };
   const std::uint32_t full_address = try_reserve();
   if (full_address != kNoIndex &&
-      release_spare_block(*this, full_address, now, state_.reservations.load(subscriber).row.active_tick))
+      release_spare_block(*this, full_address, now, state_.load_reservations(subscriber).row.active_tick))
     try_reserve();
   return has_reserved;
 }

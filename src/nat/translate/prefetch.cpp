@@ -28,7 +28,6 @@ void TransactionPrefetcher::prefetch_openings(std::span<Input* const> openings) 
     list_.add_write(state_.flow_index.locate(input.hash));
     state_.mappings.add_prefetches(
         MappingKey::for_mapping(input.subscriber, key.protocol, {key.local_address, key.local_port}), list_);
-    list_.add_write(state_.reservations.locate(input.subscriber));
     state_.add_new_slot_prefetches(writer_, index, list_);
   }
   list_.issue();
@@ -45,13 +44,16 @@ void TransactionPrefetcher::add_spill_prefetch(const Input& input) {
 void TransactionPrefetcher::add_port_prefetches(Input& input) {
   const packet::FlowKey& key = input.flow->key;
   state_.add_open_block_prefetches(input.subscriber, list_);
-  const ReservedPorts set = state_.reservations.load(input.subscriber).row.sets[0];
+  list_.add_write(state_.subscriber_details.locate(input.subscriber),
+                  state_.may_need_details(input.subscriber));
+  const SubscriberRow subscriber = state_.subscribers.load(input.subscriber).row;
+  const ReservedPorts& set = subscriber.first_set;
   const std::uint32_t block = state_.pool.get_block(set.group);
   if (set.bits == 0 || block >= state_.pool.get_block_count()) return;
   // The inbound key of a new connection, unless another of the subscriber's records runs first.
   const Policy& policy = state_.get_policy();
-  const std::uint64_t port_hash = compute_port_hash(policy, {key.local_address, key.local_port},
-                                                    state_.subscribers.load(input.subscriber).row.sequence);
+  const std::uint64_t port_hash =
+      compute_port_hash(policy, {key.local_address, key.local_port}, subscriber.sequence);
   const Endpoint external{policy.get_address(state_.pool.get_address_index(block)),
                           state_.pool.get_port(set.group, choose_bit(set.bits, port_hash))};
   input.hash = state_.flow_index.compute_hash(

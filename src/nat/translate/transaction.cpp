@@ -260,7 +260,9 @@ packet::DropReason Transaction::charge_connection_rate() {
   const std::uint64_t rate = policy_.get_settings().max_connection_rate_per_subscriber;
   if (rate == 0) return packet::DropReason::kNone;
   const std::uint64_t now_us = record_.time_ms.get_value() * 1000;
-  std::uint64_t& last_arrival_us = changes_.subscriber.rate_arrivals_us[to_index(record_.input.key.side)];
+  changes_.rate_arrivals_us = changes_.old_rate_arrivals_us =
+      state_.subscriber_details.load(record_.subscriber).row.rate_arrivals_us;
+  std::uint64_t& last_arrival_us = changes_.rate_arrivals_us[to_index(record_.input.key.side)];
   const std::uint64_t start_us = std::max(last_arrival_us, now_us);
   const std::uint64_t arrival_us = start_us + compute_arrival_interval_us(start_us, rate);
   if (arrival_us > now_us + kMicrosecondsPerSecond) return packet::DropReason::kConnectionRate;
@@ -355,7 +357,7 @@ BatchIndex Transaction::get_port_batch() const {
   if (ports_.has_bound_port()) return ports_.get_reservation_batch();
   // An inbound connection needs a permission, which a connection that waits does not give.
   if (record_.input.key.side == Side::kOutside || changes_.connection.has_flag(Connection::kExempt)) return 0;
-  return state_.reservations.load(record_.subscriber).row.unsynced_batch;
+  return state_.subscriber_details.load(record_.subscriber).row.unsynced_batch;
 }
 
 ConnectionChange Transaction::plan_expiry() {

@@ -96,11 +96,6 @@ nat::Connection convert(const version1::ConnectionRow& row) {
   return connection;
 }
 
-nat::SubscriberRow convert(const version1::SubscriberRow& row) {
-  return {.sequence = row.sequence,
-          .paired_address = row.paired_address,
-          .rate_arrivals_us = {row.rate_arrival_us, 0}};
-}
 nat::BlockRow convert(const version1::BlockRow& row) {
   if (row.owner == 0) return {};
   return {.owner = row.owner, .generation = row.generation, .quarantine_end_tick = row.quarantine_end_tick};
@@ -116,7 +111,11 @@ void convert_rows(const version1::Rows& rows, nat::NatState& state) {
   std::uint32_t slot = 1;
   for (std::uint32_t index = 0; index < rows.subscribers.size(); ++index) {
     const version1::Subscriber& subscriber = rows.subscribers[index];
-    if (!log::is_unused_row(subscriber.row)) state.subscribers.restore(index, convert(subscriber.row), batch);
+    if (const version1::SubscriberRow& row = subscriber.row; !log::is_unused_row(row)) {
+      state.subscribers.restore(index, {.sequence = row.sequence, .paired_address = row.paired_address},
+                                batch);
+      state.subscriber_details.restore(index, {.rate_arrivals_us = {row.rate_arrival_us, 0}}, batch);
+    }
     for (const auto& row : subscriber.connections) state.connections.restore(slot++, convert(row), batch);
   }
   state.slots.extend_to(slot);

@@ -2,6 +2,45 @@
 
 namespace ftnat::recovery::version4 {
 
+namespace {
+
+struct SubscriberRow {
+  std::uint32_t sequence;
+  std::uint32_t paired_address;
+  nat::RateArrivals rate_arrivals_us;
+};
+
+struct ReservationRow {
+  std::array<nat::ReservedPorts, 2> sets;
+  BatchIndex unsynced_batch;
+  nat::Tick active_tick;
+  std::uint32_t has_reported_spare_blocks;
+};
+
+// Either old row has parts of both new ones, and another thread may have the other.
+void restore_subscriber_part(nat::NatState& state, bool is_first_table, std::uint32_t index,
+                             const std::uint8_t* bytes, BatchIndex batch) {
+  const std::lock_guard guard(state.subscribers.get_derived(index).lock);
+  nat::SubscriberRow row = state.subscribers.load(index).row;
+  nat::SubscriberDetailRow details = state.subscriber_details.load(index).row;
+  if (is_first_table) {
+    const auto old_row = load_unaligned<SubscriberRow>(bytes);
+    row.sequence = old_row.sequence;
+    row.paired_address = old_row.paired_address;
+    details.rate_arrivals_us = old_row.rate_arrivals_us;
+  } else {
+    const auto old_row = load_unaligned<ReservationRow>(bytes);
+    row.first_set = old_row.sets[0];
+    row.has_second_set = old_row.sets[1].bits != 0;
+    details = {old_row.sets[1], old_row.unsynced_batch, old_row.active_tick,
+               old_row.has_reported_spare_blocks, details.rate_arrivals_us};
+  }
+  state.subscribers.restore(index, row, batch);
+  state.subscriber_details.restore(index, details, batch);
+}
+
+}  // namespace
+
 bool restore_rows(nat::NatState& state, Bytes payload, BatchIndex batch) {
   constexpr std::size_t kRowOffset = 5;
   constexpr std::array<std::size_t, 7> kRowSizes{24, 48, 8, 48, 8, 8, 16};  // By table.
@@ -15,7 +54,11 @@ bool restore_rows(nat::NatState& state, Bytes payload, BatchIndex batch) {
     bool is_valid = false;
     state.visit_table(table_index, [&]<class Table>(Table& table, std::uint32_t end_slot) {
       is_valid = slot < end_slot;
-      if (is_valid) table.restore(slot, load_unaligned<typename Table::RowType>(row.data()), batch);
+      if (is_valid && table_index <= nat::kSubscriberDetailTable) {
+        restore_subscriber_part(state, table_index == nat::kSubscriberTable, slot, row.data(), batch);
+      } else if (is_valid) {
+        table.restore(slot, load_unaligned<typename Table::RowType>(row.data()), batch);
+      }
     });
     if (!is_valid) return false;
   }

@@ -1,4 +1,5 @@
-// The rows in the snapshots of format versions 2 to 4. A connection has only its first 48 bytes.
+// The rows in the snapshots of format versions 2 to 4. A connection has only its first 48 bytes, and a
+// subscriber's two rows divide their members otherwise.
 #pragma once
 
 #include "nat/state/state.h"
