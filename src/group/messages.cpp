@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/tagged_parts.h"
+
 namespace ftnat::group {
 namespace {
 
@@ -49,42 +51,48 @@ std::optional<Message> parse_message(Bytes payload) {
 
 constexpr std::size_t kSummaryBitmapBytes = sizeof(StateSummary) / 8;
 
-std::optional<StateSummary> decode_summary(Bytes value) {
+bool are_tagged_parts(Bytes bytes) {
+  return visit_tagged_parts<std::uint8_t>(bytes, [](std::uint8_t /*tag*/, Bytes /*value*/) { return true; });
+}
+
+// Removes it from the front of `bytes`.
+std::optional<StateSummary> consume_summary(Bytes& bytes) {
   std::size_t offset = kSummaryBitmapBytes;
-  if (value.size() < offset) return std::nullopt;
+  if (bytes.size() < offset) return std::nullopt;
   std::array<std::uint8_t, sizeof(StateSummary)> summary_bytes{};
   for (std::size_t index = 0; index < summary_bytes.size(); ++index) {
-    if ((value[index / 8] >> index % 8 & 1) == 0) continue;
-    if (offset == value.size()) return std::nullopt;
-    summary_bytes[index] = value[offset++];
+    if ((bytes[index / 8] >> index % 8 & 1) == 0) continue;
+    if (offset == bytes.size()) return std::nullopt;
+    summary_bytes[index] = bytes[offset++];
   }
-  if (offset != value.size()) return std::nullopt;
+  bytes = bytes.subspan(offset);
   return load_unaligned<StateSummary>(summary_bytes.data());
 }
 
-// Returns false if the heartbeat is truncated or a part is malformed.
+// Returns false if the heartbeat is truncated, or what follows it is malformed.
 bool read_heartbeat_parts(Bytes payload, std::optional<StateSummary>& summary) {
-  const auto read_part = [&](HeartbeatTag tag, Bytes value) {
-    if (tag != HeartbeatTag::kStateSummary) return true;
-    summary = decode_summary(value);
-    return summary.has_value();
-  };
-  return payload.size() >= sizeof(Heartbeat) &&
-         visit_tagged_parts<HeartbeatTag>(payload.subspan(sizeof(Heartbeat)), read_part);
+  if (payload.size() < sizeof(Heartbeat)) return false;
+  const auto flags = load_unaligned<std::uint32_t>(&payload[offsetof(Heartbeat, state_flags)]);
+  payload = payload.subspan(sizeof(Heartbeat));
+  if ((flags & Heartbeat::kHasSummary) != 0) {
+    summary = consume_summary(payload);
+    if (!summary) return false;
+  }
+  return are_tagged_parts(payload);
 }
 
 }  // namespace
 
-HeartbeatWithSummary::HeartbeatWithSummary(const Heartbeat& heartbeat, const StateSummary& summary) {
-  std::vector<std::uint8_t> value(kSummaryBitmapBytes);
+HeartbeatWithSummary::HeartbeatWithSummary(Heartbeat heartbeat, const StateSummary& summary)
+    : bytes_(kMinBytes) {
+  heartbeat.state_flags |= Heartbeat::kHasSummary;
+  std::ranges::copy(get_object_bytes(heartbeat), bytes_.begin());
   const Bytes summary_bytes = get_object_bytes(summary);
   for (std::size_t index = 0; index < summary_bytes.size(); ++index) {
     if (summary_bytes[index] == 0) continue;
-    value[index / 8] |= 1U << index % 8;
-    value.push_back(summary_bytes[index]);
+    bytes_[sizeof(Heartbeat) + index / 8] |= 1U << index % 8;
+    bytes_.push_back(summary_bytes[index]);
   }
-  std::ranges::copy(get_object_bytes(heartbeat), std::back_inserter(bytes_));
-  append_tagged_part(bytes_, HeartbeatTag::kStateSummary, value);
 }
 
 std::optional<Heartbeat> parse_heartbeat(Bytes payload) {
@@ -117,9 +125,7 @@ std::optional<Padding> parse_padding(Bytes payload) {
 
 std::optional<Ack> parse_ack(Bytes payload) {
   const auto ack = parse_message<Ack>(payload);
-  const auto skip_part = [](std::uint8_t /*tag*/, Bytes /*value*/) { return true; };
-  return ack && visit_tagged_parts<std::uint8_t>(payload.subspan(sizeof(Ack)), skip_part) ? ack
-                                                                                          : std::nullopt;
+  return ack && are_tagged_parts(payload.subspan(sizeof(Ack))) ? ack : std::nullopt;
 }
 
 std::optional<RequestsHeader> parse_requests_header(Bytes payload) {

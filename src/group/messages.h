@@ -5,14 +5,12 @@
 // travels on the message connection: a BatchesHeader and batches one way, an Ack the other.
 // The workers' requests to the primary share that connection.
 //
-// Tagged parts may follow a heartbeat or an Ack. A receiver skips those that it does not know, so that a
-// later release can add some. The only one so far is the sender's StateSummary, while it starts or fetches
-// and during a recovery.
+// While a node starts or fetches, and during a recovery, the sender's StateSummary follows the heartbeat.
+// Tagged parts may follow that, or an Ack. A receiver skips them, so that a later release can add some.
 #pragma once
 
 #include <optional>
 
-#include "base/tagged_parts.h"
 #include "group/member_options.h"
 
 namespace ftnat::group {
@@ -126,6 +124,7 @@ struct Heartbeat {
   // See LogReceiver for these two.
   static constexpr std::uint32_t kHasStateOnDisk = 16777216;
   static constexpr std::uint32_t kHasFailedFetch = 33554432;
+  static constexpr std::uint32_t kHasSummary = 1U << 31;  // HeartbeatWithSummary sets it.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 
@@ -209,17 +208,14 @@ struct LoadingNotice {
   MessageKind kind = MessageKind::kLoading;
 };
 
-enum class HeartbeatTag : std::uint8_t { kStateSummary = 1 };
-
 // The summary is a bitmap of its bytes that are not 0, and then those bytes. So the packet fits an MTU of
 // 576, and a node whose links pass no more can still take part in a start.
 class HeartbeatWithSummary {
  public:
-  static constexpr std::size_t kMinBytes =
-      sizeof(Heartbeat) + kTaggedPartHeaderBytes + sizeof(StateSummary) / 8;
+  static constexpr std::size_t kMinBytes = sizeof(Heartbeat) + sizeof(StateSummary) / 8;
   static constexpr std::size_t kMaxBytes = kMinBytes + sizeof(StateSummary);
 
-  HeartbeatWithSummary(const Heartbeat& heartbeat, const StateSummary& summary);
+  HeartbeatWithSummary(Heartbeat heartbeat, const StateSummary& summary);
   [[nodiscard]] Bytes get_bytes() const { return bytes_; }
 
  private:

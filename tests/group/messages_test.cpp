@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/tagged_parts.h"
+
 namespace ftnat::group {
 namespace {
 
@@ -25,8 +27,7 @@ TEST(HeartbeatWithSummaryTest, AnotherSizeIsRefused) {
   for (std::size_t size_bytes = 0; size_bytes <= HeartbeatWithSummary::kMaxBytes; ++size_bytes) {
     std::vector resized(payload.begin(), payload.end());
     resized.resize(size_bytes);
-    EXPECT_EQ(parse_heartbeat(resized).has_value(),
-              size_bytes == payload.size() || size_bytes == sizeof(Heartbeat));
+    EXPECT_EQ(parse_heartbeat(resized).has_value(), size_bytes == payload.size());
   }
 }
 
