@@ -154,7 +154,7 @@ TEST_F(HandshakeTest, RefusesAClientOfAnotherService) {
 TEST_F(HandshakeTest, NamesAnotherProtocolVersion) {
   HandshakePair pair(dialer_, acceptor_);
   send_raw_hello(dialer_, pair.acceptor, Buffer{9, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0});
-  EXPECT_EQ(pair.acceptor.get_refusal(), "the peer protocol version is 4 on this node and 9 on the peer");
+  EXPECT_EQ(pair.acceptor.get_refusal(), "the peer protocol version is 5 on this node and 9 on the peer");
 }
 
 TEST_F(HandshakeTest, RefusesAServerWithACertificateInsteadOfTheKey) {

@@ -122,7 +122,8 @@ struct LogNode {
     step_follower();
   }
   [[nodiscard]] std::uint64_t get_packet_count() const {
-    const std::uint32_t subscriber = rows.get_numbering().find_index(kSubscriberAddress).value_or(0);
+    const std::uint32_t subscriber =
+        nat::AddressNumbering(rows.layout.inside_prefixes).find_index(kSubscriberAddress).value_or(0);
     return rows.counters.load(nat::get_traffic_counter(subscriber, Side::kInside)).packet_count;
   }
 
