@@ -11,6 +11,7 @@ class BfdSessionsTest : public testing::Test {
  protected:
   static constexpr Ipv4Address kNode{0xC6336401};
   static constexpr Ipv4Address kRouter{0xC6336402};
+  static constexpr port::MacAddress kRouterMac{2, 0, 0, 0, 0, 2};
   static constexpr std::uint8_t kDown = 0x40;
   static constexpr std::uint8_t kUp = 0xC0;
   static constexpr std::uint8_t kDemand = 0x02;
@@ -43,7 +44,8 @@ class BfdSessionsTest : public testing::Test {
               htonl(1000 * fields.receive_ms)}};
     packet.udp.source = htons(fields.source_port);
     packet.udp.dest = htons(3784);
-    sessions_.record_packet(get_object_bytes(packet).first(fields.packet_bytes), is_outgoing, 0);
+    sessions_.record_packet(get_object_bytes(packet).first(fields.packet_bytes), is_outgoing,
+                            is_outgoing ? port::MacAddress{} : kRouterMac, 0);
   }
   bool is_slow(const Fields& node, const Fields& router) {
     record_packet(true, node);
@@ -72,6 +74,16 @@ TEST_F(BfdSessionsTest, OnlyASessionThatIsUpIsJudged) {
   record_packet(true, {});
   EXPECT_TRUE(sessions_.is_session_up(kRouter));
   EXPECT_FALSE(sessions_.is_session_up(kNode));
+}
+
+TEST_F(BfdSessionsTest, ARouterIsActiveUntilItFallsSilentOrEndsItsSession) {
+  record_packet(true, {});
+  EXPECT_EQ(sessions_.list_active_routers(0), RouterMacs());
+  record_packet(false, {});
+  EXPECT_EQ(sessions_.list_active_routers(300 * kMillisecondNs), (RouterMacs{{kRouter, kRouterMac}}));
+  EXPECT_EQ(sessions_.list_active_routers(301 * kMillisecondNs), RouterMacs());
+  record_packet(false, {.state_and_flags = kDown});
+  EXPECT_EQ(sessions_.list_active_routers(0), RouterMacs());
 }
 
 TEST_F(BfdSessionsTest, APacketThatTheDaemonWouldDiscardChangesNothing) {

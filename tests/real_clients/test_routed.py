@@ -160,6 +160,30 @@ def test_a_slow_bfd_session_is_no_protection(routed_network: RoutedNetwork, inte
     group.wait_for_protection()
 
 
+def test_a_backup_router_is_probed_and_needs_bfd(routed_network: RoutedNetwork) -> None:
+    """Its longer AS path keeps it out of the nodes' tables, but it still sends them inbound traffic."""
+    group = Group(routed_network, GroupOptions())
+    path, include_path = routed_network.log_directory / "bird-outside2.conf", CONFIG_DIRECTORY / "router.conf"
+    router_config = include_path.read_text().replace(
+        "export where net ~ ROUTES_FOR_NODES;",
+        "export filter { if net !~ ROUTES_FOR_NODES then reject; bgp_path.prepend(LOCAL_AS); accept; };")
+    path.write_text(path.read_text().replace(f'include "{include_path}";', router_config))
+    routed_network.signal_bird("outside2", signal.SIGHUP)
+    router = get_link_address("b", "outside", "outside2")
+    wait_until(lambda: router not in routed_network.run("b", "ip route show table 102"), "single upstream")
+
+    routed_network.configure("switch", "link set outside2-node-b mtu 1400")
+    group.wait_for_reason("b", "MTU")
+    routed_network.wait_for_next_hops({"a", "c"})
+    routed_network.configure("switch", "link set outside2-node-b mtu 1500")
+    routed_network.wait_for_next_hops(set(NODE_NAMES))
+
+    routed_network.run("outside2", "nft --file -", """table ip acl { chain input {
+        type filter hook input priority 0; iifname node-b udp dport 3784 drop; }; }""")
+    wait_until(lambda: f"no BFD session that is up: {router}" in routed_network.read_log("node-b"), "warning")
+    group.wait_for_primary_reason("without BFD with node b")
+
+
 def test_bfd_has_the_source_ports_of_rfc_5881(routed_network: RoutedNetwork) -> None:
     for name in ROUTER_NAMES:
         routed_network.run(name, "nft --file -", """table ip acl { chain input {

@@ -48,7 +48,8 @@ std::optional<BfdSessions::Parameters> BfdSessions::parse_parameters(Bytes datag
                     .min_receive_interval_ns = convert_us_to_ns(ntohl(control.required_min_rx_interval_us))};
 }
 
-void BfdSessions::record_packet(Bytes packet, bool is_outgoing, MonotonicNs now_ns) {
+void BfdSessions::record_packet(Bytes packet, bool is_outgoing, const port::MacAddress& source_mac,
+                                MonotonicNs now_ns) {
   if (packet.size() < sizeof(iphdr)) return;
   const auto ip = load_unaligned<iphdr>(packet.data());
   if (ip.ihl != sizeof ip / 4 || ip.protocol != IPPROTO_UDP || ip.ttl != kBfdSingleHopTtl) return;
@@ -58,8 +59,11 @@ void BfdSessions::record_packet(Bytes packet, bool is_outgoing, MonotonicNs now_
   const Ipv4Address destination{ntohl(ip.daddr)};
   if (!is_outgoing) {
     const auto entry = sessions_.find({source, destination});
-    if (entry != sessions_.end() && parameters->peer_discriminator == entry->second.local.discriminator)
-      entry->second.remote = parameters;
+    if (entry == sessions_.end() || parameters->peer_discriminator != entry->second.local.discriminator)
+      return;
+    entry->second.remote = parameters;
+    entry->second.remote_mac = source_mac;
+    entry->second.receive_ns = now_ns;
     return;
   }
   Session& session = sessions_[{destination, source}];
@@ -89,6 +93,15 @@ bool BfdSessions::is_session_up(Ipv4Address router) const {
   const auto entry = sessions_.lower_bound({router, {}});
   return std::any_of(entry, sessions_.upper_bound({router, {UINT32_MAX}}),
                      [](const auto& element) { return element.second.local.is_up; });
+}
+
+RouterMacs BfdSessions::list_active_routers(MonotonicNs now_ns) const {
+  RouterMacs routers;
+  for (const auto& [addresses, session] : sessions_) {
+    if (session.remote && session.remote->is_up && now_ns - session.receive_ns <= kMaxBfdDetectionTimeNs)
+      routers.emplace(addresses.first, session.remote_mac);
+  }
+  return routers;
 }
 
 std::optional<Ipv4Address> BfdSessions::find_slow_router() const {

@@ -10,6 +10,7 @@
 
 #include "base/address.h"
 #include "base/types.h"
+#include "port/ethernet/ethernet.h"
 
 namespace ftnat::attach {
 
@@ -17,14 +18,19 @@ constexpr std::uint16_t kBfdPort = 3784;
 // With this, the routers have removed a paused node's routes before its read lease ends.
 constexpr MonotonicNs kMaxBfdDetectionTimeNs = 300 * kMillisecondNs;
 
+using RouterMacs = std::map<Ipv4Address, port::MacAddress>;
+
 class BfdSessions {
  public:
   // `packet` starts with its IPv4 header. Anything but a valid control packet is ignored.
-  void record_packet(Bytes packet, bool is_outgoing, MonotonicNs now_ns);
+  void record_packet(Bytes packet, bool is_outgoing, const port::MacAddress& source_mac, MonotonicNs now_ns);
   // Forgets the sessions for which the daemon has stopped sending.
   void expire_sessions(MonotonicNs now_ns);
 
   [[nodiscard]] bool is_session_up(Ipv4Address router) const;
+  // The routers that have reported their session as up within kMaxBfdDetectionTimeNs. They may send traffic
+  // to this node, whether or not it has a route through them.
+  [[nodiscard]] RouterMacs list_active_routers(MonotonicNs now_ns) const;
   // A router whose session is up with a detection time above kMaxBfdDetectionTimeNs, at either end.
   [[nodiscard]] std::optional<Ipv4Address> find_slow_router() const;
   // Whether a session that is not up has a source port below 49152, which a router may refuse.
@@ -45,6 +51,8 @@ class BfdSessions {
   struct Session {
     Parameters local;
     std::optional<Parameters> remote;
+    port::MacAddress remote_mac{};  // The source of the packet that `remote` is from.
+    MonotonicNs receive_ns = 0;     // Of that packet.
     MonotonicNs expiry_ns = 0;
   };
 

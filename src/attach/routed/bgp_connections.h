@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/address.h"
@@ -21,5 +22,9 @@ struct BgpOutput {
 
 // Of the connections with `routers`, which are sorted.
 BgpOutput read_bgp_output(const std::vector<Ipv4Address>& routers);
+
+// The remote ends of the BGP sessions on local_addresses, which are sorted. Empty if the kernel has no
+// diagnostics for TCP.
+std::set<Ipv4Address> list_bgp_peers(const std::vector<Ipv4Address>& local_addresses);
 
 }  // namespace ftnat::attach

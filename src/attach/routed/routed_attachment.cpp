@@ -16,15 +16,6 @@ constexpr std::string_view kStaleRoutesFault =
     "the routing daemon keeps the routes of a BGP session that has ended";
 constexpr std::string_view kStalledZebraFault = "the routing daemon's zebra is stalled or has ended";
 
-std::vector<RouterAddresses> list_routers(KernelRoutes& routes) {
-  std::vector<RouterAddresses> routers;
-  for (const Ipv4Address address : routes.list_gateways()) {
-    if (const std::optional<port::MacAddress> mac = routes.resolve_neighbour({address}))
-      routers.push_back({address, *mac});
-  }
-  return routers;
-}
-
 }  // namespace
 
 RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::XdpSettings& settings,
@@ -36,13 +27,24 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses),
               KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table,
                            AddressSet({Ipv4Prefix{}}))},
-      probers_{
-          RouterProber(devices.get_interfaces()[0], std::bind_front(list_routers, std::ref(routes_[0]))),
-          RouterProber(devices.get_interfaces()[1], std::bind_front(list_routers, std::ref(routes_[1])))},
+      probers_{RouterProber(devices.get_interfaces()[0], [this] { return list_routers(0); }),
+               RouterProber(devices.get_interfaces()[1], [this] { return list_routers(1); })},
       announcer_(devices.get_interfaces(), settings.segments[0].route_table,
                  settings.segments[1].route_table),
       sessions_{SessionMonitor(devices, devices.get_interfaces()[0], routes_[0], announcer_),
                 SessionMonitor(devices, devices.get_interfaces()[1], routes_[1], announcer_)} {}
+
+std::vector<RouterAddresses> RoutedAttachment::list_routers(std::size_t side) {
+  RouterMacs macs = sessions_[side].get_active_routers();
+  for (const Ipv4Address address : routes_[side].list_gateways()) {
+    if (const std::optional<port::MacAddress> mac = routes_[side].resolve_neighbour({address}))
+      macs[address] = *mac;
+  }
+  std::vector<RouterAddresses> routers;
+  routers.reserve(macs.size());
+  for (const auto& [address, mac] : macs) routers.push_back({address, mac});
+  return routers;
+}
 
 void RoutedAttachment::set_mtus(port::SideMtus mtus) {
   for (std::size_t side = 0; side < mtus.size(); ++side) probers_[side].set_mtu(mtus[side]);

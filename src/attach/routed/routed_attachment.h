@@ -47,6 +47,8 @@ class RoutedAttachment final : public Attachment {
     port::SilenceTimer silence;
   };
 
+  // Those that may carry traffic in either direction: the gateways, and the routers whose BFD is up.
+  std::vector<RouterAddresses> list_routers(std::size_t side);
   void update_node_need(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   void update_quality(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
   // On both sides, since the daemon may be busy with the large table of one.

@@ -1,4 +1,4 @@
-// Measures one side's link by a RouterPath to each router that it has a route through. BFD sends only small
+// Measures one side's link by a RouterPath to each router that may carry its traffic. BFD sends only small
 // packets, and detects only silence.
 #pragma once
 
@@ -14,7 +14,7 @@ namespace ftnat::attach {
 // As a task it sends the probes and reads the answers. Any thread may call the other methods.
 class RouterProber final : public Task {
  public:
-  // The routers that the side has a route through, and whose MAC addresses are known.
+  // The routers that have a route to or from this node, and whose MAC addresses are known.
   using RouterLister = std::function<std::vector<RouterAddresses>()>;
 
   RouterProber(const port::Interface& interface, RouterLister list_routers,

@@ -52,7 +52,11 @@ FileDescriptor open_bfd_capture(const port::Interface& interface) {
 
 SessionMonitor::SessionMonitor(const port::XdpDevices& devices, const port::Interface& interface,
                                const KernelRoutes& routes, const RouteAnnouncer& announcer)
-    : devices_(devices), routes_(routes), announcer_(announcer), bfd_socket_(open_bfd_capture(interface)) {}
+    : devices_(devices),
+      own_addresses_(interface.addresses),
+      routes_(routes),
+      announcer_(announcer),
+      bfd_socket_(open_bfd_capture(interface)) {}
 
 MonotonicNs SessionMonitor::step(MonotonicNs now_ns) {
   const std::vector<Ipv4Address> routers = routes_.list_gateways();
@@ -77,25 +81,34 @@ void SessionMonitor::receive_bfd_packets(MonotonicNs now_ns) {
                                           reinterpret_cast<sockaddr*>(&source), &source_bytes);
     if (packet_bytes < 0) break;
     bfd_sessions_.record_packet(Bytes(buffer).first(packet_bytes), source.sll_pkttype == PACKET_OUTGOING,
-                                now_ns);
+                                load_unaligned<port::MacAddress>(source.sll_addr), now_ns);
   }
   bfd_sessions_.expire_sessions(now_ns);
+  active_routers_.set(bfd_sessions_.list_active_routers(now_ns));
 }
 
-// A gateway of static routes has no BGP connection, and needs no BFD.
-void SessionMonitor::update_routers_without_bfd(std::vector<Ipv4Address> routers, MonotonicNs now_ns) {
-  std::erase_if(routers, [&](Ipv4Address router) { return bfd_sessions_.is_session_up(router); });
-  if (routers == routers_without_bfd_ && now_ns < next_connection_scan_ns_) return;
-  routers_without_bfd_ = std::move(routers);
+std::set<Ipv4Address> SessionMonitor::list_peers_without_bfd() const {
+  std::set<Ipv4Address> peers = bgp_peers_;
+  std::erase_if(peers, [&](Ipv4Address peer) { return bfd_sessions_.is_session_up(peer); });
+  return peers;
+}
+
+// A gateway of static routes has no BGP connection, and needs no BFD. A change of the gateways or of a BFD
+// session suggests that a connection has begun or ended, so it causes a scan at once.
+void SessionMonitor::update_peers_without_bfd(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
+  if (now_ns < next_connection_scan_ns_ && routers == scanned_routers_ &&
+      list_peers_without_bfd() == peers_without_bfd_)
+    return;
   next_connection_scan_ns_ = now_ns + kConnectionScanIntervalNs;
-  has_bgp_without_bfd_ =
-      !routers_without_bfd_.empty() && read_bgp_output(routers_without_bfd_).send_time_ns.has_value();
+  scanned_routers_ = routers;
+  bgp_peers_ = list_bgp_peers(own_addresses_);
+  peers_without_bfd_ = list_peers_without_bfd();
 }
 
 void SessionMonitor::check_bfd(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
   const std::optional<Ipv4Address> slow_router = bfd_sessions_.find_slow_router();
-  update_routers_without_bfd(routers, now_ns);
-  lacks_bfd_.set(slow_router || has_bgp_without_bfd_);
+  update_peers_without_bfd(routers, now_ns);
+  lacks_bfd_.set(slow_router || !peers_without_bfd_.empty());
   has_invalid_bfd_port_.set(bfd_sessions_.has_invalid_source_port());
   if (!lacks_bfd()) return bfd_warning_ns_.reset();
   if (!bfd_warning_ns_) bfd_warning_ns_ = now_ns + kBfdStartTimeoutNs;  // A new session starts slowly.
@@ -108,9 +121,8 @@ void SessionMonitor::check_bfd(const std::vector<Ipv4Address>& routers, Monotoni
         to_string(*slow_router), convert_to_whole_ms(kMaxBfdDetectionTimeNs));
   } else {
     std::string addresses;
-    for (const Ipv4Address router : routers_without_bfd_) addresses += " " + to_string(router);
-    log_warning("BGP is established with one of these routers, which have no BFD session that is up:{}{}",
-                addresses,
+    for (const Ipv4Address router : peers_without_bfd_) addresses += " " + to_string(router);
+    log_warning("BGP is established with these routers, which have no BFD session that is up:{}{}", addresses,
                 has_invalid_bfd_port() ? "; it may require net.ipv4.ip_local_port_range = 49152 65535" : "");
   }
 }
