@@ -34,6 +34,9 @@ failover on link faults. So peers still probe each other in that case. Seven of 
 The limits that remain are in `docs/deployment.md`. A switch that passes no IPv4 between such nodes is one: 0.4.0 fell back to other frames and called the
 group protected. `two_nodes_blame_ip_filter` therefore needs probe addresses now.
 
+**A single gateway with on-link subscribers.** It has neither a router nor a peer on the inside, and no setting could give it one. The first version reported that
+link as unmeasured, so a documented layout was never protected, and its alert could show nothing else. It is now the one exception, with a warning in the log.
+
 **ARP without an address.** A link-local sender avoids `0.0.0.0` behind Linux routers. Letting the owner use it too would have saved one steering frame a
 second, but in the simulation a router that began to ignore such senders then stopped all traffic. So only nodes without a claim rely on it.
 

@@ -47,6 +47,7 @@ port::TrafficPort create_gateway_port(const config::Config& config, const port::
   // The gateway is the nodes' fence. A switch filter adds one for the gateway itself.
   datapath.xdp.is_switch_filter_optional = std::exchange(datapath.xdp.requires_switch_filter, false);
   datapath.xdp.has_other_gateways = options.tunnel.gateways.size() > 1;
+  datapath.xdp.is_single_gateway = !datapath.xdp.has_other_gateways;
   datapath.steering = SteeringMode::kPrimary;  // One gateway has all the traffic, and spreads it itself.
   nat::NatSettings nat = config.nat;
   nat.external_prefixes.clear();  // The nodes send the pool that is in force.

@@ -123,6 +123,17 @@ TEST_P(TwoGateways, AnElectionMovesNoTrafficToAStandbyWhoseFaultIsUndecided) {
   EXPECT_EQ(on_link.get_move_count(), 0);
 }
 
+TEST_P(TwoGateways, TheSurvivorForwardsUnmeasuredOnASideWithoutARouter) {
+  SimulatedSegment on_link({.member_count = 2,
+                            .are_gateways = true,
+                            .has_probe_addresses = GetParam(),
+                            .has_inside_gateway = false});
+  ASSERT_TRUE(on_link.start_group());
+  on_link.crash_member(on_link.get_owner());
+  EXPECT_LT(on_link.measure_disruption_ms(2000), 30);
+  EXPECT_THAT(on_link.get_reason(on_link.get_owner()), testing::HasSubstr("the inside link is not measured"));
+}
+
 TEST_P(TwoGateways, AKnownFaultyStandbyGetsNoTrafficAfterAnOutageOfTheRouter) {
   start_gateways();
   get_port(standby).tx.filters = {inside.create_random_loss(0.15, is_ip_frame)};
@@ -244,14 +255,15 @@ TEST_P(OnlyGateway, IsProtectedBehindARouterThatLimitsForwardedProbes) {
   }
 }
 
-TEST_P(OnlyGateway, ForwardsUnprotectedWithoutARouterToProbe) {
+TEST_P(OnlyGateway, IsJudgedByItsOtherSideIfOneHasNoRouter) {
   SimulatedSegment on_link({.member_count = 1,
                             .are_gateways = true,
                             .has_probe_addresses = GetParam(),
                             .has_inside_gateway = false});
-  EXPECT_FALSE(on_link.start_group());
-  EXPECT_THAT(on_link.get_reason(0), testing::HasSubstr("the inside link is not measured"));
-  EXPECT_EQ(on_link.measure_disruption_ms(1000), 0);
+  EXPECT_TRUE(on_link.start_group());
+  on_link.get_port(0, Side::kOutside).rx.filters = {is_large_frame};
+  on_link.run_for(kSecondNs);
+  EXPECT_THAT(on_link.get_reason(0), testing::HasSubstr("the outside link has an MTU"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, OnlyGateway, testing::Bool(), name_address_mode);

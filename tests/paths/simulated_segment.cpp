@@ -21,6 +21,7 @@ SimulatedSegment::SimulatedSegment(const SegmentOptions& options)
                SimulatedRouter(switches_[1], clock_, {kSubnets[1] + 9}, {2, 9, 0, 0, 0, 1})} {
   settings_.requires_switch_filter = false;
   settings_.has_other_gateways = options.are_gateways && options.member_count > 1;
+  settings_.is_single_gateway = options.are_gateways && options.member_count == 1;
   for (std::size_t side = 0; side < kSubnets.size(); ++side) {
     port::SegmentSettings& segment = settings_.segments[side];
     segment.subnet = {{kSubnets[side]}, 21};

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/logging.h"
+
 namespace ftnat::attach {
 namespace {
 
@@ -20,10 +22,15 @@ LinkProber::LinkProber(const port::Interface& interface, const port::XdpSettings
       self_(self),
       group_address_(settings.segments[to_index(side)].addresses.at(0)),
       probe_address_(settings.segments[to_index(side)].get_probe_address(self)),
+      is_exempt_(settings.is_single_gateway && !settings.segments[to_index(side)].gateway),
       key_(key),
       link_(link),
       random_(std::move(random)),
-      sender_(interface, settings.vlans.at(0), link) {}
+      sender_(interface, settings.vlans.at(0), link) {
+  if (is_exempt_)
+    log_warning("interface {} has no router and no other gateway to probe, so its link faults go unnoticed",
+                interface.name);
+}
 
 void LinkProber::set_peer_mac(const SegmentHeartbeat& heartbeat, const port::MacAddress& mac) {
   Peer& peer = peers_[heartbeat.header.node];
@@ -72,7 +79,7 @@ void LinkProber::send_due_probes(const std::optional<RouterAddresses>& router, b
                peer_count > 1 ? kPeerProbeIntervalNs : port::PathMeter::kMinIntervalNs, now_ns);
   if (now_ns < next_measurement_ns_) return;
   next_measurement_ns_ = now_ns + kMeasurementIntervalNs;
-  measurement_ = measure_link(now_ns);
+  measurement_ = is_exempt_ ? PathMeasurement{.answered_count = 1} : measure_link(now_ns);
 }
 
 void LinkProber::probe_router(const std::optional<RouterAddresses>& router, std::optional<Ipv4Address> source,

@@ -54,6 +54,9 @@ class LinkProber {
   const std::uint8_t self_;
   const Ipv4Address group_address_;
   const std::optional<Ipv4Address> probe_address_;
+  // A group's only gateway on a side without a router has nothing to probe, and no configuration can change
+  // that. Reporting it as unmeasured would hide every other loss of protection, so it counts as intact.
+  const bool is_exempt_;
   const peer::SharedKey key_;
   const ControlLink& link_;
   const RandomSource random_;

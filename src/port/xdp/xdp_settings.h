@@ -48,6 +48,7 @@ struct XdpSettings {
   bool requires_switch_filter = true;      // A node forwards only while the filter answers.
   bool is_switch_filter_optional = false;  // A gateway uses the filter only while it answers.
   bool has_other_gateways = false;         // Of a gateway: tunnel.gateway lists several.
+  bool is_single_gateway = false;          // It lists only this one.
   bool allows_zero_copy = true;
 };
 
