@@ -53,6 +53,7 @@ The first version let every node accept the virtual MACs. An independent tester 
 | A demotion after 50 ms in every case | With all links congested, an address moved at the start or the end of the congestion in 2 of 20 to 4 of 12 seeds | 600 ms, if the better path has or has just had losses or a queue: 1 of 30 seeds |
 | An owner's intact router path blames the peer at once | The owner's own fault showed on the peer path first, so the healthy standby was held down: 1.3 s | That needs 300 ms and seven expected losses, and a later verdict on the owner refutes it |
 | "Best path" for nodes behind an impaired trunk | Two nodes on the far switch had an intact path to each other | A path to a node that reaches the router takes precedence |
+| Only the owner knew that the router limits all probes | An independent tester (a model): without probe addresses, each new owner took that limit and its path to the faulty node for its own fault, and the traffic circled | The nodes share that verdict |
 | The hand-over only to an unimpaired replica | With cold standbys, a fault that all shared on one side hid the primary's fault on the other | The judge names the better peers |
 
 ## Costs and what is left

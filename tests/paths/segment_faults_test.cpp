@@ -182,6 +182,17 @@ INSTANTIATE_TEST_SUITE_P(, SegmentNodes, testing::Bool(), [](const auto& instanc
   return instance.param ? "with_addresses" : "without_addresses";
 });
 
+TEST(SegmentWithoutProbeAddresses, TheTrafficMovesOnceBehindARouterThatLimitsAllProbes) {
+  SimulatedSegment segment({.has_probe_addresses = false});
+  SimulatedSwitch& outside = segment.get_switch(Side::kOutside);
+  segment.get_router(Side::kOutside).port.rx.filters = {is_forwarded_probe,
+                                                        outside.create_rate_limit(50, 5, is_echo_probe)};
+  ASSERT_TRUE(segment.start_group());
+  segment.get_port(0, Side::kOutside).tx.filters = {outside.create_random_loss(0.2)};
+  EXPECT_LT(segment.measure_disruption_ms(8000), 1000);
+  EXPECT_EQ(segment.get_handover_count(), 1);
+}
+
 TEST(SegmentProbeAddresses, TwoFaultyLinksLeaveTheTrafficToTheThird) {
   SimulatedSegment segment({});
   ASSERT_TRUE(segment.start_group());

@@ -38,13 +38,16 @@ std::optional<ArpPacket> parse_arp(const port::EthernetFrame& frame);
 // Sets the EtherType of `header`.
 ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packet);
 
+// What the owner's probes show about the router itself. See LinkEstimator.
+enum class RouterVerdict : std::uint8_t { kUnknown, kIntact, kFaulty };
+
 // The payload of a frame with kEtherTypeProbe, in the nodes' byte order.
 struct SegmentHeartbeat {
   ProbeHeader header{};
   Health health = Health::kWithdrawn;
-  std::uint8_t claim_mask = 0;  // Bit i: the sender claims the group's address i.
-  std::uint8_t side = 0;        // The index of the sender's Side.
-  std::uint8_t reserved = 0;
+  std::uint8_t claim_mask = 0;                             // Bit i: the sender claims the group's address i.
+  std::uint8_t side = 0;                                   // The index of the sender's Side.
+  RouterVerdict router_verdict = RouterVerdict::kUnknown;  // On this side.
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
   std::uint32_t spread_hash = 0;  // With SteeringMode::kSpread, of the group's addresses. Otherwise 0.
   NeighbourEntry neighbour;

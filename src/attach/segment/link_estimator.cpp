@@ -33,8 +33,16 @@ PathMeasurement LinkEstimator::estimate_link(const PathMeasurement& router_path,
   const bool is_router_path_intact = port::find_impairment(router_path) == port::Impairment::kNone;
   if (!has_faulty_peer_path) intact_peers_ns_ = now_ns;
   if (peers.empty() || has_faulty_peer_path || !port::is_faulty(router_path)) plausible_router_ns_ = now_ns;
-  is_router_faulty_ =
-      !is_router_path_intact && (is_router_faulty_ || now_ns - plausible_router_ns_ > kMaxDetectionSkewNs);
+  const auto has_verdict = [&](RouterVerdict verdict) {
+    return std::ranges::count(peers, verdict, &PeerEvidence::router_verdict) != 0;
+  };
+  if (now_ns - plausible_router_ns_ > kMaxDetectionSkewNs ||
+      (!router_path.is_measured() && has_verdict(RouterVerdict::kFaulty)))
+    is_router_faulty_ = true;
+  // A few probes fit into the burst of a rate limit.
+  constexpr std::uint32_t kMinIntactProbeCount = 80;
+  is_router_proven_ = is_router_path_intact && router_path.answered_count >= kMinIntactProbeCount;
+  if (is_router_proven_ || has_verdict(RouterVerdict::kIntact)) is_router_faulty_ = false;
   has_excluded_fault_ &= has_faulty_peer_path && is_router_path_intact;
   const auto is_own_fault = [&](const PeerEvidence& peer) {
     return !is_router_faulty_ && explains_fault(router_path, peer.path);
@@ -42,7 +50,7 @@ PathMeasurement LinkEstimator::estimate_link(const PathMeasurement& router_path,
   if (peers.empty() || std::ranges::any_of(peers, is_own_fault)) return router_path;
   PathMeasurement best;
   PathMeasurement best_to_router;  // Through a peer whose own path to the router is intact.
-  for (const auto& [path, link] : peers) {
+  for (const auto& [path, link, router_verdict] : peers) {
     best = port::select_better_path(best, path);
     if (link.reference == PathReference::kFarEnd && port::find_impairment(link) == port::Impairment::kNone)
       best_to_router = port::select_better_path(best_to_router, path);

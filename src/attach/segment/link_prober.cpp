@@ -37,6 +37,7 @@ void LinkProber::set_peer_mac(const SegmentHeartbeat& heartbeat, const port::Mac
   if (std::exchange(peer.session_id, heartbeat.session_id) != heartbeat.session_id) peer.meter.reset();
   peer.mac = mac;
   peer.reverse_path = heartbeat.peer_paths[self_];
+  peer.router_verdict = heartbeat.router_verdict;
 }
 
 void LinkProber::refresh_peer(const SegmentHeartbeat& heartbeat, MonotonicNs now_ns) {
@@ -107,7 +108,8 @@ PathMeasurement LinkProber::measure_link(MonotonicNs now_ns) {
     peer_paths_[node] =
         peer.meter && now_ns < peer.expiry_ns ? peer.meter->measure_path() : PathMeasurement();
     if (!peer_paths_[node].is_measured()) continue;
-    evidence[peer_count++] = {port::combine_measurements(peer_paths_[node], peer.reverse_path), peer.link};
+    evidence[peer_count++] = {port::combine_measurements(peer_paths_[node], peer.reverse_path), peer.link,
+                              peer.router_verdict};
   }
   return estimator_.estimate_link(router_path_ ? router_path_->measure_path() : PathMeasurement(),
                                   std::span(evidence).first(peer_count), now_ns);

@@ -30,7 +30,8 @@ class LinkProber {
   void send_due_probes(const std::optional<RouterAddresses>& router, bool is_owner, MonotonicNs now_ns);
 
   [[nodiscard]] const PathMeasurement& get_measurement() const { return measurement_; }
-  // For SegmentHeartbeat::peer_paths.
+  // These two are for the SegmentHeartbeat.
+  [[nodiscard]] RouterVerdict get_router_verdict() const { return estimator_.get_router_verdict(); }
   [[nodiscard]] const std::array<PathMeasurement, kGroupSize>& get_peer_paths() const { return peer_paths_; }
 
  private:
@@ -41,6 +42,7 @@ class LinkProber {
     std::optional<port::PathMeter> meter;
     PathMeasurement reverse_path;  // Its own measurement of the path.
     PathMeasurement link;
+    RouterVerdict router_verdict = RouterVerdict::kUnknown;
   };
 
   void probe_router(const std::optional<RouterAddresses>& router, std::optional<Ipv4Address> source,
