@@ -34,6 +34,11 @@ those of three real nodes.
 The fixture's script first expected a collector that was unreachable throughout to get every event that a reachable one had got. After a crash, 0.4.0 delivers
 90 of those 100. The expected events are therefore those that 0.4.0 itself delivers.
 
+## The time of the last stop
+
+A snapshot of version 4 with 20M connections of 2M subscribers took 16.3 s to migrate and then 11.9 s to load, on four CPUs of a busy machine, in one run. 0.4.0 loaded it in 11.8 s. The aim is a stop of under
+10 s. The migration builds the indexes, which it needs only if there is a log to apply, writes a snapshot, and discards the tables that the start then builds again.
+
 ## Not built
 
 `PortPool` still has one block size, so level 0 refuses other block ranges. The subscribers' tables are sized at the start, so further addresses need a stop.

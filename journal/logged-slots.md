@@ -57,3 +57,21 @@ change the wrong row of the right subscriber unnoticed, so each segment carries 
 
 Hashing the outbound index by the inside endpoint puts all flows of one endpoint into one chain, and one endpoint may have 500,000. That needs an overflow structure on the
 path of every steady packet, and a measurement of that path. The table is derived, so it can follow at any time.
+
+## Measured
+
+The layout has not made a connection cheaper yet. `connection_benchmark` ran on a busy 32-core machine, with both builds at the same moment and rotated over four CPUs. "After" also has
+the subscriber's line and the numbering in the policy.
+
+| Run | Primary before, after (ns) | Replay before, after (ns) |
+| --- | --- | --- |
+| 1 | 2,397, 2,415 | 1,320, 1,350 |
+| 2 | 2,102, 2,030 | 1,194, 1,209 |
+| 3 | 2,835, 2,983 | 1,581, 1,579 |
+| 4 | 2,704, 2,829 | 1,502, 1,587 |
+
+Against 0.4.0, whose row has 48 bytes and which lacks several later checks, four such pairs were 3% to 36% slower on the primary and 1% to 29% in replay. Callgrind counts 15,230 instructions
+for a connection and 9,070 for its replay, against 14,180 and 8,080 shortly after 0.4.0.
+
+I had expected the model's savings to show at once. But the model's replica stored rows, and this one still executes each record: it reads the row three times, to order the record, to get its key and to
+run it. And most of that load's mappings are a subscriber's only one, which needs the second row anyway. A UDP refresh takes 24 bytes on disk instead of 32, and a new UDP connection 48 instead of 40.
