@@ -1,5 +1,6 @@
 #include "audit/event_exporter.h"
 
+#include "audit/unrelated_groups.h"
 #include "base/files.h"
 #include "log/batch.h"
 
@@ -173,6 +174,10 @@ void EventExporter::report_files(const std::vector<GroupFiles>& groups, bool is_
     if (first != ExportProgress::kNoPosition) has_found_migrated_events_ = true;
   }
   std::ranges::copy(list_former_trail_files(), std::back_inserter(files));
+  std::vector<GroupFiles> all_groups = former_groups_;
+  all_groups.insert(all_groups.begin(), groups.begin(), groups.end());
+  unrelated_batches_ = list_unrelated_batches(all_groups);
+  source_.set_ignored_batches(unrelated_batches_);
   source_.set_trail_files(files);
   has_unexported_histories_ = !list_unexported_histories(groups).empty();
   backfilled_listing_.set(is_backfilled && has_unexported_histories_
@@ -185,8 +190,9 @@ std::vector<AuditFile> EventExporter::list_former_trail_files() {
   const std::filesystem::path directory = options_.data_directory / get_trail_directory_name(has_spool_);
   if (!former_trail_files_) {
     std::vector<AuditFile> files;
-    for (const GroupFiles& group : AuditStore(directory).list_groups())
-      files.insert(files.end(), group.files.begin(), group.files.end());
+    former_groups_ = AuditStore(directory).list_groups();
+    for (GroupFiles& group : former_groups_)
+      std::ranges::move(std::exchange(group.files, {}), std::back_inserter(files));
     former_trail_files_ = std::move(files);
   }
   // A peer's cursor may yet move a first position back, but only to batches that this peer has itself.
@@ -200,13 +206,14 @@ std::vector<AuditFile> EventExporter::list_former_trail_files() {
 
 bool EventExporter::is_file_needed(const AuditFile& file) const {
   return spool_bytes_ <= options_.capacity * sizeof(AuditRecord) &&
-         (has_unexported_histories_ || !select_unsettled(list_file_batches(file)).is_empty());
+         (has_unexported_histories_ ||
+          !select_unsettled(list_file_batches(file) - unrelated_batches_).is_empty());
 }
 
 void EventExporter::report_expiring_file(const AuditFile& file) {
   spool_bytes_ -= std::min(spool_bytes_, get_spooled_bytes(file));
-  const BatchSet batches =
-      select_unsettled(list_file_batches(file)) - source_.list_recent_batches() - expired_batches_;
+  const BatchSet batches = select_unsettled(list_file_batches(file)) - source_.list_recent_batches() -
+                           expired_batches_ - unrelated_batches_;
   if (batches.is_empty()) return;
   count_dropped_events(collect_file_events(read_audit_file(file.path, kAllAddresses), batches));
   expired_batches_ |= batches;

@@ -127,8 +127,11 @@ class EventExporter {
 
   // Owned by the caller of the trail's callbacks.
   std::optional<std::vector<AuditFile>> former_trail_files_;
+  std::vector<GroupFiles> former_groups_;  // Of those files, with only their coverage.
   std::uintmax_t spool_bytes_ = 0;
   bool has_unexported_histories_ = false;
+  // Never settled, since a node on a foreign disk takes its peers' group for unrelated until it has joined.
+  BatchSet unrelated_batches_;
   BatchSet expired_batches_;  // Files may overlap, and an event is dropped only once.
 
   // Owned by the thread that derives the implied releases.

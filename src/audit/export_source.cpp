@@ -87,6 +87,11 @@ void ExportSource::set_listed_files(std::vector<TrailFile> files) {
   recent_.remove_batches(recent_.find_excess_batches(capacity_ / kCachedCapacityDivisor) & file_batches_);
 }
 
+void ExportSource::set_ignored_batches(BatchSet batches) {
+  const std::scoped_lock lock(mutex_);
+  ignored_batches_ = std::move(batches);
+}
+
 void ExportSource::report_write(LogPosition position) {
   const std::scoped_lock lock(mutex_);
   written_position_ = position;
@@ -108,7 +113,7 @@ BatchSet ExportSource::list_ready_batches() const {
   BatchSet batches = recent_.get_batches();
   if (write_ns_ && clock_.get_monotonic_ns() - *write_ns_ < kMaxWriteIntervalNs)
     batches = batches - batches.select_from({written_position_.epoch, written_position_.batch + 1});
-  return batches | file_batches_ | unrecorded_.get_batches();
+  return (batches | file_batches_ | unrecorded_.get_batches()) - ignored_batches_;
 }
 
 ExportBatches ExportSource::read_due_batches(ExportCursor& cursor, EventBuffer& backlog,

@@ -46,6 +46,8 @@ class ExportSource {
   void merge_buffers(const SharedBuffers<ExportBatches>& buffers);
   // Replaces the last list. The files need not have their records.
   void set_trail_files(std::span<const AuditFile> files);
+  // Replaces the batches that are never due, wherever their events are.
+  void set_ignored_batches(BatchSet batches);
   // The trail has written and synced the batches up to `position`.
   void report_write(LogPosition position);
   void stop_waiting_for_writes();
@@ -85,6 +87,7 @@ class ExportSource {
   EventBuffer unrecorded_;
   std::shared_ptr<const std::vector<TrailFile>> files_ = std::make_shared<std::vector<TrailFile>>();
   BatchSet file_batches_;
+  BatchSet ignored_batches_;
   LogPosition written_position_;
   std::optional<MonotonicNs> write_ns_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "audit/unrelated_groups.h"
 #include "base/clock.h"
 
 namespace ftnat::audit {
@@ -109,43 +110,53 @@ std::optional<EndedHistory> describe_abandoned_history(std::size_t group_index, 
   return ended;
 }
 
-// The group that ended last before groups[next_index] began. An archive of an unrelated group has usually
-// ended earlier.
-std::optional<std::size_t> find_previous_group(const std::vector<GroupFiles>& groups,
-                                               std::size_t next_index) {
-  const AuditSpan& first_span = groups[next_index].coverage.get_spans().front();
-  std::optional<std::size_t> previous_index;
-  WallTimeMs previous_end_ms{INT64_MIN};
-  for (std::size_t index = 1; index < groups.size(); ++index) {
-    const std::vector<AuditSpan>& spans = groups[index].coverage.get_spans();
-    if (spans.empty() || groups[index].id == groups[next_index].id || groups[index].id == groups[0].id)
-      continue;
-    const WallTimeMs end_ms = spans.back().last_time.wall_ms;
-    if (end_ms > first_span.first_time.wall_ms || end_ms <= previous_end_ms) continue;
-    previous_index = index;
-    previous_end_ms = end_ms;
+// The end of the group among own_indexes that served last before that range of groups[next_index]. Nothing if
+// that is groups[next_index] itself.
+std::optional<EndedHistory> describe_previous_group(const std::vector<GroupFiles>& groups,
+                                                    const std::vector<std::size_t>& own_indexes,
+                                                    std::size_t next_index, std::size_t range_index) {
+  const std::vector<AuditSpan>& ranges = groups[next_index].coverage.get_ranges();
+  if (range_index == 0 && ranges[0].predecessor.batch != 0) return std::nullopt;
+  std::size_t previous_index = 0;
+  const AuditSpan* previous_range = nullptr;
+  WallTimeMs previous_end_ms =
+      range_index == 0 ? WallTimeMs{INT64_MIN} : ranges[range_index - 1].last_time.wall_ms;
+  for (const std::size_t index : own_indexes) {
+    if (groups[index].id == groups[next_index].id) continue;
+    for (const AuditSpan& range : groups[index].coverage.get_ranges()) {
+      const WallTimeMs end_ms = range.last_time.wall_ms;
+      if (end_ms > ranges[range_index].first_time.wall_ms || end_ms <= previous_end_ms) continue;
+      previous_index = index;
+      previous_range = &range;
+      previous_end_ms = end_ms;
+    }
   }
-  return previous_index;
+  if (previous_range == nullptr) return std::nullopt;
+  std::vector<AuditSpan> spans = groups[previous_index].coverage.get_spans();
+  std::erase_if(spans, [&](const AuditSpan& span) { return span.last > previous_range->last; });
+  return describe_end(previous_index, list_histories(AuditCoverage(std::move(spans))).front(),
+                      ranges[range_index]);
 }
 
 }  // namespace
 
 std::vector<EndedHistory> list_ended_histories(const std::vector<GroupFiles>& groups) {
   std::vector<EndedHistory> ended_histories;
-  for (std::size_t index = 0; index < groups.size(); ++index) {
+  const std::vector<std::size_t> own_indexes = list_own_groups(groups);
+  for (const std::size_t index : own_indexes) {
     const AuditCoverage& coverage = groups[index].coverage;
     const std::vector<AuditHistory> histories = list_histories(coverage);
     for (const AuditHistory& history : histories) {
       if (auto ended = describe_abandoned_history(index, coverage, histories, history))
         ended_histories.push_back(*std::move(ended));
     }
-    if (histories.empty() || coverage.get_spans().front().predecessor.batch != 0) continue;
-    if (const auto previous = find_previous_group(groups, index)) {
-      ended_histories.push_back(describe_end(*previous, list_histories(groups[*previous].coverage).front(),
-                                             coverage.get_spans().front()));
+    // A later range follows another group if this one has resumed from a backup.
+    for (std::size_t range_index = 0; range_index < coverage.get_ranges().size(); ++range_index) {
+      if (auto ended = describe_previous_group(groups, own_indexes, index, range_index))
+        ended_histories.push_back(*std::move(ended));
     }
   }
-  // A group that an unrelated one seems to follow as well ends at the earlier time.
+  // A group that several others seem to follow ends at the earlier time.
   std::ranges::sort(ended_histories, {},
                     [](const EndedHistory& ended) { return std::pair(ended.position, ended.release_ms); });
   return ended_histories;

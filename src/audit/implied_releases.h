@@ -1,7 +1,7 @@
 // The releases that no batch has, because the log of their holdings ended.
 //
-// A history (audit_history.h) ends when a recovery abandons it, or when a new group starts. Each holding that
-// was in force at its end, and that its successor does not have, ends 1 ms before the successor starts.
+// A history (audit_history.h) ends when a recovery abandons it, or when another group starts. Each holding
+// that was in force at its end, and that its successor does not have, ends 1 ms before the successor starts.
 // Example: branch A allocates block 7 in batch 110, and a recovery starts branch B after batch 100. Block 7
 // is released just before B.
 //

@@ -4,6 +4,7 @@
 
 #include "audit/export_source.h"
 #include "audit/implied_releases.h"
+#include "audit/unrelated_groups.h"
 #include "audit/wall_time.h"
 
 namespace ftnat::audit {
@@ -35,7 +36,8 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
   std::vector<std::string> warnings;
   std::vector<AuditFile> files;
   BatchSet expected_batches;
-  for (const GroupFiles& group : groups) {
+  for (const std::size_t index : list_own_groups(groups)) {
+    const GroupFiles& group = groups[index];
     add_file_warnings(group, warnings);
     for (AuditFile file : group.files) {
       std::erase_if(file.spans, [&](const AuditSpan& span) { return span.last_time.wall_ms < since_ms; });

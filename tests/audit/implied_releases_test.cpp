@@ -1,4 +1,6 @@
 // A collector sees each holding begin once and end once, through clean restarts, recoveries and new groups.
+#include <gtest/gtest-spi.h>
+
 #include "audit/audit_cursor.h"
 #include "audit/trail_replay.h"
 #include "tests/audit/export_fixture.h"
@@ -111,6 +113,48 @@ TEST_F(ImpliedReleases, ANewGroupEndsEveryHoldingOfThePreviousOne) {
   }
 }
 
+TEST_F(ImpliedReleases, ARecoveryFromABackupEndsTheHoldingsOfALaterGroup) {
+  run_branch(50);
+  const std::vector<Batch> backup = log_;
+  run_branch(50);
+  bootstrap_group();
+  run_branch(50);
+  ASSERT_THAT(get_logged_holders(), testing::Not(testing::IsEmpty()));
+  log_ = backup;
+  --group_.id;
+  recover_group(0, 0);
+  check_collector();
+}
+
+TEST_F(ImpliedReleases, TheEventsOfAConcurrentGroupAreNotExported) {
+  // The disk of a group that has allocated block 0 ten seconds after the other's start.
+  clock_offset_ms_ = 10'000;
+  add_batch({{0, 7}});
+  add_batch();
+  record_branch(1, false);
+  bootstrap_group();
+  clock_offset_ms_ = 0;
+  for (int count = 0; count < 20; ++count) add_batch();
+  add_batch({{1, 8}});
+  record_branch(1, false);
+  check_collector();
+  const UdpSyslogCollector collector;
+  EventExporter exporter(collector.get_config());
+  exporter.append({Epoch{log_[1].header.get_branch_id()}, 1}, {});
+  exporter.report_files(list_groups(), /*is_backfilled=*/true);
+  exporter.set_primary(true);
+  add_batch({{2, 9}});
+  EXPECT_THAT(collector.receive_messages(1), testing::ElementsAre(testing::HasSubstr("=0.0.0.8 ")));
+  exporter.append({Epoch{log_[1].header.get_branch_id()}, log_.back().header.position.batch},
+                  log_.back().events);
+  EXPECT_THAT(collector.receive_messages(1), testing::ElementsAre(testing::HasSubstr("=0.0.0.9 ")));
+  // The same holds once both are archives.
+  log_.pop_back();
+  bootstrap_group();
+  run_branch(10);
+  check_collector();
+}
+
 TEST_F(ImpliedReleases, ARecoveryEndsTheHoldingsOfItsLostTail) {
   run_branch(100);
   for (const std::size_t held_count : {0, 10}) {
@@ -149,6 +193,18 @@ TEST_F(ImpliedReleases, AHoldingThatRetentionHasFoldedEndsToo) {
     released[{event.external_address, event.first_port}] = event.inside_address.value;
   }
   EXPECT_EQ(released, holders);
+}
+
+// After a change of `audit`, the trail or spool lacks the earlier allocations.
+TEST_F(ImpliedReleases, ExpectedFailureANewGroupEndsNoHoldingFromBeforeTheTrail) {
+  add_batch({{0, 7}});
+  run_branch(0);
+  bootstrap_group();
+  run_branch(0);
+  const std::vector<EndedHistory> ended = list_ended_histories(list_groups());
+  ASSERT_EQ(ended.size(), 1);
+  const std::size_t release_count = derive_implied_releases(list_groups(), ended[0]).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(release_count, 1), "release_count");
 }
 
 TEST_F(ImpliedReleases, AGapBeforeTheRecoveryDefersThem) {
