@@ -104,34 +104,38 @@ void Node::join_group(bool bootstrap) {
 
 NodeEnvironment Node::prepare_environment(const config::Config& config, NodeIndex self) {
   const bool is_in_memory = storage::begin_overlay_if_needed(*files_);
-  NodeEnvironment environment{
-      .clock = kSystemClock,
-      .random = generate_random_word,
-      .network = *network_,
-      .port = port_,
-      .files = *files_,
-      .owner = config::read_node_owner(config, self),
-      .audit_sink = audit_trail_.get(),
-      .event_exporter = event_exporter_.get(),
-      .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
-      // Before the tables are committed, so that a migration has their memory.
-      .migrated_wall_time_ms = storage::migrate_node_state(
-          *files_, config.layout, get_background_replay(config.nodes[self]).thread_count, audit_trail_.get(),
-          event_exporter_.get(), is_in_memory),
-      .takeover_replay = get_takeover_replay(config, config.nodes[self]),
-      .background_replay = get_background_replay(config.nodes[self]),
-      .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
-      .read_operator_cpu_ns = [this] { return operator_cpu_clock_.read_ns(); },
-      .measure_lock_stall_ns = WatchedMutex::measure_stall_ns,
-      .run_task_until = run_task_until,
-      .wait_for_peer_states =
-          [this] {
-            while (true) {
-              std::this_thread::sleep_for(std::chrono::milliseconds(5));
-              if (const auto states = loading_announcer_.poll_peer_states()) return *states;
-            }
-          },
-      .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
+  NodeEnvironment environment{.clock = kSystemClock,
+                              .random = generate_random_word,
+                              .network = *network_,
+                              .port = port_,
+                              .files = *files_,
+                              .owner = config::read_node_owner(config, self),
+                              .audit_sink = audit_trail_.get(),
+                              .event_exporter = event_exporter_.get(),
+                              .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
+                              .takeover_replay = get_takeover_replay(config, config.nodes[self]),
+                              .background_replay = get_background_replay(config.nodes[self]),
+                              .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
+                              .read_operator_cpu_ns = [this] { return operator_cpu_clock_.read_ns(); },
+                              .measure_lock_stall_ns = WatchedMutex::measure_stall_ns,
+                              .run_task_until = run_task_until,
+                              .wait_for_peer_states =
+                                  [this] {
+                                    while (true) {
+                                      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+                                      if (const auto states = loading_announcer_.poll_peer_states())
+                                        return *states;
+                                    }
+                                  },
+                              .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
+  // Before the tables are committed, so that a migration has their memory.
+  try {
+    environment.migrated_wall_time_ms = storage::migrate_node_state(
+        *files_, config.layout, environment.background_replay.thread_count, audit_trail_.get(),
+        event_exporter_.get(), is_in_memory, environment.owner.nodes);
+  } catch (const InputError&) {
+    environment.migration_error = std::current_exception();
+  }
   peer::fill_random_bytes(environment.hash_key);
   log_info("committing {} MiB of tables and log", config::check_memory(config) >> 20);
   return environment;

@@ -4,6 +4,7 @@
 #include "config/log_size.h"
 #include "group/node_order.h"
 #include "nat/policy/policy_change.h"
+#include "recovery/state_copy.h"
 #include "storage/saved_state.h"
 #include "transfer/snapshot_probe.h"
 
@@ -79,6 +80,7 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
 }
 
 transfer::LogFollower::Options NodeComponents::load_state() {
+  check_migration_error();
   const recovery::StatePosition start = storage::load_saved_state(
       disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); },
       recovery::kSnapshotFormatVersion, std::bind_front(&NodeComponents::is_state_outvoted, this));
@@ -101,6 +103,16 @@ transfer::LogFollower::Options NodeComponents::load_state() {
           .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t log_id) {
             disk_writer.get_log().queue_batches(batches, log_id);
           }};
+}
+
+// A state of an older format that does not fit is given up under the same conditions as a current one.
+void NodeComponents::check_migration_error() try {
+  if (environment.migration_error) std::rethrow_exception(environment.migration_error);
+} catch (const recovery::TableTooSmallError&) {
+  if (!can_fetch_state()) throw;
+} catch (const recovery::OtherLayoutError& error) {
+  if (!is_state_outvoted(error)) throw;
+  disk_store.set_saved_group_id(error.history.group_id);
 }
 
 bool NodeComponents::can_fetch_state() {

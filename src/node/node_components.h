@@ -37,6 +37,7 @@ struct NodeEnvironment {
   audit::EventExporter* event_exporter = nullptr;  // Null if disabled.
   transfer::BulkServer::Handler dispatch_bulk_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
+  std::exception_ptr migration_error;    // The InputError with which that migration has refused `files`.
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;
   recovery::ReplayOptions background_replay;
@@ -107,6 +108,7 @@ class NodeComponents {
   // Returns the policy of a new group.
   std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
+  void check_migration_error();
   bool can_fetch_state();
   [[nodiscard]] DirectoryOwner describe_owner() const;
   // The StateSummary::flags of the directory at the start.

@@ -26,6 +26,9 @@ class DiskStore {
   [[nodiscard]] const std::optional<DirectoryOwner>& get_saved_owner() const { return saved_owner_.owner; }
   // Whether the files were then a copy, and so may lack batches that their node had synced.
   [[nodiscard]] bool is_copy() const { return is_copy_; }
+  // For files that have no owner file and cannot be loaded. They are set aside if the node joins another
+  // group.
+  void set_saved_group_id(std::uint64_t group_id) { saved_group_id_ = group_id; }
 
   // Calls load_state(), and continues the files that it used.
   StatePosition load(nat::NatState& state, const ReplayOptions& options = {},

@@ -39,7 +39,8 @@ bool begin_overlay_if_needed(recovery::MemoryOverlay& files) {
 
 WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
                               std::size_t thread_count, audit::AuditTrail* audit_trail,
-                              audit::EventExporter* exporter, bool is_in_memory) try {
+                              audit::EventExporter* exporter, bool is_in_memory,
+                              const std::vector<NodeName>& nodes) try {
   WallTimeMs wall_time_ms = 0;
   LogPosition position;
   const auto append_events = [&](LogPosition predecessor, const log::BatchHeader& header,
@@ -78,7 +79,7 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
   const auto estimate_commit_time = [&] { return std::max(wall_time_ms, branch_start_ms); };
   recovery::migrate_state_directory(files, layout,
                                     {thread_count, append_events, flush_events, estimate_commit_time,
-                                     load_with_audit_cursor, [&] { return branch_start_ms; }});
+                                     load_with_audit_cursor, [&] { return branch_start_ms; }, nodes});
   return wall_time_ms;
 } catch (const std::system_error& error) {
   throw std::runtime_error(

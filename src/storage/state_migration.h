@@ -9,10 +9,11 @@ namespace ftnat::storage {
 
 // Runs migrate_state_directory() and gives the old log's events to audit_trail and `exporter`, which may be
 // null. Returns the wall time of the last batch of that log, or 0.
-// With is_in_memory no old file is removed, so it does not wait for the trail.
+// With is_in_memory no old file is removed, so it does not wait for the trail. `nodes` are as configured.
 WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout& layout,
                               std::size_t thread_count, audit::AuditTrail* audit_trail,
-                              audit::EventExporter* exporter = nullptr, bool is_in_memory = false);
+                              audit::EventExporter* exporter = nullptr, bool is_in_memory = false,
+                              const std::vector<NodeName>& nodes = {});
 
 // Returns whether it has begun one, because the disk is read-only or failing and has files to migrate. The
 // caller discards it once it has loaded the state.

@@ -173,6 +173,40 @@ def test_the_due_events_of_version4_are_exported(stop_kind, tmp_path):
         wait_until(lambda: due_events <= set(collector.events), "export of the due events")
 
 
+def test_the_nodes_of_version4_can_be_reordered_during_the_upgrade(tmp_path):
+    with create_group("version4/clean-stop", tmp_path) as group:
+        settings, *nodes = group.config_path.read_text().split("[[node]]")
+        group.config_path.write_text("[[node]]".join([settings, *nodes[1:], nodes[0]]))
+        group.start_nodes()
+        check_state(group, read_expected("version4/clean-stop"))
+
+
+@pytest.mark.parametrize("setting, replacement", [("100.64.0.0/24", "100.64.0.0/23"),
+                                                  ("max_connections = 5000", "max_connections = 20")])
+def test_a_state_of_version4_that_does_not_fit_yields_to_the_running_group(setting, replacement, tmp_path):
+    with create_group("version4/clean-stop", tmp_path) as group:
+        group.config_path.write_text(group.config_path.read_text().replace(setting, replacement))
+        old_files = read_state_files(tmp_path / "a")
+        result = group.run_command("run", "--node", "a", check=False)
+        assert result.returncode == 2 and "nat." in result.stderr
+        assert read_state_files(tmp_path / "a") == old_files
+        (tmp_path / "a").rename(tmp_path / "old")
+        for name in "bc":
+            shutil.rmtree(tmp_path / name)
+        group.start_nodes("--bootstrap")
+        group.wait_for_primary()
+        group.nodes["a"].terminate()
+        assert group.nodes["a"].wait(WAIT_TIMEOUT_S) == 0
+        shutil.rmtree(tmp_path / "a")
+        (tmp_path / "old").rename(tmp_path / "a")
+        group.wait_for_primary("bc")
+        group.start_nodes(names="a")
+        assert group.describe_state()["connections"] == []
+        if "max_connections" not in setting:
+            kept_files = {path.name: path.read_bytes() for path in tmp_path.glob("a/state/foreign-*/*")}
+            assert all(kept_files[name] == old_files[name] for name in old_files if "snapshot" in name)
+
+
 def test_a_node_that_ran_alone_has_its_own_history(tmp_path):
     with create_group("version3/clean-stop", tmp_path) as group:
         path = tmp_path / "a/state/clean-stop"

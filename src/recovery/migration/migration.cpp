@@ -1,6 +1,7 @@
 #include "recovery/migration/migration.h"
 
 #include <malloc.h>
+#include <xxhash.h>
 
 #include "base/errors.h"
 #include "base/logging.h"
@@ -110,6 +111,24 @@ LogPosition infer_history(FileSystem& files, nat::NatState& state, LogPosition e
   return has_clean_stop(files) && !has_stopped_alone ? LogPosition() : end;
 }
 
+// The upper 48 bits of a version 4 node_mask have a 16-bit hash of each node's name, by index. The owner file
+// gets the configured nodes in that order, or none if the names differ.
+DirectoryOwner infer_owner(FileSystem& files, std::uint64_t group_id, std::span<const NodeName> nodes) {
+  constexpr int kNameHashBits = 16;
+  const std::uint64_t node_mask = read_clean_stop(files).value_or(CleanStopPayload()).node_mask;
+  DirectoryOwner owner{.group_id = group_id};
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    const auto has_hash = [&](const NodeName& node) {
+      return static_cast<std::uint16_t>(XXH3_64bits(node.name.data(), node.name.size())) ==
+             static_cast<std::uint16_t>(node_mask >> (index + 1) * kNameHashBits);
+    };
+    if (std::ranges::count_if(nodes, has_hash) != 1) return {.group_id = group_id};
+    owner.nodes.push_back(*std::ranges::find_if(nodes, has_hash));
+    if ((node_mask >> index & 1) != 0) owner.self = index;
+  }
+  return owner;
+}
+
 // A full snapshot of a new log ID supersedes every other snapshot and log, so the store removes them.
 void write_migrated_snapshot(FileSystem& files, nat::NatState& state, const LoadResult& loaded,
                              std::uint16_t old_version, const MigrationOptions& options) {
@@ -128,7 +147,8 @@ void write_migrated_snapshot(FileSystem& files, nat::NatState& state, const Load
   }
   // The older formats count as originals, and the current one only with an owner file.
   if (!read_state_owner(files).has_file)
-    write_state_owner(files, {.group_id = state.get_policy().get_data().history.group_id});
+    write_state_owner(files,
+                      infer_owner(files, state.get_policy().get_data().history.group_id, options.nodes));
   renumber_slots(state, end.position, {.thread_count = options.thread_count});
   DiskStore store(files);
   store.release_retained_states();  // Their events have been flushed too.

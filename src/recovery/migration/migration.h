@@ -5,6 +5,7 @@
 // is interrupted at any point runs again at the next start.
 #pragma once
 
+#include "base/directory_owner.h"
 #include "log/batch.h"
 #include "nat/events.h"
 #include "nat/policy/settings.h"
@@ -27,6 +28,7 @@ struct MigrationOptions {
   std::function<LoadResult(nat::NatState& state, std::uint16_t version)> load_with_audit_cursor;
   // After the load: when the branch of the last batch began, or 0 if the format does not say.
   std::function<WallTimeMs()> get_branch_start_ms = [] { return WallTimeMs{0}; };
+  std::vector<NodeName> nodes;  // The configured [[node]] tables.
 };
 
 // Throws InputError if a file is of a later version. A node calls it before it opens its audit trail.
