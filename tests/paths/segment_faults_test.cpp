@@ -193,6 +193,17 @@ TEST(SegmentWithoutProbeAddresses, TheTrafficMovesOnceBehindARouterThatLimitsAll
   EXPECT_EQ(segment.get_handover_count(), 1);
 }
 
+TEST(SegmentWithoutProbeAddresses, TheTrafficSettlesIfALinkFailsBeforeTheRoutersLimitIsKnown) {
+  SimulatedSegment segment({.has_probe_addresses = false});
+  SimulatedSwitch& outside = segment.get_switch(Side::kOutside);
+  ASSERT_TRUE(segment.start_group());
+  segment.get_router(Side::kOutside).port.rx.filters = {is_forwarded_probe,
+                                                        outside.create_rate_limit(50, 5, is_echo_probe)};
+  segment.get_port(0, Side::kOutside).tx.filters = {outside.create_random_loss(0.2)};
+  EXPECT_LT(segment.measure_disruption_ms(8000), 3000);
+  EXPECT_NE(segment.get_owner(), 0);
+}
+
 TEST(SegmentProbeAddresses, TwoFaultyLinksLeaveTheTrafficToTheThird) {
   SimulatedSegment segment({});
   ASSERT_TRUE(segment.start_group());

@@ -38,8 +38,9 @@ std::optional<ArpPacket> parse_arp(const port::EthernetFrame& frame);
 // Sets the EtherType of `header`.
 ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packet);
 
-// What the owner's probes show about the router itself. See LinkEstimator.
-enum class RouterVerdict : std::uint8_t { kUnknown, kIntact, kFaulty };
+// What the owner's probes show about the router itself. See LinkEstimator. kSuspected: the sender's path to
+// it has failed, and no node's has been intact since.
+enum class RouterVerdict : std::uint8_t { kUnknown, kIntact, kFaulty, kSuspected };
 
 // The payload of a frame with kEtherTypeProbe, in the nodes' byte order.
 struct SegmentHeartbeat {

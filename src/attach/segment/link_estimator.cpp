@@ -36,13 +36,22 @@ PathMeasurement LinkEstimator::estimate_link(const PathMeasurement& router_path,
   const auto has_verdict = [&](RouterVerdict verdict) {
     return std::ranges::count(peers, verdict, &PeerEvidence::router_verdict) != 0;
   };
-  if (now_ns - plausible_router_ns_ > kMaxDetectionSkewNs ||
+  is_router_suspected_ |= port::is_faulty(router_path);
+  // While a link is faulty, no path to the router fails alone. Then it takes each of three nodes as the
+  // owner.
+  const bool do_all_nodes_suspect_router =
+      is_router_suspected_ && peers.size() > 1 && std::ranges::all_of(peers, [](const PeerEvidence& peer) {
+        return peer.router_verdict == RouterVerdict::kSuspected ||
+               peer.router_verdict == RouterVerdict::kFaulty;
+      });
+  if (now_ns - plausible_router_ns_ > kMaxDetectionSkewNs || do_all_nodes_suspect_router ||
       (!router_path.is_measured() && has_verdict(RouterVerdict::kFaulty)))
     is_router_faulty_ = true;
   // A few probes fit into the burst of a rate limit.
   constexpr std::uint32_t kMinIntactProbeCount = 80;
   is_router_proven_ = is_router_path_intact && router_path.answered_count >= kMinIntactProbeCount;
-  if (is_router_proven_ || has_verdict(RouterVerdict::kIntact)) is_router_faulty_ = false;
+  if (is_router_proven_ || has_verdict(RouterVerdict::kIntact))
+    is_router_faulty_ = is_router_suspected_ = false;
   has_excluded_fault_ &= has_faulty_peer_path && is_router_path_intact;
   const auto is_own_fault = [&](const PeerEvidence& peer) {
     return !is_router_faulty_ && explains_fault(router_path, peer.path);

@@ -30,6 +30,7 @@ class LinkEstimator {
   // For the peers, so that the next owner does not take the router's fault for its own.
   [[nodiscard]] RouterVerdict get_router_verdict() const {
     if (is_router_faulty_) return RouterVerdict::kFaulty;
+    if (is_router_suspected_) return RouterVerdict::kSuspected;
     return is_router_proven_ ? RouterVerdict::kIntact : RouterVerdict::kUnknown;
   }
 
@@ -39,6 +40,7 @@ class LinkEstimator {
   MonotonicNs intact_peers_ns_ = 0;
   MonotonicNs plausible_router_ns_ = 0;
   bool is_router_proven_ = false;
+  bool is_router_suspected_ = false;
   bool is_router_faulty_ = false;  // Its path alone has failed for long, so it says nothing about this link.
   bool has_excluded_fault_ = false;  // The router path has stayed intact during a fault between the peers.
 };
