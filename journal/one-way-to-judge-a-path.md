@@ -54,6 +54,7 @@ The first version let every node accept the virtual MACs. An independent tester 
 | An owner's intact router path blames the peer at once | The owner's own fault showed on the peer path first, so the healthy standby was held down: 1.3 s | That needs 300 ms and seven expected losses, and a later verdict on the owner refutes it |
 | "Best path" for nodes behind an impaired trunk | Two nodes on the far switch had an intact path to each other | A path to a node that reaches the router takes precedence |
 | Only the owner knew that the router limits all probes | An independent tester (a model): without probe addresses, each new owner took that limit and its path to the faulty node for its own fault, and the traffic circled | The nodes share that verdict |
+| That verdict needed 1.5 s with one owner and intact links | The traffic still circled if the link failed sooner: see [the independent test](independent-test-of-the-networks.md) | The router also counts as faulty once its path has failed for all three nodes |
 | The hand-over only to an unimpaired replica | With cold standbys, a fault that all shared on one side hid the primary's fault on the other | The judge names the better peers |
 
 ## Costs and what is left

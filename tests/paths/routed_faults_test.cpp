@@ -155,6 +155,16 @@ TEST_F(RoutedLinks, ALimitOnAllProbesEndsTheProtectionAndCancelsOut) {
   expect_demotion("MTU");
 }
 
+// The limit drops more probes than the link, so no other path is measurably better.
+TEST_F(RoutedLinks, ExpectedFailureALimitOnAllProbesHidesAPartialLoss) {
+  for (SimulatedRouter& router : routers)
+    router.port.rx.filters = {is_forwarded_probe, ethernet.create_rate_limit(50, 5, is_echo_probe)};
+  start_nodes();
+  nodes[0].port->tx.filters = {ethernet.create_random_loss(0.2)};
+  run_for_ms(5000);
+  EXPECT_EQ(nodes[0].degraded_ms, 0);
+}
+
 TEST_F(RoutedLinks, ARoutersCrashAndReturnImpairNoNode) {
   start_nodes();
   routers[0].port.rx.filters = {is_any_frame};
