@@ -30,7 +30,7 @@ it cannot measure its own link, and each class inferred that measurement in anot
 "Better" is an upper bound, (lost + 8) / (sent + 8). With a plain ratio the slow echo meter, which sees 4 losses a second at 5%, would hide a loss that the fast one has found.
 
 **Files without a probe address.** Reporting them all as unmeasured would have been the least code, but every file of 0.4.0 would have lost its protection and its
-failover on link faults. So peers still probe each other in that case. Seven of the eight scripts pass unchanged without addresses, and the eighth after a repair of its harness.
+failover on link faults. So peers still probe each other in that case. The eight scripts pass without addresses too.
 The limits that remain are in `docs/deployment.md`. A switch that passes no IPv4 between such nodes is one: 0.4.0 fell back to other frames and called the
 group protected. `two_nodes_blame_ip_filter` therefore needs probe addresses now.
 
@@ -65,6 +65,9 @@ The first version let every node accept the virtual MACs. An independent tester 
 - Without probe addresses and without the switch filter, claims that wait in a throttled transmit queue take the traffic back for some milliseconds when they arrive.
   That put the last loss after 1 s in 6 of 108 simulated runs of that fault.
 - A low MTU takes about 310 ms instead of 230, because of the confirmation.
+- Behind a routed link's router that returns no forwarded probe and limits echo requests, 0.4.0 slowed its requests down and stayed protected. Now all nodes show the same loss, so
+  the group is not protected, and only a gross fault stands out from it.
+- Two runs of the table had tunnel cases with lost or late packets until their end, or before the fault, while other groups saturated the same four vCPUs. With two cases at a time all 22 passed.
 
 ## Tests
 
