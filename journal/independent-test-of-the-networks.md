@@ -42,9 +42,10 @@ The scan now runs every 250 ms on each side, not only while a gateway lacks BFD.
 | 50% loss | 349 | 149 |
 | 20% loss | 238, 253 | 130, 156 |
 | 5% loss, of all or of large frames | 351, 364 | 359, 213 |
-| Throttled to 10 Mbit/s: the longest delay | 354, 355 | 586, 668 |
+| Throttled to 10 Mbit/s: the longest delay | 345 to 355 | 431, 440, 586, 668 |
+| Throttled to 15 and to 5 Mbit/s: the longest delay | 186, 762 | 247, 1,026 |
 
-So a low MTU takes about 60 ms longer than before, and a throttled link delays packets for longer.
+So a low MTU takes about 60 ms longer than before, and a throttled link's longest delay is a quarter higher, or more. The probes' own load is the likely cause: with probe addresses it was 351 ms.
 
 ## What passed
 
