@@ -10,9 +10,9 @@ void TunnelSession::send_message(const FileDescriptor& socket, NodeIndex source,
 }
 
 std::vector<peer::CompatibilityItem> get_tunnel_items(const TunnelOptions& options, NodeIndex node) {
-  return {peer::make_version_item("the tunnel protocol", 1, 1),
-          {"the address of node " + std::to_string(node),
+  return {{"the address of node " + std::to_string(node),
            node < options.nodes.size() ? to_string(options.nodes[node]) : "none"},
+          peer::make_version_item("the tunnel protocol", 1, 1),
           {"datapath.worker_count", std::to_string(options.queue_count)},
           {"tunnel.encrypt_frames", options.encrypt_frames ? "true" : "false"}};
 }
