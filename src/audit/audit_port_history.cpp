@@ -196,7 +196,7 @@ void PortHistory::check_conflicts(LookupResult& result) const {
                             format_wall_time(end_ms));
 }
 
-// Unlike a block, a static mapping has no quarantine in which its last packets leave.
+// Unlike a block's, a static mapping's holding ends before the quarantine in which its last packets leave.
 void PortHistory::check_removed_mappings(LookupResult& result) const {
   for (const Holding& holding : holdings_) {
     const Ipv4Address subscriber = holding.allocation.inside_address;

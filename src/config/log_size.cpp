@@ -47,6 +47,7 @@ std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::Po
         [&](const nat::StaticMapping& mapping) {
           return !kept_mappings.contains({mapping.protocol, mapping.inside, mapping.external});
         });
+    data.quarantined_blocks.resize(previous->quarantined_blocks.size() + data.removed_mappings.size());
   }
   data.address_ranges.resize(range_count);
   // Each range of subscribers can split an added prefix.

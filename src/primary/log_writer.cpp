@@ -219,7 +219,7 @@ bool LogWriter::run_operator_inputs(Epoch epoch,
     rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(),
                                          follower_.dispatcher.get_committed_batch());
     cleanup_end_ns_.set(clock_.get_monotonic_ns() + kCleanupNs);
-    function(operator_executor_, group_clock_.get_time(clock_.get_monotonic_ns()));
+    function(operator_executor_, get_group_time());
   });
 }
 

@@ -71,6 +71,9 @@ class LogWriter {
   // Any thread calls the rest.
   // Throws NotPrimaryError unless an epoch is open and committed.
   [[nodiscard]] Epoch get_committed_epoch() const;
+  [[nodiscard]] GroupTimeMs get_group_time() const {
+    return group_clock_.get_time(clock_.get_monotonic_ns());
+  }
   // 0 outside a term.
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] bool is_epoch_open(Epoch epoch) const { return epoch != 0 && open_epoch_ == epoch; }

@@ -104,7 +104,8 @@ void SettingsChange::derive_policy_batch() {
   const auto compiled =
       rules_.buffer ? compiler.wait_for_result(compiler.compile_rules(rows_.layout, rules_)) : nullptr;
   if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
-  policy_batch_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get(), version_);
+  policy_batch_.policy =
+      nat::derive_policy(rows_, settings_, {}, {}, compiled.get(), version_, writer_.get_group_time());
   rows_.pool.prefault(*policy_batch_.policy);
   policy_batch_.body = nat::encode_policy(
       policy_batch_.policy->get_data(), rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,

@@ -132,6 +132,24 @@ TEST_P(Stateful, AClosedStaticMappingOpensNoConnection) {
   EXPECT_EQ(send(request), "pass");
 }
 
+TEST_P(Stateful, ARemovedStaticMappingsPortIsQuarantined) {
+  layout.port_block_size = nat::kDynamicPortCount;  // One block.
+  settings.external_prefixes = {{kFirstExternal, 32}};
+  settings.static_mappings = {{packet::Protocol::kUdp, kSubscriberB, {kFirstExternal, 8080}}};
+  start_nat();
+  advance_seconds(1000);
+  settings.static_mappings.clear();
+  reload_settings();
+  EXPECT_EQ(send(make_udp(kSubscriberA, kServer)), "pool_exhausted+icmp");
+  advance_seconds(60);
+  settings.max_ports_per_subscriber = 100;
+  reload_settings();
+  advance_seconds(60);
+  EXPECT_EQ(send(make_udp(kSubscriberA, kServer)), "pool_exhausted+icmp");
+  advance_seconds(4);
+  EXPECT_EQ(send(make_udp(kSubscriberA, kServer)), "pass");
+}
+
 TEST_P(Stateful, ReloadLeavesEstablishedVerdictsUntilTheOperatorEndsThem) {
   const PacketSpec request = make_udp(kSubscriberA, kServer);
   const PacketSpec reply = make_reply(deliver(request));

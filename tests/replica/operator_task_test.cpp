@@ -426,6 +426,28 @@ TEST(OperatorTaskTest, RetiresADrainedAddress) {
   EXPECT_EQ(node.rows.get_policy().get_address_state(0), nat::AddressState::kRetired);
 }
 
+TEST(OperatorTaskTest, AnAddressDrainsAfterItsStaticMappingsQuarantineUnlessAnotherShardHasIt) {
+  for (const bool is_foreign : {false, true}) {
+    Primary node;
+    nat::NatSettings settings = LogNode::get_initial_settings();
+    settings.timeouts.port_block_quarantine_ms = 5000;
+    settings.static_mappings = {
+        {packet::Protocol::kUdp, {LogNode::kSubscriberAddress, 80}, {LogNode::kExternalAddress, 8080}}};
+    ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings)), "");
+    node.run_steps(10'000);
+    if (is_foreign) node.rows.foreign_addresses.set_addresses({AddressSet(settings.external_prefixes)});
+    settings.static_mappings.clear();
+    settings.external_prefixes = {{{0xC6120002}, 32}};
+    ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings)), "");
+    node.run_steps(5000);
+    EXPECT_EQ(node.rows.get_policy().get_address_state(0),
+              is_foreign ? nat::AddressState::kRetired : nat::AddressState::kDraining);
+    node.run_steps(6000);
+    EXPECT_EQ(node.rows.get_policy().get_address_state(0), nat::AddressState::kRetired);
+    EXPECT_EQ(node.rows.pool.count_used_blocks(0), 0U);
+  }
+}
+
 TEST(OperatorTaskTest, RulesThatAColdTakeoverWouldCompileCountAsReplayLag) {
   Primary node;
   LogNode replica(config::Standby::kCold, std::size_t{32} << 20);

@@ -73,6 +73,14 @@ struct RecoveryQuarantine {
 };
 static_assert(sizeof(RecoveryQuarantine) == 8, "an encoded policy has its bytes");
 
+// The port block of a removed static mapping. It has no owner, and gets none while a policy lists it (RFC
+// 6888 REQ-8). The primary logs a policy without it after end_tick.
+struct QuarantinedBlock {
+  Endpoint first_port;
+  Tick end_tick = kNoTick;
+  bool operator==(const QuarantinedBlock&) const = default;
+};
+
 // Orders the settings that a fleet gives to one shard. Zeroes outside a fleet.
 struct SettingsVersion {
   std::int64_t file_version = 0;
@@ -102,6 +110,7 @@ struct PolicyData {
   // Numbers the subscribers, and only grows at its end. Empty: the NatLayout's inside prefixes, sorted.
   std::vector<PoolRange> subscriber_ranges;
   std::vector<BlockRange> block_ranges;  // Empty: the NatLayout's block size.
+  std::vector<QuarantinedBlock> quarantined_blocks;
 };
 
 // `ranges`, and then the addresses of the layout's inside prefixes that they lack.

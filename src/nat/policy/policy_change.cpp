@@ -1,5 +1,6 @@
 #include "nat/policy/policy_change.h"
 
+#include "nat/policy/static_quarantine.h"
 #include "nat/pool/recovery_quarantine.h"
 
 namespace ftnat::nat {
@@ -16,7 +17,8 @@ void append_address(std::vector<PoolRange>& ranges, Ipv4Address address, Address
 
 bool is_drained(const NatState& state, const Policy& policy, std::uint32_t address_index) {
   return policy.get_address_state(address_index) != AddressState::kActive &&
-         state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0;
+         state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0 &&
+         !has_quarantined_block(policy, policy.get_address(address_index));
 }
 
 std::vector<PoolRange> number_addresses(const NatState& state, const Policy* previous,
@@ -72,13 +74,15 @@ std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const 
 
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery,
-                                      const Policy* compiled_rules, std::optional<SettingsVersion> version) {
+                                      const Policy* compiled_rules, std::optional<SettingsVersion> version,
+                                      GroupTimeMs now) {
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
   const std::vector<PoolRange> address_ranges = number_addresses(state, previous.get(), settings);
   BlockRange block_range{.block_size = static_cast<std::uint16_t>(state.layout.port_block_size)};
   for (const PoolRange& range : address_ranges) block_range.address_count += range.count;
+  const std::vector<StaticMapping> removed_mappings = subtract_mappings(previous_settings, settings);
   return std::make_shared<Policy>(
       state.layout,
       PolicyData{
@@ -88,7 +92,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
           .added_mappings = subtract_mappings(settings, previous_settings),
-          .removed_mappings = subtract_mappings(previous_settings, settings),
+          .removed_mappings = removed_mappings,
           .version = version.value_or(previous ? previous->get_data().version : SettingsVersion()),
           .history = previous ? previous->get_data().history : log::History(),
           .format_level = previous ? previous->get_data().format_level : kFormatLevel,
@@ -96,7 +100,10 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0,
           .subscriber_ranges = extend_subscriber_ranges(
               previous ? previous->get_subscriber_ranges() : std::vector<PoolRange>(), state.layout),
-          .block_ranges = {block_range}},
+          .block_ranges = {block_range},
+          .quarantined_blocks =
+              previous ? list_quarantined_blocks(state, *previous, removed_mappings, settings.timeouts, now)
+                       : std::vector<QuarantinedBlock>()},
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 

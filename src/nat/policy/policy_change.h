@@ -8,13 +8,13 @@ namespace ftnat::nat {
 
 // The policy that follows the state's current one; hash_key is used only if there is none. Addresses that
 // `settings` no longer has start to drain, and those that have drained are retired. Without `recovery` or
-// `version` it keeps the current one. compiled_rules, if not null, has the rules of `settings`. Throws
-// InputError.
+// `version` it keeps the current one. compiled_rules, if not null, has the rules of `settings`. The
+// quarantines of removed static mappings begin and end by `now`. Throws InputError.
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key,
                                       std::optional<RecoveryQuarantine> recovery = {},
                                       const Policy* compiled_rules = nullptr,
-                                      std::optional<SettingsVersion> version = {});
+                                      std::optional<SettingsVersion> version = {}, GroupTimeMs now = 0);
 
 // The active and the draining addresses after a reload to `settings`. `previous` may be null.
 std::size_t count_unretired_addresses(const Policy* previous, const NatSettings& settings);
@@ -29,7 +29,8 @@ bool has_logged_layout(const NatState& state, const Policy& policy);
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,
                                                bool has_unknown_ports = false);
 
-// Whether a draining address has no port block left, so that deriving the policy again would retire it.
+// Whether a draining address has no owned or quarantined port block left, so that deriving the policy again
+// would retire it.
 bool has_drained_address(const NatState& state, const Policy& policy);
 
 // Appends the policy batch with `body`, the encoding of `policy`, and installs it. No writer may be running

@@ -128,6 +128,11 @@ void serialize(Archive& archive, BlockRange& range) {
 }
 
 template <class Archive>
+void serialize(Archive& archive, QuarantinedBlock& block) {
+  archive(block.first_port.address.value, block.first_port.port, block.end_tick);
+}
+
+template <class Archive>
 void serialize(Archive& archive, SettingsVersion& version) {
   archive(version.file_version, version.granted_address_count);
 }
@@ -167,8 +172,8 @@ void serialize_differences(Archive& archive, PolicyData& data) {
 template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
-         version, history, format_level, max_connections, slot_numbering_id, subscriber_ranges,
-         block_ranges] = data;
+         version, history, format_level, max_connections, slot_numbering_id, subscriber_ranges, block_ranges,
+         quarantined_blocks] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -179,7 +184,8 @@ enum class Section : std::uint8_t {
   kMaxConnections = 2,
   kSlotNumberingId = 3,
   kSubscriberRanges = 4,
-  kBlockRanges = 5
+  kBlockRanges = 5,
+  kQuarantinedBlocks = 6
 };
 
 // Calls visit(section, member) for each section, in the order of the tags.
@@ -190,6 +196,7 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kSlotNumberingId, data.slot_numbering_id);
   visit(Section::kSubscriberRanges, data.subscriber_ranges);
   visit(Section::kBlockRanges, data.block_ranges);
+  visit(Section::kQuarantinedBlocks, data.quarantined_blocks);
 }
 
 template <class Archive, class Member>

@@ -31,7 +31,7 @@ struct AddressUsage {
   Relaxed<std::uint32_t> owned_block_count;
   // Relaxed: a hint. It is atomic because threads link a snapshot's ports without `lock`.
   std::atomic<std::uint32_t> allocated_block_count;
-  std::uint32_t static_block_count;      // Blocks that contain the port of a static mapping.
+  std::uint32_t static_block_count;      // Those of static mappings, and each QuarantinedBlock.
   Relaxed<Tick> next_scan_tick;          // Rate-limits reclaim_blocks().
   std::array<std::uint8_t, 16> padding;  // Gives each address its own cache line.
 };

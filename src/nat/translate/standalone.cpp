@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "nat/policy/policy_change.h"
+#include "nat/policy/static_quarantine.h"
 #include "nat/pool/idle_reserver.h"
 
 namespace ftnat::nat {
@@ -32,6 +33,7 @@ void StandaloneNat::advance_time(GroupTimeMs now) {
     // A slot is not reused in the batch that freed it.
     if (freed_slot_count_ >= (state_.connections.get_slot_count() - state_.layout.max_connections) / 2)
       seal_batch();
+    if (has_ended_quarantine(state_, state_.get_policy(), now)) reload(state_.get_policy().get_settings());
   }
   if (!stream.has_space(stream.get_capacity_bytes() * 3 / 4)) seal_batch();
 }
@@ -44,7 +46,7 @@ void StandaloneNat::seal_batch() {
 }
 
 void StandaloneNat::reload(const NatSettings& settings) {
-  const auto policy = derive_policy(state_, settings, {});
+  const auto policy = derive_policy(state_, settings, {}, {}, nullptr, {}, header_.group_time_ms);
   while (!release_conflicting_spare_blocks(executor_, *policy, header_.group_time_ms)) seal_batch();
   seal_batch();
   install_policy(policy);
