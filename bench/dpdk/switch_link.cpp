@@ -97,10 +97,15 @@ void SwitchLink::flush_queues(MonotonicNs now_ns) {
     NodePort& port = ports_[node];
     for (std::uint64_t mask = port.waiting_mask; mask != 0; mask &= mask - 1) {
       const int worker = std::countr_zero(mask);
-      // Without a connection every frame expires, and so the driver is not called.
-      port.waiting_count -= port.queues[worker].flush(
-          state_.is_connected[node] ? now_ns : std::numeric_limits<MonotonicNs>::max());
-      if (port.queues[worker].is_idle()) port.waiting_mask &= ~(std::uint64_t{1} << worker);
+      dpdk::TransmitQueue& queue = port.queues[worker];
+      port.waiting_count -= queue.get_waiting_count();
+      if (state_.is_connected[node]) {
+        queue.flush(now_ns);
+      } else {
+        queue.drop_waiting_frames();
+      }
+      port.waiting_count += queue.get_waiting_count();
+      if (queue.is_idle()) port.waiting_mask &= ~(std::uint64_t{1} << worker);
     }
   }
 }

@@ -12,13 +12,9 @@ TransmitQueue::~TransmitQueue() {
 std::size_t TransmitQueue::flush(MonotonicNs now_ns) {
   const std::size_t old_count = get_waiting_count();
   release_sent_frames(now_ns);
-  while (get_waiting_count() != 0) {
-    if (expiry_times_ns_[first_index_] <= now_ns) {
-      rte_pktmbuf_free(mbufs_[first_index_++]);
-    } else if (!send_burst(now_ns)) {
-      break;
-    }
-  }
+  if (erases_late_frames_) drop_expired_frames(now_ns);
+  while (get_waiting_count() != 0 && send_burst()) continue;
+  drop_expired_frames(now_ns);
   // Moves each frame a bounded number of times.
   if (first_index_ >= get_waiting_count()) {
     const auto count = static_cast<std::ptrdiff_t>(std::exchange(first_index_, 0));
@@ -28,11 +24,14 @@ std::size_t TransmitQueue::flush(MonotonicNs now_ns) {
   return old_count - get_waiting_count();
 }
 
-bool TransmitQueue::send_burst(MonotonicNs now_ns) {
+void TransmitQueue::drop_expired_frames(MonotonicNs now_ns) {
+  while (get_waiting_count() != 0 && expiry_times_ns_[first_index_] <= now_ns)
+    rte_pktmbuf_free(mbufs_[first_index_++]);
+}
+
+bool TransmitQueue::send_burst() {
   constexpr std::size_t kMaxTransmitBurstSize = 128;
-  std::size_t count = 1;
-  const std::size_t max_count = std::min(get_waiting_count(), kMaxTransmitBurstSize);
-  while (count < max_count && expiry_times_ns_[first_index_ + count] > now_ns) ++count;
+  const std::size_t count = std::min(get_waiting_count(), kMaxTransmitBurstSize);
   const std::span burst(&mbufs_[first_index_], count);
   if (erases_late_frames_) {
     for (rte_mbuf* mbuf : burst) rte_mbuf_refcnt_set(mbuf, 2);

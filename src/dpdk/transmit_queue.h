@@ -9,16 +9,21 @@ namespace ftnat::dpdk {
 
 class TransmitQueue {
  public:
-  // With erases_late_frames, a frame that the driver still has at its expiry is erased, which costs two
-  // atomic operations for each frame.
+  // With erases_late_frames, no frame leaves after its expiry: one that the driver still has then is erased,
+  // which costs two atomic operations for each frame. Otherwise the far end's fence judges and counts a late
+  // frame.
   TransmitQueue(QueueAddress address, bool erases_late_frames)
       : address_(address), erases_late_frames_(erases_late_frames) {}
   TransmitQueue(const TransmitQueue&) = delete;
   TransmitQueue& operator=(const TransmitQueue&) = delete;
   ~TransmitQueue();
 
-  // Takes a frame of one segment, which is dropped if the ring has no room for it before expiry_ns.
+  // Takes a frame of one segment, which is dropped if the ring has no room for it at expiry_ns. No earlier
+  // frame waits longer than that.
   void push_frame(rte_mbuf* mbuf, MonotonicNs expiry_ns) {
+    for (std::size_t index = mbufs_.size(); index > first_index_ && expiry_times_ns_[index - 1] > expiry_ns;
+         --index)
+      expiry_times_ns_[index - 1] = expiry_ns;
     mbufs_.push_back(mbuf);
     expiry_times_ns_.push_back(expiry_ns);
   }
@@ -35,8 +40,9 @@ class TransmitQueue {
     MonotonicNs expiry_ns;
   };
 
+  void drop_expired_frames(MonotonicNs now_ns);
   // Returns false if the ring is full.
-  bool send_burst(MonotonicNs now_ns);
+  bool send_burst();
   void release_sent_frames(MonotonicNs now_ns);
 
   const QueueAddress address_;

@@ -306,6 +306,18 @@ TEST_F(DeviceSetTest, TheNextIncarnationHasAllBuffersAgain) {
   }
 }
 
+// The node has counted it, so only the fence's count of dropped frames can explain its loss.
+TEST_F(DeviceSetTest, AnExpiredFrameWithATokenIsLeftToTheFenceIfTheRingHasRoom) {
+  start_device(port::DpdkControl::kHeartbeat);
+  inject_numbered_frames(0, kRingSize + 10);
+  for (const Frame& frame : receive_all_frames(0))
+    ASSERT_TRUE(queues.workers[0]->enqueue(frame, 0, /*expiry_ns=*/0));
+  queues.workers[0]->flush();
+  EXPECT_EQ(take_frames(transmit_rings[0]).size(), kRingSize);
+  queues.workers[0]->flush();
+  EXPECT_THAT(take_frames(transmit_rings[0]), IsEmpty());
+}
+
 TEST_F(DeviceSetTest, AMissingDeviceOrQueueIsNamed) {
   start_device(port::DpdkControl::kTap);
   const DeviceShape shape{
