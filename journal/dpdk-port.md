@@ -54,3 +54,27 @@ One never resumed: the switch had logged `memif_connect(): mmap failed`, and wen
 - **"Then the tag can replace the fragment's first bytes."** The node verifies the datagram's checksum, and dropped 18 fragments in 4 s. A fourth word now keeps the sum.
 - **"64 frames from each queue in a poll are enough."** With two workers a generator thread sent more in a poll than it collected. The node's transmit rings filled, it dropped
   2.6M packets as `transmit_failed`, and the thread delivered 0.92 Mpps. With 512 from each node it delivers 1.5 Mpps and nothing is dropped.
+
+## At the reference load
+
+[Performance](../docs/performance.md#dpdk) has the runs at 4bff0c8c. Cores by `perf record -a`, polling included:
+
+| Load | Generator: memif | Generator: the rest | Workers: memif | Workers: the rest |
+| --- | --- | --- | --- | --- |
+| Reference, 7 generator threads and 16 workers | 4.2 | 2.5 | 4.4 | 11.4 |
+| 15 Mpps offered, 13 threads and 8 workers | 7.2 | 5.4 | 1.4 | 6.3 |
+
+The switch is the first limit. In the second run its threads were saturated at 0.78 Mpps offered each, and the reference load needs 0.71 from each. So a thread that has lost time
+catches up slowly. That is the likely reason for the two outages of seconds in `crashes.toml`, during which the host also withheld 14 s of CPU time: those crashes lost no more packets than
+the others, and the generator was up to 462 ms late. It was not traced.
+
+The roofline: one thread with two queues delivers 1.5 Mpps, of which half of the time is the driver's two copies, with SSE and no prefetch. On the ring, with no copy, it carries 3 Mpps in
+about half of its time. 100 Gbps at 15 Mpps therefore needs 10 threads at the best rate seen, and 19 at the rate of that run, beside 8 workers and 3 link threads.
+
+Two changes followed:
+
+- **A pool for each queue.** With one for each worker, a buffer moved among the generator's threads, so each copy took its lines from another core.
+- **A frame whose token has expired goes to the fence** if its ring has room. A pause between `enqueue()` and `flush()` had dropped frames that the node had counted and the fence had not,
+  which is the likely cause of the extra counts in `single-faults.toml`.
+
+If the switch is still the limit, the next step is a memif server of the bench's own: it could prefetch from the descriptors, and write and check each frame in the node's buffer with no mbuf between.
