@@ -71,9 +71,10 @@ the others, and the generator was up to 462 ms late. It was not traced.
 The roofline: one thread with two queues delivers 1.5 Mpps, of which half of the time is the driver's two copies, with SSE and no prefetch. On the ring, with no copy, it carries 3 Mpps in
 about half of its time. 100 Gbps at 15 Mpps therefore needs 10 threads at the best rate seen, and 19 at the rate of that run, beside 8 workers and 3 link threads.
 
-Two changes followed:
+Two changes were tried afterwards, neither of them at this load:
 
-- **A pool for each queue.** With one for each worker, a buffer moved among the generator's threads, so each copy took its lines from another core.
+- **A pool for each queue,** so that a buffer stays with one generator thread and its cache. With two threads and two workers on four busy CPUs it delivered 3.62, 3.62 and 3.33 Mpps, against
+  3.74, 4.97 and 3.12, alternated. It was reverted for lack of a gain. Seven threads across several caches may differ: the commit is "Give each DPDK queue a pool, and leave late frames to the fence".
 - **A frame whose token has expired goes to the fence** if its ring has room. A pause between `enqueue()` and `flush()` had dropped frames that the node had counted and the fence had not,
   which is the likely cause of the extra counts in `single-faults.toml`.
 

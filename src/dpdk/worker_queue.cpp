@@ -94,10 +94,7 @@ void WorkerQueue::release(std::span<const Frame> frames) {
 }
 
 std::optional<Frame> WorkerQueue::allocate() {
-  if (count_unused_buffers() <= backlog_.size()) return std::nullopt;
-  rte_mbuf* mbuf = nullptr;
-  for (std::size_t attempt = 0; mbuf == nullptr && attempt < options_.pools.size(); ++attempt)
-    mbuf = rte_pktmbuf_alloc(options_.pools[next_pool_index_++ % options_.pools.size()]);
+  rte_mbuf* mbuf = count_unused_buffers() > backlog_.size() ? rte_pktmbuf_alloc(options_.pool) : nullptr;
   if (mbuf == nullptr) return std::nullopt;
   Frame frame = lend_buffer(mbuf, 0);
   frame.length = rte_pktmbuf_tailroom(mbuf);
