@@ -54,6 +54,8 @@ One never resumed: the switch had logged `memif_connect(): mmap failed`, and wen
 - **"Then the tag can replace the fragment's first bytes."** The node verifies the datagram's checksum, and dropped 18 fragments in 4 s. A fourth word now keeps the sum.
 - **"64 frames from each queue in a poll are enough."** With two workers a generator thread sent more in a poll than it collected. The node's transmit rings filled, it dropped
   2.6M packets as `transmit_failed`, and the thread delivered 0.92 Mpps. With 512 from each node it delivers 1.5 Mpps and nothing is dropped.
+- **"A memif link that was up and is down has lost its peer."** The node sampled the link only once it had joined its group, and workers forward before that. A peer that ended in between
+  was never noticed, which hung a test under load. The start now waits for the link, so any later sample of a link that is down ends the node.
 
 ## At the reference load
 

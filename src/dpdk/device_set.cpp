@@ -57,6 +57,21 @@ PoolShape plan_pool(const port::DpdkSettings& settings, std::uint32_t worker_cou
   return shape;
 }
 
+// The handshake follows the device's start. Once it has ended, a link that is down means that the peer has
+// gone.
+void wait_for_memif_peer(const EthernetDevice& device) {
+  constexpr int kTimeoutMs = 30'000;
+  for (int elapsed_ms = 0; !device.is_link_up(); ++elapsed_ms) {
+    if (elapsed_ms == kTimeoutMs) {
+      throw std::runtime_error(
+          fmt::format("the peer of device {} has not accepted it within {} ms; check its id, and that the "
+                      "peer has as many queues",
+                      device.get_name(), kTimeoutMs));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
 port::DpdkDevices& open_device_set(const port::DpdkSettings& settings, std::uint32_t worker_count, int cpu) {
   // Never destroyed, since DPDK's own threads run until the process ends.
   static DeviceSet* const devices = [&] {
@@ -96,6 +111,7 @@ DeviceSet::DeviceSet(const port::DpdkSettings& settings, std::uint32_t worker_co
     shape.pools.push_back(pools_[queue % worker_count]);
   for (const std::string& device : settings.list_devices()) {
     devices_.emplace_back(device, shape);
+    if (port::is_memif_client(device)) wait_for_memif_peer(devices_.back());
     log_info("started DPDK device {} with {} queues", devices_.back().get_name(), shape.pools.size());
   }
 }
@@ -174,9 +190,7 @@ port::DpdkQueues DeviceSet::create_queues(std::span<const SteeringConstants> con
 void DeviceSet::check_connections() {
   const std::vector<std::string> names = settings_.list_devices();
   for (std::size_t index = 0; index < devices_.size(); ++index) {
-    if (!port::is_memif_client(names[index])) continue;
-    const bool is_up = devices_[index].is_link_up();
-    if (std::exchange(was_link_up_[index], is_up) && !is_up)
+    if (port::is_memif_client(names[index]) && !devices_[index].is_link_up())
       throw std::runtime_error(fmt::format("the peer of device {} has disconnected; a restart connects again",
                                            devices_[index].get_name()));
   }

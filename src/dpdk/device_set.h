@@ -39,7 +39,6 @@ class DeviceSet final : public port::DpdkDevices {
   const std::uint16_t traffic_queue_count_;  // Also the control queue's index.
   std::vector<rte_mempool*> pools_;          // By worker.
   std::deque<EthernetDevice> devices_;
-  std::array<bool, 2> was_link_up_{};  // By device.
 };
 
 }  // namespace ftnat::dpdk
