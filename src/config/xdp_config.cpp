@@ -3,6 +3,8 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
+#include <bit>
+
 namespace ftnat::config {
 namespace {
 
@@ -106,6 +108,24 @@ void bind_probe_addresses(TomlTable& table, port::SegmentSettings& segment) {
   }
 }
 
+void bind_socket_keys(TomlTable& table, port::SocketSettings& settings) {
+  constexpr std::uint32_t kMinRingSize = 256;
+  constexpr std::uint32_t kMaxRingSize = 65536;
+  table.bind_bool("zero_copy", settings.allows_zero_copy);
+  table.bind_bool("require_zero_copy", settings.requires_zero_copy);
+  if (settings.requires_zero_copy && !settings.allows_zero_copy)
+    table.reject("require_zero_copy", "expected false, since zero_copy is false");
+  table.bind_bool("control_queue", settings.has_control_queue);
+  table.bind_bool("multi_buffer", settings.has_multi_buffer);
+  table.bind_integer("busy_poll_budget", settings.busy_poll_budget, 0, 1024);
+  table.bind_integer("receive_ring_size", settings.receive_ring_size, 0, kMaxRingSize);
+  const std::uint32_t ring_size = settings.receive_ring_size;
+  if (ring_size != 0 && (ring_size < kMinRingSize || !std::has_single_bit(ring_size))) {
+    table.reject("receive_ring_size",
+                 fmt::format("expected 0, or a power of two from {} to {}", kMinRingSize, kMaxRingSize));
+  }
+}
+
 void bind_route_table(TomlTable& table, port::SegmentSettings& segment) {
   table.bind_integer("route_table", segment.route_table, 1, UINT32_MAX);
   if (segment.route_table >= RT_TABLE_COMPAT && segment.route_table <= RT_TABLE_LOCAL)
@@ -136,7 +156,7 @@ void bind_xdp_keys(TomlTable& table, port::XdpSettings& settings, bool is_used) 
       table.reject("vlans", fmt::format("expected 1 to {} elements", port::kMaxVlanCount));
     table.bind_bool("switch_filter", settings.requires_switch_filter);
   }
-  table.bind_bool("zero_copy", settings.allows_zero_copy);
+  bind_socket_keys(table, settings.sockets);
   if (table.is_writing() && !is_used) return;
   auto& [inside, outside] = settings.segments;
   bind_side(table.bind_table("inside"), inside, is_routed, is_used);

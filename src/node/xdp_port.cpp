@@ -47,25 +47,46 @@ void record_interfaces(const port::XdpSettings& settings) {
 class SocketSource final : public FrameSource {
  public:
   explicit SocketSource(const config::DatapathConfig& datapath)
-      : worker_count_(datapath.worker_count), allows_zero_copy_(datapath.xdp.allows_zero_copy) {}
+      : worker_count_(datapath.worker_count), settings_(datapath.xdp.sockets) {}
 
-  [[nodiscard]] std::uint32_t count_interface_queues() const override { return worker_count_; }
+  [[nodiscard]] std::uint32_t count_interface_queues() const override {
+    return worker_count_ + (settings_.has_control_queue ? 1 : 0);
+  }
+
+  void start(const port::XdpDevices& devices) override {
+    if (settings_.has_control_queue) std::ranges::for_each(devices.get_devices(), port::check_control_queue);
+  }
 
   std::unique_ptr<port::DeviceQueue> create_queue(const port::XdpDevices& devices,
                                                   std::uint32_t worker_index) override {
-    auto sockets =
-        std::make_unique<port::XdpSockets>(devices, worker_index, worker_count_, allows_zero_copy_);
-    if (worker_index + 1 != worker_count_) return sockets;
-    for (const port::XdpDevice& device : devices.get_devices()) {
-      log_info("attached to {} ({} queues) in {} mode", device.name, device.queue_count,
-               sockets->is_zero_copy() ? "zero-copy" : "copy");
+    auto sockets = std::make_unique<port::XdpSockets>(devices, worker_index, worker_count_, settings_);
+    // The first worker has the most sockets, and so the smallest rings.
+    if (worker_index == 0) {
+      for (const port::XdpDevice& device : devices.get_devices()) log_mode(device, *sockets);
     }
     return sockets;
   }
 
  private:
+  void log_mode(const port::Device& device, const port::XdpSockets& sockets) const {
+    log_info("attached to {} ({} queues) in {} mode", device.name, device.queue_count,
+             sockets.is_zero_copy() ? "zero-copy" : "copy");
+    if (!sockets.is_zero_copy()) return;
+    if (!settings_.has_control_queue) {
+      log_warning(
+          "an overloaded worker can make {} drop ARP, BFD and BGP too; set up datapath.xdp.control_queue",
+          device.name);
+    }
+    // The NIC's ring takes its buffers from the fill ring.
+    if (const std::uint32_t size = port::read_nic_ring_size(device);
+        sockets.get_receive_ring_size() < 2 * size) {
+      log_warning("{} has receive rings of {} entries, so set datapath.xdp.receive_ring_size to at least {}",
+                  device.name, size, std::bit_ceil(2 * size));
+    }
+  }
+
   const std::uint32_t worker_count_;
-  const bool allows_zero_copy_;
+  const port::SocketSettings settings_;
 };
 
 class XdpPort final : public port::QueueSet {
@@ -74,7 +95,8 @@ class XdpPort final : public port::QueueSet {
           const nat::NatLayout& layout, const nat::NatSettings& nat, NodeIndex self,
           const peer::SharedKey& key, std::unique_ptr<FrameSource> source)
       : devices_(interfaces,
-                 datapath.xdp.attachment == port::AttachmentKind::kSegment ? datapath.xdp.group_id : 0),
+                 datapath.xdp.attachment == port::AttachmentKind::kSegment ? datapath.xdp.group_id : 0,
+                 datapath.xdp.sockets.has_multi_buffer),
         source_(std::move(source)) {
     source_->start(devices_);
     if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {

@@ -549,7 +549,8 @@ TEST_F(XdpPortTest, TheRoutedFenceSeesTheTokenOfAFrameThatWaitedForItsNextHop) {
     port::SourceMac source_mac{{}, {}, 0};
   } resolver;
   const port::XdpDevices devices({read_interface("a-in"), read_interface("a-out")});
-  port::EthernetQueue queue(std::make_unique<port::XdpSockets>(devices, 0, 1, false), {&resolver, &resolver});
+  port::EthernetQueue queue(std::make_unique<port::XdpSockets>(devices, 0, 1, port::SocketSettings{}),
+                            {&resolver, &resolver});
   std::optional<MonotonicNs> published_ns;
   MonotonicNs token_ns = 0;
   ASSERT_TRUE(poll_until([&] {

@@ -102,6 +102,9 @@ TEST(Config, RoutedAttachmentHasTablesInsteadOfAddresses) {
 port = "xdp"
 xdp = {attachment = "routed", inside.interface = "eth1", outside.interface = "eth2"})";
   const Cases cases = {{"datapath.xdp.inside.route_table=1000", "no error"},
+                       {"datapath.xdp.receive_ring_size=16384", "no error"},
+                       {"datapath.xdp.receive_ring_size=3000", "expected 0, or a power of two"},
+                       {"datapath.xdp.receive_ring_size=128", "expected 0, or a power of two"},
                        {"datapath.xdp.inside.route_table=102", "expected another table"},
                        {"datapath.xdp.inside.route_table=254", "other than the kernel's own"},
                        {"datapath.xdp.inside.address=192.0.2.1/29", "unknown key"}};

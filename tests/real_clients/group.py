@@ -43,6 +43,7 @@ class GroupOptions:
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
     output_commit: str = ""  # Empty: the default.
     worker_count: int = 2
+    xdp_keys: str = ""  # More lines for [datapath.xdp].
     # These two let three nodes and their clients share two cores.
     lease_ms: int = 200
     busy_poll_us: int = 0
@@ -90,6 +91,7 @@ class GroupOptions:
             [datapath.xdp]
             inside.interface = "inside"
             outside.interface = "outside"
+            {self.xdp_keys}
             {'attachment = "routed"' if is_routed else self._format_segment_keys()}
             {nodes}"""
 

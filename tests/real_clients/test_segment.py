@@ -55,13 +55,16 @@ def test_a_node_stops_for_a_restart_when_its_interface_changes(network: Network)
 
 
 @pytest.mark.parametrize("direction", ["upload", "download"])
-def test_hosts_with_mtu_9000_learn_the_smaller_mtu_of_the_nat(network: Network, direction: str) -> None:
+@pytest.mark.parametrize("xdp_keys", ["", "multi_buffer = true"], ids=["generic", "multi_buffer"])
+def test_hosts_with_mtu_9000_learn_the_smaller_mtu_of_the_nat(network: Network, direction: str,
+                                                              xdp_keys: str) -> None:
     ports = [("near", "inside"), ("border", "outside"),
              *((name, side) for name in NODE_NAMES for side in SIDES)]
     network.configure("switch", *(f"link set {host}-{link} mtu 9000" for host, link in ports))
     for host, link in [*ports, ("border", "lan"), ("server", "lan")]:
         network.configure(host, f"link set {link} mtu 9000")
-    Group(network, GroupOptions())
+    Group(network, GroupOptions(xdp_keys=xdp_keys))
+    assert ("xdpgeneric" in network.run("a", "ip link")) == (xdp_keys == "")
     WebServer(network)
     path = network.log_directory / "file"
     if direction == "upload":

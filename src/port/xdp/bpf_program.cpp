@@ -15,10 +15,12 @@ bpf_object* open_object(Bytes file) {
 
 }  // namespace
 
-BpfProgram::BpfProgram(Bytes file, Bytes constants) : object_(open_object(file), bpf_object__close) {
+BpfProgram::BpfProgram(Bytes file, Bytes constants, std::uint32_t load_flags)
+    : object_(open_object(file), bpf_object__close) {
   bpf_map* read_only_data = bpf_object__find_map_by_name(object_.get(), ".rodata");
   check_system_call(bpf_map__set_initial_value(read_only_data, constants.data(), constants.size()),
                     "setting the constants of a BPF program");
+  bpf_program__set_flags(get(), load_flags);
   check_system_call(bpf_object__load(object_.get()),
                     "loading a BPF program, which needs CAP_BPF and CAP_NET_ADMIN");
 }

@@ -19,8 +19,8 @@ namespace ftnat::port {
 class BpfProgram {
  public:
   // Loads the program of the object `file` into the kernel with `constants` as the contents of its read-only
-  // data.
-  BpfProgram(Bytes file, Bytes constants);
+  // data. load_flags are those of BPF_PROG_LOAD.
+  BpfProgram(Bytes file, Bytes constants, std::uint32_t load_flags = 0);
 
   [[nodiscard]] bpf_program* get() const;
   [[nodiscard]] int get_map_descriptor(const char* name) const;

@@ -159,11 +159,11 @@ void check_interface(const Interface& interface, const XdpSettings& settings, st
                    interface.mtu, required_mtu);
   const bool has_tags = interface.vlan_tag != 0 || settings.vlans != std::vector{VlanTags{}};
   for (const Device& device : interface.devices) {
-    require_property(
-        device.queue_count >= worker_count && device.queue_count <= kMaxQueueCount, device.name,
-        "has {1} queue(s), and needs {2} (worker_count) to {3}; run `ethtool -L {0} combined {2}` "
-        "(`rx {2} tx {2}` on a veth) or change worker_count",
-        device.queue_count, worker_count, int{kMaxQueueCount});
+    require_property(device.queue_count >= worker_count && device.queue_count <= kMaxQueueCount, device.name,
+                     "has {1} queue(s), and needs {2} (worker_count, and any control queue) to {3}; run "
+                     "`ethtool -L {0} combined {2}` "
+                     "(`rx {2} tx {2}` on a veth) or change worker_count",
+                     device.queue_count, worker_count, int{kMaxQueueCount});
     require_property(!has_tags || !is_stripping_vlan_tags(device.name), device.name,
                      "removes VLAN tags before XDP sees them; run `ethtool -K {0} rxvlan off`");
   }
@@ -196,6 +196,24 @@ void restrict_kernel_arp(const std::string& name) {
   if (rtnl_link_inet_set_conf(change.get(), kArpIgnoreId, 1) < 0 ||
       rtnl_link_change(open_netlink_socket().get(), link.get(), change.get(), 0) < 0)
     log_warning("cannot set net.ipv4.conf.{}.arp_ignore to 1", name);
+}
+
+void check_control_queue(const Device& device) {
+  ethtool_rxfh_indir size_request{.cmd = ETHTOOL_GRXFHINDIR};
+  if (!query_interface(device.name, SIOCETHTOOL, &size_request)) return;  // It has no RSS table.
+  constexpr std::size_t kHeaderWordCount = sizeof size_request / sizeof(std::uint32_t);
+  std::vector<std::uint32_t> request = {ETHTOOL_GRXFHINDIR, size_request.size};
+  request.resize(kHeaderWordCount + size_request.size);
+  if (!query_interface(device.name, SIOCETHTOOL, request.data())) return;
+  const std::uint32_t control_queue = device.queue_count - 1;
+  require_property(std::ranges::count(std::span(request).subspan(kHeaderWordCount), control_queue) == 0,
+                   device.name, "hashes flows to its control queue, {1}; run `ethtool -X {0} equal {1}`",
+                   control_queue);
+}
+
+std::uint32_t read_nic_ring_size(const Device& device) {
+  ethtool_ringparam rings{.cmd = ETHTOOL_GRINGPARAM};
+  return query_interface(device.name, SIOCETHTOOL, &rings) ? rings.rx_pending : 0;
 }
 
 std::vector<std::string> list_active_members(const std::string& bond_name) {

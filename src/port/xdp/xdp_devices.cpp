@@ -46,7 +46,7 @@ FileDescriptor attach_program(const BpfProgram& program, const Device& device) {
   if (link == -EINVAL || link == -ERANGE || link == -EOPNOTSUPP) {
     log_warning(
         "the driver of {0} refuses XDP ({1}), so the kernel's slower generic XDP runs instead; lower "
-        "its MTU, or run `ethtool -K {0} lro off rx-gro-hw off`",
+        "its MTU, set datapath.xdp.multi_buffer, or run `ethtool -K {0} lro off rx-gro-hw off`",
         device.name, std::generic_category().message(-link));
     options.flags = XDP_FLAGS_SKB_MODE;
     link = bpf_link_create(bpf_program__fd(program.get()), device.index, BPF_XDP, &options);
@@ -63,18 +63,20 @@ FileDescriptor attach_program(const BpfProgram& program, const Device& device) {
 }  // namespace
 
 XdpDevice::XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces,
-                     std::uint8_t virtual_mac_group_id)
+                     std::uint8_t virtual_mac_group_id, bool has_multi_buffer)
     : Device(device),
       constants(make_steering_constants(device, interfaces, virtual_mac_group_id)),
-      program(Bytes(steering_start, steering_end), get_object_bytes(constants)),
+      program(Bytes(steering_start, steering_end), get_object_bytes(constants),
+              has_multi_buffer ? BPF_F_XDP_HAS_FRAGS : 0),
       link(attach_program(program, device)) {}
 
-XdpDevices::XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id)
+XdpDevices::XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id,
+                       bool has_multi_buffer)
     : interfaces_(interfaces) {
   for (const Interface& interface : interfaces) {
     for (const Device& device : interface.devices) {
       if (!has_device(devices_, device)) {
-        devices_.emplace_back(device, interfaces, virtual_mac_group_id);
+        devices_.emplace_back(device, interfaces, virtual_mac_group_id, has_multi_buffer);
       } else if (interfaces[0].vlan_tag == interfaces[1].vlan_tag) {
         throw InputError(fmt::format("interfaces {} and {} share {}, and need different VLANs",
                                      interfaces[0].name, interfaces[1].name, device.name));

@@ -12,7 +12,7 @@ namespace ftnat::port {
 
 struct XdpDevice : Device {
   XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces,
-            std::uint8_t virtual_mac_group_id);
+            std::uint8_t virtual_mac_group_id, bool has_multi_buffer);
 
   SteeringConstants constants;
   BpfProgram program;
@@ -22,8 +22,9 @@ struct XdpDevice : Device {
 // Any thread may call it.
 class XdpDevices {
  public:
-  // `interfaces` is indexed by Side. See SteeringConstants for virtual_mac_group_id.
-  explicit XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id = 0);
+  // `interfaces` is indexed by Side. See SteeringConstants and SocketSettings for the other two.
+  explicit XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id = 0,
+                      bool has_multi_buffer = false);
 
   [[nodiscard]] const std::array<Interface, 2>& get_interfaces() const { return interfaces_; }
   [[nodiscard]] const std::vector<XdpDevice>& get_devices() const { return devices_; }

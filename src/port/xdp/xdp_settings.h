@@ -37,6 +37,22 @@ struct SegmentSettings {
   }
 };
 
+// How the workers' AF_XDP sockets use the NICs. The switches that are off need a setting of the NIC or a
+// recent kernel, and have not run on hardware (journal/af-xdp-on-nics.md).
+struct SocketSettings {
+  bool allows_zero_copy = true;
+  bool requires_zero_copy = false;  // On: a driver that has only copy mode is an error, not a slow node.
+  // The last queue of each device gets no socket. In zero-copy mode, the kernel's frames on the other queues
+  // need a worker's buffers, so turn it on there, with the NIC's rules that steer those frames.
+  bool has_control_queue = false;
+  // Keeps XDP in the driver on an interface whose MTU exceeds a buffer. Needs Linux 6.6.
+  bool has_multi_buffer = false;
+  // Above 0, the workers run the drivers' receive loops, for up to this many frames a call, so that no
+  // softirq competes with them. It gains nothing unless the NIC defers its interrupts.
+  std::uint32_t busy_poll_budget = 0;
+  std::uint32_t receive_ring_size = 0;  // A power of two. 0: by the number of a worker's sockets.
+};
+
 enum class AttachmentKind { kSegment, kRouted };
 
 struct XdpSettings {
@@ -49,7 +65,7 @@ struct XdpSettings {
   bool is_switch_filter_optional = false;  // A gateway uses the filter only while it answers.
   bool has_other_gateways = false;         // Of a gateway: tunnel.gateway lists several.
   bool is_single_gateway = false;          // It lists only this one.
-  bool allows_zero_copy = true;
+  SocketSettings sockets;
 };
 
 }  // namespace ftnat::port

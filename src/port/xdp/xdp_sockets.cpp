@@ -22,6 +22,9 @@ constexpr std::size_t kMinBufferBytes = 2048;
 // The kernel releases the queues of a killed process in the background.
 constexpr std::chrono::milliseconds kBindRetryInterval(20);
 constexpr int kMaxBindAttemptCount = 150;
+// Linux 6.6 added these two, after the headers of Debian 12.
+constexpr std::uint16_t kMultiBufferBindFlag = 1U << 4;  // XDP_USE_SG
+constexpr std::uint32_t kContinuedDescriptorFlag = 1;    // XDP_PKT_CONTD
 
 unsigned choose_buffer_shift(const std::array<Interface, 2>& interfaces) {
   const std::size_t frame_bytes =
@@ -34,7 +37,7 @@ std::uint32_t choose_receive_ring_size(std::size_t socket_count) {
   return std::clamp<std::uint32_t>(std::bit_floor(16384 / socket_count), 256, 4096);
 }
 
-// The steering program truncates a frame that exceeds a buffer. If its packet must not be fragmented and
+// A frame that exceeds a buffer is truncated. If its packet must not be fragmented and
 // still exceeds every MTU of the NAT, this makes its lengths consistent. The NAT then answers "fragmentation
 // needed" (RFC 1191) instead of dropping it as malformed.
 void shorten_truncated_packet(const Frame& frame) {
@@ -65,10 +68,23 @@ void prepare_received_frame(const XdpDevice& device, Frame& frame) {
   if (may_be_truncated) shorten_truncated_packet(frame);
 }
 
-const char* explain_bind_error(int error) {
-  if (error == EBUSY) return "; another process has an AF_XDP socket on this queue";
+// Not null if only another configuration cures `error`. A restart may cure others, such as ENETDOWN.
+const char* explain_unsupported_settings(int error, const SocketSettings& settings) {
+  if (error != EOPNOTSUPP && error != EINVAL) return nullptr;
+  if (settings.requires_zero_copy)
+    return "; datapath.xdp.require_zero_copy needs a driver with zero-copy at this MTU";
   if (error == EOPNOTSUPP) return "; if only one interface has zero-copy, set datapath.xdp.zero_copy = false";
-  return "";
+  return settings.has_multi_buffer ? "; datapath.xdp.multi_buffer needs Linux 6.6" : nullptr;
+}
+
+// Preferred busy polling: each system call on the socket runs the receive loop of its queue once.
+void enable_busy_polling(int descriptor, int budget) {
+  constexpr int kPollDurationUs = 20;  // Any positive value does for calls that do not block.
+  for (const auto& [option, value] :
+       {std::pair(SO_PREFER_BUSY_POLL, 1), {SO_BUSY_POLL, kPollDurationUs}, {SO_BUSY_POLL_BUDGET, budget}}) {
+    check_system_call(setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof value),
+                      "enabling busy polling, which needs CAP_NET_ADMIN");
+  }
 }
 
 // The entries that the consumer has not taken yet.
@@ -82,11 +98,13 @@ std::uint32_t count_waiting_frames(const Ring& ring) {
 
 std::vector<XdpSockets::Socket> XdpSockets::assign_queues(const XdpDevices& devices,
                                                           std::uint32_t worker_index,
-                                                          std::uint32_t worker_count) {
+                                                          std::uint32_t worker_count,
+                                                          bool has_control_queue) {
   std::vector<Socket> sockets;
   for (std::uint32_t queue_index = worker_index; queue_index < kMaxQueueCount; queue_index += worker_count) {
     for (const XdpDevice& device : devices.get_devices()) {
-      if (queue_index < device.queue_count) sockets.push_back({device, queue_index});
+      if (queue_index + (has_control_queue ? 1 : 0) < device.queue_count)
+        sockets.push_back({device, queue_index});
     }
   }
   return sockets;
@@ -94,10 +112,12 @@ std::vector<XdpSockets::Socket> XdpSockets::assign_queues(const XdpDevices& devi
 
 // The rings can hold half of the buffers, and the worker the other half.
 XdpSockets::XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, std::uint32_t worker_count,
-                       bool allows_zero_copy)
+                       const SocketSettings& settings)
     : devices_(devices),
-      sockets_(assign_queues(devices, worker_index, worker_count)),
-      receive_ring_size_(choose_receive_ring_size(sockets_.size())),
+      settings_(settings),
+      sockets_(assign_queues(devices, worker_index, worker_count, settings.has_control_queue)),
+      receive_ring_size_(settings.receive_ring_size != 0 ? settings.receive_ring_size
+                                                         : choose_receive_ring_size(sockets_.size())),
       buffer_shift_(choose_buffer_shift(devices.get_interfaces())),
       buffer_count_(
           2 * (sockets_.size() * receive_ring_size_ + devices.get_devices().size() * kTransmitRingSize)),
@@ -112,7 +132,7 @@ XdpSockets::XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, st
   check_system_call(-errno, "registering AF_XDP buffers, which needs CAP_NET_RAW and CAP_IPC_LOCK");
   umem_.reset(umem);
   for (Socket& socket : sockets_) {
-    bind_socket(socket, allows_zero_copy);
+    bind_socket(socket);
     poll_events_.push_back({socket.descriptor, POLLIN, 0});
   }
   poll_events_.push_back(waker_.create_poll_entry());
@@ -122,11 +142,13 @@ XdpSockets::XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, st
   is_zero_copy_ = (options.flags & XDP_OPTIONS_ZEROCOPY) != 0;
 }
 
-void XdpSockets::bind_socket(Socket& socket, bool allows_zero_copy) {
+void XdpSockets::bind_socket(Socket& socket) {
   xsk_socket_config config{receive_ring_size_, kTransmitRingSize};
   config.libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD;
   // With neither XDP_COPY nor XDP_ZEROCOPY, the kernel uses zero-copy if the driver has it.
-  config.bind_flags = XDP_USE_NEED_WAKEUP | (allows_zero_copy ? 0 : XDP_COPY);
+  config.bind_flags = XDP_USE_NEED_WAKEUP | (settings_.allows_zero_copy ? 0 : XDP_COPY) |
+                      (settings_.requires_zero_copy ? XDP_ZEROCOPY : 0) |
+                      (settings_.has_multi_buffer ? kMultiBufferBindFlag : 0);
   xsk_socket* handle = nullptr;
   int error = 0;
   for (int attempt = 0; attempt < kMaxBindAttemptCount; ++attempt) {
@@ -137,15 +159,17 @@ void XdpSockets::bind_socket(Socket& socket, bool allows_zero_copy) {
     std::this_thread::sleep_for(kBindRetryInterval);
   }
   if (error != 0) {
-    const std::string message =
-        fmt::format("cannot bind to queue {} of interface {}: {}{}", socket.queue_index, socket.device.name,
-                    std::generic_category().message(error), explain_bind_error(error));
-    // Only this one needs another configuration. A restart may cure the others, such as EBUSY and ENETDOWN.
-    if (error == EOPNOTSUPP) throw InputError(message);
-    throw std::runtime_error(message);
+    const std::string message = fmt::format("cannot bind to queue {} of interface {}: {}", socket.queue_index,
+                                            socket.device.name, std::generic_category().message(error));
+    if (const char* correction = explain_unsupported_settings(error, settings_))
+      throw InputError(message + correction);
+    throw std::runtime_error(message +
+                             (error == EBUSY ? "; another process has an AF_XDP socket on this queue" : ""));
   }
   handles_.emplace_back(handle, xsk_socket__delete);
   socket.descriptor = xsk_socket__fd(handle);
+  if (settings_.busy_poll_budget != 0)
+    enable_busy_polling(socket.descriptor, static_cast<int>(settings_.busy_poll_budget));
   socket.fill_deficit = receive_ring_size_;
   refill(socket);
   check_system_call(xsk_socket__update_xskmap(handle, socket.device.program.get_map_descriptor("sockets")),
@@ -159,24 +183,53 @@ std::size_t XdpSockets::receive(std::span<Frame> frames) {
   first_socket_index_ = (first_socket_index_ + 1) % sockets_.size();
   for (std::size_t step = 0; step < sockets_.size(); ++step) {
     Socket& socket = sockets_[(first_socket_index_ + step) % sockets_.size()];
-    const auto waiting_count = count_waiting_frames(socket.receive_ring);
-    std::uint32_t position = 0;
-    const std::uint32_t count =
-        xsk_ring_cons__peek(&socket.receive_ring, frames.size() - frame_count, &position);
-    if (waiting_count > count)
-      backlog_ = std::max(backlog_, static_cast<double>(waiting_count - count) / receive_ring_size_);
-    for (std::uint32_t index = 0; index < count; ++index) {
-      const xdp_desc& descriptor = *xsk_ring_cons__rx_desc(&socket.receive_ring, position + index);
-      frames[frame_count] = {memory_.data() + descriptor.addr,
-                             static_cast<std::uint32_t>(descriptor.addr >> buffer_shift_),
-                             static_cast<std::uint16_t>(descriptor.len)};
-      prepare_received_frame(socket.device, frames[frame_count++]);
-    }
-    if (count != 0) xsk_ring_cons__release(&socket.receive_ring, count);
-    socket.fill_deficit += count;
-    refill(socket);
+    frame_count += receive_from_socket(socket, frames.subspan(frame_count));
   }
   return frame_count;
+}
+
+std::size_t XdpSockets::receive_from_socket(Socket& socket, std::span<Frame> frames) {
+  std::uint32_t waiting_count = count_waiting_frames(socket.receive_ring);
+  if (settings_.busy_poll_budget != 0 && waiting_count < frames.size()) {
+    recvfrom(socket.descriptor, nullptr, 0, MSG_DONTWAIT, nullptr, nullptr);
+    waiting_count = count_waiting_frames(socket.receive_ring);
+  }
+  std::uint32_t position = 0;
+  const std::uint32_t count = xsk_ring_cons__peek(&socket.receive_ring, frames.size(), &position);
+  if (waiting_count > count)
+    backlog_ = std::max(backlog_, static_cast<double>(waiting_count - count) / receive_ring_size_);
+  std::size_t frame_count = 0;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    const xdp_desc& descriptor = *xsk_ring_cons__rx_desc(&socket.receive_ring, position + index);
+    Frame frame{memory_.data() + descriptor.addr,
+                static_cast<std::uint32_t>(descriptor.addr >> buffer_shift_),
+                static_cast<std::uint16_t>(descriptor.len)};
+    if (socket.partial_frame) [[unlikely]] {
+      frame = append_buffer(*socket.partial_frame, frame);
+      socket.partial_frame.reset();
+    }
+    if ((descriptor.options & kContinuedDescriptorFlag) != 0) [[unlikely]] {
+      socket.partial_frame = frame;
+      continue;
+    }
+    prepare_received_frame(socket.device, frame);
+    frames[frame_count++] = frame;
+  }
+  if (count != 0) xsk_ring_cons__release(&socket.receive_ring, count);
+  socket.fill_deficit += count;
+  refill(socket);
+  return frame_count;
+}
+
+// The NAT needs a frame in one buffer, so this copies what fits into the first, and frees `buffer`.
+Frame XdpSockets::append_buffer(Frame frame, const Frame& buffer) {
+  std::uint8_t* frame_end = frame.data + frame.length;
+  const std::size_t byte_count =
+      std::min<std::size_t>(buffer.length, memory_.data() + get_buffer_offset(frame.handle + 1) - frame_end);
+  std::memcpy(frame_end, buffer.data, byte_count);
+  frame.length += byte_count;
+  free_buffers_.push_back(buffer.handle);
+  return frame;
 }
 
 void XdpSockets::refill(Socket& socket) {
@@ -210,7 +263,7 @@ bool XdpSockets::enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expir
     insert_vlan_tag(frame, tag);
   *xsk_ring_prod__tx_desc(&socket.transmit_ring, position) = {
       static_cast<std::uint64_t>(frame.data - memory_.data()), frame.length, 0};
-  xsk_ring_prod__submit(&socket.transmit_ring, 1);
+  ++socket.unsubmitted_count;
   expiry_times_ns_[frame.handle] = expiry_ns;
   socket.next_expiry_ns =
       socket.transmit_count++ == 0 ? expiry_ns : std::min(socket.next_expiry_ns, expiry_ns);
@@ -220,17 +273,25 @@ bool XdpSockets::enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expir
 void XdpSockets::flush() {
   for (Socket& socket : std::span(sockets_).first(devices_.get_devices().size())) {
     if (socket.transmit_count == 0) continue;
-    // In copy mode each call transmits up to 32 frames. One that makes no progress is repeated next time.
-    std::uint32_t backlog = count_waiting_frames(socket.transmit_ring);
-    while (backlog != 0 && xsk_ring_prod__needs_wakeup(&socket.transmit_ring)) {
-      erase_expired_frames(socket);  // Each time, since a pause usually begins as a system call returns.
-      sendto(socket.descriptor, nullptr, 0, MSG_DONTWAIT, nullptr, 0);
-      const std::uint32_t previous_backlog =
-          std::exchange(backlog, count_waiting_frames(socket.transmit_ring));
-      if (is_zero_copy_ || backlog == previous_backlog) break;
-    }
+    start_transmission(socket);
     reclaim_buffers(socket);
     if (socket.transmit_count != 0) erase_expired_frames(socket);
+  }
+}
+
+void XdpSockets::start_transmission(Socket& socket) {
+  if (socket.unsubmitted_count != 0) {
+    if (is_zero_copy_) erase_expired_frames(socket);  // A driver that is running takes them without a call.
+    xsk_ring_prod__submit(&socket.transmit_ring, std::exchange(socket.unsubmitted_count, 0));
+  }
+  // In copy mode each call transmits up to 32 frames. One that makes no progress is repeated next time.
+  std::uint32_t backlog = count_waiting_frames(socket.transmit_ring);
+  while (backlog != 0 &&
+         (settings_.busy_poll_budget != 0 || xsk_ring_prod__needs_wakeup(&socket.transmit_ring) != 0)) {
+    erase_expired_frames(socket);  // Each time, since a pause usually begins as a system call returns.
+    sendto(socket.descriptor, nullptr, 0, MSG_DONTWAIT, nullptr, 0);
+    const std::uint32_t previous_backlog = std::exchange(backlog, count_waiting_frames(socket.transmit_ring));
+    if (is_zero_copy_ || backlog == previous_backlog) break;
   }
 }
 

@@ -16,9 +16,9 @@ namespace ftnat::port {
 // A frame's handle is the index of its buffer.
 class XdpSockets final : public DeviceQueue {
  public:
-  // Binds queue q of each device if q % worker_count is worker_index.
+  // Binds queue q of each device if q % worker_count is worker_index, unless it is the control queue.
   XdpSockets(const XdpDevices& devices, std::uint32_t worker_index, std::uint32_t worker_count,
-             bool allows_zero_copy);
+             const SocketSettings& settings);
 
   std::size_t receive(std::span<Frame> frames) override;
   bool enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expiry_ns) override;
@@ -33,6 +33,7 @@ class XdpSockets final : public DeviceQueue {
   [[nodiscard]] std::size_t get_buffer_count() const override { return buffer_count_; }
   [[nodiscard]] std::uint64_t count_overflow_frames() const override;
   [[nodiscard]] bool is_zero_copy() const { return is_zero_copy_; }
+  [[nodiscard]] std::uint32_t get_receive_ring_size() const { return receive_ring_size_; }
 
  private:
   static constexpr MonotonicNs kNoExpiryNs = std::numeric_limits<MonotonicNs>::max();
@@ -46,13 +47,18 @@ class XdpSockets final : public DeviceQueue {
     xsk_ring_cons completion_ring{};
     std::uint32_t fill_deficit = 0;            // Received buffers that the fill ring has not got back.
     std::uint32_t transmit_count = 0;          // Frames that are queued and not completed.
-    MonotonicNs next_expiry_ns = kNoExpiryNs;  // Not after that of any of those.
+    std::uint32_t unsubmitted_count = 0;       // Of those, the frames that the kernel does not see yet.
+    MonotonicNs next_expiry_ns = kNoExpiryNs;  // Not after that of any queued frame.
+    std::optional<Frame> partial_frame;        // Its remaining buffers are still in the receive ring.
     int descriptor = -1;
   };
 
   static std::vector<Socket> assign_queues(const XdpDevices& devices, std::uint32_t worker_index,
-                                           std::uint32_t worker_count);
-  void bind_socket(Socket& socket, bool allows_zero_copy);
+                                           std::uint32_t worker_count, bool has_control_queue);
+  void bind_socket(Socket& socket);
+  std::size_t receive_from_socket(Socket& socket, std::span<Frame> frames);
+  Frame append_buffer(Frame frame, const Frame& buffer);
+  void start_transmission(Socket& socket);
   void refill(Socket& socket);
   void erase_expired_frames(Socket& socket);
   void reclaim_buffers(Socket& socket);
@@ -61,6 +67,7 @@ class XdpSockets final : public DeviceQueue {
   }
 
   const XdpDevices& devices_;
+  const SocketSettings settings_;
   // Never resized: libxdp keeps pointers to the rings. The first of each device transmits, and has its index.
   std::vector<Socket> sockets_;
   const std::uint32_t receive_ring_size_;  // Also of the fill ring.
