@@ -1,0 +1,34 @@
+# The survivors outrank a silent node
+
+Behind BGP routers a crash cost about 290 ms, against 4 ms on a segment: the routers kept the dead node's routes until BFD expired. The group itself knows after about 3 ms.
+
+## Options
+
+| Option | Longest gap after a crash | Cost |
+| --- | --- | --- |
+| BFD alone | 229-314 ms in 12 crashes | |
+| The survivors announce MED 5 at the first suspicion (prototype) | 4.3-7.6 ms in 6 crashes | 4 announcements in 10 idle seconds, and 8 changes on a router |
+| The same after 5 ms of suspicion (prototype) | 8.0-11.7 ms in 12 crashes | None in 10 idle seconds. A cut between two nodes gave one node all traffic for 385 ms |
+| The same with `lease_ms = 200`, the lab's old setting | 206-415 ms | So the lab now has the default timeout |
+| With 5 ms, and the third node follows (chosen) | Medians of 9.6-10.5 ms, at worst 14.2, in 60 crashes | One byte of the heartbeat. A cut gives one node all traffic for at most 0.9 ms |
+| Keep MED 5 for as long as the peer is silent | Not built | It would also cover routes that never lapse, but after a lasting cut no node could be outranked again |
+
+[Performance](../docs/performance.md#routed-takeover) has every run.
+
+## The rule
+
+`MetricPolicy` has all of a node's metrics, without I/O or a clock. `MetricPolicyTest` runs three of them against each other, also through 20,000 random cuts, and `RoutedMetricTest` runs them on the simulated group.
+
+- Only a node that suspects a peer itself says so in its heartbeats. If a follower did too, two nodes would keep each other at MED 5.
+- The outranked node does not follow. After a pause it reads old heartbeats, and would change its MED twice for nothing.
+- A follower goes on following a node that it suspects, since that node's routes at MED 5 stay too.
+- The 750 ms count from the last heartbeat in which the peer was not withdrawn, so a clean stop changes no other node's MED. The prototype had 500 ms, which left the routers only 70 ms after the fence of a paused node.
+
+## Misses
+
+- **One of three runs had a median of 10.5 ms.** The floor is about 9: an election timeout of 2.5 ms, 5 ms of suspicion, 0.5 ms of BGP and the flows' interval of 1 ms. A shorter suspicion would meet the target with room, but the longest gap in ten quiet minutes was 6.2 ms.
+- **FRR takes 62 ms.** `zebra work-queue 0` removed zebra's hold time: 74-114 ms before and 62-65 ms after, in four crashes each on a busy host. The rest is probably a hold time of bgpd's queue, for which we found no setting.
+  One of 30 crashes took 512 ms, and its logs were not kept.
+- **1,000 prefixes take about 225 ms.** A longer prefix outranks any MED, so no aggregate can stand for them, and each is rewritten. After a pause on four busy CPUs, a survivor took 80 ms to add its routes, and a router had applied the last
+  after 130-150 ms, with 50-67 ms of CPU time. The outbound direction has one route, which is written first; that probably explains the run with a median of 11.4 ms. All namespaces of the test share the kernel's routing lock, which separate machines do not.
+  Batched netlink messages would shorten the survivor's part, and have not been tried.
