@@ -8,6 +8,8 @@ In the C++ tests it compared the test names and read the hunks that delete an as
 **Verdict.** The split between `.ci/run` and `.ci/full` keeps nearly every old assertion, and the deductions are gone. `.ci/run` alone is weaker than before, as intended.
 So the replacement is as strict only if `.ci/full` passes, and no run of it is on record. The probe redesign loosened several checks, and they have no equal in either script.
 
+Since then, the congestion test counts 30 seeds as an expected failure (12 move an address without probe addresses, 1 with them), and `.ci/full` runs `measure_routed.py`.
+
 ## Weaker in both scripts
 
 | Check | Verdict | Why | Repair |
