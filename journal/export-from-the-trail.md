@@ -72,3 +72,10 @@ Those need their own files and disk budget. A second `ExportSource` over these f
 - An allocation that left from memory, while the trail's disk was failing, and that is in no surviving trail gets no release.
 - A node that returns with a longer part of an ended history exports its real releases after the implied ones.
 - A read of a backlog that hangs blocks that collector's sender until the disk returns or another node is the primary.
+
+## A cursor that was never saved
+
+`OperationsSyslog.WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNodes` once got 200 of 400 allocations. It had blocked `export-state` before the first
+save, so after the crash the collector counted as new, and its cursor began at the next batch. A spool exists only while a collector is configured, so a node
+without `export-state` now takes all of its spool as due. With the audit trail the same window remains, about 100 ms after a collector's first batch: the
+trail does not say when the collector was added. `ftnat export --since` sends those events.

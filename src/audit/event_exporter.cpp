@@ -173,6 +173,12 @@ void EventExporter::report_files(const std::vector<GroupFiles>& groups, bool is_
     for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = first});
     if (first != ExportProgress::kNoPosition) has_found_migrated_events_ = true;
   }
+  // A spool has only records from while a collector was configured, so without a cursor all of them are due.
+  if (lacks_saved_cursors_.exchange(false) && has_spool_) {
+    const LogPosition first =
+        find_recent_position(groups.front(), WallTimeMs{INT64_MAX}, WallTimeMs{INT64_MAX});
+    for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = first});
+  }
   std::ranges::copy(list_former_trail_files(), std::back_inserter(files));
   std::vector<GroupFiles> all_groups = former_groups_;
   all_groups.insert(all_groups.begin(), groups.begin(), groups.end());
@@ -316,7 +322,8 @@ void EventExporter::load_state() {
       migrated_time_ms_.set(WallTimeMs{std::strtoll(read_input_file(marker, 64).c_str(), nullptr, 10)});
   });
   try_loading([&] {
-    if (!std::filesystem::exists(path)) return;
+    lacks_saved_cursors_ = !std::filesystem::exists(path);
+    if (lacks_saved_cursors_) return;
     const std::string contents = read_input_file(path, kMaxExportStateBytes);
     const ExportState state =
         decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});

@@ -255,6 +255,17 @@ TEST_F(ExportFromTrail, TheSpoolKeepsARecordUntilItIsSettled) {
   EXPECT_LT(count_spooled_records(), count_logged_events() / 3);
 }
 
+TEST_F(ExportFromTrail, AllOfASpoolIsDueIfTheCursorsWereNeverSaved) {
+  config_.is_audit_enabled = false;
+  add_allocations(100);
+  start_node(1, 100);
+  node_.reset();
+  ASSERT_TRUE(std::filesystem::remove(directory_.get_path() / kExportStateName));
+  restart_node();
+  node_.reset();
+  EXPECT_EQ(read_export_state(directory_.get_path()).cursors.begin()->second.first, log_[1].header.position);
+}
+
 TEST_F(ExportFromTrail, AFullSpoolDropsAndCountsTheOldestEvents) {
   config_.is_audit_enabled = false;
   options_.capacity = 4000;
