@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <regex>
+#include <cstdio>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -30,16 +31,22 @@ std::string describe_value(const std::vector<CompatibilityItem>& items, const st
   return item == items.end() ? "not set" : '"' + item->value + '"';
 }
 
+// The oldest and the newest version in a result of describe_value(). It uses no std::regex, since libstdc++'s
+// has a data race with one that another thread compiles.
+std::optional<std::pair<unsigned, unsigned>> parse_version_range(const std::string& value) {
+  std::pair<unsigned, unsigned> range;
+  int length = 0;
+  const int match_count =
+      std::sscanf(value.c_str(), R"("versions %9u to %9u"%n)", &range.first, &range.second, &length);
+  return match_count == 2 && std::cmp_equal(length, value.size()) ? std::optional(range) : std::nullopt;
+}
+
 // The two are results of describe_value().
 bool are_compatible(const std::string& left, const std::string& right) {
-  static const std::regex range_pattern(R"x("versions (\d{1,9}) to (\d{1,9})")x");
-  std::smatch left_range;
-  std::smatch right_range;
-  if (!std::regex_match(left, left_range, range_pattern) ||
-      !std::regex_match(right, right_range, range_pattern))
-    return left == right;
-  return std::max(std::stoul(left_range[1]), std::stoul(right_range[1])) <=
-         std::min(std::stoul(left_range[2]), std::stoul(right_range[2]));
+  const auto left_range = parse_version_range(left);
+  const auto right_range = parse_version_range(right);
+  if (!left_range || !right_range) return left == right;
+  return std::max(left_range->first, right_range->first) <= std::min(left_range->second, right_range->second);
 }
 
 std::vector<CompatibilityItem> parse_items(Bytes bytes) {
