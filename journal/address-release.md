@@ -37,3 +37,9 @@ Taking one as soon as no other block is free is not enough: the idle reserver ma
 The shard that gets a removed shard's address does not know its blocks, and the ledger does not delay the grant. That needs a time in the ledger, and would delay each re-added shard by `port_block_quarantine`.
 
 Tests: `BlockHandover.*`, `FleetShardRemoval.*`, `FleetAgentTest.ARestoredAddressOfAnotherShardIsReleasedAtOnce` and `OperationsSyslog.AGroupGivesUpItsAddressesWithAReleaseOfEveryHolding`.
+
+## Inherited blocks and the spare limit
+
+`EachHoldingBeginsOnceAndEndsOnceThroughARestartAndANewGroup` got a `POOL_EXHAUSTED` event in 5 of 180 runs on a loaded host, with 400 blocks in no mapping's use. The spare limit
+keeps a tenth of an address free, but the inherited blocks had made up that tenth. So spares took every other block, and each mapping had to reclaim one, presumably in a race
+with the reservations. Inherited blocks now count as used for that limit.

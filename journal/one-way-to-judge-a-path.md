@@ -93,3 +93,12 @@ Each of these changes makes the tests of its cases fail: ranking gateways by epo
 | `restarted_gateway_keeps_faulty_port` | `ARestartedGatewayThatSendsNoIpv4DoesNotKeepTheAddresses` |
 | `router_limit_degrades_lone_gateway` | `IsProtectedBehindARouterThatLimitsForwardedProbes` |
 | `two_nodes_blame_ip_filter` | `NeedNoIpv4BetweenTheNodes` |
+
+## A gateway that yields to a dead one
+
+`XdpPortTest.AReplayedHeartbeatDoesNotKeepADeadNodesAddress` failed in 19 of 65 runs on a loaded host, and in 0 of 32 with 0.4.0. Its nodes count as gateways, and the survivor measured a
+faulty link 400 ms after the other's death. Such a gateway waits until the silent one is absent, so it gave up its claim for 100 ms, and the test's single ARP request fell into that gap.
+The gap remains: keeping the claim would let a gateway that receives nothing hold the traffic. The test now repeats its request until it is answered, and then
+requires that no other node answers. That also ended its measurement of stalls.
+
+The same tests gave their interfaces random MAC addresses, of which 3 in 16,384 start like the group's own. They are now fixed.

@@ -50,14 +50,6 @@ constexpr Ipv4Address kRemoteServer{0xC0000201};  // 192.0.2.1
 const std::vector<std::string> kNodePorts = {"to-a-in",  "to-a-out", "to-b-in",
                                              "to-b-out", "to-c-in",  "to-c-out"};
 
-// For how long the calling thread has waited for a CPU.
-MonotonicNs read_run_queue_wait_ns() {
-  std::int64_t run_ns = 0;
-  std::int64_t wait_ns = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
-  return MonotonicNs{wait_ns};
-}
-
 // A port, and a link thread that sends its heartbeats. The node is cut from the peer network.
 class TestNode {
  public:
@@ -67,9 +59,6 @@ class TestNode {
         heartbeat_(port::create_heartbeat(index, Health::kWithdrawn, 0, 150 * kMillisecondNs)) {
     resume();
   }
-
-  // How often the host has kept any node's link thread from running.
-  static inline std::atomic<int> stall_count;
 
   void set_state(Health health, Epoch primary_epoch = 0) {
     const std::lock_guard lock(mutex_);
@@ -96,10 +85,7 @@ class TestNode {
   void pause() { thread_ = {}; }
   void resume() {
     thread_ = std::jthread([this](const std::stop_token& stop) {
-      MonotonicNs last_wait_ns = read_run_queue_wait_ns();
       for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
-        const MonotonicNs wait_ns = read_run_queue_wait_ns();
-        stall_count += wait_ns - std::exchange(last_wait_ns, wait_ns) > convert_ms_to_ns(kSilenceMs / 2);
         const std::lock_guard lock(mutex_);
         port_.steering->send_heartbeat(heartbeat_, get_monotonic_ns());
       }
@@ -208,11 +194,14 @@ class XdpPortTest : public NetworkNamespaceTest {
     // Three queues inside and two outside: the counts need not match each other or the worker count.
     run_shell(R"(
       sysctl --quiet --ignore net.bridge.bridge-nf-call-iptables=0  # It drops the test's minimal IP headers.
+      index=0
       for side in in out; do
         queues=2; [ $side = in ] && queues=3
         ip link add bridge-$side up type bridge mcast_snooping 0
         for name in a b c host; do
-          ip link add $name-$side up numrxqueues $queues numtxqueues $queues type veth \
+          index=$((index + 1))  # A random MAC address could start like the group's token MACs.
+          ip link add $name-$side up address 02:00:00:00:01:0$index \
+            numrxqueues $queues numtxqueues $queues type veth \
             peer name to-$name-$side numrxqueues $queues numtxqueues $queues
           ip link set to-$name-$side master bridge-$side up
           ethtool -K to-$name-$side txvlan off tx-vlan-stag-hw-insert off > /dev/null
@@ -254,17 +243,17 @@ class XdpPortTest : public NetworkNamespaceTest {
     port::MacAddress last_mac = mac;
     while (const auto announced_mac = receive_announcement(kSilenceMs)) last_mac = *announced_mac;
     if (last_mac != mac) return testing::AssertionFailure() << "another node announced last";
-    // A node that gets no CPU answers no request, by design. Only then is the request repeated.
+    // A node answers no request while it gets no CPU, or while it waits for a silent gateway's lease.
     std::optional<port::MacAddress> reply_mac;
-    for (int attempt = 0, stall_count = -1; attempt < 5 && !reply_mac && stall_count != TestNode::stall_count;
-         ++attempt) {
-      stall_count = TestNode::stall_count;
+    poll_until([&] {
       server->send_arp(true, kGateway, kOutsideAddress);
-      reply_mac = server->receive_arp(false, kOutsideAddress, kGateway);
-    }
+      reply_mac = server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs);
+      return reply_mac.has_value();
+    });
     if (!reply_mac) return testing::AssertionFailure() << "no node answers";
-    if (reply_mac != mac || server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs))
-      return testing::AssertionFailure() << "another node answers";
+    for (; reply_mac; reply_mac = server->receive_arp(false, kOutsideAddress, kGateway, kSilenceMs)) {
+      if (reply_mac != mac) return testing::AssertionFailure() << "another node answers";
+    }
     return testing::AssertionSuccess();
   }
 

@@ -23,7 +23,7 @@ class XdpSocketsTest : public NetworkNamespaceTest {
       sysctl --quiet --ignore net.ipv6.conf.default.disable_ipv6=1
       options='mtu {1} numrxqueues {0} numtxqueues {0}'
       for link in in out; do
-        ip link add $link up $options type veth peer name to-$link $options
+        ip link add $link up address 02:00:00:00:01:0${{#link}} $options type veth peer name to-$link $options
         ip link set to-$link up
       done
       until [ $(ip link | grep -c 'state UP') = 4 ]; do sleep 0.01; done)",

@@ -59,7 +59,7 @@ TEST_P(BlockHandover, ANewGroupTakesAnInheritedBlockOnlyInPlaceOfARefusal) {
   // The spare blocks of other subscribers have to give way first.
   for (std::uint32_t subscriber = 100; subscriber < 160; ++subscriber)
     get_nat().get_executor().reserve_ports(subscriber, get_time());
-  ASSERT_EQ(get_state().pool.count_spare_blocks(0), 23U);
+  ASSERT_EQ(get_state().pool.count_spare_blocks(0), 16U) << "a tenth of the address stays free for mappings";
   EXPECT_EQ(count_inherited_blocks(0, 23), 0U);
   EXPECT_EQ(count_inherited_blocks(23, 10), 10U);
   check_replay();

@@ -319,6 +319,14 @@ void PortPool::inherit_holdings(std::span<const NatEvent> holdings) {
   }
 }
 
+std::uint32_t PortPool::count_inherited_blocks(std::uint32_t address_index) const {
+  const auto inherited = inherited_bits_.find(policy_->get_address(address_index));
+  if (inherited == inherited_bits_.end()) return 0;
+  std::uint32_t count = 0;
+  for (const std::uint64_t word : inherited->second) count += std::popcount(word);
+  return count;
+}
+
 std::uint32_t PortPool::find_uninherited_block(std::uint32_t address_index, std::uint64_t hash) const {
   const auto inherited = inherited_bits_.find(policy_->get_address(address_index));
   if (inherited == inherited_bits_.end()) return find_free_block(address_index, hash);
