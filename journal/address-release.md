@@ -42,4 +42,4 @@ Tests: `BlockHandover.*`, `FleetShardRemoval.*`, `FleetAgentTest.ARestoredAddres
 
 `EachHoldingBeginsOnceAndEndsOnceThroughARestartAndANewGroup` got a `POOL_EXHAUSTED` event in 5 of 180 runs on a loaded host, with 400 blocks in no mapping's use. The spare limit
 keeps a tenth of an address free, but the inherited blocks had made up that tenth. So spares took every other block, and each mapping had to reclaim one, presumably in a race
-with the reservations. Inherited blocks now count as used for that limit.
+with the reservations. Inherited blocks now count as used for that limit. Doing so only where a spare is taken left 2 failures in 262 runs: a mapping must restore the margin too.

@@ -329,6 +329,7 @@ void EventExporter::load_state() {
         decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});
     merge_state(state);
     for (const auto& [name, progress] : state.cursors) {
+      if (progress.first == ExportProgress::kNoPosition) lacks_saved_cursors_ = true;
       if (!destinations_.contains(name))
         log_info("discarding the cursor of {}, which is no longer configured", name);
     }

@@ -123,8 +123,9 @@ class EventExporter {
   std::atomic<bool> is_primary_ = false;
   Relaxed<WallTimeMs> migrated_time_ms_;  // 0 if no migration is pending.
   std::atomic<bool> has_found_migrated_events_ = false;
-  std::atomic<bool> lacks_saved_cursors_ = false;  // The start found no state, and no listing has followed.
-  SharedValue<TrailListing> backfilled_listing_;   // Null while the backfill copies files.
+  // The start found no state, or one from before the first batch, and no listing has followed.
+  std::atomic<bool> lacks_saved_cursors_ = false;
+  SharedValue<TrailListing> backfilled_listing_;  // Null while the backfill copies files.
 
   // Owned by the caller of the trail's callbacks.
   std::optional<std::vector<AuditFile>> former_trail_files_;

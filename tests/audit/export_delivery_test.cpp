@@ -266,6 +266,19 @@ TEST_F(ExportFromTrail, AllOfASpoolIsDueIfTheCursorsWereNeverSaved) {
   EXPECT_EQ(read_export_state(directory_.get_path()).cursors.begin()->second.first, log_[1].header.position);
 }
 
+TEST_F(ExportFromTrail, AllOfASpoolIsDueIfTheCursorsWereSavedOnlyBeforeTheFirstBatch) {
+  config_.is_audit_enabled = false;
+  add_allocations(100);
+  start_node(1, 100);
+  node_.reset();
+  ExportState state = read_export_state(directory_.get_path());
+  state.cursors.begin()->second = {};
+  write_export_state(directory_.get_path(), state);
+  restart_node();
+  node_.reset();
+  EXPECT_EQ(read_export_state(directory_.get_path()).cursors.begin()->second.first, log_[1].header.position);
+}
+
 TEST_F(ExportFromTrail, AFullSpoolDropsAndCountsTheOldestEvents) {
   config_.is_audit_enabled = false;
   options_.capacity = 4000;

@@ -60,7 +60,9 @@ TEST_P(BlockHandover, ANewGroupTakesAnInheritedBlockOnlyInPlaceOfARefusal) {
   for (std::uint32_t subscriber = 100; subscriber < 160; ++subscriber)
     get_nat().get_executor().reserve_ports(subscriber, get_time());
   ASSERT_EQ(get_state().pool.count_spare_blocks(0), 16U) << "a tenth of the address stays free for mappings";
-  EXPECT_EQ(count_inherited_blocks(0, 23), 0U);
+  EXPECT_EQ(count_inherited_blocks(0, 5), 0U);
+  EXPECT_EQ(get_state().pool.count_spare_blocks(0), 11U) << "each mapping restores that tenth";
+  EXPECT_EQ(count_inherited_blocks(5, 18), 0U);
   EXPECT_EQ(count_inherited_blocks(23, 10), 10U);
   check_replay();
 }

@@ -319,8 +319,15 @@ void PortPool::inherit_holdings(std::span<const NatEvent> holdings) {
   }
 }
 
-std::uint32_t PortPool::count_inherited_blocks(std::uint32_t address_index) const {
-  const auto inherited = inherited_bits_.find(policy_->get_address(address_index));
+bool PortPool::avoids_inherited_blocks(const Policy& policy, GroupTimeMs now) {
+  return now < GroupTimeMs{policy.get_settings().timeouts.port_block_quarantine_ms} &&
+         !policy.get_recovery().is_active(now);
+}
+
+std::uint32_t PortPool::count_inherited_blocks(const Policy& policy, std::uint32_t address_index,
+                                               GroupTimeMs now) const {
+  if (inherited_bits_.empty() || !avoids_inherited_blocks(policy, now)) return 0;
+  const auto inherited = inherited_bits_.find(policy.get_address(address_index));
   if (inherited == inherited_bits_.end()) return 0;
   std::uint32_t count = 0;
   for (const std::uint64_t word : inherited->second) count += std::popcount(word);

@@ -129,7 +129,11 @@ class PortPool {
   [[nodiscard]] bool is_free(std::uint32_t block) const;  // The caller holds the lock of its address.
   // find_free_block(), but not a block of the previous group.
   [[nodiscard]] std::uint32_t find_uninherited_block(std::uint32_t address_index, std::uint64_t hash) const;
-  [[nodiscard]] std::uint32_t count_inherited_blocks(std::uint32_t address_index) const;
+  // In a group's first port_block_quarantine, unless a recovery's quarantine is active.
+  [[nodiscard]] static bool avoids_inherited_blocks(const Policy& policy, GroupTimeMs now);
+  // The avoided ones. They count as used for the spare limit, so that mappings find other free blocks.
+  [[nodiscard]] std::uint32_t count_inherited_blocks(const Policy& policy, std::uint32_t address_index,
+                                                     GroupTimeMs now) const;
   // Whether a block is not spare. The caller holds the lock of its owner.
   [[nodiscard]] bool is_allocated(std::uint32_t block) const { return blocks.get_derived(block).flags != 0; }
   [[nodiscard]] std::uint32_t count_bound_ports(std::uint32_t block) const {

@@ -351,26 +351,20 @@ bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
       paired_index != kNoIndex ? paired_index : choose_address(hash, is_replay);
   if (address_index == kNoIndex) return false;
   // The unlocked test of the spare limit is an input, which the pool access logs.
-  // Inherited blocks count as used, so that the blocks beyond the limit stay free for mappings.
-  const std::uint32_t inherited_count =
-      avoids_inherited_blocks() ? pool_.count_inherited_blocks(address_index) : 0;
   if (is_replay ? !record_.has_pool_access
-                : pool_.count_blocks_to_spare_limit(address_index) <= inherited_count) {
+                : pool_.count_blocks_to_spare_limit(address_index) <=
+                      pool_.count_inherited_blocks(get_policy(), address_index, record_.time_ms)) {
     full_address_ = address_index;
     return false;
   }
   return try_take_block(address_index, hash, is_replay);
 }
 
-bool PortTransaction::avoids_inherited_blocks() const {
-  return record_.time_ms < GroupTimeMs{get_policy().get_settings().timeouts.port_block_quarantine_ms} &&
-         !get_policy().get_recovery().is_active(record_.time_ms);
-}
-
 // An inherited block is the last resort of a mapping, after the spare blocks have given way.
 std::uint32_t PortTransaction::find_free_block(std::uint32_t address_index, std::uint64_t hash,
                                                bool is_replay) const {
-  if (!avoids_inherited_blocks()) return pool_.find_free_block(address_index, hash);
+  if (!PortPool::avoids_inherited_blocks(get_policy(), record_.time_ms))
+    return pool_.find_free_block(address_index, hash);
   if (is_replay) {
     const std::uint32_t block =
         record_.has_pool_access

@@ -95,7 +95,6 @@ class PortTransaction {
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, bool is_replay) const;
   [[nodiscard]] std::optional<std::uint32_t> find_static_address() const;
   [[nodiscard]] bool may_abandon_blocks() const;
-  [[nodiscard]] bool avoids_inherited_blocks() const;
   [[nodiscard]] std::uint32_t choose_better_address(std::uint64_t hash) const;
   void change_address(std::uint64_t hash, bool is_replay);
   packet::DropReason plan_block(std::uint64_t hash, bool is_replay);

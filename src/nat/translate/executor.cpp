@@ -112,7 +112,8 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
   if (record.has_pool_access) {
     const std::uint32_t address_index = *get_policy().find_address_index(record.pool.external_address);
     // A loop, since an earlier release may have lost its block to another worker.
-    while (state_.pool.count_blocks_to_spare_limit(address_index) < 0 &&
+    while (state_.pool.count_blocks_to_spare_limit(address_index) <
+               state_.pool.count_inherited_blocks(get_policy(), address_index, record.time_ms) &&
            release_spare_block(*this, address_index, record.time_ms)) {
     }
   }
