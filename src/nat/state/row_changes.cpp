@@ -61,27 +61,6 @@ void apply_subscriber_change(NatState& state, const RowChanges& changes, BatchIn
   state.subscribers.store(changes.subscriber_index, row, batch, writer);
 }
 
-void apply_insertion(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer) {
-  if (changes.is_replayed) state.slots.record_change(writer, changes.slot, /*is_used=*/true);
-  state.connections.store(changes.slot, changes.connection, batch, writer);
-  state.link_connection(changes.slot, changes.connection);
-  if (changes.is_replayed) {
-    state.expiries.mark_incomplete(changes.slot);
-  } else {
-    state.expiries.schedule(changes.slot, changes.connection.get_sweep_tick());
-  }
-}
-
-void apply_removal(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer) {
-  state.unlink_connection(changes.slot, changes.old_connection);
-  state.connections.store(changes.slot, {}, batch, writer);
-  if (changes.is_replayed) {
-    state.slots.record_change(writer, changes.slot, /*is_used=*/false);
-  } else {
-    state.slots.release(writer, changes.slot);
-  }
-}
-
 }  // namespace
 
 // A quarantine takes the ports as they were before the change. A block is taken before its port is bound, and
@@ -91,7 +70,8 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
     if (change.clears_quarantine || change.quarantines_used_ports)
       apply_quarantine_change(state, changes.subscriber_index, change, batch, writer);
   }
-  if (changes.connection_change == ConnectionChange::kRemove) apply_removal(state, changes, batch, writer);
+  if (changes.connection_change == ConnectionChange::kRemove)
+    apply_connection_removal(state, changes.slot, changes.old_connection, batch, writer, changes.is_replayed);
   for (const BlockChange& change : changes.get_blocks())
     apply_block_change(state, changes.subscriber_index, change, batch, writer);
   if (changes.address_index != kNoIndex) {
@@ -99,7 +79,7 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
     state.pool.addresses.store(changes.address_index, row, batch, writer);
   }
   if (changes.connection_change == ConnectionChange::kInsert) {
-    apply_insertion(state, changes, batch, writer);
+    apply_connection_insertion(state, changes.slot, changes.connection, batch, writer, changes.is_replayed);
   } else if (changes.connection_change == ConnectionChange::kUpdate) {
     apply_connection_update(state, changes.slot, changes.old_connection, changes.connection, batch, writer,
                             changes.is_replayed);

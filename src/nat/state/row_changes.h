@@ -72,6 +72,33 @@ struct RowChanges {
 // that of changes.address_index and, on the primary, that of the connection.
 void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer);
 
+// Its part for ConnectionChange::kInsert.
+[[gnu::always_inline]] inline void apply_connection_insertion(NatState& state, std::uint32_t slot,
+                                                              const Connection& connection, BatchIndex batch,
+                                                              std::size_t writer, bool is_replayed) {
+  if (is_replayed) state.slots.record_change(writer, slot, /*is_used=*/true);
+  state.connections.store(slot, connection, batch, writer);
+  state.link_connection(slot, connection);
+  if (is_replayed) {
+    state.expiries.mark_incomplete(slot);
+  } else {
+    state.expiries.schedule(slot, connection.get_sweep_tick());
+  }
+}
+
+// Its part for ConnectionChange::kRemove.
+[[gnu::always_inline]] inline void apply_connection_removal(NatState& state, std::uint32_t slot,
+                                                            const Connection& connection, BatchIndex batch,
+                                                            std::size_t writer, bool is_replayed) {
+  state.unlink_connection(slot, connection);
+  state.connections.store(slot, {}, batch, writer);
+  if (is_replayed) {
+    state.slots.record_change(writer, slot, /*is_used=*/false);
+  } else {
+    state.slots.release(writer, slot);
+  }
+}
+
 // Its part for ConnectionChange::kUpdate. If the flags are equal it needs no subscriber's lock.
 [[gnu::always_inline]] inline void apply_connection_update(NatState& state, std::uint32_t slot,
                                                            const Connection& before, Connection after,
