@@ -3,7 +3,7 @@
 #define XXH_INLINE_ALL  // For keys of a fixed size.
 #include <xxhash.h>
 
-#include "nat/pool/recovery_quarantine.h"
+#include "nat/pool/port_rules.h"
 
 namespace ftnat::nat {
 namespace {
@@ -56,10 +56,7 @@ std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
 bool PortTransaction::update_pairing() {
   if (!pool_.is_active(changes_.subscriber.get_paired_index())) changes_.subscriber.paired_address = 0;
   if (get_usage().port_count.get() == 0) return false;
-  const std::uint32_t root = get_usage().root_block.get();  // Prefetched, unlike the other blocks.
-  if ((is_on_paired_address(root) && pool_.count_bound_ports(root) != 0) ||
-      find_paired_block(BlockUsage::kMapped) != kNoIndex)
-    return true;
+  if (has_mapping_on_address(pool_, get_usage(), changes_.subscriber.get_paired_index())) return true;
   for (std::uint32_t index = 0;; ++index) {
     const std::uint32_t block =
         get_block_tree().find_block(index * pool_.get_blocks_per_address(), kNoIndex, BlockUsage::kMapped);
@@ -76,12 +73,9 @@ bool PortTransaction::update_pairing() {
 // recovery's quarantine rows depend on both sets.
 bool PortTransaction::needs_only_first_set() const {
   const ReservedPorts& set = changes_.subscriber.first_set;
-  if (record_.type != RecordType::kPacket || !has_active_mapping_ || (set.bits & (set.bits - 1)) == 0 ||
-      pool_.get_quarantined_group_count() != 0)
-    return false;
-  const std::uint32_t block = pool_.get_block(set.group);
-  return is_on_paired_address(block) && pool_.get_owner(block) == record_.subscriber &&
-         pool_.is_allocated(block) && (set.bits & ~get_free_ports(set.group)) == 0;
+  return record_.type == RecordType::kPacket && has_active_mapping_ && (set.bits & (set.bits - 1)) != 0 &&
+         pool_.get_quarantined_group_count() == 0 &&
+         is_first_set_ready(state_, record_.subscriber, changes_.subscriber, record_.time_ms);
 }
 
 // Leaves out the ports that a new mapping may not take.
@@ -100,7 +94,7 @@ void PortTransaction::load_reservations() {
     if (set.bits == 0) continue;
     const std::uint32_t block = pool_.get_block(set.group);
     const bool is_usable = is_on_paired_address(block) && pool_.get_owner(block) == record_.subscriber;
-    set.bits &= is_usable ? get_free_ports(set.group) : 0;
+    set.bits &= is_usable ? get_free_ports(state_, set.group, record_.time_ms) : 0;
     if (set.bits != 0 && record_.type == RecordType::kPacket) break;  // A mapping needs only one set.
   }
   changes_.reservations.remove_empty_sets();
@@ -126,10 +120,6 @@ void PortTransaction::drop_surplus_reservations() {
   }
 }
 
-std::uint64_t PortTransaction::get_free_ports(std::uint32_t group) const {
-  return pool_.get_unbound_ports(group) & ~get_quarantined_ports(state_, group, record_.time_ms);
-}
-
 // Free ports that are not reserved: those of the first group with expected_count, or else of the group with
 // the most. The subscriber's blocks come in index order, so that the later ones can drain. Those after
 // last_needed_block, and then the spare ones, count only if the others have no such port.
@@ -142,7 +132,8 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     const std::size_t start = reduce_hash(std::rotl(hash, 48), group_count);
     for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
       const std::uint32_t group = pool_.get_first_group(block) + (start + step) % group_count;
-      const std::uint64_t bits = get_free_ports(group) & ~changes_.reservations.get_ports(group);
+      const std::uint64_t bits =
+          get_free_ports(state_, group, record_.time_ms) & ~changes_.reservations.get_ports(group);
       if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
     }
   };
@@ -304,6 +295,8 @@ bool PortTransaction::may_abandon_blocks() const {
 // The address of the subscriber's static mapping, or an emptier one if its own is overloaded, or kNoIndex.
 std::uint32_t PortTransaction::choose_better_address(std::uint64_t hash) const {
   const std::uint32_t old_index = changes_.subscriber.get_paired_index();
+  if (!may_prefer_other_address(state_, state_.get_numbering().get_address(record_.subscriber), old_index))
+    return kNoIndex;
   const auto static_index = find_static_address();
   if (static_index && (*static_index == old_index || pool_.is_available(*static_index))) return *static_index;
   if (!pool_.is_overloaded(old_index) || !may_abandon_blocks()) return kNoIndex;
@@ -449,26 +442,14 @@ bool PortTransaction::plan_quarantine_end() {
   return true;
 }
 
-// A block whose last port is freed stays with its subscriber for the quarantine (RFC 6888 REQ-8).
 void PortTransaction::plan_unbinding() {
-  const Connection& connection = changes_.old_connection;
-  const std::uint32_t block = pool_.find_block(get_policy(), connection.get_local_endpoint(Side::kOutside));
+  const Unbinding unbinding =
+      nat::plan_unbinding(state_, changes_.subscriber, changes_.old_connection, record_.time_ms);
   if (pool_.get_quarantined_group_count() != 0)
-    plan_quarantined_ports(state_, block, record_.time_ms, changes_);
-  const std::uint32_t port_count = pool_.count_bound_ports(block);
-  if (port_count ==
-      pool_.get_block_size()) {  // The port may be the only free one, which the next mapping takes.
-    const ReservedPorts set = changes_.subscriber.first_set;
-    const std::uint32_t reserved_block = pool_.get_block(set.group);
-    needs_reservation_ =
-        set.bits == 0 || !is_on_paired_address(reserved_block) || !pool_.is_allocated(reserved_block);
-  }
-  if (port_count != 1 || state_.mappings.count_references(get_mapping_key(connection)) != 1) {
-    return;
-  }
-  const GroupTimeMs quarantine_ms{get_policy().get_settings().timeouts.port_block_quarantine_ms};
-  Tick& end_tick = changes_.edit_block(pool_, block).row.quarantine_end_tick;
-  end_tick = std::max(end_tick, get_tick_after(record_.time_ms + quarantine_ms));
+    plan_quarantined_ports(state_, unbinding.block, record_.time_ms, changes_);
+  needs_reservation_ = unbinding.needs_reservation;
+  if (unbinding.quarantine_end_tick != kNoTick)
+    changes_.edit_block(pool_, unbinding.block).row.quarantine_end_tick = unbinding.quarantine_end_tick;
 }
 
 // The blocks whose bound or reserved ports may change.

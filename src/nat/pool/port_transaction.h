@@ -83,7 +83,6 @@ class PortTransaction {
   [[nodiscard]] bool is_on_paired_address(std::uint32_t block) const {
     return pool_.get_address_index(block) == changes_.subscriber.get_paired_index();
   }
-  [[nodiscard]] std::uint64_t get_free_ports(std::uint32_t group) const;
   [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count,
                                            std::uint32_t last_needed_block = kNoIndex) const;
   // find_free_ports(), which may take a block of the upper half, or else clear uses_upper_half_.

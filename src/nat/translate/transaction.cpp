@@ -1,21 +1,13 @@
 #include "nat/translate/transaction.h"
 
+#include "nat/translate/admission.h"
 #include "nat/translate/connection_update.h"
 #include "nat/translate/destination.h"
 
 namespace ftnat::nat {
 namespace {
 
-constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
-
 Endpoint get_local_endpoint(const packet::FlowKey& key) { return {key.local_address, key.local_port}; }
-
-// 1 / rate seconds, rounded up or down by the position of start_us in its second, so that `rate` successive
-// intervals take a whole second.
-std::uint64_t compute_arrival_interval_us(std::uint64_t start_us, std::uint64_t rate) {
-  const std::uint64_t index = ((start_us % kMicrosecondsPerSecond + 1) * rate - 1) / kMicrosecondsPerSecond;
-  return (index + 1) * kMicrosecondsPerSecond / rate - index * kMicrosecondsPerSecond / rate;
-}
 
 }  // namespace
 
@@ -158,11 +150,7 @@ ConnectionChange Transaction::plan_reopening() {
 packet::DropReason Transaction::plan_opening() {
   Connection& after = changes_.connection;
   const packet::FlowInput& input = record_.input;
-  after.remote_address = input.key.remote_address;
-  after.remote_port = input.key.remote_port;
-  after.protocol = input.key.protocol;
-  after.subscriber = record_.subscriber;
-  after.set_local_endpoint(input.key.side, get_local_endpoint(input.key));
+  set_first_key(after, input.key, record_.subscriber);
   const packet::DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
   if (reason != packet::DropReason::kNone) return reason;
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
@@ -242,42 +230,19 @@ packet::DropReason Transaction::check_firewall(Side side) {
   // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
   if (mode_ == CreationMode::kReplay && policy_.is_external(after.remote_address))
     return packet::DropReason::kNone;
-  const auto find_rule = [&](Endpoint remote) {
-    Endpoint source = after.get_local_endpoint(Side::kInside);
-    Endpoint destination = remote;
-    if (side == Side::kOutside) std::swap(source, destination);
-    return policy_.get_firewall().find_rule(side, after.protocol, source, destination).value_or(kNoIndex);
-  };
-  rule_ = find_rule({after.remote_address, after.remote_port});
-  if (hairpin_peer_) rule_ = std::min(rule_, find_rule(*hairpin_peer_));
-  const bool is_allowed = rule_ == kNoIndex || policy_.get_settings().firewall_rules[rule_].is_allowed;
-  return is_allowed ? packet::DropReason::kNone : packet::DropReason::kFirewallDenied;
+  rule_ = find_firewall_rule(policy_, after, side, {after.remote_address, after.remote_port});
+  if (hairpin_peer_) rule_ = std::min(rule_, find_firewall_rule(policy_, after, side, *hairpin_peer_));
+  return is_allowed_by_rule(policy_, rule_) ? packet::DropReason::kNone : packet::DropReason::kFirewallDenied;
 }
 
-// RFC 6888 REQ-5, by the generic cell rate algorithm with a burst of one second. Each direction has the
-// whole rate, so that remote hosts cannot use up the subscriber's.
 packet::DropReason Transaction::charge_connection_rate() {
-  const std::uint64_t rate = policy_.get_settings().max_connection_rate_per_subscriber;
+  const std::uint32_t rate = get_connection_rate_limit(policy_, record_.subscriber);
   if (rate == 0) return packet::DropReason::kNone;
-  const std::uint64_t now_us = record_.time_ms.get_value() * 1000;
   changes_.rate_arrivals_us = changes_.old_rate_arrivals_us =
       state_.subscriber_details.load(record_.subscriber).row.rate_arrivals_us;
-  std::uint64_t& last_arrival_us = changes_.rate_arrivals_us[to_index(record_.input.key.side)];
-  const std::uint64_t start_us = std::max(last_arrival_us, now_us);
-  const std::uint64_t arrival_us = start_us + compute_arrival_interval_us(start_us, rate);
-  if (arrival_us > now_us + kMicrosecondsPerSecond) return packet::DropReason::kConnectionRate;
-  last_arrival_us = arrival_us;
-  return packet::DropReason::kNone;
-}
-
-// Unverified connections count only against further inbound ones, so a flood leaves the subscriber its quota.
-bool Transaction::is_within_connection_quota() const {
-  const std::uint32_t quota = policy_.get_settings().max_connections_per_subscriber;
-  const std::uint32_t count = usage_.connection_count.get();
-  const std::uint32_t unverified_count = usage_.unverified_count.get();
-  if (record_.input.key.side == Side::kOutside)
-    return count < quota && unverified_count < kMaxConnectionsPerSubscriber / 2;
-  return count - unverified_count < quota && count < std::min(2 * quota, kMaxConnectionsPerSubscriber);
+  return try_charge_arrival(changes_.rate_arrivals_us, record_.input.key.side, rate, record_.time_ms)
+             ? packet::DropReason::kNone
+             : packet::DropReason::kConnectionRate;
 }
 
 // Unverified connections never outnumber the free entries, so a flood takes at most half of those that the
@@ -300,7 +265,8 @@ bool Transaction::is_within_inbound_limit() const {
 
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
 packet::DropReason Transaction::plan_insertion() {
-  if (!is_within_connection_quota()) return packet::DropReason::kConnectionQuota;
+  if (!is_within_connection_quota(policy_, usage_, changes_.connection, record_.input.key.side))
+    return packet::DropReason::kConnectionQuota;
   if (!is_within_inbound_limit()) return packet::DropReason::kInboundLimit;
   if (record_.input.key.side == Side::kInside && !changes_.connection.has_flag(Connection::kExempt)) {
     if (const packet::DropReason reason = plan_mapping(); reason != packet::DropReason::kNone) return reason;
@@ -321,8 +287,7 @@ packet::DropReason Transaction::plan_slot() {
   changes_.slot = state_.slots.allocate(writer_, policy_.get_max_connections(), open_batch_);
   if (changes_.slot == kNoSlot) return packet::DropReason::kTableFull;
   connection_guard_.adopt(changes_.slot);
-  const BatchIndex age = open_batch_ - state_.connections.get_batch(changes_.slot);
-  changes_.slot_age = std::min<std::uint64_t>(age.get_value(), UINT16_MAX);
+  changes_.slot_age = compute_slot_age(state_.connections, changes_.slot, open_batch_);
   return packet::DropReason::kNone;
 }
 
@@ -342,8 +307,7 @@ packet::DropReason Transaction::plan_mapping() {
   if (mode_ != CreationMode::kReplay &&
       state_.closed_mappings.has_added_endpoint(key.protocol, get_local_endpoint(key)))
     return packet::DropReason::kMappingRemoved;
-  if (usage_.port_count.get() >= policy_.get_settings().max_ports_per_subscriber)
-    return packet::DropReason::kPortQuota;
+  if (!is_within_port_quota(policy_, usage_, after)) return packet::DropReason::kPortQuota;
   const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
   after.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
   return reason == packet::DropReason::kNone && takes_closed_block() ? packet::DropReason::kMappingRemoved

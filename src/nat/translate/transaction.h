@@ -59,7 +59,6 @@ class Transaction {
   // What applies to every new connection, also to one that needs no new row.
   packet::DropReason judge_first_packet();
   packet::DropReason judge_waiting_row();
-  [[nodiscard]] bool is_within_connection_quota() const;
   [[nodiscard]] bool is_within_inbound_limit() const;
   packet::DropReason check_firewall(Side side);  // `side` sent the first packet.
   packet::DropReason charge_connection_rate();

@@ -1,0 +1,76 @@
+// The rules that admit a new connection. A Transaction applies them to any input, and a RecordGroup to the
+// common one. The caller holds the lock of the connection's subscriber.
+#pragma once
+
+#include "nat/state/state.h"
+
+namespace ftnat::nat {
+
+// Fills in what the key of the first packet tells about `connection`.
+inline void set_first_key(Connection& connection, const packet::FlowKey& key, std::uint32_t subscriber) {
+  connection.remote_address = key.remote_address;
+  connection.remote_port = key.remote_port;
+  connection.protocol = key.protocol;
+  connection.subscriber = subscriber;
+  connection.set_local_endpoint(key.side, {key.local_address, key.local_port});
+}
+
+// The first rule that matches `connection` with the endpoint `remote`, or kNoIndex. `opener` sent the first
+// packet.
+inline std::uint32_t find_firewall_rule(const Policy& policy, const Connection& connection, Side opener,
+                                        Endpoint remote) {
+  if (policy.get_settings().firewall_rules.empty()) return kNoIndex;
+  Endpoint source = connection.get_local_endpoint(Side::kInside);
+  Endpoint destination = remote;
+  if (opener == Side::kOutside) std::swap(source, destination);
+  return policy.get_firewall().find_rule(opener, connection.protocol, source, destination).value_or(kNoIndex);
+}
+
+inline bool is_allowed_by_rule(const Policy& policy, std::uint32_t rule) {
+  return rule == kNoIndex || policy.get_settings().firewall_rules[rule].is_allowed;
+}
+
+// In connections a second. 0: no limit.
+inline std::uint32_t get_connection_rate_limit(const Policy& policy, std::uint32_t /*subscriber*/) {
+  return policy.get_settings().max_connection_rate_per_subscriber;
+}
+
+// RFC 6888 REQ-5, by the generic cell rate algorithm with a burst of one second. Each direction has the
+// whole rate, so that remote hosts cannot use up the subscriber's. Beyond the rate it changes nothing.
+inline bool try_charge_arrival(RateArrivals& arrivals_us, Side opener, std::uint64_t rate,
+                               GroupTimeMs now_ms) {
+  constexpr std::uint64_t kSecondUs = 1'000'000;
+  const std::uint64_t now_us = now_ms.get_value() * 1000;
+  const std::uint64_t start_us = std::max(arrivals_us[to_index(opener)], now_us);
+  // The interval is 1 / rate seconds, rounded up or down by the position of start_us in its second, so that
+  // `rate` successive intervals take a whole second.
+  const std::uint64_t index = ((start_us % kSecondUs + 1) * rate - 1) / kSecondUs;
+  const std::uint64_t arrival_us = start_us + (index + 1) * kSecondUs / rate - index * kSecondUs / rate;
+  if (arrival_us > now_us + kSecondUs) return false;
+  arrivals_us[to_index(opener)] = arrival_us;
+  return true;
+}
+
+// Unverified connections count only against further inbound ones, so a flood leaves the subscriber its quota.
+inline bool is_within_connection_quota(const Policy& policy, const SubscriberUsage& usage,
+                                       const Connection& /*connection*/, Side opener) {
+  const std::uint32_t quota = policy.get_settings().max_connections_per_subscriber;
+  const std::uint32_t count = usage.connection_count.get();
+  const std::uint32_t unverified_count = usage.unverified_count.get();
+  if (opener == Side::kOutside) return count < quota && unverified_count < kMaxConnectionsPerSubscriber / 2;
+  return count - unverified_count < quota && count < std::min(2 * quota, kMaxConnectionsPerSubscriber);
+}
+
+// For a connection that needs a new mapping.
+inline bool is_within_port_quota(const Policy& policy, const SubscriberUsage& usage,
+                                 const Connection& /*connection*/) {
+  return usage.port_count.get() < policy.get_settings().max_ports_per_subscriber;
+}
+
+// SlotPart::order of an insertion into the free `slot`, whose record is not in a batch before open_batch.
+inline std::uint16_t compute_slot_age(const ConnectionTable& table, std::uint32_t slot,
+                                      BatchIndex open_batch) {
+  return std::min<std::uint64_t>((open_batch - table.get_batch(slot)).get_value(), UINT16_MAX);
+}
+
+}  // namespace ftnat::nat
