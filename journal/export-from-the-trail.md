@@ -77,5 +77,5 @@ Those need their own files and disk budget. A second `ExportSource` over these f
 
 `OperationsSyslog.WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNodes` once got 200 of 400 allocations. It had blocked `export-state` before the first
 save, so after the crash the collector counted as new, and its cursor began at the next batch. A spool exists only while a collector is configured, so a node
-without a saved first position now takes all of its spool as due. The first fix covered only a missing file, and the test failed again: the first save precedes the first batch. With the audit trail the same window remains, about 100 ms after a collector's first batch: the
-trail does not say when the collector was added. `ftnat export --since` sends those events.
+without a saved first position now takes all of its spool as due. The first fix covered only a missing file, and the test failed again: the first save precedes the first batch. With the audit trail the same window remained, about 100 ms after a collector's first batch, since the
+trail does not say when the collector was added. That first save now has the time, and a later process takes the first position from the trail.

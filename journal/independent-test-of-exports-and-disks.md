@@ -23,7 +23,7 @@ A fleet had four machines in network namespaces, two shards, etcd 3.4.23 and a s
 | A recovery from a backup of an earlier group did not end the holdings of the group in between. Found by reading | Only a group's first batch ended another group | Fixed |
 | A node with a 0.4.0 directory of other `inside_prefixes` exited, although its peers' group was newer. The same held for a table that is too small | The migration refused the state before the node asked its peers. For 0.4.0, format 4 needed no migration | Fixed |
 | Reordering `[[node]]` during the upgrade needed `ftnat recover` | The migration wrote an owner file without the names that a clean stop of format 4 has as hashes | Fixed |
-| After a change of `audit`, a new group left 94 holdings (on to off) and 144 (off to on) without a release | The new trail or spool lacks the earlier allocations | Open |
+| After a change of `audit`, a new group left 94 holdings (on to off) and 144 (off to on) without a release | The new trail or spool lacks the earlier allocations | Fixed |
 
 Two more cases need `ftnat recover` and lose nothing, and the manual now names them: two nodes exchange only their directories during a clean stop; and one node of a stopped group has a foreign 0.4.0 directory that changed later than its peers'.
 
@@ -38,10 +38,13 @@ Two more cases need `ftnat recover` and lose nothing, and the manual now names t
 A foreign group that ran only while these nodes were stopped passes for one of theirs: its events are exported, with releases.
 A previous group counts as foreign if the clocks went back across the bootstrap by more than the stop lasted. `ftnat export --directory` still reads its archive.
 
-## Why the change of `audit` stays open
+## The change of `audit`
 
 Joining the two directories is not enough: the spool is deleted once it is exported, and its baseline drops the release of an allocation that it never had.
 The holdings in force must be carried over at the change. A baseline would do that for the spool, but in `audit/` it replaces all earlier files.
+
+So both directories are one trail for the export (`FormerTrail`), and retention folds that joined trail when it writes a baseline anyway. The spool stays until then. Joining had one trap: once the spool's
+archive expires, `audit/` alone shows the old group ending earlier, at a position that no cursor has. A group therefore ends only if no later end of it was exported. Tests: `ExportFromTrail/AuditChange.*`.
 
 ## What passed
 

@@ -6,6 +6,7 @@
 
 #include "audit/audit_holdings.h"
 #include "audit/audit_timeline.h"
+#include "audit/implied_releases.h"
 
 namespace ftnat::audit {
 namespace {
@@ -35,8 +36,24 @@ bool is_folding_lossy(const AuditHistory& history, const AuditTimeline& timeline
                              [](const ClockSegment& segment) { return segment.step_ms != 0; });
 }
 
+// The allocations in force after `last`, if `joined` has records up to there that `group` lacks.
+std::optional<std::vector<nat::NatEvent>> list_joined_holdings(const GroupFiles& group,
+                                                               const GroupFiles& joined, LogPosition last) {
+  for (AuditHistory& history : list_histories(joined.coverage)) {
+    if (!history.contains(last)) continue;
+    std::erase_if(history.spans, [&](const AuditSpan& span) { return span.predecessor.batch >= last.batch; });
+    history.spans.back().last = last;
+    if (std::ranges::all_of(history.spans,
+                            [&](const AuditSpan& span) { return group.coverage.contains(span); }))
+      break;
+    return list_open_holdings(joined, history);
+  }
+  return std::nullopt;
+}
+
 // Folds the records of `history` up to baseline.last into a new baseline file.
-void write_baseline(const GroupFiles& group, AuditHistory history, AuditSpan baseline) {
+void write_baseline(const GroupFiles& group, const GroupFiles& joined, AuditHistory history,
+                    AuditSpan baseline) {
   const auto is_later = [&](const AuditSpan& span) { return span.predecessor.batch >= baseline.last.batch; };
   std::erase_if(history.spans, is_later);
   std::vector<AuditFile> files;
@@ -63,6 +80,13 @@ void write_baseline(const GroupFiles& group, AuditHistory history, AuditSpan bas
     if (holding.end_ms != INT64_MAX) continue;
     holding.allocation.wall_time_ms = timeline.clamp_time(holding.start, holding.start_ms);
     output.records.push_back({baseline.last.batch, holding.allocation});
+  }
+  if (const auto allocations = list_joined_holdings(group, joined, baseline.last)) {
+    std::erase_if(output.records,
+                  [](const AuditRecord& record) { return !nat::is_reservation_event(record.event.kind); });
+    for (const nat::NatEvent& allocation : *allocations)
+      output.records.push_back({baseline.last.batch, allocation});
+    output.spans[0].flags |= AuditSpan::kLossy;
   }
   write_sealed_audit_file(std::move(output));
 }
@@ -124,7 +148,7 @@ bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_i
                           history->spans.back().last_time.group_ms - retention_ms.get_value()};
   const std::optional<AuditSpan> baseline = choose_baseline(current.files, *history, horizon, hooks);
   if (!baseline) return false;
-  write_baseline(current, *history, *baseline);
+  write_baseline(current, hooks.join_former_trail(groups).front(), *history, *baseline);
   for (const AuditFile& file : current.files) {
     if (file.is_sealed && !file.spans.empty() && is_replaced_by(file.spans.back(), *baseline)) {
       hooks.before_removal(file);

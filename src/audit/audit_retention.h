@@ -8,6 +8,8 @@ struct RetentionHooks {
   // Such a file stays although it has expired, and so do the later ones.
   std::function<bool(const AuditFile&)> is_file_needed = [](const AuditFile&) { return false; };
   std::function<void(const AuditFile&)> before_removal = [](const AuditFile&) {};
+  // See FormerTrail::join_groups(). A baseline also gets the holdings that began in the former files.
+  std::function<std::vector<GroupFiles>(const std::vector<GroupFiles>&)> join_former_trail = std::identity();
 };
 
 // Replaces the current group's expired files by one baseline, which keeps the allocations that were still in

@@ -26,20 +26,30 @@ LogPosition get_recovery_position(WallTimeMs recovery_time_ms) {
   return {Epoch{log::kMinBranchId + static_cast<std::uint64_t>(recovery_time_ms.get_value())}, 0};
 }
 
-// Where the last duration_ms begin of the spans that start until end_ms, or ExportProgress::kNoPosition.
-LogPosition find_recent_position(const GroupFiles& group, WallTimeMs end_ms, WallTimeMs duration_ms) {
-  const std::vector<AuditSpan> spans = collect_spans(group.files);
-  WallTimeMs time_ms = 0;
-  for (const AuditSpan& span : spans) {
-    if (span.first_time.wall_ms <= end_ms)
-      time_ms = std::max(time_ms, std::min(span.last_time.wall_ms, end_ms) - duration_ms);
-  }
+std::vector<AuditFile> list_files(const std::vector<GroupFiles>& groups) {
+  std::vector<AuditFile> files;
+  for (const GroupFiles& group : groups) files.insert(files.end(), group.files.begin(), group.files.end());
+  return files;
+}
+
+// Where the first span begins that ends at or after time_ms, or ExportProgress::kNoPosition.
+LogPosition find_first_position(const GroupFiles& group, WallTimeMs time_ms) {
   LogPosition first = ExportProgress::kNoPosition;
-  for (const AuditSpan& span : spans) {
+  for (const AuditSpan& span : collect_spans(group.files)) {
     if (!span.has_flag(AuditSpan::kBaseline) && span.last_time.wall_ms >= time_ms)
       first = std::min(first, span.get_first());
   }
   return first;
+}
+
+// Where the last duration_ms begin of the spans that start until end_ms, or ExportProgress::kNoPosition.
+LogPosition find_recent_position(const GroupFiles& group, WallTimeMs end_ms, WallTimeMs duration_ms) {
+  WallTimeMs time_ms = 0;
+  for (const AuditSpan& span : collect_spans(group.files)) {
+    if (span.first_time.wall_ms <= end_ms)
+      time_ms = std::max(time_ms, std::min(span.last_time.wall_ms, end_ms) - duration_ms);
+  }
+  return find_first_position(group, time_ms);
 }
 
 // 0 for a baseline, which has no event to export, and for a file that is gone.
@@ -157,6 +167,7 @@ void EventExporter::attach_trail(AuditOptions& options) {
   options.on_write = std::bind_front(&ExportSource::report_write, &source_);
   options.on_files_listed = std::bind_front(&EventExporter::report_files, this);
   options.retention_hooks.before_removal = std::bind_front(&EventExporter::report_expiring_file, this);
+  options.retention_hooks.join_former_trail = std::bind_front(&EventExporter::join_former_trail, this);
   if (!has_spool_) return;
   options.retention_hooks.is_file_needed = std::bind_front(&EventExporter::is_file_needed, this);
   options.retention_ms = kSpoolRetentionMs;
@@ -164,50 +175,47 @@ void EventExporter::attach_trail(AuditOptions& options) {
 }
 
 void EventExporter::report_files(const std::vector<GroupFiles>& groups, bool is_backfilled) {
-  std::vector<AuditFile> files;
-  for (const GroupFiles& group : groups) files.insert(files.end(), group.files.begin(), group.files.end());
   spool_bytes_ = 0;
-  for (const AuditFile& file : files) spool_bytes_ += has_spool_ ? get_spooled_bytes(file) : 0;
+  for (const AuditFile& file : list_files(groups)) spool_bytes_ += has_spool_ ? get_spooled_bytes(file) : 0;
   if (const WallTimeMs time_ms = migrated_time_ms_.get(); time_ms != 0) {
     const LogPosition first = find_recent_position(groups.front(), time_ms, kMigrationRepetitionMs);
     for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = first});
     if (first != ExportProgress::kNoPosition) has_found_migrated_events_ = true;
   }
-  // A spool has only records from while a collector was configured, so without a cursor all of them are due.
-  if (lacks_saved_cursors_.exchange(false) && has_spool_) {
-    const LogPosition first =
-        find_recent_position(groups.front(), WallTimeMs{INT64_MAX}, WallTimeMs{INT64_MAX});
-    for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = first});
-  }
-  std::ranges::copy(list_former_trail_files(), std::back_inserter(files));
-  std::vector<GroupFiles> all_groups = former_groups_;
-  all_groups.insert(all_groups.begin(), groups.begin(), groups.end());
+  restore_first_positions(groups.front());
+  std::vector<GroupFiles> all_groups = join_former_trail(groups);
   unrelated_batches_ = list_unrelated_batches(all_groups);
   source_.set_ignored_batches(unrelated_batches_);
-  source_.set_trail_files(files);
-  has_unexported_histories_ = !list_unexported_histories(groups).empty();
+  source_.set_trail_files(list_files(all_groups));
+  has_unexported_histories_ = !list_unexported_histories(all_groups).empty();
   backfilled_listing_.set(is_backfilled && has_unexported_histories_
-                              ? std::make_shared<const std::vector<GroupFiles>>(groups)
+                              ? std::make_shared<const std::vector<GroupFiles>>(std::move(all_groups))
                               : nullptr);
+  remove_former_spool_if_unneeded(groups.front());
 }
 
-std::vector<AuditFile> EventExporter::list_former_trail_files() {
-  if (options_.data_directory.empty()) return {};
-  const std::filesystem::path directory = options_.data_directory / get_trail_directory_name(has_spool_);
-  if (!former_trail_files_) {
-    std::vector<AuditFile> files;
-    former_groups_ = AuditStore(directory).list_groups();
-    for (GroupFiles& group : former_groups_)
-      std::ranges::move(std::exchange(group.files, {}), std::back_inserter(files));
-    former_trail_files_ = std::move(files);
-  }
-  // A peer's cursor may yet move a first position back, but only to batches that this peer has itself.
-  const auto is_unneeded = [this](const AuditFile& file) {
+void EventExporter::restore_first_positions(const GroupFiles& current) {
+  const std::map<std::string, WallTimeMs> configured_ms = earlier_configured_ms_.get();
+  for (const auto& [name, time_ms] : configured_ms)
+    destinations_.at(name).cursor.merge_progress({.first = find_first_position(current, time_ms)});
+  if (!configured_ms.empty()) earlier_configured_ms_.set({});
+}
+
+std::vector<GroupFiles> EventExporter::join_former_trail(const std::vector<GroupFiles>& groups) {
+  if (options_.data_directory.empty()) return groups;
+  if (!former_trail_) former_trail_.emplace(options_.data_directory / get_trail_directory_name(has_spool_));
+  return former_trail_->join_groups(groups);
+}
+
+// A peer's cursor may yet move a first position back, but only to batches that this peer has itself.
+void EventExporter::remove_former_spool_if_unneeded(const GroupFiles& current) {
+  if (has_spool_ || !former_trail_ || has_unexported_histories_) return;
+  const auto is_settled = [this](const AuditFile& file) {
     return file.defect == FileDefect::kNone && select_unsettled(list_file_batches(file)).is_empty();
   };
-  std::erase_if(*former_trail_files_, is_unneeded);
-  if (former_trail_files_->empty() && !has_spool_) std::filesystem::remove_all(directory);
-  return *former_trail_files_;
+  if (former_trail_->is_superseded_by(current) &&
+      std::ranges::all_of(list_files(former_trail_->get_groups()), is_settled))
+    former_trail_->remove_directory();
 }
 
 bool EventExporter::is_file_needed(const AuditFile& file) const {
@@ -229,8 +237,11 @@ std::vector<EndedHistory> EventExporter::list_unexported_histories(
     const std::vector<GroupFiles>& groups) const {
   const BatchSet known_batches = source_.list_known_batches().unrecorded;
   std::vector<EndedHistory> histories = list_ended_histories(groups);
+  BatchSet exported_batches = known_batches;
+  for (const auto& [name, progress] : copy_cursors().cursors) exported_batches |= progress.settled;
   std::erase_if(histories, [&](const EndedHistory& ended) {
-    return known_batches.contains(ended.position) || select_unsettled(BatchSet(ended.position)).is_empty();
+    return known_batches.contains(ended.position) || select_unsettled(BatchSet(ended.position)).is_empty() ||
+           has_later_end(ended, exported_batches);
   });
   return histories;
 }
@@ -322,17 +333,25 @@ void EventExporter::load_state() {
       migrated_time_ms_.set(WallTimeMs{std::strtoll(read_input_file(marker, 64).c_str(), nullptr, 10)});
   });
   try_loading([&] {
-    lacks_saved_cursors_ = !std::filesystem::exists(path);
-    if (lacks_saved_cursors_) return;
+    std::map<std::string, WallTimeMs> configured_ms;
+    if (!std::filesystem::exists(path)) {
+      // A spool has only records from while a collector was configured.
+      for (const auto& [name, destination] : destinations_) configured_ms[name] = 0;
+      if (has_spool_) earlier_configured_ms_.set(configured_ms);
+      return;
+    }
     const std::string contents = read_input_file(path, kMaxExportStateBytes);
     const ExportState state =
         decode_export_state({reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()});
     merge_state(state);
     for (const auto& [name, progress] : state.cursors) {
-      if (progress.first == ExportProgress::kNoPosition) lacks_saved_cursors_ = true;
-      if (!destinations_.contains(name))
+      if (!destinations_.contains(name)) {
         log_info("discarding the cursor of {}, which is no longer configured", name);
+      } else if (state.configured_ms.contains(name)) {
+        configured_ms[name] = state.configured_ms.at(name);
+      }
     }
+    earlier_configured_ms_.set(configured_ms);
   });
   try_loading([&] {
     const auto [state, unsaved_counts] = load_version1_files(path);
@@ -365,7 +384,13 @@ void EventExporter::save_state() {
     buffers.unrecorded.add_batches(unrecorded);
     is_complete = std::max(refusals.events.size(), unrecorded.events.size()) < kMaxCopiedEventCount;
   }
-  const std::vector<std::uint8_t> bytes = encode_export_state({copy_cursors().cursors, std::move(buffers)});
+  // Before the cursors, which have the first position of every collector that has since left this map.
+  ExportState state{.buffers = std::move(buffers), .configured_ms = earlier_configured_ms_.get()};
+  state.cursors = copy_cursors().cursors;
+  for (const auto& [name, progress] : state.cursors) {
+    if (progress.first == ExportProgress::kNoPosition) state.configured_ms.try_emplace(name, start_ms_);
+  }
+  const std::vector<std::uint8_t> bytes = encode_export_state(state);
   next_save_ns_ = get_monotonic_ns() + kMinSaveIntervalNs +
                   static_cast<std::int64_t>(bytes.size() / kSavedBytesPerSecond) * kSecondNs;
   const std::filesystem::path path = get_state_path();

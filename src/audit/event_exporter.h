@@ -12,6 +12,7 @@
 #include "audit/audit_trail.h"
 #include "audit/collector_sender.h"
 #include "audit/export_state.h"
+#include "audit/former_trail.h"
 #include "audit/implied_releases.h"
 #include "base/background_loop.h"
 #include "peer/blocking_channel.h"
@@ -108,8 +109,11 @@ class EventExporter {
   [[nodiscard]] bool is_file_needed(const AuditFile& file) const;
   // Counts its events that a collector has not got as dropped.
   void report_expiring_file(const AuditFile& file);
-  // The files from before a change of `audit`, while a collector needs them.
-  std::vector<AuditFile> list_former_trail_files();
+  // `groups`, with the files from before a change of `audit`.
+  std::vector<GroupFiles> join_former_trail(const std::vector<GroupFiles>& groups);
+  void remove_former_spool_if_unneeded(const GroupFiles& current);
+  // Gives each cursor that an earlier process has left without a first position the one from the trail.
+  void restore_first_positions(const GroupFiles& current);
   // The ended histories whose releases a collector needs, and that the source lacks.
   [[nodiscard]] std::vector<EndedHistory> list_unexported_histories(
       const std::vector<GroupFiles>& groups) const;
@@ -123,13 +127,13 @@ class EventExporter {
   std::atomic<bool> is_primary_ = false;
   Relaxed<WallTimeMs> migrated_time_ms_;  // 0 if no migration is pending.
   std::atomic<bool> has_found_migrated_events_ = false;
-  // The start found no state, or one from before the first batch, and no listing has followed.
-  std::atomic<bool> lacks_saved_cursors_ = false;
+  const WallTimeMs start_ms_ = get_wall_time_ms();
+  // ExportState::configured_ms of an earlier process, until a listing of the trail has followed.
+  SharedValue<std::map<std::string, WallTimeMs>> earlier_configured_ms_;
   SharedValue<TrailListing> backfilled_listing_;  // Null while the backfill copies files.
 
   // Owned by the caller of the trail's callbacks.
-  std::optional<std::vector<AuditFile>> former_trail_files_;
-  std::vector<GroupFiles> former_groups_;  // Of those files, with only their coverage.
+  std::optional<FormerTrail> former_trail_;
   std::uintmax_t spool_bytes_ = 0;
   bool has_unexported_histories_ = false;
   // Never settled, since a node on a foreign disk takes its peers' group for unrelated until it has joined.

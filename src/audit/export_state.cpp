@@ -120,6 +120,8 @@ std::vector<std::uint8_t> encode_export_state(const ExportState& state) {
                                     {"first_batch", progress.first.batch.get_value()},
                                     {"settled", encode_array(progress.settled.list_ranges())}};
   }
+  for (const auto& [name, time_ms] : state.configured_ms)
+    document["collectors"].at(name)["configured_ms"] = time_ms.get_value();
   std::vector<std::uint8_t> bytes(sizeof(std::uint64_t));
   nlohmann::json::to_cbor(document, bytes);
   const std::uint64_t checksum = XXH3_64bits(&bytes[sizeof checksum], bytes.size() - sizeof checksum);
@@ -141,6 +143,8 @@ ExportState decode_export_state(Bytes bytes) try {
     state.cursors[name] = {.first = {Epoch{value.at("first_branch_id").get<std::uint64_t>()},
                                      BatchIndex{value.at("first_batch").get<std::uint64_t>()}},
                            .settled = decode_batch_set(value.at("settled"))};
+    if (value.contains("configured_ms"))
+      state.configured_ms[name] = WallTimeMs{value.at("configured_ms").get<std::int64_t>()};
     if (is_version1) state.add_state({.buffers = split_version1_queue(decode_export_batches(value))});
   }
   if (!is_version1)

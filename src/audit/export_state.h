@@ -12,6 +12,8 @@ constexpr int kExportStateVersion = 2;
 struct ExportState {
   std::map<std::string, ExportProgress> cursors;       // By the collector's format and address.
   ExportSource::SharedBuffers<ExportBatches> buffers;  // In a request, the batches that the reply omits.
+  // Only in the file: when each collector was configured whose first position may be missing or too late.
+  std::map<std::string, WallTimeMs> configured_ms;
 
   void add_state(const ExportState& other);
 };

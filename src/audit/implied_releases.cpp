@@ -83,6 +83,7 @@ BatchIndex find_fork_batch(const AuditHistory& first, const AuditHistory& second
 EndedHistory describe_end(std::size_t group_index, const AuditHistory& history, const AuditSpan& next_span) {
   const LogPosition last = history.spans.back().last;
   return {.position = {last.epoch, kImpliedReleaseOffset + last.batch.get_value()},
+          .next_position = next_span.get_first(),
           .release_ms = next_span.first_time.wall_ms - 1,
           .group_index = group_index,
           .history = history};
@@ -160,6 +161,14 @@ std::vector<EndedHistory> list_ended_histories(const std::vector<GroupFiles>& gr
   std::ranges::sort(ended_histories, {},
                     [](const EndedHistory& ended) { return std::pair(ended.position, ended.release_ms); });
   return ended_histories;
+}
+
+bool has_later_end(const EndedHistory& ended, const BatchSet& exported_batches) {
+  const BatchSet later_batches =
+      exported_batches.select_from({ended.position.epoch, ended.position.batch + 1});
+  return !ended.successor && std::ranges::any_of(later_batches.list_ranges(), [&](const BatchRange& range) {
+    return range.first >= kImpliedReleaseOffset && range.get_first() < ended.next_position;
+  });
 }
 
 std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>& groups,

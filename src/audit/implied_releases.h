@@ -12,6 +12,7 @@
 
 #include "audit/audit_history.h"
 #include "audit/audit_store.h"
+#include "audit/batch_set.h"
 
 namespace ftnat::audit {
 
@@ -19,6 +20,7 @@ struct EndedHistory {
   // Of its releases in a cursor. It follows every batch of the last branch, and changes if a peer supplies
   // more of that branch.
   LogPosition position;
+  LogPosition next_position;  // The first batch of the history or group that follows.
   WallTimeMs release_ms = 0;
   std::size_t group_index = 0;
   AuditHistory history;
@@ -29,6 +31,8 @@ struct EndedHistory {
 
 // `groups` is from AuditStore::list_groups(). It reads no file.
 std::vector<EndedHistory> list_ended_histories(const std::vector<GroupFiles>& groups);
+// Whether exported_batches have the releases of a longer part of that group, whose files are gone.
+bool has_later_end(const EndedHistory& ended, const BatchSet& exported_batches);
 
 // These two read one file at a time, and keep one entry for each block. They throw std::runtime_error if a
 // file is damaged or gone, or at a stop. Reads the files after the fork, which for a new group are all those

@@ -15,10 +15,13 @@ std::vector<nat::NatEvent> list_quarantined_holdings(const config::Config& confi
                                                      WallTimeMs now_ms) try {
   const MonotonicNs deadline_ns = get_monotonic_ns() + kPreviousTrailTimeoutNs;
   const WallTimeMs quarantine_ms{static_cast<std::int64_t>(config.nat.timeouts.port_block_quarantine_ms)};
-  audit::AuditStore store(config.nodes[self].data_directory /
-                          audit::get_trail_directory_name(config.telemetry.is_audit_enabled));
+  const auto get_trail_directory = [&](bool is_audit_enabled) {
+    return config.nodes[self].data_directory / audit::get_trail_directory_name(is_audit_enabled);
+  };
+  audit::AuditStore store(get_trail_directory(config.telemetry.is_audit_enabled));
+  const audit::FormerTrail former_trail(get_trail_directory(!config.telemetry.is_audit_enabled));
   std::vector<nat::NatEvent> holdings;
-  for (const audit::GroupFiles& group : store.list_groups()) {
+  for (const audit::GroupFiles& group : former_trail.join_groups(store.list_groups())) {
     const std::vector<audit::AuditHistory> histories = audit::list_histories(group.coverage);
     if (histories.empty() || histories.front().spans.back().last_time.wall_ms + quarantine_ms <= now_ms)
       continue;

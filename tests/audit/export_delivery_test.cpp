@@ -266,17 +266,28 @@ TEST_F(ExportFromTrail, AllOfASpoolIsDueIfTheCursorsWereNeverSaved) {
   EXPECT_EQ(read_export_state(directory_.get_path()).cursors.begin()->second.first, log_[1].header.position);
 }
 
-TEST_F(ExportFromTrail, AllOfASpoolIsDueIfTheCursorsWereSavedOnlyBeforeTheFirstBatch) {
-  config_.is_audit_enabled = false;
-  add_allocations(100);
-  start_node(1, 100);
-  node_.reset();
-  ExportState state = read_export_state(directory_.get_path());
-  state.cursors.begin()->second = {};
-  write_export_state(directory_.get_path(), state);
-  restart_node();
-  node_.reset();
-  EXPECT_EQ(read_export_state(directory_.get_path()).cursors.begin()->second.first, log_[1].header.position);
+TEST_F(ExportFromTrail, ACrashBeforeTheFirstPositionIsSavedOmitsNoEvent) {
+  for (const bool is_audit_enabled : {true, false}) {
+    config_.is_audit_enabled = is_audit_enabled;
+    options_.data_directory = directory_.get_path() / (is_audit_enabled ? "trail" : "spool");
+    std::filesystem::create_directory(options_.data_directory);
+    { const EventExporter exporter(config_, options_); }
+    const ExportState state_before_first_batch = read_export_state(options_.data_directory);
+    clock_offset_ms_ = get_wall_time_ms() - kStartMs;
+    const std::size_t first = log_.size();
+    add_allocations(100);
+    start_node(first, first + 99);
+    node_.reset();
+    write_export_state(options_.data_directory, state_before_first_batch);
+    // This process ends before it has listed the trail.
+    add_batch();
+    start_node(first + 100, first + 100);
+    restart_node();
+    node_.reset();
+    const ExportState state = read_export_state(options_.data_directory);
+    EXPECT_EQ(state.cursors.begin()->second.first, log_[first].header.position);
+    EXPECT_THAT(state.configured_ms, testing::IsEmpty());
+  }
 }
 
 TEST_F(ExportFromTrail, AFullSpoolDropsAndCountsTheOldestEvents) {
@@ -299,9 +310,84 @@ TEST_F(ExportFromTrail, AChangeOfTheAuditKeyLosesNoDueEvent) {
     start_node(log_.size() - 10, log_.size() - 1);
   }
   EXPECT_TRUE(wait_until_sent(restart_node().exporter, 30));
+  // The spool stays until a baseline has its holdings.
+  add_allocations(400);
+  start_node(log_.size() - 400, log_.size() - 1);
   settle_all_batches();
-  restart_node();
+  restart_node().trail.run_maintenance_pass();
   EXPECT_FALSE(std::filesystem::exists(directory_.get_path() / kSpoolDirectoryName));
+}
+
+// Each period has its own value of `audit`, and the last one is that of the new group.
+struct AuditChangeCase {
+  std::vector<bool> audit_values;
+  std::size_t period_batch_count;  // Retention folds the long periods.
+};
+
+class AuditChange : public ExportFromTrail, public testing::WithParamInterface<AuditChangeCase> {
+ protected:
+  void run_period(bool is_audit_enabled, std::size_t period_index) {
+    config_.is_audit_enabled = is_audit_enabled;
+    const std::size_t first = log_.size();
+    // One holding outlasts the group, and one ends in the next period.
+    add_batch(
+        {{period_index, 100 + period_index}, {10 + period_index, 200}, {9 + period_index, kNoSubscriber}});
+    while (log_.size() < first + GetParam().period_batch_count)
+      add_batch({{20 + log_.size() % 10, log_.size()}});
+    start_node(first, log_.size() - 1);
+    settle_all_batches();
+    restart_node().trail.run_maintenance_pass();
+    settle_all_batches();
+  }
+};
+
+TEST_P(AuditChange, ANewGroupEndsExactlyTheHoldingsInForce) {
+  const std::vector<bool>& audit_values = GetParam().audit_values;
+  for (std::size_t index = 0; index + 1 < audit_values.size(); ++index)
+    run_period(audit_values[index], index);
+  std::vector<std::string> expected_messages;
+  for (std::uint32_t block = 0; block < kBlockCount; ++block) {
+    const Endpoint endpoint = get_block_endpoint(block);
+    if (log_.back().holders[block] == kNoSubscriber) continue;
+    expected_messages.push_back(
+        fmt::format("BLOCK_RELEASED - subscriber={} external_address={} first_port={} last_port={}",
+                    to_string(Ipv4Address{log_.back().holders[block]}), to_string(endpoint.address),
+                    endpoint.port, endpoint.port + 63));
+  }
+  bootstrap_group();
+  config_.is_audit_enabled = audit_values.back();
+  epoch_ = 2;
+  EventExporter& exporter = restart_node().exporter;
+  ASSERT_TRUE(wait_until_sent(exporter, expected_messages.size()));
+  EXPECT_THAT(collector_.receive_messages(expected_messages.size()),
+              testing::UnorderedElementsAreArray(expected_messages));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    ExportFromTrail, AuditChange,
+    testing::Values(AuditChangeCase{{true, false}, 20}, AuditChangeCase{{false, true}, 20},
+                    AuditChangeCase{{true, false, false}, 20}, AuditChangeCase{{false, true, true}, 20},
+                    AuditChangeCase{{true, false, false}, 1500}, AuditChangeCase{{false, true, true}, 1500},
+                    AuditChangeCase{{true, false, true, false, false}, 1500},
+                    AuditChangeCase{{false, true, false, true, true}, 1500}));
+
+TEST_F(ExportFromTrail, AGroupEndsOnlyOnceAlthoughTheSpoolOfItsLastPartExpires) {
+  add_allocations(10);
+  start_node(1, 10);
+  config_.is_audit_enabled = false;
+  add_batch({{1, kNoSubscriber}});
+  start_node(11, 11);
+  settle_all_batches();
+  bootstrap_group();
+  epoch_ = 2;
+  ASSERT_TRUE(wait_until_sent(restart_node().exporter, 9));
+  node_.reset();
+  std::filesystem::remove_all(list_group_directories(directory_.get_path() / kSpoolDirectoryName).at(1));
+  ExportState state = read_export_state(directory_.get_path());
+  state.cursors.begin()->second.settled |= std::exchange(state.buffers.unrecorded, {}).batches;
+  state.cursors.begin()->second.settled.add_range({2, 1, 10});
+  write_export_state(directory_.get_path(), state);
+  EXPECT_FALSE(restart_node().exporter.has_unsettled_events());
 }
 
 // Its baselines would replace the records of a node that keeps them.

@@ -1,6 +1,4 @@
 // A collector sees each holding begin once and end once, through clean restarts, recoveries and new groups.
-#include <gtest/gtest-spi.h>
-
 #include "audit/audit_cursor.h"
 #include "audit/trail_replay.h"
 #include "tests/audit/export_fixture.h"
@@ -193,18 +191,6 @@ TEST_F(ImpliedReleases, AHoldingThatRetentionHasFoldedEndsToo) {
     released[{event.external_address, event.first_port}] = event.inside_address.value;
   }
   EXPECT_EQ(released, holders);
-}
-
-// After a change of `audit`, the trail or spool lacks the earlier allocations.
-TEST_F(ImpliedReleases, ExpectedFailureANewGroupEndsNoHoldingFromBeforeTheTrail) {
-  add_batch({{0, 7}});
-  run_branch(0);
-  bootstrap_group();
-  run_branch(0);
-  const std::vector<EndedHistory> ended = list_ended_histories(list_groups());
-  ASSERT_EQ(ended.size(), 1);
-  const std::size_t release_count = derive_implied_releases(list_groups(), ended[0]).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(release_count, 1), "release_count");
 }
 
 TEST_F(ImpliedReleases, AGapBeforeTheRecoveryDefersThem) {
