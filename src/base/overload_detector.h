@@ -1,13 +1,17 @@
-// Tells an overload of one thread from a backlog that drains by itself, as after a scheduling gap or a
-// takeover.
+// Tells an overload of one thread from a backlog that drains by itself, by the backlog's queueing delay: the
+// time that the thread needs to serve it at its present speed (journal/overload-control.md).
 //
-// The thread samples its backlog while it has one. An overload begins once the backlog has reached a new
-// maximum ten times, and takes over 3 ms to serve; a gap, however long, is only one sample. From then on the
-// thread sheds load whenever it has any backlog, which keeps it busy and its queue short. The overload ends
-// when that has become rare (journal/overload-control.md).
+// A *stall* is a step that takes far longer than the others, as in a scheduling gap or a takeover. The
+// *excess* is the delay that has built up outside of stalls. An overload begins in one of three ways:
+//
+//   Growth     The excess passes 30 ms, or it grows faster for 10 ms than it does in a thread that slows to
+//              half of its speed at 80% of the capacity.
+//   Overflow   The queue is half full and keeps growing, in ten samples.
+//   Standing   The delay stays long for 400 ms without shrinking, whatever caused it.
+//
+// The sender may have stalled too, and catches up afterwards. So a stall raises the first two limits by the
+// part of its duration that has not arrived yet. The overload ends when backlogs have become rare.
 #pragma once
-
-#include <utility>
 
 #include "base/types.h"
 
@@ -15,69 +19,61 @@ namespace ftnat {
 
 class OverloadDetector {
  public:
-  // step_share is the share of the queue that a step with a backlog serves. With 0, any backlog is long
-  // enough.
-  explicit OverloadDetector(double step_share = 0) : step_share_(step_share) {}
-
-  // Call it in each step. measure_backlog() gives the share of the queue that is full, in any unit that is 1
-  // for a full queue. Returns whether to shed load now.
+  // Call it in each step, also in idle ones. `served` is what the step has taken from the queue, and
+  // measure_backlog() what is left, both in a unit that is 1 for a full queue. Outside of an overload, the
+  // backlog is measured once in each millisecond. Returns whether to shed load now.
   template <class MeasureBacklog>
-  bool update(MonotonicNs now_ns, bool has_backlog, const MeasureBacklog& measure_backlog) {
-    const MonotonicNs elapsed_ns = std::min(now_ns - std::exchange(updated_ns_, now_ns), kSampleIntervalNs);
-    if (!has_backlog) {
-      growth_ = max_backlog_ = 0;
-      step_count_ = 0;
-    } else if (is_overloaded(now_ns)) {
-      end_ns_ = std::min(end_ns_ + kMinSheddingShareDivisor * elapsed_ns, now_ns + kMaxDurationNs);
-    } else if (step_count_++ == 0) {  // The previous call may be long ago.
-      backlog_start_ns_ = now_ns;
-      next_sample_ns_ = now_ns + kSampleIntervalNs;
-    } else if (now_ns >= next_sample_ns_) {
-      add_sample(now_ns, measure_backlog());
-      next_sample_ns_ = now_ns + kSampleIntervalNs;
+  bool update(MonotonicNs now_ns, double served, bool has_backlog, const MeasureBacklog& measure_backlog) {
+    if (!has_backlog && !has_backlog_ && now_ns - updated_ns_ < kMinStallNs) [[likely]] {
+      updated_ns_ = now_ns;
+      return false;
     }
+    if (record_step(now_ns, served, has_backlog)) add_sample(now_ns, measure_backlog());
     return has_backlog && is_overloaded(now_ns);
   }
-  void reset_state() { *this = OverloadDetector(step_share_); }
+  void reset_state() { *this = {}; }
   [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return now_ns < end_ns_; }
   // Whether an overload may be about to begin.
-  [[nodiscard]] bool is_growing() const { return growth_ >= 2 && is_delayed_; }
+  [[nodiscard]] bool is_growing() const;
+  // The queueing delay: of the last step during an overload, and otherwise of the last sample.
+  [[nodiscard]] MonotonicNs get_delay_ns() const { return convert_to_delay_ns(episode_.backlog); }
 
  private:
-  static constexpr MonotonicNs kSampleIntervalNs = kMillisecondNs;
-  static constexpr double kMinGrowth = 10;
-  static constexpr MonotonicNs kSlowStepNs = 50 * kMillisecondNs;  // Four such steps are enough.
-  // An overload lasts while the thread sheds for a twentieth of the time, and at most this long after that.
-  static constexpr int kMinSheddingShareDivisor = 20;
-  static constexpr MonotonicNs kMaxDurationNs = 50 * kMillisecondNs;
-  static constexpr MonotonicNs kMinDelayNs = 3 * kMillisecondNs;
+  static constexpr MonotonicNs kMinStallNs = 2 * kMillisecondNs;
 
-  void add_sample(MonotonicNs now_ns, double backlog) {
-    const bool has_shrunk = backlog < std::exchange(backlog_, backlog);
-    const double weight = now_ns - next_sample_ns_ >= kSlowStepNs ? 3 : 1;
-    if (backlog >= 0.5) {  // A queue that overflows cannot grow, and shrinks in half of the samples.
-      growth_ = std::max(0.0, growth_ + (has_shrunk ? -0.5 : weight));
-    } else if (backlog > max_backlog_) {
-      growth_ += weight;
-    } else {
-      return;
-    }
-    max_backlog_ = std::max(max_backlog_, backlog);
-    const double step_s = convert_to_s(now_ns - backlog_start_ns_) / static_cast<double>(step_count_);
-    is_delayed_ = backlog * step_s >= convert_to_s(kMinDelayNs) * step_share_;
-    if (growth_ >= kMinGrowth && is_delayed_) end_ns_ = now_ns + kMaxDurationNs;
-  }
+  // The time since the queue was last empty, or since an overload ended.
+  struct Episode {
+    MonotonicNs sampled_ns = 0;  // 0 before the first sample.
+    double backlog = 0;          // At sampled_ns.
+    MonotonicNs excess_ns = 0;
+    MonotonicNs steep_excess_ns = 0;  // What has built up faster than a slowdown explains.
+    double overflow_sample_count = 0;
+    MonotonicNs window_end_ns = 0;
+    double window_min_backlog = 0;
+    double previous_min_backlog = 0;
+    int standing_window_count = 0;
+  };
 
-  double step_share_;
-  std::uint64_t step_count_ = 0;  // Since backlog_start_ns_.
-  MonotonicNs backlog_start_ns_ = 0;
+  // Returns whether a sample is due.
+  bool record_step(MonotonicNs now_ns, double served, bool has_backlog);
+  void add_sample(MonotonicNs now_ns, double backlog);
+  // Each of these two adds a sample to episode_, and returns whether an overload begins.
+  bool detect_growth(MonotonicNs now_ns, double backlog);
+  bool detect_standing_queue(MonotonicNs now_ns, double backlog);
+  [[nodiscard]] MonotonicNs get_allowance_ns(MonotonicNs now_ns) const;
+  void set_allowance_ns(MonotonicNs now_ns, MonotonicNs allowance_ns);
+  [[nodiscard]] MonotonicNs convert_to_delay_ns(double backlog) const;
+
   MonotonicNs updated_ns_ = 0;
-  MonotonicNs next_sample_ns_ = 0;
+  bool has_backlog_ = false;  // These two are of the last step.
+  double served_ = 0;
+  // Moving averages of the steps that left a backlog.
+  double mean_step_s_ = 0;
+  double mean_served_ = 0;
+  MonotonicNs stall_ns_ = 0;          // Since the last sample.
+  MonotonicNs allowance_end_ns_ = 0;  // When what the stalls add to the limits has decayed to 0.
   MonotonicNs end_ns_ = 0;
-  double backlog_ = 0;  // At the last sample.
-  double max_backlog_ = 0;
-  double growth_ = 0;
-  bool is_delayed_ = false;
+  Episode episode_;
 };
 
 }  // namespace ftnat

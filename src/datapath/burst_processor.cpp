@@ -142,7 +142,7 @@ void BurstProcessor::begin_segments() {
                         permission_.get_writable_epoch());
 }
 
-void BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
+std::size_t BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
   remaining_opening_count_ = max_opening_count;
   begin_segments();
   // Equal groups, since a short one waits as long for memory as a full one.
@@ -151,6 +151,7 @@ void BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max
     judge_group(frames.first(group_size));
     frames = frames.subspan(group_size);
   }
+  return max_opening_count - remaining_opening_count_;
 }
 
 void BurstProcessor::judge_group(std::span<const Frame> frames) {

@@ -32,8 +32,8 @@ class BurstProcessor {
   // the frames' arrival, until lease_end_ns. Returns false if the policy is not in force yet, so that no
   // frame can be judged.
   bool begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns);
-  // After max_opening_count new connections, it refuses the others.
-  void judge_frames(std::span<const Frame> frames, std::size_t max_opening_count);
+  // After max_opening_count new connections, it refuses the others. Returns how many it has admitted.
+  std::size_t judge_frames(std::span<const Frame> frames, std::size_t max_opening_count);
   // Translates or drops held frames that are decided. Returns whether there were any.
   bool release_frames(MonotonicNs min_arrival_ns);
   // See SegmentVerifier.

@@ -11,8 +11,6 @@ constexpr std::uint32_t kSlowWeight = 4;
 // Heavy sources with less of the load are left alone: the search for their packets would cost more than they
 // do.
 constexpr double kMinHeavyShare = 0.125;
-// In one burst. A whole burst of openings would delay the next one by half a millisecond.
-constexpr std::size_t kMaxOverloadOpeningCount = 48;
 constexpr MonotonicNs kDrainTimeoutNs = 20 * kMillisecondNs;
 // The samples lose half of their weight after this time or at this total.
 constexpr GroupTimeMs kHalfLifeMs = 250;
@@ -47,7 +45,7 @@ LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state
       permission_(permission),
       work_sources_(state_.layout.port_block_size, random),
       held_sources_(state_.layout.port_block_size, random),
-      detector_(double{kMaxBurstSize} / static_cast<double>(port.get_buffer_count())),
+      frame_share_(1 / static_cast<double>(port.get_buffer_count())),
       random_(static_cast<std::uint32_t>(random())) {}
 
 bool LoadShedder::is_held_above(std::size_t eighth_count) const {
@@ -58,7 +56,8 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
                                                 bool is_primary_overloaded, bool has_overdue_answers) {
   const auto measure_backlog = [this] { return port_.measure_backlog(); };
   const bool is_shedding =
-      detector_.update(now_ns, frames.size() == kMaxBurstSize || measure_backlog() > 0, measure_backlog);
+      detector_.update(now_ns, static_cast<double>(frames.size()) * frame_share_,
+                       frames.size() == kMaxBurstSize || measure_backlog() > 0, measure_backlog);
   if (!is_shedding) shedding_start_ns_ = now_ns;
   // Sampling starts early, so that it covers the packets that fill the queue.
   const bool samples_held = is_primary_overloaded || is_held_above(2);
@@ -76,9 +75,10 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
   }
   // Until answers are overdue, a full hold queue leaves all frames in the port.
   const bool is_nearly_full = has_overdue_answers ? lacks_room : is_held_above(6);
+  const bool limits_openings = detector_.is_overloaded(now_ns) && !is_congestion_from_heavy_sources(now_ns);
+  const std::size_t limit = limiter_.compute_limit(now_ns, limits_openings ? detector_.get_delay_ns() : 0);
   if (is_nearly_full && held_sources_.get_heavy_share(LoadClass::kConnection) < 0.5) return {frames, 0};
-  if (!detector_.is_overloaded(now_ns) || is_congestion_from_heavy_sources(now_ns)) return {frames};
-  return {frames, is_shedding ? 0 : kMaxOverloadOpeningCount};
+  return {frames, limits_openings ? std::min(limit, kMaxBurstSize) : kMaxBurstSize};
 }
 
 bool LoadShedder::detect_lasting_congestion(MonotonicNs now_ns) {

@@ -2,10 +2,10 @@
 // (datapath/load_sources.h), then everyone's new connections. A full queue drops any packet.
 //
 //   Sign                                    Heavy sources lose         New connections are refused
-//   The receive backlog keeps growing       all packets                unless heavy sources explain the load
-//   The primary reports its own overload    the packets that it needs  by the primary
-//   The hold queue is 5/8 full              those without a connection from 3/4, unless heavy flows fill it
-//   It stays so, or its overflow fills      all that it would hold
+//   The queueing delay keeps growing        all packets                the excess, unless heavy sources
+//   explain it The primary reports its own overload    the packets that it needs  by the primary The hold
+//   queue is 5/8 full              those without a connection from 3/4, unless heavy flows fill it It stays
+//   so, or its overflow fills      all that it would hold
 //
 // While answers are overdue, the hold queue refuses new connections only once its overflow is 7/8 full.
 // Until there is a sign, it reads no packet.
@@ -17,6 +17,7 @@
 #include "datapath/burst_processor.h"
 #include "datapath/emit_permission.h"
 #include "datapath/load_sources.h"
+#include "datapath/opening_limiter.h"
 
 namespace ftnat::datapath {
 
@@ -33,6 +34,12 @@ class LoadShedder {
   // Drops some of at most kMaxBurstSize frames that were just received, and moves the rest to the front.
   Admission admit_burst(std::span<Frame> frames, MonotonicNs now_ns, bool is_primary_overloaded,
                         bool has_overdue_answers);
+  // Follows each admit_burst(): how many of max_opening_count the burst has used.
+  void record_openings(std::size_t count) { limiter_.record_openings(count); }
+  // For a step that has received no frame, so that it is not taken for a stall.
+  void record_empty_queue(MonotonicNs now_ns) {
+    detector_.update(now_ns, 0, false, [] { return 0.0; });
+  }
 
  private:
   // Which packets of their connections the heavy sources lose.
@@ -62,7 +69,9 @@ class LoadShedder {
   LoadSources held_sources_;  // Of the frames that wait for output commit.
   GroupTimeMs now_ms_ = 0;
   GroupTimeMs decay_time_ms_ = 0;
+  const double frame_share_;  // Of the port's buffers.
   OverloadDetector detector_;
+  OpeningLimiter limiter_;
   MonotonicNs shedding_start_ns_ = 0;  // Since when every burst has been shed from.
   MonotonicNs congestion_end_ns_ = 0;
   std::uint64_t congestion_start_count_ = 0;  // Of HoldQueue::get_added_count().

@@ -54,8 +54,7 @@ RequestServer::RequestServer(const WorkerEnvironment& environment, nat::Identifi
       executor_(environment.state, environment.sequencer.get_stream(worker_index), worker_index),
       sweeper_(executor_, worker_index, environment.config.datapath.worker_count,
                GroupTimeMs{convert_to_whole_ms(environment.limits.get_max_emit_delay_ns())}, true),
-      reserver_(executor_, worker_index, environment.config.datapath.worker_count),
-      detector_(double{kMaxStepBytes} / kMaxBacklogBytes) {
+      reserver_(executor_, worker_index, environment.config.datapath.worker_count) {
   requests_.reserve(kMaxRequestsPerMessage);
   answers_.reserve(kMaxAnswersPerRecord);
 }
@@ -74,12 +73,14 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   awaits_release_ = waits_for_disk_ && group_clock_.awaits_release(now_ns);
   backlog_.set_stalled(awaits_release_);
   record_backlog_arrival();
+  const std::uint64_t popped_bytes = backlog_.get_popped_bytes();
   const bool has_worked = run_waiting_requests(now_ms);
+  const double served = static_cast<double>(backlog_.get_popped_bytes() - popped_bytes) / kMaxBacklogBytes;
   const auto measure_backlog = [this] {
     return static_cast<double>(backlog_.get_bytes().size()) / kMaxBacklogBytes;
   };
-  refuses_connections_ =
-      detector_.update(now_ns, !backlog_.is_empty(), measure_backlog) || permission_.is_log_overloaded();
+  refuses_connections_ = detector_.update(now_ns, served, !backlog_.is_empty(), measure_backlog) ||
+                         permission_.is_log_overloaded();
   is_overloaded_ = refuses_connections_ || detector_.is_overloaded(now_ns);
   return run_background_work(now_ms) || has_worked;
 }

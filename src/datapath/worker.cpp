@@ -140,6 +140,7 @@ bool Worker::receive_frames(MonotonicNs now_ns) {
   if (unjudged_count_ == 0) {
     unjudged_count_ = port_.receive(frames_);
     counters_.received.add(unjudged_count_);
+    if (unjudged_count_ == 0) shedder_.record_empty_queue(now_ns);
   }
   if (is_queue_stale && unjudged_count_ > 0) {
     for (const Frame frame : std::span(frames_).first(unjudged_count_))
@@ -166,8 +167,8 @@ bool Worker::run_burst(MonotonicNs now_ns) {
       const auto [frames, max_opening_count] =
           shedder_.admit_burst(std::span(frames_).first(frame_count), now_ns,
                                client_.is_primary_overloaded(now_ns), may_overflow(now_ns));
-      processor_.judge_frames(
-          frames, permission_.is_log_overloaded() || server_.refuses_connections() ? 0 : max_opening_count);
+      const bool refuses_all = permission_.is_log_overloaded() || server_.refuses_connections();
+      shedder_.record_openings(processor_.judge_frames(frames, refuses_all ? 0 : max_opening_count));
       if (!waits_for_counts_)
         report_backlog(frame_count, held_frames_.get_added_count() - added_count, now_ns);
       has_worked = true;

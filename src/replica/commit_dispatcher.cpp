@@ -35,9 +35,11 @@ MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
       state_.has_valid_rows() && get_folded_batch() < state_.get_applied_batch();
   const double fill =
       log_.compute_fill_after(has_unfolded_batches ? log_.get_evictable_batch() : get_delivered_batch());
+  // Each batch is read twice.
+  const double served = static_cast<double>(size_bytes) / static_cast<double>(2 * log_.get_capacity_bytes());
   lock.unlock();
   const MonotonicNs end_ns = clock_.get_monotonic_ns();
-  backpressure_.update(end_ns, size_bytes >= kStepBytes && fill > kMinBacklogFill, fill);
+  backpressure_.update(end_ns, served, size_bytes >= kStepBytes && fill > kMinBacklogFill, fill);
   return end_ns + choose_poll_delay_ns(size_bytes, mutex_);
 }
 

@@ -36,11 +36,11 @@ inline BatchRange read_batches(const log::BatchLog& log, BatchIndex after, Batch
 class LogBackpressure {
  public:
   // For the task, after each step. See OverloadDetector::update().
-  void update(MonotonicNs now_ns, bool has_backlog, double backlog) {
+  void update(MonotonicNs now_ns, double served, bool has_backlog, double backlog) {
     // A stalled task would gain nothing from refusals, so its request lapses.
     constexpr MonotonicNs kLifetimeNs = 20 * kMillisecondNs;
-    end_ns_.set(detector_.update(now_ns, has_backlog, [backlog] { return backlog; }) ? now_ns + kLifetimeNs
-                                                                                     : 0);
+    const bool is_shedding = detector_.update(now_ns, served, has_backlog, [backlog] { return backlog; });
+    end_ns_.set(is_shedding ? now_ns + kLifetimeNs : 0);
   }
   // For any thread.
   [[nodiscard]] bool is_active(MonotonicNs now_ns) const { return now_ns < end_ns_.get(); }

@@ -77,7 +77,9 @@ MonotonicNs ReplayDriver::step(MonotonicNs now_ns) {
   // It is judged in bytes: after a burst of commits, the lag in time rises while the backlog drains.
   const double backlog_s =
       convert_to_s(end_ns - now_ns) * static_cast<double>(get_lag_bytes()) / static_cast<double>(step_bytes_);
-  backpressure_.update(end_ns, has_replayed && is_late(end_ns) && backlog_s > convert_to_s(kMinBacklogNs),
+  backpressure_.update(end_ns,
+                       static_cast<double>(step_bytes_) / static_cast<double>(log_.get_capacity_bytes()),
+                       has_replayed && is_late(end_ns) && backlog_s > convert_to_s(kMinBacklogNs),
                        log_.compute_fill_after(state_.get_applied_batch()));
   awaits_workers_.set(pause_.has_value());
   if (pause_) return now_ns + kWorkerPausePollNs;

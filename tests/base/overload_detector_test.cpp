@@ -24,7 +24,7 @@ class OverloadDetectorTest : public testing::TestWithParam<unsigned> {
     for (int step = 0; step < duration_ms * kStepsPerMs; ++step) {
       now_ns_ += kMillisecondNs / kStepsPerMs;
       const bool is_shedding =
-          detector_.update(now_ns_, backlog_ms_ > 0.1, [this] { return backlog_ms_ / 40; });
+          detector_.update(now_ns_, 0.1 / 40, backlog_ms_ > 0.1, [this] { return backlog_ms_ / 40; });
       const double arrived_ms =
           (is_shedding ? base_load : load) * std::uniform_real_distribution(0.8, 1.2)(random_);
       const double backlog_ms = backlog_ms_ + (arrived_ms - 1) / kStepsPerMs;
@@ -41,7 +41,7 @@ class OverloadDetectorTest : public testing::TestWithParam<unsigned> {
   }
 
  private:
-  OverloadDetector detector_{0.1 / 40};
+  OverloadDetector detector_;
   std::mt19937 random_{GetParam()};
   MonotonicNs now_ns_ = kSecondNs;
   double backlog_ms_ = 0;
@@ -63,15 +63,45 @@ TEST_P(OverloadDetectorTest, ABacklogThatDrainsUnevenlyShedsNothing) {
   }
 }
 
-TEST_P(OverloadDetectorTest, ASlowdownShedsNothingWhileItsDelayIsShort) {
+TEST_P(OverloadDetectorTest, AMildOverloadBeginsBeforeTheQueueIsFull) {
   run_queue(1, 0.5);
-  EXPECT_EQ(run_queue(25, 1.1).shedding_share, 0);
-  EXPECT_GT(run_queue(25, 1.1).shedding_share, 0);
+  EXPECT_EQ(run_queue(150, 1.1).shedding_share, 0);
+  const Result result = run_queue(100, 1.1);
+  EXPECT_GT(result.shedding_share, 0);
+  EXPECT_LT(result.max_backlog_ms, 25);
+}
+
+TEST_P(OverloadDetectorTest, TwiceTheCapacityIsAnOverloadWithinFifteenMilliseconds) {
+  run_queue(1, 0.5);
+  EXPECT_EQ(run_queue(10, 2).shedding_share, 0);
+  EXPECT_GT(run_queue(5, 2).shedding_share, 0);
+}
+
+TEST_P(OverloadDetectorTest, ASenderThatCatchesUpAfterASharedStallShedsNothing) {
+  run_queue(1, 0.8);
+  pause_thread(30, 0);
+  EXPECT_EQ(run_queue(20, 2).shedding_share, 0);
+  EXPECT_EQ(run_queue(300, 0.8).shedding_share, 0);
+}
+
+TEST_P(OverloadDetectorTest, AThreadThatLosesHalfOfItsTimeInGapsIsOverloaded) {
+  double shedding_share = 0;
+  for (int slice = 0; slice < 80; ++slice) {
+    pause_thread(4, 0.8);
+    shedding_share += run_queue(4, 0.8).shedding_share;
+  }
+  EXPECT_GT(shedding_share, 0);
+}
+
+TEST_P(OverloadDetectorTest, AQueueThatNeitherGrowsNorShrinksIsAnOverload) {
+  pause_thread(15, 1);
+  EXPECT_EQ(run_queue(300, 1).shedding_share, 0);
+  EXPECT_GT(run_queue(300, 1).shedding_share, 0);
 }
 
 TEST_P(OverloadDetectorTest, AnOverloadKeepsTheThreadBusyAndTheQueueShort) {
   for (const double load : {1.05, 2.0, 6.0}) {
-    run_queue(100, load);
+    run_queue(500, load);
     const Result result = run_queue(1000, load);
     EXPECT_LT(result.idle_share, 0.05) << load;
     EXPECT_LT(result.max_backlog_ms, 1) << load;
@@ -92,9 +122,10 @@ TEST_P(OverloadDetectorTest, FrequentShortGapsDoNotProlongAnOverload) {
 }
 
 TEST(OverloadDetector, FourSlowStepsWithAFullQueueAreAnOverload) {
-  OverloadDetector detector(0.01);
+  OverloadDetector detector;
   for (int step = 0; step <= 4; ++step)
-    EXPECT_EQ(detector.update(kSecondNs + step * 100 * kMillisecondNs, true, [] { return 1.0; }), step == 4)
+    EXPECT_EQ(detector.update(kSecondNs + step * 100 * kMillisecondNs, 0.01, true, [] { return 1.0; }),
+              step == 4)
         << step;
 }
 

@@ -148,7 +148,7 @@ class LoadShedding : public testing::Test {
     double step_time = -1;
     std::deque<std::pair<double, BatchIndex>> commits;
     do {
-      clock_.now_ns = convert_ms_to_ns(now_ms_ + std::llround(port_.time) / 1000);
+      clock_.now_ns = convert_ms_to_ns(now_ms_) + convert_us_to_ns(std::llround(port_.time));
       if (!port_.has_backlog() || port_.time == step_time) port_.time += 16;
       step_time = port_.time;
       const double rate = load.quiet_rate + load.heavy_rate;
@@ -539,6 +539,19 @@ TEST_F(LoadShedding, AGeneralOverloadLosesNewConnectionsBeforeEstablishedOnes) {
   EXPECT_GT(get_loss(kNew), 0.1);
   EXPECT_EQ(get_loss(kEstablished), 0);
   EXPECT_EQ(get_loss(kFragments), 0);
+}
+
+// An opening costs 1 and its refusal 1/4, so the capacity is 2/5 of the 1.6 that arrive.
+TEST_F(LoadShedding, AnOverloadOfOpeningsLosesOnlyTheExcess) {
+  const auto make_arrival = [&] {
+    const Endpoint source{{kInsideBase + static_cast<std::uint32_t>(random_() % 50'000)}, draw_port()};
+    return make_heavy({.protocol = packet::Protocol::kTcp, .source = source, .destination = kServer});
+  };
+  run_worker({.quiet_rate = 0.1, .heavy_rate = 1.6}, 40'000, make_arrival);
+  port_.sent_counts = port_.emitted_counts = {};
+  run_worker({.quiet_rate = 0.1, .heavy_rate = 1.6}, 100'000, make_arrival);
+  EXPECT_NEAR(get_loss(kHeavy), 0.6, 0.06);
+  EXPECT_EQ(get_loss(kEstablished), 0);
 }
 
 TEST_F(LoadShedding, AGeneralOverloadRefusesNewConnectionsDespiteASmallElephantFlow) {

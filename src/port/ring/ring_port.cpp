@@ -115,12 +115,8 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   [[nodiscard]] double measure_backlog() const override {
     if (!has_filled_burst_) return 0;
     std::size_t frame_count = 0;
-    for (const Channel& channel : std::span(channels_).first(layout_.link_count)) {
-      std::uint32_t count = 0;
-      for (std::uint32_t step = capacity_ / 2; step > 0; step /= 2)
-        count += has_more_than(channel, count + step - 1) ? step : 0;
-      frame_count += count;
-    }
+    for (const Channel& channel : std::span(channels_).first(layout_.link_count))
+      frame_count += count_waiting_frames(channel);
     return static_cast<double>(frame_count) / static_cast<double>(get_buffer_count());
   }
 
@@ -133,6 +129,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     RingChannel shared{};
     std::uint32_t receive_count = 0;
     std::uint32_t completion_count = 0;
+    mutable std::uint32_t counted_count = 0;  // The descriptors that count_waiting_frames() last saw.
   };
 
   // The lane's previous process may have ended between marking a buffer and publishing it.
@@ -160,6 +157,17 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   [[nodiscard]] bool has_more_than(const Channel& channel, std::uint32_t count) const {
     return is_current(get_receive_slot(channel, count)->load(), channel.receive_count + count, capacity_,
                       generation_);
+  }
+
+  // It searches on from its last result in growing steps, so it reads few lines that receive() would not.
+  [[nodiscard]] std::uint32_t count_waiting_frames(const Channel& channel) const {
+    std::uint32_t count = channel.counted_count - channel.receive_count;
+    if (count == 0 || count > capacity_ || !has_more_than(channel, count - 1)) count = 0;
+    std::uint32_t step = 1;
+    for (; count + step <= capacity_ && has_more_than(channel, count + step - 1); step *= 2) count += step;
+    for (step /= 2; step > 0; step /= 2) count += has_more_than(channel, count + step - 1) ? step : 0;
+    channel.counted_count = channel.receive_count + count;
+    return count;
   }
 
   [[nodiscard]] bool has_frames() const {
