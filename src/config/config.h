@@ -17,6 +17,7 @@ constexpr std::uint32_t kMaxWorkerCount = 64;
 
 enum class OutputCommit : std::uint8_t { kAll, kDependency };
 enum class Standby : std::uint8_t { kCold, kHot };
+enum class Replay : std::uint8_t { kApply, kExecute };
 enum class PortKind : std::uint8_t { kRing, kTunnel, kXdp, kDpdk };
 enum class ExportTransport : std::uint8_t { kTcp, kUdp };
 
@@ -25,6 +26,9 @@ struct ReplicationConfig {
   bool enabled = true;  // False: the first node runs alone.
   OutputCommit output_commit = OutputCommit::kDependency;
   Standby standby = Standby::kHot;
+  // kExecute: a hot replica runs every logged input through the rules, and so notices a wrong result at once.
+  // It is not the default, since it takes about three times the CPU (journal/applied-rows.md).
+  Replay replay = Replay::kApply;
   std::uint32_t lease_ms = 0;  // The election timeout. 0: it follows the measured delays.
   std::uint32_t worker_stall_timeout_ms = 300;
   std::uint32_t log_buffer_mb = 0;                 // 0: derived from max_connections.

@@ -18,6 +18,7 @@ void bind_replication(TomlTable& table, ReplicationConfig& replication) {
   table.bind_enum("output_commit", replication.output_commit,
                   {{"dependency", OutputCommit::kDependency}, {"all", OutputCommit::kAll}});
   table.bind_enum("standby", replication.standby, {{"hot", Standby::kHot}, {"cold", Standby::kCold}});
+  table.bind_enum("replay", replication.replay, {{"apply", Replay::kApply}, {"execute", Replay::kExecute}});
   table.bind_integer("lease_ms", replication.lease_ms, 0, 60'000);
   table.bind_integer("worker_stall_timeout_ms", replication.worker_stall_timeout_ms, 10, 600'000);
   table.bind_integer("log_buffer_mb", replication.log_buffer_mb, 0, 65'536);

@@ -95,6 +95,7 @@ transfer::LogFollower::Options NodeComponents::load_state() {
           .log_id = disk_store.choose_log_id(environment.random),
           .random = environment.random,
           .replay = {.standby = config.replication.standby,
+                     .replay = config.replication.replay,
                      .takeover_replay = environment.takeover_replay,
                      .background_replay = environment.background_replay,
                      .read_cpu_time_ns = environment.read_replay_cpu_ns,

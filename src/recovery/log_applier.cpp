@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "nat/policy/policy_conflicts.h"
 #include "recovery/migration/version4_rows.h"
+#include "recovery/plain_records.h"
 #include "recovery/record_prefetcher.h"
 #include "recovery/row_loader.h"
 
@@ -143,7 +144,7 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
       get_first_elements(divisions_, std::min(thread_count, size_bytes / kMinBytesPerDivision + 1));
   const auto lanes = get_first_elements(lanes_, lane_count);
   const log::BatchHeader header = batches[0].get_header();
-  apply_record_ = header.get_rules_id() == state_.rules_id ? apply_own_record_ : load_row_record;
+  may_execute_ = execute_record_ != nullptr && header.get_rules_id() == state_.rules_id;
   last_complete_batch_ = lane_count == 1 ? kMaxBatchIndex : header.position.batch - 1;
   std::atomic<bool> is_valid = true;  // The pool orders all other data.
   state_.replay_pool.run_tasks(
@@ -159,6 +160,7 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
         lanes[index].waiting.clear();
         lanes[index].deferred.clear();
         lanes[index].deferred_subscribers.clear();
+        lanes[index].pending_subscribers = {};
         for (Division& division : divisions) {
           if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer))
             is_valid = false;
@@ -205,30 +207,50 @@ bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::si
 
 bool LogApplier::execute_records(std::span<LoggedRecord> records, Lane& lane, std::size_t writer) {
   while (!records.empty()) {
-    const auto group = records.first(std::min(records.size(), nat::kPrefetchGroupSize));
-    records = records.subspan(group.size());
-    prefetch_records(state_, group);
+    const RecordGroup group(records.first(std::min(records.size(), nat::kPrefetchGroupSize)),
+                            lane.pending_subscribers);
+    records = records.subspan(group.records.size());
     for (const LoggedRecord& next : records.first(std::min(records.size(), nat::kPrefetchGroupSize)))
       next.view.prefetch_bytes(nat::kTypicalStateRecordBytes);
-    for (const LoggedRecord& record : group) {
-      if (!lane.waiting.empty() && lane.waiting[0].batch != record.batch &&
-          !execute_waiting_records(lane, writer))
-        return false;
-      if (!lane.deferred_subscribers.empty() &&
-          lane.deferred_subscribers.contains(record.view.get_header().subscriber)) [[unlikely]] {
-        lane.deferred.push_back(record);
-      } else if (!is_ready(record)) {
-        lane.waiting.push_back(record);
-      } else if (!apply_record_(state_, record, writer)) {
-        return false;
-      }
-    }
+    if (!execute_group(group, lane, writer)) return false;
   }
   return execute_waiting_records(lane, writer);
 }
 
+bool LogApplier::execute_group(const RecordGroup& group, Lane& lane, std::size_t writer) {
+  lane.group_count = (lane.group_count + 1) % execution_interval_;
+  const bool is_executed = may_execute_ && lane.group_count == 0;
+  prefetch_records(state_, group, is_executed);
+  RecordSet remaining = group.all;
+  if (!is_executed) {
+    const BatchIndex first_batch = lane.waiting.empty() ? group.records[0].batch : lane.waiting[0].batch;
+    remaining &= ~store_plain_records(state_, group, std::min(last_complete_batch_, first_batch - 1), writer);
+  }
+  const RecordFunction apply_record = is_executed ? execute_record_ : load_row_record;
+  for (; remaining != 0; remaining &= remaining - 1) {
+    const LoggedRecord& record = group.records[std::countr_zero(remaining)];
+    const std::uint32_t subscriber = record.view.get_header().subscriber;
+    if (!lane.waiting.empty() && lane.waiting[0].batch != record.batch &&
+        !execute_waiting_records(lane, writer))
+      return false;
+    if (!lane.deferred_subscribers.empty() && lane.deferred_subscribers.contains(subscriber)) [[unlikely]] {
+      lane.deferred.push_back(record);
+    } else if (!is_ready(record)) {
+      lane.waiting.push_back(record);
+      lane.pending_subscribers.insert(subscriber);
+    } else if (!apply_record(state_, record, writer)) {
+      return false;
+    }
+  }
+  return lane.waiting.empty() || lane.waiting[0].batch == group.records.back().batch ||
+         execute_waiting_records(lane, writer);
+}
+
 // Everything that these records depend on is in their batch or an earlier one.
 bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
+  if (lane.waiting.empty()) return true;
+  const RecordFunction apply_record =
+      may_execute_ && execution_interval_ == 1 ? execute_record_ : load_row_record;
   // Another lane may change a slot meanwhile, so the rows are read before the sort.
   std::vector<std::pair<std::pair<std::uint64_t, std::uint32_t>, LoggedRecord>> ranked;
   for (const LoggedRecord& record : lane.waiting)
@@ -243,7 +265,7 @@ bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
   for (bool has_progressed = true; std::exchange(has_progressed, false);) {
     for (auto& queue : queues) {
       for (; !queue.empty() && is_ready(queue[0]); queue = queue.subspan(1), has_progressed = true) {
-        if (!apply_record_(state_, queue[0], writer)) return false;
+        if (!apply_record(state_, queue[0], writer)) return false;
       }
     }
     std::erase_if(queues, [](auto queue) { return queue.empty(); });
@@ -254,6 +276,7 @@ bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
       lane.deferred_subscribers.insert(record.view.get_header().subscriber);
   }
   lane.waiting.clear();
+  if (lane.deferred.empty()) lane.pending_subscribers = {};
   return true;
 }
 
@@ -261,6 +284,7 @@ bool LogApplier::execute_waiting_records(Lane& lane, std::size_t writer) {
 bool LogApplier::execute_deferred_records(std::span<Lane> lanes) {
   std::vector<LoggedRecord> records;
   for (const Lane& lane : lanes) records.insert(records.end(), lane.deferred.begin(), lane.deferred.end());
+  if (records.empty()) return true;
   // The records of a batch keep the order of the log, which is mostly the recorded one.
   std::ranges::sort(records, {}, [](const LoggedRecord& record) {
     return std::pair(record.batch.get_value(), record.view.get_bytes().data());
@@ -271,13 +295,9 @@ bool LogApplier::execute_deferred_records(std::span<Lane> lanes) {
 }
 
 bool LogApplier::is_slot_ready(const LoggedRecord& logged) const {
-  const nat::RowRecordHeader& header = logged.view.get_header();
-  const nat::SlotPart part = logged.view.get_slot_part();
-  if (header.parts.connection_change == nat::ConnectionChange::kInsert)
-    return logged.batch <= last_complete_batch_ + part.order;
-  const nat::Connection row = state_.connections.load(part.slot).row;
-  return (row.protocol != packet::Protocol::kNone) & (row.subscriber == header.subscriber) &
-         (row.sequence == part.order);
+  return logged.view.get_header().parts.connection_change == nat::ConnectionChange::kInsert
+             ? is_slot_reusable(logged, last_complete_batch_)
+             : logged.view.follows_row(state_.connections.load(logged.view.get_slot_part().slot).row);
 }
 
 bool LogApplier::is_ready(const LoggedRecord& logged) const {

@@ -1,6 +1,6 @@
 // Applies batches to a state in the recorded order, on any number of threads. It installs the policies of the
-// policy batches, and passes each state record to a function: one that runs its input (replayer.h), or one
-// that stores its rows (row_loader.h).
+// policy batches. Of a state record it stores the logged rows (plain_records.h, row_loader.h), or passes it
+// to a function that executes its input (replayer.h).
 //
 // Subscribers are divided among lanes, and a thread runs one lane at a time. A record runs when its
 // subscriber, its connection and the address of its pool access have reached the sequence numbers that it has
@@ -12,7 +12,7 @@
 #include <unordered_set>
 
 #include "nat/state/state.h"
-#include "recovery/record_prefetcher.h"
+#include "recovery/record_group.h"
 
 namespace ftnat::recovery {
 
@@ -27,9 +27,11 @@ using RecordFunction = bool (*)(nat::NatState& state, const LoggedRecord& record
 
 class LogApplier {
  public:
-  // apply_own_record gets the records with the state's rules ID. The rows of all others are stored.
-  LogApplier(nat::NatState& state, RecordFunction apply_own_record)
-      : state_(state), apply_own_record_(apply_own_record) {}
+  // Stores the rows of every record.
+  explicit LogApplier(nat::NatState& state) : state_(state) {}
+  // Of the groups of records with the state's rules ID, one in execution_interval goes to execute_record.
+  LogApplier(nat::NatState& state, RecordFunction execute_record, unsigned execution_interval)
+      : state_(state), execute_record_(execute_record), execution_interval_(execution_interval) {}
 
   // `batches` are consecutive and follow the state. Returns false if a record or a policy batch does not fit
   // the state, which is then unusable. Traffic counters are left to fold_counters().
@@ -37,7 +39,7 @@ class LogApplier {
   // Does the slow part of applying the policy batch that follows the state, and changes nothing that the
   // workers read. apply_batches() does it otherwise.
   void compile_policy(log::BatchView batch);
-  // The state records executed since construction.
+  // The state records applied since construction.
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
 
  private:
@@ -54,6 +56,8 @@ class LogApplier {
     // Their later batches are deferred too: a row's sequence number identifies a record only within its
     // batch.
     std::unordered_set<std::uint32_t> deferred_subscribers;
+    SubscriberFilter pending_subscribers;  // Those of `waiting` and `deferred`.
+    unsigned group_count = 0;              // Modulo execution_interval_.
   };
 
   bool apply_policy_batch(log::BatchView batch);
@@ -64,19 +68,21 @@ class LogApplier {
                                                 std::size_t thread_count) const;
   bool apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                    const ReplayOptions& options);
-  // Each of these four returns false if a record is invalid.
+  // Each of these five returns false if a record is invalid.
   bool divide_records(std::span<const log::BatchView> batches, std::size_t lane_count,
                       Division& division) const;
   bool execute_records(std::span<LoggedRecord> records, Lane& lane, std::size_t writer);
+  bool execute_group(const RecordGroup& group, Lane& lane, std::size_t writer);
   bool execute_waiting_records(Lane& lane, std::size_t writer);
   bool execute_deferred_records(std::span<Lane> lanes);
   [[nodiscard]] bool is_slot_ready(const LoggedRecord& logged) const;
   [[nodiscard]] bool is_ready(const LoggedRecord& logged) const;
 
   nat::NatState& state_;
-  const RecordFunction apply_own_record_;
-  RecordFunction apply_record_ = nullptr;  // For the present round.
-  BatchIndex last_complete_batch_ = 0;     // As every lane may assume.
+  const RecordFunction execute_record_ = nullptr;
+  const unsigned execution_interval_ = 1;
+  bool may_execute_ = false;            // The records of the present round.
+  BatchIndex last_complete_batch_ = 0;  // As every lane may assume.
   std::vector<Division> divisions_;
   std::vector<Lane> lanes_;
   LogPosition compiled_position_;

@@ -1,79 +1,61 @@
 #include "recovery/record_prefetcher.h"
 
-#include "base/errors.h"
-#include "nat/state/state.h"
-
 namespace ftnat::recovery {
 namespace {
-
-// The records of one kind, so that the loops over them have no unpredictable branch.
-class RecordSelection {
- public:
-  void add_record(const LoggedRecord& record, bool is_selected) {
-    records_[count_] = &record;
-    count_ += is_selected ? 1 : 0;
-  }
-  [[nodiscard]] std::span<const LoggedRecord* const> get_records() const { return {records_.data(), count_}; }
-
- private:
-  std::uint32_t count_ = 0;
-  std::array<const LoggedRecord*, nat::kPrefetchGroupSize> records_;
-};
 
 // Each level reads the lines that the level before it has fetched for the whole group.
 class GroupPrefetcher {
  public:
-  GroupPrefetcher(const nat::NatState& state, std::span<const LoggedRecord> records) : state_(state) {
-    for (const LoggedRecord& record : records) {
-      const nat::RowRecordHeader& header = record.view.get_header();
-      const nat::ConnectionChange change = header.parts.connection_change;
-      list_.add_write(state.subscribers.locate(header.subscriber), !record.view.is_ordered_by_row());
-      if (header.has_slot) {
-        list_.add_write(state.connections.locate(record.view.get_slot_part().slot));
-      } else if (change != nat::ConnectionChange::kNone) [[unlikely]] {
-        list_.add_read(index_.locate(index_.compute_hash(record.view.get_key(state.get_numbering()))));
-      }
-      insertions_.add_record(record, change == nat::ConnectionChange::kInsert);
-      removals_.add_record(record, (change == nat::ConnectionChange::kRemove) & (header.has_slot != 0));
-      pool_changes_.add_record(record, (header.parts.has_pool_access | header.parts.has_reservations |
-                                        header.parts.has_blocks) != 0);
-    }
-  }
+  GroupPrefetcher(const nat::NatState& state, const RecordGroup& group) : state_(state), group_(group) {}
 
   // The lines that the records name.
   void prefetch_named_lines() {
-    for (const LoggedRecord* record : insertions_.get_records()) {
-      const nat::Connection connection = record->view.get_inserted_keys(state_.get_numbering());
+    group_.visit_records(group_.with_slot, [&](const LoggedRecord& record) {
+      list_.add_write(state_.connections.locate(record.view.get_slot_part().slot));
+    });
+    group_.visit_records(group_.all & ~group_.ordered_by_row, [&](const LoggedRecord& record) {
+      list_.add_write(state_.subscribers.locate(record.view.get_header().subscriber));
+    });
+    group_.visit_records(
+        (group_.updates | group_.removals) & ~group_.with_slot, [&](const LoggedRecord& record) {
+          list_.add_read(index_.locate(index_.compute_hash(record.view.get_key(state_.get_numbering()))));
+        });
+    group_.visit_records(group_.insertions, [&](const LoggedRecord& record) {
+      const nat::Connection connection = record.view.get_inserted_keys(state_.get_numbering());
       for (const Side side : {Side::kInside, Side::kOutside}) {
         hashes_[hash_count_] = index_.compute_hash(connection.get_key(side));
         list_.add_write(index_.locate(hashes_[hash_count_++]));
       }
       state_.add_mapping_prefetches(connection, list_);
-    }
-    for (const LoggedRecord* record : pool_changes_.get_records()) add_pool_prefetches(record->view);
+    });
+    group_.visit_records(group_.pool_changes,
+                         [&](const LoggedRecord& record) { add_pool_prefetches(record.view); });
     list_.issue();
   }
 
-  void prefetch_links() {
+  void prefetch_links(bool is_executed) {
     for (const std::uint64_t hash : std::span(hashes_).first(hash_count_)) {
       if (const void* bucket = index_.locate_spill(hash)) list_.add_write(bucket);
     }
-    for (const LoggedRecord* record : pool_changes_.get_records()) {
-      const nat::RowRecordHeader& header = record->view.get_header();
-      if (!header.parts.has_reservations) continue;
+    group_.visit_records(is_executed ? group_.pool_changes : 0, [&](const LoggedRecord& record) {
+      const nat::RowRecordHeader& header = record.view.get_header();
+      if (!header.parts.has_reservations) return;
       state_.add_open_block_prefetches(header.subscriber, list_);
       state_.add_second_set_prefetches(header.subscriber, list_);
-    }
-    for (const LoggedRecord* record : insertions_.get_records()) {
-      const std::uint32_t subscriber = record->view.get_header().subscriber;
-      list_.add_write(state_.subscriber_details.locate(subscriber), state_.may_need_details(subscriber));
-    }
-    for (const LoggedRecord* record : removals_.get_records()) {
-      const nat::Connection connection = state_.connections.load(record->view.get_slot_part().slot).row;
+    });
+    group_.visit_records(group_.insertions, [&](const LoggedRecord& record) {
+      const nat::RowRecordHeader& header = record.view.get_header();
+      const std::uint64_t bits = state_.subscribers.load(header.subscriber).row.first_set.bits;
+      list_.add_write(state_.subscriber_details.locate(header.subscriber),
+                      is_executed ? state_.may_need_details(header.subscriber)
+                                  : ((bits & (bits - 1)) == 0) | (header.parts.rate_arrival_mask != 0));
+    });
+    group_.visit_records(group_.removals & group_.with_slot, [&](const LoggedRecord& record) {
+      const nat::Connection connection = state_.connections.load(record.view.get_slot_part().slot).row;
       const std::uint32_t block = state_.add_link_prefetches(connection, list_);
-      if (record->view.get_header().parts.has_blocks && block != nat::kNoIndex)
+      if (record.view.get_header().parts.has_blocks && block != nat::kNoIndex)
         state_.pool.quarantines.add_prefetches(block, list_);
-    }
+    });
     list_.issue();
   }
 
@@ -92,22 +74,20 @@ class GroupPrefetcher {
   }
 
   const nat::NatState& state_;
+  const RecordGroup& group_;
   const nat::FlowIndex& index_ = state_.flow_index;
   PrefetchList list_;
-  RecordSelection insertions_;
-  RecordSelection removals_;
-  RecordSelection pool_changes_;
   std::array<std::uint64_t, 2 * nat::kPrefetchGroupSize> hashes_;  // Two for each insertion.
   std::size_t hash_count_ = 0;
 };
 
 }  // namespace
 
-[[gnu::flatten]] void prefetch_records(const nat::NatState& state, std::span<const LoggedRecord> records) {
-  FTNAT_ASSERT(records.size() <= nat::kPrefetchGroupSize);
-  GroupPrefetcher prefetcher(state, records);
+[[gnu::flatten]] void prefetch_records(const nat::NatState& state, const RecordGroup& group,
+                                       bool is_executed) {
+  GroupPrefetcher prefetcher(state, group);
   prefetcher.prefetch_named_lines();
-  prefetcher.prefetch_links();
+  prefetcher.prefetch_links(is_executed);
 }
 
 }  // namespace ftnat::recovery

@@ -2,16 +2,11 @@
 // says which slot its connection has and which port it takes, so nothing has to be predicted.
 #pragma once
 
-#include "nat/state/row_record.h"
+#include "recovery/record_group.h"
 
 namespace ftnat::recovery {
 
-struct LoggedRecord {
-  nat::RowRecordView view;  // Its subscriber and its slot are in range.
-  BatchIndex batch = 0;
-};
-
-// There are at most nat::kPrefetchGroupSize records. It reads without locks.
-void prefetch_records(const nat::NatState& state, std::span<const LoggedRecord> records);
+// Reads without locks. If is_executed, it adds what the rules read to choose the logged results.
+void prefetch_records(const nat::NatState& state, const RecordGroup& group, bool is_executed);
 
 }  // namespace ftnat::recovery

@@ -6,6 +6,9 @@
 namespace ftnat::recovery {
 namespace {
 
+// Of the groups of records. It is prime, so that no periodic load escapes the sample.
+constexpr unsigned kSampleInterval = 127;
+
 bool has_logged_result(const LoggedRecord& logged, Bytes result) {
   const Bytes expected = logged.view.get_bytes();
   return result.size() == expected.size() && std::memcmp(result.data(), expected.data(), result.size()) == 0;
@@ -29,7 +32,8 @@ bool replay_record(nat::NatState& state, const LoggedRecord& logged, std::size_t
 
 }  // namespace
 
-Replayer::Replayer(nat::NatState& state) : applier_(state, replay_record) {}
+Replayer::Replayer(nat::NatState& state, ReplayMode mode)
+    : applier_(state, replay_record, mode == ReplayMode::kApply ? kSampleInterval : 1) {}
 
 bool Replayer::replay(std::span<const log::BatchView> batches, const ReplayOptions& options) {
   return applier_.apply_batches(batches, options);

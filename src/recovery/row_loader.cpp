@@ -42,8 +42,7 @@ bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& cha
   if (changes.connection_change != nat::ConnectionChange::kInsert)
     return connection.subscriber == changes.subscriber_index &&
            nat::is_same_flow(changes.old_connection, connection);
-  return nat::can_link_connection(state, connection, taken_block) &&
-         state.find_connection(connection.get_key(Side::kInside)).slot == nat::kNoSlot;
+  return nat::can_insert_connection(state, connection, taken_block);
 }
 
 }  // namespace

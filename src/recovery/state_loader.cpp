@@ -3,7 +3,6 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "recovery/counter_folder.h"
-#include "recovery/row_loader.h"
 #include "recovery/snapshot_loader.h"
 #include "recovery/state_copy.h"
 #include "recovery/state_files.h"
@@ -172,7 +171,7 @@ class StateLoader {
 
   // Advances `end`. Returns false if a batch does not fit the rows before it.
   bool load_log(nat::NatState& state, StatePosition& end) {
-    LogApplier applier(state, load_row_record);
+    LogApplier applier(state);
     bool is_consistent = true;
     const auto load_file = [&](Bytes bytes) {
       LogPosition predecessor = end.position;

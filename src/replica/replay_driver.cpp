@@ -45,7 +45,9 @@ ReplayDriver::ReplayDriver(nat::NatState& rows, const log::BatchLog& log, Replic
       dispatcher_(dispatcher),
       clock_(clock),
       options_(std::move(options)),
-      replayer_(rows) {
+      replayer_(rows, options_.standby == config::Standby::kHot && options_.replay == config::Replay::kApply
+                          ? recovery::ReplayMode::kApply
+                          : recovery::ReplayMode::kExecute) {
   if (options_.standby == config::Standby::kHot) stay_hot_until(std::numeric_limits<MonotonicNs>::max());
 }
 

@@ -19,6 +19,7 @@ class ReplayDriver final : public Task {
  public:
   struct Options {
     config::Standby standby = config::Standby::kHot;
+    config::Replay replay = config::Replay::kApply;  // A cold replica always executes.
     recovery::ReplayOptions takeover_replay;    // On the workers' CPUs, which are idle on a cold replica.
     recovery::ReplayOptions background_replay;  // On the task's own CPUs.
     // The CPU time of the thread that runs the task. Any thread calls it.

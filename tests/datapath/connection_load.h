@@ -180,7 +180,7 @@ class ConnectionLoad {
   BatchIndex replayed_batch_ = 0;
 
  public:
-  recovery::Replayer replayer{replica_};
+  recovery::Replayer replayer{replica_, recovery::ReplayMode::kApply};
   bool has_failed = false;
 };
 

@@ -5,7 +5,6 @@
 #include "nat/policy/policy_change.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
-#include "recovery/row_loader.h"
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/discarding_queue.h"
 #include "tests/datapath/worker_node.h"
@@ -211,7 +210,7 @@ void load_record(benchmark::State& benchmark_state) {
   const Fixture& fixture = get_fixture();
   nat::NatState state(fixture.state.layout, 1);
   prefault_state(state, fixture.state.get_policy());
-  recovery::LogApplier applier(state, recovery::load_row_record);
+  recovery::LogApplier applier(state);
   const auto batches = fixture.get_batches(0, fixture.last_opening_batch);
   while (benchmark_state.KeepRunning()) {
     if (!applier.apply_batches(batches)) benchmark_state.SkipWithError("a record was refused");

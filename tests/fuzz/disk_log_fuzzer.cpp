@@ -43,7 +43,7 @@ void edit_batches(Batches& batches, Bytes edits) {
 
 void load_batches(const Batches& batches) {
   nat::NatState state(get_layout(), 1);
-  recovery::LogApplier applier(state, recovery::load_row_record);
+  recovery::LogApplier applier(state);
   for (const auto& bytes : batches) {
     const auto batch = log::BatchView::parse(bytes);
     if (!batch) return;

@@ -218,6 +218,20 @@ TEST_F(RowLoaderTest, RefusesASecondInsideEndpointForAPort) {
   EXPECT_FALSE(load_changes(create_insertion(1, 1)));
 }
 
+TEST_F(RowLoaderTest, RefusesToTakeAPortFromReservationsThatLackIt) {
+  nat::RowChanges reservation{.subscriber_index = 0, .changes_reservations = true};
+  reservation.reservations.sets[0].bits = 0b11000;
+  ASSERT_TRUE(load_changes(reservation));
+  for (const std::uint16_t offset : {2, 3}) {
+    nat::RowChanges changes = create_insertion(0, offset);
+    changes.connection.local_ports[1] += offset;
+    changes.changes_reservations = true;
+    changes.old_reservations.sets[0].bits = 0b10000 | 1U << offset;
+    changes.reservations.sets[0].bits = 0b10000;
+    EXPECT_EQ(load_changes(changes), offset == 3);
+  }
+}
+
 TEST_F(RowLoaderTest, RefusesToTakeOrReturnABlockThatIsInUse) {
   EXPECT_FALSE(load_changes({.subscriber_index = 1}, 2));
   EXPECT_FALSE(load_changes({.subscriber_index = 0}, 0));

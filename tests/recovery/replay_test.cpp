@@ -7,6 +7,7 @@
 #include "recovery/replayer.h"
 #include "tests/mutants/mutant_switch.h"
 #include "tests/recovery/concurrent_nat.h"
+#include "tests/recovery/random_primary.h"
 #include "tests/recovery/record_parts.h"
 #include "tests/recovery/store_writer.h"
 
@@ -72,6 +73,10 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
       fold_counters(replica.counters, log);
       EXPECT_EQ(count_packets(replica), primary_.passed_count);
 
+      nat::NatState applier(primary_.state.layout, ConcurrentNat::kWorkerCount);
+      ASSERT_TRUE(Replayer(applier, ReplayMode::kApply).replay(log, {.thread_count = thread_count}));
+      EXPECT_EQ(applier.compute_digest(), primary_.state.compute_digest()) << thread_count << " threads";
+
       nat::NatState restarted(primary_.state.layout, ConcurrentNat::kWorkerCount);
       ASSERT_TRUE(load_disk_batches(restarted, log, {.thread_count = thread_count}));
       EXPECT_EQ(restarted.compute_digest(), primary_.state.compute_digest()) << thread_count << " threads";
@@ -88,8 +93,46 @@ TEST_P(ReplayTest, FailsOrGivesAnotherDigestIfTheOrderIsIgnored) {
 
 TEST_P(ReplayTest, FailsIfASlotsReuseDoesNotWaitForItsRemoval) {
   const mutants::ScopedMutant mutant("reuse_slot_before_removal");
-  nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
-  EXPECT_FALSE(Replayer(replica).replay(batches_, {.uses_idle_workers = true}));
+  for (const ReplayMode mode : {ReplayMode::kExecute, ReplayMode::kApply}) {
+    nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
+    EXPECT_FALSE(Replayer(replica, mode).replay(batches_, {.uses_idle_workers = true}));
+  }
+}
+
+// A later batch would make a new primary's connections wait for the disks, and an earlier one not wait.
+// Returns the number of sets that are older than their subscriber's last change.
+std::size_t compare_reservation_batches(const nat::NatState& primary, const nat::NatState& replica) {
+  std::size_t older_set_count = 0;
+  for (std::uint32_t subscriber = 0; subscriber < replica.get_numbering().get_count(); ++subscriber) {
+    const auto [expected, batch] = primary.load_reservations(subscriber);
+    const nat::Reservations applied = replica.load_reservations(subscriber).row;
+    EXPECT_EQ(applied.unsynced_batch, expected.unsynced_batch);
+    for (const std::size_t index : {0, 1}) {
+      EXPECT_EQ(applied.sets[index].batch_low_bits, expected.sets[index].batch_low_bits);
+      older_set_count +=
+          expected.sets[index].bits != 0 && expected.sets[index].get_batch(batch) < batch ? 1 : 0;
+    }
+  }
+  return older_set_count;
+}
+
+TEST(AppliedRows, EqualThePrimarysThroughReloadsAndRecoveries) {
+  std::size_t older_set_count = 0;
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    RandomPrimary primary(
+        RandomPrimary::create_layout(seed % 2 == 0 ? 64 : 2500, static_cast<nat::Filtering>(seed % 3)), seed);
+    nat::NatState replica(primary.state.layout, 1);
+    Replayer replayer(replica, ReplayMode::kApply);
+    std::vector batches{primary.log.get_batch(1)};
+    for (std::uint64_t step = 0; step < 300; ++step) {
+      primary.run_step([&](log::BatchView batch) { batches.push_back(batch); });
+      if (step % (1 + seed % 4) != 0) continue;
+      ASSERT_TRUE(replayer.replay(std::exchange(batches, {}))) << seed;
+      ASSERT_EQ(replica.compute_digest(), primary.state.compute_digest()) << seed;
+      older_set_count += compare_reservation_batches(primary.state, replica);
+    }
+  }
+  EXPECT_GT(older_set_count, 1000U);
 }
 
 TEST_P(ReplayTest, StoresTheLoggedRowsOfOtherRules) {
@@ -138,6 +181,8 @@ TEST_P(ReplayTest, ReportsADecisionThatDiffersFromTheLog) {
   batches_[0] = log::BatchView(barrier.data());
   nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
   EXPECT_FALSE(Replayer(replica).replay(batches_, {.thread_count = 4}));
+  nat::NatState applier(primary_.state.layout, ConcurrentNat::kWorkerCount);
+  EXPECT_FALSE(Replayer(applier, ReplayMode::kApply).replay(batches_));  // By its sample.
 }
 
 INSTANTIATE_TEST_SUITE_P(Concurrent, ReplayTest,

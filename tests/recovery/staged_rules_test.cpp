@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "nat/policy/policy_change.h"
-#include "recovery/row_loader.h"
 #include "recovery/snapshot_diff.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/nat/large_rules.h"
@@ -43,7 +42,7 @@ class StagedRulesTest : public testing::Test {
   bool replay_batches(nat::NatState& state, std::size_t begin, std::size_t end) const {
     std::vector<log::BatchView> views;
     for (std::size_t index = begin; index < end; ++index) views.emplace_back(batches_[index].data());
-    return LogApplier(state, load_row_record).apply_batches(views);
+    return LogApplier(state).apply_batches(views);
   }
 
   void expect_rules_after(nat::NatState& state, std::size_t begin) const {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "recovery/disk_store.h"
-#include "recovery/row_loader.h"
 #include "tests/recovery/concurrent_nat.h"
 
 namespace ftnat {
@@ -35,7 +34,7 @@ inline bool load_disk_batches(nat::NatState& state, std::span<const log::BatchVi
     nat::append_disk_batch(batch, buffers.emplace_back());
     stored_batches.push_back(log::BatchView::parse(buffers.back()).value());
   }
-  return recovery::LogApplier(state, recovery::load_row_record).apply_batches(stored_batches, options);
+  return recovery::LogApplier(state).apply_batches(stored_batches, options);
 }
 
 }  // namespace ftnat

@@ -17,6 +17,7 @@ config::Config create_config(const WorldSettings& settings) {
                       .output_commit = settings.holds_all_packets ? config::OutputCommit::kAll
                                                                   : config::OutputCommit::kDependency,
                       .standby = settings.max_replay_ns == 0 ? config::Standby::kHot : config::Standby::kCold,
+                      .replay = settings.executes_records ? config::Replay::kExecute : config::Replay::kApply,
                       .lease_ms = settings.election_timeout_ms,
                       .worker_stall_timeout_ms = kWorkerStallTimeoutNs / kMillisecondNs,
                       .cold_snapshot_interval_ms = 200,

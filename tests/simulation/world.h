@@ -39,7 +39,8 @@ struct WorldSettings {
   SteeringMode steering = SteeringMode::kPrimary;
   std::uint32_t stray_percent = 0;  // Of the packets, which go to any node.
   nat::Filtering filtering = nat::Filtering::kAddressAndPortDependent;
-  bool has_mixed_rules = false;  // Node 0 has another rules ID, as during an upgrade.
+  bool has_mixed_rules = false;   // Node 0 has another rules ID, as during an upgrade.
+  bool executes_records = false;  // replay = "execute"
   bool has_drift = false;
   bool is_fence_visible = true;  // False: a node reads the fence's epoch only at its start.
   bool waits_for_disk = false;

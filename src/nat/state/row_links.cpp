@@ -3,23 +3,6 @@
 namespace ftnat::nat {
 namespace {
 
-// Whether the connection's external endpoint is its inside endpoint's, and no other's (P3).
-bool has_valid_mapping(const NatState& state, const Connection& connection, std::uint32_t taken_block) {
-  const Endpoint inside = connection.get_local_endpoint(Side::kInside);
-  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
-  if (connection.has_flag(Connection::kExempt)) return external == inside;
-  const StaticMapping* mapping =
-      state.get_policy().find_static_mapping(Side::kInside, connection.protocol, inside);
-  if (mapping != nullptr || connection.has_flag(Connection::kStatic)) {
-    return mapping != nullptr && connection.has_flag(Connection::kStatic) && mapping->external == external;
-  }
-  if (const auto existing = state.mappings.find(get_mapping_key(connection))) return *existing == external;
-  const std::uint32_t block = state.pool.find_block(state.get_policy(), external);
-  return block != kNoIndex &&
-         (block == taken_block || state.pool.get_owner(block) == connection.subscriber) &&
-         !state.pool.is_port_used(block, external.port);
-}
-
 // Returns false if the block is reserved for a static mapping.
 bool call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t subscriber,
                            void (PortPool::*function)(SubscriberUsage&, std::uint32_t)) {
@@ -33,25 +16,6 @@ bool call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t s
 }
 
 }  // namespace
-
-bool is_supported_row(const Connection& row) {
-  return row.kind == ConnectionKind::kFlow && !row.has_flag(Connection::kExtended) && row.class_index == 0 &&
-         row.filtering == 0 && row.spare == 0;
-}
-
-bool is_same_flow(const Connection& left, const Connection& right) {
-  constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
-  return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
-         left.subscriber == right.subscriber && left.kind == right.kind &&
-         ((left.flags ^ right.flags) & kMappingFlags) == 0;
-}
-
-bool can_link_connection(const NatState& state, const Connection& connection, std::uint32_t taken_block) {
-  return packet::is_translated_protocol(connection.protocol) &&
-         state.subscribers.get_derived(connection.subscriber).connection_count.get() <
-             kMaxConnectionsPerSubscriber &&
-         has_valid_mapping(state, connection, taken_block);
-}
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
   if (before.owner == 0 || before.owner == after.owner) return true;

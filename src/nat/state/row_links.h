@@ -25,13 +25,54 @@ bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, 
 inline void add_row_prefetches(const NatState&, const QuarantineRow&, const QuarantineRow&, PrefetchList&) {}
 
 // False if it has a value that docs/disk-format.md reserves for a later format level.
-bool is_supported_row(const Connection& row);
+inline bool is_supported_row(const Connection& row) {
+  return row.kind == ConnectionKind::kFlow && !row.has_flag(Connection::kExtended) && row.class_index == 0 &&
+         row.filtering == 0 && row.spare == 0;
+}
+
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
-bool is_same_flow(const Connection& left, const Connection& right);
+inline bool is_same_flow(const Connection& left, const Connection& right) {
+  constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
+  return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
+         left.subscriber == right.subscriber && left.kind == right.kind &&
+         ((left.flags ^ right.flags) & kMappingFlags) == 0;
+}
+
+// Whether the connection's external endpoint is its inside endpoint's, and no other's (P3).
+inline bool has_valid_mapping(const NatState& state, const Connection& connection,
+                              std::uint32_t taken_block) {
+  const Endpoint inside = connection.get_local_endpoint(Side::kInside);
+  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
+  if (connection.has_flag(Connection::kExempt)) return external == inside;
+  const StaticMapping* mapping =
+      state.get_policy().find_static_mapping(Side::kInside, connection.protocol, inside);
+  if (mapping != nullptr || connection.has_flag(Connection::kStatic)) {
+    return mapping != nullptr && connection.has_flag(Connection::kStatic) && mapping->external == external;
+  }
+  if (const auto existing = state.mappings.find(get_mapping_key(connection))) return *existing == external;
+  const std::uint32_t block = state.pool.find_block(state.get_policy(), external);
+  return block != kNoIndex &&
+         (block == taken_block || state.pool.get_owner(block) == connection.subscriber) &&
+         !state.pool.is_port_used(block, external.port);
+}
+
 // Whether a new connection agrees with the other rows of its subscriber, whose lock the caller holds. The
 // subscriber is about to own taken_block too.
-bool can_link_connection(const NatState& state, const Connection& connection,
-                         std::uint32_t taken_block = kNoIndex);
+inline bool can_link_connection(const NatState& state, const Connection& connection,
+                                std::uint32_t taken_block = kNoIndex) {
+  return packet::is_translated_protocol(connection.protocol) &&
+         state.subscribers.get_derived(connection.subscriber).connection_count.get() <
+             kMaxConnectionsPerSubscriber &&
+         has_valid_mapping(state, connection, taken_block);
+}
+
+// The same for one that a record inserts: no other connection has its key either.
+inline bool can_insert_connection(const NatState& state, const Connection& connection,
+                                  std::uint32_t taken_block = kNoIndex) {
+  return can_link_connection(state, connection, taken_block) &&
+         state.find_connection(connection.get_key(Side::kInside)).slot == kNoSlot;
+}
+
 bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after);
 bool link_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after);
 void add_row_prefetches(const NatState& state, const Connection& row, const Connection& other,

@@ -82,6 +82,8 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   std::uint32_t has_slot : 1;          // Every record with a connection has, since format version 5.
   std::uint32_t subscriber_sequence;   // The subscriber's sequence number before the record.
 
+  // Which of the eight 32-bit words from the row's deadline are stored.
+  [[nodiscard]] unsigned get_word_mask() const { return parts.connection_word_mask | added_word_mask << 6; }
   [[nodiscard]] bool has_key() const {
     return has_whole_key() | ((parts.connection_change != ConnectionChange::kNone) & !has_slot);
   }
@@ -152,6 +154,23 @@ class RowRecordView {
     return load_unaligned<SlotPart>(data_ + get_header().get_slot_offset());
   }
 
+  // Only with has_slot: whether the record is the next one of the connection in `row`.
+  [[nodiscard]] bool follows_row(const Connection& row) const {
+    return (row.protocol != packet::Protocol::kNone) & (row.subscriber == get_header().subscriber) &
+           (row.sequence == get_slot_part().order);
+  }
+  // Whether it has a pool access, blocks or whole reservations.
+  [[nodiscard]] bool changes_pool() const {
+    return has_any_part({.has_pool_access = 1, .has_reservations = 1, .has_blocks = 1});
+  }
+  // See recovery/plain_records.h.
+  [[nodiscard]] bool is_plain() const {
+    const bool is_insertion = get_header().parts.connection_change == ConnectionChange::kInsert;
+    return !changes_pool() &&
+           !has_any_part(
+               {.has_paired_address = 1, .rate_arrival_mask = 3, .takes_reserved_port = !is_insertion});
+  }
+
   // The rest need a subscriber and a slot that are in range, and the first two has_key().
   // The key on the input's side.
   [[nodiscard]] packet::FlowKey get_key(const AddressRanges& numbering) const;
@@ -165,6 +184,9 @@ class RowRecordView {
  private:
   explicit RowRecordView(const std::uint8_t* data) : data_(data) {}
 
+  [[nodiscard]] bool has_any_part(RowRecordParts parts) const {
+    return (std::bit_cast<std::uint16_t>(get_header().parts) & std::bit_cast<std::uint16_t>(parts)) != 0;
+  }
   bool decode_connection(const NatState& state, RowChanges& changes) const;
 
   const std::uint8_t* data_ = nullptr;

@@ -10,6 +10,19 @@ Reservations get_row(const StoredReservations& stored) {
           .has_reported_spare_blocks = stored.has_reported_spare_blocks};
 }
 
+// A set whose ports were all reserved before keeps its batch, so that they need not wait for the disks again.
+void keep_old_batches(RowChanges& changes) {
+  for (ReservedPorts& set : changes.reservations.sets) {
+    const auto& old_sets = changes.old_reservations.sets;
+    const auto* old_set = std::ranges::find_if(old_sets, [&set](const ReservedPorts& candidate) {
+      return candidate.group == set.group && (set.bits & ~candidate.bits) == 0;
+    });
+    if (set.bits == 0 || old_set == old_sets.end()) return;
+    set.batch_low_bits = old_set->batch_low_bits;
+    ++changes.first_new_set;
+  }
+}
+
 class PartReader {
  public:
   explicit PartReader(Bytes bytes) : rest_(bytes) {}
@@ -59,23 +72,19 @@ bool RowRecordView::decode_connection(const NatState& state, RowChanges& changes
 
 bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) const {
   const RowRecordHeader& header = get_header();
-  PartReader reader(get_bytes().subspan(header.get_key_end_offset()));
   Connection& connection = changes.connection;
   changes.connection_change = header.parts.connection_change;
   if (changes.connection_change != ConnectionChange::kNone && !decode_connection(state, changes))
     return false;
-  auto words = load_unaligned<ConnectionWords>(locate_words(connection));
-  reader.read_differences(header.parts.connection_word_mask | header.added_word_mask << kFirstAddedWord,
-                          words);
-  std::memcpy(reinterpret_cast<std::uint8_t*>(&connection) + kConnectionWordsOffset, &words, sizeof words);
+  const std::size_t word_bytes = count_word_bytes(header.get_word_mask());
+  if (header.get_key_end_offset() + word_bytes > get_bytes().size()) return false;
+  read_connection_words(data_ + header.get_key_end_offset(), header.get_word_mask(), connection);
+  PartReader reader(get_bytes().subspan(header.get_key_end_offset() + word_bytes));
 
   changes.subscriber_index = header.subscriber;
   if (changes.is_ordered_by_row) {
-    const RowRecordParts expected_parts{.connection_change = ConnectionChange::kUpdate,
-                                        .has_outside_key = header.parts.has_outside_key,
-                                        .connection_word_mask = header.parts.connection_word_mask};
-    return std::memcmp(&header.parts, &expected_parts, sizeof expected_parts) == 0 &&
-           connection.flags == changes.old_connection.flags && !reader.has_overrun();
+    return changes.connection_change == ConnectionChange::kUpdate && is_plain() &&
+           connection.flags == changes.old_connection.flags;
   }
   changes.subscriber = changes.old_subscriber = state.subscribers.load(header.subscriber).row;
   changes.subscriber.sequence = header.subscriber_sequence + 1;
@@ -86,21 +95,23 @@ bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) c
     reader.read_differences(header.parts.rate_arrival_mask, changes.rate_arrivals_us);
   }
 
+  // The flag is younger than the records without a slot.
+  changes.has_unsynced_port = changes.connection_change == ConnectionChange::kInsert &&
+                              (connection.has_flag(Connection::kWaitsForDisk) || !header.has_slot);
+  const std::uint64_t first_bits = changes.subscriber.first_set.bits;
   if (header.has_slot && header.parts.takes_reserved_port && !header.parts.has_reservations &&
-      std::popcount(changes.subscriber.first_set.bits) > 1) {
+      (first_bits & (first_bits - 1)) != 0) {
     changes.load_first_set();
-    changes.has_unsynced_port = connection.has_flag(Connection::kWaitsForDisk);
-    changes.reservations =
-        remove_reserved_port(changes.reservations, connection.get_local_endpoint(Side::kOutside).port,
-                             state.layout.port_block_size);
+    if (!take_port_from_first_set(state, connection, changes.reservations.sets[0])) return false;
   } else if (header.parts.takes_reserved_port || header.parts.has_reservations) {
-    changes.changes_reservations = changes.has_unsynced_port = true;
+    changes.changes_reservations = true;
     changes.old_reservations = state.load_reservations(header.subscriber).row;
     changes.reservations = header.parts.has_reservations
                                ? get_row(reader.read_part<StoredReservations>())
                                : remove_reserved_port(changes.old_reservations,
                                                       connection.get_local_endpoint(Side::kOutside).port,
                                                       state.layout.port_block_size);
+    keep_old_batches(changes);
   }
   for (bool has_next = header.parts.has_blocks; has_next;) {
     if (changes.block_count == changes.blocks.size()) return false;
