@@ -1,83 +1,86 @@
-# Prometheus alert rules. They expect the three nodes of a group to share one `job` that starts with "ftnat".
+# Prometheus alert rules. They expect the three nodes of a group, or all slots of a fleet, to share one `job` that starts
+# with "ftnat". A fleet's targets need the label `fleet`, since an empty slot does not answer.
 groups:
   - name: ftnat
     rules:
       - alert: FtnatNotServing
-        expr: max by (job) (ftnat_forwarding) == 0 or max by (job) (up{job=~"ftnat.*"}) == 0
+        expr: >-
+          max by (job, shard) (ftnat_forwarding) == 0 or max by (job) (up{job=~"ftnat.*"}) == 0
+          or (max by (job, shard) (last_over_time(ftnat_forwarding{shard!=""}[15m])) unless on (job, shard) ftnat_forwarding)
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "No node of {{ $labels.job }} forwards traffic. `ftnat status` gives the reason."
+          summary: "No node of {{ or $labels.shard $labels.job }} forwards traffic. `ftnat status` gives the reason."
       - alert: FtnatNodeDown
-        expr: up{job=~"ftnat.*"} == 0
+        expr: up{job=~"ftnat.*", fleet=""} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
       - alert: FtnatDegraded
-        expr: min by (job) (ftnat_protected) == 0 and max by (job) (ftnat_forwarding) == 1
+        expr: min by (job, shard) (ftnat_protected) == 0 and max by (job, shard) (ftnat_forwarding) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.job }} is not protected, so one more failure may stop it or lose data. See ftnat status."
+          summary: "{{ or $labels.shard $labels.job }} is not protected, so one more failure may stop it or lose data. See ftnat status."
       - alert: FtnatNodeLate
         expr: quantile_over_time(0.5, ftnat_health[5m]) < 3 and ftnat_forwarding == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The links or threads of {{ $labels.instance }} are often late, so traffic avoids it."
+          summary: "The links or threads of {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} are often late, so traffic avoids it."
       - alert: FtnatPoolNearlyFull
-        expr: max by (job) (last_over_time(ftnat_pool_used_blocks[2m]) / last_over_time(ftnat_pool_blocks[2m])) > 0.9
+        expr: max by (job, shard) (last_over_time(ftnat_pool_used_blocks[2m]) / last_over_time(ftnat_pool_blocks[2m])) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Over 90% of the port blocks of {{ $labels.job }} are in use. Add external prefixes."
+          summary: "Over 90% of the port blocks of {{ or $labels.shard $labels.job }} are in use. Add external prefixes."
       - alert: FtnatTableNearlyFull
-        expr: max by (job) (ftnat_table_entries / ftnat_table_capacity) > 0.9
+        expr: max by (job, shard) (ftnat_table_entries / ftnat_table_capacity) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The connection table of {{ $labels.job }} is over 90% full. Raise nat.max_connections."
+          summary: "The connection table of {{ or $labels.shard $labels.job }} is over 90% full. Raise nat.max_connections."
       - alert: FtnatCapacityDrops
         expr: >-
           rate(ftnat_dropped_packets_total{reason=~"pool_exhausted|address_exhausted|table_full|inbound_limit|overload|receive_overflow|log_full|hold_queue_full|disk_wait"}[5m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} drops packets: {{ $labels.reason }}."
+          summary: "{{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} drops packets: {{ $labels.reason }}."
       - alert: FtnatDiskFailing
         expr: ftnat_disk_failing == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot write its snapshots or its log."
+          summary: "{{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} cannot write its snapshots or its log."
       - alert: FtnatConfigMismatch
         expr: ftnat_config_mismatch == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The file of {{ $labels.instance }} differs from the rules in force. See `ftnat status` there."
+          summary: "The file of {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} differs from the rules in force. See `ftnat status` there."
       - alert: FtnatAuditIncomplete
         expr: ftnat_audit_gaps > 0 or rate(ftnat_audit_write_errors_total[2m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The audit trail on {{ $labels.instance }} has a gap or cannot be written."
+          summary: "The audit trail on {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} has a gap or cannot be written."
       - alert: FtnatClockWrong
         expr: abs(ftnat_wall_clock_offset_seconds) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The wall clock of {{ $labels.instance }} differs from those of its peers."
+          summary: "The wall clock of {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} differs from those of its peers."
       - alert: FtnatIpfixFailing
         expr: rate(ftnat_ipfix_errors_total[2m]) > 0 or rate(ftnat_ipfix_dropped_events_total[5m]) > 0
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot deliver events to an IPFIX collector."
+          summary: "{{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} cannot deliver events to an IPFIX collector."
       - alert: FtnatSyslogFailing
         expr: rate(ftnat_syslog_errors_total[2m]) > 0 or rate(ftnat_syslog_dropped_events_total[5m]) > 0
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot deliver events to a syslog collector."
+          summary: "{{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} cannot deliver events to a syslog collector."

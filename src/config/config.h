@@ -75,6 +75,7 @@ struct GatewayConfig {
 
 // [telemetry]
 struct TelemetryConfig {
+  std::string shard;  // A label of every metric. Empty: none.
   bool is_audit_enabled = true;
   double audit_retention_days = 180;
   std::vector<std::string> ipfix_collectors;  // Each is "host:port".

@@ -75,6 +75,7 @@ void bind_collectors(TomlTable& table, const std::string& format, std::vector<st
 }
 
 void bind_telemetry(TomlTable& table, TelemetryConfig& telemetry) {
+  if (!table.is_writing() || !telemetry.shard.empty()) table.bind("shard", telemetry.shard, make_name_type());
   table.bind_bool("audit", telemetry.is_audit_enabled);
   table.bind_number("audit_retention_days", telemetry.audit_retention_days, 0.00001, 36'500);
   bind_collectors(table, "ipfix", telemetry.ipfix_collectors, telemetry.ipfix_transport);

@@ -149,8 +149,8 @@ void bind_xdp_keys(TomlTable& table, port::XdpSettings& settings, bool is_used) 
   table.bind_enum("attachment", settings.attachment,
                   {{"segment", port::AttachmentKind::kSegment}, {"routed", port::AttachmentKind::kRouted}});
   const bool is_routed = settings.attachment == port::AttachmentKind::kRouted;
+  table.bind_integer("group_id", settings.group_id, 1, UINT8_MAX);
   if (!is_routed) {
-    table.bind_integer("group_id", settings.group_id, 1, UINT8_MAX);
     table.bind_list("vlans", settings.vlans, make_vlan_type());
     if (settings.vlans.empty() || settings.vlans.size() > port::kMaxVlanCount)
       table.reject("vlans", fmt::format("expected 1 to {} elements", port::kMaxVlanCount));

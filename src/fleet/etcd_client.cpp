@@ -131,16 +131,23 @@ json EtcdClient::post(const std::string& path, const json& request) {
 std::map<std::string, EtcdEntry> EtcdClient::read_range(const std::string& prefix, bool include_values) {
   std::string range_end = prefix;
   ++range_end.back();
-  const json reply = post("kv/range", {{"key", encode_base64(prefix)},
-                                       {"range_end", encode_base64(range_end)},
-                                       {"keys_only", !include_values}});
+  json request = {{"key", encode_base64(prefix)},
+                  {"range_end", encode_base64(range_end)},
+                  {"keys_only", !include_values},
+                  {"limit", kEtcdPageKeyCount}};
   std::map<std::string, EtcdEntry> entries;
-  for (const json& entry : reply.value("kvs", json::array())) {
-    entries[decode_base64(entry.at("key")).substr(prefix.size())] = {decode_base64(entry.value("value", "")),
-                                                                     get_integer(entry, "mod_revision"),
-                                                                     get_integer(entry, "lease")};
+  while (true) {
+    const json reply = post("kv/range", request);
+    for (const json& entry : reply.value("kvs", json::array())) {
+      entries[decode_base64(entry.at("key")).substr(prefix.size())] = {
+          decode_base64(entry.value("value", "")), get_integer(entry, "mod_revision"),
+          get_integer(entry, "lease")};
+    }
+    if (!reply.value("more", false)) return entries;
+    // Every page has the revision of the first one, so the result is one snapshot.
+    request.emplace("revision", reply.at("header").at("revision"));
+    request["key"] = encode_base64(decode_base64(reply.at("kvs").back().at("key")) + '\0');
   }
-  return entries;
 }
 
 bool EtcdClient::commit(const EtcdTransaction& transaction) {

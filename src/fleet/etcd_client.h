@@ -13,6 +13,8 @@ class Client;
 
 namespace ftnat::fleet {
 
+constexpr std::size_t kEtcdPageKeyCount = 128;  // Of one reply to a range request.
+
 // Not thread-safe. Stays with one random endpoint until it fails, then tries the others in turn. Every call
 // throws EtcdError if all fail. A repeated request is harmless: a transaction that already ran reports a
 // conflict.

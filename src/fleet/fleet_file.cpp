@@ -95,6 +95,10 @@ void bind_machine(config::TomlTable& table, Entry<Machine>& entry) {
   table.bind_integer("first_port", machine.first_port, 1, 65536 - machine.slot_count);
 }
 
+bool is_routed(const config::Config& config) {
+  return config.datapath.xdp.attachment == port::AttachmentKind::kRouted;
+}
+
 void bind_shard(config::TomlTable& table, Entry<Shard>& entry, const config::Config& defaults) {
   entry.table = &table;
   entry.value.config = defaults;
@@ -105,6 +109,8 @@ void bind_shard(config::TomlTable& table, Entry<Shard>& entry, const config::Con
   if (entry.value.vlan != 0) vlans = {{port::make_vlan_tag(port::kEtherTypeVlan, entry.value.vlan)}};
   const std::vector<port::VlanTags> expected_vlans = vlans;
   config::bind_group_keys(table, entry.value.config);
+  if (entry.value.vlan != 0 && is_routed(entry.value.config))
+    table.reject("vlan", "a routed shard has none; give its machines VLAN interfaces instead");
   if (entry.value.vlan != 0 && vlans != expected_vlans) {
     table.reject("datapath.xdp.vlans", "conflicts with the shard's vlan; set only one of them");
   }
@@ -116,8 +122,8 @@ void check_group_keys(config::TomlTable& table, const config::Config& config) {
   if (config.datapath.port == config::PortKind::kDpdk)
     table.reject("datapath.port",
                  R"(a fleet does not support "dpdk", since its members cannot share a device)");
-  if (config.datapath.xdp.attachment == port::AttachmentKind::kRouted)
-    table.reject("datapath.xdp.attachment", R"(a fleet needs "segment")");
+  if (!config.telemetry.shard.empty())
+    table.reject("telemetry.shard", "a fleet sets it to each shard's name");
   if (!config.replication.key_file.empty()) {
     table.reject("replication.key_file", "each shard's key is derived from fleet.key_file");
   }
@@ -174,7 +180,8 @@ void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
                  "shards that share subscriber addresses need different VLANs");
   check_disjoint(external, "nat.external_prefixes", "an external address belongs to one shard");
   check_disjoint(gateways, "tunnel.gateway", "each shard has its own gateway");
-  check_disjoint(group_ids, "datapath.xdp.group_id", "the switch filter has one fence for each group_id");
+  check_disjoint(group_ids, "datapath.xdp.group_id",
+                 "switch filters and routers tell the shards apart by it");
 }
 
 // A group answers ARP requests for its own addresses, and for its pool.
@@ -238,6 +245,15 @@ void check_slot_interfaces(const Entry<Machine>& machine) {
     machine.table->reject("slot",
                           "datapath.port = \"xdp\" needs its own inside_interface and outside_interface in "
                           "each [[machine.slot]]");
+  }
+}
+
+// A machine's routing daemon has one pair of tables, and any shard may be placed on any machine.
+void check_routed_machine(const Entry<Machine>& machine) {
+  if (machine.value.slot_count != 1) {
+    machine.table->reject("slot_count",
+                          fmt::format(R"(expected 1, since a shard has attachment = "routed"; found {})",
+                                      machine.value.slot_count));
   }
 }
 
@@ -360,6 +376,8 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
   fleet.machines = index_by_name(machines, kMaxMachineCount);
   fleet.shards = index_by_name(shards, kMaxShardCount);
   check_shard_overlaps(shards);
+  if (std::ranges::any_of(shards, [](const auto& shard) { return is_routed(shard.value.config); }))
+    std::ranges::for_each(machines, check_routed_machine);
   check_machines(root, machines, shards.size());
   if (std::ranges::any_of(shards, [](const auto& shard) {
         return shard.value.config.datapath.port == config::PortKind::kXdp;

@@ -14,6 +14,7 @@ config::Config make_group_config(const LocalSettings& local, const Fleet& fleet,
   config::Config config = fleet.shards.at(shard).config;
   config.path = fleet.path;
   config.replication.key_file = "ftnat.key";
+  config.telemetry.shard = shard;
   for (const MemberPlacement& member : placement.members) {
     const Machine& machine = fleet.machines.at(member.machine);
     const std::filesystem::path directory = local.data_directory / member.machine / shard;

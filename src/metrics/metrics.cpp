@@ -11,6 +11,8 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 // Each name gets the prefix "ftnat_". One that ends in "_total" is a counter, and any other a gauge.
 class MetricList {
  public:
+  explicit MetricList(std::string shard) : shard_(std::move(shard)) {}
+
   void add_value(const std::string& name, double value, const char* help, Labels labels = {}) {
     add_family(name, help);
     add_sample(value, std::move(labels));
@@ -34,9 +36,11 @@ class MetricList {
   void add_sample(double value, Labels labels) {
     prometheus::ClientMetric& sample = families_.back().metric.emplace_back();
     sample.label = std::move(labels);
+    if (!shard_.empty()) sample.label.push_back({"shard", shard_});
     sample.gauge.value = sample.counter.value = value;
   }
 
+  const std::string shard_;
   std::vector<prometheus::MetricFamily> families_;
 };
 
@@ -121,8 +125,8 @@ void add_replica_metrics(MetricList& list, const NodeStatus& status) {
 
 }  // namespace
 
-std::string format_metrics(const NodeStatus& status) {
-  MetricList list;
+std::string format_metrics(const NodeStatus& status, const std::string& shard) {
+  MetricList list(shard);
   add_role_metrics(list, status);
   add_state_metrics(list, status);
   add_packet_metrics(list, status);

@@ -9,14 +9,16 @@
 namespace ftnat::metrics {
 
 // The text exposition format. A metric whose member of `status` is empty is left out.
-std::string format_metrics(const NodeStatus& status);
+// Each sample has the label `shard`, unless that is empty.
+std::string format_metrics(const NodeStatus& status, const std::string& shard = {});
 
 // Serves /metrics and /health over HTTP. While the address is unavailable it logs that and keeps trying:
 // monitoring never keeps a node from starting.
 class MetricsServer {
  public:
   // `address` is "host:port". While get_status blocks, requests get status 503.
-  MetricsServer(const std::string& address, std::function<NodeStatus()> get_status);
+  MetricsServer(const std::string& address, std::function<NodeStatus()> get_status,
+                const std::string& shard = {});
 
  private:
   HttpServer server_;

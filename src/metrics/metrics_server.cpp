@@ -26,11 +26,13 @@ HttpResponse make_health_response(const NodeStatus& status) {
 
 }  // namespace
 
-MetricsServer::MetricsServer(const std::string& address, std::function<NodeStatus()> get_status)
+MetricsServer::MetricsServer(const std::string& address, std::function<NodeStatus()> get_status,
+                             const std::string& shard)
     : server_(
           address,
-          [get_status = std::move(get_status)](const std::string& path) -> HttpResponse {
-            if (path == "/metrics") return {kOk, "text/plain; version=0.0.4", format_metrics(get_status())};
+          [get_status = std::move(get_status), shard](const std::string& path) -> HttpResponse {
+            if (path == "/metrics")
+              return {kOk, "text/plain; version=0.0.4", format_metrics(get_status(), shard)};
             if (path == "/health") return make_health_response(get_status());
             return {.status = kNotFound};
           },

@@ -138,10 +138,13 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     open_admin_socket();
     if (!options.agent_socket.empty()) agent_server.emplace(options.agent_socket, handle_request);
     if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
-      metrics.emplace(address, [&commands, join_result] {
-        join_result.get();
-        return commands.get_status();
-      });
+      metrics.emplace(
+          address,
+          [&commands, join_result] {
+            join_result.get();
+            return commands.get_status();
+          },
+          config.telemetry.shard);
     }
     stop_watchdog = {};  // The join removes the clean stop.
     join_group();

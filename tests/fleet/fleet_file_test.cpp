@@ -57,6 +57,9 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
   const std::string xdp_segments =
       "datapath.xdp.inside = {interface = 'a', address = '10.0.0.1/24'}\n"
       "datapath.xdp.outside = {interface = 'b', address = '10.0.1.1/24'}\n";
+  const std::string routed_shard =
+      "datapath.port = 'xdp'\n"
+      "datapath.xdp = {attachment = 'routed', inside.interface = 'a', outside.interface = 'b'}\n";
   const std::vector<RejectedEdit> edits = {
       {"100.65.0.0/16", "100.64.128.0/17",
        ":19: shard[1].nat.inside_prefixes: 100.64.128.0/17 of shard south overlaps 100.64.0.0/16 of shard "
@@ -78,6 +81,9 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
       {"[nat]", "gateway.port = 'xdp'\n" + xdp_segments + "[nat]",
        "group_id: 1 of shard south overlaps 1 of shard north"},
       {"nat.port_block_size = 32", xdp_segments + "datapath.port = 'xdp'", "machine[0].slot: datapath.port"},
+      {"nat.port_block_size = 32", routed_shard, "machine[0].slot_count: expected 1, since a shard has"},
+      {"nat.port_block_size = 32", routed_shard + "vlan = 5", "shard[1].vlan: a routed shard has none"},
+      {"nat.port_block_size = 32", "telemetry.shard = 'x'", "shard[1].telemetry.shard: a fleet sets it"},
       {"slot =", "slot_count = 3\nslot =", ":12: machine[2].slot_count: expected 2"},
       {"[nat]", "[fleet]\netcd_endpoints = [\"etcd:2379\"]\n[nat]",
        ":2: fleet.etcd_endpoints[0]: expected a URL"},

@@ -14,6 +14,7 @@
 #include "base/socket.h"
 #include "config/host_check.h"
 #include "fleet/apply.h"
+#include "fleet/etcd_client.h"
 #include "fleet/fleet_file.h"
 #include "fleet/shard_gateway.h"
 #include "tests/base/free_port.h"
@@ -77,6 +78,31 @@ class FleetStoreTest : public testing::Test {
   std::optional<ChildProcess> etcd_;
   Fleet fleet_;
 };
+
+// Each transaction writes one value to the first key and to the last, which are on different pages.
+TEST_F(FleetStoreTest, ReadsTheRangeOfSeveralPagesAtOneRevision) {
+  constexpr std::size_t kKeyCount = 3 * kEtcdPageKeyCount;
+  const auto get_key = [](std::size_t index) { return fmt::format("/pages/{:04}", index); };
+  EtcdClient reader(fleet_.local);
+  for (std::size_t first = 0; first < kKeyCount; first += 64) {
+    EtcdTransaction transaction;
+    for (std::size_t index = first; index < first + 64; ++index) transaction.puts[get_key(index)] = "0";
+    ASSERT_TRUE(reader.commit(transaction));
+  }
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    EtcdClient client(fleet_.local);
+    for (int count = 1; !stop_token.stop_requested(); ++count) {
+      const std::string value = std::to_string(count);
+      client.commit({.puts = {{get_key(0), value}, {get_key(kKeyCount - 1), value}}});
+    }
+  });
+  for (std::set<std::string> values; values.size() < 10;) {
+    const std::map<std::string, EtcdEntry> entries = reader.get_entries("/pages/");
+    ASSERT_EQ(entries.size(), kKeyCount);
+    ASSERT_EQ(entries.begin()->second.value, entries.rbegin()->second.value);
+    values.insert(entries.begin()->second.value);
+  }
+}
 
 TEST_F(FleetStoreTest, RefusesAControllerWhoseLeaseHasExpired) {
   Fleet short_lease_fleet = fleet_;

@@ -219,6 +219,34 @@ tests:
   EXPECT_EQ(result.exit_code, 0) << result.output;
 }
 
+// All nodes of `south` end after a minute. The slot m7 is a spare.
+TEST(AlertRules, NameTheShardOfAFleet) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "test.yml";
+  replace_file(path, "rule_files: [" FTNAT_ALERTS_FILE R"(]
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="ftnat", fleet="f", instance="m1"}', values: 1x20}
+      - {series: 'up{job="ftnat", fleet="f", instance="m7"}', values: 0x20}
+      - {series: 'ftnat_forwarding{job="ftnat", instance="m1", shard="north"}', values: 1x20}
+      - {series: 'ftnat_protected{job="ftnat", instance="m1", shard="north"}', values: 1x20}
+      - {series: 'ftnat_forwarding{job="ftnat", instance="m4", shard="south"}', values: 1x4 stale}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: "{}", value: 1}]
+    alert_rule_test:
+      - alertname: FtnatNotServing
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: ftnat, shard: south, severity: critical}
+            exp_annotations: {summary: "No node of south forwards traffic. `ftnat status` gives the reason."}
+)");
+  const CommandResult result = run_program({"promtool", "test", "rules", path.string()});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+}
+
 TEST(AlertRules, PromtoolAcceptsThem) {
   const CommandResult result = run_program({"promtool", "check", "rules", FTNAT_ALERTS_FILE});
   EXPECT_EQ(result.exit_code, 0) << result.output;

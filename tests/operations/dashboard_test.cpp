@@ -16,8 +16,9 @@ std::vector<std::string> read_dashboard_queries() {
   std::vector<std::string> queries;
   for (const nlohmann::json& panel : dashboard.at("panels")) {
     for (const nlohmann::json& target : panel.at("targets")) {
-      const std::string query =
+      std::string query =
           std::regex_replace(target.at("expr").get<std::string>(), std::regex(R"(\$job)"), "ftnat");
+      query = std::regex_replace(query, std::regex(R"(\$shard)"), "");  // A group has no such label.
       queries.push_back(std::regex_replace(query, std::regex(R"(\$__rate_interval)"), "1m"));
     }
   }

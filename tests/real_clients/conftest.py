@@ -4,6 +4,7 @@ import pytest
 
 from frr_network import FrrNetwork
 from network import Network
+from routed_fleet import FleetNetwork
 from routed_network import RoutedNetwork
 
 
@@ -31,3 +32,8 @@ def routed_network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network
 @pytest.fixture
 def frr_network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     yield from run_network(FrrNetwork, tmp_path_factory)
+
+
+@pytest.fixture
+def fleet_network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    yield from run_network(FleetNetwork, tmp_path_factory)

@@ -22,6 +22,7 @@ from deadlines import DEFAULT_TIMEOUT_S
 NODE_NAMES = ("a", "b", "c")
 GATEWAY_NAMES = ("gateway", "spare")  # Wired like the nodes, for the tunnel port.
 MACHINE_NAMES = (*NODE_NAMES, *GATEWAY_NAMES)
+FLEET_NAMES = (*NODE_NAMES, "d", "e", "f", "g")  # The machines of a routed fleet.
 SIDES = ("inside", "outside")
 NODE_PORTS = [f"{name}-{side}" for name in MACHINE_NAMES for side in SIDES]
 INSIDE_ADDRESS = "100.64.0.1"
@@ -57,7 +58,7 @@ def wait_until(get_result: Callable[[], Optional[Result]], description: str,
 
 
 def get_peer_address(machine_name: str) -> str:
-    return f"198.18.0.{MACHINE_NAMES.index(machine_name) + 1}"
+    return f"198.18.0.{(*MACHINE_NAMES, *FLEET_NAMES).index(machine_name) + 1}"
 
 
 def enter_namespace(descriptor: int) -> None:

@@ -11,7 +11,7 @@ import itertools
 import subprocess
 from pathlib import Path
 
-from network import ACCESS_ADDRESS, EXTERNAL_PREFIX, NODE_NAMES, SIDES, Network, wait_until
+from network import ACCESS_ADDRESS, EXTERNAL_PREFIX, FLEET_NAMES, NODE_NAMES, SIDES, Network, wait_until
 
 CONFIG_DIRECTORY = Path(__file__).parents[2] / "packaging/routed"
 ROUTERS = {side: (f"{side}1", f"{side}2") for side in SIDES}
@@ -25,7 +25,7 @@ FENCE_TABLE = "100"
 
 def get_link_address(node_name: str, side: str, host: str) -> str:
     """The address of `host` in the subnet between a node and the routers of `side`."""
-    subnet = 10 * (SIDES.index(side) + 1) + NODE_NAMES.index(node_name) + 1
+    subnet = 10 * (SIDES.index(side) + 1) + FLEET_NAMES.index(node_name) + 1
     return f"198.18.{subnet}.{(node_name, *ROUTERS[side]).index(host) + 1}"
 
 
@@ -35,7 +35,7 @@ def get_edge_address(side: str, host: str) -> str:
 
 class RoutedNetwork(Network):
     is_routed = True
-    machine_names = NODE_NAMES
+    machine_names: tuple[str, ...] = NODE_NAMES
     router_names = (*Network.router_names, *ROUTER_NAMES)
     edge_prefixes: dict[str, tuple[str, ...]] = {"inside": ("100.64.0.0/23",), "outside": ("0.0.0.0/0",)}
 
@@ -46,22 +46,24 @@ class RoutedNetwork(Network):
             # Policy 1 would use the sending socket's hash, which a veth preserves.
             self.run(name, "sysctl --quiet --ignore net.ipv4.fib_multipath_hash_policy=3"
                            f" net.ipv4.fib_multipath_hash_fields=55 net.ipv4.fib_multipath_hash_seed={seed}")
+        node_interfaces = ", ".join(f"node-{name}" for name in self.machine_names)
         for name in ROUTER_NAMES:
             self.configure(name, *(f"rule add fwmark {table} table {table}"
                                    for table in (FENCE_TABLE, *range(1001, 1007))))
-            self.run(name, "nft --define 'node_interfaces={ node-a, node-b, node-c }'"
+            self.run(name, f"nft --define 'node_interfaces={{ {node_interfaces} }}'"
                            f" --file {CONFIG_DIRECTORY}/fence.nft")
         self._write_bird_configs()
-        for name in (*self.router_names, *NODE_NAMES):
+        for name in (*self.router_names, *self.machine_names):
             self.run(name, f"sysctl --quiet --load={CONFIG_DIRECTORY}/sysctl.conf")
             self.start_daemon(name)
         return self
 
     def _list_ports(self) -> list[tuple[str, str, str]]:
-        ports = [port for port in super()._list_ports() if port[0] not in NODE_NAMES or port[1] == "peers"]
+        ports = [port for port in super()._list_ports()
+                 if port[0] not in self.machine_names or port[1] == "peers"]
         for side in SIDES:
             ports += [(router, "edge", side) for router in ROUTERS[side]]
-            for name in NODE_NAMES:
+            for name in self.machine_names:
                 ports.append((name, side, f"{side}-{name}"))
                 ports += [(router, f"node-{name}", f"{side}-{name}") for router in ROUTERS[side]]
         return ports
@@ -71,12 +73,12 @@ class RoutedNetwork(Network):
         self.run("near", "sysctl --quiet net.ipv4.conf.all.accept_redirects=0"
                          " net.ipv4.conf.inside.accept_redirects=0")
         for side in SIDES:
-            for name in NODE_NAMES:
+            for name in self.machine_names:
                 self.configure(name, f"address add {get_link_address(name, side, name)}/29 dev {side}")
             for router in ROUTERS[side]:
                 self.configure(router, f"address add {get_edge_address(side, router)}/24 dev edge",
                                *(f"address add {get_link_address(name, side, router)}/29 dev node-{name}"
-                                 for name in NODE_NAMES))
+                                 for name in self.machine_names))
 
     def _write_bird_configs(self) -> None:
         router_ids = itertools.count(1)
@@ -89,7 +91,7 @@ class RoutedNetwork(Network):
         def format_session(template: str, address: str, remote_as: int, options: str = "") -> str:
             return f"protocol bgp from {template} {{ neighbor {address} as {remote_as}; {options} }}"
 
-        for name in NODE_NAMES:
+        for name in self.machine_names:
             write_config(name, NODE_AS, f'include "{CONFIG_DIRECTORY}/node.conf";',
                          *(format_session(f"{side}_router", get_link_address(name, side, router), ROUTER_AS)
                            for side in SIDES for router in ROUTERS[side]))
@@ -106,7 +108,7 @@ class RoutedNetwork(Network):
                              format_session("ftnat_node", get_edge_address(side, edge_router), EDGE_AS,
                                             "ipv4 { export all; };"),
                              *(format_session("ftnat_node", get_link_address(name, side, name), NODE_AS)
-                               for name in NODE_NAMES))
+                               for name in self.machine_names))
 
     def start_daemon(self, host: str) -> None:
         path = self.log_directory / f"bird-{host}"
@@ -136,7 +138,7 @@ class RoutedNetwork(Network):
         """For each of the four routers, the nodes in its route toward the group."""
         routes = [self.run(router, f"ip route show {NODE_PREFIXES[side]} table {table}")
                   for side in SIDES for router in ROUTERS[side]]
-        return [{name for name in NODE_NAMES if f"dev node-{name}" in route} for route in routes]
+        return [{name for name in self.machine_names if f"dev node-{name}" in route} for route in routes]
 
     def wait_for_next_hops(self, names: set[str], table: str = "main") -> None:
         wait_until(lambda: all(hops == names for hops in self.find_next_hops(table)),
@@ -146,7 +148,7 @@ class RoutedNetwork(Network):
         wait_until(lambda: all(len(hops) == forwarder_count for hops in self.find_next_hops()),
                    f"routes through {forwarder_count} nodes")
         tables = [*itertools.product(EDGE_ROUTERS.values(), ("main", FENCE_TABLE)),
-                  *itertools.product(NODE_NAMES, ("101", "102"))]
+                  *itertools.product(self.machine_names, ("101", "102"))]
 
         def has_both_routers(host: str, table: str) -> bool:
             routes = [line for line in self.run(host, f"ip -4 -oneline route show table {table}").splitlines()

@@ -39,10 +39,11 @@ void set_link_up(nl_sock* socket, int index) {
 
 }  // namespace
 
-RouteAnnouncer::RouteAnnouncer(const std::array<port::Interface, 2>& interfaces, std::uint32_t inside_table,
-                               std::uint32_t outside_table)
-    : inside_table_(inside_table),
-      outside_table_(outside_table),
+RouteAnnouncer::RouteAnnouncer(const std::array<port::Interface, 2>& interfaces,
+                               const port::XdpSettings& settings)
+    : inside_table_(settings.segments[to_index(Side::kInside)].route_table),
+      outside_table_(settings.segments[to_index(Side::kOutside)].route_table),
+      realm_(settings.group_id),
       device_(open_file("/dev/net/tun", O_RDWR)),
       device_index_(create_tun_device(device_)),
       zebra_guard_(interfaces) {}
@@ -147,6 +148,7 @@ bool RouteAnnouncer::change_route(const Route& route, bool is_added) {
   rtnl_route_set_priority(message.get(), static_cast<std::uint32_t>(route.metric));
   rtnl_nexthop* hop = rtnl_route_nh_alloc();
   rtnl_route_nh_set_ifindex(hop, device_index_);
+  rtnl_route_nh_set_realms(hop, realm_);
   rtnl_route_add_nexthop(message.get(), hop);
   if (is_added) {
     const int result = rtnl_route_add(socket_.get(), message.get(), 0);

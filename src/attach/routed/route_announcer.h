@@ -16,6 +16,7 @@
 #include "base/task.h"
 #include "base/threads.h"
 #include "port/xdp/netlink.h"
+#include "port/xdp/xdp_settings.h"
 
 namespace ftnat::attach {
 
@@ -28,8 +29,8 @@ struct RouteTransition {
 // As a task it changes the routes, which can block. The setters never wait for it.
 class RouteAnnouncer final : public Task {
  public:
-  RouteAnnouncer(const std::array<port::Interface, 2>& interfaces, std::uint32_t inside_table,
-                 std::uint32_t outside_table);
+  // Each route has settings.group_id as its realm, which the routing daemon turns into a community.
+  RouteAnnouncer(const std::array<port::Interface, 2>& interfaces, const port::XdpSettings& settings);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
@@ -60,6 +61,7 @@ class RouteAnnouncer final : public Task {
 
   const std::uint32_t inside_table_;
   const std::uint32_t outside_table_;
+  const std::uint32_t realm_;
   const FileDescriptor device_;
   const port::NetlinkPointer<nl_sock> socket_ = port::open_netlink_socket();
   const int device_index_;

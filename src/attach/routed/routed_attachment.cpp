@@ -29,8 +29,7 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
                            AddressSet({Ipv4Prefix{}}))},
       probers_{RouterProber(devices.get_interfaces()[0], [this] { return list_routers(0); }),
                RouterProber(devices.get_interfaces()[1], [this] { return list_routers(1); })},
-      announcer_(devices.get_interfaces(), settings.segments[0].route_table,
-                 settings.segments[1].route_table),
+      announcer_(devices.get_interfaces(), settings),
       sessions_{SessionMonitor(devices, devices.get_interfaces()[0], routes_[0], announcer_),
                 SessionMonitor(devices, devices.get_interfaces()[1], routes_[1], announcer_)} {}
 

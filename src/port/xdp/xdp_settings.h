@@ -60,7 +60,7 @@ struct XdpSettings {
   // Indexed by Side.
   std::array<SegmentSettings, 2> segments = {{{.route_table = 101}, {.route_table = 102}}};
   std::vector<VlanTags> vlans = {{}};      // Where the group takes part in ARP. The default is untagged.
-  std::uint8_t group_id = 1;               // Unique among the groups on a segment.
+  std::uint8_t group_id = 1;               // Unique among the groups of a segment or router.
   bool requires_switch_filter = true;      // A node forwards only while the filter answers.
   bool is_switch_filter_optional = false;  // A gateway uses the filter only while it answers.
   bool has_other_gateways = false;         // Of a gateway: tunnel.gateway lists several.
