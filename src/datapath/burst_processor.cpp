@@ -168,8 +168,40 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   predict_slots(items);
   output_.record_arrival(now_ns_);
   for (std::size_t position = 0; position < frames.size(); ++position) {
-    if (!forward_item(frames[position], items[position])) judge_item(frames[position], items[position]);
+    if (!forward_item(frames[position], items[position]) && !request_item(frames[position], items[position]))
+      judge_item(frames[position], items[position]);
   }
+}
+
+[[gnu::noinline, gnu::flatten]] bool BurstProcessor::request_item(const Frame& frame, const Item& item) {
+  const packet::Packet& packet = item.packet;
+  const packet::FlowInput& input = packet.flow;
+  if (item.parse_error != packet::DropReason::kNone || !is_plain_packet(packet, frame.side) ||
+      remaining_opening_count_ == 0 || held_frames_.may_have_flow(item.hash) ||
+      policy_->is_external(input.key.remote_address))
+    return false;
+  if (item.slot == nat::kNoSlot) {
+    if (!nat::is_outbound_opening(input) || !policy_->is_inside(input.key.local_address)) return false;
+  } else {
+    const nat::Connection connection = state_.connections.load(item.slot).row;
+    const bool is_ending = (input.tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0;
+    const bool may_be_steady = !is_ending && (input.tcp.flags & packet::kTcpSyn) == 0;
+    if (!connection.has_key(input.key) ||
+        (may_be_steady && connection.is_steady(input, now_ms_, timeouts_)) ||
+        nat::is_refused_by_row(connection, input, now_ms_) ||
+        (is_ending && nat::is_unreliable_ending(frame, packet)))
+      return false;
+  }
+  HeldFrame* const held = held_frames_.add_plain_frame(item.hash);
+  if (held == nullptr) return false;
+  remaining_opening_count_ -= item.slot == nat::kNoSlot ? 1 : 0;
+  held->frame = frame;
+  held->packet = packet;
+  held->arrival_ns = now_ns_;
+  held->lease_end_ns = lease_end_ns_;
+  held->predicted_slot = item.slot;
+  client_.add_request(*held, input);
+  return true;
 }
 
 [[gnu::noinline]] void BurstProcessor::judge_item(Frame frame, const Item& item) {
@@ -194,7 +226,7 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
                                   ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
                                   : judge_packet(packet, request, readable_batch_, item.slot);
   if (verdict.needs_hint && hint_limiter_.try_acquire(item.hash, now_ms_))
-    client_.add_hint(packet.flow, verdict.subscriber);
+    client_.add_hint(packet.flow, item.slot);
   const bool is_fragment = is_later_fragment || packet.kind == packet::PacketKind::kFirstFragment;
   const std::uint64_t flow_hash = is_fragment ? match_datagram_flow(frame, item) : item.hash;
   if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash)) {
@@ -212,7 +244,8 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   held->packet = packet;
   held->arrival_ns = now_ns_;
   held->lease_end_ns = lease_end_ns_;
-  held->request = {.route_request = request, .subscriber = verdict.subscriber};
+  held->predicted_slot = item.slot;
+  held->request = request;
   held->route = {};
   verdict.fill_route(frame.side, held->route);
   // A steady segment may undo a RST before it, and a refused one may pass after the requests before it. So it
@@ -279,10 +312,9 @@ void BurstProcessor::judge_barrier_waits() {
   list.issue();
   for (; count > 0; --count) {
     HeldFrame& held = *barrier_waits_.front();
-    const nat::LocalVerdict verdict = judge_packet(held.packet, held.request.route_request, readable_batch_);
+    const nat::LocalVerdict verdict = judge_packet(held.packet, held.request, readable_batch_);
     barrier_waits_.pop_front();
     verdict.fill_route(held.frame.side, held.route);
-    held.request.subscriber = verdict.subscriber;
     if (verdict.kind == VerdictKind::kNeedsPrimary) {
       client_.add_request(held);
     } else {
@@ -293,8 +325,7 @@ void BurstProcessor::judge_barrier_waits() {
 }
 
 bool BurstProcessor::confirm_verdict(HeldFrame& held) {
-  const nat::LocalVerdict verdict =
-      judge_packet(held.packet, held.request.route_request, permission_.get_readable_batch());
+  const nat::LocalVerdict verdict = judge_packet(held.packet, held.request, permission_.get_readable_batch());
   // A replica has its answers before it has replayed their batches.
   const bool follows_reset =
       held.packet.flow.key.protocol == packet::Protocol::kTcp &&
@@ -343,6 +374,33 @@ bool BurstProcessor::may_add_copies(const HeldFrame& held) const {
           held.packet.ip_length > std::ranges::min(egress_mtus_));
 }
 
+void BurstProcessor::begin_release(const HeldFrame& held) {
+  verdict_end_ns_ = std::min(verdict_end_ns_, held.lease_end_ns);
+  if (output_.get_arrival_ns() != held.arrival_ns || !output_.has_translated_frames())
+    output_.record_arrival(held.arrival_ns);
+}
+
+[[gnu::noinline]] void BurstProcessor::record_emitted_reset(const HeldFrame& held) {
+  const packet::FlowInput& input = held.packet.flow;
+  emitted_resets_.record_reset(state_.find_connection(input.key, held.predicted_slot).slot, input, now_ns_);
+}
+
+[[gnu::flatten]] std::size_t BurstProcessor::release_plain_frames(std::size_t max_count,
+                                                                  MonotonicNs min_arrival_ns) {
+  std::size_t count = 0;
+  for (const HeldFrame* held = nullptr;
+       count < max_count && (held = held_frames_.get_releasable()) != nullptr; ++count) {
+    if (!held->is_plain || held->arrival_ns < min_arrival_ns ||
+        !is_plain_packet(held->packet, held->frame.side))
+      break;
+    begin_release(*held);
+    if ((held->packet.flow.tcp.flags & packet::kTcpRst) != 0) record_emitted_reset(*held);
+    emit_plain_packet(held->frame, held->packet, held->leg);
+    held_frames_.pop_releasable();
+  }
+  return count;
+}
+
 bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   constexpr std::size_t kReleaseGroupSize = 64;  // Prefetched together.
   judge_barrier_waits();
@@ -357,9 +415,14 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   }
   std::size_t count = 0;
   // More than a burst can add, so that a backlog shrinks.
-  for (; count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr; ++count) {
+  while (count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr) {
     if (count % kReleaseGroupSize == 0) held_frames_.prefetch_releasable(kReleaseGroupSize);
+    const std::size_t plain_count =
+        release_plain_frames(kReleaseGroupSize - count % kReleaseGroupSize, min_arrival_ns);
+    count += std::max<std::size_t>(plain_count, 1);
+    if (plain_count > 0) continue;
     HeldFrame& held = *held_frames_.get_releasable();
+    held.expand();
     if (is_refused_copy(held)) {
       drop_held_frame(held, held.route.drop_reason);
     } else if (held.arrival_ns < min_arrival_ns) {
@@ -370,19 +433,16 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
     } else if (held.is_provisional && !confirm_verdict(held)) {
       continue;  // Before restore_copy(): a frame that waits must not keep one of the port's few own buffers.
     } else if (held.is_copy() && !restore_copy(held)) {
-      if (now_ns_ < restoration_deadline_ns_) break;
+      if (now_ns_ < restoration_deadline_ns_) return count > 1;
       drop_held_frame(held, packet::DropReason::kNoBuffer);
     } else {
       if (held.is_provisional && held.route.drop_reason == packet::DropReason::kNone) {
         begin_segments();
         verifier_.add_packet(held.packet.flow, nat::kNoSlot);
       }
-      verdict_end_ns_ = std::min(verdict_end_ns_, held.lease_end_ns);
-      output_.record_arrival(held.arrival_ns);
-      const packet::FlowInput& input = held.packet.flow;
-      if (held.request.route_request.is_effective_reset() &&
-          held.route.drop_reason == packet::DropReason::kNone)
-        emitted_resets_.record_reset(state_.find_connection(input.key).slot, input, now_ns_);
+      begin_release(held);
+      if (held.request.is_effective_reset() && held.route.drop_reason == packet::DropReason::kNone)
+        record_emitted_reset(held);
       if (!release_frame(held.frame, held.packet, held.route)) {
         wait_for_copies(held_frames_.take_releasable());
         continue;

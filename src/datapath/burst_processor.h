@@ -93,6 +93,8 @@ class BurstProcessor {
   void emit_plain_packet(Frame frame, const packet::Packet& packet, const nat::Route::Leg& leg);
   // Returns false unless the packet is steady and needs nothing but a rewrite.
   bool forward_item(Frame frame, const Item& item);
+  // Holds a plain packet that needs the primary, as judge_item() would. Returns false for any other.
+  bool request_item(const Frame& frame, const Item& item);
   void judge_item(Frame frame, const Item& item);
   // nat::judge_locally(), except that a packet needs the primary if it would depend on an unreleased policy.
   [[nodiscard]] nat::LocalVerdict judge_packet(const packet::Packet& packet, const nat::RouteRequest& request,
@@ -109,6 +111,12 @@ class BurstProcessor {
   // Moves a copy into a buffer of the port. Returns false if there is none.
   bool restore_copy(HeldFrame& held);
   void drop_held_frame(const HeldFrame& held, packet::DropReason reason);
+  // Precedes the output of `held`.
+  void begin_release(const HeldFrame& held);
+  void record_emitted_reset(const HeldFrame& held);
+  // Releases the next frames while they are plain and need only a rewrite, up to max_count. Returns the
+  // count.
+  std::size_t release_plain_frames(std::size_t max_count, MonotonicNs min_arrival_ns);
   // Returns false if some of its output waits for buffers in the Translator.
   bool release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route);
   // `placeholder` is the first of its flow, and keeps the others behind the Translator's present copies.

@@ -1,14 +1,6 @@
 #include "datapath/hold_queue.h"
 
-#include "base/prefetch_list.h"
-
 namespace ftnat::datapath {
-
-HeldFrame** HoldQueue::find_last(std::uint64_t flow_hash) {
-  HeldFrame** link = &buckets_[flow_hash % kBucketCount];
-  while (*link != nullptr && (*link)->flow_hash_ != flow_hash) link = &(*link)->next_in_bucket_;
-  return link;
-}
 
 HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
   if (get_frame_count() >= capacity_) return nullptr;
@@ -32,6 +24,7 @@ HeldFrame* HoldQueue::add_overflow(std::uint64_t flow_hash, Frame frame) {
 HeldFrame* HoldQueue::append_copy(std::uint64_t flow_hash, Frame frame, bool is_overflow) {
   ++copy_count_;
   HeldFrame* const held = append_frame(flow_hash);
+  held->is_copy_ = true;
   held->is_overflow_ = is_overflow;
   held->copy_.assign(frame.data, frame.data + frame.length);
   held->frame = {held->copy_.data(), frame.handle, frame.length, frame.side};
@@ -48,6 +41,7 @@ void HoldQueue::restore_copy(HeldFrame& held, Frame buffer) {
 void HoldQueue::free_copy(HeldFrame& held) {
   // Most openings fit, so that an overload allocates no memory for each refusal.
   constexpr std::size_t kMaxReusedBytes = 128;
+  held.is_copy_ = false;
   held.copy_.clear();
   if (held.copy_.capacity() > kMaxReusedBytes) held.copy_.shrink_to_fit();
   --copy_count_;
@@ -58,65 +52,29 @@ void HoldQueue::free_copy(HeldFrame& held) {
   }
 }
 
-HeldFrame* HoldQueue::append_frame(std::uint64_t flow_hash) {
-  if (free_frames_.empty()) free_frames_.push_back(&frames_.emplace_back());
-  HeldFrame* const held = free_frames_.back();
-  free_frames_.pop_back();
-  if (free_frames_.size() >= 2) free_frames_.end()[-2]->prefetch_lines();
-  HeldFrame* previous = nullptr;
-  if (may_have_flow(flow_hash)) {
-    previous = std::exchange(*find_last(flow_hash), held);
-  } else {
-    buckets_[flow_hash % kBucketCount] = held;  // A load would miss the cache.
-  }
-  held->flow_hash_ = flow_hash;
-  held->next_of_flow_ = nullptr;
-  held->next_in_bucket_ = previous != nullptr ? previous->next_in_bucket_ : nullptr;
-  held->is_first_of_flow_ = previous == nullptr;
-  held->previous_of_flow_ = previous;
-  held->request_arrival_ns = previous != nullptr ? previous->request_arrival_ns : std::nullopt;
-  held->is_decided_ = held->is_provisional = held->has_request = false;
-  if (previous != nullptr) previous->next_of_flow_ = held;
-  bucket_bits_[flow_hash % kBitmapBytes] |= get_bucket_bit(flow_hash);
-  return held;
-}
+void HoldQueue::add_free_frame() { free_frames_.push_back(&frames_.emplace_back()); }
 
-void HoldQueue::mark_decided(HeldFrame& held) {
-  FTNAT_ASSERT(!held.is_decided_);
-  held.is_decided_ = true;
-  if (held.is_first_of_flow_) releasable_.push_back(&held);
+HeldFrame* HoldQueue::append_frame(std::uint64_t flow_hash) {
+  // Without its bit the bucket is empty, and a load would miss the cache.
+  const bool has_bucket = may_have_flow(flow_hash);
+  HeldFrame** const link = has_bucket ? find_last(flow_hash) : &buckets_[flow_hash % kBucketCount];
+  HeldFrame* const previous = has_bucket ? *link : nullptr;
+  HeldFrame* const held = *link = allocate_frame(flow_hash, previous);
+  held->request_arrival_ns.reset();
+  if (previous != nullptr) {
+    previous->next_of_flow_ = held;
+    held->request_arrival_ns = previous->is_plain ? previous->arrival_ns : previous->request_arrival_ns;
+  }
+  return held;
 }
 
 void HoldQueue::prefetch_releasable(std::size_t max_count) const {
   const std::size_t count = std::min(max_count, releasable_.size());
-  std::for_each_n(releasable_.begin(), count, [](const HeldFrame* held) { held->prefetch_lines(); });
-  PrefetchList list;
-  std::for_each_n(releasable_.begin(), count, [&](const HeldFrame* held) {
-    list.add_write(held->frame.data);
-    list.add_write(&buckets_[held->flow_hash_ % kBucketCount]);
-  });
-  list.issue();
-}
-
-HeldFrame& HoldQueue::take_releasable() {
-  HeldFrame* const held = releasable_.front();
-  FTNAT_ASSERT(held->is_decided_ && held->is_first_of_flow_);
-  releasable_.pop_front();
-  return *held;
-}
-
-void HoldQueue::remove_frame(HeldFrame& first_of_flow) {
-  HeldFrame* const held = &first_of_flow;
-  free_frames_.push_back(held);
-  if (held->is_copy()) free_copy(*held);
-  if (HeldFrame* const next = held->next_of_flow_) {
-    next->is_first_of_flow_ = true;
-    if (next->is_decided_) releasable_.push_back(next);
-    return;
+  for (std::size_t index = 0; index < count; ++index) {
+    const HeldFrame* const held = releasable_[index];
+    prefetch_for_write(held->frame.data);
+    prefetch_for_write(&buckets_[held->flow_hash_ % kBucketCount]);
   }
-  *find_last(held->flow_hash_) = held->next_in_bucket_;
-  if (buckets_[held->flow_hash_ % kBucketCount] == nullptr)
-    bucket_bits_[held->flow_hash_ % kBitmapBytes] &= ~get_bucket_bit(held->flow_hash_);
 }
 
 }  // namespace ftnat::datapath

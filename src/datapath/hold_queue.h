@@ -9,47 +9,66 @@
 
 #include <deque>
 
+#include "base/ring_queue.h"
 #include "datapath/messages.h"
 #include "packet/parse.h"
 
 namespace ftnat::datapath {
 
-class HeldFrame {
+// Most frames are *plain*: their request is their packet's input with kMayCreate, and its answer one leg.
+// They use only the first two cache lines, until expand() fills in the rest.
+class alignas(kCacheLineBytes) HeldFrame {
+  friend class HoldQueue;
+
  public:
+  // Whether `frame` points to a copy of the bytes. Its handle is then that of the freed buffer.
+  [[nodiscard]] bool is_copy() const { return is_copy_; }
+  [[nodiscard]] bool is_first_of_flow() const { return is_first_of_flow_; }
+  // Afterwards the frame is not plain.
+  void expand() {
+    if (!is_plain) return;
+    request = {.input = packet.flow, .flags = nat::RouteRequest::kMayCreate};
+    route = {};
+    if (is_decided_) (frame.side == Side::kInside ? route.outbound : route.inbound) = leg;
+    request_arrival_ns = arrival_ns;
+    is_plain = false;
+  }
+  void prefetch_lines() const {
+    prefetch_for_write(&frame);
+    prefetch_for_write(&lease_end_ns);
+  }
+
   Frame frame;
   packet::Packet packet;
   MonotonicNs arrival_ns = 0;
   MonotonicNs lease_end_ns = 0;  // Of the read lease at its arrival.
-  Request request;
-  nat::Route route;  // Complete once the frame is decided.
+  nat::Route::Leg leg;           // Of a plain frame, once it is decided.
+  std::uint32_t predicted_slot = nat::kNoSlot;
+
+ private:
+  std::uint64_t flow_hash_ = 0;
+  HeldFrame* next_of_flow_ = nullptr;
+  HeldFrame* next_in_bucket_ = nullptr;    // While this frame is the last of its flow.
+  HeldFrame* previous_of_flow_ = nullptr;  // Unless this frame is the first of its flow.
+  bool is_first_of_flow_ = false;
+  bool is_decided_ = false;
+  bool is_copy_ = false;
+  bool is_overflow_ = false;  // While it is a copy.
+
+ public:
+  bool is_plain = false;
   // `route` is from this node's rows, which the earlier frames of its flow may yet change.
   bool is_provisional = false;
   bool has_request = false;
+
+  // The rest are not for a plain frame.
+  alignas(kCacheLineBytes) nat::RouteRequest request;
+  nat::Route route;  // Complete once the frame is decided.
   // Of the latest frame up to this one in its flow that needed the primary when it arrived.
   std::optional<MonotonicNs> request_arrival_ns;
 
-  // Whether `frame` points to a copy of the bytes. Its handle is then that of the freed buffer.
-  [[nodiscard]] bool is_copy() const { return !copy_.empty(); }
-  [[nodiscard]] bool is_first_of_flow() const { return is_first_of_flow_; }
-
-  void prefetch_lines() const {
-    const Bytes bytes(reinterpret_cast<const std::uint8_t*>(this), sizeof *this);
-    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes)
-      prefetch_for_write(&bytes[offset]);
-    prefetch_for_write(&bytes.back());
-  }
-
  private:
-  friend class HoldQueue;
-
   std::vector<std::uint8_t> copy_;
-  std::uint64_t flow_hash_ = 0;
-  HeldFrame* next_of_flow_ = nullptr;
-  HeldFrame* previous_of_flow_ = nullptr;  // Unless this frame is the first of its flow.
-  HeldFrame* next_in_bucket_ = nullptr;    // While this frame is the last of its flow.
-  bool is_first_of_flow_ = false;
-  bool is_decided_ = false;
-  bool is_overflow_ = false;  // While it is a copy.
 };
 
 class HoldQueue {
@@ -63,14 +82,12 @@ class HoldQueue {
 
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   // Without the copies, which do not count toward the capacity.
-  [[nodiscard]] std::size_t get_frame_count() const {
-    return frames_.size() - free_frames_.size() - copy_count_;
-  }
+  [[nodiscard]] std::size_t get_frame_count() const { return held_count_ - copy_count_; }
   [[nodiscard]] std::size_t get_refusal_count() const { return refusal_count_; }
   [[nodiscard]] std::size_t get_overflow_bytes() const { return overflow_bytes_; }
   [[nodiscard]] std::uint64_t get_added_count() const { return added_count_; }
   [[nodiscard]] std::uint64_t get_added_overflow_count() const { return added_overflow_count_; }
-  [[nodiscard]] bool is_empty() const { return frames_.size() == free_frames_.size(); }
+  [[nodiscard]] bool is_empty() const { return held_count_ == 0; }
   // A flow's keyed 64-bit hash identifies it. A collision would only order two flows with each other.
   // False only if no frame of the flow is held. It reads one bit.
   [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const {
@@ -84,14 +101,28 @@ class HoldQueue {
 
   // Appends a frame to its flow, for the caller to fill in. Null if the queue is full.
   HeldFrame* add_frame(std::uint64_t flow_hash);
+  // The same for a plain frame, unless may_have_flow().
+  HeldFrame* add_plain_frame(std::uint64_t flow_hash) {
+    if (get_frame_count() >= capacity_) return nullptr;
+    ++added_count_;
+    HeldFrame* const held = allocate_frame(flow_hash, nullptr);
+    buckets_[flow_hash % kBucketCount] = held;
+    held->is_plain = true;
+    return held;
+  }
   // These two are like add_frame(), with a copy of `frame` filled in. The caller frees the original.
   HeldFrame* add_refusal(std::uint64_t flow_hash, Frame frame);
   HeldFrame* add_overflow(std::uint64_t flow_hash, Frame frame);
   // Moves a copy into `buffer`, which has room for it.
   void restore_copy(HeldFrame& held, Frame buffer);
   // A held frame is decided exactly once, unless its provisional verdict is revoked.
-  void mark_decided(HeldFrame& held);
+  void mark_decided(HeldFrame& held) {
+    FTNAT_ASSERT(!held.is_decided_);
+    held.is_decided_ = true;
+    if (held.is_first_of_flow_) releasable_.push_back(&held);
+  }
   void refuse_frame(HeldFrame& held, packet::DropReason reason) {
+    held.expand();
     held.route = {.drop_reason = reason};
     mark_decided(held);
   }
@@ -101,7 +132,12 @@ class HoldQueue {
   }
   void pop_releasable() { remove_frame(take_releasable()); }
   // The result is no longer releasable, and blocks its flow until remove_frame().
-  HeldFrame& take_releasable();
+  HeldFrame& take_releasable() {
+    HeldFrame* const held = releasable_.front();
+    FTNAT_ASSERT(held->is_decided_ && held->is_first_of_flow_);
+    releasable_.pop_front();
+    return *held;
+  }
   void return_releasable(HeldFrame& taken) { releasable_.push_back(&taken); }
   void remove_frame(HeldFrame& first_of_flow);
   // These two revoke provisional verdicts, and call visit(frame) for each, oldest first.
@@ -129,7 +165,14 @@ class HoldQueue {
     return std::max<std::size_t>(frame.length, kMinOverflowFrameBytes);
   }
   // The link to the flow's last frame, or the null link at the end of its bucket.
-  HeldFrame** find_last(std::uint64_t flow_hash);
+  HeldFrame** find_last(std::uint64_t flow_hash) {
+    HeldFrame** link = &buckets_[flow_hash % kBucketCount];
+    while (*link != nullptr && (*link)->flow_hash_ != flow_hash) link = &(*link)->next_in_bucket_;
+    return link;
+  }
+  // A frame behind `previous`, which is the last of its flow or null. The caller links it into its bucket.
+  HeldFrame* allocate_frame(std::uint64_t flow_hash, HeldFrame* previous);
+  void add_free_frame();
   HeldFrame* append_frame(std::uint64_t flow_hash);
   HeldFrame* append_copy(std::uint64_t flow_hash, Frame frame, bool is_overflow);
   void free_copy(HeldFrame& held);
@@ -144,6 +187,7 @@ class HoldQueue {
   }
 
   const std::size_t capacity_;
+  std::size_t held_count_ = 0;  // With the copies.
   std::size_t copy_count_ = 0;
   std::size_t refusal_count_ = 0;
   std::size_t overflow_bytes_ = 0;
@@ -151,9 +195,42 @@ class HoldQueue {
   std::uint64_t added_count_ = 0;                         // Without the copies.
   std::array<std::uint8_t, kBitmapBytes> bucket_bits_{};  // 1 for each bucket that is not empty.
   std::deque<HeldFrame> frames_;                          // Grows to the most that were held at once.
-  std::vector<HeldFrame*> free_frames_;  // A stack: the one freed last is still in the cache.
-  std::deque<HeldFrame*> releasable_;
+  // Those from held_count_ on are the free frames, as a stack: the one freed last is still in the cache.
+  std::vector<HeldFrame*> free_frames_;
+  RingQueue<HeldFrame*> releasable_;
   std::array<HeldFrame*, kBucketCount> buckets_{};
 };
+
+[[gnu::always_inline]] inline HeldFrame* HoldQueue::allocate_frame(std::uint64_t flow_hash,
+                                                                   HeldFrame* previous) {
+  constexpr std::size_t kPrefetchDistance = 4;
+  while (held_count_ + kPrefetchDistance >= free_frames_.size()) [[unlikely]] add_free_frame();
+  free_frames_[held_count_ + kPrefetchDistance]->prefetch_lines();
+  HeldFrame* const held = free_frames_[held_count_++];
+  held->flow_hash_ = flow_hash;
+  held->next_of_flow_ = nullptr;
+  held->next_in_bucket_ = previous != nullptr ? previous->next_in_bucket_ : nullptr;
+  held->previous_of_flow_ = previous;
+  held->is_first_of_flow_ = previous == nullptr;
+  held->is_decided_ = held->is_plain = held->is_provisional = held->has_request = false;
+  bucket_bits_[flow_hash % kBitmapBytes] |= get_bucket_bit(flow_hash);
+  return held;
+}
+
+inline void HoldQueue::remove_frame(HeldFrame& first_of_flow) {
+  HeldFrame* const held = &first_of_flow;
+  free_frames_[--held_count_] = held;
+  if (held->is_copy()) [[unlikely]]
+    free_copy(*held);
+  if (HeldFrame* const next = held->next_of_flow_) {
+    next->is_first_of_flow_ = true;
+    if (next->is_decided_) releasable_.push_back(next);
+    return;
+  }
+  const std::uint64_t flow_hash = held->flow_hash_;
+  *find_last(flow_hash) = held->next_in_bucket_;
+  if (buckets_[flow_hash % kBucketCount] == nullptr)
+    bucket_bits_[flow_hash % kBitmapBytes] &= ~get_bucket_bit(flow_hash);
+}
 
 }  // namespace ftnat::datapath

@@ -45,19 +45,21 @@ struct MessageHeader {
 };
 
 struct Request {
-  // With kMayUndoReset, `subscriber` and `sequence` are instead the high and the low half of the group time
-  // at which the segment passed.
+  // With kMayUndoReset, `predicted_slot` and `sequence` are instead the high and the low half of the group
+  // time at which the segment passed.
   void set_segment_time(MonotonicNs time_ns) {
-    subscriber = static_cast<std::uint32_t>(time_ns.get_value() >> 32);
+    predicted_slot = static_cast<std::uint32_t>(time_ns.get_value() >> 32);
     sequence = static_cast<std::uint32_t>(time_ns.get_value());
   }
   [[nodiscard]] MonotonicNs get_segment_time_ns() const {
-    return MonotonicNs{static_cast<std::int64_t>(std::uint64_t{subscriber} << 32 | sequence)};
+    return MonotonicNs{static_cast<std::int64_t>(std::uint64_t{predicted_slot} << 32 | sequence)};
   }
 
   nat::RouteRequest route_request;
   RequestSequence sequence = 0;
-  std::uint32_t subscriber = nat::kNoIndex;  // Only for prefetching.
+  // Where the holder found the connection. Slots are the same on every node, so it saves the primary a
+  // look-up.
+  std::uint32_t predicted_slot = nat::kNoSlot;
 };
 constexpr std::size_t kMaxRequestsPerMessage = 256;
 
@@ -71,6 +73,10 @@ struct Answer {
     kQuotedIdentification,
     kCounts
   };
+  // The leg of a packet that arrived on `side`, and is no hairpin.
+  static Part get_leg_part(Side side) {
+    return side == Side::kInside ? Part::kOutboundLeg : Part::kInboundLeg;
+  }
 
   RequestSequence sequence = 0;
   Ipv4Address address;

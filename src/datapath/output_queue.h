@@ -57,6 +57,7 @@ class OutputQueue final : public nat::FrameSink {
                         packet::DropReason reason = packet::DropReason::kHoldTimeout);
   void transmit_frames(port::FenceToken token, MonotonicNs now_ns);
 
+  [[nodiscard]] bool has_translated_frames() const { return !translated_.frames.empty(); }
   [[nodiscard]] bool has_ready_frames() const { return !ready_.frames.empty(); }
   [[nodiscard]] bool has_frames() const {
     return !translated_.frames.empty() || !counted_frames_.empty() || !answered_.frames.empty();

@@ -10,21 +10,7 @@ RequestClient::RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue
       own_server_(own_server),
       outbox_(outbox),
       waits_for_counts_(waits_for_counts),
-      header_{.holder = holder} {
-  unsent_requests_.reserve(kMaxRequestsPerMessage);
-}
-
-void RequestClient::add_request(HeldFrame& held) {
-  held.request.sequence = first_request_sequence_ + requests_.size();
-  held.has_request = true;
-  requests_.push_back(&held);
-  queue_request(held.request);
-}
-
-void RequestClient::queue_request(const Request& request) {
-  if (unsent_requests_.size() == kMaxRequestsPerMessage) send_packets();
-  unsent_requests_.push_back(request);
-}
+      header_{.holder = holder} {}
 
 void RequestClient::send_requests(MonotonicNs now_ns) {
   send_packets();
@@ -46,9 +32,10 @@ void RequestClient::send_excess_counts(MonotonicNs now_ns) {
 }
 
 void RequestClient::send_packets() {
-  if (unsent_requests_.empty()) return;
-  send_message(MessageKind::kPackets, 0, get_array_bytes<Request>(unsent_requests_));
-  unsent_requests_.clear();
+  if (unsent_count_ == 0) return;
+  send_message(MessageKind::kPackets, 0,
+               get_array_bytes<Request>(std::span(unsent_requests_).first(unsent_count_)));
+  unsent_count_ = 0;
 }
 
 RequestSequence RequestClient::send_counts(MonotonicNs now_ns) {
@@ -77,35 +64,49 @@ void RequestClient::send_message(MessageKind kind, RequestSequence sequence, Byt
   own_server_.push_request(header_, header_.may_be_duplicate != 0 ? Bytes() : body);
 }
 
-void RequestClient::handle_answer(const Answer& answer) {
-  if (answer.part == Answer::Part::kCounts) {
-    for (; !count_times_ns_.empty() && !are_counts_answered(answer.sequence); ++first_count_sequence_) {
-      if (answer.value != 0) primary_overload_end_ns_ = count_times_ns_.front() + kSecondNs;
-      sent_counts_.pop_message();
-      count_times_ns_.pop_front();
-      if (skipped_message_count_ > 0) --skipped_message_count_;
+void RequestClient::handle_answers(Bytes answers) {
+  constexpr std::size_t kPrefetchDistance = 8;  // Answers mostly come in the order of their requests.
+  visit_array<Answer>(answers, [this](const Answer& answer) {
+    if (answer.part == Answer::Part::kCounts) return handle_counts_answer(answer);
+    const RequestSequence index = answer.sequence - first_request_sequence_;
+    if (index >= requests_.size()) return;  // It has expired.
+    // Beyond the end it is an earlier frame, which stays allocated.
+    if (const HeldFrame* later = requests_[index + kPrefetchDistance]) later->prefetch_lines();
+    HeldFrame* const held = requests_[index];
+    if (held == nullptr) return;
+    if (held->is_plain && answer.is_last && answer.drop_reason == packet::DropReason::kNone &&
+        answer.part == Answer::get_leg_part(held->frame.side)) [[likely]] {
+      held->leg = {{answer.address, answer.value}, answer.subscriber};
+    } else if (!add_answer_part(answer, *held)) {
+      return;
     }
-    return;
+    requests_[index] = nullptr;
+    held_frames_.mark_decided(*held);
+  });
+  pop_answered_requests();
+}
+
+[[gnu::noinline]] void RequestClient::handle_counts_answer(const Answer& answer) {
+  for (; !count_times_ns_.empty() && !are_counts_answered(answer.sequence); ++first_count_sequence_) {
+    if (answer.value != 0) primary_overload_end_ns_ = count_times_ns_.front() + kSecondNs;
+    sent_counts_.pop_message();
+    count_times_ns_.pop_front();
+    if (skipped_message_count_ > 0) --skipped_message_count_;
   }
-  const RequestSequence index = answer.sequence - first_request_sequence_;
-  if (index >= requests_.size()) return;  // It has expired.
-  // Answers mostly come in the order of their requests.
-  if (const std::size_t later_index = index + 8;
-      later_index < requests_.size() && requests_[later_index] != nullptr)
-    requests_[later_index]->prefetch_lines();
-  HeldFrame*& held = requests_[index];
-  if (held == nullptr) return;
-  nat::Route& route = held->route;
+}
+
+[[gnu::noinline]] bool RequestClient::add_answer_part(const Answer& answer, HeldFrame& held) {
+  held.expand();
+  nat::Route& route = held.route;
   const nat::Route::Leg leg{{answer.address, answer.value}, answer.subscriber};
   if (answer.part == Answer::Part::kOutboundLeg) route.outbound = leg;
   if (answer.part == Answer::Part::kInboundLeg) route.inbound = leg;
   if (answer.part == Answer::Part::kIdentification) route.identification = answer.value;
   if (answer.part == Answer::Part::kQuotedIdentification) route.quoted_identification = answer.value;
-  if (!answer.is_last) return;
+  if (!answer.is_last) return false;
   const bool has_known_reason = static_cast<std::size_t>(answer.drop_reason) < packet::kDropReasonCount;
   route.drop_reason = has_known_reason ? answer.drop_reason : packet::DropReason::kMalformed;
-  held_frames_.mark_decided(*std::exchange(held, nullptr));
-  pop_answered_requests();
+  return true;
 }
 
 void RequestClient::pop_answered_requests() {
@@ -124,9 +125,10 @@ void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice&
   }
   header_.epoch = header.epoch;
   header_.generation = header.generation;
-  unsent_requests_.clear();
-  for (const HeldFrame* held : requests_) {
-    if (held != nullptr) queue_request(held->request);
+  unsent_count_ = 0;
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (const HeldFrame* held = requests_[index])
+      queue_request(*held, held->packet.flow, first_request_sequence_ + index);
   }
   send_packets();
   Bytes counts = sent_counts_.get_bytes();

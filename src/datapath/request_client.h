@@ -14,18 +14,25 @@ class RequestClient {
   RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server, MessageQueue& outbox,
                 bool waits_for_counts = false);
 
-  // `held` is decided when held.request has been answered, or has expired.
-  void add_request(HeldFrame& held);
+  // `held` is decided when its request has been answered, or has expired.
+  void add_request(HeldFrame& held) { add_request(held, held.packet.flow); }
+  // The same, faster if the caller has just copied `input` to the packet of a plain frame.
+  [[gnu::always_inline]] void add_request(HeldFrame& held, const packet::FlowInput& input) {
+    const RequestSequence sequence = first_request_sequence_ + requests_.size();
+    held.has_request = true;
+    requests_.push_back(&held);
+    queue_request(held, input, sequence);
+  }
   // A hint has no number and no answer, and is not repeated.
-  void add_hint(const packet::FlowInput& input, std::uint32_t subscriber) {
-    queue_request(
-        {.route_request = {.input = input, .flags = nat::RouteRequest::kIsHint}, .subscriber = subscriber});
+  void add_hint(const packet::FlowInput& input, std::uint32_t predicted_slot) {
+    append_request() = {.route_request = {.input = input, .flags = nat::RouteRequest::kIsHint},
+                        .predicted_slot = predicted_slot};
   }
   // The same for a report of the SegmentVerifier.
   void add_emitted_segment(const packet::FlowInput& input, MonotonicNs group_time_ns) {
     Request request{{.input = input, .flags = nat::RouteRequest::kIsHint | nat::RouteRequest::kMayUndoReset}};
     request.set_segment_time(group_time_ns);
-    queue_request(request);
+    append_request() = request;
   }
   void add_count(std::uint32_t counter, std::uint16_t ip_length, MonotonicNs now_ns) {
     if (open_counts_.is_full()) [[unlikely]]
@@ -37,8 +44,8 @@ class RequestClient {
   // Sends the counts that were added, and returns their sequence number.
   RequestSequence send_counts(MonotonicNs now_ns);
 
-  // `answer` is released.
-  void handle_answer(const Answer& answer);
+  // `answers` is an array of released Answers.
+  void handle_answers(Bytes answers);
   // The counts before first_valid_sequence, if it is set, are of dropped frames. They are repeated without
   // their entries, so they stay only if the log has them already.
   void handle_epoch(const MessageHeader& header, const EpochNotice& notice,
@@ -78,7 +85,29 @@ class RequestClient {
   static constexpr std::size_t kMaxCountBytes = std::size_t{32} << 20;
 
   [[nodiscard]] std::size_t get_unanswered_count_bytes() const { return sent_counts_.get_bytes().size(); }
-  void queue_request(const Request& request);
+  Request& append_request() {
+    if (unsent_count_ == kMaxRequestsPerMessage) [[unlikely]]
+      send_packets();
+    return unsent_requests_[unsent_count_++];
+  }
+  // `input` is that of the frame's packet.
+  [[gnu::always_inline]] void queue_request(const HeldFrame& held, const packet::FlowInput& input,
+                                            RequestSequence sequence) {
+    const bool is_plain = held.is_plain;
+    Request& request = append_request();
+    if (is_plain) {
+      request.route_request.input = input;
+      request.route_request.label = {};
+      request.route_request.flags = nat::RouteRequest::kMayCreate;
+    } else {
+      request.route_request = held.request;
+    }
+    request.sequence = sequence;
+    request.predicted_slot = held.predicted_slot;
+  }
+  void handle_counts_answer(const Answer& answer);
+  // Returns whether `answer` is the last part.
+  static bool add_answer_part(const Answer& answer, HeldFrame& held);
   void send_packets();
   void send_excess_counts(MonotonicNs now_ns);
   void send_message(MessageKind kind, RequestSequence sequence, Bytes body);
@@ -90,8 +119,9 @@ class RequestClient {
   const bool waits_for_counts_;
   MessageHeader header_;  // Of the next message. Its epoch is 0 until the node has read a released batch.
 
-  std::vector<Request> unsent_requests_;
-  std::deque<HeldFrame*> requests_;  // From first_request_sequence_ on. Null once answered.
+  std::array<Request, kMaxRequestsPerMessage> unsent_requests_;
+  std::size_t unsent_count_ = 0;
+  RingQueue<HeldFrame*> requests_;  // From first_request_sequence_ on. Null once answered.
   RequestSequence first_request_sequence_ = 0;
 
   nat::TrafficRecord open_counts_;

@@ -154,25 +154,29 @@ bool RequestServer::run_backlog(GroupTimeMs now_ms) {
 
 void RequestServer::run_packets(const Holder& holder, Bytes body,
                                 std::optional<RequestSequence>& last_sequence, GroupTimeMs now_ms) {
-  requests_.clear();
-  visit_array<Request>(body, [&](const Request& request) {
-    if (!request.route_request.is_valid() ||
-        (!is_hint(request) && !accept_sequence(request.sequence, last_sequence)))
-      return;
-    nat::RouteRequest& route_request = requests_.emplace_back(request).route_request;
-    if (refuses_connections_) route_request.flags &= ~nat::RouteRequest::kMayCreate;
-  });
+  requests_.resize(body.size() / sizeof(Request));
+  copy_bytes(body.first(requests_.size() * sizeof(Request)),
+             reinterpret_cast<std::uint8_t*>(requests_.data()));
+  const std::uint32_t refused_flags = refuses_connections_ ? nat::RouteRequest::kMayCreate : 0;
+  auto kept_end = requests_.begin();
+  for (Request& request : requests_) {
+    nat::RouteRequest& route_request = request.route_request;
+    if (!route_request.is_valid() || (!is_hint(request) && !accept_sequence(request.sequence, last_sequence)))
+      continue;
+    route_request.flags &= ~refused_flags;
+    route_request.input.is_hint = is_hint(request);
+    if (&*kept_end != &request) *kept_end = request;
+    ++kept_end;
+  }
+  requests_.erase(kept_end, requests_.end());
   if (std::ranges::any_of(requests_, is_outbound)) outbound_message_count_.add();
   if (holder.node != self_) remote_request_count_.add(requests_.size());
   run_requests(holder, find_first_arrival_ns(), now_ms);
 }
 
 void RequestServer::prefetch_requests(std::span<const Request> requests) {
-  const std::uint32_t subscriber_count = executor_.get_state().subscribers.get_slot_count();
-  for (const Request& request : requests.first(std::min(requests.size(), nat::kPrefetchGroupSize))) {
-    prefetcher_.add_input(request.route_request.input,
-                          request.subscriber < subscriber_count ? request.subscriber : nat::kNoIndex);
-  }
+  for (const Request& request : requests.first(std::min(requests.size(), nat::kPrefetchGroupSize)))
+    prefetcher_.add_input(request.route_request.input, request.predicted_slot);
   executor_.get_stream().prefetch();
   prefetcher_.prefetch_inputs();
 }
@@ -221,31 +225,52 @@ void RequestServer::run_requests(const Holder& holder, MonotonicNs arrival_ns, G
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     if (index % nat::kPrefetchGroupSize == 0) prefetch_requests(std::span(requests_).subspan(index));
     const Request& request = requests_[index];
-    if (request.route_request.has_flag(nat::RouteRequest::kMayUndoReset) && !may_follow_reset(request))
-      continue;
-    const std::uint32_t predicted_slot = prefetcher_.get_predicted_slot(index % nat::kPrefetchGroupSize);
-    const nat::Route route =
-        nat::decide_route(executor_, identifications_, request.route_request, now_ms, predicted_slot);
-    if (is_hint(request)) continue;
-    const packet::FlowInput& input = request.route_request.input;
-    if (request.route_request.is_effective_reset() && route.drop_reason == packet::DropReason::kNone)
-      reset_times_.judged.record_reset(executor_.get_state().find_connection(input.key, predicted_slot).slot,
-                                       input, step_group_time_ns_);
-    if (route.drop_reason == packet::DropReason::kDiskWait &&
-        disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
-      ++disk_wait_counts_.at(holder.node);
-      disk_waits_.emplace(route.required_batch, DiskWait{holder, request, arrival_ns});
-      continue;
+    const nat::PreparedInput& prepared = prefetcher_.get_input(index % nat::kPrefetchGroupSize);
+    if (answers_.size() + kMaxAnswerPartCount > kMaxAnswersPerRecord) {
+      records_.commit_records();
+      log_answers(holder, {}, dependency);
     }
-    if (answers_.size() + kMaxAnswerPartCount > kMaxAnswersPerRecord) log_answers(holder, {}, dependency);
-    dependency = get_later_batch(dependency, route.required_batch);
-    add_answer(request.sequence, route);
+    nat::Route::Leg leg;
+    if (!records_.add_request(request.route_request, prepared, now_ms, leg)) {
+      records_.commit_records();
+      dependency =
+          get_later_batch(dependency, run_request(holder, request, prepared.slot, arrival_ns, now_ms));
+    } else if (!is_hint(request)) {
+      const packet::FlowInput& input = request.route_request.input;
+      if (request.route_request.is_effective_reset())
+        reset_times_.judged.record_reset(prepared.slot, input, step_group_time_ns_);
+      answers_.push_back(Answer{request.sequence, leg.translated.address, leg.subscriber, leg.translated.port,
+                                packet::DropReason::kNone, Answer::get_leg_part(input.key.side), true});
+    }
   }
+  records_.commit_records();  // The answers follow these records in the stream, and so need no dependency.
   executor_.flush_traffic();  // The hits of firewall rules, which then commit no later than the answers.
   const bool has_own_batch = holder.node == self_ && stream.get_appended_bytes() != start_bytes &&
                              stream.get_last_batch() >= dependency;
   if (has_own_batch) return keep_own_answers(stream.get_last_batch());
   if (!answers_.empty()) log_answers(holder, {}, dependency);
+}
+
+BatchIndex RequestServer::run_request(const Holder& holder, const Request& request,
+                                      std::uint32_t predicted_slot, MonotonicNs arrival_ns,
+                                      GroupTimeMs now_ms) {
+  if (request.route_request.has_flag(nat::RouteRequest::kMayUndoReset) && !may_follow_reset(request))
+    return 0;
+  const nat::Route route =
+      nat::decide_route(executor_, identifications_, request.route_request, now_ms, predicted_slot);
+  if (is_hint(request)) return 0;
+  const packet::FlowInput& input = request.route_request.input;
+  if (request.route_request.is_effective_reset() && route.drop_reason == packet::DropReason::kNone)
+    reset_times_.judged.record_reset(executor_.get_state().find_connection(input.key, predicted_slot).slot,
+                                     input, step_group_time_ns_);
+  if (route.drop_reason == packet::DropReason::kDiskWait &&
+      disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
+    ++disk_wait_counts_.at(holder.node);
+    disk_waits_.emplace(route.required_batch, DiskWait{holder, request, arrival_ns});
+    return 0;
+  }
+  add_answer(request.sequence, route);
+  return route.required_batch;
 }
 
 void RequestServer::run_counts(const MessageHeader& header, Bytes entries) {
@@ -292,19 +317,22 @@ void RequestServer::log_answers(const Holder& holder, Bytes record, BatchIndex d
 }
 
 void RequestServer::keep_own_answers(BatchIndex batch) {
-  FTNAT_ASSERT(own_answers_.empty() || own_answers_.back().batch <= batch);
-  for (const Answer& answer : answers_) own_answers_.push_back({batch, answer});
+  FTNAT_ASSERT(own_answer_batches_.empty() || own_answer_batches_[own_answer_batches_.size() - 1] <= batch);
+  if (answers_.empty()) return;
+  own_answers_.push_message({}, get_array_bytes<Answer>(answers_));
+  own_answer_batches_.push_back(batch);
   answers_.clear();
 }
 
 bool RequestServer::deliver_own_answers(RequestClient& client) {
-  return !own_answers_.empty() && deliver_answers_up_to(permission_.get_released_batch(epoch_), client);
+  return !own_answers_.is_empty() && deliver_answers_up_to(permission_.get_released_batch(epoch_), client);
 }
 
 bool RequestServer::deliver_answers_up_to(BatchIndex batch, RequestClient& client) {
   bool has_delivered = false;
-  for (; !own_answers_.empty() && own_answers_.front().batch <= batch; own_answers_.pop_front()) {
-    client.handle_answer(own_answers_.front().answer);
+  for (; !own_answers_.is_empty() && own_answer_batches_.front() <= batch; own_answer_batches_.pop_front()) {
+    client.handle_answers(own_answers_.get_first().body);
+    own_answers_.pop_message();
     has_delivered = true;
   }
   return has_delivered;
@@ -314,6 +342,7 @@ void RequestServer::handle_epoch(Epoch epoch, const EpochNotice& notice, Request
   if (epoch == epoch_) return;
   if (notice.previous_end.epoch == epoch_) deliver_answers_up_to(notice.previous_end.batch, client);
   own_answers_.clear();
+  own_answer_batches_.clear();
   disk_waits_.clear();
   disk_wait_counts_ = {};
   last_sequences_.clear();

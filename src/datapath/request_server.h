@@ -13,12 +13,12 @@
 #include <map>
 
 #include "base/overload_detector.h"
+#include "base/ring_queue.h"
 #include "datapath/messages.h"
 #include "datapath/reset_times.h"
 #include "datapath/worker_environment.h"
 #include "nat/pool/idle_reserver.h"
 #include "nat/state/sweeper.h"
-#include "nat/translate/prefetch.h"
 
 namespace ftnat::datapath {
 
@@ -52,10 +52,6 @@ class RequestServer {
   [[nodiscard]] std::uint64_t get_outbound_message_count() const { return outbound_message_count_.get(); }
 
  private:
-  struct OwnAnswer {
-    BatchIndex batch;
-    Answer answer;
-  };
   struct DiskWait {
     Holder holder;
     Request request;
@@ -86,6 +82,9 @@ class RequestServer {
   [[nodiscard]] bool may_expire(const Request& request) const;
   // Runs and answers requests_, unless they are expired.
   void run_requests(const Holder& holder, MonotonicNs arrival_ns, GroupTimeMs now_ms);
+  // For one that the RecordGroup does not take. Returns the batch that its answer needs, or 0.
+  BatchIndex run_request(const Holder& holder, const Request& request, std::uint32_t predicted_slot,
+                         MonotonicNs arrival_ns, GroupTimeMs now_ms);
   void run_counts(const MessageHeader& header, Bytes entries);
   void add_answer(RequestSequence sequence, const nat::Route& route);
   // Gives answers_ a batch at or after `dependency` that was open after their requests arrived. `record`, if
@@ -107,6 +106,7 @@ class RequestServer {
   nat::Sweeper sweeper_;
   nat::IdleReserver reserver_;
   nat::TransactionPrefetcher prefetcher_{executor_.get_state(), executor_.get_writer()};
+  nat::RecordGroup records_{executor_};
   Counter remote_request_count_;
   Counter outbound_message_count_;
 
@@ -124,7 +124,9 @@ class RequestServer {
   std::map<std::pair<std::uint64_t, std::uint16_t>, LastSequences> last_sequences_;  // By node ID and worker.
   std::multimap<BatchIndex, DiskWait> disk_waits_;  // By the batch that must be durable, then by arrival.
   std::array<std::size_t, kGroupSize> disk_wait_counts_{};
-  std::deque<OwnAnswer> own_answers_;
+  // The answers to this worker's requests, as a message for each element of own_answer_batches_.
+  MessageQueue own_answers_;
+  RingQueue<BatchIndex> own_answer_batches_;
   std::vector<Request> requests_;
   std::vector<Answer> answers_;
 };

@@ -86,7 +86,7 @@ bool Worker::read_inbox(MonotonicNs now_ns) {
   return inbox_.take_messages([&](const MessageQueue::Message& message) {
     const auto& [header, body] = message;
     if (header.kind == MessageKind::kAnswers) {
-      visit_array<Answer>(body, [this](const Answer& answer) { client_.handle_answer(answer); });
+      client_.handle_answers(body);
     } else if (header.kind == MessageKind::kEpoch) {
       const auto notice = load_unaligned<EpochNotice>(body.data());
       // After skipped batches, the counts that frames wait for may be lost.

@@ -56,6 +56,14 @@ class RowTable {
     }
   }
 
+  // The same, for a caller whose lock excludes every writer of the slot.
+  [[nodiscard, gnu::always_inline]] Version load_locked(std::uint32_t index) const {
+    Version version;
+    copy_row(slots_[index], &version.row);
+    version.batch = get_batch(index);
+    return version;
+  }
+
   // `writer` identifies the calling thread to the CaptureSet.
   [[gnu::always_inline]] void store(std::uint32_t index, const Row& row, BatchIndex batch,
                                     std::size_t writer) {

@@ -29,8 +29,8 @@ InputTrailer get_trailer(Bytes record) {
   return load_unaligned<InputTrailer>(record.last(sizeof(InputTrailer)).data());
 }
 
-bool has_tcp_segment(const StateRecord& record) {
-  return (record.type == RecordType::kPacket) & (record.input.key.protocol == packet::Protocol::kTcp);
+bool has_tcp_segment(RecordType type, const packet::FlowInput& input) {
+  return (type == RecordType::kPacket) & (input.key.protocol == packet::Protocol::kTcp);
 }
 
 // Appends zeros to the size_bytes at `data`, which has room for another word. Returns the number of words.
@@ -39,23 +39,24 @@ std::size_t pad_to_word(std::uint8_t* data, std::size_t size_bytes) {
   return (size_bytes + log::kLogWordBytes - 1) / log::kLogWordBytes;
 }
 
-// Completes the state record whose row record is at the front of `buffer`.
-[[gnu::always_inline]] inline Bytes append_input(const StateRecord& record, std::size_t row_record_bytes,
-                                                 StateRecordBuffer& buffer) {
-  const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(record.input.tcp);
-  const bool has_acknowledgment = has_tcp_segment(record) & (acknowledgment != 0);
-  const InputTrailer trailer{record.time_ms.get_value(), record.input.is_hint, has_acknowledgment,
-                             record.waits_for_disk, row_record_bytes};
-  packet::store_unaligned(&buffer[row_record_bytes], sequence);
-  packet::store_unaligned(&buffer[row_record_bytes + sizeof sequence], last_word);
-  packet::store_unaligned(&buffer[row_record_bytes + 2 * sizeof sequence], acknowledgment);
-  const std::size_t word_count = pad_to_word(
-      buffer.data(), row_record_bytes + std::size_t{has_tcp_segment(record)} * get_segment_bytes(trailer));
-  std::memcpy(&buffer[word_count * log::kLogWordBytes], &trailer, sizeof trailer);
-  const log::RecordHeader header{static_cast<std::uint8_t>(record.type),
-                                 static_cast<std::uint8_t>(word_count + 1)};
-  std::memcpy(buffer.data(), &header, sizeof header);
-  return Bytes(buffer).first(header.word_count * log::kLogWordBytes);
+// Completes the state record whose row record is at `output`, and returns its size.
+[[gnu::always_inline]] inline std::size_t append_input(RecordType type, const packet::FlowInput& input,
+                                                       GroupTimeMs time_ms, bool waits_for_disk,
+                                                       std::size_t row_record_bytes, std::uint8_t* output) {
+  const auto [sequence, acknowledgment, last_word] = std::bit_cast<SegmentWords>(input.tcp);
+  const bool has_segment = has_tcp_segment(type, input);
+  const bool has_acknowledgment = has_segment & (acknowledgment != 0);
+  const InputTrailer trailer{time_ms.get_value(), input.is_hint, has_acknowledgment, waits_for_disk,
+                             row_record_bytes};
+  packet::store_unaligned(&output[row_record_bytes], sequence);
+  packet::store_unaligned(&output[row_record_bytes + sizeof sequence], last_word);
+  packet::store_unaligned(&output[row_record_bytes + 2 * sizeof sequence], acknowledgment);
+  const std::size_t word_count =
+      pad_to_word(output, row_record_bytes + std::size_t{has_segment} * get_segment_bytes(trailer));
+  std::memcpy(&output[word_count * log::kLogWordBytes], &trailer, sizeof trailer);
+  const log::RecordHeader header{static_cast<std::uint8_t>(type), static_cast<std::uint8_t>(word_count + 1)};
+  std::memcpy(output, &header, sizeof header);
+  return (word_count + 1) * log::kLogWordBytes;
 }
 
 // Copies the row record of a state record to `output`, and returns its size. readable_bytes counts the
@@ -111,14 +112,25 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
   const std::size_t row_record_bytes =
       encode_row_record(changes, record.input.key.side, record.has_pool_access ? &record.pool : nullptr,
                         port_block_size, buffer.data());
-  return append_input(record, row_record_bytes, buffer);
+  return {buffer.data(), append_input(record.type, record.input, record.time_ms, record.waits_for_disk,
+                                      row_record_bytes, buffer.data())};
 }
 
-Bytes encode_update_record(const StateRecord& record, const Connection& before, const Connection& after,
-                           StateRecordBuffer& buffer) {
-  const std::size_t row_record_bytes =
-      encode_update_row_record(before, after, record.input.key.side, record.predicted_slot, buffer.data());
-  return row_record_bytes == 0 ? Bytes() : append_input(record, row_record_bytes, buffer);
+std::size_t encode_update_record(const packet::FlowInput& input, GroupTimeMs time_ms, std::uint32_t slot,
+                                 const Connection& before, const Connection& after, std::uint8_t* output) {
+  const std::size_t size_bytes = encode_update_row_record(before, after, input.key.side, slot, output);
+  return size_bytes == 0 ? 0 : append_input(RecordType::kPacket, input, time_ms, false, size_bytes, output);
+}
+
+std::size_t encode_opening_record(const packet::FlowInput& input, GroupTimeMs time_ms,
+                                  const PlainInsertion& insertion, std::uint8_t* output) {
+  return append_input(RecordType::kPacket, input, time_ms, false,
+                      encode_insertion_row_record(insertion, output), output);
+}
+
+std::size_t encode_expiry_record(GroupTimeMs time_ms, const PlainRemoval& removal, std::uint8_t* output) {
+  return append_input(RecordType::kExpiry, {}, time_ms, false, encode_removal_row_record(removal, output),
+                      output);
 }
 
 [[gnu::flatten]] bool decode_state_record(RowRecordView view, const NatState& state, StateRecord& record) {
@@ -141,7 +153,8 @@ Bytes encode_update_record(const StateRecord& record, const Connection& before, 
       header.has_key()
           ? view.get_key(state.get_numbering())
           : state.connections.load(part.slot).row.get_key(static_cast<Side>(header.parts.has_outside_key));
-  if (!has_tcp_segment(record)) return packet::is_translated_protocol(record.input.key.protocol);
+  if (!has_tcp_segment(record.type, record.input))
+    return packet::is_translated_protocol(record.input.key.protocol);
   if (trailer.row_record_bytes + get_segment_bytes(trailer) + sizeof trailer > bytes.size()) return false;
   const auto [sequence, last_word, acknowledgment] =
       load_unaligned<SegmentWords>(&bytes[trailer.row_record_bytes]);

@@ -69,10 +69,13 @@ using StateRecordBuffer = std::array<std::uint8_t, kMaxStateRecordBytes>;
 // Returns the front of `buffer`, with the record of an input and of the changes that it causes.
 Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, std::uint32_t port_block_size,
                           StateRecordBuffer& buffer);
-// The same for an update of the row in record.predicted_slot that is ordered by that row. Empty if the two
-// rows are equal.
-Bytes encode_update_record(const StateRecord& record, const Connection& before, const Connection& after,
-                           StateRecordBuffer& buffer);
+// These three write the same records to `output`, which has room for kMaxStateRecordBytes, and return the
+// size. The update is ordered by its row, and has the size 0 if the two rows are equal.
+std::size_t encode_update_record(const packet::FlowInput& input, GroupTimeMs time_ms, std::uint32_t slot,
+                                 const Connection& before, const Connection& after, std::uint8_t* output);
+std::size_t encode_opening_record(const packet::FlowInput& input, GroupTimeMs time_ms,
+                                  const PlainInsertion& insertion, std::uint8_t* output);
+std::size_t encode_expiry_record(GroupTimeMs time_ms, const PlainRemoval& removal, std::uint8_t* output);
 // Fills a new `record`. Returns false if `view`, whose subscriber and slot are in range, has no valid input.
 bool decode_state_record(RowRecordView view, const NatState& state, StateRecord& record);
 

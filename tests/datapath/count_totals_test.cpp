@@ -29,7 +29,8 @@ TEST(CountTotalsTest, NoCountIsLostWhileThePrimaryAnswersNothing) {
         ++packet_count;
         byte_count += load_unaligned<std::uint16_t>(&body[offset + 4]);
       }
-      client.handle_answer(Answer{.sequence = header.sequence, .part = Answer::Part::kCounts});
+      client.handle_answers(
+          get_object_bytes(Answer{.sequence = header.sequence, .part = Answer::Part::kCounts}));
     }
   }
   EXPECT_EQ(actual, expected);

@@ -33,6 +33,7 @@ class ClosedMappings {
   // Empties the set. Workers may be running.
   void reopen_mappings() { is_active_.set(false); }
 
+  [[nodiscard]] bool is_active() const { return is_active_.get(); }
   [[nodiscard]] bool has_mapping_of(const Connection& connection) const {
     return connection.has_flag(Connection::kStatic) && is_active_.get() &&
            std::ranges::binary_search(

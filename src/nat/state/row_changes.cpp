@@ -19,20 +19,6 @@ void apply_quarantine_change(NatState& state, std::uint32_t subscriber, const Bl
   }
 }
 
-void apply_block_change(NatState& state, std::uint32_t subscriber, const BlockChange& change,
-                        BatchIndex batch, std::size_t writer) {
-  PortPool& pool = state.pool;
-  SubscriberUsage& usage = state.subscribers.get_derived(subscriber);
-  const bool is_taken = pool.get_owner(change.block) == kNoIndex;
-  const bool is_returned = change.row.owner == 0;
-  if (is_returned) pool.unlink_block(usage, change.block);
-  pool.blocks.store(change.block, change.row, batch, writer);
-  if (is_taken) pool.link_block(usage, change.block);
-  if (!is_returned) pool.update_block(usage, change.block);
-  if (change.row.quarantine_end_tick != kNoTick)
-    pool.quarantines.schedule(change.block, change.row.quarantine_end_tick);
-}
-
 void apply_subscriber_change(NatState& state, const RowChanges& changes, BatchIndex batch,
                              std::size_t writer) {
   SubscriberRow row = changes.subscriber;
@@ -63,6 +49,19 @@ void apply_subscriber_change(NatState& state, const RowChanges& changes, BatchIn
 
 }  // namespace
 
+void apply_block_change(NatState& state, std::uint32_t subscriber, std::uint32_t block, BlockRow row,
+                        BatchIndex batch, std::size_t writer) {
+  PortPool& pool = state.pool;
+  SubscriberUsage& usage = state.subscribers.get_derived(subscriber);
+  const bool is_taken = pool.get_owner(block) == kNoIndex;
+  const bool is_returned = row.owner == 0;
+  if (is_returned) pool.unlink_block(usage, block);
+  pool.blocks.store(block, row, batch, writer);
+  if (is_taken) pool.link_block(usage, block);
+  if (!is_returned) pool.update_block(usage, block);
+  if (row.quarantine_end_tick != kNoTick) pool.quarantines.schedule(block, row.quarantine_end_tick);
+}
+
 // A quarantine takes the ports as they were before the change. A block is taken before its port is bound, and
 // scheduled for release only after its last port is freed, since the sweeper forgets a block that is in use.
 void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer) {
@@ -73,7 +72,7 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
   if (changes.connection_change == ConnectionChange::kRemove)
     apply_connection_removal(state, changes.slot, changes.old_connection, batch, writer, changes.is_replayed);
   for (const BlockChange& change : changes.get_blocks())
-    apply_block_change(state, changes.subscriber_index, change, batch, writer);
+    apply_block_change(state, changes.subscriber_index, change.block, change.row, batch, writer);
   if (changes.address_index != kNoIndex) {
     const AddressRow row{state.pool.addresses.load(changes.address_index).row.sequence + 1};
     state.pool.addresses.store(changes.address_index, row, batch, writer);

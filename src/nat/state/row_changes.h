@@ -99,6 +99,10 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
   }
 }
 
+// Its part for one element of RowChanges::blocks, without the quarantine rows.
+void apply_block_change(NatState& state, std::uint32_t subscriber, std::uint32_t block, BlockRow row,
+                        BatchIndex batch, std::size_t writer);
+
 // Its part for ConnectionChange::kUpdate. If the flags are equal it needs no subscriber's lock.
 [[gnu::always_inline]] inline void apply_connection_update(NatState& state, std::uint32_t slot,
                                                            const Connection& before, Connection after,

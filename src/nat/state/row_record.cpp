@@ -141,4 +141,37 @@ std::size_t encode_update_row_record(const Connection& before, const Connection&
   return writer.get_end() - output;
 }
 
+[[gnu::flatten]] std::size_t encode_insertion_row_record(const PlainInsertion& insertion,
+                                                         std::uint8_t* output) {
+  static constexpr Connection kUnusedRow{};
+  const Connection& connection = insertion.connection;
+  PartWriter writer(output + sizeof(RowRecordHeader));
+  writer.write_slot(insertion.slot, insertion.slot_age, connection.flags, /*is_ordered_by_row=*/false);
+  writer.write_key(connection);
+  const unsigned word_mask = writer.write_words(kUnusedRow, connection);
+  const bool has_rate_arrival = writer.write_part(insertion.rate_arrival_us, insertion.rate_arrival_us != 0);
+  const RowRecordParts parts{
+      .connection_change = ConnectionChange::kInsert,
+      .connection_word_mask = static_cast<std::uint16_t>(word_mask),
+      .rate_arrival_mask = static_cast<std::uint16_t>(has_rate_arrival << to_index(Side::kInside)),
+      .takes_reserved_port = insertion.takes_reserved_port};
+  PartWriter(output + offsetof(RowRecordHeader, parts))
+      .write_fields(parts, pack_subscriber_word(connection.subscriber, word_mask, true, false),
+                    insertion.subscriber_sequence);
+  return writer.get_end() - output;
+}
+
+[[gnu::flatten]] std::size_t encode_removal_row_record(const PlainRemoval& removal, std::uint8_t* output) {
+  const Connection& connection = removal.connection;
+  PartWriter writer(output + sizeof(RowRecordHeader));
+  writer.write_slot(removal.slot, connection.sequence, connection.flags, /*is_ordered_by_row=*/false);
+  const bool has_block =
+      writer.write_part(StoredBlock{removal.block, removal.block_row}, removal.block != kNoIndex);
+  const RowRecordParts parts{.connection_change = ConnectionChange::kRemove, .has_blocks = has_block};
+  PartWriter(output + offsetof(RowRecordHeader, parts))
+      .write_fields(parts, pack_subscriber_word(connection.subscriber, 0, true, false),
+                    removal.subscriber_sequence);
+  return writer.get_end() - output;
+}
+
 }  // namespace ftnat::nat

@@ -10,6 +10,7 @@
 #include "base/memory.h"
 #include "log/batch.h"
 #include "nat/policy/address_ranges.h"
+#include "nat/pool/block_tree.h"
 #include "nat/state/connection.h"
 #include "packet/flow.h"
 
@@ -116,6 +117,27 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
 // The same for an update that is ordered by its row. Returns 0 if the two rows are equal.
 std::size_t encode_update_row_record(const Connection& before, const Connection& after, Side key_side,
                                      std::uint32_t slot, std::uint8_t* output);
+
+// An outbound connection that keeps its subscriber's address and blocks, and does not wait for the disks.
+struct PlainInsertion {
+  Connection connection;
+  std::uint32_t slot;
+  std::uint32_t subscriber_sequence;  // Before the record.
+  std::uint64_t rate_arrival_us;      // The subscriber's new outbound one, or 0 if that is unchanged.
+  std::uint16_t slot_age;
+  bool takes_reserved_port;
+};
+// The removal of a connection that changes no block but its own, and no quarantine row.
+struct PlainRemoval {
+  Connection connection;
+  std::uint32_t slot;
+  std::uint32_t subscriber_sequence;  // Before the record.
+  std::uint32_t block;                // kNoIndex if its row is unchanged.
+  BlockRow block_row;
+};
+// These two write what encode_row_record() would for the same changes.
+std::size_t encode_insertion_row_record(const PlainInsertion& insertion, std::uint8_t* output);
+std::size_t encode_removal_row_record(const PlainRemoval& removal, std::uint8_t* output);
 
 // A view of a record that is long enough for its header, its pool access, its slot and its key, and has no
 // reserved bit. Bytes after its last part are ignored.

@@ -8,7 +8,7 @@ namespace ftnat::nat {
 namespace {
 
 constexpr GroupTimeMs kCycleMs = 1000;
-constexpr std::size_t kGroupSlots = 24;  // Prefetched together.
+constexpr std::size_t kGroupSlots = 32;  // Prefetched together.
 constexpr std::size_t kMaxPagesPerStep = 16;
 // For all sweepers together, and besides one for each new connection (journal/expiry-pacing.md).
 constexpr double kRecordsPerMs = 500;
@@ -117,46 +117,79 @@ void Sweeper::process_due_slots(GroupTimeMs now) {
   due_slots.resize(due_slots.size() - group.size());
 }
 
-void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now) {
-  const auto is_expired = [&](const Connection& connection, BatchIndex batch) {
-    return connection.protocol != packet::Protocol::kNone && connection.deadline_ms + grace_ms_ <= now &&
-           batch <= reclaimable_batch_;
+bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs now) const {
+  return version.row.protocol != packet::Protocol::kNone && version.row.deadline_ms + grace_ms_ <= now &&
+         version.batch <= reclaimable_batch_;
+}
+
+[[gnu::flatten]] void Sweeper::expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now) {
+  struct Candidate {
+    DueSlot due;
+    std::uint32_t subscriber;
+    std::uint32_t block;
+    std::uint32_t mapping_home;
   };
-  for (const DueSlot due : due_slots) prefetch_for_read(state_.connections.locate(due.slot));
+  std::array<Candidate, kGroupSlots> candidates;
+  std::size_t candidate_count = 0;
+  const PortPool& pool = state_.pool;
+  for (const DueSlot due : due_slots) prefetch_for_write(state_.connections.locate(due.slot));
   PrefetchList list;
-  std::array<std::uint32_t, kGroupSlots> blocks;
-  std::size_t block_count = 0;
   for (const DueSlot due : due_slots) {
-    const auto [connection, batch] = state_.connections.load(due.slot);
-    if (!is_expired(connection, batch)) continue;
-    list.add_write(state_.connections.locate(due.slot));
-    blocks[block_count] = state_.add_link_prefetches(connection, list);
-    block_count += blocks[block_count] != kNoIndex ? 1 : 0;
-  }
-  list.issue();
-  for (const std::uint32_t block : std::span(blocks).first(block_count))
-    list.add_write(state_.pool.quarantines.locate(block), state_.pool.count_bound_ports(block) == 1);
-  list.issue();
-  for (const DueSlot due : due_slots) {
-    const auto [connection, batch] = state_.connections.load(due.slot);
-    Tick tick = connection.protocol == packet::Protocol::kNone
-                    ? kNoTick
-                    : get_tick_after(GroupTimeMs{connection.deadline_ms});
-    if (is_expired(connection, batch)) {
-      // The transaction checks the deadline again, under the lock, against this earlier time.
-      const bool is_removed = executor_.execute({.type = RecordType::kExpiry,
-                                                 .subscriber = connection.subscriber,
-                                                 .input = {connection.get_key(Side::kInside)},
-                                                 .predicted_slot = due.slot,
-                                                 .time_ms = now - grace_ms_}) != 0;
-      record_credit_ -= 1;
-      tick = is_removed ? kNoTick : due.tick;
-      has_failed_ |= !is_removed;
-    } else if (connection.has_unconfirmed_reset && connection.is_live(now)) {
-      tick = std::min(tick, reclaim_connection(due.slot, connection, now));
+    const auto version = state_.connections.load(due.slot);
+    const Connection& connection = version.row;
+    if (!is_expired(version, now) || !connection.get_links().binds_port) {
+      state_.expiries.reschedule(due, visit_connection(due, now));
+      continue;
     }
-    state_.expiries.reschedule(due, tick);
+    const Candidate& candidate = candidates[candidate_count++] = {
+        due, connection.subscriber,
+        pool.find_block(state_.get_policy(), connection.get_local_endpoint(Side::kOutside)),
+        static_cast<std::uint32_t>(state_.mappings.get_home(get_mapping_key(connection)))};
+    list.add_write(state_.subscribers.locate(candidate.subscriber));
+    list.add_write(pool.blocks.locate(candidate.block));
+    list.add_write(state_.mappings.locate(candidate.mapping_home));
+    list.add_write(
+        state_.flow_index.locate(state_.flow_index.compute_hash(connection.get_key(Side::kInside))));
+    list.add_write(
+        state_.flow_index.locate(state_.flow_index.compute_hash(connection.get_key(Side::kOutside))));
   }
+  list.issue();
+  for (const Candidate& candidate : std::span(candidates).first(candidate_count)) {
+    list.add_write(pool.quarantines.locate(candidate.block), pool.count_bound_ports(candidate.block) == 1);
+    state_.mappings.add_spill_prefetch(candidate.mapping_home, list);
+  }
+  list.issue();
+  for (const Candidate& candidate : std::span(candidates).first(candidate_count)) {
+    if (records_.add_expiry(candidate.due.slot, candidate.subscriber, now - grace_ms_, reclaimable_batch_)) {
+      record_credit_ -= 1;
+      state_.expiries.reschedule(candidate.due, kNoTick);
+    } else {
+      records_.commit_records();
+      state_.expiries.reschedule(candidate.due, visit_connection(candidate.due, now));
+    }
+  }
+  records_.commit_records();
+}
+
+[[gnu::noinline]] Tick Sweeper::visit_connection(DueSlot due, GroupTimeMs now) {
+  const auto version = state_.connections.load(due.slot);
+  const Connection& connection = version.row;
+  if (connection.protocol == packet::Protocol::kNone) return kNoTick;
+  if (is_expired(version, now)) {
+    // The transaction checks the deadline again, under the lock, against this earlier time.
+    const bool is_removed = executor_.execute({.type = RecordType::kExpiry,
+                                               .subscriber = connection.subscriber,
+                                               .input = {connection.get_key(Side::kInside)},
+                                               .predicted_slot = due.slot,
+                                               .time_ms = now - grace_ms_}) != 0;
+    record_credit_ -= 1;
+    has_failed_ |= !is_removed;
+    return is_removed ? kNoTick : due.tick;
+  }
+  const Tick tick = get_tick_after(GroupTimeMs{connection.deadline_ms});
+  return connection.has_unconfirmed_reset && connection.is_live(now)
+             ? std::min(tick, reclaim_connection(due.slot, connection, now))
+             : tick;
 }
 
 Tick Sweeper::reclaim_connection(std::uint32_t slot, const Connection& connection, GroupTimeMs now) {

@@ -2,7 +2,7 @@
 // waits for it, since packets compare the deadline themselves; it reclaims slots and ports.
 #pragma once
 
-#include "nat/translate/executor.h"
+#include "nat/translate/record_group.h"
 
 namespace ftnat::nat {
 
@@ -42,6 +42,9 @@ class Sweeper {
   void add_credits(GroupTimeMs now);
   void process_due_slots(GroupTimeMs now);
   void expire_connections(std::span<const DueSlot> due_slots, GroupTimeMs now);
+  // For a slot that the RecordGroup does not take. Returns the tick of its next visit.
+  Tick visit_connection(DueSlot due, GroupTimeMs now);
+  [[nodiscard]] bool is_expired(const ConnectionTable::Version& version, GroupTimeMs now) const;
   // Ends the live `connection`, which has an unconfirmed RST, if that is due. Returns the tick of its next
   // visit.
   Tick reclaim_connection(std::uint32_t slot, const Connection& connection, GroupTimeMs now);
@@ -49,6 +52,7 @@ class Sweeper {
 
   Executor& executor_;
   NatState& state_;
+  RecordGroup records_{executor_};
   std::size_t share_index_;
   std::size_t share_count_;
   GroupTimeMs grace_ms_;

@@ -8,11 +8,29 @@
 
 namespace ftnat::nat {
 
-// Whether Connection::advance() alone judges `record` on the row `before`.
+// Whether Connection::advance() alone judges the packet `input` on the row `before`.
+inline bool reads_only_its_row(const packet::FlowInput& input, GroupTimeMs time_ms,
+                               const Connection& before) {
+  return !TcpTracker::is_opening_segment(input.tcp) &&
+         !before.has_flag(Connection::kWaitsForDisk | Connection::kExtended) && before.is_live(time_ms);
+}
 inline bool reads_only_its_row(const StateRecord& record, const Connection& before) {
-  return record.type == RecordType::kPacket && !TcpTracker::is_opening_segment(record.input.tcp) &&
-         !before.has_flag(Connection::kWaitsForDisk | Connection::kExtended) &&
-         before.is_live(record.time_ms);
+  return record.type == RecordType::kPacket && reads_only_its_row(record.input, record.time_ms, before);
+}
+
+// Sets `after`, and writes the record to `output`. Returns its size, or 0 if `input` is no such update of the
+// row `before`, which is in `slot`.
+[[gnu::always_inline]] inline std::size_t plan_connection_update(const Policy& policy,
+                                                                 const packet::FlowInput& input,
+                                                                 GroupTimeMs time_ms, std::uint32_t slot,
+                                                                 const Connection& before, Connection& after,
+                                                                 std::uint8_t* output) {
+  if (!before.has_key(input.key) || !reads_only_its_row(input, time_ms, before)) return 0;
+  after = before;
+  if (after.advance(input, time_ms, policy.get_timeouts()) != packet::DropReason::kNone ||
+      after.flags != before.flags)
+    return 0;
+  return encode_update_record(input, time_ms, slot, before, after, output);
 }
 
 // log_record(bytes, dependency, connection) returns the record's batch, or 0 to cancel. Returns false if
@@ -26,16 +44,12 @@ template <bool kIsReplay = false, class LogRecord>
   if (!kIsReplay) guard.lock(record.predicted_slot);  // In replay, one thread has all records of a row.
   auto version = state.connections.load(record.predicted_slot);
   const Connection& before = version.row;
-  if (!before.has_key(record.input.key) || before.subscriber != record.subscriber ||
-      !reads_only_its_row(record, before))
-    return false;
-  Connection after = before;
-  if (after.advance(record.input, record.time_ms, state.get_policy().get_timeouts()) !=
-          packet::DropReason::kNone ||
-      after.flags != before.flags)
-    return false;
+  if (record.type != RecordType::kPacket || before.subscriber != record.subscriber) return false;
+  Connection after;
   StateRecordBuffer buffer;
-  const Bytes bytes = encode_update_record(record, before, after, buffer);
+  const Bytes bytes(buffer.data(),
+                    plan_connection_update(state.get_policy(), record.input, record.time_ms,
+                                           record.predicted_slot, before, after, buffer.data()));
   if (bytes.empty()) return false;
   const BatchIndex batch =
       log_record(bytes, get_later_batch(version.batch, state.get_policy().get_batch()), after);

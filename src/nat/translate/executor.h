@@ -56,6 +56,11 @@ class Executor {
   void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) {
     add_traffic_entry(get_traffic_counter(subscriber, side), ip_length);
   }
+  // For a connection that a RecordGroup has opened. `rule` is the firewall's, or kNoIndex.
+  void count_opening(std::uint32_t rule) {
+    created_count_.add();
+    if (rule != kNoIndex) add_traffic_entry(rule, 0);
+  }
   // Logs the counts since the last call. Those for which the stream has no space are lost.
   void flush_traffic();
 

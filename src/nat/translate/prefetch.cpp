@@ -1,64 +1,82 @@
 #include "nat/translate/prefetch.h"
 
-#include "nat/translate/transaction.h"
+#include "nat/translate/admission.h"
+#include "nat/translate/executor.h"
 
 namespace ftnat::nat {
 
 [[gnu::flatten]] void TransactionPrefetcher::prefetch_inputs() {
-  list_.issue();
-  std::array<Input*, kPrefetchGroupSize> openings;
+  std::array<PreparedInput*, kPrefetchGroupSize> lookups;
+  std::size_t lookup_count = 0;
+  for (PreparedInput& input : std::span(inputs_).first(std::exchange(input_count_, 0))) {
+    add_row_prefetches(input);
+    lookups[lookup_count] = &input;
+    lookup_count += input.slot == kNoSlot ? 1 : 0;
+  }
   std::size_t opening_count = 0;
-  for (Input& input : std::span(inputs_).first(std::exchange(input_count_, 0))) {
-    input.slot = state_.flow_index.predict_slot(input.hash);
-    const bool exists = input.slot != kNoSlot;
-    list_.add_write(state_.connections.locate(input.slot), exists);
-    list_.add_write(state_.expiries.locate(input.slot),
-                    exists & ((input.flow->tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0));
-    openings[opening_count] = &input;
-    opening_count += !exists & (input.subscriber != kNoIndex) & (input.flow->key.side == Side::kInside);
-  }
-  prefetch_openings(std::span(openings).first(opening_count));
-}
-
-void TransactionPrefetcher::prefetch_openings(std::span<Input* const> openings) {
-  for (std::size_t index = 0; index < openings.size(); ++index) {
-    const Input& input = *openings[index];
-    const packet::FlowKey& key = input.flow->key;
-    add_spill_prefetch(input);
-    list_.add_write(state_.flow_index.locate(input.hash));
-    state_.mappings.add_prefetches(
-        MappingKey::for_mapping(input.subscriber, key.protocol, {key.local_address, key.local_port}), list_);
-    state_.add_new_slot_prefetches(writer_, index, list_);
+  for (PreparedInput* input : std::span(lookups).first(lookup_count))
+    add_lookup_prefetches(*input, opening_count);
+  list_.issue();
+  for (PreparedInput* input : std::span(lookups).first(lookup_count)) {
+    input->slot = state_.flow_index.predict_slot(input->flow_hash);
+    if (input->slot != kNoSlot) {
+      add_row_prefetches(*input);
+      continue;
+    }
+    if (const void* bucket = state_.flow_index.locate_spill(input->flow_hash)) list_.add_write(bucket);
+    if (input->subscriber != kNoIndex) add_port_prefetches(*input);
   }
   list_.issue();
-  for (Input* input : openings) add_port_prefetches(*input);
-  list_.issue();
-  for (const Input* input : openings) add_spill_prefetch(*input);
-  list_.issue();
 }
 
-void TransactionPrefetcher::add_spill_prefetch(const Input& input) {
-  if (const void* bucket = state_.flow_index.locate_spill(input.hash)) list_.add_read(bucket);
+// A FIN or a RST can shorten the deadline.
+void TransactionPrefetcher::add_row_prefetches(const PreparedInput& input) {
+  list_.add_write(state_.connections.locate(input.slot), input.slot != kNoSlot);
+  list_.add_write(state_.expiries.locate(input.slot),
+                  (input.flow->tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0);
 }
 
-void TransactionPrefetcher::add_port_prefetches(Input& input) {
+void TransactionPrefetcher::add_lookup_prefetches(PreparedInput& input, std::size_t& opening_count) {
   const packet::FlowKey& key = input.flow->key;
-  state_.add_open_block_prefetches(input.subscriber, list_);
-  list_.add_write(state_.subscriber_details.locate(input.subscriber),
-                  state_.may_need_details(input.subscriber));
-  const SubscriberRow subscriber = state_.subscribers.load(input.subscriber).row;
-  const ReservedPorts& set = subscriber.first_set;
-  const std::uint32_t block = state_.pool.get_block(set.group);
-  if (set.bits == 0 || block >= state_.pool.get_block_count()) return;
-  // The inbound key of a new connection, unless another of the subscriber's records runs first.
+  input.flow_hash = state_.flow_index.compute_hash(key);
+  input.port_sequence = UINT64_MAX;
+  list_.add_write(state_.flow_index.locate(input.flow_hash));
+  if (!is_outbound_opening(*input.flow)) return;
+  input.subscriber = state_.get_numbering().find_index(key.local_address).value_or(kNoIndex);
+  if (input.subscriber == kNoIndex) return;
+  list_.add_write(state_.subscribers.locate(input.subscriber));
+  input.mapping_home = state_.mappings.get_home(
+      MappingKey::for_mapping(input.subscriber, key.protocol, {key.local_address, key.local_port}));
+  list_.add_write(state_.mappings.locate(input.mapping_home));
+  const std::uint32_t slot = state_.slots.peek(writer_, opening_count++);
+  list_.add_write(state_.connections.locate(slot));
+  list_.add_write(state_.expiries.locate(slot));
+}
+
+void TransactionPrefetcher::add_port_prefetches(PreparedInput& input) {
+  const packet::FlowKey& key = input.flow->key;
+  const PortPool& pool = state_.pool;
   const Policy& policy = state_.get_policy();
-  const std::uint64_t port_hash =
-      compute_port_hash(policy, {key.local_address, key.local_port}, subscriber.sequence);
-  const Endpoint external{policy.get_address(state_.pool.get_address_index(block)),
-                          state_.pool.get_port(set.group, choose_bit(set.bits, port_hash))};
-  input.hash = state_.flow_index.compute_hash(
-      packet::make_flow_key(external, {key.remote_address, key.remote_port}, key.protocol, Side::kOutside));
-  list_.add_write(state_.flow_index.locate(input.hash));
+  state_.mappings.add_spill_prefetch(input.mapping_home, list_);
+  const SubscriberRow subscriber = state_.subscribers.load(input.subscriber).row;
+  const SubscriberUsage& usage = state_.subscribers.get_derived(input.subscriber);
+  const ReservedPorts& set = subscriber.first_set;
+  list_.add_write(state_.subscriber_details.locate(input.subscriber),
+                  ((set.bits & (set.bits - 1)) == 0) | !subscriber.has_second_set |
+                      (pool.get_quarantined_group_count() != 0) |
+                      (get_connection_rate_limit(policy, input.subscriber) != 0));
+  const std::uint32_t block = pool.get_block(set.group);
+  const std::uint32_t root_block = usage.root_block.get();
+  if (root_block != kNoIndex) list_.add_write(pool.blocks.locate(root_block));
+  if (set.bits == 0 || block >= pool.get_block_count()) return;
+  list_.add_write(pool.blocks.locate(block), block != root_block);
+  const std::uint32_t address_index = pool.get_address_index(block);
+  list_.add_write(pool.addresses.locate(address_index), usage.port_count.get() == 0);
+  input.port_sequence = subscriber.sequence;
+  input.port_bit = choose_reserved_bit(policy, subscriber, {key.local_address, key.local_port});
+  const Endpoint external{policy.get_address(address_index), pool.get_port(set.group, input.port_bit)};
+  list_.add_write(state_.flow_index.locate(state_.flow_index.compute_hash(
+      packet::make_flow_key(external, {key.remote_address, key.remote_port}, key.protocol, Side::kOutside))));
 }
 
 }  // namespace ftnat::nat

@@ -3,43 +3,55 @@
 // locks and changes nothing.
 #pragma once
 
-#include "nat/state/state.h"
+#include "nat/pool/port_transaction.h"
 
 namespace ftnat::nat {
+
+// What the TransactionPrefetcher has found out about an input. All of it may be out of date.
+struct PreparedInput {
+  std::uint32_t slot;  // The likely connection, or kNoSlot.
+  // The rest are only for an input without one.
+  std::uint32_t subscriber;  // kNoIndex unless it is an outbound opening.
+  std::uint64_t flow_hash;
+  // The port of the first reserved set that it takes if the subscriber still has this sequence number.
+  std::uint64_t port_sequence;  // Beyond 32 bits if there is no such port.
+  std::uint32_t port_bit;
+  std::uint32_t mapping_home;
+  const packet::FlowInput* flow;
+};
+
+// The bit of the first reserved set, which is not empty, that a new mapping of `inside` takes.
+inline std::uint32_t choose_reserved_bit(const Policy& policy, const SubscriberRow& subscriber,
+                                         Endpoint inside) {
+  return choose_bit(subscriber.first_set.bits, compute_port_hash(policy, inside, subscriber.sequence));
+}
 
 class TransactionPrefetcher {
  public:
   TransactionPrefetcher(const NatState& state, std::size_t writer) : state_(state), writer_(writer) {}
 
-  // Takes at most kPrefetchGroupSize inputs, which outlive prefetch_inputs(). `subscriber` is in range, or
-  // kNoIndex if it is not known.
-  void add_input(const packet::FlowInput& input, std::uint32_t subscriber) {
-    if (subscriber != kNoIndex) list_.add_write(state_.subscribers.locate(subscriber));
-    const std::uint64_t hash = state_.flow_index.compute_hash(input.key);
-    inputs_[input_count_++] = {&input, hash, subscriber, kNoSlot};
-    list_.add_read(state_.flow_index.locate(hash));
+  // Takes at most kPrefetchGroupSize inputs, which outlive prefetch_inputs(). predicted_slot is any number.
+  void add_input(const packet::FlowInput& input, std::uint32_t predicted_slot) {
+    PreparedInput& prepared = inputs_[input_count_++];
+    prepared.slot = predicted_slot < slot_count_ ? predicted_slot : kNoSlot;
+    prepared.subscriber = kNoIndex;
+    prepared.flow = &input;
   }
   // Prefetches for the inputs that were added since the last call.
   void prefetch_inputs();
-  // After prefetch_inputs(): the likely slot of the connection of its input number `index`, or kNoSlot.
-  [[nodiscard]] std::uint32_t get_predicted_slot(std::size_t index) const { return inputs_[index].slot; }
+  // After prefetch_inputs(): its input number `index`.
+  [[nodiscard]] const PreparedInput& get_input(std::size_t index) const { return inputs_[index]; }
 
  private:
-  struct Input {
-    const packet::FlowInput* flow;
-    std::uint64_t hash;
-    std::uint32_t subscriber;
-    std::uint32_t slot;
-  };
-
-  void prefetch_openings(std::span<Input* const> openings);
-  // Replaces input.hash with that of its likely inbound key.
-  void add_port_prefetches(Input& input);
-  void add_spill_prefetch(const Input& input);
+  void add_row_prefetches(const PreparedInput& input);
+  // The two levels for the inputs without a slot.
+  void add_lookup_prefetches(PreparedInput& input, std::size_t& opening_count);
+  void add_port_prefetches(PreparedInput& input);
 
   const NatState& state_;
-  std::size_t writer_;
-  std::array<Input, kPrefetchGroupSize> inputs_{};
+  const std::size_t writer_;
+  const std::size_t slot_count_ = state_.connections.get_slot_count();
+  std::array<PreparedInput, kPrefetchGroupSize> inputs_{};
   std::size_t input_count_ = 0;
   PrefetchList list_;
 };

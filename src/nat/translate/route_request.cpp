@@ -125,9 +125,9 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
   if (request.has_flag(RouteRequest::kIsIcmpError | RouteRequest::kLeavesAsFragments)) return {};
   const packet::FlowInput& input = request.input;
   const Side side = input.key.side;
-  auto [slot, version] = state.find_connection(input.key, predicted_slot);
+  const auto [slot, version] = state.find_connection(input.key, predicted_slot);
   if (slot == kNoSlot) return judge_without_connection(state, request, readable_batch);
-  Connection& connection = version.row;
+  const Connection& connection = version.row;
   LocalVerdict verdict{.subscriber = connection.subscriber};
   if (version.batch > readable_batch || state.get_policy().is_external(connection.remote_address))
     return verdict;
@@ -136,9 +136,7 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
     verdict.kind = LocalVerdict::Kind::kDecided;
     verdict.needs_hint = !connection.is_steady_without_hint(input, now_ms, timeouts);
     verdict.translated = connection.get_local_endpoint(get_opposite(side));
-  } else if (side == Side::kOutside && (input.tcp.flags & packet::kTcpSyn) == 0 &&
-             connection.is_live(now_ms) &&
-             connection.advance(input, now_ms, timeouts) == packet::DropReason::kTcpOutOfWindow) {
+  } else if (is_refused_by_row(connection, input, now_ms)) {
     return refuse_unless_stale(packet::DropReason::kTcpOutOfWindow);
   }
   return verdict;

@@ -76,6 +76,13 @@ struct LocalVerdict {
   }
 };
 
+// Whether any node may refuse `input` by its row, unless that is stale. Only TCP has such packets.
+inline bool is_refused_by_row(const Connection& connection, const packet::FlowInput& input,
+                              GroupTimeMs now_ms) {
+  return connection.tcp.is_out_of_window(input.key.side, input.tcp) &&
+         !TcpTracker::has_invalid_flags(input.tcp) && connection.is_live(now_ms);
+}
+
 // Changes nothing, and uses no row of a batch after readable_batch. now_ms is not before the group clock.
 LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, GroupTimeMs now_ms,
                            BatchIndex readable_batch, std::uint32_t predicted_slot = kNoSlot);

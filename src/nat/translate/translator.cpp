@@ -38,17 +38,6 @@ bool is_forged_hairpin(const Policy& policy, const packet::FlowKey& key) {
   return key.side == Side::kOutside && policy.is_external(key.remote_address);
 }
 
-// Whether `packet` is a RST or FIN that must not end its connection. A first fragment cannot be verified.
-// Data with a FIN may need fragments, but no stack fragments a RST.
-bool is_unreliable_ending(const Frame& frame, const packet::Packet& packet) {
-  const std::uint8_t flags = packet.flow.tcp.flags;
-  if ((flags & (packet::kTcpRst | packet::kTcpFin)) == 0) return false;
-  if (packet.kind == packet::PacketKind::kFirstFragment) return (flags & packet::kTcpRst) != 0;
-  return packet::compute_checksum({frame.data + packet.ip_offset, frame.data + packet.transport_offset}) !=
-             0 ||
-         packet::sum_fragment(frame, packet) != 0xFFFF;
-}
-
 packet::DropReason get_first_reason(packet::DropReason first, packet::DropReason second) {
   return first != packet::DropReason::kNone ? first : second;
 }
@@ -79,6 +68,15 @@ packet::ChecksumDelta replace_invalid_reporter(const Policy& policy, std::uint8_
 }
 
 }  // namespace
+
+bool is_unreliable_ending(const Frame& frame, const packet::Packet& packet) {
+  const std::uint8_t flags = packet.flow.tcp.flags;
+  if ((flags & (packet::kTcpRst | packet::kTcpFin)) == 0) return false;
+  if (packet.kind == packet::PacketKind::kFirstFragment) return (flags & packet::kTcpRst) != 0;
+  return packet::compute_checksum({frame.data + packet.ip_offset, frame.data + packet.transport_offset}) !=
+             0 ||
+         packet::sum_fragment(frame, packet) != 0xFFFF;
+}
 
 Translator::Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed)
     : state_(state), fragments_(fragments), sink_(sink), icmp_limiter_(seed) {}

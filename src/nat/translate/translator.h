@@ -38,6 +38,10 @@ class FrameSink {
   static constexpr std::size_t kMinFrameCapacity = 256;
 };
 
+// Whether `packet` is a RST or FIN that must not end its connection. A first fragment cannot be verified.
+// Data with a FIN may need fragments, but no stack fragments a RST.
+bool is_unreliable_ending(const Frame& frame, const packet::Packet& packet);
+
 // One for each worker.
 class Translator {
  public:

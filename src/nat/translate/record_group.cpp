@@ -1,0 +1,232 @@
+#include "nat/translate/record_group.h"
+
+#include "nat/pool/port_rules.h"
+#include "nat/translate/admission.h"
+#include "nat/translate/connection_update.h"
+#include "nat/translate/destination.h"
+
+namespace ftnat::nat {
+
+[[gnu::always_inline]] inline void RecordGroup::add_record(std::size_t size_bytes) {
+  size_bytes_ += size_bytes;
+  if (++record_count_ == kMaxRecordCount) append_and_apply();
+}
+
+[[gnu::always_inline]] inline void RecordGroup::lock_subscriber(std::uint32_t subscriber) {
+  SpinLock& lock = state_.subscribers.get_derived(subscriber).lock;
+  if (lock.try_lock()) [[likely]]
+    return;
+  commit_records();
+  lock.lock();
+}
+
+[[gnu::flatten]] bool RecordGroup::add_update(const packet::FlowInput& input, std::uint32_t slot,
+                                              GroupTimeMs now_ms, Route::Leg& leg) {
+  const Policy& policy = state_.get_policy();
+  if (policy.is_external(input.key.remote_address) || !has_space()) return false;
+  if (!state_.connections.try_lock(slot)) [[unlikely]] {
+    commit_records();
+    state_.connections.lock(slot);
+  }
+  Update& update = updates_[update_count_];
+  update.before = state_.connections.load_locked(slot);
+  const Connection& before = update.before.row;
+  const std::size_t size_bytes =
+      plan_connection_update(policy, input, now_ms, slot, before, update.after, &records_[size_bytes_]);
+  if (size_bytes == 0) [[unlikely]] {
+    state_.connections.unlock(slot);
+    return false;
+  }
+  update.slot = slot;
+  leg = {before.get_local_endpoint(get_opposite(input.key.side)), before.subscriber};
+  dependency_ = get_later_batch(dependency_, update.before.batch);
+  ++update_count_;
+  add_record(size_bytes);
+  return true;
+}
+
+[[gnu::flatten]] bool RecordGroup::add_opening(const packet::FlowInput& input, const PreparedInput& prepared,
+                                               GroupTimeMs now_ms, Route::Leg& leg) {
+  const Policy& policy = state_.get_policy();
+  const packet::FlowKey& key = input.key;
+  const Endpoint inside{key.local_address, key.local_port};
+  if (!is_valid_destination(policy, key.remote_address) || policy.is_external(key.remote_address) ||
+      policy.is_exempt(key.remote_address) || state_.own_addresses.contains(key.remote_address) ||
+      policy.find_static_mapping(Side::kInside, key.protocol, inside) != nullptr || !has_space())
+    return false;
+  lock_subscriber(prepared.subscriber);
+  Opening& opening = openings_[opening_count_];
+  if (!plan_opening(input, prepared, now_ms, opening)) [[unlikely]] {
+    state_.subscribers.get_derived(prepared.subscriber).lock.unlock();
+    return false;
+  }
+  leg = {opening.connection.get_local_endpoint(Side::kOutside), prepared.subscriber};
+  const bool needs_reservation = opening.needs_reservation;
+  ++opening_count_;
+  add_record(encode_opening_record(input, now_ms, opening, &records_[size_bytes_]));
+  if (needs_reservation) {
+    commit_records();
+    executor_.reserve_ports(prepared.subscriber, now_ms);
+  }
+  return true;
+}
+
+SubscriberDetailRow& RecordGroup::edit_details(Opening& opening) const {
+  if (!std::exchange(opening.changes_details, true))
+    opening.details = state_.subscriber_details.load_locked(opening.connection.subscriber).row;
+  return opening.details;
+}
+
+bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInput& prepared,
+                               GroupTimeMs now_ms, Opening& opening) {
+  const Policy& policy = state_.get_policy();
+  const SubscriberUsage& usage = state_.subscribers.get_derived(prepared.subscriber);
+  const auto has_key = [&](std::uint32_t slot) {
+    return state_.connections.load(slot).row.has_key(input.key);
+  };
+  if (usage.terminated_count.get() != 0 || state_.flow_index.find(prepared.flow_hash, has_key) != kNoSlot)
+    return false;
+  Connection& connection = opening.connection = {};
+  set_first_key(connection, input.key, prepared.subscriber);
+  connection.open(input, now_ms, policy.get_timeouts());
+  opening.rule = find_firewall_rule(policy, connection, Side::kInside,
+                                    {input.key.remote_address, input.key.remote_port});
+  if (!is_allowed_by_rule(policy, opening.rule) ||
+      !is_within_connection_quota(policy, usage, connection, Side::kInside))
+    return false;
+  opening.rate_arrival_us = 0;
+  opening.takes_reserved_port = opening.needs_reservation = opening.changes_details = false;
+  if (const std::uint32_t rate = get_connection_rate_limit(policy, prepared.subscriber); rate != 0) {
+    RateArrivals& arrivals_us = edit_details(opening).rate_arrivals_us;
+    const RateArrivals old_arrivals_us = arrivals_us;
+    if (!try_charge_arrival(arrivals_us, Side::kInside, rate, now_ms)) return false;
+    if (arrivals_us != old_arrivals_us) opening.rate_arrival_us = arrivals_us[to_index(Side::kInside)];
+  }
+  const auto version = state_.subscribers.load_locked(prepared.subscriber);
+  opening.subscriber = version.row;
+  if (const auto external = state_.mappings.find(get_mapping_key(connection))) {
+    connection.set_local_endpoint(Side::kOutside, *external);
+    if (state_.subscriber_details.load_locked(prepared.subscriber).row.unsynced_batch >
+        executor_.get_durable_batch())
+      return false;
+  } else if (state_.closed_mappings.is_active() || !is_within_port_quota(policy, usage, connection) ||
+             !plan_binding(prepared, version.batch, now_ms, opening)) {
+    return false;
+  }
+  const BatchIndex open_batch = stream_.get_open_batch();
+  opening.slot = state_.slots.allocate(executor_.get_writer(), policy.get_max_connections(), open_batch);
+  if (opening.slot == kNoSlot) return false;
+  opening.slot_age = compute_slot_age(state_.connections, opening.slot, open_batch);
+  opening.subscriber_sequence = opening.subscriber.sequence++;
+  dependency_ = get_later_batch(dependency_, version.batch);
+  return true;
+}
+
+bool RecordGroup::plan_binding(const PreparedInput& prepared, BatchIndex subscriber_batch, GroupTimeMs now_ms,
+                               Opening& opening) {
+  const PortPool& pool = state_.pool;
+  const Policy& policy = state_.get_policy();
+  SubscriberUsage& usage = state_.subscribers.get_derived(prepared.subscriber);
+  SubscriberRow& row = opening.subscriber;
+  ReservedPorts& set = row.first_set;
+  const std::uint32_t address_index = row.get_paired_index();
+  const Endpoint inside = opening.connection.get_local_endpoint(Side::kInside);
+  if (set.bits == 0 || set.get_batch(subscriber_batch) > executor_.get_durable_batch() ||
+      !pool.is_active(address_index) || !is_first_set_ready(state_, prepared.subscriber, row, now_ms))
+    return false;
+  if (usage.port_count.get() == 0 ? may_prefer_other_address(state_, inside.address, address_index)
+                                  : !has_mapping_on_address(pool, usage, address_index))
+    return false;
+  if (pool.get_quarantined_group_count() != 0) {
+    for (const ReservedPorts& other : state_.load_reservations(prepared.subscriber).row.sets) {
+      if (other.bits != 0 && is_stale_block(state_, pool.get_block(other.group))) return false;
+    }
+  }
+  const std::uint32_t bit =
+      prepared.port_sequence == row.sequence ? prepared.port_bit : choose_reserved_bit(policy, row, inside);
+  opening.connection.set_local_endpoint(Side::kOutside,
+                                        {policy.get_address(address_index), pool.get_port(set.group, bit)});
+  set.bits &= ~(std::uint64_t{1} << bit);
+  if (set.bits == 0) {
+    set = std::exchange(edit_details(opening).second_set, {});
+    row.has_second_set = 0;
+  }
+  opening.takes_reserved_port = true;
+  opening.needs_reservation = !row.has_second_set;
+  return true;
+}
+
+[[gnu::flatten]] bool RecordGroup::add_expiry(std::uint32_t slot, std::uint32_t subscriber,
+                                              GroupTimeMs time_ms, BatchIndex reclaimable_batch) {
+  if (!has_space()) return false;
+  lock_subscriber(subscriber);
+  if (state_.connections.try_lock(slot)) [[likely]] {
+    Expiry& expiry = expiries_[expiry_count_];
+    expiry.slot = slot;
+    if (plan_expiry(subscriber, time_ms, reclaimable_batch, expiry)) [[likely]] {
+      ++expiry_count_;
+      add_record(encode_expiry_record(time_ms, expiry, &records_[size_bytes_]));
+      return true;
+    }
+    state_.connections.unlock(slot);
+  }
+  state_.subscribers.get_derived(subscriber).lock.unlock();
+  return false;
+}
+
+bool RecordGroup::plan_expiry(std::uint32_t subscriber, GroupTimeMs time_ms, BatchIndex reclaimable_batch,
+                              Expiry& expiry) {
+  const auto version = state_.connections.load_locked(expiry.slot);
+  const Connection& connection = expiry.connection = version.row;
+  if (connection.protocol == packet::Protocol::kNone || connection.subscriber != subscriber ||
+      connection.deadline_ms > time_ms || version.batch > reclaimable_batch ||
+      !connection.get_links().binds_port)
+    return false;
+  const auto subscriber_version = state_.subscribers.load_locked(subscriber);
+  expiry.subscriber = subscriber_version.row;
+  const Unbinding unbinding = plan_unbinding(state_, expiry.subscriber, connection, time_ms);
+  if (unbinding.needs_reservation ||
+      (state_.pool.get_quarantined_group_count() != 0 && is_stale_block(state_, unbinding.block)))
+    return false;
+  expiry.block = unbinding.quarantine_end_tick != kNoTick ? unbinding.block : kNoIndex;
+  expiry.block_row = state_.pool.blocks.load_locked(unbinding.block).row;
+  expiry.block_row.quarantine_end_tick = unbinding.quarantine_end_tick;
+  expiry.subscriber_sequence = expiry.subscriber.sequence++;
+  dependency_ = get_later_batch(dependency_, get_later_batch(version.batch, subscriber_version.batch));
+  return true;
+}
+
+// No two of the records have a common row or subscriber, so their order does not matter.
+[[gnu::noinline, gnu::flatten]] void RecordGroup::append_and_apply() {
+  NatState& state = state_;
+  const std::size_t writer = executor_.get_writer();
+  const BatchIndex batch =
+      stream_.append(Bytes(records_).first(std::exchange(size_bytes_, 0)),
+                     get_later_batch(std::exchange(dependency_, {}), state.get_policy().get_batch()));
+  record_count_ = 0;
+  for (const Update& update : std::span(updates_).first(std::exchange(update_count_, 0))) {
+    apply_connection_update(state, update.slot, update.before.row, update.after, batch, writer,
+                            /*is_replayed=*/false);
+    state.connections.unlock(update.slot);
+  }
+  for (const Opening& opening : std::span(openings_).first(std::exchange(opening_count_, 0))) {
+    const std::uint32_t subscriber = opening.connection.subscriber;
+    apply_connection_insertion(state, opening.slot, opening.connection, batch, writer, /*is_replayed=*/false);
+    if (opening.changes_details) state.subscriber_details.store(subscriber, opening.details, batch, writer);
+    state.subscribers.store(subscriber, opening.subscriber, batch, writer);
+    state.connections.unlock(opening.slot);
+    state.subscribers.get_derived(subscriber).lock.unlock();
+    executor_.count_opening(opening.rule);
+  }
+  for (const Expiry& expiry : std::span(expiries_).first(std::exchange(expiry_count_, 0))) {
+    const std::uint32_t subscriber = expiry.connection.subscriber;
+    apply_connection_removal(state, expiry.slot, expiry.connection, batch, writer, /*is_replayed=*/false);
+    if (expiry.block != kNoIndex)
+      apply_block_change(state, subscriber, expiry.block, expiry.block_row, batch, writer);
+    state.subscribers.store(subscriber, expiry.subscriber, batch, writer);
+    state.connections.unlock(expiry.slot);
+    state.subscribers.get_derived(subscriber).lock.unlock();
+  }
+}
+
+}  // namespace ftnat::nat
