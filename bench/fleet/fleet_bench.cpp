@@ -35,7 +35,7 @@ TrafficPlan fit_plan(TrafficPlan plan, const fleet::Fleet& fleet, const std::str
   plan.workload.nat.worker_count = config.datapath.worker_count;
   plan.traffic.forwarding_node_count = count_forwarding_nodes(config);
   config::Config expected = build_workload_config(plan.workload, plan.traffic);
-  expected.layout.max_connections = config.layout.max_connections;
+  expected.nat.max_connections = expected.layout.max_connections = config.layout.max_connections;
   if (config.layout != expected.layout || config.nat != expected.nat ||
       config.datapath.port != config::PortKind::kTunnel) {
     throw InputError(

@@ -77,6 +77,7 @@ config::Config build_workload_config(const Workload& workload, const TrafficOpti
       .max_connections = static_cast<std::uint32_t>(
           std::min<std::uint64_t>(estimate_table_entries(workload, traffic), nat::kMaxConnectionCount)),
       .filtering = convert_filtering(nat.filtering)};
+  config.nat.max_connections = config.layout.max_connections;
   config.nat.external_prefixes =
       cover_addresses(traffic.addresses.first_external, nat.external_address_count);
   config.nat.max_ports_per_subscriber = nat.max_ports_per_subscriber;

@@ -45,6 +45,13 @@ void check_expected_digest(const nlohmann::json& request, const std::string& dig
 
 }  // namespace
 
+void AdminCommands::start_polling_peers() {
+  peer_limits_thread_ = peer_limits_.start_polling(forwarder_);
+  if (is_fleet_member_) return;  // Its agent applies the limit.
+  pending_limit_thread_ =
+      std::jthread([this](const std::stop_token& stop_token) { watch_pending_limit(stop_token); });
+}
+
 nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
   const std::string command = request.at("command");
   if (command == "status" && request.contains("node")) {
@@ -57,7 +64,8 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   const bool is_read_only = command == "subscriber" || command == "config" ||
                             (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&
-      (is_read_only || command == "connections" || command == "switchover" || command == "release_addresses"))
+      (is_read_only || command == "connections" || command == "switchover" ||
+       command == "release_addresses" || command == "finalize_upgrade"))
     return forwarder_.run_request(request, is_read_only, write_line);
   return run_local_request(request, write_line);
 }
@@ -89,6 +97,10 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "begin_leaving" || command == "abandon_incarnation" || command == "cancel_leaving")
     return run_move_step(request);
   if (command == "switchover") return switch_over(request);
+  if (command == "release") return describe_release();
+  if (command == "upgrade_status") return show_upgrade_status();
+  if (command == "save_minimum_level") return save_minimum_level(request.at("format_level"));
+  if (command == "finalize_upgrade") return finalize_upgrade();
   throw InputError("unknown command: " + command);
 }
 

@@ -24,7 +24,7 @@ class AdminCommands {
                    [this] { return describe_state(node_.get_operator_task().get_epoch()); }) {}
 
   // Once the node has joined its group.
-  void start_polling_peers() { peer_limits_thread_ = peer_limits_.start_polling(forwarder_); }
+  void start_polling_peers();
   // An AdminHandler.
   nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
   metrics::NodeStatus get_status();
@@ -96,6 +96,16 @@ class AdminCommands {
   nlohmann::json recover_group(const nlohmann::json& request);
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
+  // This node's release, format levels and capacity.
+  [[nodiscard]] nlohmann::json describe_release() const;
+  // That of any node. Throws std::runtime_error if it does not answer.
+  nlohmann::json fetch_release(NodeIndex node);
+  nlohmann::json show_upgrade_status();
+  nlohmann::json save_minimum_level(nat::FormatLevel level);
+  nlohmann::json finalize_upgrade();
+  // Applies nat.max_connections once all nodes have been started with the same new value.
+  void apply_pending_limit(nat::NatSettings settings);
+  void watch_pending_limit(const std::stop_token& stop_token);
 
   NodeControl& node_;
   const bool is_fleet_member_;
@@ -115,9 +125,14 @@ class AdminCommands {
   RequestOrder foreign_address_order_;
   RequestOrder peer_address_order_;
   PeerLimits peer_limits_;
+  std::mutex minimum_level_mutex_;
+  // The nat.max_connections of this node's start, while the group has the other one of that time. Otherwise
+  // 0.
+  Relaxed<std::uint32_t> pending_limit_;
   // Last, since their threads use the other members.
   RequestForwarder forwarder_;
   std::jthread peer_limits_thread_;
+  std::jthread pending_limit_thread_;
 };
 
 }  // namespace ftnat::admin

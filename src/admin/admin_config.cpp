@@ -26,6 +26,7 @@ bool is_utf8_continuation(char byte) { return (byte & 0xC0) == 0x80; }
 nlohmann::json AdminCommands::show_config(const AdminLineSink& write_line) {
   config::Config running = node_.get_config();
   running.nat = read_committed_policy(node_)->get_settings();
+  running.layout.max_connections = running.nat.max_connections;
   {
     const std::scoped_lock lock(nodes_mutex_);
     running.nodes = nodes_;

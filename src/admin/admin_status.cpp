@@ -56,6 +56,7 @@ metrics::NamedCounts describe_drops(const datapath::PacketStatistics& packets) {
 metrics::CommonStatus describe_node(const NodeControl& node, const group::MemberStatus& member,
                                     const NodeStatistics& statistics) {
   const config::Config& config = node.get_config();
+  const auto policy = node.share_policy();
   return {.node = config.nodes[node.get_index()].name,
           .pid = getpid(),
           .version = FTNAT_VERSION,
@@ -63,7 +64,7 @@ metrics::CommonStatus describe_node(const NodeControl& node, const group::Member
           .peers = describe_peers(node, member),
           .last_batch = member.position.batch,
           .table_entries = statistics.table_entry_count,
-          .table_capacity = config.layout.max_connections,
+          .table_capacity = policy ? policy->get_max_connections() : config.layout.max_connections,
           .resident_bytes = read_resident_bytes(),
           .log_bytes = statistics.log_bytes,
           .replay_debt_bytes = statistics.replay_lag_bytes,

@@ -68,6 +68,8 @@ class NodeControl {
   // NotPrimaryError if they do not follow the log, and std::runtime_error if nothing commits.
   virtual replica::SlotVersion read_committed_state(
       const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const = 0;
+  // That of the rows, committed or not, or null. It waits for nothing.
+  [[nodiscard]] virtual std::shared_ptr<const nat::Policy> share_policy() const = 0;
   // The last committed policy batch in this node's log, or 0. A cold replica's rows may not have it yet.
   [[nodiscard]] virtual BatchIndex get_last_policy_batch() const = 0;
   // On a replica: the policy of the last barrier in its log, which a cold one installs only with its next
@@ -81,6 +83,10 @@ class NodeControl {
   virtual group::MemberStatus recover(std::optional<NodeIndex> source) = 0;
 
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
+
+  // See primary/upgrade.h. One thread at a time may save.
+  virtual void save_minimum_level(nat::FormatLevel level) = 0;
+  [[nodiscard]] virtual nat::FormatLevel get_minimum_level() const = 0;
 };
 
 // That of the node's rows, committed or not. Null if it has no state.

@@ -21,13 +21,15 @@ nlohmann::json encode_limits(const config::NodeConfig& node, const config::NodeL
           {"memory_bytes", limits.memory_bytes},
           {"log_bytes", limits.log_bytes},
           {"interface_names", limits.interface_names},
-          {"interface_mtus", limits.interface_mtus}};
+          {"interface_mtus", limits.interface_mtus},
+          {"connection_capacity", limits.connection_capacity}};
 }
 
 config::NodeLimits decode_limits(const nlohmann::json& entry) {
   return {entry.at("memory_bytes"), entry.at("log_bytes"),
           entry.at("interface_names").get<std::array<std::string, 2>>(),
-          entry.at("interface_mtus").get<std::array<std::uint32_t, 2>>()};
+          entry.at("interface_mtus").get<std::array<std::uint32_t, 2>>(),
+          entry.value("connection_capacity", 0U)};
 }
 
 // Unlike with std::async, nothing waits for a disk that hangs. So `operation` must own what it uses.

@@ -21,6 +21,7 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
                                            NodeIndex self) {
   config::Config current = running;
   current.nat = next.nat = {};
+  current.layout.max_connections = next.layout.max_connections;
   for (NodeIndex index = 0; index < std::min(current.nodes.size(), next.nodes.size()); ++index) {
     if (index == self) continue;
     const std::string name = std::exchange(next.nodes[index], current.nodes[index]).name;
@@ -30,7 +31,9 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
   for (const std::string& key : keys) {
     if (key.starts_with("nat.") || key == "replication.enabled" || key == "node" || key.ends_with("].name")) {
       config::TomlDocument(running.path)
-          .reject(key, "cannot change while the group runs; nothing was applied");
+          .reject(key,
+                  "cannot change while the group runs; stop all nodes, and start them with it; nothing was "
+                  "applied");
     }
   }
   return keys;
@@ -83,6 +86,7 @@ nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, co
           {"address_count", nat::count_unretired_addresses(policy.get(), next.nat)},
           {"settings_digest", config::compute_settings_digest(next.layout, next.nat)},
           {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
+          {"max_connections", next.nat.max_connections},
           {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
 }
 
@@ -99,6 +103,14 @@ std::map<Side, std::uint32_t> ReloadCheck::find_raised_mtus(const nlohmann::json
 
 void ReloadCheck::check_limits(const config::NodeLimits& limits, const nlohmann::json& request) const {
   config::check_memory(limits, node_.get_config().layout, request.at("address_count").get<std::size_t>());
+  const auto policy = find_policy(node_);
+  if (const std::uint32_t limit = request.at("max_connections");
+      limit > limits.connection_capacity && limit > (policy ? policy->get_settings().max_connections : 0)) {
+    throw InputError(
+        fmt::format("nat.max_connections = {} exceeds the node's table of {}; restart each node "
+                    "with that value, one at a time",
+                    limit, limits.connection_capacity));
+  }
   if (const std::size_t log_bytes = request.at("log_bytes"); log_bytes > limits.log_bytes) {
     throw InputError(
         fmt::format("these settings need replication.log_buffer_mb = {} or more, and the node runs with {}; "

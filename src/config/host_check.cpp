@@ -27,7 +27,9 @@ std::size_t estimate_memory_bytes(const Config& config) {
 }
 
 NodeLimits read_node_limits(const Config& config, NodeIndex self) {
-  NodeLimits limits{read_memory_bytes(), get_log_bytes(config)};
+  NodeLimits limits{.memory_bytes = read_memory_bytes(),
+                    .log_bytes = get_log_bytes(config),
+                    .connection_capacity = config.layout.max_connections};
   for (std::size_t side = 0; config.datapath.has_interfaces() && side < 2; ++side) {
     const std::string& own_name = config.nodes[self].interfaces[side];
     limits.interface_names[side] = own_name.empty() ? config.datapath.xdp.segments[side].interface : own_name;

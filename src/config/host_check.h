@@ -12,6 +12,7 @@ struct NodeLimits {
   // By side. The names are empty without Linux interfaces, and the MTU of a missing one is 0.
   std::array<std::string, 2> interface_names;
   std::array<std::uint32_t, 2> interface_mtus{};
+  std::uint32_t connection_capacity = 0;
 };
 
 // Of the tables and the log of one node.

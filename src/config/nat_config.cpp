@@ -164,6 +164,7 @@ void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& se
   table.bind_list("exempt_destinations", settings.exempt_destinations, make_prefix_type());
   table.bind_integer("port_block_size", layout.port_block_size, 1, nat::kDynamicPortCount);
   table.bind_integer("max_connections", layout.max_connections, 1, nat::kMaxConnectionCount);
+  if (!table.is_writing()) settings.max_connections = layout.max_connections;
   bind_filtering(table, layout.filtering);
   table.bind_integer("max_ports_per_subscriber", settings.max_ports_per_subscriber, 1, 65536);
   table.bind_integer("max_connections_per_subscriber", settings.max_connections_per_subscriber, 1,
@@ -202,9 +203,8 @@ std::string format_static_mapping(nat::StaticMapping mapping) {
 
 std::string compute_settings_digest(const nat::NatLayout& layout, const nat::NatSettings& settings) {
   const std::vector<std::uint8_t> bytes = nat::encode_policy({.settings = settings});
-  std::string text =
-      fmt::format("{} {} {} {}", XXH3_64bits(bytes.data(), bytes.size()), layout.port_block_size,
-                  layout.max_connections, static_cast<int>(layout.filtering));
+  std::string text = fmt::format("{} {} {}", XXH3_64bits(bytes.data(), bytes.size()), layout.port_block_size,
+                                 static_cast<int>(layout.filtering));
   for (const Ipv4Prefix& prefix : layout.inside_prefixes) text += " " + to_string(prefix);
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }

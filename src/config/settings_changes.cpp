@@ -15,7 +15,7 @@ void add_number_changes(const nat::NatSettings& before, const nat::NatSettings& 
     settings.external_prefixes = settings.exempt_destinations = {};
     settings.static_mappings = {};
     settings.firewall_rules = {};
-    return Config{.nat = std::move(settings)};
+    return Config{.layout = {.max_connections = settings.max_connections}, .nat = std::move(settings)};
   };
   const auto format_number = [](const Config& config, const std::string& key) {
     return fmt::to_string(toml::parse(format_config(config)).at_path(key).value<double>().value());

@@ -51,11 +51,11 @@ std::vector<peer::CompatibilityItem> get_compatibility_items(const config::Confi
                                        "endpoint_independent"};
   return {{"log format version", std::to_string(log::kLogFormatVersion)},
           {"snapshot format version", std::to_string(recovery::kSnapshotFormatVersion)},
-          peer::make_version_item("the format level", nat::kOldestFormatLevel, nat::kFormatLevel),
+          peer::make_version_item("the format level", nat::get_oldest_format_level(layout.format_level),
+                                  layout.format_level),
           {"nat.port_block_size", std::to_string(layout.port_block_size)},
           {"nat.inside_prefixes",
            fmt::format("{}(hash {:016x})", prefixes, recovery::compute_layout_hash(layout))},
-          {"nat.max_connections", std::to_string(layout.max_connections)},
           {"nat.filtering", kFilteringNames.at(static_cast<std::size_t>(layout.filtering))}};
 }
 

@@ -88,7 +88,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
       event_exporter_(create_event_exporter(config, self, *network_, files_->is_hanging())),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
-      components_(config, self, prepare_environment(config, self)) {
+      components_(config, self, prepare_environment(config, self, options)) {
   files_->discard_overlay();
 }
 
@@ -102,7 +102,8 @@ void Node::join_group(bool bootstrap) {
   threads_.emplace(components_, replay_cpu_clock_, operator_cpu_clock_);
 }
 
-NodeEnvironment Node::prepare_environment(const config::Config& config, NodeIndex self) {
+NodeEnvironment Node::prepare_environment(const config::Config& config, NodeIndex self,
+                                          const NodeOptions& options) {
   const bool is_in_memory = storage::begin_overlay_if_needed(*files_);
   NodeEnvironment environment{.clock = kSystemClock,
                               .random = generate_random_word,
@@ -110,6 +111,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                               .port = port_,
                               .files = *files_,
                               .owner = config::read_node_owner(config, self),
+                              .initial_format_level = options.initial_format_level,
                               .audit_sink = audit_trail_.get(),
                               .event_exporter = event_exporter_.get(),
                               .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),

@@ -26,6 +26,7 @@ class Node final : public admin::NodeControl {
   // Only for what any thread may call. read_state() gives the rows.
   [[nodiscard]] const nat::NatState& get_state() const { return components_.state; }
   [[nodiscard]] const port::TrafficPort& get_port() const override { return port_; }
+  void check_group_requirements(group::Role role) { components_.check_group_requirements(role); }
   MonotonicNs take_longest_link_iteration_ns() { return components_.link_task->take_longest_iteration_ns(); }
 
   [[nodiscard]] const config::Config& get_config() const override { return components_.config; }
@@ -50,18 +51,26 @@ class Node final : public admin::NodeControl {
   void read_state(
       const std::function<void(const nat::NatState&, const nat::Policy&)>& function) const override;
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const override;
+  [[nodiscard]] std::shared_ptr<const nat::Policy> share_policy() const override {
+    return components_.state.share_policy();
+  }
   [[nodiscard]] BatchIndex get_last_policy_batch() const override {
     return components_.recorder.get_last_policy_batch();
   }
   void switch_over(std::optional<NodeIndex> target) override;
   group::MemberStatus recover(std::optional<NodeIndex> source) override;
   [[nodiscard]] primary::OperatorTask& get_operator_task() override { return components_.operator_task; }
+  void save_minimum_level(nat::FormatLevel level) override { components_.save_minimum_level(level); }
+  [[nodiscard]] nat::FormatLevel get_minimum_level() const override {
+    return components_.get_minimum_level();
+  }
   void wait_for_read_barrier() const override;
   replica::SlotVersion read_committed_state(
       const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const override;
 
  private:
-  NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self);
+  NodeEnvironment prepare_environment(const config::Config& config, NodeIndex self,
+                                      const NodeOptions& options);
   void dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, Bytes request);
   group::MemberStatus wait_for_loading_peers(std::optional<NodeIndex> source, MonotonicNs deadline_ns);
   group::OperationStatus run_operation(

@@ -59,7 +59,9 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
       host(worker_environment, log, follower, workers, emit_controller, writer, *environment.port.steering,
            fetcher, disk_writer.get_log(), environment.audit_sink, environment.measure_lock_stall_ns,
-           std::bind_front(&NodeComponents::find_service_stall, this)) {}
+           std::bind_front(&NodeComponents::find_service_stall, this)) {
+  minimum_level_.set(disk_store.load_minimum_level());
+}
 
 std::string_view NodeComponents::find_service_stall(MonotonicNs now_ns) {
   const MonotonicNs timeout_ns = convert_ms_to_ns(config.replication.worker_stall_timeout_ms) +
@@ -72,6 +74,8 @@ std::string_view NodeComponents::find_service_stall(MonotonicNs now_ns) {
 
 std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);
+  if (const auto level = environment.initial_format_level)
+    policy = policy->copy_with(state.layout, [&](nat::PolicyData& data) { data.format_level = *level; });
   state.prefault();
   state.pool.prefault(*policy);
   log.prefault();
@@ -80,6 +84,8 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
 }
 
 transfer::LogFollower::Options NodeComponents::load_state() {
+  if (const nat::FormatLevel level = disk_store.load_minimum_level(); level > state.layout.format_level)
+    nat::check_format_level("the data directory", level, state.layout.format_level);
   check_migration_error();
   const recovery::StatePosition start = storage::load_saved_state(
       disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); },
@@ -87,6 +93,8 @@ transfer::LogFollower::Options NodeComponents::load_state() {
   // It would start a new group, and replace the files.
   if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())
     throw std::runtime_error("cannot read the saved state: " + disk_store.get_read_error());
+  // A smaller table takes effect at a start of the whole group. Beside a primary, it must hold that state.
+  if (disk_store.get_loaded_capacity() > state.layout.max_connections) can_fetch_state();
   if (disk_store.is_copy() && start.position.batch != 0)
     log_warning("state/ is a copy, so the node starts as after a crash");
   if (const auto policy = state.share_policy()) fit_log_to_policy(log, state, *policy);
@@ -120,9 +128,38 @@ bool NodeComponents::can_fetch_state() {
   if (!config.replication.enabled) return false;
   transfer::SnapshotProbe probe(environment.network, self);
   environment.run_task_until(probe, [&] { return probe.is_finished(); });
-  if (!probe.can_fetch_snapshot()) return false;
-  log_warning("the saved connections exceed nat.max_connections; fetching the primary's state instead");
-  return true;
+  check_requirements(probe.get_requirements());
+  return probe.can_fetch_snapshot();
+}
+
+void NodeComponents::check_requirements(const recovery::StateRequirements& requirements) const {
+  if (!requirements.is_known) return;
+  nat::check_format_level("the group", requirements.format_level, state.layout.format_level);
+  if (requirements.capacity <= state.layout.max_connections) return;
+  throw recovery::TableTooSmallError(
+      fmt::format("the group needs a table of {} connections, and this node has one of {}",
+                  requirements.capacity, state.layout.max_connections),
+      requirements.capacity);
+}
+
+void NodeComponents::check_group_requirements(group::Role role) {
+  check_requirements(fetcher.get_requirements());
+  const BatchIndex applied_batch = follower.state.get_applied_batch();
+  const auto policy = state.share_policy();
+  const std::uint32_t limit = policy ? policy->get_settings().max_connections : 0;
+  if (role != group::Role::kReplica || limit <= state.layout.max_connections)
+    return excess_limit_batch_.reset();
+  // A batch that is not replayed yet may lower the limit, as the first one after a start of the group does.
+  if (!excess_limit_batch_) excess_limit_batch_ = log.get_last_batch();
+  if (applied_batch >= *excess_limit_batch_)
+    check_requirements({limit, policy->get_data().format_level, true});
+}
+
+void NodeComponents::save_minimum_level(nat::FormatLevel level) {
+  nat::check_format_level("the request", level, state.layout.format_level);
+  // Also if it is unchanged, since the directory may have been emptied.
+  disk_store.save_minimum_level(std::max(level, minimum_level_.get()));
+  minimum_level_.set(std::max(level, minimum_level_.get()));
 }
 
 DirectoryOwner NodeComponents::describe_owner() const {

@@ -31,10 +31,11 @@ struct NodeEnvironment {
   peer::ClockExchange& network;
   port::TrafficPort port;
   recovery::FileSystem& files;
-  DirectoryOwner owner;                            // As the configuration names this node.
-  nat::HashKey hash_key{};                         // Of the port hash, if this node starts a new group.
-  audit::AuditSink* audit_sink = nullptr;          // Null if disabled.
-  audit::EventExporter* event_exporter = nullptr;  // Null if disabled.
+  DirectoryOwner owner;                                  // As the configuration names this node.
+  nat::HashKey hash_key{};                               // Of the port hash, if this node starts a new group.
+  std::optional<nat::FormatLevel> initial_format_level;  // Of that group. By default the newest.
+  audit::AuditSink* audit_sink = nullptr;                // Null if disabled.
+  audit::EventExporter* event_exporter = nullptr;        // Null if disabled.
   transfer::BulkServer::Handler dispatch_bulk_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
   std::exception_ptr migration_error;    // The InputError with which that migration has refused `files`.
@@ -63,7 +64,8 @@ struct NamedTask {
 
 class NodeComponents {
  public:
-  // Commits all memory and loads the state from disk.
+  // Commits all memory and loads the state from disk. Throws TableTooSmallError if the node must start again
+  // with a larger capacity.
   NodeComponents(config::Config node_config, NodeIndex node_index, NodeEnvironment node_environment);
 
   // Creates the member and its tasks. member_host is `host`, or forwards to it. Until this call, a start that
@@ -74,6 +76,13 @@ class NodeComponents {
   // Saves the state for a clean restart. The member has stopped with stop_state, and the tasks of the kinds
   // kDiskSnapshot and kDiskLog no longer run.
   void save_clean_stop(const group::CleanStopState& stop_state);
+
+  // One thread calls it periodically, with the member's current role. Throws TableTooSmallError if the
+  // group's state needs a larger capacity, and InputError if this release does not support its format level.
+  void check_group_requirements(group::Role role);
+  // For one thread at a time. See primary/upgrade.h. Throws InputError if this release lacks `level`.
+  void save_minimum_level(nat::FormatLevel level);
+  [[nodiscard]] nat::FormatLevel get_minimum_level() const { return minimum_level_.get(); }
 
   const config::Config config;
   const NodeIndex self;
@@ -109,6 +118,8 @@ class NodeComponents {
   std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
   void check_migration_error();
+  void check_requirements(const recovery::StateRequirements& requirements) const;
+  // Throws as check_group_requirements() does.
   bool can_fetch_state();
   [[nodiscard]] DirectoryOwner describe_owner() const;
   // The StateSummary::flags of the directory at the start.
@@ -118,6 +129,9 @@ class NodeComponents {
   std::string_view find_service_stall(MonotonicNs now_ns);
 
   StallDetector bulk_stall_detector_{bulk_server.get_step_counter()};
+  Relaxed<nat::FormatLevel> minimum_level_;
+  // The end of the log when check_group_requirements() first saw a limit above the capacity.
+  std::optional<BatchIndex> excess_limit_batch_;
 };
 
 }  // namespace ftnat::node

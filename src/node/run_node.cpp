@@ -15,6 +15,7 @@
 #include "node/announced_prefixes.h"
 #include "node/node.h"
 #include "port/pool_thread.h"
+#include "recovery/state_copy.h"
 
 namespace ftnat::node {
 namespace {
@@ -64,6 +65,7 @@ bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
     group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
+    node.check_group_requirements(status.role);
     if (node.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
       status.reason = metrics::kMissingGatewayReason;
     const std::string description =
@@ -151,17 +153,29 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     join_result.get();
     commands.start_polling_peers();
     pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
+    const std::shared_ptr<void> nodes_guard(nullptr,
+                                            [&](void* /*unused*/) { config.nodes = commands.get_nodes(); });
     must_load_disk = supervise_node(node, open_admin_socket);
-    if (must_load_disk) {
-      config.nodes = commands.get_nodes();
-      if (!node.get_member_status().must_stop_cleanly) return true;
-    }
+    if (must_load_disk && !node.get_member_status().must_stop_cleanly) return true;
   } catch (const std::runtime_error&) {
     node.stop();
     throw;
   }
   node.stop();
   return must_load_disk;
+}
+
+// The file's nat.max_connections may be a change that waits for a reload, and must not keep the node out of
+// its group. Throws InputError if this machine lacks the memory.
+void enlarge_tables(config::Config& config, const recovery::TableTooSmallError& error) {
+  FTNAT_ASSERT(error.required_capacity > config.layout.max_connections);
+  config.layout.max_connections = error.required_capacity;
+  try {
+    config::check_memory(config);
+  } catch (const InputError& memory_error) {
+    throw InputError(fmt::format("{}, but {}", error.what(), memory_error.what()));
+  }
+  log_warning("{}; starting again with a table of {} connections", error.what(), error.required_capacity);
 }
 
 }  // namespace
@@ -176,7 +190,12 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   configure_thread("ftnat", config.nodes[self].service_cpus);
   config::Config running = config;
   NodeOptions running_options = options;
-  while (run_incarnation(running, self, running_options)) {
+  for (bool must_start = true; must_start;) {
+    try {
+      must_start = run_incarnation(running, self, running_options);
+    } catch (const recovery::TableTooSmallError& error) {
+      enlarge_tables(running, error);
+    }
   }
 }
 

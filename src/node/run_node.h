@@ -9,7 +9,8 @@
 namespace ftnat::node {
 
 struct NodeOptions {
-  bool bootstrap = false;              // Starts a new group if all three nodes are empty.
+  bool bootstrap = false;                                // Starts a new group if all three nodes are empty.
+  std::optional<nat::FormatLevel> initial_format_level;  // Of that group. By default the newest.
   const Clock* clock = &kSystemClock;  // The only source of wall time. It outlives the node.
   // Decorators, for fault injection.
   std::function<std::unique_ptr<group::PeerNetwork>(std::unique_ptr<group::PeerNetwork>)> wrap_network;

@@ -38,6 +38,14 @@ std::future<void> OperatorTask::change_settings(nat::NatSettings settings,
       epoch);
 }
 
+std::future<void> OperatorTask::raise_format_level(nat::FormatLevel level) {
+  return submit_request([this, level] {
+    auto change = std::make_unique<SettingsChange>(writer_, rows_, std::nullopt);
+    change->raise_format_level(level);
+    return change;
+  });
+}
+
 std::future<void> OperatorTask::terminate_connections(std::vector<packet::FlowKey> keys) {
   return submit_request([this, keys = std::move(keys)]() mutable {
     return std::make_unique<ConnectionTermination>(writer_, std::move(keys));

@@ -42,6 +42,8 @@ class OperatorTask final : public Task {
   std::future<void> change_settings(nat::NatSettings settings,
                                     std::optional<nat::SettingsVersion> version = {},
                                     std::optional<Epoch> epoch = {});
+  // The last step of finalize_upgrade().
+  std::future<void> raise_format_level(nat::FormatLevel level);
   // Ends the live connections with these outbound keys.
   std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
   // See AddressRelease.

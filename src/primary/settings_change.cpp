@@ -25,6 +25,8 @@ SettingsChange::SettingsChange(LogWriter& writer, nat::NatState& rows,
   if (previous_policy_ == nullptr) throw NotPrimaryError(kEpochEndedMessage);
   if (version && *version < previous_policy_->get_data().version)
     throw InputError("the shard enforces a newer fleet file; nothing was applied");
+  if (settings && settings->max_connections > rows.layout.max_connections)
+    throw InputError("nat.max_connections exceeds the primary's table; restart each node with it first");
   settings_ = std::move(settings).value_or(previous_policy_->get_settings());
   if (settings_.firewall_rules == previous_policy_->get_settings().firewall_rules) return;
   rules_.buffer = std::make_shared<std::vector<std::uint8_t>>(nat::encode_rules(settings_.firewall_rules));
@@ -106,6 +108,10 @@ void SettingsChange::derive_policy_batch() {
   if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
   policy_batch_.policy =
       nat::derive_policy(rows_, settings_, {}, {}, compiled.get(), version_, writer_.get_group_time());
+  if (format_level_ > policy_batch_.policy->get_data().format_level) {
+    policy_batch_.policy = policy_batch_.policy->copy_with(
+        rows_.layout, [this](nat::PolicyData& data) { data.format_level = format_level_; });
+  }
   rows_.pool.prefault(*policy_batch_.policy);
   policy_batch_.body = nat::encode_policy(
       policy_batch_.policy->get_data(), rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,

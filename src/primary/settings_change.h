@@ -17,6 +17,9 @@ class SettingsChange final : public OperatorChange {
                  std::optional<nat::SettingsVersion> version = {});
   ~SettingsChange() override;
 
+  // Before the first step. See primary/upgrade.h.
+  void raise_format_level(nat::FormatLevel level) { format_level_ = level; }
+
   // Throws InputError if the settings conflict with the state.
   std::optional<MonotonicNs> step(MonotonicNs now_ns) override;
 
@@ -49,6 +52,7 @@ class SettingsChange final : public OperatorChange {
   const std::shared_ptr<const nat::Policy> previous_policy_;  // Also keeps its destruction off the link task.
   nat::NatSettings settings_;
   const std::optional<nat::SettingsVersion> version_;
+  nat::FormatLevel format_level_ = 0;
   Phase phase_ = Phase::kDerivePolicy;
   std::optional<MonotonicNs> wait_start_ns_;
   nat::StagedRules rules_;  // Empty unless the firewall rules change.

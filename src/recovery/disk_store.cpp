@@ -12,6 +12,7 @@ constexpr std::uint64_t kMaxLogFileBytes = std::uint64_t{128} << 20;
 constexpr std::size_t kMaxIncrementCount = 16;
 constexpr std::size_t kProbeBytes = 4096;
 constexpr const char* kUnfinishedSnapshotName = "snapshot.tmp";
+constexpr const char* kMinimumLevelName = "minimum-level";
 
 void write_chunk_file(FileSystem& files, const std::string& name, Bytes contents) {
   std::vector<std::uint8_t> chunk(sizeof(ChunkHeader) + contents.size());
@@ -362,6 +363,18 @@ void DiskStore::save_audit_cursor(Bytes contents) {
 std::vector<std::uint8_t> DiskStore::load_audit_cursor() {
   if (std::ranges::count(files_.list_files(), kAuditCursorName) == 0) return {};
   return read_chunk_file(files_, kAuditCursorName);
+}
+
+void DiskStore::save_minimum_level(nat::FormatLevel level) {
+  const std::string temporary_name = std::string(kMinimumLevelName) + ".tmp";
+  write_chunk_file(files_, temporary_name, get_object_bytes(level));
+  files_.rename_file(temporary_name, kMinimumLevelName);
+}
+
+nat::FormatLevel DiskStore::load_minimum_level() {
+  if (std::ranges::count(files_.list_files(), kMinimumLevelName) == 0) return 0;
+  const std::vector<std::uint8_t> bytes = read_chunk_file(files_, kMinimumLevelName);
+  return bytes.size() == sizeof(nat::FormatLevel) ? load_unaligned<nat::FormatLevel>(bytes.data()) : 0;
 }
 
 }  // namespace ftnat::recovery

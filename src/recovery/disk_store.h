@@ -43,6 +43,8 @@ class DiskStore {
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   // After load(), and before the next snapshot: SnapshotInfo::commit_time_ms of the last loaded one.
   [[nodiscard]] WallTimeMs get_loaded_commit_time_ms() const { return chain_end_.commit_time_ms; }
+  // Likewise: the NatLayout::max_connections of the process that wrote it, or 0.
+  [[nodiscard]] std::uint32_t get_loaded_capacity() const { return chain_end_.max_connections; }
   // After load(): a log ID for the batches that follow. If it is the loaded one, they need no new snapshot.
   [[nodiscard]] std::uint64_t choose_log_id(const RandomSource& random = generate_random_word) const;
 
@@ -97,6 +99,10 @@ class DiskStore {
   // The contents are those of audit::AuditCursor. They are empty if the file is missing or corrupt.
   void save_audit_cursor(Bytes contents);
   std::vector<std::uint8_t> load_audit_cursor();
+  // Durable on return. No release whose newest level is lower starts from this directory afterwards.
+  void save_minimum_level(nat::FormatLevel level);
+  // 0 if the file is missing or corrupt.
+  nat::FormatLevel load_minimum_level();
 
  private:
   struct StoredFile : StateFile {

@@ -11,11 +11,10 @@ bool copy_state(nat::NatState& source, LogPosition position, nat::NatState& dest
                 const ReplayOptions& options) {
   const std::uint64_t connection_count = source.slots.get_used_count();
   if (connection_count > destination.layout.max_connections) {
-    throw TableTooSmallError(fmt::format(
-        "the saved state has {} connections, more than nat.max_connections = {}, and no peer is a primary "
-        "with "
-        "that value; raise it, or remove the directory \"state\" in the data directory to start without them",
-        connection_count, destination.layout.max_connections));
+    throw TableTooSmallError(
+        fmt::format("the saved state has {} connections, more than nat.max_connections = {}",
+                    connection_count, destination.layout.max_connections),
+        source.layout.max_connections);
   }
   if (!source.share_policy()) return false;
   // Not the end slot, which differs between nodes.

@@ -6,10 +6,13 @@
 
 namespace ftnat::recovery {
 
-// A saved state has more connections than nat.max_connections.
+// A state needs tables with a larger NatLayout::max_connections.
 class TableTooSmallError : public InputError {
  public:
-  using InputError::InputError;
+  TableTooSmallError(const std::string& message, std::uint32_t capacity)
+      : InputError(message), required_capacity(capacity) {}
+
+  std::uint32_t required_capacity;
 };
 
 // Makes the empty `destination` a state that is ready to run and equals `source`, which is at `position`.

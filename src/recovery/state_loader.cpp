@@ -10,16 +10,13 @@
 namespace ftnat::recovery {
 namespace {
 
-// Without its rules. Empty if it is invalid. Throws InputError for a later level, since ignoring that state
-// would lose it.
-std::optional<nat::PolicyData> read_policy(Bytes encoded_policy) {
-  if (auto policy = nat::decode_policy_without_rules(encoded_policy)) return policy;
-  const std::uint16_t level = nat::decode_format_level(encoded_policy);
-  if (level <= nat::kFormatLevel) return std::nullopt;
-  throw InputError(
-      fmt::format("the saved state has format level {}, and this release reads levels up to {}; start the "
-                  "release that wrote it",
-                  level, nat::kFormatLevel));
+// Without its rules. Empty if it is invalid. Throws InputError for an unsupported level, since ignoring that
+// state would lose it.
+std::optional<nat::PolicyData> read_policy(Bytes encoded_policy, const nat::NatLayout& layout) {
+  auto policy = nat::decode_policy_without_rules(encoded_policy);
+  const nat::FormatLevel level = policy ? policy->format_level : nat::decode_format_level(encoded_policy);
+  if (policy || level != 0) nat::check_format_level("the saved state", level, layout.format_level);
+  return policy;
 }
 
 class StateLoader {
@@ -40,6 +37,9 @@ class StateLoader {
     } catch (const OtherLayoutError&) {
       state.clear();
       throw describe_other_layout();
+    } catch (const TableTooSmallError&) {
+      state.clear();
+      throw;
     }
   }
 
@@ -73,7 +73,7 @@ class StateLoader {
           info = parse_snapshot_info(bytes);
           if (info && load_unaligned<ChunkHeader>(bytes.data()).version != format_version_) info.reset();
           if (!info) return;
-          const auto policy = read_policy(get_policy_bytes(parse_chunk(bytes).value()));
+          const auto policy = read_policy(get_policy_bytes(parse_chunk(bytes).value()), layout);
           is_fitting = !policy || fits_layout(*info, *policy, layout);
         });
       } catch (const std::system_error& error) {
@@ -206,9 +206,12 @@ class StateLoader {
       if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
         continue;
       const auto policy =
-          header.kind == log::BatchKind::kPolicy ? read_policy(batch->get_body()) : std::nullopt;
+          header.kind == log::BatchKind::kPolicy ? read_policy(batch->get_body(), layout) : std::nullopt;
       if (policy && !nat::fits_layout(*policy, layout))
         throw OtherLayoutError("the log has more subscribers");
+      if (const std::uint32_t limit = policy ? policy->settings.max_connections : 0;
+          limit > layout.max_connections)
+        throw TableTooSmallError(fmt::format("the saved log has nat.max_connections = {}", limit), limit);
       batches.push_back(*batch);
       end = {header.position, header.group_time_ms};
     }

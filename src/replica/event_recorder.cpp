@@ -37,7 +37,7 @@ void EventRecorder::report_events(const log::BatchHeader& header, std::span<cons
 audit::QuotaLimits EventRecorder::get_quota_limits() const {
   const auto policy = rows_.share_policy();
   if (!policy) return {};
-  return {rows_.layout.max_connections, policy->get_settings().max_ports_per_subscriber,
+  return {policy->get_max_connections(), policy->get_settings().max_ports_per_subscriber,
           policy->get_settings().max_connections_per_subscriber};
 }
 

@@ -186,6 +186,11 @@ void SnapshotFetcher::start_download(MonotonicNs now_ns) {
 }
 
 bool SnapshotFetcher::store_chunk(Bytes chunk) {
+  if (const auto requirements = recovery::read_state_requirements(chunk); requirements.is_known) {
+    requirements_.set(requirements);
+    if (requirements.capacity > rows_.layout.max_connections)
+      throw recovery::SnapshotError("it needs a larger table");
+  }
   if (!job_.is_increment) {
     if (chunk.size() >= sizeof(recovery::ChunkHeader) &&
         load_unaligned<recovery::ChunkHeader>(chunk.data()).kind == recovery::ChunkKind::kAuditCursor) {

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "recovery/snapshot_loader.h"
+#include "recovery/state_requirements.h"
 #include "transfer/log_follower.h"
 #include "transfer/snapshot_download.h"
 
@@ -42,6 +43,8 @@ class SnapshotFetcher final : public Task {
   [[nodiscard]] bool has_outlasted_log() const { return has_outlasted_log_; }
   // Whether the download for the current log has been slow. See SnapshotDownload::is_slow().
   [[nodiscard]] bool is_slow() const { return slow_log_id_.get() == follower_.state.get_identity().log_id; }
+  // For any thread. Those of the last snapshot that has begun to arrive.
+  [[nodiscard]] recovery::StateRequirements get_requirements() const { return requirements_.get(); }
 
  private:
   static constexpr MonotonicNs kFirstHandoverTimeoutNs = 2 * kSecondNs;
@@ -92,6 +95,7 @@ class SnapshotFetcher final : public Task {
   const Options options_;
 
   Relaxed<NodeIndex> primary_;
+  Relaxed<recovery::StateRequirements> requirements_;
   Relaxed<std::uint64_t> slow_log_id_;
   bool has_outlasted_log_ = false;  // Of the link task.
   WatchedMutex mutex_;

@@ -13,7 +13,10 @@ SnapshotProbe::SnapshotProbe(group::PeerNetwork& network, NodeIndex self) {
 MonotonicNs SnapshotProbe::step(MonotonicNs now_ns) {
   for (auto download = downloads_.begin(); download != downloads_.end();) {
     try {
-      has_chunk_ |= download->poll_chunk(now_ns).has_value();
+      if (const std::optional<Bytes> chunk = download->poll_chunk(now_ns)) {
+        has_chunk_ = true;
+        requirements_ = recovery::read_state_requirements(*chunk);
+      }
       ++download;
     } catch (const std::runtime_error& error) {
       log_info("a peer cannot supply the state: {}", error.what());

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/task.h"
+#include "recovery/state_requirements.h"
 #include "transfer/snapshot_download.h"
 
 namespace ftnat::transfer {
@@ -17,10 +18,12 @@ class SnapshotProbe final : public Task {
 
   [[nodiscard]] bool is_finished() const { return downloads_.empty(); }
   [[nodiscard]] bool can_fetch_snapshot() const { return has_chunk_; }
+  [[nodiscard]] recovery::StateRequirements get_requirements() const { return requirements_; }
 
  private:
   std::list<SnapshotDownload> downloads_;
   bool has_chunk_ = false;
+  recovery::StateRequirements requirements_;
 };
 
 }  // namespace ftnat::transfer

@@ -10,6 +10,9 @@ namespace {
 
 // The primary of `epoch`. It has only what a RequestForwarder needs to run a request locally.
 struct PrimaryNode final : NodeControl {
+  [[nodiscard]] std::shared_ptr<const nat::Policy> share_policy() const override { return nullptr; }
+  void save_minimum_level(nat::FormatLevel /*level*/) override {}
+  [[nodiscard]] nat::FormatLevel get_minimum_level() const override { return 0; }
   using StateReader = std::function<void(const nat::NatState&, const nat::Policy&)>;
   using CommittedStateReader = std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>;
 

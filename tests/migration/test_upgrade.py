@@ -181,15 +181,24 @@ def test_the_nodes_of_version4_can_be_reordered_during_the_upgrade(tmp_path):
         check_state(group, read_expected("version4/clean-stop"))
 
 
+def test_a_state_of_version4_opens_whole_under_a_lower_limit(tmp_path):
+    with create_group("version4/clean-stop", tmp_path) as group:
+        text = group.config_path.read_text()
+        group.config_path.write_text(text.replace("max_connections = 5000", "max_connections = 20"))
+        group.start_nodes()
+        check_state(group, read_expected("version4/clean-stop"))
+
+
 @pytest.mark.parametrize("setting, replacement", [("100.64.0.0/24", "100.64.0.0/23"),
                                                   ("max_connections = 5000", "max_connections = 20")])
 def test_a_state_of_version4_that_does_not_fit_yields_to_the_running_group(setting, replacement, tmp_path):
     with create_group("version4/clean-stop", tmp_path) as group:
         group.config_path.write_text(group.config_path.read_text().replace(setting, replacement))
         old_files = read_state_files(tmp_path / "a")
-        result = group.run_command("run", "--node", "a", check=False)
-        assert result.returncode == 2 and "nat." in result.stderr
-        assert read_state_files(tmp_path / "a") == old_files
+        if "max_connections" not in setting:
+            result = group.run_command("run", "--node", "a", check=False)
+            assert result.returncode == 2 and "nat." in result.stderr
+            assert read_state_files(tmp_path / "a") == old_files
         (tmp_path / "a").rename(tmp_path / "old")
         for name in "bc":
             shutil.rmtree(tmp_path / name)

@@ -21,7 +21,7 @@ class PolicySections : public testing::Test {
 TEST_F(PolicySections, AreDecodedAsTheyWereEncoded) {
   data_.slot_numbering_id = 7;
   const PolicyData decoded = decode_policy(encode_policy(data_)).value();
-  EXPECT_EQ(decoded.max_connections, 100U);
+  EXPECT_EQ(decoded.settings.max_connections, 100U);
   EXPECT_EQ(decoded.slot_numbering_id, 7U);
   EXPECT_EQ(decoded.subscriber_ranges, (std::vector<PoolRange>{{{0x64400100}, 256}}));
   EXPECT_EQ(decoded.block_ranges, (std::vector<BlockRange>{{4, 0, 64}}));
@@ -29,7 +29,7 @@ TEST_F(PolicySections, AreDecodedAsTheyWereEncoded) {
 
 TEST_F(PolicySections, AnUnknownRepeatedOrTruncatedOneIsRefused) {
   const auto is_decoded = [&](std::uint8_t tag, std::size_t size_bytes, std::size_t missing_bytes = 0) {
-    std::vector<std::uint8_t> bytes = encode_policy({.max_connections = 1});
+    std::vector<std::uint8_t> bytes = encode_policy({.settings = {.max_connections = 1}});
     append_tagged_part(bytes, tag, std::vector<std::uint8_t>(size_bytes, 1));
     bytes.resize(bytes.size() - missing_bytes);
     std::ranges::copy(get_object_bytes(static_cast<std::uint32_t>(bytes.size())), bytes.begin());

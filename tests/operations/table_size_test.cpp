@@ -1,5 +1,4 @@
-// A node that has saved its state with a larger nat.max_connections goes back to a smaller one, and a
-// group gets more subscribers.
+// Changes of nat.max_connections, the logged limit and each node's capacity, and of the subscribers.
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -33,7 +32,78 @@ class OperationsTableSize : public RunningGroup {
     for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
     wait_until_protected();
   }
+
+  void restart_node(NodeIndex index) {
+    stop_nodes({index});
+    start_node(index);
+    wait_until_protected();
+  }
+
+  std::uint32_t get_capacity(NodeIndex index) {
+    return run_json_command({"upgrade", "status"})["nodes"][index].value("capacity", 0U);
+  }
+
+  bool wait_for_limit(std::uint32_t limit) {
+    return wait_until([&] { return run_json_command({"status"})["table_capacity"] == limit; });
+  }
 };
+
+TEST_F(OperationsTableSize, ARollingRestartRaisesTheLimitOnceEveryNodeHasTheCapacity) {
+  set_max_connections(1001);
+  start_group();
+  const Datagram reply = fill_table();
+  set_max_connections(2000);
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    const CommandResult refused = run_command({"reload"});
+    EXPECT_EQ(refused.exit_code, 2);
+    EXPECT_THAT(refused.output, testing::HasSubstr("table of 1001; restart each node with that value"));
+    EXPECT_TRUE(send_datagrams(make_requests(3000, 1), Side::kInside, 200).empty());
+    restart_node(index);
+  }
+  ASSERT_TRUE(wait_for_limit(2000));
+  EXPECT_EQ(send_datagrams(make_requests(3000, 200), Side::kInside).size(), 200U);
+  EXPECT_EQ(send_datagrams({reply}, Side::kOutside).size(), 1U);
+}
+
+TEST_F(OperationsTableSize, AReloadChangesTheLimitWithinTheCapacityAndEndsNoConnection) {
+  start_group();
+  const Datagram reply = fill_table();
+  set_max_connections(100);
+  EXPECT_THAT(run_command({"reload"}).output, testing::ContainsRegex("~ nat.max_connections: [0-9]+ -> 100"));
+  EXPECT_THAT(run_command({"show-config"}).output, testing::HasSubstr("max_connections = 100\n"));
+  EXPECT_TRUE(send_datagrams(make_requests(3000, 1), Side::kInside, 200).empty());
+  // Its table must still hold the connections from before.
+  const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
+  restart_node(replica);
+  EXPECT_EQ(run_command({"switchover", "--to", config_.nodes[replica].name}).exit_code, 0);
+  EXPECT_EQ(send_datagrams({reply}, Side::kOutside).size(), 1U);
+
+  end_first_connections();
+  set_max_connections(150);
+  EXPECT_EQ(run_command({"reload"}).exit_code, 0);
+  EXPECT_EQ(send_datagrams(make_requests(3000, 100), Side::kInside).size(), 100U);
+}
+
+TEST_F(OperationsTableSize, ALimitThatWaitsInTheFileKeepsNoCrashedNodeOut) {
+  start_group();
+  const Datagram reply = fill_table();
+  const std::uint32_t limit = config_.layout.max_connections;
+  for (const auto& [count, has_disk] :
+       {std::pair(100U, true), {5000, true}, {100, false}, {2 * limit, true}}) {
+    set_max_connections(count);
+    const NodeIndex index = wait_until_protected();
+    nodes_[index]->send_signal(SIGKILL);
+    nodes_[index]->wait_for_exit(60'000);
+    ASSERT_TRUE(wait_until([&] { return run_json_command({"status"})["is_serving"] == true; }));
+    if (!has_disk) std::filesystem::remove_all(config_.nodes[index].data_directory / "state");
+    start_node(index);
+    wait_until_protected();
+    EXPECT_EQ(get_capacity(index), std::max(count, limit));
+    EXPECT_EQ(run_command({"switchover", "--to", config_.nodes[index].name}).exit_code, 0);
+    EXPECT_EQ(run_json_command({"status"})["table_capacity"], limit);
+    EXPECT_EQ(send_datagrams({reply}, Side::kOutside).size(), 1U);
+  }
+}
 
 TEST_F(OperationsTableSize, AReplicaReturnsAfterAStartWithALargerTable) {
   start_group();
@@ -57,15 +127,16 @@ TEST_F(OperationsTableSize, AGroupShrinksOnlyIfItsConnectionsFit) {
   const Datagram reply = fill_table();
   stop_nodes({0, 1, 2});
   set_max_connections(100);
-  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  for (const auto& node : nodes_) EXPECT_EQ(node->wait_for_exit(60'000), 2);
-
-  set_max_connections(1001);
   restart_group();
+  ASSERT_TRUE(wait_for_limit(100));
+  EXPECT_GE(get_capacity(0), 1001U);
+  EXPECT_EQ(send_datagrams({reply}, Side::kOutside).size(), 1U);
+
   end_first_connections();
   stop_nodes({0, 1, 2});
   set_max_connections(100);
   restart_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) EXPECT_EQ(get_capacity(index), 100U);
   EXPECT_EQ(send_datagrams({reply}, Side::kOutside).size(), 1U);
   EXPECT_EQ(run_json_command({"subscriber", "100.64.7.208"})["outbound"]["packets"], 1);
 }

@@ -134,11 +134,13 @@ TEST(DiskLog, ALaterFormatLevelIsRefusedInTheLogAndInASnapshot) {
   for (const bool is_in_log : {true, false}) {
     DiskLogRun run(Role::kPrimary, 64, 1);
     nat::NatState& state = run.primary.state;
-    const auto policy = state.get_policy().copy_with(
-        state.layout, [](nat::PolicyData& data) { data.format_level = nat::kFormatLevel + 1; });
+    nat::NatLayout later_layout = state.layout;
+    ++later_layout.format_level;
+    const auto policy =
+        state.get_policy().copy_with(later_layout, [](nat::PolicyData& data) { ++data.format_level; });
     const auto batch = log::build_batch({.kind = log::BatchKind::kPolicy, .position = {1, 2}},
                                         nat::encode_policy(policy->get_data()));
-    EXPECT_FALSE(nat::decode_policy(log::BatchView(batch.data()).get_body()));
+    EXPECT_THROW(nat::Policy(state.layout, policy->get_data()), InputError);
     state.install_policy(policy);
     if (is_in_log) run.write_batch(log::BatchView(batch.data()));
     if (!is_in_log) run.write_snapshot(log::BatchView(batch.data()));

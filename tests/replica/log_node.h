@@ -52,7 +52,9 @@ struct LogNode {
 
   static constexpr MonotonicNs kReadLeaseNs = 5 * kMillisecondNs;
 
-  static nat::NatSettings get_initial_settings() { return {.external_prefixes = {{kExternalAddress, 32}}}; }
+  static nat::NatSettings get_initial_settings() {
+    return {.external_prefixes = {{kExternalAddress, 32}}, .max_connections = 1000};
+  }
   static packet::FlowKey get_key(std::uint16_t source_port) {
     return {kSubscriberAddress, {0xC6130001}, source_port, 80, packet::Protocol::kUdp};
   }

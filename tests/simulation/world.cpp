@@ -13,6 +13,7 @@ nat::NatSettings create_nat_settings(std::uint16_t denied_port_count) {
                                          .dns_ms = kFlowTimeoutMs,
                                          .icmp_ms = kFlowTimeoutMs,
                                          .port_block_quarantine_ms = 10}};
+  settings.max_connections = 512;
   if (denied_port_count > 0) {
     const auto last_port = static_cast<std::uint16_t>(kFirstDeniedPort + denied_port_count - 1);
     settings.firewall_rules = {{.destination_ports = {{kFirstDeniedPort, last_port}}}};

@@ -110,8 +110,9 @@ void Policy::check_address_count(const NatLayout& layout, std::size_t address_co
 
 Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
     : data_(std::move(data)),
-      max_connections_(data_.max_connections == 0 ? layout.max_connections
-                                                  : std::min(data_.max_connections, layout.max_connections)),
+      max_connections_(data_.settings.max_connections == 0
+                           ? layout.max_connections
+                           : std::min(data_.settings.max_connections, layout.max_connections)),
       timeouts_(build_timeout_table(data_.settings.timeouts)),
       subscriber_ranges_(data_.subscriber_ranges.empty() ? extend_subscriber_ranges({}, layout)
                                                          : data_.subscriber_ranges),
@@ -120,6 +121,7 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
                         previous->get_settings().firewall_rules == data_.settings.firewall_rules
                     ? previous->firewall_
                     : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
+  check_format_level("the policy", data_.format_level, layout.format_level);
   if (!fits_layout(data_, layout))
     throw InputError("the policy has other nat.inside_prefixes or another nat.port_block_size");
   for (const PoolRange& range : subscriber_ranges_) subscribers_.add_range(range.first, range.count);

@@ -21,10 +21,6 @@ namespace ftnat::nat {
 
 constexpr std::uint32_t kBlockIndexBitCount = 28;
 
-// The values of PolicyData::format_level at which this release can run: its own, and the one before.
-constexpr std::uint16_t kFormatLevel = 0;
-constexpr std::uint16_t kOldestFormatLevel = std::max(kFormatLevel - 1, 0);
-
 using HashKey = std::array<std::uint8_t, 16>;
 
 // An address that a reload removed drains until it has no port block. Then it is retired, and an added
@@ -103,8 +99,7 @@ struct PolicyData {
   log::History history;
 
   // The rest are tagged sections. Zero means what a policy meant before format version 5.
-  std::uint16_t format_level = 0;     // No record, message or file of the group uses a later one.
-  std::uint32_t max_connections = 0;  // The limit. Each node's capacity is its own NatLayout's.
+  FormatLevel format_level = 0;  // No record, message or file of the group uses a later one.
   // Changes when a load moves the connections to other slots. Records apply only under their own ID.
   std::uint32_t slot_numbering_id = 0;
   // Numbers the subscribers, and only grows at its end. Empty: the NatLayout's inside prefixes, sorted.
@@ -144,13 +139,13 @@ std::optional<PolicyData> decode_policy(Bytes bytes, const Policy* previous = nu
 // Only the differences from the previous policy.
 std::optional<PolicyData> decode_policy_differences(Bytes bytes);
 std::optional<PolicyData> decode_policy_without_rules(Bytes bytes);
-// Also of a policy above kFormatLevel, which the two that decode all sections refuse.
-std::uint16_t decode_format_level(Bytes bytes);
+// Also of a policy of a later release, whose further sections the other functions refuse.
+FormatLevel decode_format_level(Bytes bytes);
 
 class Policy {
  public:
-  // Throws InputError unless fits_layout(), or if the pool has more addresses or port blocks than the tables
-  // can number.
+  // Throws InputError unless fits_layout() and the layout supports the format level, or if the pool has more
+  // addresses or port blocks than the tables can number.
   // It shares the compiled rules of `previous` if they are equal.
   Policy(const NatLayout& layout, PolicyData data, const Policy* previous = nullptr);
   static std::uint32_t get_max_address_count(const NatLayout& layout);

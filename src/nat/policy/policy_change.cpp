@@ -46,6 +46,13 @@ std::vector<PoolRange> number_addresses(const NatState& state, const Policy* pre
   return ranges;
 }
 
+NatSettings fit_connection_limit(NatSettings settings, const NatState& state, const Policy* previous) {
+  if (settings.max_connections == 0)
+    settings.max_connections = previous != nullptr ? previous->get_max_connections() : UINT32_MAX;
+  settings.max_connections = std::min(settings.max_connections, state.layout.max_connections);
+  return settings;
+}
+
 }  // namespace
 
 std::size_t count_unretired_addresses(const Policy* previous, const NatSettings& settings) {
@@ -87,7 +94,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
       state.layout,
       PolicyData{
           .hash_key = previous ? previous->get_data().hash_key : hash_key,
-          .settings = settings,
+          .settings = fit_connection_limit(settings, state, previous.get()),
           .address_ranges = address_ranges,
           .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
@@ -95,8 +102,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .removed_mappings = removed_mappings,
           .version = version.value_or(previous ? previous->get_data().version : SettingsVersion()),
           .history = previous ? previous->get_data().history : log::History(),
-          .format_level = previous ? previous->get_data().format_level : kFormatLevel,
-          .max_connections = state.layout.max_connections,
+          .format_level = previous ? previous->get_data().format_level : state.layout.format_level,
           .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0,
           .subscriber_ranges = extend_subscriber_ranges(
               previous ? previous->get_subscriber_ranges() : std::vector<PoolRange>(), state.layout),
@@ -108,7 +114,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
 }
 
 bool has_logged_layout(const NatState& state, const Policy& policy) {
-  return policy.get_data().max_connections == state.layout.max_connections &&
+  return policy.get_settings().max_connections == policy.get_max_connections() &&
          policy.get_numbering().get_count() == state.subscribers.get_slot_count();
 }
 
@@ -132,8 +138,12 @@ bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& lo
   header.position.batch = sequencer.get_open_batch();
   if (!log.append(log::BatchView(log::build_batch(header, body).data()))) return false;
   sequencer.open_batch(header.position.batch + 1);
-  policy->set_batch(header.position.batch, state.share_policy().get());
+  const auto previous = state.share_policy();
+  policy->set_batch(header.position.batch, previous.get());
   state.pool.vacate_generation(*policy);
+  // The writers' shares and cached slots may exceed a lower limit.
+  if (previous && policy->get_max_connections() < previous->get_max_connections())
+    state.slots.reset(state.get_connection_end_slot(), state.slots.get_used_count());
   state.install_policy(std::move(policy));
   return true;
 }

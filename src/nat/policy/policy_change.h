@@ -22,7 +22,7 @@ std::size_t count_unretired_addresses(const Policy* previous, const NatSettings&
 // The static mappings of `settings` that `other` lacks.
 std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other);
 
-// False if deriving `policy` again would log the limit or the further subscribers of the state's layout.
+// False if deriving `policy` again would lower its limit to the capacity, or log further subscribers.
 bool has_logged_layout(const NatState& state, const Policy& policy);
 
 // The policy that starts a recovery quarantine at `now`.

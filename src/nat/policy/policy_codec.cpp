@@ -156,7 +156,7 @@ namespace {
 template <class Archive>
 void serialize_settings(Archive& archive, NatSettings& settings) {
   auto& [external_prefixes, exempt_destinations, max_ports, max_connections, max_rate, inside_mtu,
-         outside_mtu, timeouts, static_mappings, firewall_rules] = settings;
+         outside_mtu, timeouts, static_mappings, firewall_rules, table_limit] = settings;
   auto& [established_ms, transitory_ms, closed_ms, udp_ms, dns_ms, icmp_ms, quarantine_ms] = timeouts;
   archive(List(external_prefixes), List(exempt_destinations), max_ports, max_connections, max_rate,
           inside_mtu, outside_mtu, List(static_mappings));
@@ -172,7 +172,7 @@ void serialize_differences(Archive& archive, PolicyData& data) {
 template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
-         version, history, format_level, max_connections, slot_numbering_id, subscriber_ranges, block_ranges,
+         version, history, format_level, slot_numbering_id, subscriber_ranges, block_ranges,
          quarantined_blocks] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
@@ -192,7 +192,7 @@ enum class Section : std::uint8_t {
 template <class Visitor>
 void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kFormatLevel, data.format_level);
-  visit(Section::kMaxConnections, data.max_connections);
+  visit(Section::kMaxConnections, data.settings.max_connections);
   visit(Section::kSlotNumberingId, data.slot_numbering_id);
   visit(Section::kSubscriberRanges, data.subscriber_ranges);
   visit(Section::kBlockRanges, data.block_ranges);
@@ -230,7 +230,7 @@ std::vector<std::uint8_t> encode_sections(PolicyData& data) {
   return bytes;
 }
 
-// Stops at an unknown tag, or at a level above kFormatLevel.
+// Stops at an unknown tag.
 bool decode_sections(Bytes bytes, PolicyData& data) {
   return visit_tagged_parts<Section>(bytes, [&](Section tag, Bytes value) {
     bool is_valid = false;
@@ -241,7 +241,7 @@ bool decode_sections(Bytes bytes, PolicyData& data) {
         require(get_unread_bytes().empty());
       });
     });
-    return is_valid && data.format_level <= kFormatLevel;
+    return is_valid;
   });
 }
 
@@ -264,7 +264,7 @@ bool decode_members(Bytes bytes, PolicyData& data, RuleReference& rules) {
             data.recovery.optional_tick_count <= data.recovery.end_tick &&
             data.settings.firewall_rules.size() <= kMaxFirewallRuleCount &&
             data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber &&
-            data.max_connections <= kMaxConnectionCount);
+            data.settings.max_connections <= kMaxConnectionCount);
   });
 }
 
@@ -329,7 +329,7 @@ std::optional<PolicyData> decode_policy_without_rules(Bytes bytes) {
   return data;
 }
 
-std::uint16_t decode_format_level(Bytes bytes) {
+FormatLevel decode_format_level(Bytes bytes) {
   PolicyData data;
   RuleReference rules;
   decode_members(bytes, data, rules);  // The level is the first section.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "nat/policy/format_level.h"
 #include "packet/flow.h"
 
 namespace ftnat::nat {
@@ -71,12 +72,13 @@ inline std::size_t count_rule_elements(std::span<const FirewallRule> rules) {
 
 // The settings that size and shape the tables. Equal on all nodes; a reload cannot change them.
 struct NatLayout {
-  std::vector<Ipv4Prefix> inside_prefixes;  // Disjoint and sorted.
-  std::uint32_t port_block_size = 64;       // 1 to kDynamicPortCount.
-  std::uint32_t max_connections = 1'000'000;
+  std::vector<Ipv4Prefix> inside_prefixes;    // Disjoint and sorted.
+  std::uint32_t port_block_size = 64;         // 1 to kDynamicPortCount.
+  std::uint32_t max_connections = 1'000'000;  // This node's capacity, which may differ from its peers'.
   Filtering filtering = Filtering::kAddressAndPortDependent;
   // Sorted. The initial value of NatState::own_addresses, so a restart may change them.
   std::vector<Ipv4Address> own_addresses;
+  FormatLevel format_level = get_release_format_level();  // The newest that this node supports.
   bool operator==(const NatLayout&) const = default;
 };
 
@@ -92,6 +94,8 @@ struct NatSettings {
   Timeouts timeouts;
   std::vector<StaticMapping> static_mappings;  // No inside or external endpoint twice for one protocol.
   std::vector<FirewallRule> firewall_rules;    // The first match decides. No match allows.
+  // The limit of the table. It exceeds no node's capacity. 0: unchanged, or before format version 5 unknown.
+  std::uint32_t max_connections = 0;
   bool operator==(const NatSettings&) const = default;
 };
 

@@ -7,7 +7,7 @@ bool is_short_of_room(const NatState& state, const Connection& connection) {
   const Policy& policy = state.get_policy();
   const SubscriberUsage& usage = state.subscribers.get_derived(connection.subscriber);
   if (is_nearly_full(usage.connection_count.get(), policy.get_settings().max_connections_per_subscriber) ||
-      is_nearly_full(state.slots.get_used_count(), state.layout.max_connections))
+      is_nearly_full(state.slots.get_used_count(), policy.get_max_connections()))
     return true;
   if (connection.has_flag(Connection::kStatic | Connection::kExempt))
     return false;  // It has no dynamic port.
