@@ -41,7 +41,7 @@ endfunction()
 
 # Includes point only toward the front of this list.
 set(FTNAT_LAYERS base packet log nat recovery group peer port dpdk attach config audit metrics datapath replica
-                 transfer storage primary admin gateway node fleet)
+                 transfer storage primary admin api gateway node fleet)
 foreach(layer ${FTNAT_LAYERS})
   add_subdirectory(src/${layer})
 endforeach()

@@ -18,6 +18,7 @@ install(PROGRAMS packaging/ftnat-interfaces TYPE SBIN)
 install(FILES packaging/ftnat@.service packaging/ftnat-interfaces.service DESTINATION lib/systemd/system)
 install(FILES packaging/ftnat.sysusers DESTINATION lib/sysusers.d RENAME ftnat.conf)
 install(FILES packaging/ftnat.toml packaging/alerts.yml packaging/dashboard.json packaging/vfio.conf
+              packaging/openapi.json
         DESTINATION ${data_directory})
 install(DIRECTORY workloads packaging/routed DESTINATION ${data_directory})
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)

@@ -1,5 +1,6 @@
 #include "admin/admin_commands.h"
 
+#include "admin/admin_lookup.h"
 #include "admin/admin_queries.h"
 #include "admin/connection_listing.h"
 #include "admin/early_announcement.h"
@@ -61,6 +62,7 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
       throw std::runtime_error("that node answers no heartbeat");
     return forwarder_.send_request(peer, request, {});
   }
+  if (command == "lookup") return look_up_holdings(node_.get_config(), node_.get_index(), request);
   const bool is_read_only = command == "subscriber" || command == "config" ||
                             (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&

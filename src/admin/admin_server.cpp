@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint32_t kFileCheckIntervalMs = 1000;
 
-thread_local const AdminConnection* served_connection = nullptr;
+thread_local std::function<bool()> is_served_client_disconnected;
 
 void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   try {
@@ -33,7 +33,7 @@ std::pair<dev_t, ino_t> read_file_identity(const std::filesystem::path& path) {
 
 }  // namespace
 
-bool has_client_disconnected() { return served_connection != nullptr && served_connection->is_closed(); }
+bool has_client_disconnected() { return is_served_client_disconnected && is_served_client_disconnected(); }
 
 AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::uint32_t client_timeout_ms)
     : path_(std::move(path)),
@@ -98,14 +98,16 @@ void AdminServer::accept_clients(const std::stop_token& stop_token) {
 }
 
 void AdminServer::serve_client(AdminConnection& connection) const {
-  served_connection = &connection;
   const auto read_request = [&] { return parse_admin_line(connection.read_line(kMaxAdminRequestBytes)); };
   const auto write_line = [&](std::string_view line) { connection.write_line(line); };
-  send_last_line(connection, answer_admin_request(read_request, handler_, write_line));
+  send_last_line(connection, answer_admin_request(read_request, handler_, write_line,
+                                                  [&] { return connection.is_closed(); }));
 }
 
 nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_request,
-                                    const AdminHandler& handler, const AdminLineSink& write_line) {
+                                    const AdminHandler& handler, const AdminLineSink& write_line,
+                                    const std::function<bool()>& is_disconnected) {
+  is_served_client_disconnected = is_disconnected;
   nlohmann::json last_line;
   try {
     const nlohmann::json request = read_request();
@@ -121,6 +123,7 @@ nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_
   } catch (const std::exception& error) {
     last_line = {{"error", error.what()}};
   }
+  is_served_client_disconnected = {};
   return last_line;
 }
 

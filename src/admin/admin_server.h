@@ -20,9 +20,10 @@ using AdminHandler =
 
 // Calls `handler` with read_request(), and returns the reply's last line, which has "ok" or "error".
 nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_request,
-                                    const AdminHandler& handler, const AdminLineSink& write_line);
+                                    const AdminHandler& handler, const AdminLineSink& write_line,
+                                    const std::function<bool()>& is_disconnected = {});
 
-// For a handler. False on a thread that serves no AdminServer's client.
+// For a handler: the result of its answer_admin_request()'s is_disconnected, or false without one.
 bool has_client_disconnected();
 
 // Serves each client on its own thread, which inherits the constructing thread's CPU affinity. Creates the

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/api_server.h"
 #include "base/errors.h"
 #include "cli/command.h"
 #include "config/host_check.h"
@@ -26,6 +27,8 @@ const CommandRegistration kCheckConfigCommand([](CLI::App& app) {
     peer::check_key_file_mode(config.replication.key_file);
     for (const std::string& warning : config::find_rule_warnings(config.layout, config.nat))
       print_error("warning: " + warning);
+    if (const std::string error = api::find_api_file_error(config); !error.empty())
+      print_error("warning: " + error);
     try {
       config::check_memory(config);
     } catch (const InputError& error) {

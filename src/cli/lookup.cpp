@@ -1,10 +1,9 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "audit/audit_group.h"
-#include "audit/audit_lookup.h"
+#include "audit/lookup_request.h"
 #include "base/address_set.h"
 #include "base/clock.h"
 #include "base/errors.h"
@@ -18,20 +17,13 @@ namespace {
 constexpr int kNoHolderExitCode = 1;
 constexpr int kUncertainExitCode = 3;
 constexpr int kUnreadableExitCode = 4;
-// How long a running node may take to write the batches up to a recent time.
-constexpr WallTimeMs kMaxTrailDelayMs = 2500;
 // The times of a shard's addition and removal are from the machines' own clocks.
 constexpr WallTimeMs kShardRemovalMarginMs = 5000;
 // How long an agent may take to remove another shard's addresses from a recovered pool.
 constexpr WallTimeMs kPoolCorrectionMarginMs = 60'000;
 
-struct LookupArguments {
+struct LookupArguments : audit::LookupRequest {
   OperatorOptions common;
-  std::string endpoint;
-  std::string subscriber;
-  std::string time;
-  std::optional<std::string> end_time;
-  packet::Protocol protocol = packet::Protocol::kNone;
   std::filesystem::path directory;
   std::filesystem::path fleet_path;
 };
@@ -41,35 +33,6 @@ using ShardResults = std::map<std::string, audit::LookupResult>;
 
 // By directory. Empty for a shard, and with --directory.
 using TrailOwners = std::map<std::filesystem::path, TrailOwner>;
-
-audit::LookupQuery parse_lookup_query(const LookupArguments& options) {
-  audit::LookupQuery query{.protocol = options.protocol, .time = audit::parse_wall_time(options.time)};
-  if (options.end_time) {
-    query.time.last_ms = audit::parse_wall_time(*options.end_time).last_ms;
-    if (query.time.last_ms < query.time.first_ms) throw InputError("--until is before --at");
-    query.scope = audit::LookupScope::kPort;
-  }
-  if (const auto subscriber = parse_address(options.subscriber)) {
-    query.subscriber = *subscriber;
-    query.scope = audit::LookupScope::kSubscriber;
-  } else if (const auto address = parse_address(options.endpoint)) {
-    query.external.address = *address;
-    query.scope = audit::LookupScope::kAddress;
-  } else if (const auto endpoint = parse_endpoint(options.endpoint)) {
-    query.external = *endpoint;
-  } else {
-    throw InputError(fmt::format("expected ADDRESS:PORT, ADDRESS or --subscriber ADDRESS, found \"{}\"",
-                                 options.endpoint + options.subscriber));
-  }
-  return query;
-}
-
-audit::LookupResult look_up_in_directory(const std::filesystem::path& directory,
-                                         const audit::LookupQuery& query) try {
-  return audit::look_up_port(directory, query);
-} catch (const std::runtime_error& error) {
-  return {.warnings = {error.what()}, .has_unreadable_file = true};
-}
 
 std::optional<audit::GroupId> find_group_id(const std::filesystem::path& directory) try {
   const std::optional<audit::AuditGroup> label = audit::read_group_label(directory);
@@ -135,7 +98,7 @@ audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
     const auto [entry, is_new] = answers.try_emplace(find_group_id(directory));
     GroupAnswer& best = entry->second;
     if (!is_new && best.result.warnings.empty()) continue;
-    GroupAnswer answer{look_up_in_directory(directory, query), directory};
+    GroupAnswer answer{audit::look_up_in_directory(directory, query), directory};
     if (answer.result.warnings.empty() && !answer.result.holdings.empty() && !query.is_listing())
       return answer.result;
     if (is_new || get_rank(answer) < get_rank(best)) best = std::move(answer);
@@ -174,17 +137,10 @@ audit::LookupResult look_up_in_directories(const TrailDirectories& directories,
   return result;
 }
 
-// Sleeps and returns true if a running process may be about to write what covers the query's time.
-bool wait_for_recent_records(const audit::LookupQuery& query) {
-  if (std::abs((get_wall_time_ms() - query.time.last_ms).get_value()) >= kMaxTrailDelayMs) return false;
-  std::this_thread::sleep_for(std::chrono::milliseconds(100));
-  return true;
-}
-
 audit::LookupResult wait_for_answer(const TrailDirectories& directories, const audit::LookupQuery& query,
                                     const TrailOwners& owners = {}) {
   audit::LookupResult result = look_up_in_directories(directories, query, owners);
-  while (result.is_after_end && wait_for_recent_records(query))
+  while (result.is_after_end && audit::wait_for_recent_records(query))
     result = look_up_in_directories(directories, query, owners);
   return result;
 }
@@ -228,7 +184,7 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
   const std::filesystem::path data_directory =
       options.directory.empty() ? fleet.local.data_directory : options.directory;
   fleet::ShardCatalog catalog = read_shard_catalogs(fleet, data_directory);
-  while (catalog.complete_until_ms < query.time.last_ms && wait_for_recent_records(query))
+  while (catalog.complete_until_ms < query.time.last_ms && audit::wait_for_recent_records(query))
     catalog = read_shard_catalogs(fleet, data_directory);
   std::map<std::string, TrailDirectories> trails = find_shard_trails(fleet, data_directory);
   for (const auto& [shard, removal_ms] : catalog.removal_times_ms) trails.try_emplace(shard);
@@ -305,26 +261,11 @@ audit::LookupResult combine_shard_results(const ShardResults& results, const aud
   return combined;
 }
 
-nlohmann::json describe_holding(const audit::Holding& holding) {
-  const nat::NatEvent& event = holding.allocation;
-  const auto format_time = [](WallTimeMs time_ms) {
-    return time_ms == INT64_MIN || time_ms == INT64_MAX ? nlohmann::json()
-                                                        : nlohmann::json(audit::format_wall_time(time_ms));
-  };
-  return {{"subscriber", to_string(event.inside_address)},
-          {"external_address", to_string(event.external_address)},
-          {"first_port", event.first_port},
-          {"last_port", event.last_port},
-          {"protocol", packet::get_name(event.protocol)},
-          {"allocated_at", format_time(event.wall_time_ms)},
-          {"released_at", holding.is_end_inexact ? nlohmann::json() : format_time(holding.end_ms)}};
-}
-
 nlohmann::json describe_holdings(const ShardResults& results) {
   nlohmann::json holdings = nlohmann::json::array();
   for (const auto& [shard, result] : results) {
     for (const audit::Holding& holding : result.holdings) {
-      holdings.push_back(describe_holding(holding));
+      holdings.push_back(audit::describe_holding(holding));
       if (!shard.empty()) holdings.back()["shard"] = shard;
     }
   }
@@ -333,13 +274,7 @@ nlohmann::json describe_holdings(const ShardResults& results) {
 
 void print_result(const audit::LookupResult& result, const nlohmann::json& holdings,
                   const audit::LookupQuery& query, const LookupArguments& options) {
-  if (options.common.is_json) {
-    return print_json({{"holdings", holdings},
-                       {"is_certain", result.warnings.empty()},
-                       {"warnings", result.warnings},
-                       {"query_start", audit::format_wall_time(query.time.first_ms)},
-                       {"query_end", audit::format_wall_time(query.time.last_ms)}});
-  }
+  if (options.common.is_json) return print_json(audit::describe_answer(result, holdings, query));
   if (!holdings.empty()) {
     std::vector<std::string> keys = {"subscriber", "external_address", "first_port", "last_port",
                                      "protocol",   "allocated_at",     "released_at"};
@@ -355,7 +290,7 @@ void print_result(const audit::LookupResult& result, const nlohmann::json& holdi
 
 // Returns the exit code.
 int run_lookup(const LookupArguments& options) {
-  const audit::LookupQuery query = parse_lookup_query(options);
+  const audit::LookupQuery query = audit::parse_lookup_query(options);
   const ShardResults results = look_up_in_trails(options, query);
   const audit::LookupResult result = combine_shard_results(results, query);
   print_result(result, describe_holdings(results), query, options);

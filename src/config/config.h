@@ -97,8 +97,17 @@ struct NodeConfig {
   std::vector<int> replay_cpus;           // The replay threads. Empty: service_cpus.
   std::vector<int> service_cpus;          // Every other thread.
   std::string metrics_address;            // "host:port" of the HTTP endpoint. Empty: none.
+  std::string api_address;                // Empty: ApiConfig::address.
   std::array<std::string, 2> interfaces;  // Indexed by Side. Empty: the name in DatapathConfig::xdp.
   std::array<std::string, 2> devices;     // The same for DatapathConfig::dpdk.
+};
+
+// [api]
+struct ApiConfig {
+  std::string address;  // "host:port", unless the node has its own. Empty: none.
+  std::filesystem::path client_ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
 };
 
 struct Config {
@@ -110,6 +119,7 @@ struct Config {
   TunnelConfig tunnel;
   GatewayConfig gateway;
   TelemetryConfig telemetry;
+  ApiConfig api;
   std::vector<NodeConfig> nodes;  // Three; at least one if replication is disabled.
 };
 

@@ -74,6 +74,18 @@ void bind_collectors(TomlTable& table, const std::string& format, std::vector<st
                   {{"tcp", ExportTransport::kTcp}, {"udp", ExportTransport::kUdp}});
 }
 
+void bind_api(TomlTable& table, ApiConfig& api) {
+  table.bind("address", api.address, make_host_port_type(true));
+  table.bind_path("client_ca_file", api.client_ca_file);
+  table.bind_path("certificate_file", api.certificate_file);
+  table.bind_path("key_file", api.key_file);
+  for (const auto& [key, path] : {std::pair("client_ca_file", &api.client_ca_file),
+                                  {"certificate_file", &api.certificate_file},
+                                  {"key_file", &api.key_file}}) {
+    if (!api.address.empty() && path->empty()) table.reject(key, "expected a path, since api.address is set");
+  }
+}
+
 void bind_telemetry(TomlTable& table, TelemetryConfig& telemetry) {
   if (!table.is_writing() || !telemetry.shard.empty()) table.bind("shard", telemetry.shard, make_name_type());
   table.bind_bool("audit", telemetry.is_audit_enabled);
@@ -114,10 +126,13 @@ void bind_group_keys(TomlTable& root, Config& config) {
   bind_datapath(root.bind_table("datapath"), config.datapath, config.gateway.port);
   bind_tunnel(root.bind_table("tunnel"), config.tunnel);
   bind_telemetry(root.bind_table("telemetry"), config.telemetry);
+  if (!root.is_writing() || !config.api.address.empty()) bind_api(root.bind_table("api"), config.api);
 }
 
 void bind_node_resources(TomlTable& table, NodeConfig& node) {
   table.bind("metrics_address", node.metrics_address, make_host_port_type(true));
+  if (!table.is_writing() || !node.api_address.empty())
+    table.bind("api_address", node.api_address, make_host_port_type(false));
   const TomlType<int> cpu_type = make_integer_type<int>(0, CPU_SETSIZE - 1);
   table.bind_list("worker_cpus", node.worker_cpus, cpu_type);
   table.bind_list("link_cpus", node.link_cpus, cpu_type);

@@ -19,6 +19,7 @@ std::vector<Ipv4Address> collect_own_addresses(const Config& config, std::span<c
   for (const NodeConfig& node : nodes) {
     add_host(node.host);
     add_host(node.metrics_address);
+    add_host(node.api_address.empty() ? config.api.address : node.api_address);
   }
   std::erase_if(addresses, std::not_fn(is_unicast));  // No packet to those is translated anyway.
   return {addresses.begin(), addresses.end()};

@@ -71,6 +71,8 @@ void check_node(const TomlTable& root, const Config& config, std::size_t index) 
   const NodeConfig& node = config.nodes[index];
   const std::string path = fmt::format("node[{}]", index);
   if (config.datapath.has_interfaces()) check_interfaces(root, config, &node, path);
+  if (!node.api_address.empty() && config.api.address.empty())
+    root.reject(path + ".api_address", "it replaces api.address, which is not set");
   for (const std::string& gateway : config.tunnel.gateways) {
     const auto [gateway_host, gateway_port] = parse_host_port(gateway).value();
     if (config.datapath.port == PortKind::kTunnel && config.replication.enabled &&

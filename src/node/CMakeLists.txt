@@ -1,1 +1,1 @@
-add_layer(node ftnat_admin ftnat_gateway ftnat_metrics ftnat_primary)
+add_layer(node ftnat_api ftnat_gateway ftnat_metrics ftnat_primary)

@@ -6,6 +6,7 @@
 
 #include "admin/admin_commands.h"
 #include "admin/admin_server.h"
+#include "api/api_server.h"
 #include "base/logging.h"
 #include "base/logging/service_logger.h"
 #include "base/program_pages.h"
@@ -114,6 +115,7 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     });
     std::optional<admin::AdminServer> agent_server;
     std::optional<metrics::MetricsServer> metrics;
+    std::unique_ptr<api::HttpsServer> api_server;
     // The node joins only once its sockets are open, so that a failure to open one leaves its clean stop
     // unused. Requests wait for the join, and fail if the task is destroyed first.
     std::packaged_task<void()> join_group([&] { node.join_group(options.bootstrap); });
@@ -139,6 +141,7 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     };
     open_admin_socket();
     if (!options.agent_socket.empty()) agent_server.emplace(options.agent_socket, handle_request);
+    api_server = api::start_api_server(config, self, handle_request);
     if (const std::string& address = config.nodes[self].metrics_address; !address.empty()) {
       metrics.emplace(
           address,

@@ -1,0 +1,182 @@
+// The admin commands over HTTPS, with curl as the client.
+#include <fmt/format.h>
+
+#include "api/https_server.h"
+#include "base/files.h"
+#include "base/socket.h"
+#include "tests/base/free_port.h"
+#include "tests/operations/running_group.h"
+
+namespace ftnat {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+struct ApiReply {
+  int status = 0;  // 0: no response.
+  json body;
+};
+
+class OperationsApi : public RunningGroup {
+ protected:
+  OperationsApi() {
+    issue_certificate("ca");
+    issue_certificate("other-ca");
+    issue_certificate("server", "ca");
+    issue_certificate("client", "ca");
+    issue_certificate("stranger", "other-ca");
+    std::uint16_t port = 9480;
+    for (config::NodeConfig& node : config_.nodes) node.api_address = to_string(HostPort{api_host_, port++});
+    config_.api = {config_.nodes[0].api_address, get_path("ca.pem"), get_path("server.pem"),
+                   get_path("server.key")};
+  }
+
+  [[nodiscard]] std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
+
+  // Self-signed without an issuer.
+  void issue_certificate(const std::string& name, const std::string& issuer = "") const {
+    std::vector<std::string> arguments = {"openssl", "req",
+                                          "-x509",   "-newkey",
+                                          "ed25519", "-noenc",
+                                          "-subj",   "/CN=" + name,
+                                          "-keyout", get_path(name + ".key"),
+                                          "-out",    get_path(name + ".pem")};
+    if (!issuer.empty()) {
+      arguments.insert(arguments.end(),
+                       {"-CA", get_path(issuer + ".pem"), "-CAkey", get_path(issuer + ".key"), "-addext",
+                        "subjectAltName=IP:" + api_host_});
+    }
+    const CommandResult result = run_program(arguments);
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+  }
+
+  [[nodiscard]] ApiReply run_curl(NodeIndex node, const std::string& path, std::vector<std::string> arguments,
+                                  const std::string& client = "client") const {
+    arguments.insert(arguments.begin(),
+                     {"curl", "--silent", "--noproxy", "*", "--write-out", "%{http_code}", "--cacert",
+                      get_path("ca.pem"), "https://" + config_.nodes[node].api_address + path});
+    if (!client.empty())
+      arguments.insert(arguments.end(),
+                       {"--cert", get_path(client + ".pem"), "--key", get_path(client + ".key")});
+    const std::string output = run_program(arguments).output;
+    return {std::stoi(output.substr(output.size() - 3)),
+            json::parse(output.substr(0, output.size() - 3), nullptr, false)};
+  }
+  // The body of a reply that must succeed.
+  [[nodiscard]] json post_command(NodeIndex node, const std::string& command,
+                                  const json& members = json::object()) const {
+    const ApiReply reply = run_curl(node, "/v1/" + command, {"--json", members.dump()});
+    EXPECT_EQ(reply.status, 200) << command << ": " << reply.body;
+    return reply.body;
+  }
+  void wait_for_api(NodeIndex node) const {
+    ASSERT_TRUE(wait_until([&] { return run_curl(node, "/openapi.json", {}).status == 200; }));
+  }
+
+  const std::string api_host_ = find_free_address().host;
+};
+
+TEST_F(OperationsApi, AnswersOnEveryNodeThroughACrash) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  std::map<std::size_t, Datagram> emitted;
+  // The listing exceeds one part of a response.
+  for (std::uint32_t first = 800; first > 0;)
+    emitted = send_datagrams(make_requests(first -= 200, 200), Side::kInside);
+  const auto check_answers = [&](NodeIndex node) {
+    wait_for_api(node);
+    EXPECT_EQ(post_command(node, "status").at("node"), config_.nodes[node].name);
+    EXPECT_EQ(post_command(node, "connections").at("items").size(), 800U);
+    EXPECT_EQ(post_command(node, "connections", {{"protocol", "tcp"}}).at("items"), json::array());
+    EXPECT_THAT(post_command(node, "subscriber", {{"address", "100.64.0.5"}}).dump(),
+                HasSubstr(to_string(emitted.at(5).source.address)));
+    json answer;
+    EXPECT_TRUE(wait_until([&] {
+      answer = post_command(node, "lookup", {{"external", to_string(emitted.at(5).source)}, {"at", "now"}});
+      return answer.value("is_certain", true);
+    })) << answer;
+    EXPECT_EQ(answer.at("holdings").at(0).at("subscriber"), "100.64.0.5");
+  };
+  for (NodeIndex node = 0; node < kGroupSize; ++node) check_answers(node);
+  nodes_[primary].reset();
+  const NodeIndex survivor = (primary + 1) % kGroupSize;
+  check_answers(survivor);
+  EXPECT_EQ(post_command(survivor, "connections", {{"inside", "100.64.0.5"}, {"end", true}}).at("count"), 1);
+  EXPECT_EQ(post_command(survivor, "connections").at("count"), 799);
+}
+
+TEST_F(OperationsApi, ReloadsTheTextThatItReturned) {
+  config_.nat.max_connections_per_subscriber = 4321;
+  start_group();
+  const NodeIndex replica = (wait_until_protected() + 1) % kGroupSize;
+  wait_for_api(replica);
+  const json before = post_command(replica, "config");
+  std::string text = before.at("text");
+  text.replace(text.find("= 4321"), 6, "= 1234");
+  const json request = {{"text", text}, {"expected_settings_digest", before.at("settings_digest")}};
+  EXPECT_EQ(post_command(replica, "reload_dry_run", request).at("change_count"), 1);
+  EXPECT_EQ(post_command(replica, "reload", request).at("is_applied"), true);
+  EXPECT_THAT(post_command(replica, "config").at("text").get<std::string>(), HasSubstr("= 1234"));
+}
+
+TEST_F(OperationsApi, RefusesInvalidRequestsWithTheirCause) {
+  start_group();
+  wait_for_api(0);
+  ASSERT_EQ(send_datagrams(make_requests(0, 3), Side::kInside).size(), 3U);
+  replace_file(get_path("large"), std::string((8U << 20) + 1, ' '));
+  const std::vector<std::tuple<std::string, std::vector<std::string>, int, std::string>> cases = {
+      {"connections",
+       {"--json", R"({"insde": "100.64.0.1", "end": true, "all": true})"},
+       400,
+       "unknown member"},
+      {"connections", {"--json", R"({"end": true, "inside": ""})"}, 400, R"("end" needs)"},
+      {"connections", {"--json", R"({"limit": -1})"}, 400, "0 or more"},
+      {"connections", {"--json", R"({"protocol": "TCP"})"}, 400, R"(["tcp","udp","icmp"])"},
+      {"connections", {"--json", R"({"inside": [[1]]})"}, 400, "without nested values"},
+      {"connections", {"--json", "{"}, 400, "not JSON"},
+      {"subscriber", {"--json", "{}"}, 400, R"("address" is missing)"},
+      {"lookup", {"--json", R"({"external": "203.0.113.0:1", "at": "2027-01-07 09:30"})"}, 400, "zone"},
+      {"release_addresses", {"--json", "{}"}, 404, "unknown path"},
+      {"status", {}, 405, "POST"},
+      {"switchover", {"--data", "{}"}, 415, "application/json"},
+      {"reload", {"--json", "@" + get_path("large")}, 413, "8388608 bytes"}};
+  for (const auto& [command, arguments, status, message] : cases) {
+    const ApiReply reply = run_curl(0, "/v1/" + command, arguments);
+    ASSERT_EQ(reply.status, status) << message;
+    EXPECT_THAT(reply.body.value("error", ""), HasSubstr(message));
+  }
+  EXPECT_EQ(post_command(0, "connections").at("count"), 3);
+}
+
+TEST_F(OperationsApi, AdmitsOnlyTheClientsOfTheCurrentAuthority) {
+  start_group();
+  wait_for_api(0);
+  // Connections that never authenticate do not keep a client out.
+  std::vector<FileDescriptor> idle_sockets;
+  const sockaddr_in address = to_socket_address(parse_endpoint(config_.nodes[0].api_address).value());
+  while (idle_sockets.size() < 2 * api::HttpsLimits().max_handshake_count) {
+    idle_sockets.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    ASSERT_EQ(connect(idle_sockets.back().get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+              0);
+  }
+  const auto get_status = [&](const std::string& client) {
+    return run_curl(0, "/openapi.json", {}, client).status;
+  };
+  EXPECT_EQ(get_status("client"), 200);
+  EXPECT_EQ(get_status("stranger"), 0);
+  EXPECT_EQ(get_status(""), 0);
+  config_.api.key_file = get_path("client.key");
+  write_config();
+  EXPECT_THAT(run_command({"check-config"}).output, HasSubstr("api.key_file: " + get_path("client.key")));
+  std::filesystem::copy_file(get_path("ca.pem"), get_path("server-ca.pem"));
+  replace_file(get_path("ca.pem"), read_input_file(get_path("other-ca.pem"), 1 << 20));
+  const auto get_new_status = [&](const std::string& client) {
+    return run_curl(0, "/openapi.json", {"--cacert", get_path("server-ca.pem")}, client).status;
+  };
+  EXPECT_EQ(get_new_status("client"), 0);
+  EXPECT_EQ(get_new_status("stranger"), 200);
+}
+
+}  // namespace
+}  // namespace ftnat
