@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/logging/service_logger.h"
+#include "base/service_manager.h"
 #include "base/stop_signal.h"
 #include "fleet/fleet_file.h"
 #include "fleet/removed_shard_exporter.h"
@@ -67,6 +68,7 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
   const std::jthread catalog_thread = start_shard_catalog(
       local_fleet, directory, [&] { return agent.is_current(); }, [&] { return agent.was_in_other_fleet(); },
       [&] { return agent.get_clock_lead_ms(); });
+  report_service_started();
   while (!wait_for_stop_signal(agent.run_step())) {
   }
   agent.stop_members();

@@ -1,5 +1,6 @@
 #include "fleet/shard_gateway.h"
 
+#include "base/service_manager.h"
 #include "base/stop_signal.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_config.h"
@@ -37,6 +38,7 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
   first_settings.local.machine_timeout_s = 1;
   FleetStore first_store(first_settings);
   for (follow_placement(first_store); !desired_.is_placed(shard); follow_placement(store_)) {
+    report_service_started();  // The shard may be placed much later.
     if (wait_for_stop_signal(local_.poll_interval_ms)) throw std::runtime_error("stopped by a signal");
   }
   const config::Config config = make_config();

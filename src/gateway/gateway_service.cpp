@@ -1,6 +1,7 @@
 #include "gateway/gateway_service.h"
 
 #include "base/logging.h"
+#include "base/service_manager.h"
 #include "base/stop_signal.h"
 #include "port/pool_thread.h"
 
@@ -13,6 +14,7 @@ bool log_counters_until_stopped(const port::Gateway& gateway, const std::functio
     // An address that no node reports may belong to another group by now.
     gateway.get_network().set_pool(gateway.collect_on_link_pool().value_or(AddressSet()));
   });
+  report_service_started();
   for (std::uint64_t elapsed_ms = kPollIntervalMs;; elapsed_ms += kPollIntervalMs) {
     const bool is_stopped = wait_for_stop_signal(kPollIntervalMs);
     gateway.get_network().refresh_port();

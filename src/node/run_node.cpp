@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "base/logging/service_logger.h"
 #include "base/program_pages.h"
+#include "base/service_manager.h"
 #include "base/stop_signal.h"
 #include "config/host_check.h"
 #include "metrics/metrics.h"
@@ -158,6 +159,7 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
     const std::shared_ptr<void> nodes_guard(nullptr,
                                             [&](void* /*unused*/) { config.nodes = commands.get_nodes(); });
+    if (options.agent_socket.empty()) report_service_started();  // Otherwise the agent is the service.
     must_load_disk = supervise_node(node, open_admin_socket);
     if (must_load_disk && !node.get_member_status().must_stop_cleanly) return true;
   } catch (const std::runtime_error&) {

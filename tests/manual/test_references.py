@@ -68,7 +68,7 @@ def format_page_id(page: Path) -> str:
 def source_names() -> set[str]:
     files = [path for directory in ("src", "bench", "tests", "packaging")
              for path in (ROOT / directory).rglob("*") if path.suffix in (".h", ".cpp", ".txt", ".yml")]
-    systemd_keys = {"ExecStart", "KillMode"}
+    systemd_keys = {"ExecReload", "ExecStart", "KillMode"}
     return systemd_keys.union(*(PASCAL_CASE_NAME.findall(path.read_text()) for path in files))
 
 
