@@ -7,13 +7,10 @@
 #include "base/errors.h"
 
 namespace ftnat::bench {
-namespace {
 
 std::string get_socket_path(const config::Config& config, NodeIndex node) {
   return config.datapath.ring_file.parent_path() / (config.nodes[node].name + ".sock");
 }
-
-}  // namespace
 
 void configure_dpdk_port(config::Config& config, DpdkDeviceKind kind, const port::RingLayout& layout) {
   constexpr std::uint32_t kMaxVirtioQueueCount = 7;  // Beside the control queue.
@@ -52,14 +49,6 @@ void name_dpdk_devices(config::Config& config, DpdkDeviceKind kind) {
                           settings.queue_count + 1, settings.ring_size);
     config.nodes[node].devices.fill(fmt::format("{},mac={:02x}", device, fmt::join(kNodeMac, ":")));
   }
-}
-
-std::string format_switch_device(const config::Config& config, DpdkDeviceKind kind, NodeIndex node) {
-  const std::string path = get_socket_path(config, node);
-  return kind == DpdkDeviceKind::kMemif
-             ? fmt::format("net_memif{},socket={},socket-abstract=no,role=server", node, path)
-             : fmt::format("net_vhost{},iface={},queues={}", node, path,
-                           config.datapath.dpdk.queue_count + 1);
 }
 
 }  // namespace ftnat::bench

@@ -23,7 +23,7 @@ constexpr std::array<std::uint16_t, 2> kSideVlanIds = {101, 102};
 void configure_dpdk_port(config::Config& config, DpdkDeviceKind kind, const port::RingLayout& layout);
 // Sets each node's device, which depends on keys that an override may have changed since.
 void name_dpdk_devices(config::Config& config, DpdkDeviceKind kind);
-// The switch's end of a node's device.
-std::string format_switch_device(const config::Config& config, DpdkDeviceKind kind, NodeIndex node);
+// The Unix socket by which a node's device reaches the switch.
+std::string get_socket_path(const config::Config& config, NodeIndex node);
 
 }  // namespace ftnat::bench

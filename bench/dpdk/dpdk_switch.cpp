@@ -4,31 +4,20 @@
 
 #include "base/background_loop.h"
 #include "base/clock.h"
+#include "bench/dpdk/memif_server.h"
 #include "bench/dpdk/switch_link.h"
+#include "bench/dpdk/vhost_device.h"
 #include "config/dpdk_config.h"
 #include "dpdk/device_set.h"
 
 namespace ftnat::bench {
 namespace {
 
-dpdk::PoolShape plan_control_pool(const port::RingLayout& layout) {
-  return {
-      .buffer_count = 1024, .thread_count = layout.link_count + 1, .frame_bytes = port::kNetworkBufferBytes};
-}
-
-std::size_t estimate_switch_bytes(const config::Config& config, const port::RingLayout& layout) {
-  const bool uses_huge_pages = config.datapath.dpdk.uses_huge_pages;
-  return dpdk::estimate_driver_bytes(config.datapath.dpdk.queue_count) +
-         plan_control_pool(layout).estimate_bytes(uses_huge_pages) +
-         layout.link_count * (SwitchLink::plan_transmit_pool(layout).estimate_bytes(uses_huge_pages) +
-                              SwitchLink::plan_receive_pool(layout).estimate_bytes(uses_huge_pages));
-}
-
-void check_run_huge_pages(const config::Config& config, std::size_t switch_bytes) try {
+void check_run_huge_pages(const config::Config& config) try {
   constexpr std::size_t kPageBytes = 2 << 20;  // Each process rounds up.
   const std::size_t node_bytes =
       dpdk::estimate_port_bytes(config::get_node_dpdk_settings(config, 0), config.datapath.worker_count);
-  dpdk::check_huge_pages(switch_bytes + kPageBytes + config.nodes.size() * (node_bytes + kPageBytes));
+  dpdk::check_huge_pages(config.nodes.size() * (node_bytes + kPageBytes));
 } catch (const std::runtime_error& error) {
   throw InputError(error.what());
 }
@@ -44,40 +33,29 @@ void raise_descriptor_limit() {
 }  // namespace
 
 DpdkSwitch::DpdkSwitch(const config::Config& config, DpdkDeviceKind kind, const port::RingLayout& layout)
-    : queue_count_(layout.queue_count), state_(std::make_unique<SwitchState>()) {
+    : queue_count_(layout.queue_count), state_(std::make_unique<SwitchState>(layout)) {
   const port::DpdkSettings& settings = config.datapath.dpdk;
   if (settings.queue_count != layout.queue_count * layout.link_count ||
       settings.control != port::DpdkControl::kHeartbeat)
     throw InputError("--port dpdk sets datapath.dpdk.queue_count and datapath.dpdk.control itself");
-  dpdk::EalOptions options{.uses_huge_pages = settings.uses_huge_pages,
-                           .memory_bytes = estimate_switch_bytes(config, layout),
-                           .cpu = sched_getcpu()};
-  if (settings.uses_huge_pages) check_run_huge_pages(config, options.memory_bytes);
-  for (NodeIndex node = 0; node < config.nodes.size(); ++node)
-    options.devices.push_back(format_switch_device(config, kind, node));
+  if (settings.uses_huge_pages) check_run_huge_pages(config);
   raise_descriptor_limit();
-  dpdk::start_eal(options);
-
-  dpdk::DeviceShape shape{.traffic_queue_count = static_cast<std::uint16_t>(settings.queue_count),
-                          .ring_size = settings.ring_size,
-                          .mtu = settings.mtu};
-  for (std::size_t link = 0; link < layout.link_count; ++link)
-    shape.pools.insert(shape.pools.end(), layout.queue_count,
-                       dpdk::create_pool(SwitchLink::plan_receive_pool(layout)));
-  state_->control_queue_index = shape.traffic_queue_count;
-  state_->control_pool = shape.pools.emplace_back(dpdk::create_pool(plan_control_pool(layout)));
-  for (const std::string& device : options.devices) state_->devices.emplace_back(device, shape);
-  for (std::size_t link = 0; link <= layout.link_count; ++link) state_->device_locks.emplace_back();
+  if (kind == DpdkDeviceKind::kVhost) state_->devices = create_vhost_devices(config, layout.link_count + 1);
+  for (NodeIndex node = 0; kind == DpdkDeviceKind::kMemif && node < config.nodes.size(); ++node) {
+    state_->devices.push_back(std::make_unique<MemifServer>(get_socket_path(config, node),
+                                                            settings.queue_count + 1, state_->device_locks));
+  }
   for (std::size_t link = 0; link < layout.link_count; ++link)
     links_.push_back(std::make_unique<SwitchLink>(*state_, layout, link, config.datapath.steering));
-  answer_thread_ = start_background_loop(/*interval_ms=*/5, [this] { state_->answer_heartbeats(); });
+  answer_thread_ =
+      start_background_loop(/*interval_ms=*/5, [this] { state_->answer_heartbeats(get_monotonic_ns()); });
 }
 
 DpdkSwitch::~DpdkSwitch() = default;
 
 void DpdkSwitch::connect_node(NodeIndex node) {
   const MonotonicNs deadline_ns = get_monotonic_ns() + 60 * kSecondNs;
-  while (state_->devices[node].is_link_up()) {
+  while (state_->devices[node]->is_link_up()) {
     if (get_monotonic_ns() > deadline_ns)
       throw std::runtime_error("the DPDK device of a node that has ended is still up after 60 s");
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -87,7 +65,7 @@ void DpdkSwitch::connect_node(NodeIndex node) {
 
 void DpdkSwitch::disconnect_node(NodeIndex node) {
   state_->is_connected[node] = false;
-  for (SpinLock& lock : state_->device_locks) const std::scoped_lock barrier(lock);
+  state_->device_locks.wait_for_calls();
 }
 
 std::optional<port::ReceivedHeartbeat> DpdkSwitch::get_last_heartbeat(NodeIndex node) const {

@@ -14,12 +14,12 @@ class SwitchState;
 class DpdkSwitch final : public port::NetworkEnd {
  public:
   // `config` is from configure_dpdk_port() with `kind` and `layout`. Throws InputError if too few huge pages
-  // are free for the switch and the nodes.
+  // are free for the nodes.
   DpdkSwitch(const config::Config& config, DpdkDeviceKind kind, const port::RingLayout& layout);
   ~DpdkSwitch() override;
 
-  // The memif driver unmaps a device's rings as soon as its peer has ended, whichever thread is reading them.
-  // So the first precedes each start of a node's process, and the second each end.
+  // The first precedes each start of a node's process, and waits until the previous one's memory is unmapped.
+  // The second precedes each end, and discards the frames for that node.
   void connect_node(NodeIndex node);
   void disconnect_node(NodeIndex node);
 

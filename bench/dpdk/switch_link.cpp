@@ -1,5 +1,7 @@
 #include "bench/dpdk/switch_link.h"
 
+#include <numeric>
+
 #include "base/clock.h"
 #include "bench/dpdk/wire_frame.h"
 
@@ -15,76 +17,63 @@ constexpr MonotonicNs kFrameLifetimeNs = 300 * kMillisecondNs;
 // For a sender that can wait.
 constexpr std::size_t kShortQueueLength = 256;
 
-// Where the buffer's last trailer replaced the fill bytes. No driver changes this field.
-std::uint32_t& get_trailer_offset(rte_mbuf* mbuf) { return mbuf->dynfield1[0]; }
+// A buffer has a cache line for the VLAN tag before its frame. An odd number of lines spreads over cache
+// sets.
+constexpr std::size_t kBufferStrideBytes = port::kNetworkBufferBytes + 2 * kCacheLineBytes;
 
 std::size_t get_burst_size(const port::RingLayout& layout) {
   return std::max<std::size_t>(kMaxCollectedCount / layout.queue_count, 64);
 }
 
-}  // namespace
-
 // A node that has failed keeps its frames for a while, beside those of its successor.
-dpdk::PoolShape SwitchLink::plan_transmit_pool(const port::RingLayout& layout) {
-  return {.buffer_count = std::size_t{layout.get_link_buffer_count()} * 3 / 2,
-          .frame_bytes = port::kNetworkBufferBytes};
+std::size_t count_egress_buffers(const port::RingLayout& layout) {
+  return std::size_t{layout.get_link_buffer_count()} * 3 / 2;
 }
 
-dpdk::PoolShape SwitchLink::plan_receive_pool(const port::RingLayout& layout) {
-  return {.buffer_count = kGroupSize * layout.queue_count * get_burst_size(layout),
-          .frame_bytes = port::kNetworkBufferBytes};
-}
+}  // namespace
 
 SwitchLink::SwitchLink(SwitchState& state, const port::RingLayout& layout, std::size_t link_index,
                        SteeringMode steering)
     : state_(state),
       layout_(layout),
-      link_index_(link_index),
-      device_lock_(state.device_locks[link_index]),
-      pool_(dpdk::create_pool(plan_transmit_pool(layout), port::kBufferFillByte)),
+      first_queue_index_(link_index * layout.queue_count),
+      device_lock_(state.device_locks.get_lock(link_index)),
       router_(steering),
-      ports_(state.devices.size()) {
-  for (NodeIndex node = 0; node < ports_.size(); ++node) {
-    for (std::size_t worker = 0; worker < layout.queue_count; ++worker)
-      ports_[node].queues.emplace_back(get_queue(node, worker), /*erases_late_frames=*/false);
-  }
+      ports_(state.devices.size(), {.queues = std::vector<EgressQueue>(layout.queue_count)}),
+      buffers_(count_egress_buffers(layout) * kBufferStrideBytes),
+      free_buffers_(count_egress_buffers(layout)),
+      copies_(ports_.size() * layout.queue_count * get_burst_size(layout)) {
+  buffers_.prefault();
+  std::fill_n(buffers_.data(), buffers_.size(), port::kBufferFillByte);
+  std::iota(free_buffers_.rbegin(), free_buffers_.rend(), 0);
 }
 
 void SwitchLink::acquire(std::span<port::OfferedFrame> frames) {
-  dpdk::register_thread();
   const port::ForwarderSet forwarders = update_steering(get_monotonic_ns());
-  acquired_mbufs_.clear();
   for (port::OfferedFrame& offered : frames) {
     offered.frame.data = nullptr;
     if (!offered.is_pinned)
       offered.node = forwarders.is_empty() ? port::kNoForwarder : forwarders.select_node(offered.flow_hash);
-    if (offered.node >= ports_.size()) continue;
+    if (offered.node >= ports_.size() || free_buffers_.empty()) continue;
     const NodePort& port = ports_[offered.node];
     if (port.waiting_count >= layout_.get_link_buffer_count() ||
-        port.queues[offered.queue_index].get_waiting_count() >=
+        port.queues[offered.queue_index].get_waiting_frames().size() >=
             (offered.can_wait ? kShortQueueLength : layout_.get_channel_limit()))
       continue;
-    rte_mbuf* mbuf = rte_pktmbuf_alloc(pool_);
-    if (mbuf == nullptr) continue;
-    offered.frame.data = rte_pktmbuf_mtod(mbuf, std::uint8_t*);
-    offered.frame.handle = acquired_mbufs_.size();
-    std::memset(offered.frame.data + get_trailer_offset(mbuf), port::kBufferFillByte, kTrailerBytes);
-    acquired_mbufs_.push_back(mbuf);
+    offered.frame.handle = free_buffers_.back();
+    free_buffers_.pop_back();
+    offered.frame.data = &buffers_[offered.frame.handle * kBufferStrideBytes + kCacheLineBytes];
   }
 }
 
 void SwitchLink::send(std::span<const port::OfferedFrame> frames) {
   const MonotonicNs now_ns = get_monotonic_ns();
   for (const port::OfferedFrame& offered : frames) {
-    Frame frame = offered.frame;
-    if (frame.data == nullptr) continue;
-    rte_mbuf* mbuf = acquired_mbufs_[frame.handle];
-    get_trailer_offset(mbuf) = frame.length;
-    convert_to_wire(frame);
-    mbuf->data_off = frame.data - static_cast<std::uint8_t*>(mbuf->buf_addr);
-    mbuf->pkt_len = mbuf->data_len = frame.length;
+    if (offered.frame.data == nullptr) continue;
     NodePort& port = ports_[offered.node];
-    port.queues[offered.queue_index].push_frame(mbuf, now_ns + kFrameLifetimeNs);
+    EgressQueue& queue = port.queues[offered.queue_index];
+    convert_to_wire(queue.frames.emplace_back(offered.frame));
+    queue.expiry_times_ns.push_back(now_ns + kFrameLifetimeNs);
     port.waiting_mask |= std::uint64_t{1} << offered.queue_index;
     ++port.waiting_count;
   }
@@ -95,25 +84,41 @@ void SwitchLink::send(std::span<const port::OfferedFrame> frames) {
 void SwitchLink::flush_queues(MonotonicNs now_ns) {
   for (NodeIndex node = 0; node < ports_.size(); ++node) {
     NodePort& port = ports_[node];
+    if (port.waiting_mask == 0) continue;
+    bursts_.clear();
     for (std::uint64_t mask = port.waiting_mask; mask != 0; mask &= mask - 1) {
-      const int worker = std::countr_zero(mask);
-      dpdk::TransmitQueue& queue = port.queues[worker];
-      port.waiting_count -= queue.get_waiting_count();
-      if (state_.is_connected[node]) {
-        queue.flush(now_ns);
-      } else {
-        queue.drop_waiting_frames();
-      }
-      port.waiting_count += queue.get_waiting_count();
-      if (queue.is_idle()) port.waiting_mask &= ~(std::uint64_t{1} << worker);
+      const int worker_index = std::countr_zero(mask);
+      bursts_.push_back({first_queue_index_ + worker_index, port.queues[worker_index].get_waiting_frames()});
+    }
+    const bool is_connected = state_.is_connected[node];
+    if (is_connected) state_.devices[node]->transmit(bursts_);
+    for (const SwitchDevice::Burst& burst : bursts_) {
+      remove_frames(port, burst.queue_index - first_queue_index_,
+                    is_connected ? burst.sent_count : burst.frames.size(), now_ns);
     }
   }
 }
 
+void SwitchLink::remove_frames(NodePort& port, std::size_t worker_index, std::size_t count,
+                               MonotonicNs now_ns) {
+  EgressQueue& queue = port.queues[worker_index];
+  const std::span<const Frame> frames = queue.get_waiting_frames();
+  while (count < frames.size() && queue.expiry_times_ns[queue.first_index + count] <= now_ns) ++count;
+  for (const Frame& frame : frames.first(count)) {
+    restore_fill(frame);
+    free_buffers_.push_back(frame.handle);
+  }
+  port.waiting_count -= count;
+  queue.first_index += count;
+  if (count == frames.size()) port.waiting_mask &= ~(std::uint64_t{1} << worker_index);
+  if (queue.first_index < frames.size() - count) return;  // So each frame moves a bounded number of times.
+  const auto removed_count = static_cast<std::ptrdiff_t>(std::exchange(queue.first_index, 0));
+  queue.frames.erase(queue.frames.begin(), queue.frames.begin() + removed_count);
+  queue.expiry_times_ns.erase(queue.expiry_times_ns.begin(), queue.expiry_times_ns.begin() + removed_count);
+}
+
 std::span<const port::EmittedFrame> SwitchLink::receive() {
-  dpdk::register_thread();
-  rte_pktmbuf_free_bulk(received_mbufs_.data(), received_mbufs_.size());
-  received_mbufs_.clear();
+  copies_.clear();
   received_.clear();
   const MonotonicNs now_ns = get_monotonic_ns();
   const port::ForwarderSet forwarders = update_steering(now_ns);
@@ -129,20 +134,14 @@ std::span<const port::EmittedFrame> SwitchLink::receive() {
 }
 
 void SwitchLink::collect_frames(NodeIndex node) {
-  const std::size_t first_index = received_mbufs_.size();
-  std::array<rte_mbuf*, kMaxCollectedCount> mbufs;
-  const std::size_t burst_size = get_burst_size(layout_);
-  for (std::size_t worker = 0; worker < layout_.queue_count; ++worker) {
-    const dpdk::QueueAddress queue = get_queue(node, worker);
-    const std::uint16_t count = rte_eth_rx_burst(queue.port_id, queue.queue_id, mbufs.data(), burst_size);
-    received_mbufs_.insert(received_mbufs_.end(), mbufs.begin(), mbufs.begin() + count);
-  }
-  ports_[node].has_emitted = received_mbufs_.size() != first_index;
-  if (!ports_[node].has_emitted) return;
-  const std::uint32_t now_ticks =
-      convert_to_ticks(get_monotonic_ns());  // Read last, so that no token is later.
-  for (rte_mbuf* mbuf : std::span(received_mbufs_).subspan(first_index)) {
-    Frame frame{rte_pktmbuf_mtod(mbuf, std::uint8_t*), 0, mbuf->data_len};
+  const std::size_t first_index = copies_.get_frames().size();
+  state_.devices[node]->receive(first_queue_index_, layout_.queue_count, get_burst_size(layout_), copies_);
+  const std::span<const Frame> frames = copies_.get_frames().subspan(first_index);
+  ports_[node].has_emitted = !frames.empty();
+  if (frames.empty()) return;
+  // Read last, so that no token is later.
+  const std::uint32_t now_ticks = convert_to_ticks(get_monotonic_ns());
+  for (Frame frame : frames) {
     if (convert_from_wire(frame, node, now_ticks)) {
       received_.push_back({frame, node});
     } else {
@@ -162,7 +161,7 @@ bool SwitchLink::is_backlogged() {
 port::ForwarderSet SwitchLink::update_steering(MonotonicNs now_ns) {
   if (now_ns < next_steering_ns_) return router_.get_forwarders();
   next_steering_ns_ = now_ns + kSteeringPeriodNs;
-  state_.answer_heartbeats();
+  state_.answer_heartbeats(now_ns);
   for (NodeIndex node = 0; node < ports_.size(); ++node) {
     const port::ReceivedHeartbeat heartbeat = state_.heartbeats[node].load();
     if (std::exchange(ports_[node].heartbeat_ns, heartbeat.arrival_ns) == heartbeat.arrival_ns) continue;

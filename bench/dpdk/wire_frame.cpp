@@ -5,6 +5,7 @@
 
 #include "bench/dpdk/dpdk_plan.h"
 #include "bench/traffic/frame_builder.h"
+#include "port/network_end.h"
 #include "port/xdp/wire_format.h"
 
 namespace ftnat::bench {
@@ -67,6 +68,10 @@ void convert_to_wire(Frame& frame) {
   std::memcpy(frame.data + kMacBytes, kNextHopMacs[to_index(frame.side)].data(), kMacBytes);
   const std::uint32_t tag = htonl(get_side_tag(frame.side));
   std::memcpy(frame.data + port::kEtherTypeOffset, &tag, sizeof tag);
+}
+
+void restore_fill(const Frame& frame) {
+  std::memset(frame.data + frame.length - kTrailerBytes, port::kBufferFillByte, kTrailerBytes);
 }
 
 std::uint32_t convert_to_ticks(MonotonicNs time_ns) { return time_ns.get_value() >> kTickShift & kTokenMask; }

@@ -19,6 +19,9 @@ constexpr std::size_t kTrailerBytes = 6;
 
 // The buffer has room for a VLAN tag before the frame, and for the trailer.
 void convert_to_wire(Frame& frame);
+// Restores the fill bytes that convert_to_wire() has replaced behind the first kBuiltBytes of `frame`'s
+// buffer.
+void restore_fill(const Frame& frame);
 
 // The switch's clock, in the unit of a fence token.
 std::uint32_t convert_to_ticks(MonotonicNs time_ns);

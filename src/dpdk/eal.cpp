@@ -145,7 +145,7 @@ std::size_t PoolShape::estimate_bytes(bool uses_huge_pages) const {
   return count_pool_buffers(*this) * (object_bytes + sizeof(void*)) * 102 / 100 + kCacheTableBytes;
 }
 
-rte_mempool* create_pool(const PoolShape& shape, std::uint8_t fill_byte) {
+rte_mempool* create_pool(const PoolShape& shape) {
   static std::atomic<unsigned> pool_count = 0;
   const std::string name = fmt::format("ftnat{}", pool_count++);
   rte_mempool* pool =
@@ -154,12 +154,12 @@ rte_mempool* create_pool(const PoolShape& shape, std::uint8_t fill_byte) {
   check_dpdk_call(pool == nullptr ? -rte_errno : 0,
                   fmt::format("creating {} buffers of {} bytes with the driver librte_mempool_stack",
                               count_pool_buffers(shape), shape.frame_bytes));
-  // This also commits the pages, which the first packets would otherwise wait for.
-  const auto fill_buffer = [](rte_mempool* /*pool*/, void* byte, void* object, unsigned /*index*/) {
+  // This commits the pages, which the first packets would otherwise wait for.
+  const auto fill_buffer = [](rte_mempool* /*pool*/, void* /*argument*/, void* object, unsigned /*index*/) {
     const auto* mbuf = static_cast<rte_mbuf*>(object);
-    std::memset(mbuf->buf_addr, *static_cast<std::uint8_t*>(byte), mbuf->buf_len);
+    std::memset(mbuf->buf_addr, 0, mbuf->buf_len);
   };
-  rte_mempool_obj_iter(pool, fill_buffer, &fill_byte);
+  rte_mempool_obj_iter(pool, fill_buffer, nullptr);
   return pool;
 }
 

@@ -42,9 +42,9 @@ struct PoolShape {
   [[nodiscard]] std::size_t estimate_bytes(bool uses_huge_pages) const;
 };
 
-// The buffer that was freed last, which is still in the CPU's cache, is allocated first. Each starts filled
-// with fill_byte. The pool lasts until the process ends.
-rte_mempool* create_pool(const PoolShape& shape, std::uint8_t fill_byte = 0);
+// The buffer that was freed last, which is still in the CPU's cache, is allocated first. The pool lasts until
+// the process ends.
+rte_mempool* create_pool(const PoolShape& shape);
 
 // What DPDK and its drivers need apart from the pools.
 constexpr std::size_t estimate_driver_bytes(std::size_t queue_count) {

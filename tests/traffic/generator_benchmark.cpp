@@ -56,11 +56,11 @@ void run_worker(const std::stop_token& stop, port::PortQueue& queue, int cpu, in
 }
 
 void run_benchmark(const Workload& workload, TrafficOptions options, const std::vector<double>& rates_mpps,
-                   int idle_us) {
+                   int idle_us, int first_cpu) {
   const MonotonicNs start_ns = get_monotonic_ns();
   const auto get_elapsed_s = [&] { return convert_to_s(get_monotonic_ns() - start_ns); };
   options.cpus.resize(options.thread_count);
-  std::iota(options.cpus.begin(), options.cpus.end(), workload.nat.worker_count);
+  std::iota(options.cpus.begin(), options.cpus.end(), first_cpu + workload.nat.worker_count);
   const std::filesystem::path path = fmt::format("/dev/shm/ftnat-generator-benchmark-{}", getpid());
   port::RingNetwork ring(path, plan_ring_layout(workload, options));
   const port::TrafficPort port = port::create_ring_port(path, workload.nat.worker_count, 0);
@@ -69,7 +69,7 @@ void run_benchmark(const Workload& workload, TrafficOptions options, const std::
   TrafficRun run(workload, ring, options);
   std::vector<std::jthread> workers;
   for (std::size_t index = 0; index < workload.nat.worker_count; ++index) {
-    workers.emplace_back(run_worker, std::ref(port.queues->get_queue(index)), index, idle_us);
+    workers.emplace_back(run_worker, std::ref(port.queues->get_queue(index)), first_cpu + index, idle_us);
   }
   fmt::print("generator ready at {:.1f} s\n", get_elapsed_s());
   run.warm_up({});
@@ -99,7 +99,12 @@ int main(int argc, char** argv) {
   ftnat::bench::TrafficOptions options{.addresses = ftnat::bench::kAddresses};
   std::vector<double> rates_mpps;
   int idle_us = 0;
+  int first_cpu = 0;
+  double burst_rate = 0;
   CLI::App app;
+  app.add_option("--first-cpu", first_cpu, "The workers and the threads take the CPUs from this one on");
+  app.add_option("--burst-rate", burst_rate, "Connections in each second, from all subscribers evenly");
+  app.add_option("--live-connections", workload.live_connections);
   app.add_option("--idle-us", idle_us,
                  "A worker sleeps this long on an empty queue, so more buffers are in use");
   app.add_option("--workers", workload.nat.worker_count);
@@ -110,5 +115,11 @@ int main(int argc, char** argv) {
   app.add_flag("--headers-only", options.is_headers_only);
   app.add_option("rates_mpps", rates_mpps)->required();
   CLI11_PARSE(app, argc, argv);
-  ftnat::bench::run_benchmark(workload, options, rates_mpps, idle_us);
+  if (burst_rate > 0) {
+    workload.bursts.push_back({.duration_s = workload.duration_s,
+                               .kind = ftnat::bench::BurstKind::kConnections,
+                               .rate = burst_rate,
+                               .subscriber_count = workload.subscriber_count});
+  }
+  ftnat::bench::run_benchmark(workload, options, rates_mpps, idle_us, first_cpu);
 }
