@@ -36,14 +36,6 @@ void add_search_capacity(Workload& workload, std::uint32_t forwarding_node_count
        .rate = std::max(0.0, std::min(entry_count, affordable_count)) / kSearchEntryLifetimeS});
 }
 
-double estimate_peak_connection_rate(const Workload& workload) {
-  double burst_rate = 0;
-  for (const Burst& burst : workload.bursts) {
-    if (burst.kind == BurstKind::kConnections) burst_rate = std::max(burst_rate, burst.rate);
-  }
-  return workload.connections_per_second + burst_rate;
-}
-
 // Also sets the workload's worker_count, which an override may change, to that of each node.
 CpuPlan divide_cpus(const BenchOptions& options, TrafficPlan& plan, const config::Config& config) {
   Workload& workload = plan.workload;

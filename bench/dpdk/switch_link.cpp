@@ -9,7 +9,7 @@ namespace ftnat::bench {
 namespace {
 
 // From one node in one poll. It exceeds what a thread sends in one, so that the nodes' transmit rings drain.
-constexpr std::size_t kMaxCollectedCount = 512;
+constexpr std::size_t kMaxCollectedCount = 1024;
 constexpr std::uint32_t kIdleNodePollInterval = 16;  // In calls of receive().
 constexpr MonotonicNs kSteeringPeriodNs = 20 * kMicrosecondNs;
 // As a switch limits the time for which a frame blocks a queue. It exceeds the longest false alarm.

@@ -11,6 +11,7 @@ constexpr std::uint8_t kMaxAttemptCount = 4;
 constexpr std::uint8_t kMaxWarmUpAttemptCount = 15;
 constexpr MonotonicNs kRetryIntervalNs = kSecondNs;
 constexpr MonotonicNs kAttemptWindowNs = (kMaxAttemptCount + 1) * kRetryIntervalNs;
+constexpr std::size_t kMaxStagedCount = 4 * PacketChecker::kBatchSize;  // Timers wait from this count on.
 // A quarter of the advertised window.
 constexpr std::uint32_t kMaxUndeliveredBytes = (0xFFFF << kTcpWindowScale) / 4;
 
@@ -107,7 +108,8 @@ Endpoints::Endpoints(Scenario& scenario, std::size_t thread_index, PacketChecker
       closing_timeout_ms_(
           std::min(get_guaranteed_ms(scenario.workload.nat.timeouts.tcp_closed), opening_timeout_ms_)),
       shortest_timeout_ms_(std::max(1, std::min({timeouts_ms_[0], timeouts_ms_[1], timeouts_ms_[3],
-                                                 timeouts_ms_[scenario.is_trace() ? 2 : 0]}))) {}
+                                                 timeouts_ms_[scenario.is_trace() ? 2 : 0]}))),
+      transients_(estimate_transient_count(scenario.workload) / scenario.options.thread_count) {}
 
 Connection Endpoints::create_blank_connection(ConnectionKind kind) {
   constexpr std::array kFirstSteps = {Step::kSyn, Step::kFirstDatagram, Step::kQuery, Step::kFirstDatagram,
@@ -176,7 +178,7 @@ void Endpoints::open(const Connection& connection, MonotonicNs time_ns) {
   ++subscribers_[subscribers_.get_index(connection.inside_address)].live_count;
   opened_count_.add();
   if (connection.kind == ConnectionKind::kHairpin) hairpin_keys_.insert(get_hairpin_key(connection));
-  send_step(add_transient(connection), time_ns);
+  send_step(transients_.add_connection(connection), time_ns);
 }
 
 void Endpoints::send_denied(const Connection& connection, MonotonicNs time_ns) {
@@ -185,18 +187,6 @@ void Endpoints::send_denied(const Connection& connection, MonotonicNs time_ns) {
   record.spec.acknowledgment = 0;
   record.packet_class = PacketClass::kForbidden;
   control_packet_count_ += !connection.is_burst;
-}
-
-Connection& Endpoints::add_transient(const Connection& connection) {
-  if (free_transients_.empty()) return transients_.emplace_back(connection);
-  Connection& transient = *free_transients_.back();
-  free_transients_.pop_back();
-  return transient = connection;
-}
-
-void Endpoints::remove_transient(Connection& connection) {
-  connection.id = 0;
-  free_transients_.push_back(&connection);
 }
 
 PacketRecord& Endpoints::stage_packet(const Connection& connection, std::uint8_t direction,
@@ -270,7 +260,7 @@ void Endpoints::send_step(Connection& connection, MonotonicNs time_ns) {
 void Endpoints::close(Connection& slot, MonotonicNs time_ns) {
   if (slot.ending != Ending::kSilent) {
     slot.expiry_ms[0] = get_earlier(slot.expiry_ms[0], to_wrapping_ms(time_ns) + closing_timeout_ms_);
-    Connection& closing = add_transient(slot);
+    Connection& closing = transients_.add_connection(slot);
     closing.step = slot.ending == Ending::kFin ? Step::kFin : Step::kRst;
     closing.next_sequences = closing.delivered_sequences;
     send_step(closing, time_ns);
@@ -291,20 +281,25 @@ void Endpoints::process_events(MonotonicNs now_ns) {
     binding.external = source;
     subscribers_.prefetch_binding(binding);
   }
+  prefetch_answers(now_ns);
   subscribers_.maintain(to_wrapping_ms(now_ns));
   for (const Delivery& delivery : deliveries) handle_delivery(delivery, now_ns);
   for (const PacketRecord& record : checker_.take_losses(now_ns)) handle_loss(record, now_ns);
   run_timers(now_ns);
 }
 
+void Endpoints::prefetch_answers(MonotonicNs now_ns) const {
+  auto timer = answer_timers_.begin();
+  for (std::size_t count = std::min(answer_timers_.size(), kMaxStagedCount);
+       count > 0 && timer->due_ns <= now_ns; --count, ++timer)
+    prefetch_for_write(timer->connection);
+}
+
 void Endpoints::run_timers(MonotonicNs now_ns) {
-  constexpr std::size_t kPrefetchDistance = 16;
   const auto is_due = [&](const Timer& timer) {
-    return timer.due_ns <= now_ns && checker_.get_staged_count() < 4 * PacketChecker::kBatchSize;
+    return timer.due_ns <= now_ns && checker_.get_staged_count() < kMaxStagedCount;
   };
   for (; !answer_timers_.empty() && is_due(answer_timers_.front()); answer_timers_.pop_front()) {
-    if (answer_timers_.size() > kPrefetchDistance)
-      prefetch_for_write(answer_timers_[kPrefetchDistance].connection);
     send_step(*answer_timers_.front().connection, answer_timers_.front().due_ns);
   }
   while (!retry_timers_.empty() && is_due(retry_timers_.top())) {
@@ -365,7 +360,7 @@ bool Endpoints::check_translation(const Delivery& delivery, Connection* connecti
   if (is_opening && connection->has_emitted && !may_have_expired)
     report_broken(*connection, "changed while opening");
   if (is_opening) end_life(*connection);
-  remove_transient(*connection);
+  transients_.remove_connection(*connection);
   return false;
 }
 
@@ -409,7 +404,7 @@ void Endpoints::advance_step(Connection& connection, const PacketRecord& record,
       if (!is_closing(step)) end_life(connection);
       break;
   }
-  remove_transient(connection);
+  transients_.remove_connection(connection);
 }
 
 void Endpoints::establish(Connection& connection, MonotonicNs now_ns) {
@@ -435,7 +430,7 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   if (static_cast<Step>(record.step) == Step::kEstablished && record.period_number != 0)
     last_data_loss_ns_ = now_ns;
   if (connection == nullptr || connection->step == Step::kEstablished) return;
-  if (is_closing(connection->step)) return remove_transient(*connection);
+  if (is_closing(connection->step)) return transients_.remove_connection(*connection);
   const std::optional<Step> retry = get_rule(connection->step).retry;
   connection->lost_reply_count += connection->step != Step::kSyn && connection->step != Step::kQuery;
   if (!retry) return abandon_opening(*connection, now_ns);
@@ -472,7 +467,7 @@ void Endpoints::abandon_opening(Connection& connection, MonotonicNs now_ns) {
       ++(is_warming_up_ ? totals.silent_warm_up_refusals : totals.silent_period_refusals);
   }
   end_life(connection);
-  remove_transient(connection);
+  transients_.remove_connection(connection);
 }
 
 // One sweep over the slots takes a twelfth of the shortest timeout. It sends on a connection that has been

@@ -7,6 +7,7 @@
 
 #include "bench/traffic/slot_table.h"
 #include "bench/traffic/subscriber_table.h"
+#include "bench/traffic/transient_pool.h"
 
 namespace ftnat::bench {
 
@@ -57,9 +58,7 @@ class Endpoints {
   // The count of packets sent since the last call that are part of the base packet rate but are not data.
   std::uint64_t take_control_packet_count() { return std::exchange(control_packet_count_, 0); }
   // Connections that are opening or closing.
-  [[nodiscard]] std::size_t get_transient_count() const {
-    return transients_.size() - free_transients_.size();
-  }
+  [[nodiscard]] std::size_t get_transient_count() const { return transients_.get_count(); }
   [[nodiscard]] std::uint64_t get_live_count() const { return live_count_; }
   // The calls of open() so far. Any thread may call it.
   [[nodiscard]] std::uint64_t get_opened_count() const { return opened_count_.get(); }
@@ -85,9 +84,8 @@ class Endpoints {
   }
 
   Connection create_blank_connection(ConnectionKind kind);
-  Connection& add_transient(const Connection& connection);
-  void remove_transient(Connection& connection);
   void send_step(Connection& connection, MonotonicNs time_ns);
+  void prefetch_answers(MonotonicNs now_ns) const;
   void run_timers(MonotonicNs now_ns);
   void handle_delivery(const Delivery& delivery, MonotonicNs now_ns);
   bool check_translation(const Delivery& delivery, Connection* connection, MonotonicNs now_ns);
@@ -114,8 +112,7 @@ class Endpoints {
   const std::int32_t closing_timeout_ms_;
   const std::int32_t shortest_timeout_ms_;  // Of the kinds that can be established.
 
-  std::deque<Connection> transients_;
-  std::vector<Connection*> free_transients_;
+  TransientPool transients_;
   std::deque<Timer> answer_timers_;  // All one round trip long.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> retry_timers_;
   MonotonicNs round_trip_ns_ = 0;

@@ -2,26 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "bench/traffic/sampling.h"
-#include "port/network_end.h"
+#include "bench/traffic/frame_words.h"
 
 namespace ftnat::bench {
 namespace {
 
 constexpr std::size_t kSourceMacOffset = 6;
-constexpr std::size_t kIpOffset = 14;
 constexpr std::size_t kIpHeaderBytes = 20;
-constexpr std::size_t kTransportOffset = 34;
 constexpr std::size_t kQuoteOffset = 42;
 constexpr std::size_t kQuotedTransportOffset = 62;
-constexpr std::uint32_t kTagBytes = 6;
-constexpr std::uint64_t kTagPrefix = 0x06;  // A locally administered unicast MAC address.
 constexpr std::uint8_t kIcmp = 1;
-constexpr std::uint8_t kTcp = 6;
-constexpr std::uint8_t kUdp = 17;
-constexpr std::uint16_t kDontFragment = 0x4000;
 constexpr std::uint16_t kMoreFragments = 0x2000;
-constexpr std::uint16_t kFillWord = port::kBufferFillByte * 0x0101;
 
 std::uint16_t read_16(const std::uint8_t* data) {
   return __builtin_bswap16(load_unaligned<std::uint16_t>(data));
@@ -43,12 +34,13 @@ std::uint64_t write_32(std::uint8_t* data, std::uint32_t value) {
   return value;
 }
 
-std::uint64_t write_tag(std::uint8_t* data, std::uint64_t tag) {
-  return write_16(data, kTagPrefix << 8 | tag >> 32) + write_32(data + 2, tag);
+void write_words(std::uint8_t* data, const FrameWords& words) {
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    const std::uint64_t swapped = __builtin_bswap64(words[index]);
+    std::memcpy(data + index * sizeof swapped, &swapped, sizeof swapped);
+  }
 }
-
-// A positive one's complement sum is congruent to the plain sum modulo 0xFFFF, and is never 0.
-std::uint16_t finish_checksum(std::uint64_t sum) { return 0xFFFE - (sum - 1) % 0xFFFF; }
 
 bool has_valid_checksum(Bytes bytes) {
   std::uint64_t sum = 0;
@@ -56,65 +48,21 @@ bool has_valid_checksum(Bytes bytes) {
   return finish_checksum(sum) == 0;
 }
 
-// Returns the sum of a payload of payload_bytes, which is 0 or at least kTagBytes.
+// Returns the sum of a payload of payload_bytes, which is at least kTagBytes.
 std::uint64_t write_payload(std::uint8_t* data, std::uint32_t payload_bytes, std::uint64_t tag) {
-  if (payload_bytes == 0) return 0;
-  const std::uint64_t fill_bytes = payload_bytes - kTagBytes;
-  return write_tag(data, tag) + fill_bytes / 2 * kFillWord + fill_bytes % 2 * (kFillWord & 0xFF00);
+  write_16(data, add_tag_prefix(tag) >> 32);
+  write_32(data + 2, tag);
+  return sum_payload(payload_bytes, tag);
 }
 
-struct IpFields {
-  std::uint16_t total_length;
-  std::uint16_t identification;
-  std::uint16_t fragment_word;
-  std::uint8_t ttl;
-  std::uint8_t protocol;
-};
-
 void write_ip_header(std::uint8_t* data, const Tuple& tuple, const IpFields& fields) {
-  const std::uint64_t sum = write_32(data, 0x45000000 | fields.total_length) +
-                            write_32(data + 4, fields.identification << 16 | fields.fragment_word) +
-                            write_16(data + 8, fields.ttl << 8 | fields.protocol) +
-                            write_32(data + 12, tuple.source_address) +
-                            write_32(data + 16, tuple.destination_address);
-  write_16(data + 10, finish_checksum(sum));
+  std::array<std::uint8_t, kCacheLineBytes> frame;
+  write_words(frame.data(), compute_ip_words(tuple, fields, 0));
+  std::memcpy(data, &frame[kIpOffset], kIpHeaderBytes);
 }
 
 std::uint64_t write_ports(std::uint8_t* data, const Tuple& tuple) {
   return write_32(data, tuple.source_port << 16 | tuple.destination_port);
-}
-
-std::uint64_t sum_pseudo_header(const Tuple& tuple, std::uint8_t protocol, std::uint32_t segment_bytes) {
-  return std::uint64_t{tuple.source_address} + tuple.destination_address + protocol + segment_bytes;
-}
-
-// Returns the IP protocol. A UDP datagram's payload begins where TCP has its acknowledgment number.
-std::uint8_t write_tcp_or_udp(std::uint8_t* data, const PacketSpec& spec, std::uint32_t segment_bytes,
-                              std::uint64_t tag) {
-  constexpr std::uint32_t kFill = kFillWord * 0x10001U;
-  const bool is_tcp = spec.form == PacketForm::kTcp;
-  const auto select = [is_tcp](std::uint32_t tcp_value, std::uint32_t udp_value) {
-    return select_value(is_tcp, tcp_value, udp_value);
-  };
-  const std::uint8_t protocol = select(kTcp, kUdp);
-  const bool is_syn = select(spec.tcp_flags & kTcpSyn, 0) != 0;
-  const std::uint32_t flags_and_window = (is_syn ? 7U : 5U) << 28 | spec.tcp_flags << 16 | 0xFFFF;
-  std::uint64_t sum = sum_pseudo_header(spec.tuple, protocol, segment_bytes) +
-                      select(spec.acknowledgment, 0) + select(flags_and_window, 0) +
-                      write_ports(data, spec.tuple) +
-                      write_32(data + 4, select(spec.sequence, segment_bytes << 16));
-  write_32(data + 8, select(spec.acknowledgment, kFill));
-  write_32(data + 12, select(flags_and_window, kFill));
-  write_32(data + 16, select(0, kFill));
-  if (is_syn) {  // Options: a maximum segment size of 1460, a no-op and the window scale.
-    sum += write_32(data + 20, 0x020405B4) + write_32(data + 24, 0x01030300 | kTcpWindowScale);
-  } else {
-    const std::uint32_t header_bytes = select(20, 8);
-    sum += write_payload(data + header_bytes, segment_bytes - header_bytes, tag);
-  }
-  const std::uint16_t checksum = finish_checksum(sum);
-  write_16(data + select(16, 6), checksum == 0 ? select(0, 0xFFFF) : checksum);
-  return protocol;
 }
 
 void write_echo(std::uint8_t* data, const PacketSpec& spec, std::uint64_t tag) {
@@ -143,39 +91,33 @@ void write_icmp_error(std::uint8_t* frame, const PacketSpec& spec) {
   write_16(frame + kTransportOffset + 2, finish_checksum(sum));
 }
 
+[[gnu::noinline]] void write_fragment_or_icmp(const PacketSpec& spec, std::uint64_t tag, std::uint8_t ttl,
+                                              std::uint8_t* frame) {
+  const auto total_length = static_cast<std::uint16_t>(spec.length - kIpOffset);
+  const auto transport_bytes = static_cast<std::uint16_t>(spec.length - kTransportOffset);
+  if (is_fragment(spec.form)) {
+    IpFields ip{total_length, static_cast<std::uint16_t>(spec.sequence), kMoreFragments, ttl, kUdp};
+    if (spec.form == PacketForm::kFirstFragment)
+      return write_words(frame, compute_transport_words(spec, ip, 2ULL * transport_bytes, tag));
+    ip.fragment_word = transport_bytes / 8;
+    return write_words(frame, compute_ip_words(spec.tuple, ip, tag));
+  }
+  const IpFields ip{total_length, static_cast<std::uint16_t>(tag), kDontFragment, ttl, kIcmp};
+  write_words(frame, compute_ip_words(spec.tuple, ip, tag));
+  spec.form <= PacketForm::kEchoReply ? write_echo(frame + kTransportOffset, spec, tag)
+                                      : write_icmp_error(frame, spec);
+}
+
 }  // namespace
 
 [[gnu::flatten]] void build_frame(const PacketSpec& spec, std::uint64_t tag, std::uint8_t ttl,
                                   std::uint8_t* __restrict frame) {
-  std::memset(frame + 32, port::kBufferFillByte, kCacheLineBytes - 32);
   // Only an ICMP error writes the second cache line. A needless store would take it from other caches.
-  constexpr std::uint64_t kFill = kFillWord * 0x0001000100010001ULL;
-  if (load_unaligned<std::uint64_t>(frame + kCacheLineBytes) != kFill) {
+  if (load_unaligned<std::uint64_t>(frame + kCacheLineBytes) != kFillPattern)
     std::memset(frame + kCacheLineBytes, port::kBufferFillByte, kBuiltBytes - kCacheLineBytes);
-  }
-  write_16(frame, 0x0200);
-  write_32(frame + 2, 1);
-  write_tag(frame + kSourceMacOffset, tag);
-  write_16(frame + 12, 0x0800);
-
-  IpFields ip{static_cast<std::uint16_t>(spec.length - kIpOffset), static_cast<std::uint16_t>(tag),
-              kDontFragment, ttl, kUdp};
-  std::uint8_t* transport = frame + kTransportOffset;
-  const std::uint32_t transport_bytes = spec.length - kTransportOffset;
-  if (spec.form <= PacketForm::kUdp) [[likely]] {
-    ip.protocol = write_tcp_or_udp(transport, spec, transport_bytes, tag);
-  } else if (spec.form == PacketForm::kFirstFragment) {
-    ip.identification = spec.sequence;
-    ip.fragment_word = kMoreFragments;
-    write_tcp_or_udp(transport, spec, 2 * transport_bytes, tag);
-  } else if (spec.form == PacketForm::kLastFragment) {
-    ip.identification = spec.sequence;
-    ip.fragment_word = transport_bytes / 8;
-  } else {
-    ip.protocol = kIcmp;
-    spec.form <= PacketForm::kEchoReply ? write_echo(transport, spec, tag) : write_icmp_error(frame, spec);
-  }
-  write_ip_header(frame + kIpOffset, spec.tuple, ip);
+  if (spec.form > PacketForm::kUdp) [[unlikely]]
+    return write_fragment_or_icmp(spec, tag, ttl, frame);
+  write_words(frame, compute_frame_words(spec, tag, ttl));
 }
 
 std::uint16_t malform_frame(std::uint8_t* frame, std::uint16_t length, std::uint8_t malformation) {

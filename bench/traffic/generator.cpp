@@ -156,7 +156,7 @@ void Generator::add_streams(const PeriodSpec& spec) {
     streams_.push_back(
         {std::move(send), 1e9 / rate, (start_s + phase / rate) * 1e9, (start_s + duration_s) * 1e9});
   };
-  for (const BurstPart& part : bursts_) {
+  for (BurstPart& part : bursts_) {
     add_stream(part.burst.rate * part.share, part.burst.at_s, part.burst.duration_s,
                [this, &part](MonotonicNs time_ns) { synthetic_.send_burst_packet(part, time_ns); });
   }

@@ -1,6 +1,7 @@
 #include "bench/traffic/packet_checker.h"
 
 #include "base/clock.h"
+#include "bench/traffic/frame_words.h"
 #include "port/router.h"
 
 namespace ftnat::bench {
@@ -15,7 +16,6 @@ constexpr std::size_t kEthernetHeaderBytes = 14;
 // Whether every byte of `frame` after the first kBuiltBytes is kBufferFillByte.
 [[gnu::always_inline]] inline bool has_intact_fill(Bytes frame) {
   using Block [[gnu::vector_size(kCacheLineBytes)]] = std::uint64_t;
-  constexpr std::uint64_t kFillPattern = port::kBufferFillByte * 0x0101010101010101ULL;
   if (frame.size() < kBuiltBytes + sizeof(Block)) {
     return std::ranges::all_of(frame.subspan(std::min(frame.size(), kBuiltBytes)),
                                [](std::uint8_t byte) { return byte == port::kBufferFillByte; });
@@ -41,18 +41,24 @@ constexpr std::size_t kEthernetHeaderBytes = 14;
 [[gnu::target("avx512f")]] bool has_intact_fill_avx512(Bytes frame) { return has_intact_fill(frame); }
 
 bool has_intact_payload(Bytes frame) {
+  if (frame.size() <= kBuiltBytes) return true;
   return __builtin_cpu_supports("avx512f") ? has_intact_fill_avx512(frame) : has_intact_fill(frame);
 }
 
-// Compares header_bytes, from kMinWireBytes to kBuiltBytes, with no branch.
-bool has_equal_header(const std::uint8_t* frame, const std::uint8_t* expected, std::size_t header_bytes) {
-  std::uint64_t difference = 0;
-#pragma GCC unroll 9
-  for (std::size_t offset = 0; offset < kBuiltBytes; offset += 8) {
-    const std::size_t start = offset + 8 <= kMinWireBytes ? offset : std::min(offset, header_bytes - 8);
-    difference |=
-        load_unaligned<std::uint64_t>(frame + start) ^ load_unaligned<std::uint64_t>(expected + start);
-  }
+// Compares the first kBuiltBytes of a frame of at least kMinWireBytes, as far as it has them, with `words`
+// and the fill bytes behind them. It takes no branch, and reads kBuiltBytes.
+[[gnu::always_inline]] inline bool has_equal_words(Bytes frame, const FrameWords& words) {
+  const auto compare_word = [&](std::size_t index, std::uint64_t expected) {
+    return __builtin_bswap64(load_unaligned<std::uint64_t>(frame.data() + 8 * index)) ^ expected;
+  };
+  const auto compare_part = [&](std::size_t index, std::uint64_t expected) {
+    const std::size_t missing_bytes = 8 * index + 8 - std::clamp(frame.size(), 8 * index, 8 * index + 8);
+    return compare_word(index, expected) >> 4 * missing_bytes >> 4 * missing_bytes;
+  };
+  static_assert(kMinWireBytes / 8 == 7 && kBuiltBytes == sizeof words + 8);
+  std::uint64_t difference = compare_part(7, words[7]) | compare_part(8, kFillPattern);
+#pragma GCC unroll 7
+  for (std::size_t index = 0; index < 7; ++index) difference |= compare_word(index, words[index]);
   return difference == 0;
 }
 
@@ -76,8 +82,8 @@ PacketSummary summarize_packet(const PacketRecord& record) {
 }
 
 // Behind a gateway, a loss is attributed to the node that gets the packet while all nodes forward.
-PacketSummary summarize_loss(const PacketRecord& record, const TrafficOptions& options) {
-  PacketSummary summary = summarize_packet(record);
+PacketSummary attribute_loss(PacketSummary summary, const PacketRecord& record,
+                             const TrafficOptions& options) {
   if (options.identifies_nodes) return summary;
   port::ForwarderSet forwarders;
   for (NodeIndex node = 0; node < kGroupSize; ++node) forwarders.insert(node);
@@ -208,7 +214,7 @@ void PacketChecker::retire_oldest_record() {
 void PacketChecker::report_loss(PacketRecord& record) {
   record.was_lost = 1;
   if (record.period_number == period_number_)
-    recorder_->record_lost(summarize_loss(record, scenario_.options), 1);
+    recorder_->record_lost(attribute_loss(summarize_packet(record), record, scenario_.options), 1);
   if (record.connection != nullptr) losses_.push_back(record);
 }
 
@@ -301,7 +307,11 @@ void PacketChecker::check_forwarded_frames() {
     inbox.has_frames = false;
   }
   const MonotonicNs now_ns = get_monotonic_ns();
-  for (ForwardedFrame& frame : frames) check_frame(frame.bytes, frame.side, frame.node, now_ns);
+  for (ForwardedFrame& frame : frames) {
+    const std::size_t length = frame.bytes.size();
+    frame.bytes.resize(std::max(length, kBuiltBytes));
+    check_frame(std::span(frame.bytes).first(length), frame.side, frame.node, now_ns);
+  }
 }
 
 void PacketChecker::check_frame(MutableBytes frame, Side side, NodeIndex node, MonotonicNs now_ns) {
@@ -323,15 +333,18 @@ void PacketChecker::check_frame(MutableBytes frame, Side side, NodeIndex node, M
   if (record.packet_class == PacketClass::kForbidden)
     return report_violation(Violation::kWrongVerdicts, describe);
   if (record.is_emitted) return report_violation(Violation::kDuplicatePackets, describe);
-  record.node = node;
   if (record.period_number == period_number_) {
-    if (record.was_lost) recorder_->record_lost(summarize_loss(record, scenario_.options), -1);
-    recorder_->record_delivered(summarize_packet(record), now_ns, frame.size());
+    PacketSummary summary = summarize_packet(record);
+    summary.node = node;
+    if (record.was_lost) recorder_->record_lost(attribute_loss(summary, record, scenario_.options), -1);
+    recorder_->record_delivered(summary, now_ns, frame.size());
   }
   if (!history_.record_emission(node, record.queue_index, sequence) && scenario_.options.identifies_nodes)
     report_violation(Violation::kLatePackets, describe);
   count_emission(record);
-  if (verify_frame(record, sequence, frame, side)) {
+  const bool is_intact = verify_frame(record, sequence, frame, side);
+  record.node = node;  // Last, since a read of the other bit fields would wait for this store.
+  if (is_intact) {
     if (record.connection != nullptr) prefetch_for_write(record.connection);
     deliveries_.push_back(
         {&record, read_source(frame.data(), record.spec.form, record.expected.source_port), sequence});
@@ -428,14 +441,16 @@ bool PacketChecker::verify_frame(PacketRecord& record, std::uint64_t sequence, M
       return report_corruption([] { return "the other fragment has another IP identification"; });
     }
   }
-  alignas(kCacheLineBytes) std::array<std::uint8_t, kBuiltBytes> header;
-  std::memset(header.data() + kCacheLineBytes, port::kBufferFillByte, kBuiltBytes - kCacheLineBytes);
-  build_frame(expected, get_tag(sequence), kInitialTtl - 1, header.data());
-  const std::size_t header_bytes = std::min(frame.size(), kBuiltBytes);
   if (!has_intact_payload(frame)) {
     return report_corruption([] { return "the payload has changed"; });
   }
-  if (!has_equal_header(frame.data(), header.data(), header_bytes)) {
+  if (expected.form <= PacketForm::kUdp &&
+      has_equal_words(frame, compute_frame_words(expected, get_tag(sequence), kInitialTtl - 1))) [[likely]]
+    return true;
+  std::array<std::uint8_t, kBuiltBytes> header{};
+  build_frame(PacketSpec(expected), get_tag(sequence), kInitialTtl - 1, header.data());
+  const std::size_t header_bytes = std::min(frame.size(), kBuiltBytes);
+  if (!std::equal(frame.data(), frame.data() + header_bytes, header.data())) {
     return report_corruption([&] {
       return fmt::format("emitted {:02x}, expected {:02x}", fmt::join(frame.first(header_bytes), ""),
                          fmt::join(std::span(header).first(header_bytes), ""));

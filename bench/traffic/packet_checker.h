@@ -121,6 +121,7 @@ class PacketChecker {
   void check_frames(std::span<const port::EmittedFrame> frames, MonotonicNs now_ns);
   void check_forwarded_frames();
   void check_silence(std::span<const port::EmittedFrame> frames);
+  // The buffer of `frame` has at least kBuiltBytes.
   void check_frame(MutableBytes frame, Side side, NodeIndex node, MonotonicNs now_ns);
   // Returns whether a later packet of the flow has been emitted, at `distance` modulo 2^16 sequences.
   bool report_if_overtaken(const Delivery& delivery, std::uint16_t distance);

@@ -92,9 +92,24 @@ double estimate_peak_packet_rate(const Workload& workload, const TrafficOptions&
   return base_rate + burst_rate;
 }
 
+double estimate_peak_connection_rate(const Workload& workload) {
+  double burst_rate = 0;
+  for (const Burst& burst : workload.bursts) {
+    if (burst.kind == BurstKind::kConnections) burst_rate = std::max(burst_rate, burst.rate);
+  }
+  return workload.connections_per_second + burst_rate;
+}
+
+// A refused connection is retried for four seconds, and at twice the capacity half of them are.
+std::size_t estimate_transient_count(const Workload& workload) {
+  constexpr double kMaxCount = 2e7;
+  const double duration_s = 3 * workload.round_trip_ms / 1000 + (workload.is_overload ? 3 : 0.05);
+  return static_cast<std::size_t>(std::min(estimate_peak_connection_rate(workload) * duration_s, kMaxCount));
+}
+
 port::RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options) {
   constexpr double kBufferedS = 0.04;
-  constexpr double kMaxBufferCount = 196'608;
+  constexpr double kMaxBufferCount = 786'432;
   constexpr double kMinBufferCount = 8192;
   constexpr std::uint32_t kMinBuffersPerChannel = 128;
   const std::uint32_t queue_count = workload.nat.worker_count;
@@ -119,7 +134,8 @@ std::uint64_t estimate_memory_bytes(const Workload& workload, const TrafficOptio
   const port::RingLayout ring = plan_ring_layout(workload, options);
   return BindingTable::estimate_memory_bytes(entry_count) + entry_count * 8 +
          workload.subscriber_count * 16ULL +
-         (slot_count + options.thread_count * get_packet_record_count(workload, options) * 4 / 3) *
+         (slot_count + estimate_transient_count(workload) +
+          options.thread_count * get_packet_record_count(workload, options) * 4 / 3) *
              kCacheLineBytes +
          ring.lane_count *
              (ring.buffer_count * (port::kNetworkBufferBytes + 2 * kCacheLineBytes) + kLaneSlackBytes);

@@ -60,6 +60,8 @@ struct Scenario {
 
 // The fraction of the total weight that samplers[index] has, or 0 if none has any.
 double get_weight_share(const std::vector<RangeSampler>& samplers, std::size_t index);
+// The connections of all threads that are likely to be opening or closing at once.
+std::size_t estimate_transient_count(const Workload& workload);
 // The number of recent packets that each thread remembers, a power of two. It remembers a quarter as many
 // older ones that were never emitted.
 std::size_t get_packet_record_count(const Workload& workload, const TrafficOptions& options);

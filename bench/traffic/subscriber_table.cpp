@@ -80,7 +80,10 @@ void SubscriberTable::apply_releases() {
 void SubscriberTable::expire_bindings(WrappingMs now_ms, std::size_t max_count) {
   if (wheel_.empty()) wheel_start_ms_ = now_ms;
   while (!wheel_.empty() && subtract_times(now_ms, wheel_start_ms_) >= 0) {
-    for (std::vector<std::uint32_t>& due = wheel_.front(); !due.empty(); due.pop_back()) {
+    std::vector<std::uint32_t>& due = wheel_.front();
+    for (const std::uint32_t index : std::span(due).last(std::min(due.size(), max_count)))
+      prefetch_for_write(&subscribers_[index]);
+    for (; !due.empty(); due.pop_back()) {
       if (max_count-- == 0) return;
       --subscribers_[due.back()].binding_count;
     }

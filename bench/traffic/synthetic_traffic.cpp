@@ -248,24 +248,28 @@ BurstPart SyntheticTraffic::prepare_burst(std::size_t burst_index) {
   return part;
 }
 
-void SyntheticTraffic::send_burst_packet(const BurstPart& part, MonotonicNs time_ns) {
-  const auto draw_element = [this](const std::vector<std::uint32_t>& elements) {
-    return elements[random_.draw_below(elements.size())];
+void SyntheticTraffic::send_burst_packet(BurstPart& part, MonotonicNs time_ns) {
+  const auto draw_element = [this](std::vector<std::uint32_t>& elements) {
+    return &elements[random_.draw_below(elements.size())];
   };
   const BurstKind kind = part.burst.kind;
   if (kind == BurstKind::kScan) return send_unsolicited(nullptr, time_ns);
   if (kind == BurstKind::kPackets && !part.burst.subscriber_count) return send_data_packet(time_ns);
   if (kind == BurstKind::kPackets && !part.slot_indexes.empty()) {
-    Connection& slot = slots_[draw_element(part.slot_indexes)];
+    Connection& slot = slots_[*draw_element(part.slot_indexes)];
     if (endpoints_.is_usable(slot, time_ns)) send_on_slot(slot, time_ns);
     return;
   }
   if (kind == BurstKind::kPackets) return;
 
   // A burst ignores max_connections_per_subscriber.
-  const std::uint32_t subscriber = part.subscriber_indexes.empty()
-                                       ? rank_to_subscriber_.apply(subscriber_sampler_.draw(random_))
-                                       : draw_element(part.subscriber_indexes);
+  const auto draw_index = [&] {
+    if (part.subscriber_indexes.empty()) return rank_to_subscriber_.apply(subscriber_sampler_.draw(random_));
+    if (part.subscriber_indexes.size() == subscribers_.size()) return random_.draw_below(subscribers_.size());
+    return part.next_subscriber_indexes.take([&] { return draw_element(part.subscriber_indexes); });
+  };
+  const std::uint32_t subscriber =
+      &part.next_subscribers.take([&] { return &subscribers_[draw_index()]; }) - &subscribers_[0];
   if (kind == BurstKind::kConnections) return open_from({subscriber, true}, kind_sampler_, time_ns);
   Connection connection = endpoints_.create_connection(subscriber, ConnectionKind::kTcp, draw_server());
   connection.step = Step::kFloodSyn;

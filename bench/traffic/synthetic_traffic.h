@@ -12,6 +12,8 @@ struct BurstPart {
   // If the burst has a subscriber_count: those that this thread has, and for BurstKind::kPackets their slots.
   std::vector<std::uint32_t> subscriber_indexes;
   std::vector<std::uint32_t> slot_indexes;
+  Lookahead<Subscriber> next_subscribers;
+  Lookahead<std::uint32_t> next_subscriber_indexes;
 };
 
 class SyntheticTraffic {
@@ -24,7 +26,7 @@ class SyntheticTraffic {
   void open_live_connection(MonotonicNs time_ns);  // One that takes a slot.
   void open_waiting_entry(WaitingKind kind, MonotonicNs time_ns);
   void send_data_packet(MonotonicNs time_ns);
-  void send_burst_packet(const BurstPart& part, MonotonicNs time_ns);
+  void send_burst_packet(BurstPart& part, MonotonicNs time_ns);
   // With the probability of [packet_extras], sends an extra. Returns how many packets it sent.
   std::uint32_t try_send_extra(MonotonicNs time_ns) {
     return random_.draw_chance(extra_sampler_.get_total_weight()) ? send_extra(time_ns) : 0;

@@ -88,6 +88,7 @@ std::uint64_t estimate_table_entries(const Workload& workload, const TrafficOpti
 std::uint64_t estimate_memory_bytes(const Workload& workload, const TrafficOptions& options);
 // The packet rate with the largest burst on top. For a trace, the mean over the flows' own span.
 double estimate_peak_packet_rate(const Workload& workload, const TrafficOptions& options);
+double estimate_peak_connection_rate(const Workload& workload);
 // The ring that the workload needs: one queue for each worker and one link for each generator thread.
 port::RingLayout plan_ring_layout(const Workload& workload, const TrafficOptions& options);
 

@@ -16,6 +16,7 @@ Receiver::Receiver(std::vector<ReceiveRing> rings, std::shared_ptr<std::deque<De
   for (std::size_t index = 0; index < inputs_->size(); ++index)
     control_frames_.emplace_back(kControlBufferBytes);
   busy_rings_.reserve(rings_.size());
+  polled_frames_.reserve(2 * rings_.size() * kRingBurstSize + kMaxPolledCount);
 }
 
 Receiver::~Receiver() {
@@ -47,41 +48,47 @@ void Receiver::read_rings(boost::circular_buffer<ReceivedFrame>& frames, std::si
   busy_rings_.clear();
   if (++first_ring_index_ == rings_.size()) first_ring_index_ = 0;
   for (std::size_t step = 0, index = first_ring_index_; step < rings_.size(); ++step) {
-    if (read_ring(rings_[index], frames, max_count)) busy_rings_.push_back(&rings_[index]);
+    if (read_ring(rings_[index], frames.size(), max_count)) busy_rings_.push_back(&rings_[index]);
     if (++index == rings_.size()) index = 0;
   }
   for (std::size_t count = busy_rings_.size() * kRingBurstSize;
        !busy_rings_.empty() && count < kMaxPolledCount; count += busy_rings_.size() * kRingBurstSize) {
-    std::erase_if(busy_rings_, [&](const ReceiveRing* ring) { return !read_ring(*ring, frames, max_count); });
+    std::erase_if(busy_rings_,
+                  [&](const ReceiveRing* ring) { return !read_ring(*ring, frames.size(), max_count); });
   }
+  for (const auto& [mbuf, ring] : polled_frames_) accept_frame(mbuf, *ring, frames, max_count);
+  polled_frames_.clear();
 }
 
 // Returns whether the ring may have more. A vector driver returns at most 32 frames, or none if asked for
 // few.
-bool Receiver::read_ring(const ReceiveRing& ring, boost::circular_buffer<ReceivedFrame>& frames,
-                         std::size_t max_count) {
-  const DeviceInput& input = (*inputs_)[ring.device_index];
-  if (frames.size() + kRingBurstSize > max_count && !input.has_control_frames_in_traffic) return false;
+bool Receiver::read_ring(const ReceiveRing& ring, std::size_t frame_count, std::size_t max_count) {
+  if (frame_count + polled_frames_.size() + kRingBurstSize > max_count &&
+      !(*inputs_)[ring.device_index].has_control_frames_in_traffic)
+    return false;
   std::array<rte_mbuf*, kRingBurstSize> mbufs;
   const std::size_t count =
       rte_eth_rx_burst(ring.address.port_id, ring.address.queue_id, mbufs.data(), mbufs.size());
-  for (const rte_mbuf* mbuf : std::span(mbufs).first(count))
-    prefetch_for_write(rte_pktmbuf_mtod(mbuf, void*));
   for (rte_mbuf* mbuf : std::span(mbufs).first(count)) {
-    const auto* data = rte_pktmbuf_mtod(mbuf, const std::uint8_t*);
-    const FrameVerdict verdict = classify_frame(&input.constants, data, data + mbuf->data_len);
-    if (verdict.kind == kNatFrame && mbuf->nb_segs == 1 && frames.size() < max_count) [[likely]] {
-      frames.push_back({mbuf, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
-      continue;
-    }
-    if (verdict.kind == kNatFrame) {
-      dropped_count_.add();
-    } else if (verdict.kind != kForeignFrame && mbuf->nb_segs == 1 && input.has_control_thread) {
-      pass_control_frame(ring.device_index, {data, mbuf->data_len}, verdict.kind == kHostFrame);
-    }
-    rte_pktmbuf_free(mbuf);
+    prefetch_for_write(rte_pktmbuf_mtod(mbuf, void*));
+    polled_frames_.emplace_back(mbuf, &ring);
   }
   return count >= kRingBurstSize / 2;
+}
+
+inline void Receiver::accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring,
+                                   boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count) {
+  const DeviceInput& input = (*inputs_)[ring.device_index];
+  const auto* data = rte_pktmbuf_mtod(mbuf, const std::uint8_t*);
+  const FrameVerdict verdict = classify_frame(&input.constants, data, data + mbuf->data_len);
+  if (verdict.kind == kNatFrame && mbuf->nb_segs == 1 && frames.size() < max_count) [[likely]]
+    return frames.push_back({mbuf, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
+  if (verdict.kind == kNatFrame) {
+    dropped_count_.add();
+  } else if (verdict.kind != kForeignFrame && mbuf->nb_segs == 1 && input.has_control_thread) {
+    pass_control_frame(ring.device_index, {data, mbuf->data_len}, verdict.kind == kHostFrame);
+  }
+  rte_pktmbuf_free(mbuf);
 }
 
 // A flood of ARP or multicast leaves half of the buffer to BFD and BGP.

@@ -65,8 +65,9 @@ class Receiver {
   using ControlFrames = boost::lockfree::spsc_queue<std::uint8_t>;
 
   void read_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count);
-  bool read_ring(const ReceiveRing& ring, boost::circular_buffer<ReceivedFrame>& frames,
-                 std::size_t max_count);
+  bool read_ring(const ReceiveRing& ring, std::size_t frame_count, std::size_t max_count);
+  void accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring, boost::circular_buffer<ReceivedFrame>& frames,
+                    std::size_t max_count);
   void pass_control_frame(std::size_t device_index, Bytes frame, bool is_for_host);
 
   const std::vector<ReceiveRing> rings_;
@@ -75,6 +76,8 @@ class Receiver {
   SpinLock lock_;                                          // Nobody waits for it.
   boost::circular_buffer<ReceivedFrame> deferred_ GUARDED_BY(lock_){kMaxDeferredCount};
   std::vector<const ReceiveRing*> busy_rings_ GUARDED_BY(lock_);
+  // Of all rings, so that the cache misses of their headers overlap.
+  std::vector<std::pair<rte_mbuf*, const ReceiveRing*>> polled_frames_ GUARDED_BY(lock_);
   std::vector<std::uint8_t> record_ GUARDED_BY(lock_);
   std::size_t first_ring_index_ GUARDED_BY(lock_) = 0;  // Rotates, so that no ring starves.
   Counter poll_count_;

@@ -1,7 +1,10 @@
 // Ethernet headers, as the XDP and DPDK ports read and write them.
 #pragma once
 
+#include <arpa/inet.h>
+
 #include "base/frame.h"
+#include "port/xdp/wire_format.h"
 #include "port/xdp/xdp_settings.h"
 
 namespace ftnat::port {
@@ -28,13 +31,60 @@ struct EthernetFrame {
 };
 
 // `stripped_tag` is an outermost tag that the kernel has removed from `frame`, or 0.
-std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag = 0);
+inline std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag = 0) {
+  constexpr std::uint32_t kVlanIdMask = 0x0FFF;
+  constexpr std::uint32_t kVlanPriorityMask = 0xF000;
+  // Two variables stay in registers, where an indexed array would not.
+  std::uint32_t outer_tag = 0;
+  std::uint32_t inner_tag = 0;
+  const auto add_tag = [&](std::uint32_t tag) {
+    if ((tag & kVlanIdMask) == 0) return;
+    if (outer_tag == 0) {
+      outer_tag = tag & ~kVlanPriorityMask;
+    } else {
+      inner_tag = tag & ~kVlanPriorityMask;
+    }
+  };
+  add_tag(stripped_tag);
+  for (std::size_t offset = kEtherTypeOffset; offset + kVlanTagBytes <= frame.size();
+       offset += kVlanTagBytes) {
+    const std::uint32_t word = ntohl(load_unaligned<std::uint32_t>(&frame[offset]));
+    const auto ether_type = static_cast<std::uint16_t>(word >> 16);
+    if (ether_type != kEtherTypeVlan && ether_type != kEtherTypeServiceVlan) {
+      return EthernetFrame{{load_unaligned<MacAddress>(frame.data()),
+                            load_unaligned<MacAddress>(frame.data() + sizeof(MacAddress)),
+                            {outer_tag, inner_tag},
+                            ether_type},
+                           frame.subspan(offset + sizeof ether_type)};
+    }
+    if (inner_tag != 0) break;
+    add_tag(word);
+  }
+  return std::nullopt;
+}
 
 // Turns a frame that a ring cannot take back into an empty probe, which no switch forwards.
 void erase_frame(MutableBytes frame);
 
+inline void move_mac_addresses(const std::uint8_t* source, std::uint8_t* destination) {
+  const auto first_bytes = load_unaligned<std::uint64_t>(source);
+  const auto last_bytes = load_unaligned<std::uint32_t>(source + sizeof first_bytes);
+  std::memcpy(destination, &first_bytes, sizeof first_bytes);
+  std::memcpy(destination + sizeof first_bytes, &last_bytes, sizeof last_bytes);
+}
+
 // Both move the start of the frame by the four bytes of its outermost tag.
-void remove_vlan_tag(Frame& frame);
-void insert_vlan_tag(Frame& frame, std::uint32_t tag);
+inline void remove_vlan_tag(Frame& frame) {
+  move_mac_addresses(frame.data, frame.data + kVlanTagBytes);
+  frame.data += kVlanTagBytes;
+  frame.length -= kVlanTagBytes;
+}
+inline void insert_vlan_tag(Frame& frame, std::uint32_t tag) {
+  frame.data -= kVlanTagBytes;
+  frame.length += kVlanTagBytes;
+  move_mac_addresses(frame.data + kVlanTagBytes, frame.data);
+  const std::uint32_t word = htonl(tag);
+  std::memcpy(frame.data + kEtherTypeOffset, &word, sizeof word);
+}
 
 }  // namespace ftnat::port

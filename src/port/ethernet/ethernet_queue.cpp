@@ -52,6 +52,29 @@ FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
       SideTokens{SourceMac::backdate_token(tokens[0], age_ns), SourceMac::backdate_token(tokens[1], age_ns)});
 }
 
+[[gnu::flatten, gnu::always_inline]] inline std::optional<EthernetQueue::Path> EthernetQueue::find_path(
+    const Frame& frame) const {
+  const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
+  if (!parsed || parsed->payload.size() < sizeof(iphdr)) return std::nullopt;
+  const auto source = load_unaligned<std::uint32_t>(&parsed->payload[offsetof(iphdr, saddr)]);
+  const auto destination = load_unaligned<std::uint32_t>(&parsed->payload[offsetof(iphdr, daddr)]);
+  const std::uint32_t flow_hash = flow_hash_(source, destination);
+  const auto address = caches_[to_index(frame.side)].routes->find_next_hop({ntohl(destination)}, flow_hash);
+  if (!address) return std::nullopt;
+  return Path{{*address, parsed->header.tags}, flow_hash};
+}
+
+[[gnu::always_inline]] inline bool EthernetQueue::set_destination(const Frame& frame, const NextHop& hop) {
+  NeighbourCache& cache = caches_[static_cast<std::size_t>(frame.side)];
+  CacheEntry& entry =
+      cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
+  if (entry.version != cache.version || entry.hop != hop)
+    entry = {hop, cache.resolver->resolve_neighbour(hop), cache.version};
+  if (!entry.mac) return false;
+  std::memcpy(frame.data, entry.mac->data(), sizeof(MacAddress));
+  return true;
+}
+
 std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken token) {
   retry_waiting_frames();  // First, so that no frame overtakes an earlier one to the same next hop.
   const auto tokens = std::bit_cast<SideTokens>(token);
@@ -60,7 +83,8 @@ std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken to
   const MonotonicNs expiry_ns = latest_token_ns_ + kTokenLifetimeNs;
   for (const Frame& frame : frames.first(get_monotonic_ns() < expiry_ns ? frames.size() : 0)) {
     const std::optional<Path> path = find_path(frame);
-    if (path) std::ranges::copy(sources[to_index(frame.side)], frame.data + sizeof(MacAddress));
+    if (path)
+      std::memcpy(frame.data + sizeof(MacAddress), &sources[to_index(frame.side)], sizeof(MacAddress));
     if (path && set_destination(frame, path->hop)) {
       if (!device_->enqueue(frame, path->flow_hash, expiry_ns)) break;
     } else if (path && waiting_frames_.size() < kMaxWaitingFrameCount) {
@@ -79,27 +103,6 @@ std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken to
 void EthernetQueue::wait_for_frames(std::uint32_t timeout_us) {
   device_->wait_for_frames(waiting_frames_.empty() ? timeout_us
                                                    : std::min(timeout_us, kWaitingPollIntervalUs));
-}
-
-std::optional<EthernetQueue::Path> EthernetQueue::find_path(const Frame& frame) const {
-  const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
-  if (!parsed || parsed->payload.size() < sizeof(iphdr)) return std::nullopt;
-  const auto ip = load_unaligned<iphdr>(parsed->payload.data());
-  const std::uint32_t flow_hash = flow_hash_(ip.saddr, ip.daddr);
-  const auto address = caches_[to_index(frame.side)].routes->find_next_hop({ntohl(ip.daddr)}, flow_hash);
-  if (!address) return std::nullopt;
-  return Path{{*address, parsed->header.tags}, flow_hash};
-}
-
-bool EthernetQueue::set_destination(const Frame& frame, const NextHop& hop) {
-  NeighbourCache& cache = caches_[static_cast<std::size_t>(frame.side)];
-  CacheEntry& entry =
-      cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
-  if (entry.version != cache.version || entry.hop != hop)
-    entry = {hop, cache.resolver->resolve_neighbour(hop), cache.version};
-  if (!entry.mac) return false;
-  std::ranges::copy(*entry.mac, frame.data);
-  return true;
 }
 
 void EthernetQueue::drop_frame(const Frame& frame) {

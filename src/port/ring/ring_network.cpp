@@ -10,8 +10,11 @@
 namespace ftnat::port {
 namespace {
 
-constexpr std::uint32_t kMaxCompletionsPerPoll = 128;  // For each channel.
-constexpr std::uint32_t kIdleLanePollInterval = 16;    // In calls of receive().
+// From one lane, and from each of its channels. The first exceeds what a generator thread sends between two
+// polls, so that one that is late does not fill the lane with completions.
+constexpr std::uint32_t kLaneCompletionsPerPoll = 1024;
+constexpr std::uint32_t kMinChannelCompletionsPerPoll = 128;
+constexpr std::uint32_t kIdleLanePollInterval = 16;  // In calls of receive().
 constexpr MonotonicNs kSteeringIntervalNs = 20 * kMicrosecondNs;
 
 // With more buffers than this in use, a backlogged worker misses the caches and the TLB on every frame, slows
@@ -185,7 +188,7 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
     for (std::size_t queue = 0; queue < layout_.queue_count; ++queue) {
       const Channel& channel = lane.channels[queue];
       counts[queue] =
-          std::min(channel.shared.publication->load() - channel.completion_count, kMaxCompletionsPerPoll);
+          std::min(channel.shared.publication->load() - channel.completion_count, max_completion_count_);
       total_count += counts[queue];
       for (std::uint32_t offset = 0; offset < counts[queue]; offset += kRingDescriptorsPerLine)
         prefetch_for_read(&get_completion(channel, offset));
@@ -244,6 +247,8 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
   const std::uint32_t cold_buffer_count_;  // The bottom of the stack.
   const std::uint32_t link_index_;
   const std::uint32_t link_buffer_count_ = layout_.get_link_buffer_count();
+  const std::uint32_t max_completion_count_ =
+      std::max(kLaneCompletionsPerPoll / layout_.queue_count, kMinChannelCompletionsPerPoll);
   const std::uint32_t max_token_age_;
   std::atomic<std::uint64_t>& fenced_frame_count_;
   Router router_;
