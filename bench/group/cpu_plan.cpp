@@ -102,7 +102,8 @@ CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand)
   CpuPlan plan{.service_cpus = shared_cpus, .generator_thread_count = generator_count};
   if (demand.replay_cpu_count == 0) {
     const std::size_t replay_count = std::min(shared_cpus.size(), count_useful_replay_cpus(demand));
-    plan.service_cpus.resize(std::max(shared_cpus.size() - replay_count, kMinServiceCpuCount));
+    plan.service_cpus.resize(
+        std::max({shared_cpus.size() - replay_count, shared_cpus.size() / 2, kMinServiceCpuCount}));
   }
   for (std::vector<int>& cpus : plan.replay_cpus)
     cpus = demand.replay_cpu_count == 0 ? shared_cpus : take_cpus(demand.replay_cpu_count);

@@ -50,9 +50,10 @@ TEST(CpuPlan, NodesThatAllForwardShareNoWorkerCpu) {
 
 TEST(CpuPlan, ReplayGetsGeneratorCpusInAStorm) {
   const CpuPlan plan =
-      plan_cpus(list_cpus(32), {.worker_count = 6, .peak_rate_pps = 12.2e6, .peak_connection_rate = 2e6});
-  EXPECT_EQ(plan.replay_cpus[0].size() - plan.service_cpus.size(), 8);
-  EXPECT_EQ(plan.generator_thread_count, 11);
+      plan_cpus(list_cpus(32), {.worker_count = 10, .peak_rate_pps = 24e6, .peak_connection_rate = 5e6});
+  EXPECT_EQ(plan.replay_cpus[0].size() - plan.service_cpus.size(), 5);
+  EXPECT_EQ(plan.service_cpus.size(), 4);
+  EXPECT_EQ(plan.generator_thread_count, 10);
 }
 
 TEST(GroupConfig, PrefixesCoverExactlyTheRange) {
