@@ -48,6 +48,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} drops packets: {{ $labels.reason }}."
+      - alert: FtnatRowsDiffer
+        expr: increase(ftnat_differing_rows_total[15m]) > 0 or increase(ftnat_state_divergences_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The state of {{ $labels.instance }} has differed from the log or from a peer's: a memory error or a bug."
       - alert: FtnatDiskFailing
         expr: ftnat_disk_failing == 1
         for: 5m

@@ -71,6 +71,8 @@ metrics::CommonStatus describe_node(const NodeControl& node, const group::Member
           .recent_replay_lag_ms = convert_to_s(statistics.recent_replay_lag_ns) * 1000,
           .replayed_records = statistics.replayed_record_count,
           .state_divergences = statistics.divergence_count,
+          .row_checks = statistics.row_check_count,
+          .differing_rows = statistics.differing_row_count,
           .snapshot_fetches = statistics.snapshot_fetch_count,
           .is_snapshot_running = statistics.is_snapshot_running,
           .disk_error = statistics.disk_error,

@@ -20,6 +20,8 @@ struct NodeStatistics {
   MonotonicNs recent_replay_lag_ns = 0;
   std::uint64_t replayed_record_count = 0;
   std::uint64_t divergence_count = 0;
+  std::uint64_t row_check_count = 0;
+  std::uint64_t differing_row_count = 0;
   std::uint64_t snapshot_fetch_count = 0;
   bool is_snapshot_running = false;
   std::optional<double> snapshot_age_s;  // Of the last snapshot written to disk.

@@ -89,6 +89,10 @@ void add_packet_metrics(MetricList& list, const NodeStatus& status) {
   list.add_value("received_packets_total", status.received_packets, "Packets received.");
   list.add_value("emitted_packets_total", status.emitted_packets, "Packets emitted.");
   list.add_value("created_connections_total", status.created_connections, "Connections created.");
+  list.add_value("row_checks_total", status.row_checks, "Comparisons of all rows with a peer's.");
+  list.add_value("differing_rows_total", status.differing_rows, "Rows that differed from a peer's.");
+  list.add_value("state_divergences_total", status.state_divergences,
+                 "Times that the node discarded its state as wrong.");
   list.add_value("disk_waits_total", status.disk_waits, "Connections whose first packet waited for a disk.");
   list.add_counts("dropped_packets_total", "reason", status.drops, "Packets dropped.");
   if (status.firewall_hits)

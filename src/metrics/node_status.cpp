@@ -36,11 +36,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportStatus, sent_events, dropped_events, er
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch, is_serving, can_take_over,
                                    is_protected, reason, peers, takeover_count, last_batch, table_entries,
                                    table_capacity, resident_bytes, log_bytes, replay_debt_bytes,
-                                   replayed_records, state_divergences, snapshot_fetches, disk_error,
-                                   dropped_log_messages, received_packets, emitted_packets,
-                                   created_connections, disk_waits, drops, wall_clock_offset_ms,
-                                   config_mismatch, recent_replay_lag_ms, is_snapshot_running,
-                                   served_requests, health, election_timeout_ms)
+                                   replayed_records, state_divergences, row_checks, differing_rows,
+                                   snapshot_fetches, disk_error, dropped_log_messages, received_packets,
+                                   emitted_packets, created_connections, disk_waits, drops,
+                                   wall_clock_offset_ms, config_mismatch, recent_replay_lag_ms,
+                                   is_snapshot_running, served_requests, health, election_timeout_ms)
 
 namespace {
 

@@ -72,6 +72,8 @@ struct CommonStatus : group::RoleStatus {
   double recent_replay_lag_ms = 0;
   std::uint64_t replayed_records = 0;
   std::uint64_t state_divergences = 0;
+  std::uint64_t row_checks = 0;  // Complete comparisons with a peer.
+  std::uint64_t differing_rows = 0;
   std::uint64_t snapshot_fetches = 0;
   bool is_snapshot_running = false;
   std::string disk_error;       // Empty while the disk works.

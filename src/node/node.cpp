@@ -195,6 +195,8 @@ admin::NodeStatistics Node::get_statistics() const {
       .recent_replay_lag_ns = components_.follower.replay.get_recent_lag_ns(),
       .replayed_record_count = components_.follower.replay.get_replayed_record_count(),
       .divergence_count = components_.follower.state.get_divergence_count(),
+      .row_check_count = components_.row_checker.get_pass_count(),
+      .differing_row_count = components_.row_checker.get_differing_row_count(),
       .snapshot_fetch_count = components_.follower.state.get_reset_count(),
       .is_snapshot_running =
           std::ranges::any_of(components_.state.captures.snapshots, &log::SnapshotCapture::is_armed),

@@ -63,12 +63,21 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
   minimum_level_.set(disk_store.load_minimum_level());
 }
 
+void NodeComponents::dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, Bytes request) {
+  if (request[0] == transfer::kDigestChannelTag) {
+    if (checks_rows()) row_checker.queue_channel(std::move(channel), request);
+  } else if (environment.dispatch_bulk_request) {
+    environment.dispatch_bulk_request(std::move(channel), request);
+  }
+}
+
 std::string_view NodeComponents::find_service_stall(MonotonicNs now_ns) {
   const MonotonicNs timeout_ns = convert_ms_to_ns(config.replication.worker_stall_timeout_ms) +
                                  primary::OperatorTask::kMaxStepIntervalNs;
   const bool is_bulk_stalled = bulk_stall_detector_.measure_stall_ns(now_ns) > timeout_ns;
   if (operator_task.detect_stall(now_ns, environment.read_operator_cpu_ns(), timeout_ns))
     return "the operator thread is stalled";
+  if (row_checker.is_outvoted()) return "a row differs from both other nodes'";
   return is_bulk_stalled ? "the bulk thread is stalled" : "";
 }
 
@@ -246,6 +255,7 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
   tasks.push_back({"disk-log", disk_writer.get_log(), Kind::kDiskLog});
   tasks.push_back({"disk", disk_writer, Kind::kDiskSnapshot});
   tasks.push_back({"fetch", fetcher});
+  if (checks_rows()) tasks.push_back({"row-check", row_checker});
   tasks.push_back({"bulk", bulk_server});
   for (transfer::SnapshotSender& sender : bulk_server.get_senders()) tasks.push_back({"bulk", sender});
   tasks.push_back({"link", link_task.value(), Kind::kLink});

@@ -12,6 +12,7 @@
 #include "primary/writer_cuts.h"
 #include "storage/disk_writer.h"
 #include "transfer/bulk_server.h"
+#include "transfer/row_checker.h"
 
 namespace ftnat::node {
 
@@ -106,8 +107,14 @@ class NodeComponents {
                                            environment.sizes.snapshot_chunk_entry_count};
   storage::DiskWriter disk_writer;
   transfer::SnapshotFetcher fetcher;
+  transfer::RowChecker row_checker{
+      state,
+      follower,
+      cuts,
+      environment.network,
+      {self, convert_ms_to_ns(config.replication.row_check_interval_ms), environment.random}};
   transfer::BulkServer bulk_server{environment.network, snapshot_source, self,
-                                   environment.dispatch_bulk_request};
+                                   std::bind_front(&NodeComponents::dispatch_bulk_request, this)};
   primary::Host host;
   // Empty until join_group().
   std::optional<group::Member> member;
@@ -125,6 +132,11 @@ class NodeComponents {
   // The StateSummary::flags of the directory at the start.
   [[nodiscard]] std::uint64_t get_saved_state_flags() const;
   [[nodiscard]] bool is_state_outvoted(const recovery::OtherLayoutError& saved) const;
+  [[nodiscard]] bool checks_rows() const {
+    return config.replication.enabled && config.replication.row_check_interval_ms != 0;
+  }
+  // A transfer::BulkServer::Handler.
+  void dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, Bytes request);
   // A primary::Host::ServiceStallFinder.
   std::string_view find_service_stall(MonotonicNs now_ns);
 

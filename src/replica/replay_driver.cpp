@@ -107,6 +107,7 @@ bool ReplayDriver::replay_to_end() {
 }
 
 void ReplayDriver::report_commit() {
+  state_.report_commit();
   const BatchIndex previous_batch = std::exchange(reported_batch_, dispatcher_.get_committed_batch());
   if (measures_lag_.get() && previous_batch < reported_batch_)
     lag_meter_.record_commit(previous_batch + 1, clock_.get_monotonic_ns());

@@ -66,14 +66,14 @@ void ReplicaState::mark_lost_tail() {
 }
 
 void ReplicaState::retreat_to(LogPosition end) {
-  FTNAT_ASSERT(is_following() && end.batch >= undo_limit_ && end.batch < position_.position.batch);
+  FTNAT_ASSERT(is_following() && end.batch >= get_undo_limit() && end.batch < position_.position.batch);
   set_position({end, position_.group_time_ms});
   mark_lost_tail();
 }
 
 void ReplicaState::jump_to(recovery::StatePosition position) {
+  undo_limit_ = position.position.batch;  // First: whoever sees the position sees this too.
   advance_to(position);
-  undo_limit_ = position.position.batch;
 }
 
 void ReplicaState::advance_to(recovery::StatePosition position) {

@@ -65,6 +65,11 @@ class ReplicaState {
   [[nodiscard]] BatchIndex get_applied_batch() const;
   // The batch at which the rows were last loaded whole. Until it is released, none of them may be readable.
   [[nodiscard]] BatchIndex get_loaded_batch() const { return loaded_batch_; }
+  // The earliest batch to which the undo log can return the rows: that of the last snapshot that replaced
+  // any.
+  [[nodiscard]] BatchIndex get_undo_limit() const { return undo_limit_; }
+  // The epoch at the end of the log when the commit index last rose. 0 before the first commit.
+  [[nodiscard]] Epoch get_log_epoch() const { return log_epoch_; }
   // How often discard() and reset() were called.
   [[nodiscard]] std::uint64_t get_divergence_count() const { return divergence_count_.get(); }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_.get(); }
@@ -82,6 +87,9 @@ class ReplicaState {
   bool write_rows(std::uint64_t log_id, const std::function<void()>& function);
 
   // For the link task, through ReplayDriver.
+  void report_commit() {
+    if (const Epoch epoch = log_.get_position().epoch; epoch != log_epoch_) log_epoch_ = epoch;
+  }
   void request_promotion() { role_ = Role::kPromotionRequested; }
   // `end` is the end of the log, or empty if this node has appended nothing since its promotion. The workers
   // may still be writing the records of a batch that will not be sealed.
@@ -93,8 +101,6 @@ class ReplicaState {
   // promotion.
   [[nodiscard]] recovery::StatePosition get_position() const { return position_; }
   void advance_to(recovery::StatePosition position);
-  // The earliest batch to which the undo log can return the rows.
-  [[nodiscard]] BatchIndex get_undo_limit() const { return undo_limit_; }
   // A cold replica's rows are about to get the slots of a snapshot.
   void begin_snapshot_update() { ++snapshot_update_count_; }
   // A snapshot, which saves no pre-images, has moved the rows to `position`.
@@ -128,7 +134,7 @@ class ReplicaState {
   recovery::StatePosition position_ GUARDED_BY(step_mutex_);
   std::atomic<BatchIndex> position_batch_;  // Of position_, for other threads.
   std::atomic<BatchIndex> loaded_batch_;
-  BatchIndex undo_limit_ GUARDED_BY(step_mutex_);
+  std::atomic<BatchIndex> undo_limit_;  // Written under step_mutex_.
   // By capture index: the lowest end of the log at a demotion or truncation since watch_cut().
   std::array<std::atomic<BatchIndex>, kGroupSize> kept_batches_{};
   Counter divergence_count_;
@@ -142,6 +148,7 @@ class ReplicaState {
   std::atomic<bool> has_lost_tail_{false};
   std::atomic<std::uint64_t> lost_tail_count_{0};
   std::atomic<std::uint64_t> snapshot_update_count_{0};
+  std::atomic<Epoch> log_epoch_{0};
   std::atomic<std::uint64_t> log_id_;
   std::atomic<std::uint64_t> slot_layout_id_;
 };

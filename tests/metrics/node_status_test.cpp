@@ -17,6 +17,7 @@ const json kPrimaryStatus = R"({
   "peers": [{"name": "b", "is_reachable": true, "is_caught_up": false, "lag_batches": 6, "refusal": "key"}],
   "table_entries": 7, "table_capacity": 8, "resident_bytes": 9, "log_bytes": 10, "replay_debt_bytes": 11,
   "replayed_records": 12, "state_divergences": 13, "snapshot_fetches": 14, "snapshot_age_s": 1.5,
+  "row_checks": 15, "differing_rows": 16,
   "disk_error": "full", "is_disk_failing": true,
   "dropped_log_messages": 17, "received_packets": 18, "emitted_packets": 19, "created_connections": 20,
   "config_mismatch": "differs", "disk_waits": 21, "drops": {"overload": 22}, "wall_clock_offset_ms": -23000,
@@ -96,6 +97,9 @@ ftnat_dropped_log_messages_total 17
 ftnat_received_packets_total 18
 ftnat_emitted_packets_total 19
 ftnat_created_connections_total 20
+ftnat_row_checks_total 15
+ftnat_differing_rows_total 16
+ftnat_state_divergences_total 13
 ftnat_disk_waits_total 21
 ftnat_dropped_packets_total{reason="overload"} 22
 ftnat_firewall_hits_total{rule="0"} 24

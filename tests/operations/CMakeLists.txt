@@ -22,6 +22,9 @@ target_link_libraries(bulkless_node PRIVATE ftnat_node)
 add_dependencies(operations_tests bulkless_node)
 target_compile_definitions(operations_tests PRIVATE FTNAT_BULKLESS_NODE="$<TARGET_FILE:bulkless_node>")
 
+add_dependencies(operations_tests promise_mutant)
+target_compile_definitions(operations_tests PRIVATE FTNAT_MUTANT_NODE="$<TARGET_FILE:promise_mutant>")
+
 add_executable(delaying_node delaying_node.cpp)
 target_include_directories(delaying_node PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(delaying_node PRIVATE ftnat_node)

@@ -247,6 +247,25 @@ tests:
   EXPECT_EQ(result.exit_code, 0) << result.output;
 }
 
+TEST(AlertRules, OneDifferingRowOrOneRepairFires) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "test.yml";
+  replace_file(path, "rule_files: [" FTNAT_ALERTS_FILE R"(]
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'ftnat_differing_rows_total{job="ftnat", instance="a"}', values: 0x4 1x16}
+      - {series: 'ftnat_state_divergences_total{job="ftnat", instance="b"}', values: 0x4 1x16}
+      - {series: 'ftnat_differing_rows_total{job="ftnat", instance="c"}', values: 3x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FtnatRowsDiffer", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: "{}", value: 2}]
+)");
+  const CommandResult result = run_program({"promtool", "test", "rules", path.string()});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+}
+
 TEST(AlertRules, PromtoolAcceptsThem) {
   const CommandResult result = run_program({"promtool", "check", "rules", FTNAT_ALERTS_FILE});
   EXPECT_EQ(result.exit_code, 0) << result.output;

@@ -44,7 +44,10 @@ void ObservedHost::observe_state() {
   const log::BatchLog& log = process_.get_components().log;
   const replica::ReplicaState& state = process_.get_components().follower.state;
   const NodeIndex node = process_.get_node();
-  if (state.get_divergence_count() > 0) throw Violation(fmt::format("P2: replay diverges on node {}", node));
+  if (state.get_divergence_count() > 0 && node != world_.corrupted_node)
+    throw Violation(fmt::format("P2: replay diverges on node {}", node));
+  if (process_.get_components().row_checker.get_differing_row_count() > 0 && !world_.corrupted_node)
+    throw Violation(fmt::format("P2: node {} finds a row that differs from a peer's", node));
   const BatchIndex batch = state.get_applied_batch();
   if (state.has_valid_rows() && (batch + 1 < log.get_first_batch() || batch > log.get_last_batch()))
     throw Violation(

@@ -21,6 +21,7 @@ config::Config create_config(const WorldSettings& settings) {
                       .lease_ms = settings.election_timeout_ms,
                       .worker_stall_timeout_ms = kWorkerStallTimeoutNs / kMillisecondNs,
                       .cold_snapshot_interval_ms = 200,
+                      .row_check_interval_ms = settings.row_check_interval_ms,
                       .disk_snapshot_interval_s = 1,
                       .disk_sync_interval_ms = settings.disk_sync_interval_ms,
                       .wait_for_disk = settings.waits_for_disk},

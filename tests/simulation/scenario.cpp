@@ -282,6 +282,7 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     WorldSettings settings = draw_settings(world.scheduler, static_cast<Schedule>(seed % kScheduleCount));
     settings.has_mixed_rules = seed % 7 == 6;
     settings.executes_records = seed % 3 != 0;
+    settings.row_check_interval_ms = seed % 11 < 4 ? 50 : 0;
     settings.is_traced = is_traced;
     settings.are_packets_traced = trace_level >= TraceLevel::kPackets;
     world.start(settings);

@@ -41,6 +41,7 @@ struct WorldSettings {
   nat::Filtering filtering = nat::Filtering::kAddressAndPortDependent;
   bool has_mixed_rules = false;   // Node 0 has another rules ID, as during an upgrade.
   bool executes_records = false;  // replay = "execute"
+  std::uint32_t row_check_interval_ms = 0;
   bool has_drift = false;
   bool is_fence_visible = true;  // False: a node reads the fence's epoch only at its start.
   bool waits_for_disk = false;
@@ -120,6 +121,7 @@ class World {
   MonotonicNs max_log_blocked_ns = 0;  // For how long another task has kept a primary from sealing.
   std::array<std::uint64_t, kGroupSize> fetch_counts{};  // Of whole snapshots, by node.
   std::uint64_t truncation_count = 0;
+  std::optional<NodeIndex> corrupted_node;  // A test has changed one of its rows.
   std::uint64_t disk_load_count = 0;        // Of the nodes that an election has started again.
   std::weak_ptr<Process> operated_process;  // Runs a reload or a termination.
   // Called when a node wins an epoch or starts a fetch, so that faults can aim at those moments.

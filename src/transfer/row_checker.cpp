@@ -1,0 +1,193 @@
+#include "transfer/row_checker.h"
+
+#include "base/logging.h"
+#include "nat/state/row_links.h"
+#include "transfer/snapshot_request.h"
+
+namespace ftnat::transfer {
+namespace {
+
+// For the peers' requests, which arrive unannounced.
+constexpr MonotonicNs kRequestPollIntervalNs = 10 * kMillisecondNs;
+// A range that cannot be compared is tried again after this share of a pass.
+constexpr std::int64_t kRetriesPerPass = 100;
+
+std::string_view get_table_name(std::uint32_t table_index) {
+  constexpr std::array kNames = {"subscribers", "subscribers' details", "addresses",
+                                 "connections", "port blocks",          "quarantined ports"};
+  static_assert(kNames.size() == nat::kCounterTable);
+  return kNames[table_index];
+}
+
+}  // namespace
+
+RowChecker::RowChecker(nat::NatState& rows, LogFollower& follower, PrimaryCuts& primary,
+                       group::PeerNetwork& network, Options options)
+    : rows_(rows),
+      follower_(follower),
+      network_(network),
+      options_(std::move(options)),
+      servers_{DigestServer({rows, follower, primary}), DigestServer({rows, follower, primary})},
+      reader_(rows, follower, primary),
+      first_peer_((options_.self + 1) % kGroupSize),
+      range_{.sender = options_.self} {
+  outvoted_log_id_.set(~follower.state.get_identity().log_id);
+}
+
+void RowChecker::queue_channel(std::unique_ptr<group::BulkChannel> channel, Bytes request) {
+  const DigestRequest parsed = DigestRequest::parse(request);
+  if (parsed.sender == options_.self) throw std::runtime_error("invalid request for digests");
+  servers_[(parsed.sender + kGroupSize - 1 - options_.self) % kGroupSize].queue_channel(std::move(channel),
+                                                                                        parsed);
+  wake();
+}
+
+MonotonicNs RowChecker::step(MonotonicNs now_ns) {
+  MonotonicNs delay_ns = kRequestPollIntervalNs;
+  for (DigestServer& server : servers_) {
+    if (server.serve_requests(now_ns) == DigestServer::Activity::kAnswering)
+      delay_ns = kTransferPollIntervalNs;
+  }
+  if (!next_range_ns_) next_range_ns_ = now_ns + options_.pass_interval_ns / kRetriesPerPass;
+  if (exchange_ || now_ns >= *next_range_ns_) next_range_ns_ = compare_rows(now_ns);
+  return std::min(*next_range_ns_, now_ns + delay_ns);
+}
+
+std::uint32_t RowChecker::get_end_slot(std::uint32_t table_index) const {
+  std::uint32_t result = 0;
+  rows_.visit_table(table_index, [&](const auto& table, std::uint32_t end_slot) {
+    // A peer's row beyond this node's end differs too.
+    const std::size_t peer_end_slot = table_index == range_.table_index ? peer_end_slot_ : 0;
+    result = std::max<std::size_t>(end_slot, std::min(peer_end_slot, table.get_slot_count()));
+  });
+  return result;
+}
+
+NodeIndex RowChecker::get_second_peer() const {
+  const NodeIndex next = (first_peer_ + 1) % kGroupSize;
+  return next == options_.self ? (next + 1) % kGroupSize : next;
+}
+
+bool RowChecker::start_range(MonotonicNs now_ns) {
+  range_log_id_ = follower_.state.get_identity().log_id;
+  range_.max_cut = reader_.find_cut();
+  if (range_.max_cut == 0) return false;
+  const std::uint32_t end_slot = std::max(range_.first_slot, get_end_slot(range_.table_index));
+  range_.slot_count = std::min(end_slot - range_.first_slot, DigestRequest::kMaxSlotCount);
+  range_.seed = options_.random();
+  range_start_ns_ = now_ns;
+  differences_.clear();
+  exchange_ = Exchange{first_peer_, range_};
+  return true;
+}
+
+MonotonicNs RowChecker::compare_rows(MonotonicNs now_ns) {
+  if (!exchange_ && !start_range(now_ns)) return now_ns + options_.pass_interval_ns / kRetriesPerPass;
+  const NodeIndex peer = exchange_->peer;
+  bool is_usable = false;
+  try {
+    if (!advance_exchange(*exchange_, now_ns)) return now_ns + kTransferPollIntervalNs;
+    const RowDigests::Header own = own_digests_.get_header();
+    const RowDigests::Header other = peer_digests_.get_header();
+    is_usable = own.cut != 0 && own.cut == other.cut && own.identity == other.identity &&
+                range_log_id_ == follower_.state.get_identity().log_id;
+  } catch (const std::runtime_error& error) {
+    log_debug("a comparison of rows failed: {}", error.what());
+    channels_[peer].reset();
+  }
+  exchange_.reset();
+  return peer == first_peer_ ? judge_first_answer(is_usable, now_ns) : judge_second_answer(is_usable, now_ns);
+}
+
+bool RowChecker::advance_exchange(Exchange& exchange, MonotonicNs now_ns) {
+  std::unique_ptr<group::BulkChannel>& channel = channels_[exchange.peer];
+  if (!channel) channel = network_.open_bulk_channel(exchange.peer);
+  if (!exchange.is_sent) exchange.is_sent = channel->try_send(get_object_bytes(exchange.request));
+  if (!exchange.is_answered) {
+    const std::optional<Bytes> message = exchange.is_sent ? channel->try_receive() : std::nullopt;
+    if (!message) {
+      channel->try_flush();
+      exchange.timeout.check_progress(*channel, now_ns);
+      return false;
+    }
+    peer_digests_.assign(*message, exchange.request);
+    exchange.request.max_cut = peer_digests_.get_header().cut;
+    exchange.is_answered = true;
+  }
+  return reader_.try_read(exchange.request, own_digests_);
+}
+
+MonotonicNs RowChecker::judge_first_answer(bool is_usable, MonotonicNs now_ns) {
+  const RowDigests::Header own = own_digests_.get_header();
+  if (!is_usable || own.cut < std::max(own.min_cut, peer_digests_.get_header().min_cut)) {
+    first_peer_ = get_second_peer();
+    return now_ns + options_.pass_interval_ns / kRetriesPerPass;
+  }
+  peer_end_slot_ = peer_digests_.get_header().end_slot;
+  const auto own_digests = own_digests_.get_digests();
+  const auto peer_digests = peer_digests_.get_digests();
+  for (std::uint32_t index = 0; index < own_digests.size(); ++index) {
+    if (own_digests[index] != peer_digests[index] && own_digests[index] != RowDigests::kChanged &&
+        peer_digests[index] != RowDigests::kChanged)
+      differences_.push_back({index, peer_digests[index]});
+  }
+  if (differences_.empty() && !is_outvoted()) return finish_range();
+  if (!is_outvoted()) differing_row_count_.add(differences_.size());
+  range_.max_cut = reader_.find_cut();
+  exchange_ = Exchange{get_second_peer(), range_};
+  return now_ns;
+}
+
+// The first peer's row is known to differ from this node's at a common batch. The second peer only has to
+// share its value, and to have this node's last change of the row, so two cold replicas need no common batch.
+MonotonicNs RowChecker::judge_second_answer(bool is_usable, MonotonicNs now_ns) {
+  const auto is_outvoting = [this](const Difference& difference) {
+    return peer_digests_.get_digests()[difference.index] == difference.peer_digest &&
+           own_digests_.get_digests()[difference.index] != difference.peer_digest &&
+           own_digests_.get_digests()[difference.index] != RowDigests::kChanged;
+  };
+  if (!is_outvoted()) {
+    const auto outvoting = is_usable ? std::ranges::find_if(differences_, is_outvoting) : differences_.end();
+    if (outvoting == differences_.end()) {
+      if (differences_.empty()) return finish_range();  // The state has been replaced meanwhile.
+      log_warning("{} differs from one peer's, and the other {}; differing rows in this range: {}",
+                  describe_row(differences_[0]), is_usable ? "does not confirm that" : "cannot be asked",
+                  differences_.size());
+      return finish_range();
+    }
+    log_error("{} differs from both other nodes'", describe_row(*outvoting));
+    outvoted_log_id_.set(range_log_id_);
+  }
+  // Both peers have usable rows, so the group can do without this node's.
+  if (is_usable) discard_state();
+  return now_ns + options_.pass_interval_ns / kRetriesPerPass;
+}
+
+void RowChecker::discard_state() {
+  follower_.state.run_between_steps([this](std::optional<recovery::StatePosition> replica_position) {
+    if (replica_position && is_outvoted()) follower_.state.discard("a row differs from both other nodes'");
+  });
+}
+
+// Each range has the share of the interval that it has of the slots.
+MonotonicNs RowChecker::finish_range() {
+  std::uint64_t slot_count = 1;
+  for (const nat::TableIndex table_index : nat::kLinkOrder) slot_count += get_end_slot(table_index);
+  const double share = static_cast<double>(range_.slot_count) / static_cast<double>(slot_count);
+  range_.first_slot += range_.slot_count;
+  if (range_.first_slot >= get_end_slot(range_.table_index)) {
+    range_.first_slot = peer_end_slot_ = 0;
+    range_.table_index = (range_.table_index + 1) % nat::kCounterTable;
+    if (range_.table_index == 0) pass_count_.add();
+  }
+  return range_start_ns_ +
+         MonotonicNs{static_cast<std::int64_t>(std::min(share, 1.0) *
+                                               static_cast<double>(options_.pass_interval_ns.get_value()))};
+}
+
+std::string RowChecker::describe_row(const Difference& difference) const {
+  return fmt::format("row {} of the {}", range_.first_slot + difference.index,
+                     get_table_name(range_.table_index));
+}
+
+}  // namespace ftnat::transfer
