@@ -177,11 +177,12 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   const packet::Packet& packet = item.packet;
   const packet::FlowInput& input = packet.flow;
   if (item.parse_error != packet::DropReason::kNone || !is_plain_packet(packet, frame.side) ||
-      remaining_opening_count_ == 0 || held_frames_.may_have_flow(item.hash) ||
-      policy_->is_external(input.key.remote_address))
+      held_frames_.may_have_flow(item.hash) || policy_->is_external(input.key.remote_address))
     return false;
   if (item.slot == nat::kNoSlot) {
-    if (!nat::is_outbound_opening(input) || !policy_->is_inside(input.key.local_address)) return false;
+    if (remaining_opening_count_ == 0 || !nat::is_outbound_opening(input) ||
+        !policy_->is_inside(input.key.local_address))
+      return false;
   } else {
     const nat::Connection connection = state_.connections.load(item.slot).row;
     const bool is_ending = (input.tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0;
@@ -194,6 +195,7 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   }
   HeldFrame* const held = held_frames_.add_plain_frame(item.hash);
   if (held == nullptr) return false;
+  held->plain_flags = remaining_opening_count_ > 0 ? nat::RouteRequest::kMayCreate : 0;
   remaining_opening_count_ -= item.slot == nat::kNoSlot ? 1 : 0;
   held->frame = frame;
   held->packet = packet;

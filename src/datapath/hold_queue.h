@@ -15,8 +15,8 @@
 
 namespace ftnat::datapath {
 
-// Most frames are *plain*: their request is their packet's input with kMayCreate, and its answer one leg.
-// They use only the first two cache lines, until expand() fills in the rest.
+// Most frames are *plain*: their request has only their packet's input and plain_flags, and its answer one
+// leg. They use only the first two cache lines, until expand() fills in the rest.
 class alignas(kCacheLineBytes) HeldFrame {
   friend class HoldQueue;
 
@@ -27,7 +27,7 @@ class alignas(kCacheLineBytes) HeldFrame {
   // Afterwards the frame is not plain.
   void expand() {
     if (!is_plain) return;
-    request = {.input = packet.flow, .flags = nat::RouteRequest::kMayCreate};
+    request = {.input = packet.flow, .flags = plain_flags};
     route = {};
     if (is_decided_) (frame.side == Side::kInside ? route.outbound : route.inbound) = leg;
     request_arrival_ns = arrival_ns;
@@ -60,6 +60,7 @@ class alignas(kCacheLineBytes) HeldFrame {
   // `route` is from this node's rows, which the earlier frames of its flow may yet change.
   bool is_provisional = false;
   bool has_request = false;
+  std::uint8_t plain_flags = 0;  // RouteRequest::kMayCreate or 0.
 
   // The rest are not for a plain frame.
   alignas(kCacheLineBytes) nat::RouteRequest request;

@@ -98,7 +98,7 @@ class RequestClient {
     if (is_plain) {
       request.route_request.input = input;
       request.route_request.label = {};
-      request.route_request.flags = nat::RouteRequest::kMayCreate;
+      request.route_request.flags = held.plain_flags;
     } else {
       request.route_request = held.request;
     }

@@ -56,12 +56,9 @@ class RowTable {
     }
   }
 
-  // The same, for a caller whose lock excludes every writer of the slot.
-  [[nodiscard, gnu::always_inline]] Version load_locked(std::uint32_t index) const {
-    Version version;
-    copy_row(slots_[index], &version.row);
-    version.batch = get_batch(index);
-    return version;
+  // Only the row, for a caller whose lock excludes every writer of the slot.
+  [[gnu::always_inline]] void load_locked(std::uint32_t index, Row& row) const {
+    copy_row(slots_[index], &row);
   }
 
   // `writer` identifies the calling thread to the CaptureSet.
@@ -86,10 +83,11 @@ class RowTable {
     Slot& slot = slots_[index];
     const std::uint64_t stamp = slot.stamp.load(std::memory_order_relaxed);  // Relaxed: the only writer.
     slot.stamp.store(stamp | kWritingBit, std::memory_order_relaxed);  // Relaxed: the words are releases.
-    const auto words = std::bit_cast<Words>(row);
 #pragma GCC unroll 8
-    for (std::size_t word = 0; word < words.size(); ++word) {
-      slot.words[word].store(words[word], std::memory_order_release);  // Release: see load().
+    for (std::size_t word = 0; word < slot.words.size(); ++word) {
+      slot.words[word].store(
+          load_unaligned<std::uint64_t>(&get_object_bytes(row)[word * sizeof(std::uint64_t)]),
+          std::memory_order_release);  // Release: see load().
     }
     // Release: the words.
     slot.stamp.store(

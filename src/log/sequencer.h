@@ -34,6 +34,10 @@ class Stream {
   // Appends whole records, for which there is space, to a batch at or after `dependency`. Returns that batch.
   BatchIndex append(Bytes records, BatchIndex dependency);
   void prefetch() const { prefetch_for_write(&word_); }
+  // The line that is offset_bytes into the next append.
+  void prefetch_space(std::size_t offset_bytes) const {
+    prefetch_for_write(&ring_[(head_ + offset_bytes) & (ring_.size() - 1)]);
+  }
 
   [[nodiscard]] std::size_t get_capacity_bytes() const { return ring_.size(); }
   // A batch that is not after that of the next record. Relaxed: the batch index only grows.

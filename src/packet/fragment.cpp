@@ -55,6 +55,27 @@ std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& pack
   return fold_sum(sum);
 }
 
+// Most segments that need this have nothing but the two headers, so those are summed without a loop.
+bool has_valid_tcp_checksums(const Frame& frame, const Packet& packet) {
+  const auto sum_header = [](const std::uint8_t* header, std::size_t size_bytes) {
+    static_assert(kIpHeaderBytes == kTcpHeaderBytes);
+    std::uint64_t sum =
+        size_bytes > kIpHeaderBytes ? sum_payload({header + kIpHeaderBytes, header + size_bytes}) : 0;
+#pragma GCC unroll 5
+    for (std::size_t offset = 0; offset < kIpHeaderBytes; offset += 4)
+      sum += load_unaligned<std::uint32_t>(header + offset);
+    return sum;
+  };
+  const std::uint8_t* ip = frame.data + packet.ip_offset;
+  const std::uint16_t length = packet.get_transport_length();
+  const std::uint64_t pseudo_header_sum =
+      std::uint64_t{load_unaligned<std::uint32_t>(ip + kIpSourceOffset)} +
+      load_unaligned<std::uint32_t>(ip + kIpSourceOffset + sizeof(Ipv4Address)) + __builtin_bswap16(length) +
+      __builtin_bswap16(static_cast<std::uint8_t>(Protocol::kTcp));
+  return fold_sum(sum_header(ip, packet.transport_offset - packet.ip_offset)) == 0xFFFF &&
+         fold_sum(sum_header(frame.data + packet.transport_offset, length) + pseudo_header_sum) == 0xFFFF;
+}
+
 DatagramLabel read_datagram_label(const std::uint8_t* ip) {
   const bool is_udp = static_cast<Protocol>(ip[kIpProtocolOffset]) == Protocol::kUdp;
   return {load_be16(ip + kIpIdentificationOffset),

@@ -26,6 +26,9 @@ inline FlowKey get_datagram_key(const Frame& frame, const Packet& packet) {
 // pseudo-header, and is empty for UDP without a checksum. A valid datagram's shares fold to 0xFFFF.
 std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& packet);
 
+// Whether the IP and the TCP checksum of an unfragmented segment are correct.
+bool has_valid_tcp_checksums(const Frame& frame, const Packet& packet);
+
 // Tells the datagrams of one flow apart, by fields that every ICMP error quotes.
 struct DatagramLabel {
   std::uint16_t identification = 0;

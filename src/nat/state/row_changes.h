@@ -103,12 +103,11 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
 void apply_block_change(NatState& state, std::uint32_t subscriber, std::uint32_t block, BlockRow row,
                         BatchIndex batch, std::size_t writer);
 
-// Its part for ConnectionChange::kUpdate. If the flags are equal it needs no subscriber's lock.
-[[gnu::always_inline]] inline void apply_connection_update(NatState& state, std::uint32_t slot,
-                                                           const Connection& before, Connection after,
+// apply_connection_update(), for an `after` that has its new sequence number.
+[[gnu::always_inline]] inline void store_connection_update(NatState& state, std::uint32_t slot,
+                                                           const Connection& before, const Connection& after,
                                                            BatchIndex batch, std::size_t writer,
                                                            bool is_replayed) {
-  after.sequence = before.sequence + 1;
   state.connections.store(slot, after, batch, writer);
   if (after.flags != before.flags) state.update_flag_state(before, after);
   if (is_replayed) {
@@ -117,6 +116,16 @@ void apply_block_change(NatState& state, std::uint32_t subscriber, std::uint32_t
              after.has_unconfirmed_reset > before.has_unconfirmed_reset) {
     state.expiries.schedule(slot, after.get_sweep_tick());
   }
+}
+
+// The part of apply_row_changes() for ConnectionChange::kUpdate. If the flags are equal it needs no
+// subscriber's lock.
+[[gnu::always_inline]] inline void apply_connection_update(NatState& state, std::uint32_t slot,
+                                                           const Connection& before, Connection after,
+                                                           BatchIndex batch, std::size_t writer,
+                                                           bool is_replayed) {
+  after.sequence = before.sequence + 1;
+  store_connection_update(state, slot, before, after, batch, writer, is_replayed);
 }
 
 }  // namespace ftnat::nat

@@ -155,7 +155,7 @@ bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs no
   }
   list.issue();
   for (const Candidate& candidate : std::span(candidates).first(candidate_count)) {
-    list.add_write(pool.quarantines.locate(candidate.block), pool.count_bound_ports(candidate.block) == 1);
+    if (pool.count_bound_ports(candidate.block) == 1) pool.quarantines.add_prefetches(candidate.block, list);
     state_.mappings.add_spill_prefetch(candidate.mapping_home, list);
   }
   list.issue();

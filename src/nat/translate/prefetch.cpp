@@ -71,7 +71,7 @@ void TransactionPrefetcher::add_port_prefetches(PreparedInput& input) {
   if (set.bits == 0 || block >= pool.get_block_count()) return;
   list_.add_write(pool.blocks.locate(block), block != root_block);
   const std::uint32_t address_index = pool.get_address_index(block);
-  list_.add_write(pool.addresses.locate(address_index), usage.port_count.get() == 0);
+  if (usage.port_count.get() == 0) pool.add_allocation_prefetches(block, list_);
   input.port_sequence = subscriber.sequence;
   input.port_bit = choose_reserved_bit(policy, subscriber, {key.local_address, key.local_port});
   const Endpoint external{policy.get_address(address_index), pool.get_port(set.group, input.port_bit)};

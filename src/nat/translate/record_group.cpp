@@ -9,6 +9,7 @@ namespace ftnat::nat {
 
 [[gnu::always_inline]] inline void RecordGroup::add_record(std::size_t size_bytes) {
   size_bytes_ += size_bytes;
+  stream_.prefetch_space(size_bytes_ + kCacheLineBytes);  // The append would wait for its stores to miss.
   if (++record_count_ == kMaxRecordCount) append_and_apply();
 }
 
@@ -29,17 +30,18 @@ namespace ftnat::nat {
     state_.connections.lock(slot);
   }
   Update& update = updates_[update_count_];
-  update.before = state_.connections.load_locked(slot);
-  const Connection& before = update.before.row;
+  state_.connections.load_locked(slot, update.before);
+  const Connection& before = update.before;
   const std::size_t size_bytes =
       plan_connection_update(policy, input, now_ms, slot, before, update.after, &records_[size_bytes_]);
   if (size_bytes == 0) [[unlikely]] {
     state_.connections.unlock(slot);
     return false;
   }
+  update.after.sequence = before.sequence + 1;
   update.slot = slot;
   leg = {before.get_local_endpoint(get_opposite(input.key.side)), before.subscriber};
-  dependency_ = get_later_batch(dependency_, update.before.batch);
+  dependency_ = get_later_batch(dependency_, state_.connections.get_batch(slot));
   ++update_count_;
   add_record(size_bytes);
   return true;
@@ -73,7 +75,7 @@ namespace ftnat::nat {
 
 SubscriberDetailRow& RecordGroup::edit_details(Opening& opening) const {
   if (!std::exchange(opening.changes_details, true))
-    opening.details = state_.subscriber_details.load_locked(opening.connection.subscriber).row;
+    state_.subscriber_details.load_locked(opening.connection.subscriber, opening.details);
   return opening.details;
 }
 
@@ -102,15 +104,14 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
     if (!try_charge_arrival(arrivals_us, Side::kInside, rate, now_ms)) return false;
     if (arrivals_us != old_arrivals_us) opening.rate_arrival_us = arrivals_us[to_index(Side::kInside)];
   }
-  const auto version = state_.subscribers.load_locked(prepared.subscriber);
-  opening.subscriber = version.row;
+  state_.subscribers.load_locked(prepared.subscriber, opening.subscriber);
   if (const auto external = state_.mappings.find(get_mapping_key(connection))) {
     connection.set_local_endpoint(Side::kOutside, *external);
-    if (state_.subscriber_details.load_locked(prepared.subscriber).row.unsynced_batch >
+    if (state_.subscriber_details.load(prepared.subscriber).row.unsynced_batch >
         executor_.get_durable_batch())
       return false;
   } else if (state_.closed_mappings.is_active() || !is_within_port_quota(policy, usage, connection) ||
-             !plan_binding(prepared, version.batch, now_ms, opening)) {
+             !plan_binding(prepared, now_ms, opening)) {
     return false;
   }
   const BatchIndex open_batch = stream_.get_open_batch();
@@ -118,12 +119,11 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
   if (opening.slot == kNoSlot) return false;
   opening.slot_age = compute_slot_age(state_.connections, opening.slot, open_batch);
   opening.subscriber_sequence = opening.subscriber.sequence++;
-  dependency_ = get_later_batch(dependency_, version.batch);
+  dependency_ = get_later_batch(dependency_, state_.subscribers.get_batch(prepared.subscriber));
   return true;
 }
 
-bool RecordGroup::plan_binding(const PreparedInput& prepared, BatchIndex subscriber_batch, GroupTimeMs now_ms,
-                               Opening& opening) {
+bool RecordGroup::plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms, Opening& opening) {
   const PortPool& pool = state_.pool;
   const Policy& policy = state_.get_policy();
   SubscriberUsage& usage = state_.subscribers.get_derived(prepared.subscriber);
@@ -131,7 +131,8 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, BatchIndex subscri
   ReservedPorts& set = row.first_set;
   const std::uint32_t address_index = row.get_paired_index();
   const Endpoint inside = opening.connection.get_local_endpoint(Side::kInside);
-  if (set.bits == 0 || set.get_batch(subscriber_batch) > executor_.get_durable_batch() ||
+  if (set.bits == 0 ||
+      set.get_batch(state_.subscribers.get_batch(prepared.subscriber)) > executor_.get_durable_batch() ||
       !pool.is_active(address_index) || !is_first_set_ready(state_, prepared.subscriber, row, now_ms))
     return false;
   if (usage.port_count.get() == 0 ? may_prefer_other_address(state_, inside.address, address_index)
@@ -176,23 +177,23 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, BatchIndex subscri
 
 bool RecordGroup::plan_expiry(std::uint32_t subscriber, GroupTimeMs time_ms, BatchIndex reclaimable_batch,
                               Expiry& expiry) {
-  const auto version = state_.connections.load_locked(expiry.slot);
-  const Connection& connection = expiry.connection = version.row;
+  state_.connections.load_locked(expiry.slot, expiry.connection);
+  const Connection& connection = expiry.connection;
+  const BatchIndex batch = state_.connections.get_batch(expiry.slot);
   if (connection.protocol == packet::Protocol::kNone || connection.subscriber != subscriber ||
-      connection.deadline_ms > time_ms || version.batch > reclaimable_batch ||
-      !connection.get_links().binds_port)
+      connection.deadline_ms > time_ms || batch > reclaimable_batch || !connection.get_links().binds_port)
     return false;
-  const auto subscriber_version = state_.subscribers.load_locked(subscriber);
-  expiry.subscriber = subscriber_version.row;
+  state_.subscribers.load_locked(subscriber, expiry.subscriber);
   const Unbinding unbinding = plan_unbinding(state_, expiry.subscriber, connection, time_ms);
   if (unbinding.needs_reservation ||
       (state_.pool.get_quarantined_group_count() != 0 && is_stale_block(state_, unbinding.block)))
     return false;
   expiry.block = unbinding.quarantine_end_tick != kNoTick ? unbinding.block : kNoIndex;
-  expiry.block_row = state_.pool.blocks.load_locked(unbinding.block).row;
+  state_.pool.blocks.load_locked(unbinding.block, expiry.block_row);
   expiry.block_row.quarantine_end_tick = unbinding.quarantine_end_tick;
   expiry.subscriber_sequence = expiry.subscriber.sequence++;
-  dependency_ = get_later_batch(dependency_, get_later_batch(version.batch, subscriber_version.batch));
+  dependency_ =
+      get_later_batch(dependency_, get_later_batch(batch, state_.subscribers.get_batch(subscriber)));
   return true;
 }
 
@@ -205,7 +206,7 @@ bool RecordGroup::plan_expiry(std::uint32_t subscriber, GroupTimeMs time_ms, Bat
                      get_later_batch(std::exchange(dependency_, {}), state.get_policy().get_batch()));
   record_count_ = 0;
   for (const Update& update : std::span(updates_).first(std::exchange(update_count_, 0))) {
-    apply_connection_update(state, update.slot, update.before.row, update.after, batch, writer,
+    store_connection_update(state, update.slot, update.before, update.after, batch, writer,
                             /*is_replayed=*/false);
     state.connections.unlock(update.slot);
   }

@@ -47,7 +47,7 @@ class RecordGroup {
   static constexpr std::size_t kMaxRecordCount = 16;
 
   struct Update {
-    ConnectionTable::Version before;
+    Connection before;
     Connection after;
     std::uint32_t slot;
   };
@@ -68,8 +68,7 @@ class RecordGroup {
   // These three need the subscriber's lock, and the last one the row's too.
   bool plan_opening(const packet::FlowInput& input, const PreparedInput& prepared, GroupTimeMs now_ms,
                     Opening& opening);
-  bool plan_binding(const PreparedInput& prepared, BatchIndex subscriber_batch, GroupTimeMs now_ms,
-                    Opening& opening);
+  bool plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms, Opening& opening);
   bool plan_expiry(std::uint32_t subscriber, GroupTimeMs time_ms, BatchIndex reclaimable_batch,
                    Expiry& expiry);
   SubscriberDetailRow& edit_details(Opening& opening) const;

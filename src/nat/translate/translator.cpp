@@ -73,9 +73,7 @@ bool is_unreliable_ending(const Frame& frame, const packet::Packet& packet) {
   const std::uint8_t flags = packet.flow.tcp.flags;
   if ((flags & (packet::kTcpRst | packet::kTcpFin)) == 0) return false;
   if (packet.kind == packet::PacketKind::kFirstFragment) return (flags & packet::kTcpRst) != 0;
-  return packet::compute_checksum({frame.data + packet.ip_offset, frame.data + packet.transport_offset}) !=
-             0 ||
-         packet::sum_fragment(frame, packet) != 0xFFFF;
+  return !packet::has_valid_tcp_checksums(frame, packet);
 }
 
 Translator::Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed)
