@@ -12,7 +12,7 @@ constexpr std::size_t kMeasuredBurstCount = 20'000;
 
 // The median burst counts, since a busy host preempts some.
 void run_connection_lives(benchmark::State& benchmark_state) {
-  const auto load = std::make_unique<ConnectionLoad>(0);
+  const auto load = std::make_unique<ConnectionLoad>(0, benchmark_state.range(0));
   const std::uint64_t start_record_count = load->replayer.get_record_count();
   std::array<std::vector<double>, 2> times_ns;
   while (benchmark_state.KeepRunning()) {
@@ -38,7 +38,8 @@ void run_connection_lives(benchmark::State& benchmark_state) {
       static_cast<double>(load->replayer.get_record_count() - start_record_count) /
       (kMeasuredBurstCount * kOpeningsPerBurst);
 }
-BENCHMARK(run_connection_lives)->Iterations(kMeasuredBurstCount);
+// A subscriber has about one connection, or eight. With eight, every eighth opening reserves further ports.
+BENCHMARK(run_connection_lives)->ArgName("idle_shift")->Arg(0)->Arg(3)->Iterations(kMeasuredBurstCount);
 
 }  // namespace
 }  // namespace ftnat::datapath

@@ -42,7 +42,9 @@ struct Flow {
 class ConnectionLoad {
  public:
   // Divides the subscribers, the table, the pool and the rate by 2^scale_shift, and reaches the steady state.
-  explicit ConnectionLoad(std::uint8_t scale_shift) : scale_shift_(scale_shift) {
+  // One subscriber in 2^idle_shift is active.
+  explicit ConnectionLoad(std::uint8_t scale_shift, std::uint8_t idle_shift = 0)
+      : scale_shift_(scale_shift), idle_shift_(idle_shift) {
     const auto policy = nat::derive_policy(
         primary_,
         {.external_prefixes = {{{0xC6120000}, static_cast<std::uint8_t>(18 + scale_shift)}},
@@ -120,7 +122,8 @@ class ConnectionLoad {
   }
 
   Flow create_flow() {
-    return {{Endpoint{{0x64400000 + static_cast<std::uint32_t>(random_() % (2'000'000 >> scale_shift_))},
+    return {{Endpoint{{0x64400000 +
+                       static_cast<std::uint32_t>(random_() % (2'000'000 >> scale_shift_ >> idle_shift_))},
                       static_cast<std::uint16_t>(1 + random_() % 65'535)}},
             {{0xC6130000 + static_cast<std::uint32_t>(random_() % 50'000)}, 443},
             random_() % 2 == 0 ? packet::Protocol::kTcp : packet::Protocol::kUdp};
@@ -156,6 +159,7 @@ class ConnectionLoad {
   }
 
   const std::uint8_t scale_shift_;
+  const std::uint8_t idle_shift_;
   nat::NatState primary_{
       {{{{0x64400000}, static_cast<std::uint8_t>(11 + scale_shift_)}}, 64, 20'000'000U >> scale_shift_}, 16};
   nat::NatState replica_{primary_.layout, 16};
