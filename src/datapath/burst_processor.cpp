@@ -46,6 +46,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
   const MonotonicNs barrier_ns = permission_.get_barrier_ns();
   if (std::exchange(barrier_ns_, barrier_ns) != barrier_ns || policy.get_batch() > readable_batch_)
     readable_batch_ = permission_.get_readable_batch();
+  writable_epoch_ = permission_.get_writable_epoch();
   policy_ = &policy;
   now_ns_ = now_ns;
   lease_end_ns_ = lease_end_ns;
@@ -180,9 +181,8 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
       held_frames_.may_have_flow(item.hash) || policy_->is_external(input.key.remote_address))
     return false;
   if (item.slot == nat::kNoSlot) {
-    if (remaining_opening_count_ == 0 || !nat::is_outbound_opening(input) ||
-        !policy_->is_inside(input.key.local_address))
-      return false;
+    if (!nat::is_outbound_opening(input) || !policy_->is_inside(input.key.local_address)) return false;
+    if (remaining_opening_count_ == 0) return refuse_opening(frame, item);
   } else {
     const nat::Connection connection = state_.connections.load(item.slot).row;
     const bool is_ending = (input.tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0;
@@ -206,16 +206,36 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   return true;
 }
 
+// Clients repeat a refused opening, so its refusal must be cheap. Only a SYN shows by itself that its
+// connection is new: even a primary's rows may lack one, if it has been deposed.
+[[gnu::noinline]] bool BurstProcessor::refuse_opening(const Frame& frame, const Item& item) {
+  if (writable_epoch_ == 0) return false;
+  HeldFrame* const held = item.packet.flow.key.protocol == packet::Protocol::kTcp
+                              ? nullptr
+                              : held_frames_.add_refusal(item.hash, frame);
+  output_.discard(frame);
+  if (held == nullptr) {
+    output_.count_drop(packet::DropReason::kOverload);
+    return true;
+  }
+  held->packet = item.packet;
+  held->arrival_ns = now_ns_;
+  held->lease_end_ns = lease_end_ns_;
+  held->predicted_slot = nat::kNoSlot;
+  held->plain_flags = 0;
+  held->is_plain = true;
+  barrier_waits_.push_back({held, now_ns_, writable_epoch_});
+  return true;
+}
+
 [[gnu::noinline]] void BurstProcessor::judge_item(Frame frame, const Item& item) {
   if (item.parse_error != packet::DropReason::kNone) return output_.drop(frame, item.parse_error);
   const packet::Packet& packet = item.packet;
   const bool may_create = remaining_opening_count_ > 0;
   if (item.slot == nat::kNoSlot && packet.kind == packet::PacketKind::kFlow &&
       nat::is_outbound_opening(packet.flow)) {
-    // Clients repeat a refused opening, so its refusal must be cheap. Only a SYN shows by itself that its
-    // connection is new: even a primary's rows may lack one, if it has been deposed.
-    if (!may_create && packet.flow.key.protocol == packet::Protocol::kTcp &&
-        permission_.get_writable_epoch() != 0)
+    // As in refuse_opening().
+    if (!may_create && packet.flow.key.protocol == packet::Protocol::kTcp && writable_epoch_ != 0)
       return output_.drop(frame, packet::DropReason::kOverload);
     remaining_opening_count_ -= may_create ? 1 : 0;
   }
@@ -257,7 +277,7 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
   const bool has_read_row = reason == packet::DropReason::kNone && !is_later_fragment;
   const bool follows_request = is_tcp && has_read_row && held->request_arrival_ns == now_ns_;
   if (verdict.kind == VerdictKind::kRefusedUnlessStale && !follows_request)
-    return barrier_waits_.push_back(held);
+    return barrier_waits_.push_back({held, now_ns_});
   if (verdict.kind == VerdictKind::kNeedsPrimary || follows_request) {
     if (is_tcp)
       HoldQueue::revoke_verdicts_before(*held, [this](HeldFrame& earlier) { client_.add_request(earlier); });
@@ -304,16 +324,29 @@ std::uint64_t BurstProcessor::match_datagram_flow(const Frame& frame, const Item
 }
 
 void BurstProcessor::judge_barrier_waits() {
+  const auto is_confirmed = [this](const BarrierWait& wait) {
+    return wait.writable_epoch != 0 && wait.writable_epoch == writable_epoch_;
+  };
   PrefetchList list;
   std::size_t count = 0;
   for (; count < std::min(2 * kMaxBurstSize, barrier_waits_.size()) &&
-         barrier_waits_[count]->arrival_ns <= barrier_ns_;
-       ++count)
-    list.add_read(
-        state_.flow_index.locate(state_.flow_index.compute_hash(barrier_waits_[count]->packet.flow.key)));
+         barrier_waits_[count].arrival_ns <= barrier_ns_;
+       ++count) {
+    const HeldFrame& held = *barrier_waits_[count].held;
+    held.prefetch_lines();
+    if (!is_confirmed(barrier_waits_[count]))
+      list.add_read(state_.flow_index.locate(state_.flow_index.compute_hash(held.packet.flow.key)));
+  }
   list.issue();
   for (; count > 0; --count) {
-    HeldFrame& held = *barrier_waits_.front();
+    HeldFrame& held = *barrier_waits_.front().held;
+    if (is_confirmed(barrier_waits_.front())) {
+      barrier_waits_.pop_front();
+      output_.count_drop(packet::DropReason::kOverload);
+      held_frames_.remove_frame(held);
+      continue;
+    }
+    held.expand();
     const nat::LocalVerdict verdict = judge_packet(held.packet, held.request, readable_batch_);
     barrier_waits_.pop_front();
     verdict.fill_route(held.frame.side, held.route);
@@ -489,9 +522,9 @@ void BurstProcessor::renew_verdicts() {
 
 void BurstProcessor::expire_frames(MonotonicNs min_arrival_ns) {
   client_.expire_requests(min_arrival_ns);
-  for (; !barrier_waits_.empty() && barrier_waits_.front()->arrival_ns < min_arrival_ns;
+  for (; !barrier_waits_.empty() && barrier_waits_.front().arrival_ns < min_arrival_ns;
        barrier_waits_.pop_front())
-    held_frames_.refuse_frame(*barrier_waits_.front(), packet::DropReason::kHoldTimeout);
+    held_frames_.refuse_frame(*barrier_waits_.front().held, packet::DropReason::kHoldTimeout);
   for (; !buffer_waits_.empty() && buffer_waits_.front().start_ns < min_arrival_ns; buffer_waits_.pop_front())
     held_frames_.remove_frame(*buffer_waits_.front().placeholder);
   for (; !deferred_frames_.empty() && deferred_frames_.front()->arrival_ns < min_arrival_ns;

@@ -74,6 +74,13 @@ class BurstProcessor {
     std::uint64_t datagram_hash;
     std::uint64_t flow_hash;
   };
+  struct BarrierWait {
+    HeldFrame* held;
+    MonotonicNs arrival_ns;
+    // Not 0: refuse_opening() has refused the first frame of a flow as the primary of this epoch. If the node
+    // still is at the barrier, no other has opened the connection before that.
+    Epoch writable_epoch = 0;
+  };
   struct BufferWait {
     HeldFrame* placeholder;
     std::uint64_t copy_count;
@@ -95,6 +102,8 @@ class BurstProcessor {
   bool forward_item(Frame frame, const Item& item);
   // Holds a plain packet that needs the primary, as judge_item() would. Returns false for any other.
   bool request_item(const Frame& frame, const Item& item);
+  // For request_item(), in an overload. Returns false unless this node is the primary.
+  bool refuse_opening(const Frame& frame, const Item& item);
   void judge_item(Frame frame, const Item& item);
   // nat::judge_locally(), except that a packet needs the primary if it would depend on an unreleased policy.
   [[nodiscard]] nat::LocalVerdict judge_packet(const packet::Packet& packet, const nat::RouteRequest& request,
@@ -146,6 +155,7 @@ class BurstProcessor {
   GroupTimeMs now_ms_ = 0;
   MonotonicNs barrier_ns_ = 0;
   BatchIndex readable_batch_ = 0;  // Read after barrier_ns_, and before the rows that it is compared with.
+  Epoch writable_epoch_ = 0;       // Read after barrier_ns_.
   std::size_t remaining_opening_count_ = 0;
   nat::TimeoutTable timeouts_{};
   std::array<std::uint16_t, 2> egress_mtus_{};            // By the side that a packet arrived on.
@@ -156,7 +166,7 @@ class BurstProcessor {
   MonotonicNs copy_verdict_end_ns_ = std::numeric_limits<MonotonicNs>::max();
   std::deque<BufferWait> buffer_waits_;
   std::deque<HeldFrame*> deferred_frames_;   // Releasable, but for room among the Translator's copies.
-  std::deque<HeldFrame*> barrier_waits_;     // Oldest first.
+  RingQueue<BarrierWait> barrier_waits_;     // Oldest first.
   MonotonicNs restoration_deadline_ns_ = 0;  // 0 unless the next releasable frame waits for a buffer.
   HintLimiter hint_limiter_;
   std::array<DatagramFlow, 8192> datagram_flows_{};

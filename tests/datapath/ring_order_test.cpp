@@ -67,6 +67,7 @@ TEST_F(RingOrderTest, CopiesThatAnOverloadHeldLeaveByTheLinkOfTheirFlow) {
   node_.controller.set_log_overloaded(true);
   for (std::size_t count = 0; count < kPacketCount; ++count)
     send_packet({.source = kClient, .destination = kServer});
+  node_.controller.set_writable_epoch(0);  // The executor stands in for the replay of a successor's batch.
   node_.worker.get_server().get_executor().process(
       {packet::make_flow_key(kClient, kServer, packet::Protocol::kUdp, Side::kInside)},
       node_.group_clock.get_time(clock_.now_ns), true, nat::kNoSlot);

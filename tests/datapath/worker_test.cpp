@@ -530,16 +530,39 @@ TEST_P(WorkerTest, AnOverloadedPrimaryPassesAConnectionThatItsNextBarrierShows) 
   ++clock_.now_ns;
   node_.run_until_idle();
   EXPECT_EQ(queue_.get_owned_count(), 0U);
+  node_.controller.set_writable_epoch(0);
   node_.worker.get_server().get_executor().process(
       {{kSubscriber, {0xC0000201}, 4999, 4999, packet::Protocol::kUdp}},
       node_.group_clock.get_time(clock_.now_ns), true, nat::kNoSlot);
   commit_batch();
   advance_time(1);
+  node_.controller.set_writable_epoch(3);  // For the counts, with output_commit = "all".
+  node_.run_until_idle();
   commit_batch();
   node_.run_until_idle();
   EXPECT_EQ(count_drops(packet::DropReason::kOverload), 3999U);
   ASSERT_EQ(queue_.get_output().size(), 1U);
   EXPECT_EQ(test::read_translation({}, queue_.get_output()[0].bytes).destination.port, 4999);
+}
+
+TEST_P(WorkerTest, AnOverloadedPrimaryRefusesADatagramAtItsNextBarrierAndReleasesTheFlow) {
+  node_.controller.set_log_overloaded(true);
+  ++clock_.now_ns;
+  node_.run_until_idle();
+  node_.controller.set_log_overloaded(false);
+  node_.run_until_idle();
+  add_packet(1000);
+  node_.run_until_idle();
+  commit_batch();
+  node_.run_until_idle();
+  EXPECT_EQ(count_drops(packet::DropReason::kOverload), 0U);
+  EXPECT_TRUE(queue_.get_output().empty());
+  advance_time(1);
+  commit_batch();
+  node_.run_until_idle();
+  EXPECT_EQ(count_drops(packet::DropReason::kOverload), 1U);
+  EXPECT_EQ(queue_.get_output().size(), 1U);
+  EXPECT_TRUE(node_.worker.get_held_frames().is_empty());
 }
 
 TEST_P(WorkerTest, ASteadySegmentBehindAHeldResetTakesEffectInOrder) {
