@@ -122,7 +122,7 @@ class RecordGroupTest : public testing::TestWithParam<int> {
     const BatchIndex reclaimable_batch = nat_.get_log().get_last_batch() - draw_below(4);
     for (std::uint32_t slot = 1; slot < state_.get_connection_end_slot(); ++slot) {
       const auto [row, batch] = reference_.get_state().connections.load(slot);
-      const StateRecord record{.type = draw_below(1000) == 0 ? RecordType::kTermination : RecordType::kExpiry,
+      const StateRecord record{.type = draw_below(100) == 0 ? RecordType::kTermination : RecordType::kExpiry,
                                .subscriber = row.subscriber ^ (draw_below(16) == 0 ? 1 : 0),
                                .input = {row.get_key(Side::kInside)},
                                .time_ms = time_ms_};
@@ -148,7 +148,8 @@ class RecordGroupTest : public testing::TestWithParam<int> {
     for (StandaloneNat* nat : {&nat_, &reference_}) {
       if (step % 8 == 0) nat->advance_time(time_ms_);
       if (step % 150 == 149) nat->reload(settings);
-      if (step == 3000 && GetParam() % 2 == 0) nat->start_recovery_quarantine(GetParam() % 4 == 0);
+      if ((step == 3000 || (step > 5000 && step % 50 == 48)) && GetParam() % 2 == 0)
+        nat->start_recovery_quarantine(GetParam() % 4 == 0);
       if (step % 200 == 20) {
         nat->get_state().closed_mappings.close_mappings({},
                                                         {{{packet::Protocol::kTcp, {{kFirstInside}, 1001}}}});
@@ -192,10 +193,10 @@ TEST_P(RecordGroupTest, HasTheAnswersTheRecordsAndTheRowsOfTheExecutor) {
   for (int count = 0; count < 8; ++count) end_step(1);  // The batches that the disks lag behind.
   for (std::uint64_t step = 0; step < 8000; ++step) {
     SCOPED_TRACE(step);
-    // One pause outlasts the recovery quarantine.
-    time_ms_ += GroupTimeMs{step == 6000           ? 1'000'000
-                            : draw_below(100) == 0 ? draw_below(3000)
-                                                   : draw_below(60)};
+    // The long pauses outlast the recovery quarantines.
+    time_ms_ += GroupTimeMs{step >= 5000 && step % 50 == 0 ? 1'000'000
+                            : draw_below(100) == 0         ? draw_below(3000)
+                                                           : draw_below(60)};
     ASSERT_NO_FATAL_FAILURE(run_requests());
     if (step % 2 == 0) {
       ASSERT_NO_FATAL_FAILURE(expire_connections());

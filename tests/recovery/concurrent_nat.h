@@ -88,6 +88,7 @@ class ConcurrentNat {
                                static_cast<std::uint16_t>(random() % 50), 80,
                                is_tcp ? packet::Protocol::kTcp : packet::Protocol::kUdp}};
       if (is_tcp) input.tcp = {.sequence = 7, .flags = packet::kTcpSyn};
+      if (index % 2 == 0) run_record_group(executor, input, random, now);
       const nat::Decision decision = process(executor, input, now);
       if (decision.drop_reason != packet::DropReason::kNone || random() % 2 == 0) continue;
       input.key.side = Side::kOutside;
@@ -102,6 +103,32 @@ class ConcurrentNat {
       process(executor, input, now);
     }
     executor.flush_traffic();
+  }
+
+  // Opens connections like `input` for several subscribers, and refreshes or resets arbitrary rows. The group
+  // holds all of their locks at once, in no order.
+  void run_record_group(nat::Executor& executor, const packet::FlowInput& input, std::mt19937_64& random,
+                        GroupTimeMs now) {
+    std::array<nat::RouteRequest, 6> requests;
+    nat::TransactionPrefetcher prefetcher(state, executor.get_writer());
+    for (nat::RouteRequest& request : requests) {
+      request = {.input = input, .flags = nat::RouteRequest::kMayCreate};
+      request.input.key.local_address.value ^= random() % 4;
+      request.input.key.remote_port += 2;
+      const nat::Connection row = state.connections.load(random() % state.get_connection_end_slot()).row;
+      if (row.protocol != packet::Protocol::kNone && random() % 2 == 0) {
+        request.input = {row.get_key(Side::kInside)};
+        if (row.protocol == packet::Protocol::kTcp)
+          request.input.tcp = {.sequence = 8, .flags = packet::kTcpRst};
+      }
+      prefetcher.add_input(request.input, nat::kNoSlot);
+    }
+    prefetcher.prefetch_inputs();
+    nat::RecordGroup records(executor);
+    nat::Route::Leg leg;
+    for (std::size_t index = 0; index < requests.size(); ++index)
+      records.add_request(requests[index], prefetcher.get_input(index), now, leg);
+    records.commit_records();
   }
 
   nat::Decision process(nat::Executor& executor, const packet::FlowInput& input, GroupTimeMs now) {
