@@ -2,6 +2,19 @@
 
 namespace ftnat::datapath {
 
+namespace {
+
+// The first touch decides the size of the page.
+void* prefault_region(const MemoryRegion& region) {
+  region.prefault(region.size());
+  return region.data();
+}
+
+}  // namespace
+
+HoldQueue::HoldQueue(std::size_t capacity)
+    : capacity_(capacity), arena_(prefault_region(page_), page_.size()) {}
+
 HeldFrame* HoldQueue::add_frame(std::uint64_t flow_hash) {
   if (get_frame_count() >= capacity_) return nullptr;
   ++added_count_;

@@ -8,7 +8,9 @@
 #pragma once
 
 #include <deque>
+#include <memory_resource>
 
+#include "base/memory.h"
 #include "base/ring_queue.h"
 #include "datapath/messages.h"
 #include "packet/parse.h"
@@ -79,7 +81,7 @@ class HoldQueue {
   static constexpr std::size_t kMaxOverflowBytes = std::size_t{32} << 20;
   static constexpr std::size_t kMinOverflowFrameBytes = 1024;
 
-  explicit HoldQueue(std::size_t capacity) : capacity_(capacity) {}
+  explicit HoldQueue(std::size_t capacity);
 
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   // Without the copies, which do not count toward the capacity.
@@ -195,11 +197,14 @@ class HoldQueue {
   std::uint64_t added_overflow_count_ = 0;
   std::uint64_t added_count_ = 0;                         // Without the copies.
   std::array<std::uint8_t, kBitmapBytes> bucket_bits_{};  // 1 for each bucket that is not empty.
-  std::deque<HeldFrame> frames_;                          // Grows to the most that were held at once.
+  // One huge page has the buckets and the first 6,000 frames, since the tables evict small ones from the TLB.
+  MemoryRegion page_{std::size_t{2} << 20};
+  std::pmr::monotonic_buffer_resource arena_;
+  std::pmr::deque<HeldFrame> frames_{&arena_};  // Grows to the most that were held at once.
   // Those from held_count_ on are the free frames, as a stack: the one freed last is still in the cache.
   std::vector<HeldFrame*> free_frames_;
   RingQueue<HeldFrame*> releasable_;
-  std::array<HeldFrame*, kBucketCount> buckets_{};
+  std::pmr::vector<HeldFrame*> buckets_{kBucketCount, &arena_};
 };
 
 [[gnu::always_inline]] inline HeldFrame* HoldQueue::allocate_frame(std::uint64_t flow_hash,

@@ -40,6 +40,10 @@ class SlotAllocator {
   std::uint32_t allocate(std::size_t writer, std::uint32_t limit, BatchIndex open_batch);
   // Follows the removal of the slot's row.
   void release(std::size_t writer, std::uint32_t slot);
+  // The line that release() writes.
+  [[nodiscard]] const void* locate_free_bit(std::uint32_t slot) const {
+    return &free_bits_[slot / kWordBits];
+  }
   // The slot that the writer's allocation is likely to return after `distance` others, or kNoSlot.
   [[nodiscard]] std::uint32_t peek(std::size_t writer, std::size_t distance) const;
 

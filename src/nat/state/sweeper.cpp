@@ -148,6 +148,7 @@ bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs no
     list.add_write(state_.subscribers.locate(candidate.subscriber));
     list.add_write(pool.blocks.locate(candidate.block));
     list.add_write(state_.mappings.locate(candidate.mapping_home));
+    list.add_write(state_.slots.locate_free_bit(due.slot));
     list.add_write(
         state_.flow_index.locate(state_.flow_index.compute_hash(connection.get_key(Side::kInside))));
     list.add_write(

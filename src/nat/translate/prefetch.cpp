@@ -32,8 +32,8 @@ namespace ftnat::nat {
 // A FIN or a RST can shorten the deadline.
 void TransactionPrefetcher::add_row_prefetches(const PreparedInput& input) {
   list_.add_write(state_.connections.locate(input.slot), input.slot != kNoSlot);
-  list_.add_write(state_.expiries.locate(input.slot),
-                  (input.flow->tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0);
+  state_.expiries.add_prefetches(input.slot, list_,
+                                 (input.flow->tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0);
 }
 
 void TransactionPrefetcher::add_lookup_prefetches(PreparedInput& input, std::size_t& opening_count) {
