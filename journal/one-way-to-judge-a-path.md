@@ -59,6 +59,8 @@ The first version let every node accept the virtual MACs. An independent tester 
 
 ## Costs and what is left
 
+These are the costs of the fixed rate. [Probes that yield](probes-that-yield.md) removed those of the load, congestion, the MTU, a router's limit and the dead gateway below.
+
 - The probes take 5.3 Mbit/s of a link instead of 3.6, and up to 11.7 without probe addresses. Peer probes at half the rate would miss the second for a loss of 5% in
   about 1 of 20 cases, by the Poisson distribution.
 - Without probe addresses, congestion of all three links at 15 Mbit/s moves an address in 13 of 30 seeds. The owner's path to the router passes one full queue, and a path between peers two.

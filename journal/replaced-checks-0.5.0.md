@@ -8,7 +8,7 @@ In the C++ tests it compared the test names and read the hunks that delete an as
 **Verdict.** The split between `.ci/run` and `.ci/full` keeps nearly every old assertion, and the deductions are gone. `.ci/run` alone is weaker than before, as intended.
 So the replacement is as strict only if `.ci/full` passes, and no run of it is on record. The probe redesign loosened several checks, and they have no equal in either script.
 
-Since then, the congestion test counts 30 seeds as an expected failure (12 move an address without probe addresses, 1 with them), and `.ci/full` runs `measure_routed.py`.
+Since then, [probes that yield](probes-that-yield.md) have restored the first seven checks below and the first four promises of the last table, and `.ci/full` runs `measure_routed.py`.
 
 ## Weaker in both scripts
 

@@ -3,7 +3,7 @@
 namespace ftnat::port {
 namespace {
 
-// A faulty path has lost at least kMinLostCount probes, and one in kMaxProbesPerLoss.
+// A faulty path has lost kMinLostCount probes more than one in kMaxProbesPerLoss.
 constexpr std::uint32_t kMinLostCount = 3;
 constexpr std::uint32_t kMaxProbesPerLoss = 200;
 constexpr std::uint32_t kMaxIdleDelayMs = 10;
@@ -22,12 +22,14 @@ constexpr MonotonicNs kMaxMeasurementGapNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kWorstFaultLifetimeNs = 2 * kSecondNs;
 
 bool is_lossy(const PathMeasurement& path) {
-  return path.lost_count >= kMinLostCount && path.lost_count * kMaxProbesPerLoss >= path.count_probes();
+  return path.lost_count >= kMinLostCount + path.count_probes() / kMaxProbesPerLoss;
 }
 
 bool has_more_loss(const PathMeasurement& path, const PathMeasurement& other) {
   constexpr std::uint64_t kChanceAnswerCount = 4;  // Behind a low rate limit, a few answers prove nothing.
-  constexpr std::uint64_t kChanceLossCount = 2;    // Nor do a few losses, if the other path has a queue too.
+  // Two full queues lose what their loads dictate, and neither has room for the other's traffic.
+  if (path.answered_count != 0 && std::min(path.delay_ms, other.delay_ms) > kMaxIdleDelayMs) return false;
+  constexpr std::uint64_t kChanceLossCount = 2;  // A few losses prove nothing if the other path has a queue.
   const std::uint64_t other_lost_count =
       other.lost_count + (other.delay_ms > kMaxIdleDelayMs ? kChanceLossCount : 0);
   return is_lossy(path) &&

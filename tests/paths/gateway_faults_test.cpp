@@ -170,6 +170,21 @@ TEST_P(TwoGateways, AStandbyThatLosesMostFramesTakesNoAddresses) {
   EXPECT_LT(segment.measure_disruption_ms(10'000), 1000);
 }
 
+TEST_P(TwoGateways, ASurvivorWhoseLinkFailsDoesNotYieldToTheDeadOwner) {
+  start_gateways();
+  segment.crash_member(owner);
+  segment.run_for(30 * kMillisecondNs);
+  segment.get_port(standby, Side::kOutside).rx.filters = {is_large_frame};
+  const Ipv4Address address{0x64400001};
+  for (int time_ms = 30; time_ms < 700; time_ms += 10) {
+    router.neighbours.erase(address);
+    inside.send_frame(router.port, build_arp_frame({kBroadcastMac, router.get_mac()},
+                                                   {true, router.get_mac(), {0x64400009}, {}, address}));
+    segment.run_for(10 * kMillisecondNs);
+    ASSERT_TRUE(router.neighbours.contains(address)) << time_ms;
+  }
+}
+
 TEST_P(TwoGateways, TheStandbyTakesOverBehindRoutersThatIgnoreArpProbes) {
   start_gateways();
   for (const Side side : {Side::kInside, Side::kOutside})
@@ -253,6 +268,26 @@ TEST_P(OnlyGateway, IsProtectedBehindARouterThatLimitsForwardedProbes) {
     segment.run_for(100 * kMillisecondNs);
     ASSERT_TRUE(segment.is_protected());
   }
+}
+
+TEST_P(OnlyGateway, IsProtectedBehindARouterThatLimitsAllProbes) {
+  segment.get_router(Side::kOutside).port.rx.filters = {outside.create_rate_limit(5, 10, is_forwarded_probe),
+                                                        is_echo_probe};
+  segment.start_member(0);
+  segment.run_for(20 * kSecondNs);
+  for (int index = 0; index < 600; ++index) {
+    segment.run_for(100 * kMillisecondNs);
+    ASSERT_TRUE(segment.is_protected()) << index;
+  }
+}
+
+TEST_P(OnlyGateway, NeedsAnAnswerToItsProbesOnlyIfItHasAProbeAddress) {
+  SimulatedRouter& router = segment.get_router(Side::kOutside);
+  router.port.rx.filters = {is_forwarded_probe, is_echo_probe};
+  EXPECT_EQ(segment.start_group(), !GetParam());
+  router.port.rx.filters = {is_any_frame};
+  segment.run_for(5 * kSecondNs);
+  EXPECT_THAT(segment.get_reason(0), testing::HasSubstr("does not answer ARP"));
 }
 
 TEST_P(OnlyGateway, IsJudgedByItsOtherSideIfOneHasNoRouter) {

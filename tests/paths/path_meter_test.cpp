@@ -12,8 +12,9 @@ namespace {
 // A meter, and a path whose faults a test sets.
 class MeteredPath {
  public:
-  explicit MeteredPath(std::uint64_t seed = 1, MonotonicNs interval_ns = PathMeter::kMinIntervalNs)
-      : random_(seed), meter(random_(), interval_ns) {}
+  explicit MeteredPath(std::uint64_t seed = 1, int stream_count = 1) : random_(seed), meter(random_()) {
+    meter.get_pacer().set_stream_count(stream_count);
+  }
 
   // Returns the worst impairment meanwhile.
   Impairment run_for_ms(int duration_ms) {
@@ -28,7 +29,9 @@ class MeteredPath {
         const double ratio =
             std::max(loss_ratio, PathMeter::is_full_size(*sequence) ? full_size_loss_ratio : 0);
         const MonotonicNs jitter_ns = convert_ms_to_ns(random_() % (max_jitter_ms + 1));
-        if (static_cast<double>(random_() % 1'000'000) >= ratio * 1e6)
+        if (lost_probe_count > 0 && PathMeter::is_full_size(*sequence)) {
+          --lost_probe_count;
+        } else if (static_cast<double>(random_() % 1'000'000) >= ratio * 1e6)
           answers_.emplace(now_ns + round_trip_ns + jitter_ns, *sequence);
       }
       if (time_ms % 10 == 0) worst = std::max(worst, get_impairment());
@@ -48,6 +51,7 @@ class MeteredPath {
   std::uint64_t max_jitter_ms = 0;
   double loss_ratio = 0;
   double full_size_loss_ratio = 0;
+  int lost_probe_count = 0;  // The next full-size ones.
   bool is_far_end_paused = false;
   std::uint32_t host_fault_count = 0;
   std::uint64_t last_sequence = 0;
@@ -69,41 +73,68 @@ TEST(PathMeter, IsUnmeasuredUntilAnAnswerOrTheTimeout) {
   EXPECT_TRUE(path.meter.measure_path().is_silent());
 }
 
-// The tunnel's queues share the probes of a path.
-TEST(PathMeter, FindsALossOfFivePercentOfTheFullSizeProbesWithin900Ms) {
-  for (const int queue_count : {1, 2, 4, 16}) {
-    int miss_count = 0;
-    for (int trial = 0; trial < 1000 / queue_count; ++trial) {
-      std::vector<MeteredPath> paths;
-      for (int index = 0; index < queue_count; ++index) {
-        paths.emplace_back(trial * queue_count + index, PathMeter::kMinIntervalNs * queue_count)
-            .run_for_ms(100);
-        paths.back().full_size_loss_ratio = 0.05;
-      }
-      PathMeasurement sum;
-      for (MeteredPath& path : paths) {
-        path.run_for_ms(900);
-        sum = combine_measurements(sum, path.meter.measure_path());
-      }
-      miss_count += find_impairment(sum) != Impairment::kLoss;
+// Whether the sum of queue_count paths is impaired at any time within duration_ms.
+bool run_trial(std::uint64_t seed, int queue_count, double MeteredPath::*fault, double loss_ratio,
+               int duration_ms) {
+  std::vector<MeteredPath> paths;
+  for (int index = 0; index < queue_count; ++index) {
+    paths.emplace_back(seed * queue_count + index, queue_count).run_for_ms(400);
+    paths.back().*fault = loss_ratio;
+  }
+  for (int time_ms = 0; time_ms < duration_ms; time_ms += 10) {
+    PathMeasurement sum;
+    for (MeteredPath& path : paths) {
+      path.run_for_ms(10);
+      sum = combine_measurements(sum, path.meter.measure_path());
     }
-    EXPECT_LE(miss_count, 1) << queue_count;
+    if (is_faulty(sum)) return true;
+  }
+  return false;
+}
+
+int count_detections(int trial_count, int queue_count, double MeteredPath::*fault, double loss_ratio,
+                     int duration_ms) {
+  int count = 0;
+  for (int trial = 0; trial < trial_count; ++trial)
+    count += run_trial(trial, queue_count, fault, loss_ratio, duration_ms);
+  return count;
+}
+
+TEST(PathMeter, FindsALossOfFivePercentOrMoreWithin800Ms) {
+  for (const double ratio : {0.05, 0.1, 0.3, 0.6, 0.8, 0.9, 1.0})
+    EXPECT_EQ(count_detections(1000, 1, &MeteredPath::full_size_loss_ratio, ratio, 800), 1000) << ratio;
+  for (const double ratio : {0.05, 0.1, 0.3, 0.6})
+    EXPECT_EQ(count_detections(1000, 1, &MeteredPath::loss_ratio, ratio, 800), 1000) << ratio;
+}
+
+TEST(PathMeter, TheTunnelsQueuesFindALossOfFivePercentTogether) {
+  for (const int queue_count : {2, 4, 16}) {
+    const int trial_count = 1000 / queue_count;
+    EXPECT_EQ(count_detections(trial_count, queue_count, &MeteredPath::full_size_loss_ratio, 0.05, 800),
+              trial_count)
+        << queue_count;
   }
 }
 
-TEST_F(PathMeterTest, SendsAtAFixedRate) {
-  for (const double loss_ratio : {0.0, 0.5, 1.0}) {
-    path.loss_ratio = loss_ratio;
-    const std::uint64_t sequence = path.last_sequence;
-    path.run_for_ms(10'000);
-    EXPECT_NEAR(static_cast<double>(path.last_sequence - sequence), 4000, 60);
-  }
+TEST(PathMeter, FindsALossOfOnePercentWithinTenSeconds) {
+  EXPECT_EQ(count_detections(100, 1, &MeteredPath::full_size_loss_ratio, 0.01, 10'000), 100);
+}
+
+TEST(PathMeter, ToleratesALossOfOneInAThousand) {
+  EXPECT_LE(count_detections(1000, 1, &MeteredPath::full_size_loss_ratio, 0.001, 10'000), 1);
+}
+
+TEST_F(PathMeterTest, ATestEndsAfterASingleLoss) {
+  path.full_size_count = 0;
+  path.lost_probe_count = 1;
+  EXPECT_EQ(path.run_for_ms(10'000), Impairment::kNone);
+  EXPECT_NEAR(path.full_size_count, 2640 + 180, 80);
 }
 
 TEST_F(PathMeterTest, SendsFewerFullSizeProbesIntoAStandingQueue) {
-  for (const auto& [round_trip_ms, expected_count] : {std::pair(30, 1000), std::pair(10, 3500)}) {
+  for (const auto& [round_trip_ms, expected_count] : {std::pair(30, 250), std::pair(10, 2640)}) {
     path.round_trip_ns = convert_ms_to_ns(round_trip_ms);
-    path.run_for_ms(200);
+    path.run_for_ms(500);
     path.full_size_count = 0;
     EXPECT_EQ(path.run_for_ms(10'000), Impairment::kNone);
     EXPECT_NEAR(path.full_size_count, expected_count, 60);
@@ -119,14 +150,14 @@ TEST_F(PathMeterTest, MeasuresTheLossRatio) {
 
 TEST_F(PathMeterTest, DetectsAnMtuLimitAndItsRepair) {
   path.full_size_loss_ratio = 1;
-  EXPECT_EQ(path.run_for_ms(270), Impairment::kMtu);
+  EXPECT_EQ(path.run_for_ms(200), Impairment::kMtu);
   path.run_for_ms(5000);
   EXPECT_EQ(path.get_impairment(), Impairment::kMtu);
   path.loss_ratio = 1;
   path.run_for_ms(300);
   EXPECT_TRUE(path.meter.measure_path().is_silent());
   path.loss_ratio = path.full_size_loss_ratio = 0;
-  path.run_for_ms(10);
+  path.run_for_ms(60);  // Until the next full-size probe.
   EXPECT_EQ(path.run_for_ms(2000), Impairment::kNone);
 }
 
@@ -151,7 +182,7 @@ TEST_F(PathMeterTest, AcceptsALongerRouteUpToHalfOfTheReadLease) {
 TEST_F(PathMeterTest, ToleratesDistanceReorderingAndRareLosses) {
   path.round_trip_ns = 60 * kMillisecondNs;
   path.max_jitter_ms = 10;
-  path.loss_ratio = 0.0005;
+  path.loss_ratio = 0.001;
   EXPECT_EQ(path.run_for_ms(300'000), Impairment::kNone);
 }
 
@@ -191,13 +222,16 @@ TEST_F(PathMeterTest, ASocketsDropsAreNoImpairment) {
 }
 
 TEST_F(PathMeterTest, IgnoresReplayedAndUnsolicitedAnswers) {
-  const std::uint64_t old_sequence = path.last_sequence - 1;
+  const std::uint64_t old_sequence = path.last_sequence - 32;
   path.loss_ratio = 1;
   for (int index = 0; index < 400; ++index) {
     path.run_for_ms(10);
-    for (const std::uint64_t sequence : {old_sequence, path.last_sequence + 1, std::uint64_t{1}})
+    for (const std::uint64_t sequence : {old_sequence, path.last_sequence + 32, std::uint64_t{1}})
       path.meter.handle_answer(sequence, 0, path.now_ns);
-    ASSERT_EQ(path.meter.measure_path().is_silent(), index >= 25) << index;
+    // The rounds are up to 15 ms apart.
+    if (index < 24 || index >= 28) {
+      ASSERT_EQ(path.meter.measure_path().is_silent(), index >= 28) << index;
+    }
   }
 }
 

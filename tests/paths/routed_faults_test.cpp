@@ -142,27 +142,101 @@ TEST_F(RoutedLinks, ARouterThatFailsOneKindOfProbeImpairsNoNodeAndHidesNoFault) 
   expect_demotion("loses packets");
 }
 
-TEST_F(RoutedLinks, ALimitOnAllProbesEndsTheProtectionAndCancelsOut) {
-  routers[0].port.rx.filters = {is_forwarded_probe, ethernet.create_rate_limit(100, 5, is_echo_probe)};
-  start_nodes();
-  run_for_ms(30'000);
-  for (const Node& node : nodes) {
-    EXPECT_EQ(node.impaired_ms, 30'000);
-    EXPECT_EQ(node.degraded_ms, 0);
+struct RouterPolicy {
+  std::string name;
+  std::function<std::vector<FrameFilter>(SimulatedSwitch& ethernet)> create_filters;
+  int mtu_detection_ms = 0;  // Of a low MTU toward the node. 0 if no large frame returns.
+
+  friend std::ostream& operator<<(std::ostream& stream, const RouterPolicy& policy) {
+    return stream << policy.name;
   }
-  nodes[0].port->rx.filters = {is_large_frame};
-  run_for_ms(600);  // The other paths are faulty too.
+};
+
+std::vector<RouterPolicy> list_router_policies() {
+  std::vector<RouterPolicy> policies = {{"filters_both",
+                                         [](SimulatedSwitch&) {
+                                           return std::vector<FrameFilter>{is_forwarded_probe, is_echo_probe};
+                                         }},
+                                        {"limits_both",
+                                         [](SimulatedSwitch& ethernet) {
+                                           return std::vector{
+                                               ethernet.create_rate_limit(150, 5, is_forwarded_probe),
+                                               ethernet.create_rate_limit(150, 5, is_echo_probe)};
+                                         },
+                                         900}};
+  // The three nodes share a limit. Each then needs twelve requests.
+  for (const auto& [rate, burst_size, mtu_detection_ms] :
+       {std::tuple(30, 5, 6000), std::tuple(50, 5, 2500), std::tuple(100, 5, 1500), std::tuple(150, 50, 900),
+        std::tuple(500, 100, 900)}) {
+    policies.push_back({"limits_echo_to_" + std::to_string(rate),
+                        [rate = rate, burst_size = burst_size](SimulatedSwitch& ethernet) {
+                          return std::vector<FrameFilter>{
+                              is_forwarded_probe,
+                              ethernet.create_rate_limit(rate, burst_size, is_echo_probe)};
+                        },
+                        mtu_detection_ms});
+  }
+  return policies;
+}
+
+class RestrictiveRouters : public RoutedLinks, public testing::WithParamInterface<RouterPolicy> {
+ protected:
+  void SetUp() override {
+    for (SimulatedRouter& router : routers) router.port.rx.filters = GetParam().create_filters(ethernet);
+    start_nodes();
+    run_for_ms(12'000);  // The probes find the limit.
+    for (Node& node : nodes) node.degraded_ms = node.impaired_ms = 0;
+  }
+};
+
+TEST_P(RestrictiveRouters, ImpairNoNode) {
+  run_for_ms(90'000);
+  for (const Node& node : nodes) EXPECT_EQ(node.impaired_ms + node.degraded_ms, 0);
+}
+
+TEST_P(RestrictiveRouters, HideNoPartialLoss) {
+  for (LinkDirection* direction : {&nodes[0].port->tx, &nodes[0].port->rx}) {
+    direction->filters = {ethernet.create_random_loss(0.2)};
+    expect_demotion("loses packets");
+    for (int index = 0; index < 100; ++index) {
+      run_for_ms(100);
+      ASSERT_TRUE(nodes[0].quality.is_degraded()) << index;
+    }
+    repair_link(*nodes[0].port);
+    run_for_ms(45'000);
+    EXPECT_EQ(nodes[0].quality.impairment, "");
+  }
+}
+
+TEST_P(RestrictiveRouters, HideNoLowMtu) {
+  if (GetParam().mtu_detection_ms == 0) {
+    nodes[0].port->tx.filters = {is_large_frame};
+  } else {
+    nodes[0].port->rx.filters = {is_large_frame};
+    run_for_ms(GetParam().mtu_detection_ms - 900);
+  }
   expect_demotion("MTU");
 }
 
-// The limit drops more probes than the link, so no other path is measurably better.
-TEST_F(RoutedLinks, ExpectedFailureALimitOnAllProbesHidesAPartialLoss) {
-  for (SimulatedRouter& router : routers)
-    router.port.rx.filters = {is_forwarded_probe, ethernet.create_rate_limit(50, 5, is_echo_probe)};
+INSTANTIATE_TEST_SUITE_P(, RestrictiveRouters, testing::ValuesIn(list_router_policies()),
+                         testing::PrintToStringParamName());
+
+TEST_F(RoutedLinks, EchoRequestsAloneFindALossOfFivePercentWithinASecond) {
+  for (SimulatedRouter& router : routers) router.port.rx.filters = {is_forwarded_probe};
   start_nodes();
-  nodes[0].port->tx.filters = {ethernet.create_random_loss(0.2)};
-  run_for_ms(5000);
-  EXPECT_EQ(nodes[0].degraded_ms, 0);
+  for (int trial = 0; trial < 10; ++trial) {
+    nodes[0].port->rx.filters = {ethernet.create_random_loss(0.05, is_large_frame)};
+    expect_demotion("loses packets");
+    repair_link(*nodes[0].port);
+    run_for_ms(14'000);
+  }
+}
+
+TEST_F(RoutedLinks, ANewFilterOfAllProbesEndsTheProtectionOnlyForSomeSeconds) {
+  start_nodes();
+  for (SimulatedRouter& router : routers) router.port.rx.filters = {is_forwarded_probe, is_echo_probe};
+  run_for_ms(13'000);
+  for (const Node& node : nodes) EXPECT_EQ(node.quality.impairment, "");
 }
 
 TEST_F(RoutedLinks, ARoutersCrashAndReturnImpairNoNode) {

@@ -108,26 +108,61 @@ TEST_P(SegmentNodes, PausesAndRestartsImpairNoLink) {
   EXPECT_TRUE(segment.is_protected());
 }
 
-// No seed should move an address. The limits are today's counts, so that they can only fall.
-TEST_P(SegmentNodes, ExpectedFailureCongestionOfAllLinksCanMoveAnAddress) {
-  int moving_seed_count = 0;
+// Each node has 14.5 Mbit/s of traffic, and 1.2 of heartbeats.
+void expect_no_move_in_congestion(bool has_probe_addresses, std::int64_t bits_per_second,
+                                  const std::string& reason) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
-    SimulatedSegment spread(
-        {.has_probe_addresses = GetParam(), .is_spread = true, .packets_per_second = 3600, .seed = seed});
+    SimulatedSegment spread({.has_probe_addresses = has_probe_addresses,
+                             .is_spread = true,
+                             .packets_per_second = 3600,
+                             .seed = seed});
     ASSERT_TRUE(spread.start_group());
     for (NodeIndex node = 0; node < kGroupSize; ++node)
-      spread.get_port(node, Side::kInside).rx = {.bits_per_second = 15'000'000,
+      spread.get_port(node, Side::kInside).rx = {.bits_per_second = bits_per_second,
                                                  .max_queue_ns = 30 * kMillisecondNs};
     spread.run_for(5 * kSecondNs);
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
-      EXPECT_THAT(spread.get_reason(node), testing::HasSubstr("the inside link")) << seed;
+      EXPECT_THAT(spread.get_reason(node), testing::HasSubstr(reason)) << seed;
       repair_link(spread.get_port(node, Side::kInside));
     }
     spread.run_for(4 * kSecondNs);
     EXPECT_TRUE(spread.is_protected()) << seed;
-    moving_seed_count += spread.get_move_count() + spread.get_handover_count() != 0;
+    EXPECT_EQ(spread.get_move_count() + spread.get_handover_count(), 0) << seed;
   }
-  EXPECT_LE(moving_seed_count, GetParam() ? 1 : 12);
+}
+
+TEST_P(SegmentNodes, CongestionOfAllLinksIsReportedAndMovesNoAddress) {
+  expect_no_move_in_congestion(GetParam(), 13'500'000, "the inside link");
+}
+
+// The few probes that enter the queues find this loss of 3% at different times.
+TEST_P(SegmentNodes, SlightCongestionOfAllLinksMovesNoAddress) {
+  expect_no_move_in_congestion(GetParam(), 15'000'000, "");
+}
+
+TEST_P(SegmentNodes, ALowMtuMovesTheTrafficWithin250Ms) {
+  ASSERT_TRUE(segment.start_group());
+  segment.get_port(0, Side::kInside).rx.filters = {is_large_frame};
+  EXPECT_LE(segment.measure_disruption_ms(2000), 250);
+}
+
+TEST_P(SegmentNodes, NeedNoIpv4BetweenTheNodes) {
+  const auto filter_ip = [&](const SwitchPort& source, const SwitchPort& destination, const auto& frame) {
+    return &source != &router.port && &destination != &router.port && is_ip_frame(frame);
+  };
+  inside.filter_between_ports = filter_ip;
+  ASSERT_TRUE(segment.start_group());
+  // The filter is removed, and added to the running group.
+  inside.filter_between_ports = {};
+  segment.run_for(kSecondNs);
+  inside.filter_between_ports = filter_ip;
+  EXPECT_EQ(segment.measure_disruption_ms(4000), 0);
+  EXPECT_TRUE(segment.is_protected());
+  segment.crash_member(2);
+  EXPECT_EQ(segment.measure_disruption_ms(3000), 0);
+  EXPECT_EQ(segment.get_reason(0) + segment.get_reason(1), "");
+  segment.get_port(segment.get_owner(), Side::kInside).rx.filters = {inside.create_random_loss(0.2)};
+  EXPECT_LT(segment.measure_disruption_ms(3000), 1000);
 }
 
 TEST_P(SegmentNodes, AShortOutageOfTheRouterMovesNothing) {
@@ -158,10 +193,10 @@ TEST_P(SegmentNodes, AnIdleLinkHasTheDocumentedProbeLoad) {
   for (NodeIndex node = 0; node < kGroupSize; ++node) segment.start_member(node);
   segment.run_for(kSecondNs);
   LinkDirection& link = segment.get_port(0, Side::kInside).tx;
-  link.byte_count = 0;
-  segment.run_for(kSecondNs);
-  // The heartbeats add 1.2 Mbit/s.
-  EXPECT_NEAR(static_cast<double>(link.byte_count) * 8 / 1e6 - 1.2, GetParam() ? 5.3 : 11.7, 0.4);
+  link.ip_byte_count = 0;
+  segment.run_for(10 * kSecondNs);
+  EXPECT_THAT(static_cast<double>(link.ip_byte_count) * 8 / 1e7,
+              testing::AllOf(testing::Ge(3.1), testing::Le(3.6)));
 }
 
 TEST_P(SegmentNodes, ARouterWithConflictDetectionGetsItsAddressAfterARestart) {
@@ -215,19 +250,6 @@ TEST(SegmentProbeAddresses, TwoFaultyLinksLeaveTheTrafficToTheThird) {
   for (const NodeIndex node : {0, 1}) segment.get_port(node, Side::kInside).rx.filters = {is_large_frame};
   EXPECT_LT(segment.measure_disruption_ms(8000), 1000);
   EXPECT_EQ(segment.get_owner(), 2);
-}
-
-TEST(SegmentProbeAddresses, NeedNoIpv4BetweenTheNodes) {
-  SimulatedSegment segment({});
-  const SwitchPort& router_port = segment.get_router(Side::kInside).port;
-  segment.get_switch(Side::kInside).filter_between_ports =
-      [&](const SwitchPort& source, const SwitchPort& destination, const auto& frame) {
-        return &source != &router_port && &destination != &router_port && is_ip_frame(frame);
-      };
-  ASSERT_TRUE(segment.start_group());
-  segment.crash_member(2);
-  EXPECT_EQ(segment.measure_disruption_ms(3000), 0);
-  EXPECT_EQ(segment.get_reason(0) + segment.get_reason(1), "");
 }
 
 TEST(SegmentProbeAddresses, BehindARouterThatAnswersNoProbeTheGroupForwardsUnprotected) {

@@ -73,7 +73,7 @@ FrameFilter SimulatedSwitch::create_rate_limit(double frames_per_second, double 
 void SimulatedSwitch::pass_link(LinkDirection& direction, FrameBytes frame,
                                 std::function<void(const FrameBytes&)> deliver_frame) {
   const port::EthernetFrame parsed = port::parse_ethernet(frame).value();
-  direction.byte_count += frame.size();
+  if (is_ip_frame(parsed)) direction.ip_byte_count += frame.size();
   for (const FrameFilter& should_drop : direction.filters) {
     if (should_drop(parsed)) return;
   }

@@ -30,7 +30,7 @@ struct LinkDirection {
   MonotonicNs max_queue_ns = kSecondNs;
   FrameFilter is_throttled = is_any_frame;
   MonotonicNs queue_end_ns = 0;
-  std::uint64_t byte_count = 0;  // Offered.
+  std::uint64_t ip_byte_count = 0;  // Of the offered frames with IPv4.
 };
 
 struct SwitchPort {

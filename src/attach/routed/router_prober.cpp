@@ -3,6 +3,7 @@
 namespace ftnat::attach {
 namespace {
 
+constexpr MonotonicNs kStepIntervalNs = 2500 * kMicrosecondNs;  // An answer waits this long at most.
 constexpr MonotonicNs kRouterUpdateIntervalNs = 10 * kMillisecondNs;
 // A path outlives its router's routes, so that it counts the interruptions of a link that keeps ending its
 // session.
@@ -20,6 +21,7 @@ RouterProber::RouterProber(const port::Interface& interface, RouterLister list_r
       random_(std::move(random)),
       own_addresses_(interface.addresses),
       link_(open_link(interface, FrameClass::kProbes)),
+      arp_link_(open_link(interface, FrameClass::kOther)),
       sender_(interface, {}, *link_) {}
 
 MonotonicNs RouterProber::step(MonotonicNs now_ns) {
@@ -29,21 +31,28 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
     update_routers(now_ns);
     measurement_.set(measure_link(now_ns));
   }
-  MonotonicNs next_step_ns = next_update_ns_;
   for (auto& [address, router] : routers_) {
     // The one with the longest common prefix is in the router's subnet.
     const auto own_address = std::ranges::min_element(
         own_addresses_, {}, [value = address.value](Ipv4Address own) { return own.value ^ value; });
     if (own_address == own_addresses_.end() || now_ns >= router.route_ns + kDelayTestDurationNs) continue;
-    next_step_ns = std::min(next_step_ns, router.path.send_due_probes(sender_, router.addresses, *own_address,
-                                                                      mtu_.get(), now_ns));
+    router.path.send_due_probes(sender_, router.addresses, *own_address, mtu_.get(), now_ns);
   }
   progress_count_.add();
-  return std::max(next_step_ns, now_ns + port::PathMeter::kMinIntervalNs);
+  return now_ns + kStepIntervalNs;
 }
 
 void RouterProber::receive_answers(MonotonicNs now_ns) {
-  constexpr int kMaxFrameCount = 2048;  // More than the socket holds.
+  constexpr int kMaxFrameCount = 2048;  // More than the socket of the probes holds.
+  for (int index = 0; index < kMaxFrameCount; ++index) {
+    const std::optional<port::EthernetFrame> frame = arp_link_->receive();
+    if (!frame) break;
+    const std::optional<ArpPacket> packet = parse_arp(*frame);
+    if (!packet || packet->is_request || frame->header.destination != sender_.create_header({}).source)
+      continue;
+    if (const auto router = routers_.find(packet->sender_address); router != routers_.end())
+      router->second.path.handle_arp_reply(arp_link_->count_drops(), now_ns);
+  }
   for (int index = 0; index < kMaxFrameCount; ++index) {
     const std::optional<port::EthernetFrame> frame = link_->receive();
     if (!frame) return;
@@ -56,13 +65,11 @@ void RouterProber::receive_answers(MonotonicNs now_ns) {
 
 void RouterProber::update_routers(MonotonicNs now_ns) {
   const std::vector<RouterAddresses> routers = list_routers_();
-  // The sum of several paths has enough probes.
-  const MonotonicNs interval_ns = port::PathMeter::kMinIntervalNs * (routers.size() > 1 ? 2 : 1);
   for (const RouterAddresses& addresses : routers) {
     auto entry = routers_.find(addresses.address);
     if (entry == routers_.end())
-      entry = routers_.emplace(addresses.address, Router{RouterPath(random_)}).first;
-    entry->second.path.set_interval(interval_ns);
+      entry = routers_.emplace(addresses.address, Router{RouterPath(random_, true)}).first;
+    entry->second.path.set_stream_count(routers.size());
     entry->second.addresses = addresses;
     entry->second.route_ns = now_ns;
   }

@@ -44,6 +44,7 @@ class RouterProber final : public Task {
   const RandomSource random_;
   const std::vector<Ipv4Address> own_addresses_;
   const std::unique_ptr<ControlLink> link_;
+  const std::unique_ptr<ControlLink> arp_link_;  // Only receives.
   PaddedFrameSender sender_;
   std::map<Ipv4Address, Router> routers_;
   MonotonicNs next_update_ns_ = 0;

@@ -46,9 +46,11 @@ enum class RouterVerdict : std::uint8_t { kUnknown, kIntact, kFaulty, kSuspected
 struct SegmentHeartbeat {
   ProbeHeader header{};
   Health health = Health::kWithdrawn;
-  std::uint8_t claim_mask = 0;                             // Bit i: the sender claims the group's address i.
-  std::uint8_t side = 0;                                   // The index of the sender's Side.
-  RouterVerdict router_verdict = RouterVerdict::kUnknown;  // On this side.
+  std::uint8_t claim_mask = 0;              // Bit i: the sender claims the group's address i.
+  std::uint8_t side : 4 = 0;                // The index of the sender's Side.
+  std::uint8_t has_undecided_loss : 2 = 0;  // These two are LinkProber's, on this side.
+  std::uint8_t uses_ip_probes : 2 = 0;
+  RouterVerdict router_verdict = RouterVerdict::kUnknown;          // On this side.
   std::array<std::uint32_t, kGroupSize> steering_packet_counts{};  // By address. See Segment.
   std::uint32_t spread_hash = 0;  // With SteeringMode::kSpread, of the group's addresses. Otherwise 0.
   NeighbourEntry neighbour;

@@ -48,7 +48,7 @@ PathMeasurement LinkEstimator::estimate_link(const PathMeasurement& router_path,
       (!router_path.is_measured() && has_verdict(RouterVerdict::kFaulty)))
     is_router_faulty_ = true;
   // A few probes fit into the burst of a rate limit.
-  constexpr std::uint32_t kMinIntactProbeCount = 80;
+  constexpr std::uint32_t kMinIntactProbeCount = 40;
   is_router_proven_ = is_router_path_intact && router_path.answered_count >= kMinIntactProbeCount;
   if (is_router_proven_ || has_verdict(RouterVerdict::kIntact))
     is_router_faulty_ = is_router_suspected_ = false;

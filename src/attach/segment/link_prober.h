@@ -3,6 +3,9 @@
 //
 // With a probe address and a router, the link's measurement is that of its RouterPath. Otherwise it probes
 // its peers, and as the owner of the group's address the router too: see LinkEstimator.
+//
+// A kind of probe that the network is not known to pass says nothing about one link. So the peers' probes are
+// IPv4 packets only while those pass between any two peers, and otherwise have kEtherTypeProbe.
 #pragma once
 
 #include "attach/segment/link_estimator.h"
@@ -30,7 +33,9 @@ class LinkProber {
   void send_due_probes(const std::optional<RouterAddresses>& router, bool is_owner, MonotonicNs now_ns);
 
   [[nodiscard]] const PathMeasurement& get_measurement() const { return measurement_; }
-  // These two are for the SegmentHeartbeat.
+  // These four are for the SegmentHeartbeat.
+  [[nodiscard]] bool has_undecided_loss() const;
+  [[nodiscard]] bool uses_ip_probes() const { return uses_ip_probes_; }
   [[nodiscard]] RouterVerdict get_router_verdict() const { return estimator_.get_router_verdict(); }
   [[nodiscard]] const std::array<PathMeasurement, kGroupSize>& get_peer_paths() const { return peer_paths_; }
 
@@ -40,15 +45,22 @@ class LinkProber {
     std::uint64_t session_id = 0;
     MonotonicNs expiry_ns = 0;
     std::optional<port::PathMeter> meter;
+    bool is_probed = false;        // It then has a meter.
     PathMeasurement reverse_path;  // Its own measurement of the path.
     PathMeasurement link;
     RouterVerdict router_verdict = RouterVerdict::kUnknown;
+    bool has_undecided_loss = false;
+    bool uses_ip_probes = false;
+    bool is_third_path_silent = false;  // Its path to the other peer.
   };
 
   void probe_router(const std::optional<RouterAddresses>& router, std::optional<Ipv4Address> source,
-                    MonotonicNs interval_ns, MonotonicNs now_ns);
+                    MonotonicNs now_ns);
+  void probe_peer(Peer& peer, MonotonicNs now_ns);
+  void check_for_ip_filter();
+  [[nodiscard]] bool has_nothing_to_probe();
   void send_peer_probe(const port::MacAddress& destination, std::uint8_t operation, std::uint64_t sequence,
-                       std::size_t packet_bytes, MonotonicNs now_ns);
+                       std::size_t packet_bytes, bool is_ip, MonotonicNs now_ns);
   PathMeasurement measure_link(MonotonicNs now_ns);
 
   const std::uint8_t group_id_;
@@ -56,9 +68,9 @@ class LinkProber {
   const std::uint8_t self_;
   const Ipv4Address group_address_;
   const std::optional<Ipv4Address> probe_address_;
-  // A group's only gateway on a side without a router has nothing to probe, and no configuration can change
-  // that. Reporting it as unmeasured would hide every other loss of protection, so it counts as intact.
-  const bool is_exempt_;
+  const std::string interface_name_;
+  const bool is_single_gateway_;
+  const bool has_router_;
   const peer::SharedKey key_;
   const ControlLink& link_;
   const RandomSource random_;
@@ -66,6 +78,9 @@ class LinkProber {
   Relaxed<std::uint16_t> mtu_;
   std::array<Peer, kGroupSize> peers_;
   std::optional<RouterPath> router_path_;
+  bool has_router_answer_ = false;  // To an IPv4 probe, ever.
+  bool has_logged_exemption_ = false;
+  bool uses_ip_probes_ = false;
   LinkEstimator estimator_;
   port::PauseCounter pause_counter_;
   MonotonicNs next_measurement_ns_ = 0;

@@ -83,9 +83,9 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
     const bool has_faulty_link =
         std::ranges::any_of(quality_.report, port::is_faulty) || !vlan_hold_down_.get_impairment().empty();
     for (ForwarderState& state : states) {
-      // Its own link may have lost the late heartbeats, and no peer network says so. It waits until the other
-      // gateway is absent.
-      if (has_faulty_link) state.is_suspected = state == port::kAbsentForwarder;
+      // Its own link may have lost the late heartbeats, and no peer network says so. So it begins no claim
+      // until the other gateway is absent. It keeps one until it hears that gateway, which may be dead.
+      if (has_faulty_link && claim_mask_ == 0) state.is_suspected = state == port::kAbsentForwarder;
       // The epoch that a gateway has seen does not rank it.
       if (has_other_gateways_ && state != port::kAbsentForwarder)
         state.primary_epoch = heartbeat.nodes[self_].primary_epoch;

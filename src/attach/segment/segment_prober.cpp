@@ -113,6 +113,8 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
     heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
   heartbeat.neighbour = segment_.get_recent_neighbours().get_next_entry();
   heartbeat.router_verdict = link_prober_.get_router_verdict();
+  heartbeat.has_undecided_loss = link_prober_.has_undecided_loss();
+  heartbeat.uses_ip_probes = link_prober_.uses_ip_probes();
   heartbeat.peer_paths = link_prober_.get_peer_paths();
   heartbeat.side = to_index(side_);
   replay_filter_.stamp_heartbeat(heartbeat, now_ns);

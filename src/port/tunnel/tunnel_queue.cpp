@@ -32,7 +32,7 @@ QueueConnection::QueueConnection(const HostPort& gateway, const TunnelOptions& o
                                  PortQueue& buffers)
     : self_(self),
       encrypt_frames_(options.encrypt_frames),
-      probe_interval_ns_(PathMeter::kMinIntervalNs * static_cast<std::int64_t>(options.queue_count)),
+      queue_count_(options.queue_count),
       socket_(gateway, buffers, std::bind_front(&QueueConnection::accept_datagram, this)) {}
 
 void QueueConnection::set_path(const DataPath& path) {
@@ -46,7 +46,7 @@ void QueueConnection::run_probe(MonotonicNs now_ns) {
   update_channel();
   if (!channel_ || now_ns < meter_.get_next_probe_ns()) return;
   if (!std::exchange(is_probe_pending_, true)) silence_.restart(now_ns);
-  silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * PathMeter::kMaxIntervalNs)
+  silence_ns_.set(was_answered_ ? silence_.advance_to(now_ns, 2 * ProbePacer::kIntervalNs)
                                 : kNeverAnsweredNs);
   was_suspended_.set(suspension_.was_suspended(now_ns));
   has_new_clock_.set(now_ns < new_clock_end_ns_);
@@ -79,7 +79,8 @@ void QueueConnection::update_channel() {
   channel_ = std::move(next_channel_);
   if (clock_.has_sample()) previous_clock_ = std::exchange(clock_, {});
   acknowledged_sequence_ = 0;
-  meter_ = PathMeter(generate_random_word(), probe_interval_ns_);
+  meter_ = PathMeter(generate_random_word());
+  meter_.get_pacer().set_stream_count(queue_count_);
 }
 
 // A gateway's new or rebooted machine looks like this node's suspension. Every node sees it, so it must not

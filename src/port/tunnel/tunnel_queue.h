@@ -66,7 +66,7 @@ class QueueConnection {
 
   const std::uint16_t self_;
   const bool encrypt_frames_;
-  const MonotonicNs probe_interval_ns_;  // The queues share the probes of the path.
+  const std::size_t queue_count_;  // The queues share the probes of the path.
   DataSocket socket_;
   std::unique_ptr<DataChannel> channel_;
   GatewayClock clock_;
@@ -78,7 +78,7 @@ class QueueConnection {
   std::uint32_t acknowledged_sequence_ = 0;
   bool was_answered_ = false;
   bool is_probe_pending_ = false;
-  PathMeter meter_{0, probe_interval_ns_};
+  PathMeter meter_{0};
   Relaxed<PathMeasurement> measurement_;
   SilenceTimer silence_;
   Relaxed<MonotonicNs> silence_ns_;
