@@ -26,7 +26,7 @@ std::string format_bench_shards(const BenchOptions& options, const FleetBenchOpt
   const std::uint32_t shard_count = fleet_options.printed_shard_count;
   const std::uint64_t external_count = workload.nat.external_address_count;
   config::Config defaults = build_workload_config(workload, plan.traffic);
-  defaults.layout.inside_prefixes.clear();
+  defaults.nat.inside_prefixes.clear();
   defaults.nat.external_prefixes.clear();
   config::TomlDocument document;
   config::bind_nat_keys(document.get_root(), defaults.layout, defaults.nat);

@@ -29,7 +29,7 @@ void throw_if_stopped(std::uint32_t wait_ms) {
 // Moves the plan to the shard's addresses, and checks that the shard is configured for it.
 TrafficPlan fit_plan(TrafficPlan plan, const fleet::Fleet& fleet, const std::string& shard) {
   const config::Config& config = fleet::get_shard(fleet, shard).config;
-  plan.traffic.addresses.first_subscriber = config.layout.inside_prefixes.front().address;
+  plan.traffic.addresses.first_subscriber = config.nat.inside_prefixes.front().address;
   plan.traffic.addresses.first_external = config.nat.external_prefixes.front().address;
   plan.workload.seed += plan.traffic.addresses.first_external.value;
   plan.workload.nat.worker_count = config.datapath.worker_count;

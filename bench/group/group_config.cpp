@@ -71,13 +71,12 @@ std::vector<Ipv4Prefix> cover_addresses(Ipv4Address first, std::uint32_t count) 
 config::Config build_workload_config(const Workload& workload, const TrafficOptions& traffic) {
   const WorkloadNat& nat = workload.nat;
   config::Config config{.path = kConfigFileName};
-  config.layout = {
-      .inside_prefixes = cover_addresses(traffic.addresses.first_subscriber, workload.subscriber_count),
-      .port_block_size = nat.port_block_size,
-      .max_connections = static_cast<std::uint32_t>(
-          std::min<std::uint64_t>(estimate_table_entries(workload, traffic), nat::kMaxConnectionCount)),
-      .filtering = convert_filtering(nat.filtering)};
+  config.layout.max_connections = static_cast<std::uint32_t>(
+      std::min<std::uint64_t>(estimate_table_entries(workload, traffic), nat::kMaxConnectionCount));
   config.nat.max_connections = config.layout.max_connections;
+  config.nat.inside_prefixes = cover_addresses(traffic.addresses.first_subscriber, workload.subscriber_count);
+  config.nat.port_block_size = nat.port_block_size;
+  config.nat.filtering = convert_filtering(nat.filtering);
   config.nat.external_prefixes =
       cover_addresses(traffic.addresses.first_external, nat.external_address_count);
   config.nat.max_ports_per_subscriber = nat.max_ports_per_subscriber;

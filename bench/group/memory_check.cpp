@@ -38,7 +38,7 @@ std::uint64_t get_available_memory_bytes() {
 
 std::uint64_t estimate_node_bytes(const config::Config& config) {
   std::uint64_t size_bytes = kNodeBaseBytes + kNodeBytesPerEntry * config.layout.max_connections;
-  for (const Ipv4Prefix& prefix : config.layout.inside_prefixes) {
+  for (const Ipv4Prefix& prefix : config.nat.inside_prefixes) {
     size_bytes += kBytesPerSubscriber * prefix.get_address_count();
   }
   return size_bytes + (std::uint64_t{config.replication.log_buffer_mb} << 20);

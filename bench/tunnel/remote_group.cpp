@@ -31,7 +31,7 @@ void check_workload_config(const config::Config& config, const TrafficPlan& plan
   };
   check_key("datapath.port", config.datapath.port == config::PortKind::kTunnel);
   check_key("nat.max_connections", config.layout.max_connections >= expected.layout.max_connections);
-  check_key("nat.inside_prefixes", config.layout.inside_prefixes == expected.layout.inside_prefixes);
+  check_key("nat.inside_prefixes", config.nat.inside_prefixes == expected.nat.inside_prefixes);
   check_key("nat.external_prefixes", config.nat.external_prefixes == expected.nat.external_prefixes);
 }
 

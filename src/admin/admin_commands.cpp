@@ -205,8 +205,7 @@ std::shared_ptr<const nat::Policy> AdminCommands::apply_settings(
       return policy;
     }
     if (request.contains("expected_settings_digest") && policy->get_settings() != settings)
-      check_expected_digest(
-          request, config::compute_settings_digest(node_.get_config().layout, policy->get_settings()));
+      check_expected_digest(request, config::compute_settings_digest(policy->get_settings()));
     announce_added_prefixes(node_, forwarder_, policy->get_settings(), settings);
     wait_for_static_endpoints(node_, policy->get_settings(), settings);
   } catch (const NotPrimaryError&) {
@@ -304,8 +303,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     requirements.erase("file_checksum");  // Each agent writes its own file.
   if (request.value("should_forward", false) || request.contains("file_version"))
     reply["peers"] = reload_check_.check_peers(forwarder_, peer_limits_, next.nodes, requirements);
-  if (!request.contains("file_version"))
-    reply["warnings"] = config::find_rule_warnings(next.layout, next.nat);
+  if (!request.contains("file_version")) reply["warnings"] = config::find_warnings(next);
   if (is_dry_run) {
     reload_lock.unlock();
     reply.update(forward_comparison(request, text, reply["settings_digest"]));

@@ -2,7 +2,7 @@
 #include "admin/admin_commands.h"
 #include "config/nat_config.h"
 #include "config/settings_changes.h"
-#include "nat/policy/policy_change.h"
+#include "nat/policy/table_demand.h"
 
 namespace ftnat::admin {
 namespace {
@@ -38,17 +38,16 @@ nlohmann::json AdminCommands::show_config(const AdminLineSink& write_line) {
     write_line(format_admin_line({{"text", text.substr(start, end - start)}}));
   }
   return {{"node", running.nodes[node_.get_index()].name},
-          {"settings_digest", config::compute_settings_digest(running.layout, running.nat)}};
+          {"settings_digest", config::compute_settings_digest(running.nat)}};
 }
 
 nlohmann::json AdminCommands::compare_settings(const nlohmann::json& request) {
   const std::scoped_lock reload_lock(reload_mutex_);
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
   const auto policy = read_committed_policy(node_);
-  nat::Policy::check_address_count(next.layout, nat::count_unretired_addresses(policy.get(), next.nat));
+  nat::measure_table_demand(policy.get(), next.nat);  // A dry run reports its errors too.
   nlohmann::json reply = describe_changes(policy->get_settings(), next.nat);
-  reply["previous_settings_digest"] =
-      config::compute_settings_digest(node_.get_config().layout, policy->get_settings());
+  reply["previous_settings_digest"] = config::compute_settings_digest(policy->get_settings());
   return reply;
 }
 

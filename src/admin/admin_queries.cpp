@@ -25,11 +25,12 @@ double get_seconds_until(GroupTimeMs time_ms, GroupTimeMs now) {
 
 nlohmann::json describe_block(const nat::PortPool& pool, const nat::Policy& policy, std::uint32_t block,
                               const nat::BlockRow& row, GroupTimeMs now) {
-  const std::uint16_t used_port_count = pool.count_bound_ports(block);
+  const nat::BlockLayout& blocks = policy.get_blocks();
+  const std::uint16_t used_port_count = pool.count_bound_ports(blocks, block);
   nlohmann::json description = {
-      {"external_address", to_string(policy.get_address(pool.get_address_index(block)))},
-      {"first_port", pool.get_first_port(block)},
-      {"last_port", pool.get_first_port(block) + pool.get_block_size() - 1},
+      {"external_address", to_string(policy.get_address(blocks.get_address_index(block)))},
+      {"first_port", blocks.get_first_port(block)},
+      {"last_port", blocks.get_last_port(block)},
       {"used_ports", used_port_count}};
   if (used_port_count == 0 && !pool.is_spare(block))
     description["released_in_s"] = get_seconds_until(row.quarantine_end_tick * nat::kTickMs, now);
@@ -93,14 +94,27 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
   const std::optional<std::uint32_t> index = policy.get_numbering().find_index(address);
   if (!index) throw InputError(fmt::format("{} is not in nat.inside_prefixes", to_string(address)));
   const nat::SubscriberUsage& usage = state.subscribers.get_derived(*index);
-  const nat::NatSettings& settings = policy.get_settings();
+  const nat::ClassPolicy& subscriber_class = policy.find_class(*index);
   QueryResult<nlohmann::json> result{{{"address", to_string(address)},
+                                      {"is_draining", subscriber_class.is_removed()},
                                       {"connections", usage.connection_count.get()},
-                                      {"max_connections", settings.max_connections_per_subscriber},
+                                      {"max_connections", subscriber_class.quota.max_connections},
                                       {"ports", usage.port_count.get()},
-                                      {"max_ports", settings.max_ports_per_subscriber},
+                                      {"max_ports", subscriber_class.quota.max_ports},
                                       {"blocks", nlohmann::json::array()},
                                       {"spare_blocks", nlohmann::json::array()}}};
+  if (!subscriber_class.is_removed()) {
+    result.value["class"] = policy.get_class_name(subscriber_class.index);
+    result.value["pool"] = policy.get_pool_name(subscriber_class.pool);
+  }
+  for (const auto protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
+    const nat::Quota& quota = subscriber_class.get_quota(protocol);
+    result.value["protocols"][std::string(packet::get_name(protocol))] = {
+        {"connections", usage.verified_count.get(protocol)},
+        {"max_connections", quota.max_connections},
+        {"ports", usage.port_count.get(protocol)},
+        {"max_ports", quota.max_ports}};
+  }
   for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
     const nat::CounterRow counter = state.counters.load(nat::get_traffic_counter(*index, side));
     result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
@@ -108,11 +122,11 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
   // The subscriber's BlockTree needs its lock, so this scans the pool. A later policy may reuse a retired
   // index.
   const nat::PortPool& pool = state.pool;
-  const std::uint32_t block_count = policy.get_address_count() * pool.get_blocks_per_address();
-  for (std::uint32_t block = 0; block < block_count && usage.block_count.get() != 0; ++block) {
+  const std::uint32_t block_count = policy.get_blocks().get_block_count();
+  for (std::uint32_t block = 0; block < block_count && usage.root_block.get() != nat::kNoIndex; ++block) {
     const nat::BlockRow row = pool.blocks.load(block).row;
     if (row.owner == *index + 1 &&
-        policy.get_address_state(pool.get_address_index(block)) != nat::AddressState::kRetired)
+        policy.get_address_state(policy.get_blocks().get_address_index(block)) != nat::AddressState::kRetired)
       result.value[pool.is_spare(block) ? "spare_blocks" : "blocks"].push_back(
           describe_block(pool, policy, block, row, now));
   }
@@ -121,37 +135,49 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
 }
 
 metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now) {
-  std::uint64_t active_count = 0;
-  std::uint64_t draining_count = 0;
-  std::uint64_t used_block_count = 0;
-  std::uint64_t spare_block_count = 0;
-  std::uint64_t draining_block_count = 0;
+  const bool is_in_quarantine = policy.get_recovery().is_active(now);
+  metrics::PoolStatus status;
+  status.recovery_quarantine_s = get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now);
+  for (std::size_t pool = 0; pool < policy.get_pool_count(); ++pool)
+    status.pools.emplace_back().name = policy.get_pool_name(pool);
+  // Adds to the total, and to the address's pool.
+  const auto add_count = [&](std::uint32_t index, std::uint64_t metrics::PoolCounts::*member,
+                             std::uint64_t count) {
+    status.*member += count;
+    if (const nat::PoolIndex pool = policy.get_pool(index); pool != nat::kNoPool)
+      status.pools[pool].*member += count;
+  };
   for (std::uint32_t index = 0; index < policy.get_address_count(); ++index) {
     const std::uint32_t owned_count = state.pool.addresses.get_derived(index).owned_block_count.get();
-    const bool is_active = policy.get_address_state(index) == nat::AddressState::kActive;
+    const bool is_active = policy.get_pool(index) != nat::kNoPool;
     // A recovery quarantine keeps spare blocks on a removed address, which is not free for reuse until then.
-    const std::uint32_t spare_count = !is_active && policy.get_recovery().is_active(now)
-                                          ? 0
-                                          : std::min(owned_count, state.pool.count_spare_blocks(index));
-    spare_block_count += spare_count;
-    (is_active ? used_block_count : draining_block_count) += owned_count - spare_count;
-    active_count += is_active ? 1 : 0;
-    draining_count += !is_active && owned_count != spare_count ? 1 : 0;
+    const std::uint32_t spare_count =
+        !is_active && is_in_quarantine ? 0 : std::min(owned_count, state.pool.count_spare_blocks(index));
+    add_count(index, &metrics::PoolCounts::spare_blocks, spare_count);
+    // Spare blocks fill at most 90% of an address, so those taken since the recovery raise no false alarm.
+    if (is_in_quarantine) add_count(index, &metrics::PoolCounts::unavailable_blocks, spare_count);
+    if (is_active) {
+      add_count(index, &metrics::PoolCounts::addresses, 1);
+      add_count(index, &metrics::PoolCounts::total_blocks, policy.get_blocks().get_blocks_per_address(index));
+      add_count(index, &metrics::PoolCounts::used_blocks, owned_count - spare_count);
+    } else {
+      status.excluded_addresses += policy.get_address_state(index) == nat::AddressState::kActive ? 1 : 0;
+      status.draining_addresses += owned_count != spare_count ? 1 : 0;
+      status.draining_blocks += owned_count - spare_count;
+    }
   }
   std::set<std::uint32_t> static_blocks;
   for (const nat::StaticMapping& mapping : policy.get_settings().static_mappings)
-    static_blocks.insert(state.pool.find_block(policy, mapping.external));
+    static_blocks.insert(policy.find_block(mapping.external));
   static_blocks.erase(nat::kNoIndex);
-  // Spare blocks fill at most 90% of an address, so those taken since the recovery raise no false alarm.
-  const std::uint64_t quarantined_block_count = policy.get_recovery().is_active(now) ? spare_block_count : 0;
-  return {.addresses = active_count,
-          .total_blocks = active_count * state.pool.get_blocks_per_address(),
-          .used_blocks = used_block_count,
-          .spare_blocks = spare_block_count,
-          .draining_addresses = draining_count,
-          .draining_blocks = draining_block_count,
-          .recovery_quarantine_s = get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now),
-          .unavailable_blocks = static_blocks.size() + quarantined_block_count};
+  for (const std::uint32_t block : static_blocks) {
+    if (const std::uint32_t index = policy.get_blocks().get_address_index(block);
+        policy.get_pool(index) != nat::kNoPool)
+      add_count(index, &metrics::PoolCounts::unavailable_blocks, 1);
+  }
+  for (const nat::PoolRange& range : policy.get_data().subscriber_ranges)
+    status.draining_subscribers += range.state == nat::AddressState::kDraining ? range.count : 0;
+  return status;
 }
 
 metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy) {

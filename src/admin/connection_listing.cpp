@@ -15,8 +15,7 @@ constexpr int kMaxScanCount = 8;
 constexpr std::size_t kConnectionsPerTermination = 500'000;
 
 bool is_on_draining_address(const nat::Policy& policy, const nat::Connection& connection) {
-  const auto index = policy.find_address_index(connection.get_local_endpoint(Side::kOutside).address);
-  return index && policy.get_address_state(*index) == nat::AddressState::kDraining;
+  return policy.is_draining_mapping(connection, connection.get_local_endpoint(Side::kOutside).address);
 }
 
 // Expired rows are not listed, but a packet would revive them with their mappings. Appends the keys of those

@@ -12,10 +12,10 @@ namespace {
 constexpr MonotonicNs kAnnouncementRequestTimeoutNs = 2 * kSecondNs;
 constexpr std::chrono::seconds kRoutePropagationTime(1);
 
-std::vector<Ipv4Prefix> list_source_prefixes(const nat::NatLayout& layout, const nat::NatSettings& settings) {
+std::vector<Ipv4Prefix> list_source_prefixes(const nat::NatSettings& settings) {
   std::vector<Ipv4Prefix> prefixes = settings.external_prefixes;
   if (!settings.exempt_destinations.empty())
-    prefixes.insert(prefixes.end(), layout.inside_prefixes.begin(), layout.inside_prefixes.end());
+    prefixes.insert(prefixes.end(), settings.inside_prefixes.begin(), settings.inside_prefixes.end());
   return prefixes;
 }
 
@@ -25,8 +25,8 @@ void announce_added_prefixes(NodeControl& node, RequestForwarder& forwarder, con
                              const nat::NatSettings& next) {
   if (!node.get_port().set_early_prefixes) return;
   const config::Config& config = node.get_config();
-  const std::vector<Ipv4Prefix> prefixes = list_source_prefixes(config.layout, next);
-  if (AddressSet(list_source_prefixes(config.layout, current)).contains(AddressSet(prefixes))) return;
+  const std::vector<Ipv4Prefix> prefixes = list_source_prefixes(next);
+  if (AddressSet(list_source_prefixes(current)).contains(AddressSet(prefixes))) return;
   std::string text;
   for (const Ipv4Prefix& prefix : prefixes) text += to_string(prefix) + '\n';
   node.get_port().set_early_prefixes(prefixes);

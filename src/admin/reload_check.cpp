@@ -7,7 +7,6 @@
 #include "config/host_check.h"
 #include "config/log_size.h"
 #include "config/nat_config.h"
-#include "nat/policy/policy_change.h"
 
 namespace ftnat::admin {
 namespace {
@@ -81,10 +80,12 @@ void ReloadCheck::check_group_keys(const config::Config& next) const {
 
 nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, const std::string& text) const {
   const auto policy = find_policy(node_);
+  const auto [subscriber_count, block_count, large_group_count, has_permissions] =
+      nat::measure_table_demand(policy.get(), next.nat);
   return {{"command", "check_settings"},
           {"file_checksum", compute_file_checksum(text)},
-          {"address_count", nat::count_unretired_addresses(policy.get(), next.nat)},
-          {"settings_digest", config::compute_settings_digest(next.layout, next.nat)},
+          {"table_demand", {subscriber_count, block_count, large_group_count, has_permissions}},
+          {"settings_digest", config::compute_settings_digest(next.nat)},
           {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
           {"max_connections", next.nat.max_connections},
           {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
@@ -102,7 +103,9 @@ std::map<Side, std::uint32_t> ReloadCheck::find_raised_mtus(const nlohmann::json
 }
 
 void ReloadCheck::check_limits(const config::NodeLimits& limits, const nlohmann::json& request) const {
-  config::check_memory(limits, node_.get_config().layout, request.at("address_count").get<std::size_t>());
+  const nlohmann::json& demand = request.at("table_demand");
+  config::check_memory(limits, node_.get_config().layout,
+                       {demand.at(0), demand.at(1), demand.at(2), demand.at(3)});
   const auto policy = find_policy(node_);
   if (const std::uint32_t limit = request.at("max_connections");
       limit > limits.connection_capacity && limit > (policy ? policy->get_settings().max_connections : 0)) {
@@ -148,8 +151,7 @@ nlohmann::json ReloadCheck::answer_request(const nlohmann::json& request) const 
     const std::string text = read_input_file(path, config::kMaxFileBytes);
     if (request.at("file_checksum") == compute_file_checksum(text)) return reply;
     const config::Config file = config::parse_config(text, path);
-    reply["has_same_settings"] =
-        request.at("settings_digest") == config::compute_settings_digest(file.layout, file.nat);
+    reply["has_same_settings"] = request.at("settings_digest") == config::compute_settings_digest(file.nat);
   } catch (const InputError&) {
     reply["has_same_settings"] = false;
   }

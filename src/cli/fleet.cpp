@@ -95,7 +95,7 @@ void print_rule_warnings(const fleet::Fleet& fleet) {
   std::vector<std::string> warnings;
   std::map<std::string, std::vector<std::string>> shard_names;  // By warning.
   for (const auto& [name, shard] : fleet.shards) {
-    for (const std::string& warning : config::find_rule_warnings(shard.config.layout, shard.config.nat)) {
+    for (const std::string& warning : config::find_warnings(shard.config)) {
       if (!shard_names.contains(warning)) warnings.push_back(warning);
       shard_names[warning].push_back(name);
     }

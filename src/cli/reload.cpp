@@ -82,7 +82,7 @@ void reload_nodes(const OperatorOptions& options, bool is_dry_run) {
   std::optional<std::string> digest;
   if (options.socket_path.empty()) {
     const config::Config file = config::load_config(options.config_path);
-    digest = config::compute_settings_digest(file.layout, file.nat);
+    digest = config::compute_settings_digest(file.nat);
   }
   const nlohmann::json replies = send_reloads(query_nodes(options), is_dry_run);
   if (options.is_json) {

@@ -121,6 +121,12 @@ void print_counts(std::string_view heading, const metrics::NamedCounts& counts, 
 void print_pool(const metrics::PoolStatus& pool) {
   fmt::print("Pool         {} of {} port blocks on {} addresses, and {} spare\n", pool.used_blocks,
              pool.total_blocks, pool.addresses, pool.spare_blocks);
+  for (const metrics::NamedPoolStatus& named : pool.pools) {
+    if (pool.pools.size() == 1) break;
+    fmt::print("  {:10} {} of {} port blocks on {} addresses, and {} spare\n", named.name, named.used_blocks,
+               named.total_blocks, named.addresses, named.spare_blocks);
+  }
+  if (pool.excluded_addresses != 0) fmt::print("Excluded     {} addresses\n", pool.excluded_addresses);
   if (pool.unavailable_blocks != 0)
     fmt::print("Unavailable  {} more port blocks, for static mappings or a recovery's quarantine\n",
                pool.unavailable_blocks);
@@ -128,6 +134,8 @@ void print_pool(const metrics::PoolStatus& pool) {
     fmt::print("Draining     {} port blocks on {} addresses\n", pool.draining_blocks,
                pool.draining_addresses);
   }
+  if (pool.draining_subscribers != 0)
+    fmt::print("Draining     {} removed inside addresses\n", pool.draining_subscribers);
   if (pool.recovery_quarantine_s > 0) {
     fmt::print("Quarantine   {:.0f} s more for the ports that the recovery may have lost\n",
                pool.recovery_quarantine_s);

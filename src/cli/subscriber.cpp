@@ -12,9 +12,20 @@ void show_subscriber(const OperatorOptions& options, const std::string& address)
   nlohmann::json reply =
       send_group_request(query_nodes(options), {{"command", "subscriber"}, {"address", address}});
   if (options.is_json) return print_json(reply);
-  fmt::print("Subscriber   {}\nConnections  {} of {}\nPorts        {} of {}\n", address,
-             format_cell(reply["connections"]), format_cell(reply["max_connections"]),
-             format_cell(reply["ports"]), format_cell(reply["max_ports"]));
+  fmt::print("Subscriber   {}\n", address);
+  if (reply.contains("class")) {
+    fmt::print("Class        {}, in pool {}\n", format_cell(reply["class"]), format_cell(reply["pool"]));
+  } else {
+    fmt::print("Class        none: a reload has removed it, and its connections are draining\n");
+  }
+  for (const auto& [heading, key] : {std::pair("Connections", "connections"), {"Ports", "ports"}}) {
+    const auto format_use = [key = std::string(key)](nlohmann::json& use) {
+      return fmt::format("{} of {}", format_cell(use[key]), format_cell(use["max_" + key]));
+    };
+    nlohmann::json& protocols = reply["protocols"];
+    fmt::print("{:13}{}: TCP {}, UDP {}, ICMP {}\n", heading, format_use(reply), format_use(protocols["tcp"]),
+               format_use(protocols["udp"]), format_use(protocols["icmp"]));
+  }
   for (const auto& [heading, key] : {std::pair("Outbound", "outbound"), {"Inbound", "inbound"}}) {
     fmt::print("{:13}{} packets, {} bytes\n", heading, format_cell(reply[key]["packets"]),
                format_cell(reply[key]["bytes"]));

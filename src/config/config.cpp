@@ -42,7 +42,8 @@ void bind_nodes(TomlTable& root, Config& config) {
 
 void bind_config(TomlTable& root, Config& config) {
   bind_group_keys(root, config);
-  root.bind_table("nat").require_keys({"inside_prefixes", "external_prefixes"});
+  root.bind_table("nat").require_keys({"inside_prefixes"});
+  if (config.nat.pools.empty()) root.bind_table("nat").require_keys({"external_prefixes"});
   bind_nodes(root, config);
   config.layout.own_addresses = collect_own_addresses(config, config.nodes);
 }
@@ -76,7 +77,7 @@ Config read_config(TomlDocument& document, const std::filesystem::path& path) {
   bind_config(document.get_root(), config);
   document.check_keys();
   apply_defaults(config);
-  validate_nat(document.get_root(), config.layout, config.nat);
+  config.warnings = validate_nat(document.get_root(), config.nat);
   validate_group(document.get_root(), config);
   validate_nodes(document.get_root(), config);
   return config;
@@ -122,7 +123,7 @@ Config load_nat_config(const std::filesystem::path& path) {
   config.path = path;
   bind_config(document.get_root(), config);
   document.check_keys();
-  validate_nat(document.get_root(), config.layout, config.nat);
+  config.warnings = validate_nat(document.get_root(), config.nat);
   return config;
 }
 

@@ -121,7 +121,8 @@ struct Config {
   GatewayConfig gateway;
   TelemetryConfig telemetry;
   ApiConfig api;
-  std::vector<NodeConfig> nodes;  // Three; at least one if replication is disabled.
+  std::vector<NodeConfig> nodes;      // Three; at least one if replication is disabled.
+  std::vector<std::string> warnings;  // Those of validate_nat(). See also find_warnings().
 };
 
 // Each function throws InputError with the file, the line, the key and the allowed values. An override is

@@ -23,7 +23,7 @@ std::size_t read_memory_bytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_P
 
 std::size_t estimate_memory_bytes(const Config& config) {
   return check_memory({SIZE_MAX, get_log_bytes(config)}, config.layout,
-                      nat::AddressNumbering(config.nat.external_prefixes).get_count());
+                      nat::measure_table_demand(nullptr, config.nat));
 }
 
 NodeLimits read_node_limits(const Config& config, NodeIndex self) {
@@ -40,12 +40,12 @@ NodeLimits read_node_limits(const Config& config, NodeIndex self) {
 
 std::size_t check_memory(const Config& config) {
   return check_memory({read_memory_bytes(), get_log_bytes(config)}, config.layout,
-                      nat::AddressNumbering(config.nat.external_prefixes).get_count());
+                      nat::measure_table_demand(nullptr, config.nat));
 }
 
-std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout, std::size_t address_count) {
-  const std::size_t required_bytes =
-      nat::NatState(layout, 1).estimate_size_bytes(address_count) + limits.log_bytes;
+std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout,
+                         const nat::TableDemand& demand) {
+  const std::size_t required_bytes = nat::NatState(layout, 1).estimate_size_bytes(demand) + limits.log_bytes;
   if (required_bytes <= limits.memory_bytes) return required_bytes;
   throw InputError(fmt::format(
       "the tables need {} MiB and this machine has {} MiB; reduce nat.max_connections, nat.inside_prefixes, "

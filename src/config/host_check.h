@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "nat/policy/table_demand.h"
 
 namespace ftnat::config {
 
@@ -24,8 +25,9 @@ NodeLimits read_node_limits(const Config& config, NodeIndex self);
 
 // Returns the bytes of the tables and the log.
 std::size_t check_memory(const Config& config);
-// The same for any node, and a pool of address_count addresses.
-std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout, std::size_t address_count);
+// The same for any node and policy.
+std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout,
+                         const nat::TableDemand& demand);
 // Whether the node's Linux interface on `side`, if it has one, takes packets of `mtu` bytes.
 void check_interface_mtu(const NodeLimits& limits, Side side, std::uint32_t mtu);
 // Without replication there is nothing to keep a second node from being a primary too.

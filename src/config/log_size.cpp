@@ -31,8 +31,7 @@ std::size_t get_stream_bytes(const Config& config) {
   return std::min(log::Stream::kMaxCapacityBytes, std::bit_floor(max_batch_bytes / get_stream_count(config)));
 }
 
-std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::PolicyData* previous,
-                                 std::size_t added_prefix_count) {
+std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::PolicyData* previous) {
   nat::PolicyData data{.settings = settings, .added_mappings = settings.static_mappings};
   std::size_t range_count = settings.external_prefixes.size();
   if (previous != nullptr) {
@@ -50,16 +49,26 @@ std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::Po
     data.quarantined_blocks.resize(previous->quarantined_blocks.size() + data.removed_mappings.size());
   }
   data.address_ranges.resize(range_count);
-  // Each range of subscribers can split an added prefix.
-  const std::size_t inside_count = previous != nullptr ? previous->subscriber_ranges.size() : 0;
-  data.subscriber_ranges.resize(inside_count * (added_prefix_count == 0 ? 1 : 2) + added_prefix_count);
+  data.block_ranges.resize(
+      settings.pools.size() + 1 + (previous != nullptr ? previous->block_ranges.size() : 0), {0, 1});
+  std::size_t inside_count = settings.inside_prefixes.size();
+  if (previous != nullptr) {
+    // Likewise, and each earlier range can also split an added prefix.
+    const std::size_t old_count = previous->subscriber_ranges.size();
+    inside_count = previous->settings.inside_prefixes == settings.inside_prefixes
+                       ? old_count
+                       : 2 * old_count + 3 * inside_count;
+    data.class_names = previous->class_names;
+  }
+  data.subscriber_ranges.resize(inside_count);
+  for (const nat::SubscriberClass& keys : settings.classes) data.class_names.push_back(keys.name);
   // A batch never wraps, so only one of under half the ring fits at every offset.
   return nat::encode_policy(data).size() * 9 / 4;
 }
 
 std::size_t get_required_log_bytes(const Config& config) {
   return std::max(kMinBatchesPerLog * kMinStreamBytes * get_stream_count(config),
-                  get_policy_log_bytes(config.nat, nullptr, config.layout.inside_prefixes.size()));
+                  get_policy_log_bytes(config.nat, nullptr));
 }
 
 }  // namespace ftnat::config

@@ -12,9 +12,7 @@ constexpr std::size_t kMinStreamBytes = std::size_t{64} << 10;
 std::size_t get_log_bytes(const Config& config);
 std::size_t get_stream_bytes(const Config& config);
 // The smallest log that holds the policy batch of `settings`. `previous` is null for a new group.
-// The policy numbers the subscribers of up to added_prefix_count inside prefixes for the first time.
-std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::PolicyData* previous,
-                                 std::size_t added_prefix_count = 0);
+std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::PolicyData* previous);
 // The smallest log that gives each stream kMinStreamBytes, and holds the first barrier of a new group.
 std::size_t get_required_log_bytes(const Config& config);
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <sstream>
 
+#include "config/pool_config.h"
 #include "nat/policy/policy.h"
 
 namespace ftnat::config {
@@ -84,20 +85,24 @@ void check_count(const TomlTable& root, const std::string& key_path, std::uint64
   root.reject(key_path, fmt::format("expected {} to {} {}, found {}", minimum, maximum, unit, count));
 }
 
-void check_prefixes(const TomlTable& root, const nat::NatLayout& layout, const nat::NatSettings& settings) {
-  std::vector<std::pair<Ipv4Prefix, std::string>> located_prefixes;
-  const auto add_prefixes = [&](const std::string& key_path, const std::vector<Ipv4Prefix>& prefixes,
-                                std::uint64_t max_address_count) {
-    check_count(root, key_path, prefixes.size(), 1, kMaxPrefixCount, "prefixes");
+void check_prefixes(const TomlTable& root, const nat::NatSettings& settings) {
+  const auto check_size = [&](const std::string& key_path, const std::vector<Ipv4Prefix>& prefixes,
+                              std::uint64_t max_address_count, const std::string& scope) {
+    check_count(root, key_path, prefixes.size(), 1, kMaxPrefixCount, "prefixes" + scope);
     std::uint64_t address_count = 0;
-    for (std::size_t index = 0; index < prefixes.size(); ++index) {
-      located_prefixes.emplace_back(prefixes[index], fmt::format("{}[{}]", key_path, index));
-      address_count += prefixes[index].get_address_count();
-    }
-    check_count(root, key_path, address_count, 1, max_address_count, "addresses");
+    for (const Ipv4Prefix& prefix : prefixes) address_count += prefix.get_address_count();
+    check_count(root, key_path, address_count, 1, max_address_count, "addresses" + scope);
   };
-  add_prefixes("nat.inside_prefixes", layout.inside_prefixes, nat::kMaxSubscriberCount);
-  add_prefixes("nat.external_prefixes", settings.external_prefixes, nat::kMaxExternalAddressCount);
+  check_size("nat.inside_prefixes", settings.inside_prefixes, nat::kMaxSubscriberCount, "");
+  check_size(settings.pools.empty() ? "nat.external_prefixes" : "nat.pool", settings.external_prefixes,
+             nat::kMaxExternalAddressCount, settings.pools.empty() ? "" : " in all pools together");
+  std::vector<std::pair<Ipv4Prefix, std::string>> located_prefixes;
+  const auto add_prefixes = [&](const std::string& key_path, std::span<const Ipv4Prefix> prefixes) {
+    for (std::size_t index = 0; index < prefixes.size(); ++index)
+      located_prefixes.emplace_back(prefixes[index], fmt::format("{}[{}]", key_path, index));
+  };
+  add_prefixes("nat.inside_prefixes", settings.inside_prefixes);
+  for (const LocatedPool& pool : list_pools(settings)) add_prefixes(pool.key_path, pool.prefixes);
   std::ranges::sort(located_prefixes);
   for (std::size_t index = 1; index < located_prefixes.size(); ++index) {
     const auto& [prefix, key_path] = located_prefixes[index];
@@ -146,7 +151,7 @@ void bind_filtering(TomlTable& table, nat::Filtering& filtering) {
                    {"endpoint_independent", nat::Filtering::kEndpointIndependent}});
 }
 
-void bind_timeouts(TomlTable& table, nat::Timeouts& timeouts) {
+void bind_idle_timeouts(TomlTable& table, nat::Timeouts& timeouts) {
   const TomlType<std::uint32_t> seconds = make_seconds_type(kMinTimeoutS, kMaxTimeoutS);
   table.bind("tcp_established", timeouts.tcp_established_ms, seconds);
   table.bind("tcp_transitory", timeouts.tcp_transitory_ms, seconds);
@@ -154,32 +159,30 @@ void bind_timeouts(TomlTable& table, nat::Timeouts& timeouts) {
   table.bind("udp", timeouts.udp_ms, seconds);
   table.bind("dns", timeouts.dns_ms, seconds);
   table.bind("icmp", timeouts.icmp_ms, seconds);
+}
+
+void bind_timeouts(TomlTable& table, nat::Timeouts& timeouts) {
+  bind_idle_timeouts(table, timeouts);
   table.bind("port_block_quarantine", timeouts.port_block_quarantine_ms, make_seconds_type(0, kMaxTimeoutS));
 }
 
 void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& settings) {
   TomlTable& table = root.bind_table("nat");
-  table.bind_list("inside_prefixes", layout.inside_prefixes, make_prefix_type());
-  table.bind_list("external_prefixes", settings.external_prefixes, make_prefix_type());
+  table.bind_list("inside_prefixes", settings.inside_prefixes, make_prefix_type());
+  bind_default_pool_and_class(table, settings);
   table.bind_list("exempt_destinations", settings.exempt_destinations, make_prefix_type());
-  table.bind_integer("port_block_size", layout.port_block_size, 1, nat::kDynamicPortCount);
   table.bind_integer("max_connections", layout.max_connections, 1, nat::kMaxConnectionCount);
   if (!table.is_writing()) settings.max_connections = layout.max_connections;
-  bind_filtering(table, layout.filtering);
-  table.bind_integer("max_ports_per_subscriber", settings.max_ports_per_subscriber, 1, 65536);
-  table.bind_integer("max_connections_per_subscriber", settings.max_connections_per_subscriber, 1,
-                     nat::kMaxConnectionsPerSubscriber);
-  table.bind_integer("max_connection_rate_per_subscriber", settings.max_connection_rate_per_subscriber, 0,
-                     1'000'000);
   table.bind_integer("inside_mtu", settings.inside_mtu, kMinMtu, kMaxMtu);
   table.bind_integer("outside_mtu", settings.outside_mtu, kMinMtu, kMaxMtu);
   bind_timeouts(table.bind_table("timeouts"), settings.timeouts);
+  bind_pools_and_classes(table, settings);
   table.bind_tables("static_mapping", settings.static_mappings, bind_static_mapping);
   root.bind_table("firewall").bind_tables("rule", settings.firewall_rules, bind_firewall_rule);
 }
 
-void validate_nat(const TomlTable& root, nat::NatLayout& layout, const nat::NatSettings& settings) {
-  check_prefixes(root, layout, settings);
+std::vector<std::string> validate_nat(const TomlTable& root, nat::NatSettings& settings) {
+  check_prefixes(root, settings);
   check_count(root, "nat.exempt_destinations", settings.exempt_destinations.size(), 0, kMaxPrefixCount,
               "prefixes");
   check_count(root, "firewall.rule", settings.firewall_rules.size(), 0, nat::kMaxFirewallRuleCount, "rules");
@@ -187,10 +190,11 @@ void validate_nat(const TomlTable& root, nat::NatLayout& layout, const nat::NatS
               nat::kMaxFirewallElementCount, "prefixes and port ranges in all rules together");
   const std::vector<nat::StaticMapping>& mappings = settings.static_mappings;
   check_count(root, "nat.static_mapping", mappings.size(), 0, nat::kMaxStaticMappingCount, "mappings");
-  check_static_endpoints(root, mappings, "inside", &nat::StaticMapping::inside, layout.inside_prefixes);
+  check_static_endpoints(root, mappings, "inside", &nat::StaticMapping::inside, settings.inside_prefixes);
   check_static_endpoints(root, mappings, "external", &nat::StaticMapping::external,
                          settings.external_prefixes);
-  std::ranges::sort(layout.inside_prefixes);
+  std::ranges::sort(settings.inside_prefixes);
+  return validate_pools_and_classes(root, settings);
 }
 
 std::string format_firewall_rule(nat::FirewallRule rule) {
@@ -201,12 +205,9 @@ std::string format_static_mapping(nat::StaticMapping mapping) {
   return format_on_one_line(mapping, bind_static_mapping);
 }
 
-std::string compute_settings_digest(const nat::NatLayout& layout, const nat::NatSettings& settings) {
+std::string compute_settings_digest(const nat::NatSettings& settings) {
   const std::vector<std::uint8_t> bytes = nat::encode_policy({.settings = settings});
-  std::string text = fmt::format("{} {} {}", XXH3_64bits(bytes.data(), bytes.size()), layout.port_block_size,
-                                 static_cast<int>(layout.filtering));
-  for (const Ipv4Prefix& prefix : layout.inside_prefixes) text += " " + to_string(prefix);
-  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+  return fmt::format("{:016x}", XXH3_64bits(bytes.data(), bytes.size()));
 }
 
 }  // namespace ftnat::config

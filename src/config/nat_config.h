@@ -7,17 +7,20 @@
 namespace ftnat::config {
 
 void bind_filtering(TomlTable& table, nat::Filtering& filtering);
+// All but port_block_quarantine.
+void bind_idle_timeouts(TomlTable& table, nat::Timeouts& timeouts);
 void bind_timeouts(TomlTable& table, nat::Timeouts& timeouts);
 // Binds root's [nat] and [firewall].
 void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& settings);
 // Checks the invariants of nat/policy/settings.h that involve several values, then sorts inside_prefixes.
-void validate_nat(const TomlTable& root, nat::NatLayout& layout, const nat::NatSettings& settings);
+// Returns the warnings, each with its file and line.
+std::vector<std::string> validate_nat(const TomlTable& root, nat::NatSettings& settings);
 
 // The keys of one table on one line, such as `action = "deny", direction = "both", protocol = "any"`.
 std::string format_firewall_rule(nat::FirewallRule rule);
 std::string format_static_mapping(nat::StaticMapping mapping);
 
 // Equal for equal settings.
-std::string compute_settings_digest(const nat::NatLayout& layout, const nat::NatSettings& settings);
+std::string compute_settings_digest(const nat::NatSettings& settings);
 
 }  // namespace ftnat::config

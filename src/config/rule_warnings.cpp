@@ -108,10 +108,10 @@ struct RuleRanges {
 
 class RuleAnalyzer {
  public:
-  RuleAnalyzer(const nat::NatLayout& layout, const nat::NatSettings& settings)
+  explicit RuleAnalyzer(const nat::NatSettings& settings)
       : rules_(settings.firewall_rules),
         firewall_(rules_),
-        inside_(layout.inside_prefixes),
+        inside_(settings.inside_prefixes),
         pool_(settings.external_prefixes) {
     for (const nat::FirewallRule& rule : rules_) ranges_.emplace_back(rule, inside_);
   }
@@ -202,8 +202,8 @@ class RuleAnalyzer {
 
 }  // namespace
 
-std::vector<std::string> find_rule_warnings(const nat::NatLayout& layout, const nat::NatSettings& settings) {
-  const RuleAnalyzer analyzer(layout, settings);
+std::vector<std::string> find_rule_warnings(const nat::NatSettings& settings) {
+  const RuleAnalyzer analyzer(settings);
   std::vector<std::string> warnings;
   std::size_t count = 0;
   for (std::uint32_t index = 0; index < settings.firewall_rules.size(); ++index) {
@@ -213,6 +213,12 @@ std::vector<std::string> find_rule_warnings(const nat::NatLayout& layout, const 
   }
   if (count > warnings.size())
     warnings.push_back(fmt::format("{} more firewall rules have such faults", count - warnings.size()));
+  return warnings;
+}
+
+std::vector<std::string> find_warnings(const Config& config) {
+  std::vector<std::string> warnings = config.warnings;
+  std::ranges::move(find_rule_warnings(config.nat), std::back_inserter(warnings));
   return warnings;
 }
 

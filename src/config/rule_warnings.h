@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "nat/policy/settings.h"
+#include "config/config.h"
 
 namespace ftnat::config {
 
@@ -15,6 +15,8 @@ constexpr std::size_t kMaxRuleWarningCount = 100;
 // to inbound connections. Past kMaxRuleWarningCount, one more counts the rest. Every warning is true, but a
 // rule may be missed if it takes several earlier rules to cover one of its directions and protocols, or if
 // another earlier rule overlaps it.
-std::vector<std::string> find_rule_warnings(const nat::NatLayout& layout, const nat::NatSettings& settings);
+std::vector<std::string> find_rule_warnings(const nat::NatSettings& settings);
+// Config::warnings, and then those.
+std::vector<std::string> find_warnings(const Config& config);
 
 }  // namespace ftnat::config

@@ -1,6 +1,8 @@
 #include "config/settings_changes.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <unordered_map>
 
 #include "config/config.h"
@@ -9,21 +11,60 @@
 namespace ftnat::config {
 namespace {
 
-void add_number_changes(const nat::NatSettings& before, const nat::NatSettings& after,
-                        std::vector<SettingChange>& changes) {
-  const auto remove_lists = [](nat::NatSettings settings) {
-    settings.external_prefixes = settings.exempt_destinations = {};
-    settings.static_mappings = {};
-    settings.firewall_rules = {};
-    return Config{.layout = {.max_connections = settings.max_connections}, .nat = std::move(settings)};
-  };
-  const auto format_number = [](const Config& config, const std::string& key) {
-    return fmt::to_string(toml::parse(format_config(config)).at_path(key).value<double>().value());
-  };
-  const Config old_config = remove_lists(before);
-  const Config new_config = remove_lists(after);
-  for (const std::string& key : find_changed_keys(old_config, new_config))
-    changes.push_back({key, format_number(old_config, key), format_number(new_config, key)});
+using Values = std::map<std::string, std::string>;  // By key.
+
+// Adds the values of `table` and of its tables, but not its lists.
+void collect_values(const toml::table& table, const std::string& path, Values& values) {
+  for (const auto& [key, node] : table) {
+    const std::string key_path = fmt::format("{}.{}", path, key.str());
+    if (node.is_table()) collect_values(*node.as_table(), key_path, values);
+    if (node.is_number()) values[key_path] = fmt::to_string(node.value<double>().value());
+    if (node.is_string()) values[key_path] = quote_toml_string(node.as_string()->get());
+  }
+}
+
+Values list_values(const nat::NatSettings& settings) {
+  nat::NatSettings copy = settings;
+  copy.inside_prefixes = copy.external_prefixes = copy.excluded_addresses = copy.exempt_destinations = {};
+  for (nat::AddressPool& pool : copy.pools) pool.prefixes = pool.excluded_addresses = {};
+  for (nat::SubscriberClass& subscriber_class : copy.classes) subscriber_class.subscribers = {};
+  copy.static_mappings = {};
+  copy.firewall_rules = {};
+  const toml::table root = toml::parse(
+      format_config({.layout = {.max_connections = settings.max_connections}, .nat = std::move(copy)}));
+  Values values;
+  collect_values(*root["nat"].as_table(), "nat", values);
+  for (const char* key : {"pool", "class"}) {
+    for (std::size_t index = 0; const toml::table* element = root["nat"][key][index].as_table(); ++index)
+      collect_values(*element, fmt::format("nat.{}[{}]", key, (*element)["name"].ref<std::string>()), values);
+  }
+  return values;
+}
+
+void add_value_changes(const nat::NatSettings& before, const nat::NatSettings& after,
+                       std::vector<SettingChange>& changes) {
+  std::map<std::string, SettingChange> changes_by_key;
+  for (const auto& [key, value] : list_values(before)) changes_by_key[key].before = value;
+  for (const auto& [key, value] : list_values(after)) changes_by_key[key].after = value;
+  for (auto& [key, change] : changes_by_key) {
+    if (change.before != change.after) changes.push_back({key, change.before, change.after});
+  }
+}
+
+using PrefixLists = std::map<std::string, std::vector<Ipv4Prefix>>;  // By key.
+
+PrefixLists list_prefixes(const nat::NatSettings& settings) {
+  PrefixLists lists = {{"nat.inside_prefixes", settings.inside_prefixes},
+                       {"nat.external_prefixes", list_default_prefixes(settings)},
+                       {"nat.excluded_addresses", settings.excluded_addresses},
+                       {"nat.exempt_destinations", settings.exempt_destinations}};
+  for (const nat::AddressPool& pool : settings.pools) {
+    lists[fmt::format("nat.pool[{}].prefixes", pool.name)] = pool.prefixes;
+    lists[fmt::format("nat.pool[{}].excluded_addresses", pool.name)] = pool.excluded_addresses;
+  }
+  for (const nat::SubscriberClass& subscriber_class : settings.classes)
+    lists[fmt::format("nat.class[{}].subscribers", subscriber_class.name)] = subscriber_class.subscribers;
+  return lists;
 }
 
 // The indexes in `texts` of the multiset intersection with other_texts, in ascending order.
@@ -70,11 +111,12 @@ std::vector<SettingChange> find_setting_changes(const nat::NatSettings& before,
                                                 const nat::NatSettings& after) {
   const auto format_prefix = [](const Ipv4Prefix& prefix) { return to_string(prefix); };
   std::vector<SettingChange> changes;
-  add_number_changes(before, after, changes);
-  add_list_changes("nat.external_prefixes", before.external_prefixes, after.external_prefixes, format_prefix,
-                   changes);
-  add_list_changes("nat.exempt_destinations", before.exempt_destinations, after.exempt_destinations,
-                   format_prefix, changes);
+  add_value_changes(before, after, changes);
+  PrefixLists old_lists = list_prefixes(before);
+  PrefixLists new_lists = list_prefixes(after);
+  for (const auto& [key, prefixes] : old_lists) new_lists.try_emplace(key);
+  for (const auto& [key, prefixes] : std::views::reverse(new_lists))
+    add_list_changes(key, old_lists[key], prefixes, format_prefix, changes);
   add_list_changes("nat.static_mapping", before.static_mappings, after.static_mappings, format_static_mapping,
                    changes);
   add_list_changes("firewall.rule", before.firewall_rules, after.firewall_rules, format_firewall_rule,

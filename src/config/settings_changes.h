@@ -10,7 +10,7 @@
 namespace ftnat::config {
 
 struct SettingChange {
-  std::string key;                    // Such as "nat.timeouts.udp" or "firewall.rule[2]".
+  std::string key;  // Such as "nat.timeouts.udp", "nat.class[business].pool" or "firewall.rule[2]".
   std::optional<std::string> before;  // Empty for an added list element, whose key has its new index.
   std::optional<std::string> after;   // Empty for a removed list element, whose key has its old index.
   bool operator==(const SettingChange&) const = default;

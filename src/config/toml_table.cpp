@@ -107,6 +107,10 @@ void TomlTable::reject(const std::string& key, const std::string& problem) const
   document_.reject(get_key_path(key), problem);
 }
 
+std::string TomlTable::locate_problem(const std::string& key, const std::string& problem) const {
+  return document_.locate_problem(get_key_path(key), problem);
+}
+
 const toml::node* TomlTable::register_key(const std::string& key, const std::string& description) {
   known_keys_.push_back({key, description});
   return source_ ? source_->get(key) : nullptr;
@@ -192,18 +196,22 @@ void TomlDocument::check_keys() const {
 }
 
 void TomlDocument::reject(const std::string& key_path, const std::string& problem) const {
+  throw InputError(locate_problem(key_path, problem));
+}
+
+std::string TomlDocument::locate_problem(const std::string& key_path, const std::string& problem) const {
   unsigned line = 1;
   for (std::string path = key_path; !path.empty(); path = get_parent_path(path)) {
     const toml::node* node = source_.at_path(path).node();
     // A node that an override created has no source position.
     if (overridden_paths_.contains(path) || (node && path == key_path && !node->source().begin)) {
-      throw InputError(fmt::format("--set {}: {}", key_path, problem));
+      return fmt::format("--set {}: {}", key_path, problem);
     }
     if (!node || !node->source().begin) continue;
     line = node->source().begin.line;
     break;
   }
-  throw InputError(fmt::format("{}:{}: {}: {}", path_.string(), line, key_path, problem));
+  return fmt::format("{}:{}: {}: {}", path_.string(), line, key_path, problem);
 }
 
 std::string TomlDocument::format() const {

@@ -83,6 +83,8 @@ class TomlTable {
   // See TomlDocument::mark_stored().
   [[nodiscard]] bool is_stored() const;
   [[noreturn]] void reject(const std::string& key, const std::string& problem) const;
+  // The message with which reject() fails.
+  [[nodiscard]] std::string locate_problem(const std::string& key, const std::string& problem) const;
 
  private:
   friend class TomlDocument;
@@ -134,6 +136,7 @@ class TomlDocument {
   void check_keys() const;
   // key_path is such as "node[1].name". An absent key is reported at the line of its table.
   [[noreturn]] void reject(const std::string& key_path, const std::string& problem) const;
+  [[nodiscard]] std::string locate_problem(const std::string& key_path, const std::string& problem) const;
   [[nodiscard]] std::string format() const;
 
  private:

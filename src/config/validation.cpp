@@ -5,6 +5,7 @@
 #include "base/socket.h"
 #include "config/dpdk_config.h"
 #include "config/log_size.h"
+#include "config/pool_config.h"
 #include "nat/policy/policy.h"
 #include "port/xdp/interface.h"
 
@@ -16,23 +17,26 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 constexpr std::size_t kMaxSocketNameLength = 80;
 constexpr std::array kSideNames = {"inside", "outside"};
 
-void check_pool_size(const TomlTable& root, const Config& config) {
-  const std::uint32_t address_count = nat::AddressNumbering(config.nat.external_prefixes).get_count();
-  const std::uint32_t max_count = nat::Policy::get_max_address_count(config.layout);
-  if (address_count <= max_count) return;
-  root.reject("nat.external_prefixes",
-              fmt::format("expected at most {} addresses with nat.port_block_size = {}, found {}", max_count,
-                          config.layout.port_block_size, address_count));
-}
-
-// No host answers a packet from these (RFC 1122, section 3.2.1.3).
-void check_pool_addresses(const TomlTable& root, const Config& config) {
-  const AddressSet unusable = AddressSet(config.nat.external_prefixes) &
-                              parse_address_set("0.0.0.0/8,127.0.0.0/8,224.0.0.0/4,255.255.255.255").value();
-  if (unusable.is_empty()) return;
-  root.reject("nat.external_prefixes",
-              fmt::format("expected unicast addresses outside 0.0.0.0/8 and 127.0.0.0/8, found {}",
-                          to_string(unusable.get_prefixes().front())));
+void check_pools(const TomlTable& root, const Config& config) {
+  // No host answers a packet from these (RFC 1122, section 3.2.1.3).
+  const AddressSet invalid_sources =
+      parse_address_set("0.0.0.0/8,127.0.0.0/8,224.0.0.0/4,255.255.255.255").value();
+  std::uint32_t free_block_count = nat::kMaxBlockCount;
+  for (const LocatedPool& pool : list_pools(config.nat)) {
+    const std::uint32_t address_count = nat::AddressNumbering(pool.prefixes).get_count();
+    const std::uint32_t blocks_per_address = nat::kDynamicPortCount / pool.port_block_size;
+    if (address_count > free_block_count / blocks_per_address) {
+      root.reject(pool.key_path,
+                  fmt::format("expected at most {} addresses with port_block_size = {}, found {}",
+                              free_block_count / blocks_per_address, pool.port_block_size, address_count));
+    }
+    free_block_count -= address_count * blocks_per_address;
+    if (const AddressSet unusable = AddressSet(pool.prefixes) & invalid_sources; !unusable.is_empty()) {
+      root.reject(pool.key_path,
+                  fmt::format("expected unicast addresses outside 0.0.0.0/8 and 127.0.0.0/8, found {}",
+                              to_string(unusable.get_prefixes().front())));
+    }
+  }
 }
 
 void check_log_size(const TomlTable& root, const Config& config) {
@@ -131,8 +135,7 @@ bool is_same_endpoint(const HostPort& first, const HostPort& second) {
 }
 
 void validate_group(const TomlTable& root, const Config& config) {
-  check_pool_size(root, config);
-  check_pool_addresses(root, config);
+  check_pools(root, config);
   check_log_size(root, config);
   if (config.datapath.has_interfaces() || has_xdp_gateway(config)) check_xdp_settings(root, config);
 }

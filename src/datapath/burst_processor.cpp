@@ -52,7 +52,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
   lease_end_ns_ = lease_end_ns;
   verdict_end_ns_ = std::min(output_.has_frames() ? verdict_end_ns_ : lease_end_ns, copy_verdict_end_ns_);
   now_ms_ = permission_.estimate_group_time(now_ns);
-  timeouts_ = policy.get_timeouts();
+  timeouts_ = &policy.get_class_timeouts();
   egress_mtus_ = policy.get_egress_mtus();
   replaced_limits_ = {};
   if (policy.get_batch() <= readable_batch_) return true;
@@ -62,11 +62,15 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
   // The fast path takes only the packets that pass under all of them.
   const auto select_min = [](auto first, auto second) { return std::min(first, second); };
   const auto select_max = [](auto first, auto second) { return std::max(first, second); };
-  for (const nat::ReplacedLimits& limits : replaced_limits_) {
+  for (const nat::ReplacedLimits& limits : replaced_limits_)
     std::ranges::transform(egress_mtus_, limits.egress_mtus, egress_mtus_.begin(), select_min);
-    std::ranges::transform(timeouts_.hint_margins_ms, limits.timeouts.hint_margins_ms,
-                           timeouts_.hint_margins_ms.begin(), select_max);
+  for (std::size_t index = 0; index <= policy.get_data().class_names.size(); ++index) {
+    auto& margins_ms = (merged_timeouts_[index] = (*timeouts_)[index]).hint_margins_ms;
+    for (const nat::ReplacedLimits& limits : replaced_limits_)
+      std::ranges::transform(margins_ms, limits.get_timeouts(index).hint_margins_ms, margins_ms.begin(),
+                             select_max);
   }
+  timeouts_ = &merged_timeouts_;
   return true;
 }
 
@@ -84,7 +88,7 @@ nat::LocalVerdict BurstProcessor::judge_packet(const packet::Packet& packet, con
   for (const nat::ReplacedLimits& limits : replaced_limits_) {
     const std::uint16_t replaced_mtu = limits.egress_mtus[side_index];
     if ((replaced_mtu != mtu && packet.ip_length > std::min(replaced_mtu, mtu)) ||
-        !connection.is_steady(request.input, now_ms_, limits.timeouts))
+        !connection.is_steady(request.input, now_ms_, limits.get_timeouts(connection.class_index)))
       return {.subscriber = verdict.subscriber};
   }
   return verdict;
@@ -108,7 +112,7 @@ nat::LocalVerdict BurstProcessor::judge_packet(const packet::Packet& packet, con
                                    (batch <= readable_batch_);
   if (!is_fast_path_packet || !connection.has_key(packet.flow.key) ||
       policy_->is_external(connection.remote_address) ||
-      !connection.is_steady_without_hint(packet.flow, now_ms_, timeouts_)) [[unlikely]] {
+      !connection.is_steady_without_hint(packet.flow, now_ms_, get_timeouts(connection))) [[unlikely]] {
     return false;
   }
   verifier_.add_packet(packet.flow, item.slot);
@@ -188,7 +192,7 @@ void BurstProcessor::judge_group(std::span<const Frame> frames) {
     const bool is_ending = (input.tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0;
     const bool may_be_steady = !is_ending && (input.tcp.flags & packet::kTcpSyn) == 0;
     if (!connection.has_key(input.key) ||
-        (may_be_steady && connection.is_steady(input, now_ms_, timeouts_)) ||
+        (may_be_steady && connection.is_steady(input, now_ms_, get_timeouts(connection))) ||
         nat::is_refused_by_row(connection, input, now_ms_) ||
         (is_ending && nat::is_unreliable_ending(frame, packet)))
       return false;

@@ -109,6 +109,9 @@ class BurstProcessor {
   [[nodiscard]] nat::LocalVerdict judge_packet(const packet::Packet& packet, const nat::RouteRequest& request,
                                                BatchIndex readable_batch,
                                                std::uint32_t predicted_slot = nat::kNoSlot) const;
+  [[nodiscard]] const nat::TimeoutTable& get_timeouts(const nat::Connection& connection) const {
+    return (*timeouts_)[connection.class_index];
+  }
   // Returns null, and drops `frame`, if there is no room.
   HeldFrame* hold_frame(Frame frame, const packet::Packet& packet, std::uint64_t flow_hash,
                         const nat::LocalVerdict& verdict);
@@ -157,7 +160,7 @@ class BurstProcessor {
   BatchIndex readable_batch_ = 0;  // Read after barrier_ns_, and before the rows that it is compared with.
   Epoch writable_epoch_ = 0;       // Read after barrier_ns_.
   std::size_t remaining_opening_count_ = 0;
-  nat::TimeoutTable timeouts_{};
+  const nat::ClassTimeouts* timeouts_ = nullptr;          // The policy's, or merged_timeouts_.
   std::array<std::uint16_t, 2> egress_mtus_{};            // By the side that a packet arrived on.
   std::span<const nat::ReplacedLimits> replaced_limits_;  // Those that unreleased policies have replaced.
 
@@ -171,6 +174,7 @@ class BurstProcessor {
   HintLimiter hint_limiter_;
   std::array<DatagramFlow, 8192> datagram_flows_{};
   std::array<Item, kMaxGroupSize> items_{};
+  nat::ClassTimeouts merged_timeouts_{};
 };
 
 }  // namespace ftnat::datapath

@@ -43,8 +43,8 @@ LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state
       held_frames_(held_frames),
       output_(output),
       permission_(permission),
-      work_sources_(state_.layout.port_block_size, random),
-      held_sources_(state_.layout.port_block_size, random),
+      work_sources_(state_, random),
+      held_sources_(state_, random),
       frame_share_(1 / static_cast<double>(port.get_buffer_count())),
       random_(static_cast<std::uint32_t>(random())) {}
 
@@ -147,8 +147,9 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held)
     if (sample.load_class != LoadClass::kOpening) continue;
     const auto [slot, version] = state_.find_connection(sample.key);
     if (slot == nat::kNoSlot) continue;
-    const bool is_steady = !needs_primary[index] && version.row.is_steady({sample.key, segments_[index]},
-                                                                          now_ms_, policy.get_timeouts());
+    const bool is_steady =
+        !needs_primary[index] &&
+        version.row.is_steady({sample.key, segments_[index]}, now_ms_, policy.get_timeouts(version.row));
     sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
     is_held[index] =
         !is_steady || (samples_held && would_be_held({sample.key, segments_[index]}, {slot, version}));
@@ -162,7 +163,7 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held)
 
 bool LoadShedder::would_be_held(const packet::FlowInput& input, const nat::FoundConnection& found) const {
   return found.slot == nat::kNoSlot || found.version.batch > permission_.get_readable_batch() ||
-         !found.version.row.is_steady(input, now_ms_, state_.get_policy().get_timeouts()) ||
+         !found.version.row.is_steady(input, now_ms_, state_.get_policy().get_timeouts(found.version.row)) ||
          held_frames_.has_flow(state_.flow_index.compute_hash(input.key));
 }
 

@@ -39,7 +39,10 @@ std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sam
   } else if (scope == Scope::kBlock) {
     // A port below the blocks is of a static mapping, and stands for itself.
     const std::uint32_t base = std::min<std::uint32_t>(key.local_port, nat::kFirstDynamicPort);
-    const std::uint32_t block = base + (key.local_port - base) / port_block_size_;
+    const nat::Policy& policy = state_.get_policy();
+    const std::uint32_t address_index = policy.find_address_index(key.local_address).value_or(0);
+    const std::uint32_t block =
+        base + (key.local_port - base) / policy.get_blocks().find_address_range(address_index).block_size;
     identity = std::uint64_t{key.local_address.value} << 16 | (block & inbound_mask);
   }
   return hash_(identity, kind | to_index(key.side));

@@ -42,8 +42,8 @@ constexpr LoadClass classify_unconnected(const packet::Packet& packet) {
 
 class LoadSources {
  public:
-  LoadSources(std::uint32_t port_block_size, const RandomSource& random)
-      : port_block_size_(port_block_size), hash_(random) {}
+  // It reads only the state's policy.
+  LoadSources(const nat::NatState& state, const RandomSource& random) : state_(state), hash_(random) {}
 
   void add_samples(std::span<const LoadSample> samples);
   // Halves the past `shift` times.
@@ -71,7 +71,7 @@ class LoadSources {
                   std::span<bool> is_heavy) const;
   static std::span<const Scope> get_chain(const LoadSample& sample);
 
-  std::uint32_t port_block_size_;
+  const nat::NatState& state_;
   TableHash hash_;
   std::array<std::array<std::uint32_t, kScopeCount>, 4> heavy_weights_{};  // By LoadClass, then by Scope.
   LoadMeter meter_;

@@ -191,7 +191,7 @@ bool RequestServer::may_follow_reset(const Request& request) const {
   // The tables lack the RSTs of earlier primaries, but a RST sets the deadline 1.125 timeouts ahead. A start
   // in the future is from before a lowered timeout.
   const std::uint64_t timeout_ms =
-      executor_.get_policy().get_timeouts().timeouts_ms[version.row.timeout_class];
+      executor_.get_policy().get_timeouts(version.row).timeouts_ms[version.row.timeout_class];
   const MonotonicNs timer_start_ns =
       convert_ms_to_ns(version.row.deadline_ms) - convert_ms_to_ns(timeout_ms + timeout_ms / 8);
   if (group_time_ns < timer_start_ns && timer_start_ns <= step_group_time_ns_) return false;

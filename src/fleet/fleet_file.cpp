@@ -164,7 +164,7 @@ void check_shard_overlaps(const std::vector<Entry<Shard>>& shards) {
     const port::XdpSettings& xdp = config.datapath.xdp;
     for (const port::VlanTags& tags : xdp.vlans) {
       const std::string scope = fmt::format("{}", fmt::join(tags, " "));
-      for (const auto& prefix : config.layout.inside_prefixes)
+      for (const auto& prefix : config.nat.inside_prefixes)
         inside.push_back(make_prefix_range(scope, prefix));
     }
     for (const auto& prefix : config.nat.external_prefixes) external.push_back(make_prefix_range("", prefix));
@@ -370,7 +370,7 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
   check_group_keys(root, defaults);
   for (auto& [name, shard, table] : shards) {
     check_group_keys(*table, shard.config);
-    config::validate_nat(*table, shard.config.layout, shard.config.nat);
+    shard.config.warnings = config::validate_nat(*table, shard.config.nat);
     if (use == FileUse::kNew) config::validate_group(*table, shard.config);
   }
   fleet.machines = index_by_name(machines, kMaxMachineCount);

@@ -28,7 +28,7 @@ void RouteHook::update_routes(const Shard& shard, const std::vector<Ipv4Prefix>&
                               Epoch epoch) {
   if (command_.empty()) return;
   run_with_arguments({epoch != 0 ? "announce" : "withdraw", shard_name_, std::to_string(epoch.get_value()),
-                      std::to_string(shard.vlan), join_prefixes(shard.config.layout.inside_prefixes),
+                      std::to_string(shard.vlan), join_prefixes(shard.config.nat.inside_prefixes),
                       join_prefixes(external_prefixes)});
 }
 

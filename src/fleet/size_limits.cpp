@@ -55,7 +55,7 @@ void check_size_limits(const Fleet& fleet, const AddressLedger& ledger) {
   std::size_t new_claim_bytes = 0;
   for (const auto& [name, shard] : fleet.shards) {
     const AddressSet pool(shard.config.nat.external_prefixes);
-    check_hook_argument(fleet, name, "nat.inside_prefixes", shard.config.layout.inside_prefixes);
+    check_hook_argument(fleet, name, "nat.inside_prefixes", shard.config.nat.inside_prefixes);
     check_hook_argument(fleet, name, "nat.external_prefixes", shard.config.nat.external_prefixes);
     check_hook_argument(fleet, name, "active and draining prefixes",
                         (pool | claimed[name].held).get_prefixes());

@@ -26,8 +26,12 @@ class RowTable {
     BatchIndex batch;
   };
 
-  RowTable(std::uint32_t table_index, std::size_t slot_count, CaptureSet& captures)
-      : table_index_(table_index), slots_(slot_count), captures_(captures) {}
+  // extend_to() can raise slot_count up to `capacity`, for which the table reserves address space.
+  RowTable(std::uint32_t table_index, std::size_t slot_count, CaptureSet& captures, std::size_t capacity = 0)
+      : table_index_(table_index), slots_(std::max(slot_count, capacity)), captures_(captures) {
+    slot_count_.set(slot_count);
+  }
+  void extend_to(std::size_t slot_count) { slot_count_.set(std::max(slot_count, get_slot_count())); }
 
   // A slot's own lock, for a table whose rows no other lock covers. It does not exclude readers.
   // Acquire and release order the row.
@@ -103,7 +107,7 @@ class RowTable {
   [[nodiscard]] RowAddress get_address(std::uint32_t index) const {
     return make_row_address(table_index_, index);
   }
-  [[nodiscard]] std::size_t get_slot_count() const { return slots_.size(); }
+  [[nodiscard]] std::size_t get_slot_count() const { return slot_count_.get(); }
   [[nodiscard]] static constexpr std::size_t get_slot_bytes() { return sizeof(Slot); }
 
   [[nodiscard]] const void* locate(std::uint32_t index) const { return &slots_[index]; }
@@ -153,6 +157,7 @@ class RowTable {
   std::uint32_t table_index_;
   LargeArray<Slot> slots_;
   CaptureSet& captures_;
+  Relaxed<std::size_t> slot_count_;
 };
 
 // Holds the lock of at most one slot of a RowTable.

@@ -71,6 +71,15 @@ void add_state_metrics(MetricList& list, const NodeStatus& status) {
     list.add_value("pool_spare_blocks", pool->spare_blocks,
                    "Port blocks that are reserved and have had no mapping.");
     list.add_value("pool_blocks", pool->total_blocks, "Port blocks in the pool.");
+    NamedCounts used_blocks;
+    NamedCounts total_blocks;
+    for (const NamedPoolStatus& named : pool->pools) {
+      used_blocks[named.name] = named.used_blocks + named.unavailable_blocks;
+      total_blocks[named.name] = named.total_blocks;
+    }
+    list.add_counts("named_pool_used_blocks", "pool", used_blocks,
+                    "The part of pool_used_blocks in one pool.");
+    list.add_counts("named_pool_blocks", "pool", total_blocks, "The part of pool_blocks in one pool.");
   }
   list.add_value("resident_bytes", status.resident_bytes, "Resident memory of the process.");
   list.add_value("log_bytes_total", status.log_bytes, "Bytes appended to the log.");

@@ -28,9 +28,12 @@ namespace ftnat::metrics {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerStatus, name, is_reachable, is_caught_up, lag_batches, refusal)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PrimaryLocation, name, address)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, addresses, total_blocks, used_blocks, spare_blocks,
-                                   draining_addresses, draining_blocks, recovery_quarantine_s,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPoolStatus, name, addresses, total_blocks, used_blocks, spare_blocks,
                                    unavailable_blocks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PoolStatus, addresses, total_blocks, used_blocks,
+                                                spare_blocks, draining_addresses, draining_blocks,
+                                                recovery_quarantine_s, unavailable_blocks, excluded_addresses,
+                                                draining_subscribers, pools)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditStatus, written_records, dropped_records, write_errors, gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportStatus, sent_events, dropped_events, errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch, is_serving, can_take_over,

@@ -30,16 +30,27 @@ struct PrimaryLocation {
   std::string address;  // "host:port".
 };
 
-struct PoolStatus {
-  std::uint64_t addresses = 0;  // Active ones, as are those of total_blocks and used_blocks.
+struct PoolCounts {
+  std::uint64_t addresses = 0;  // Neither removed nor excluded, as are those of total_blocks and used_blocks.
   std::uint64_t total_blocks = 0;
   std::uint64_t used_blocks = 0;
   std::uint64_t spare_blocks = 0;
-  std::uint64_t draining_addresses = 0;
-  std::uint64_t draining_blocks = 0;
-  double recovery_quarantine_s = 0;  // The time that remains.
   // Not used, yet not available: around a static mapping, or spare during a recovery quarantine.
   std::uint64_t unavailable_blocks = 0;
+};
+
+struct NamedPoolStatus : PoolCounts {
+  std::string name;
+};
+
+// Of all pools together.
+struct PoolStatus : PoolCounts {
+  std::uint64_t excluded_addresses = 0;
+  std::uint64_t draining_addresses = 0;  // Removed or excluded ones that still have blocks.
+  std::uint64_t draining_blocks = 0;
+  std::uint64_t draining_subscribers = 0;  // The addresses of removed inside prefixes that have not retired.
+  double recovery_quarantine_s = 0;        // The time that remains.
+  std::vector<NamedPoolStatus> pools;      // The default one first.
 };
 
 struct AuditStatus {

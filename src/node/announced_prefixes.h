@@ -5,18 +5,21 @@
 
 namespace ftnat::node {
 
-// What a routed node announces on the outside. `pool` also has the draining addresses.
+// What a routed node announces on the outside. `pool` and `inside` also have the draining addresses.
 //
 // The nodes apply a policy at different times, and a longer prefix outranks any MED, so the configured
 // prefixes are not merged. Packets for an exempt destination keep their source, which needs a return route
 // and must pass the fence. Their connections outlive the exemption.
-inline std::vector<Ipv4Prefix> list_announced_prefixes(const nat::NatLayout& layout,
-                                                       const nat::NatSettings& settings,
-                                                       const AddressSet& pool, bool has_exemptions) {
-  std::vector<Ipv4Prefix> prefixes = (pool - AddressSet(settings.external_prefixes)).get_prefixes();
-  prefixes.insert(prefixes.end(), settings.external_prefixes.begin(), settings.external_prefixes.end());
-  if (has_exemptions)
-    prefixes.insert(prefixes.end(), layout.inside_prefixes.begin(), layout.inside_prefixes.end());
+inline std::vector<Ipv4Prefix> list_announced_prefixes(const nat::NatSettings& settings,
+                                                       const AddressSet& pool, const AddressSet& inside,
+                                                       bool has_exemptions) {
+  std::vector<Ipv4Prefix> prefixes;
+  const auto add_prefixes = [&](const AddressSet& addresses, const std::vector<Ipv4Prefix>& configured) {
+    std::ranges::copy((addresses - AddressSet(configured)).get_prefixes(), std::back_inserter(prefixes));
+    std::ranges::copy(configured, std::back_inserter(prefixes));
+  };
+  add_prefixes(pool, settings.external_prefixes);
+  if (has_exemptions) add_prefixes(inside, settings.inside_prefixes);
   return prefixes;
 }
 

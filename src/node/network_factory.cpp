@@ -40,23 +40,11 @@ class PeerlessNetwork final : public group::PeerNetwork {
 
 // What nodes must agree on to share a log. The reloadable settings travel in the log itself.
 std::vector<peer::CompatibilityItem> get_compatibility_items(const config::Config& config) {
-  constexpr std::size_t kMaxListedPrefixCount = 4;
-  const nat::NatLayout& layout = config.layout;
-  std::string prefixes;
-  for (std::size_t index = 0; index < std::min(layout.inside_prefixes.size(), kMaxListedPrefixCount);
-       ++index) {
-    prefixes += to_string(layout.inside_prefixes[index]) + " ";
-  }
-  constexpr std::array kFilteringNames{"address_and_port_dependent", "address_dependent",
-                                       "endpoint_independent"};
-  return {{"log format version", std::to_string(log::kLogFormatVersion)},
-          {"snapshot format version", std::to_string(recovery::kSnapshotFormatVersion)},
-          peer::make_version_item("the format level", nat::get_oldest_format_level(layout.format_level),
-                                  layout.format_level),
-          {"nat.port_block_size", std::to_string(layout.port_block_size)},
-          {"nat.inside_prefixes",
-           fmt::format("{}(hash {:016x})", prefixes, recovery::compute_layout_hash(layout))},
-          {"nat.filtering", kFilteringNames.at(static_cast<std::size_t>(layout.filtering))}};
+  return {
+      {"log format version", std::to_string(log::kLogFormatVersion)},
+      {"snapshot format version", std::to_string(recovery::kSnapshotFormatVersion)},
+      peer::make_version_item("the format level", nat::get_oldest_format_level(config.layout.format_level),
+                              config.layout.format_level)};
 }
 
 }  // namespace

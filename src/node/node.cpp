@@ -130,10 +130,12 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                                     }
                                   },
                               .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
+  nat::NatLayout old_layout = config.layout;
+  old_layout.unlogged_settings = nat::get_unlogged_settings(config.nat);
   // Before the tables are committed, so that a migration has their memory.
   try {
     environment.migrated_wall_time_ms = storage::migrate_node_state(
-        *files_, config.layout, environment.background_replay.thread_count, audit_trail_.get(),
+        *files_, old_layout, environment.background_replay.thread_count, audit_trail_.get(),
         event_exporter_.get(), is_in_memory, environment.owner.nodes);
   } catch (const InputError&) {
     environment.migration_error = std::current_exception();

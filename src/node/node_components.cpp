@@ -12,10 +12,8 @@ namespace ftnat::node {
 namespace {
 
 // The file's log_buffer_mb is checked against the file's policy, but a recovery appends the saved one.
-void fit_log_to_policy(log::BatchLog& log, const nat::NatState& state, const nat::Policy& policy) {
-  const std::size_t required_bytes = config::get_policy_log_bytes(
-      policy.get_settings(), &policy.get_data(),
-      nat::has_logged_layout(state, policy) ? 0 : state.layout.inside_prefixes.size());
+void fit_log_to_policy(log::BatchLog& log, const nat::Policy& policy) {
+  const std::size_t required_bytes = config::get_policy_log_bytes(policy.get_settings(), &policy.get_data());
   if (required_bytes <= log.get_capacity_bytes()) return;
   log_warning("replication.log_buffer_mb is too small for the saved policy; the log has {} bytes instead",
               required_bytes);
@@ -86,7 +84,7 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   if (const auto level = environment.initial_format_level)
     policy = policy->copy_with(state.layout, [&](nat::PolicyData& data) { data.format_level = *level; });
   state.prefault();
-  state.pool.prefault(*policy);
+  state.prefault_tables(*policy);
   log.prefault();
   sequencer.prefault();
   return policy;
@@ -106,7 +104,7 @@ transfer::LogFollower::Options NodeComponents::load_state() {
   if (disk_store.get_loaded_capacity() > state.layout.max_connections) can_fetch_state();
   if (disk_store.is_copy() && start.position.batch != 0)
     log_warning("state/ is a copy, so the node starts as after a crash");
-  if (const auto policy = state.share_policy()) fit_log_to_policy(log, state, *policy);
+  if (const auto policy = state.share_policy()) fit_log_to_policy(log, *policy);
   recorder.set_snapshot_time(disk_store.get_loaded_commit_time_ms());
   return {.start = start,
           .log_id = disk_store.choose_log_id(environment.random),

@@ -31,7 +31,7 @@ port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex se
     if (!datapath.has_interfaces()) return open_direct_port(datapath, cpu, self);
     source = open_dpdk_source(datapath, cpu);
   }
-  return open_xdp_port(datapath, config.layout, config.nat, self,
+  return open_xdp_port(datapath, config.nat, self,
                        config.replication.enabled ? peer::load_shared_key(config.replication.key_file)
                                                   : peer::generate_shared_key(),
                        std::move(source));
@@ -51,7 +51,7 @@ port::TrafficPort create_gateway_port(const config::Config& config, const port::
   datapath.steering = SteeringMode::kPrimary;  // One gateway has all the traffic, and spreads it itself.
   nat::NatSettings nat = config.nat;
   nat.external_prefixes.clear();  // The nodes send the pool that is in force.
-  return open_xdp_port(datapath, config.layout, nat, options.gateway_index, options.tunnel.key);
+  return open_xdp_port(datapath, nat, options.gateway_index, options.tunnel.key);
 }
 
 }  // namespace ftnat::node

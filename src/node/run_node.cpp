@@ -27,13 +27,13 @@ constexpr std::uint32_t kSupervisionIntervalMs = 100;
 // A load can wait for a hanging disk without limit, so a stop signal ends it after this time.
 constexpr MonotonicNs kLoadStopTimeoutNs = 2 * kSecondNs;
 
-// Commits the memory of the addresses that a replayed reload has added. That can take seconds, so replay,
-// for which a takeover waits, does not.
+// Commits the memory of the addresses and subscribers that a replayed reload has added. That can take
+// seconds, so replay, for which a takeover waits, does not.
 void prefault_added_addresses(const Node& node, std::weak_ptr<const nat::Policy>& last_policy) {
   const nat::NatState& state = node.get_state();
   const auto policy = state.share_policy();
   if (!policy || policy == last_policy.lock()) return;
-  state.pool.prefault(*policy);
+  state.prefault_tables(*policy);
   last_policy = policy;
 }
 
@@ -53,9 +53,10 @@ void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
   if (last_policy.policy.lock() == policy && last_policy.has_exemptions == has_exemptions) return;
   last_policy = {policy, has_exemptions};
   const AddressSet pool = policy->collect_pool_addresses();
+  const AddressSet inside = policy->collect_inside_addresses();
+  port.set_inside_addresses(inside);
   port.set_mtus({settings.inside_mtu, settings.outside_mtu});
-  port.set_announced_prefixes(
-      list_announced_prefixes(node.get_state().layout, settings, pool, has_exemptions));
+  port.set_announced_prefixes(list_announced_prefixes(settings, pool, inside, has_exemptions));
   if (!pool.is_empty()) port.set_pool(pool);
 }
 

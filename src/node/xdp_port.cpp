@@ -92,17 +92,17 @@ class SocketSource final : public FrameSource {
 class XdpPort final : public port::QueueSet {
  public:
   XdpPort(const std::array<port::Interface, 2>& interfaces, const config::DatapathConfig& datapath,
-          const nat::NatLayout& layout, const nat::NatSettings& nat, NodeIndex self,
-          const peer::SharedKey& key, std::unique_ptr<FrameSource> source)
+          const nat::NatSettings& nat, NodeIndex self, const peer::SharedKey& key,
+          std::unique_ptr<FrameSource> source)
       : devices_(interfaces,
                  datapath.xdp.attachment == port::AttachmentKind::kSegment ? datapath.xdp.group_id : 0,
                  datapath.xdp.sockets.has_multi_buffer),
         source_(std::move(source)) {
     source_->start(devices_);
     if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {
-      attachment_ = std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp,
-                                                               AddressSet(layout.inside_prefixes), self,
-                                                               [this] { return get_oldest_token_ns(); });
+      attachment_ =
+          std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp, AddressSet(nat.inside_prefixes),
+                                                     self, [this] { return get_oldest_token_ns(); });
     } else {
       attachment_ = std::make_unique<attach::SegmentAttachment>(
           interfaces, datapath.xdp, datapath.steering, self, key, attach::SegmentEnvironment{kSystemClock});
@@ -126,6 +126,7 @@ class XdpPort final : public port::QueueSet {
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
     attachment_->set_early_prefixes(prefixes);
   }
+  void set_inside_addresses(const AddressSet& addresses) { attachment_->set_inside_addresses(addresses); }
   void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
@@ -160,8 +161,8 @@ class XdpPort final : public port::QueueSet {
 
 }  // namespace
 
-port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatLayout& layout,
-                                const nat::NatSettings& nat, NodeIndex self, const peer::SharedKey& key,
+port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatSettings& nat,
+                                NodeIndex self, const peer::SharedKey& key,
                                 std::unique_ptr<FrameSource> source) {
   if (!source) source = std::make_unique<SocketSource>(datapath);
   const std::array interfaces = {port::read_interface(datapath.xdp.segments[0].interface),
@@ -173,8 +174,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
     port::restrict_kernel_arp(interface.name);
   }
   record_interfaces(datapath.xdp);
-  const auto xdp_port =
-      std::make_shared<XdpPort>(interfaces, datapath, layout, nat, self, key, std::move(source));
+  const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, nat, self, key, std::move(source));
   xdp_port->set_pool(AddressSet(nat.external_prefixes));
   port::TrafficPort port = port::watch_pool_thread(
       {.queues = xdp_port,
@@ -186,6 +186,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
                                    static_cast<std::uint16_t>(interfaces[1].mtu)};
            },
        .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
+       .set_inside_addresses = std::bind_front(&XdpPort::set_inside_addresses, xdp_port),
        .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
        .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)});
   if (datapath.xdp.attachment == port::AttachmentKind::kRouted)

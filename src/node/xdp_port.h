@@ -28,8 +28,8 @@ class FrameSource {
 
 // A null `source` means AF_XDP sockets. `nat` supplies the MTUs and the first external addresses. Throws as
 // port::check_interface() does. The kernel detaches the port when the process ends, however it ends.
-port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatLayout& layout,
-                                const nat::NatSettings& nat, NodeIndex self, const peer::SharedKey& key,
+port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatSettings& nat,
+                                NodeIndex self, const peer::SharedKey& key,
                                 std::unique_ptr<FrameSource> source = nullptr);
 
 }  // namespace ftnat::node

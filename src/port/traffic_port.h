@@ -49,6 +49,8 @@ struct TrafficPort {
   std::function<void()> poll_pool;
   // That thread calls it with the external addresses that are in use.
   std::function<void(const AddressSet& pool)> set_pool = [](const AddressSet&) {};
+  // Likewise, with the subscribers.
+  std::function<void(const AddressSet& addresses)> set_inside_addresses = [](const AddressSet&) {};
   // The same thread, or a gateway's first, calls it with the policy's MTUs: the size of the largest probes.
   std::function<void(SideMtus mtus)> set_mtus = [](SideMtus) {};
   // The pool thread calls it for each new policy. A routed node announces nothing before the first call.

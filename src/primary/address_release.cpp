@@ -30,7 +30,7 @@ AddressRelease::AddressRelease(LogWriter& writer, const nat::NatState& rows, con
 
 std::optional<MonotonicNs> AddressRelease::step(MonotonicNs now_ns) {
   const nat::PortPool& pool = rows_.pool;
-  const std::uint32_t block_count = pool.get_blocks_per_address();
+  const nat::BlockLayout& blocks = policy_->get_blocks();
   bool is_complete = false;
   bool is_stream_full = false;
   const bool is_open = writer_.run_operator_inputs(epoch_, [&](nat::Executor& executor, GroupTimeMs now_ms) {
@@ -39,10 +39,11 @@ std::optional<MonotonicNs> AddressRelease::step(MonotonicNs now_ns) {
       if (is_stream_full) return;
       if (next_slot_ < end_slot_) {
         end_connection(executor, next_slot_++, now_ms);
-      } else if (next_block_ < address_indexes_.size() * block_count) {
-        const std::size_t index = next_block_++;
-        nat::revoke_block(executor, address_indexes_[index / block_count] * block_count + index % block_count,
-                          now_ms);
+      } else if (next_address_ < address_indexes_.size()) {
+        const std::uint32_t index = address_indexes_[next_address_];
+        nat::revoke_block(executor, blocks.get_first_block(index) + next_offset_, now_ms);
+        next_offset_ = (next_offset_ + 1) % blocks.get_blocks_per_address(index);
+        next_address_ += next_offset_ == 0 ? 1 : 0;
       } else {
         is_complete = true;
       }

@@ -25,7 +25,8 @@ class AddressRelease final : public OperatorChange {
   std::vector<std::uint32_t> address_indexes_;  // Sorted.
   std::uint32_t end_slot_ = 0;
   std::uint32_t next_slot_ = 0;
-  std::size_t next_block_ = 0;  // Counts the blocks of address_indexes_.
+  std::size_t next_address_ = 0;   // In address_indexes_.
+  std::uint32_t next_offset_ = 0;  // Among its blocks.
 };
 
 }  // namespace ftnat::primary

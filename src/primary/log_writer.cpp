@@ -62,12 +62,12 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
         history.is_from_one_state == log::History::kNoIntactState ||
         (history.is_from_one_state != 0 && !previous->get_data().history.is_unreplicated());
     policy = nat::derive_recovery_policy(rows_, end.group_time_ms, has_unknown_ports);
-  } else if (previous && !nat::has_logged_layout(rows_, *previous)) {
+  } else if (previous && !nat::has_logged_limit(*previous)) {
     policy = nat::derive_policy(rows_, previous->get_settings(), {});
   }
   if (policy) policy = policy->replace_history(rows_.layout, history);
   std::optional<PolicyBatch> policy_batch;
-  if (previous && policy) rows_.pool.prefault(*policy);
+  if (previous && policy) rows_.prefault_tables(*policy);
   follower_.dispatcher.prepare_epoch(epoch_, is_recovery_, history);
   if (policy)
     policy_batch = {policy, nat::encode_policy(policy->get_data(), previous ? nat::RuleSource::kPrevious

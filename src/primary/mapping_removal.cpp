@@ -21,7 +21,7 @@ MappingRemoval::MappingRemoval(LogWriter& writer, nat::NatState& rows, const nat
   nat::ClosedMappings::Additions additions;
   for (const nat::StaticMapping& mapping : policy.get_data().added_mappings) {
     additions.inside_endpoints.emplace_back(mapping.protocol, mapping.inside);
-    if (const std::uint32_t block = rows.pool.find_block(policy, mapping.external); block != nat::kNoIndex)
+    if (const std::uint32_t block = policy.find_block(mapping.external); block != nat::kNoIndex)
       additions.blocks.push_back(block);
   }
   rows_.closed_mappings.close_mappings(mappings_, std::move(additions));

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/stall_detector.h"
+#include "nat/policy/subscriber_drain.h"
 #include "primary/operator_change.h"
 
 namespace ftnat::primary {
@@ -100,6 +101,7 @@ class OperatorTask final : public Task {
   std::vector<PendingCommit> pending_commits_;
   std::future<void> retirement_;  // Valid while a retirement is pending.
   MonotonicNs next_retirement_ns_ = 0;
+  nat::SubscriberDrain subscriber_drain_;
   // The durable batch that a waiting change saw last, and when one saw it first.
   std::optional<BatchIndex> awaited_durable_batch_;
   MonotonicNs disk_progress_ns_ = 0;

@@ -112,7 +112,7 @@ void SettingsChange::derive_policy_batch() {
     policy_batch_.policy = policy_batch_.policy->copy_with(
         rows_.layout, [this](nat::PolicyData& data) { data.format_level = format_level_; });
   }
-  rows_.pool.prefault(*policy_batch_.policy);
+  rows_.prefault_tables(*policy_batch_.policy);
   policy_batch_.body = nat::encode_policy(
       policy_batch_.policy->get_data(), rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,
       rules_.get_bytes());

@@ -11,8 +11,9 @@ namespace ftnat::primary {
 
 class SettingsChange final : public OperatorChange {
  public:
-  // Without `settings` it keeps the current ones. It always retires the addresses that have drained, and ends
-  // the quarantines that are due. Throws InputError if `version` is below that of the current policy.
+  // Without `settings` it keeps the current ones. It always retires the addresses and subscribers that have
+  // drained, and ends the quarantines that are due. Throws InputError if `version` is below that of the
+  // current policy.
   SettingsChange(LogWriter& writer, nat::NatState& rows, std::optional<nat::NatSettings> settings,
                  std::optional<nat::SettingsVersion> version = {});
   ~SettingsChange() override;

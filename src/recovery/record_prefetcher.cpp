@@ -66,8 +66,7 @@ class GroupPrefetcher {
     if (!header.parts.has_pool_access) return;
     const nat::PoolAccess access = record.get_pool_access();
     const nat::PortPool& pool = state_.pool;
-    const std::uint32_t block =
-        pool.find_block(state_.get_policy(), {access.external_address, access.first_port});
+    const std::uint32_t block = state_.get_policy().find_block({access.external_address, access.first_port});
     if (block == nat::kNoIndex) return;
     list_.add_write(pool.blocks.locate(block));
     pool.add_allocation_prefetches(block, list_);

@@ -2,6 +2,7 @@
 
 #include "nat/state/row_changes.h"
 #include "nat/state/row_links.h"
+#include "recovery/migration/version4_rows.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -58,7 +59,7 @@ bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size
   std::uint32_t pool_block = nat::kNoIndex;
   if (record.get_header().parts.has_pool_access) {
     const nat::PoolAccess access = record.get_pool_access();
-    pool_block = pool.find_block(state.get_policy(), {access.external_address, access.first_port});
+    pool_block = state.get_policy().find_block({access.external_address, access.first_port});
     if (pool_block == nat::kNoIndex) return false;
     const std::uint32_t address_index = pool.get_address_index(pool_block);
     changes.address_index = address_index;
@@ -73,6 +74,7 @@ bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size
   }
   log::RowLock connection_guard(state.connections);
   if (!record.get_header().has_slot && changes.connection_change == nat::ConnectionChange::kInsert) {
+    changes.connection = version4::add_filtering(state, changes.connection);
     changes.slot = state.slots.allocate(writer, state.connections.get_slot_count() - 1, kMaxBatchIndex);
     if (changes.slot == nat::kNoSlot) return false;
     connection_guard.adopt(changes.slot);

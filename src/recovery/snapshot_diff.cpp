@@ -38,7 +38,8 @@ void SnapshotDiff::compute(Bytes snapshot, std::size_t thread_count) {
       policy->get_data().slot_numbering_id != info_.slot_numbering_id) {
     policy_ = read_snapshot_policy(state_, snapshot);
     if (policy_->get_address_count() < state_.pool.get_address_count()) throw describe_invalid_chunk(0);
-    state_.pool.prefault(*policy_);
+    state_.extend_tables(*policy_);
+    state_.prefault_tables(*policy_);
   }
   staged_rules_ = read_staged_rules(snapshot);
   counter_payloads_.clear();

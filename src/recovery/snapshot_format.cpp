@@ -44,10 +44,10 @@ std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes) {
   return load_unaligned<SnapshotInfo>(info.data());
 }
 
-std::uint64_t compute_layout_hash(const nat::NatLayout& layout) {
-  auto prefixes = layout.inside_prefixes;
+std::uint64_t compute_layout_hash(const nat::UnloggedSettings& settings) {
+  auto prefixes = settings.inside_prefixes;
   std::ranges::sort(prefixes);
-  std::vector<std::uint32_t> words{layout.port_block_size};
+  std::vector<std::uint32_t> words{settings.port_block_size};
   for (const Ipv4Prefix& prefix : prefixes) words.insert(words.end(), {prefix.address.value, prefix.length});
   return XXH3_64bits(words.data(), words.size() * sizeof words[0]);
 }

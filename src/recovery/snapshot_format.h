@@ -35,8 +35,8 @@ struct SnapshotInfo {
   BatchIndex base_batch = 0;  // 0: a full snapshot.
   // Identifies one unbroken life of a node's tables. An increment applies only to a base with its own ID.
   std::uint64_t slot_layout_id = 0;
-  // The scanner fills in these four.
-  std::uint64_t layout_hash = 0;
+  std::uint64_t layout_hash = 0;  // Only before version 5.
+  // The scanner fills in these three.
   BatchIndex policy_batch = 0;
   std::uint32_t connection_end_slot = 0;
   std::uint32_t max_connections = 0;
@@ -72,14 +72,12 @@ inline Bytes get_policy_bytes(const Chunk& start_chunk) {
   return start_chunk.payload.subspan(get_snapshot_info_size(start_chunk.header.version));
 }
 
-// Covers the parts of the layout that give the rows their meaning: the inside prefixes and the block size.
-std::uint64_t compute_layout_hash(const nat::NatLayout& layout);
-// Whether the tables of `layout` can hold the snapshot. A policy that numbers no subscribers, like those
-// before version 5, needs the same layout hash.
-inline bool fits_layout(const SnapshotInfo& info, const nat::PolicyData& policy,
-                        const nat::NatLayout& layout) {
-  return policy.subscriber_ranges.empty() ? info.layout_hash == compute_layout_hash(layout)
-                                          : nat::fits_layout(policy, layout);
+// Covers the settings that give the rows their meaning: the inside prefixes and the block size.
+std::uint64_t compute_layout_hash(const nat::UnloggedSettings& settings);
+// False if a migration would read the snapshot with other settings than it was written with.
+inline bool fits_layout(const SnapshotInfo& info, const nat::NatLayout& layout) {
+  return !layout.unlogged_settings || info.layout_hash == 0 ||
+         info.layout_hash == compute_layout_hash(*layout.unlogged_settings);
 }
 
 }  // namespace ftnat::recovery

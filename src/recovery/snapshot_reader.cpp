@@ -45,7 +45,7 @@ std::shared_ptr<nat::Policy> read_snapshot_policy(const nat::NatState& state, By
   auto data = nat::decode_policy(get_policy_bytes(chunk), previous.get());
   if (!data) throw describe_invalid_chunk(0);
   const SnapshotInfo info = parse_snapshot_info(start_chunk).value();
-  if (!fits_layout(info, *data, state.layout))
+  if (!fits_layout(info, state.layout))
     throw SnapshotError("the snapshot is of other nat.inside_prefixes or another nat.port_block_size");
   auto policy =
       std::make_shared<nat::Policy>(state.layout, std::move(*data), state.share_last_policy().get());

@@ -43,7 +43,6 @@ Bytes SnapshotScanner::scan_chunk() {
 }
 
 void SnapshotScanner::write_start() {
-  info_.layout_hash = compute_layout_hash(state_.layout);
   info_.policy_batch = policy_->get_batch();
   info_.connection_end_slot = state_.get_connection_end_slot();
   info_.slot_numbering_id = policy_->get_data().slot_numbering_id;

@@ -34,9 +34,6 @@ class StateLoader {
     if (!std::ranges::all_of(chain_, &Snapshot::fits_layout)) throw describe_other_layout();
     try {
       return load_into(state);
-    } catch (const OtherLayoutError&) {
-      state.clear();
-      throw describe_other_layout();
     } catch (const TableTooSmallError&) {
       state.clear();
       throw;
@@ -74,7 +71,7 @@ class StateLoader {
           if (info && load_unaligned<ChunkHeader>(bytes.data()).version != format_version_) info.reset();
           if (!info) return;
           const auto policy = read_policy(get_policy_bytes(parse_chunk(bytes).value()), layout);
-          is_fitting = !policy || fits_layout(*info, *policy, layout);
+          is_fitting = !policy || fits_layout(*info, layout);
         });
       } catch (const std::system_error& error) {
         read_error_ = error.what();
@@ -207,8 +204,6 @@ class StateLoader {
         continue;
       const auto policy =
           header.kind == log::BatchKind::kPolicy ? read_policy(batch->get_body(), layout) : std::nullopt;
-      if (policy && !nat::fits_layout(*policy, layout))
-        throw OtherLayoutError("the log has more subscribers");
       if (const std::uint32_t limit = policy ? policy->settings.max_connections : 0;
           limit > layout.max_connections)
         throw TableTooSmallError(fmt::format("the saved log has nat.max_connections = {}", limit), limit);

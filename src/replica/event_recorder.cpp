@@ -81,7 +81,7 @@ void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, const log::Hist
     const std::uint16_t first_port = pool.get_first_port(block);
     events.push_back({0, policy->get_numbering().get_address(pool.get_owner(block)),
                       policy->get_address(pool.get_address_index(block)), first_port,
-                      static_cast<std::uint16_t>(first_port + pool.get_block_size() - 1)});
+                      pool.get_last_port(block)});
   }
   const std::scoped_lock lock(recovery_mutex_);
   recovery_epoch_.set(epoch);

@@ -57,7 +57,7 @@ recovery::StatePosition load_saved_state(
   if (const auto policy = rows.share_policy()) {
     log_info("loaded {} connections at batch {} of epoch {}", rows.slots.get_used_count(),
              loaded.position.batch, loaded.position.epoch);
-    rows.pool.prefault(*policy);
+    rows.prefault_tables(*policy);
   }
   return loaded;
 }

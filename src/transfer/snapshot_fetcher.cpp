@@ -222,7 +222,7 @@ void SnapshotFetcher::finish_download() {
     info_ = std::exchange(loader_, nullptr)->get_info();
     if (request_increment()) return;
     write_rows([this] {
-      rows_.pool.prefault(rows_.get_policy());
+      rows_.prefault_tables(rows_.get_policy());
       if (!rows_.rebuild_derived_state(options_.rebuild_thread_count))
         throw recovery::SnapshotError("its rows contradict each other");
     });

@@ -223,7 +223,7 @@ class XdpPortTest : public NetworkNamespaceTest {
     datapath.worker_count = worker_count;
     datapath.steering = steering;
     datapath.xdp = settings;
-    return std::make_unique<TestNode>(node::open_xdp_port(datapath, {}, nat, index, key), index);
+    return std::make_unique<TestNode>(node::open_xdp_port(datapath, nat, index, key), index);
   }
 
   // The MAC address of the next announcement on the outside.

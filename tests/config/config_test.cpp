@@ -30,7 +30,7 @@ destination_ports = [25, "135-139"]
 key_file = "keys/a \"b\"\\c"
 )",
                                      "/etc/f.toml");
-  EXPECT_EQ(config.layout.filtering, nat::Filtering::kEndpointIndependent);
+  EXPECT_EQ(config.nat.filtering, nat::Filtering::kEndpointIndependent);
   EXPECT_EQ(config.layout.max_connections, 2'000'000U);
   EXPECT_EQ(config.nat.timeouts.udp_ms, 250U);
   EXPECT_EQ(config.nat.firewall_rules.at(0).destination_ports,
@@ -50,7 +50,7 @@ TEST(Config, NamesLineKeyAndAllowedValues) {
       {"port_block_size = true", "expected an integer"},
       {"port_block_size = '64'", "expected an integer"},
       {"\nfiltering = 'full'", R"(:5: nat.filtering: expected one of "address_and_port_dependent", )"},
-      {"port_bloc_size = 1", ":4: nat.port_bloc_size: unknown key; the allowed keys are exempt_destinations"},
+      {"port_bloc_size = 1", ":4: nat.port_bloc_size: unknown key; the allowed keys are class, excluded_"},
       {"[nat.timeouts]\nudp = nan", ":5: nat.timeouts.udp: expected seconds from 0.001"},
       {"exempt_destinations = [\n'10.0.0.0/8',\n'10.0.0.1/8']", ":6: nat.exempt_destinations[1]: expected"},
       {"udp = 5 minutes", ":4: invalid TOML in `udp = 5 minutes`"},

@@ -18,9 +18,10 @@ const Ipv4Prefix kInsidePrefix{{0x64400000}, 24};
 const Ipv4Prefix kPoolPrefix{{0xCB007100}, 30};
 const Ipv4Prefix kRemotePrefix{{0xC0000200}, 24};
 
-std::vector<std::string> find_warnings(std::vector<nat::FirewallRule> rules) {
-  return find_rule_warnings({.inside_prefixes = {kInsidePrefix}},
-                            {.external_prefixes = {kPoolPrefix}, .firewall_rules = std::move(rules)});
+std::vector<std::string> list_warnings(std::vector<nat::FirewallRule> rules) {
+  return find_rule_warnings({.inside_prefixes = {kInsidePrefix},
+                             .external_prefixes = {kPoolPrefix},
+                             .firewall_rules = std::move(rules)});
 }
 
 TEST(RuleWarnings, NameARuleThatNoFirstPacketHas) {
@@ -36,13 +37,13 @@ TEST(RuleWarnings, NameARuleThatNoFirstPacketHas) {
       {{.direction = kInbound, .protocol = packet::Protocol::kIcmp}, "no ICMP connection"},
       {{.protocol = packet::Protocol::kIcmp, .sources = {kRemotePrefix}}, "no ICMP connection"}};
   for (const auto& [rule, expected] : cases) {
-    EXPECT_THAT(find_warnings({{.sources = {{kInsidePrefix.address, 32}}, .source_ports = {{7, 7}}}, rule}),
+    EXPECT_THAT(list_warnings({{.sources = {{kInsidePrefix.address, 32}}, .source_ports = {{7, 7}}}, rule}),
                 ElementsAre(testing::AllOf(testing::StartsWith("firewall.rule[1] "), HasSubstr(expected))));
   }
 }
 
 TEST(RuleWarnings, OmitRulesThatCanMatch) {
-  EXPECT_THAT(find_warnings({}), IsEmpty());
+  EXPECT_THAT(list_warnings({}), IsEmpty());
   for (const nat::FirewallRule& rule : std::vector<nat::FirewallRule>{
            {},
            {.sources = {kRemotePrefix}},
@@ -52,7 +53,7 @@ TEST(RuleWarnings, OmitRulesThatCanMatch) {
            {.direction = kOutbound, .destinations = {kPoolPrefix}},
            {.direction = kInbound, .sources = {kPoolPrefix}},
            {.direction = kInbound, .destinations = {kPoolPrefix, {{0x64400000}, 10}}}})
-    EXPECT_THAT(find_warnings({rule}), IsEmpty());
+    EXPECT_THAT(list_warnings({rule}), IsEmpty());
 }
 
 TEST(RuleWarnings, NameTheEarlierRulesThatCoverARule) {
@@ -60,11 +61,11 @@ TEST(RuleWarnings, NameTheEarlierRulesThatCoverARule) {
                                    .destination_ports = {{20, 25}, {26, 30}}};
   const nat::FirewallRule udp_rule{.protocol = packet::Protocol::kUdp};
   const nat::FirewallRule covered_rule{.is_allowed = true, .destination_ports = {{22, 28}}};
-  EXPECT_THAT(find_warnings({tcp_rule, udp_rule, covered_rule}),
+  EXPECT_THAT(list_warnings({tcp_rule, udp_rule, covered_rule}),
               ElementsAre("firewall.rule[2] can never match: each of its packets matches firewall.rule[0] or "
                           "firewall.rule[1] first"));
-  EXPECT_THAT(find_warnings({tcp_rule, covered_rule, udp_rule}), IsEmpty());
-  EXPECT_THAT(find_warnings({tcp_rule, udp_rule, {.destination_ports = {{22, 22}, {31, 31}}}}), IsEmpty());
+  EXPECT_THAT(list_warnings({tcp_rule, covered_rule, udp_rule}), IsEmpty());
+  EXPECT_THAT(list_warnings({tcp_rule, udp_rule, {.destination_ports = {{22, 22}, {31, 31}}}}), IsEmpty());
 }
 
 TEST(RuleWarnings, CompareTheSubscribersEndOnlyWithinTheInsidePrefixes) {
@@ -77,8 +78,9 @@ TEST(RuleWarnings, CompareTheSubscribersEndOnlyWithinTheInsidePrefixes) {
           direction == kOutbound ? &nat::FirewallRule::sources : &nat::FirewallRule::destinations;
       rules[0].*subscribers = first;
       rules[1].*subscribers = second;
-      return find_rule_warnings({.inside_prefixes = inside_prefixes},
-                                {.external_prefixes = {kPoolPrefix}, .firewall_rules = rules})
+      return find_rule_warnings({.inside_prefixes = inside_prefixes,
+                                 .external_prefixes = {kPoolPrefix},
+                                 .firewall_rules = rules})
           .size();
     };
     EXPECT_EQ(count_warnings(inside_prefixes, {}), 1U);
@@ -88,11 +90,11 @@ TEST(RuleWarnings, CompareTheSubscribersEndOnlyWithinTheInsidePrefixes) {
     EXPECT_EQ(count_warnings({inside_prefixes[0], {kInsidePrefix.address, 25}}, {}), 0U);
   }
   // The remote end can be any address.
-  EXPECT_THAT(find_warnings({{.sources = {kInsidePrefix}}, {}}), IsEmpty());
+  EXPECT_THAT(list_warnings({{.sources = {kInsidePrefix}}, {}}), IsEmpty());
 }
 
 TEST(RuleWarnings, AreLimitedInNumber) {
-  const auto warnings = find_warnings(std::vector<nat::FirewallRule>(nat::kMaxFirewallRuleCount));
+  const auto warnings = list_warnings(std::vector<nat::FirewallRule>(nat::kMaxFirewallRuleCount));
   ASSERT_EQ(warnings.size(), kMaxRuleWarningCount + 1);
   EXPECT_EQ(warnings.back(), "32667 more firewall rules have such faults");
 }
@@ -113,7 +115,7 @@ TEST(RuleWarnings, NeverNameARuleThatDecidesAPacket) {
       const auto port = static_cast<std::uint16_t>(random() % 4);
       if (port < 2) rule.destination_ports = {{port, 1}};
     }
-    const std::vector<std::string> warnings = find_warnings(rules);
+    const std::vector<std::string> warnings = list_warnings(rules);
     named_count += warnings.size();
     const nat::Firewall firewall(rules);
     for (unsigned bits = 0; bits < 64; ++bits) {

@@ -14,7 +14,7 @@ class BlockHandover : public Conformance {
   // The address has 63 blocks, of which the previous group held a part of the first 40, in blocks of its own
   // size.
   void start_new_group() {
-    layout.port_block_size = 1024;
+    settings.port_block_size = 1024;
     settings.external_prefixes = {{kFirstExternal, 32}};
     start_nat();
     std::vector<nat::NatEvent> holdings;

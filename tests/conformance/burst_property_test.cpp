@@ -190,7 +190,7 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     const PacketSpec spec = draw_packet(flow);
     const bool is_unusual = draw_chance(8);
     input = {is_unusual ? draw_unusual_frame(spec) : build_frame(spec),
-             layout_.inside_prefixes[0].contains(spec.source.address) ? Side::kInside : Side::kOutside};
+             settings_.inside_prefixes[0].contains(spec.source.address) ? Side::kInside : Side::kOutside};
     const std::size_t unique_tag = kFlowCount + ++packet_count_ % (UINT16_MAX - kFlowCount);
     write_be16(input.bytes, kTagOffset, is_unusual ? unique_tag : flow_index);
     write_be16(input.bytes, kErrorTagOffset, unique_tag);
@@ -210,10 +210,10 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
   }
 
   const std::uint64_t seed_ = GetParam();
-  const nat::NatLayout layout_ = {.inside_prefixes = {make_prefix("100.64.0.0/24")},
-                                  .max_connections = 1000,
-                                  .filtering = static_cast<nat::Filtering>(seed_ % 3)};
-  const nat::NatSettings settings_ = {.external_prefixes = {make_prefix("203.0.113.0/30")},
+  const nat::NatLayout layout_ = {.max_connections = 1000};
+  const nat::NatSettings settings_ = {.inside_prefixes = {make_prefix("100.64.0.0/24")},
+                                      .external_prefixes = {make_prefix("203.0.113.0/30")},
+                                      .filtering = static_cast<nat::Filtering>(seed_ % 3),
                                       .max_connections_per_subscriber = seed_ % 2 == 0 ? 40U : 400U,
                                       .inside_mtu = 1440,
                                       .outside_mtu = 1400};

@@ -71,7 +71,7 @@ TEST_P(Stateful, ADenyRuleOnInsideEndpointsMatchesAHairpin) {
 TEST_P(Stateful, AnAllowRuleOnInsideEndpointsMatchesAHairpinToADynamicMapping) {
   settings.external_prefixes = {{kFirstExternal, 32}};
   for (const auto filtering : {nat::Filtering::kEndpointIndependent, nat::Filtering::kAddressDependent}) {
-    layout.filtering = filtering;
+    settings.filtering = filtering;
     settings.firewall_rules = {};
     start_nat();
     const Endpoint external = deliver(make_udp(kSubscriberB, kServer)).source;
@@ -87,7 +87,7 @@ TEST_P(Stateful, AnAllowRuleOnInsideEndpointsMatchesAHairpinToADynamicMapping) {
 
 // Each packet's inbound leg would find the row of the other one's outbound leg, which no rule judges again.
 TEST_P(Stateful, HolePunchingDoesNotPassARuleThatIsolatesSubscribers) {
-  settings.firewall_rules = {{.sources = layout.inside_prefixes, .destinations = layout.inside_prefixes}};
+  settings.firewall_rules = {{.sources = settings.inside_prefixes, .destinations = settings.inside_prefixes}};
   const Endpoint external_a = deliver(make_udp(kSubscriberA, kServer)).source;
   const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
   EXPECT_EQ(send(make_udp(kSubscriberA, external_b)), "firewall_denied");
@@ -133,7 +133,7 @@ TEST_P(Stateful, AClosedStaticMappingOpensNoConnection) {
 }
 
 TEST_P(Stateful, ARemovedStaticMappingsPortIsQuarantined) {
-  layout.port_block_size = nat::kDynamicPortCount;  // One block.
+  settings.port_block_size = nat::kDynamicPortCount;  // One block.
   settings.external_prefixes = {{kFirstExternal, 32}};
   settings.static_mappings = {{packet::Protocol::kUdp, kSubscriberB, {kFirstExternal, 8080}}};
   start_nat();
@@ -166,7 +166,7 @@ TEST_P(Stateful, ReloadLeavesEstablishedVerdictsUntilTheOperatorEndsThem) {
 }
 
 TEST_P(Stateful, EndedConnectionNoLongerOpensTheFilter) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const PacketSpec reply = make_reply(deliver(make_udp(kSubscriberA, kServer)));
   end_connection(
       {kSubscriberA.address, kServer.address, kSubscriberA.port, kServer.port, packet::Protocol::kUdp});

@@ -168,7 +168,7 @@ nat::CounterRow Conformance::get_counter(std::uint32_t index) {
 }
 
 Side Conformance::get_ingress(const PacketSpec& spec) const {
-  return layout.inside_prefixes[0].contains(spec.source.address) ? Side::kInside : Side::kOutside;
+  return settings.inside_prefixes[0].contains(spec.source.address) ? Side::kInside : Side::kOutside;
 }
 
 void Conformance::send_burst(const std::vector<TestFrame>& frames) {
@@ -205,7 +205,7 @@ testing::AssertionResult Conformance::is_translated_to(const PacketSpec& spec, c
                                                        std::optional<Side> ingress) {
   take_over();
   send_frame(build_frame(spec), ingress.value_or(get_ingress(spec)));
-  const bool is_inbound = layout.inside_prefixes[0].contains(expected.destination.address);
+  const bool is_inbound = settings.inside_prefixes[0].contains(expected.destination.address);
   return has_only_frame(result, build_frame(expected.with(&PacketSpec::ttl, spec.ttl - 1)),
                         is_inbound ? Side::kInside : Side::kOutside);
 }

@@ -93,8 +93,9 @@ class Conformance : public testing::TestWithParam<TestMode> {
                                           const PacketSpec& quoted);
   [[nodiscard]] Side get_ingress(const PacketSpec& spec) const;
 
-  nat::NatLayout layout = {.inside_prefixes = {make_prefix("100.64.0.0/24")}, .max_connections = 1000};
-  nat::NatSettings settings = {.external_prefixes = {make_prefix("203.0.113.0/30")}};
+  nat::NatLayout layout = {.max_connections = 1000};
+  nat::NatSettings settings = {.inside_prefixes = {make_prefix("100.64.0.0/24")},
+                               .external_prefixes = {make_prefix("203.0.113.0/30")}};
   std::size_t fragment_shard_count = 4;  // A node's cache takes 25 MB, which each takeover would initialize.
   Takeover takeover = GetParam().takeover;
   nat::TranslationResult result;

@@ -131,7 +131,7 @@ TEST_P(Fragments, LargestDatagramAtTheSmallestMtuSurvivesGapsAndDuplicates) {
 }
 
 TEST_P(Fragments, LargestDatagramHairpinsInRandomOrder) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const PacketSpec request = make_udp(kSubscriberA, deliver(make_udp(kSubscriberB, kServer)).source);
   const ByteVector payload = make_payload(65507);
   std::vector<std::size_t> order(66);
@@ -230,7 +230,7 @@ TEST_P(Conformance, LeftoverFragmentsNeverMixWithAnotherSubscribersDatagram) {
 }
 
 TEST_P(Conformance, ErrorQuotesTheSubscribersOwnIdentification) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
   for (const auto& [protocol, destination] : {std::pair(packet::Protocol::kUdp, kServer),
                                               {packet::Protocol::kTcp, kServer},

@@ -21,7 +21,7 @@ class Hints : public Stateful {
 
   std::string classify_packet(const packet::FlowInput& input) {
     const nat::Connection row = get_state().find_connection(input.key).version.row;
-    const nat::TimeoutTable& timeouts = get_state().get_policy().get_timeouts();
+    const nat::TimeoutTable& timeouts = get_state().get_policy().get_class_timeouts()[0];
     if (!row.is_steady(input, get_time(), timeouts)) return "waits";
     return row.is_steady_without_hint(input, get_time(), timeouts) ? "steady" : "hint";
   }

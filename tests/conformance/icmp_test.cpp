@@ -158,7 +158,7 @@ TEST_P(Stateful, ErrorsNeitherRefreshNorDelete) {
 }
 
 TEST_P(Stateful, ErrorsHairpin) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   for (const packet::Protocol protocol : {packet::Protocol::kUdp, packet::Protocol::kTcp}) {
     const Endpoint external_b = deliver(make_request(protocol, kSubscriberB, kServer)).source;
     const PacketSpec request = make_request(protocol, kSubscriberA, external_b);
@@ -172,7 +172,7 @@ TEST_P(Stateful, ErrorsHairpin) {
 }
 
 TEST_P(Stateful, ErrorFromTheOutsideAboutAHairpinIsDropped) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
   const Endpoint external_a = deliver(make_udp(kSubscriberA, external_b)).source;
   EXPECT_EQ(send(make_icmp_error(kRouter, 3, 3, make_udp(external_a, external_b))), "icmp_no_state");
@@ -210,7 +210,7 @@ TEST_P(Conformance, GeneratedErrorsAreRateLimitedForEachDestinationAndMessage) {
 TEST_P(Conformance, GeneratedErrorsAreRateLimitedInTotal) {
   std::uint64_t error_count = 0;
   for (std::uint32_t index = 0; index < 8000; ++index) {
-    const Endpoint source = {{layout.inside_prefixes[0].address.value + index % 256}, 1};
+    const Endpoint source = {{settings.inside_prefixes[0].address.value + index % 256}, 1};
     error_count += send(make_udp(source, kServer).with(&PacketSpec::ttl, 1)).ends_with("+icmp");
   }
   EXPECT_EQ(error_count, 5000U);

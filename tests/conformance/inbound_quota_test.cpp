@@ -17,7 +17,7 @@ class InboundQuota : public Stateful {
   // static mapping, that takes one connection.
   Endpoint open_port(packet::Protocol protocol, nat::Filtering filtering) {
     const bool is_static = filtering == nat::Filtering::kAddressAndPortDependent;
-    layout.filtering = filtering;
+    settings.filtering = filtering;
     settings.static_mappings.assign(is_static, {protocol, kSubscriberA, {kFirstExternal, 80}});
     start_nat();
     return deliver(make_request(protocol, kSubscriberA, kOtherServer)).source;
@@ -79,7 +79,7 @@ TEST_P(InboundQuota, FloodLeavesTheSubscriberItsWholeQuotaAndRate) {
 TEST_P(InboundQuota, FloodLeavesHalfOfTheFreeEntriesAndAdmitsToOtherSubscribers) {
   constexpr std::uint32_t kFloodedCount = 3;
   layout.max_connections = 40;
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const auto count_passed = [&](std::uint32_t count, const auto& make_packet) {
     std::uint32_t passed_count = 0;
     for (std::uint32_t index = 0; index < count; ++index) passed_count += send(make_packet(index)) == "pass";

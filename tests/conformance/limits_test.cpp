@@ -15,7 +15,7 @@ PacketSpec make_nth_udp(Endpoint subscriber, std::uint16_t index) {
 Endpoint get_nth_subscriber(std::uint32_t index) { return {{kSubscriberA.address.value + index}, 40000}; }
 
 TEST_P(Stateful, PoolMayBeNonContiguous) {
-  layout.port_block_size = nat::kDynamicPortCount;
+  settings.port_block_size = nat::kDynamicPortCount;
   settings.external_prefixes = {make_prefix("198.51.100.7/32"), make_prefix("203.0.113.8/31")};
   std::set<std::string> addresses;
   for (std::uint32_t index = 0; index < 3; ++index) {
@@ -87,7 +87,7 @@ TEST_P(Stateful, ConnectionRateRefillsEvenly) {
 }
 
 TEST_P(Stateful, InboundPacketAtALimitGetsNoAnswer) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   settings.max_connections_per_subscriber = 1;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   EXPECT_EQ(send(make_udp(kOtherServer, external)), "connection_quota");
@@ -104,7 +104,7 @@ TEST_P(Stateful, FullTableRefusesAndEvictsNothing) {
 }
 
 TEST_P(Stateful, FullPairedAddressDropsAndDoesNotSpill) {
-  layout.port_block_size = 64;
+  settings.port_block_size = 64;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   // Static mappings reserve all blocks but the first.
   for (std::uint32_t port = nat::kFirstDynamicPort + 64; port <= UINT16_MAX; port += 64) {
@@ -126,7 +126,7 @@ TEST_P(Stateful, FullPairedAddressDropsAndDoesNotSpill) {
 }
 
 TEST_P(Stateful, PortGoesToAnotherSubscriberOnlyAfterTheQuarantine) {
-  layout.port_block_size = kLargeBlockSize;
+  settings.port_block_size = kLargeBlockSize;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   deliver(make_request(packet::Protocol::kIcmp, kSubscriberA, kServer));  // Expires at 67.5 s.
   deliver(make_udp(kSubscriberB, kServer));
@@ -137,7 +137,7 @@ TEST_P(Stateful, PortGoesToAnotherSubscriberOnlyAfterTheQuarantine) {
 }
 
 TEST_P(Stateful, ReusingABlockRestartsItsQuarantine) {
-  layout.port_block_size = nat::kDynamicPortCount;
+  settings.port_block_size = nat::kDynamicPortCount;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   deliver(make_request(packet::Protocol::kIcmp, kSubscriberA, kServer));
   advance_seconds(100);
@@ -163,7 +163,7 @@ TEST_P(Stateful, ExemptDestinationsAreNotTranslated) {
 }
 
 TEST_P(Stateful, PoolAddressesAreNeverExempt) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   settings.exempt_destinations = {make_prefix("203.0.0.0/8")};
   const Endpoint external_b = deliver(make_udp(kSubscriberB, kServer)).source;
   EXPECT_TRUE(

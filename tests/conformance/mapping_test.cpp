@@ -19,7 +19,7 @@ TEST_P(Stateful, MappingIsEndpointIndependent) {
 }
 
 TEST_P(Stateful, SubscriberKeepsOneAddressAcrossProtocolsAndBlocks) {
-  layout.port_block_size = 2;
+  settings.port_block_size = 2;
   std::set<Ipv4Address> addresses;
   for (std::uint16_t port = 1; port <= 4; ++port) {
     for (const packet::Protocol protocol : kProtocols) {
@@ -30,7 +30,7 @@ TEST_P(Stateful, SubscriberKeepsOneAddressAcrossProtocolsAndBlocks) {
 }
 
 TEST_P(Stateful, PortsAreNotOverloaded) {
-  layout.port_block_size = 4;
+  settings.port_block_size = 4;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   for (const packet::Protocol protocol : kProtocols) {
     std::set<Endpoint> endpoints;
@@ -63,7 +63,7 @@ TEST_P(Stateful, FilteringIsSelectable) {
       {nat::Filtering::kEndpointIndependent, "pass", "pass"}};
   for (const auto& [filtering, other_port_verdict, other_server_verdict] : cases) {
     for (const packet::Protocol protocol : {packet::Protocol::kUdp, packet::Protocol::kTcp}) {
-      layout.filtering = filtering;
+      settings.filtering = filtering;
       start_nat();
       const PacketSpec request = deliver(make_request(protocol, kSubscriberA, kServer));
       EXPECT_EQ(deliver(make_reply(request)).destination, kSubscriberA);
@@ -79,11 +79,11 @@ TEST_P(Stateful, FilteringIsSelectable) {
 }
 
 TEST_P(Stateful, FilteringTellsApartOnePortOnADrainingAndAnActiveAddress) {
-  layout.port_block_size = nat::kDynamicPortCount / 2 + 1;  // One block on each address.
+  settings.port_block_size = nat::kDynamicPortCount / 2 + 1;  // One block on each address.
   layout.max_connections = settings.max_ports_per_subscriber = 10'000;
   for (const nat::Filtering filtering :
        {nat::Filtering::kAddressDependent, nat::Filtering::kEndpointIndependent}) {
-    layout.filtering = filtering;
+    settings.filtering = filtering;
     settings.external_prefixes = {make_prefix("203.0.113.0/32")};
     start_nat();
     // Opens mappings until two have the same external port.
@@ -131,7 +131,7 @@ TEST_P(Stateful, OutboundPacketsRefresh) {
 }
 
 TEST_P(Stateful, RemoteHostsCannotKeepAMappingOpen) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   advance_seconds(300);
   EXPECT_EQ(send(make_udp(kOtherServer, external)), "pass");
@@ -177,7 +177,7 @@ TEST_P(Stateful, HairpinReachesTheSendersOwnMapping) {
 }
 
 TEST_P(Conformance, HairpinWaitsForBothLegsAndAReplyForItsConnection) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const auto get_required_batch = [&](const PacketSpec& spec) {
     deliver(spec);
     const bool is_outbound = get_ingress(spec) == Side::kInside;
@@ -231,7 +231,7 @@ TEST_P(Stateful, NoConnectionIsOpenedToAnOwnAddress) {
 }
 
 TEST_P(Conformance, InsideAddressesNeitherLeaveNorEnter) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   const std::tuple<Endpoint, Endpoint, Side, const char*> cases[] = {
       {kOtherServer, kServer, Side::kInside, "source_not_inside"},

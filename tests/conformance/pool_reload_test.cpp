@@ -48,7 +48,7 @@ TEST_P(PoolReload, AnOlderMappingSplitsItsSubscriber) {
 }
 
 TEST_P(PoolReload, AMappingOnARemovedAddressPairsNoSubscriberWithAFullOne) {
-  layout.port_block_size = 64512;
+  settings.port_block_size = 64512;
   settings.external_prefixes = {make_prefix("203.0.113.0/32")};
   settings.timeouts.port_block_quarantine_ms = 0;
   find_external_address(1);
@@ -110,7 +110,7 @@ TEST_P(PoolReload, EndingAMappingOnARemovedAddressLeavesTheSubscribersOthersOpen
 }
 
 TEST_P(PoolReload, AnEndedMappingLeavesARemovedAddressDespiteItsTraffic) {
-  layout.filtering = nat::Filtering::kEndpointIndependent;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
   const PacketSpec datagram = make_udp(kSubscriberA, kServer);
   const auto end_connection_to = [&](Endpoint server) {
     end_connection(packet::make_flow_key(kSubscriberA, server, packet::Protocol::kUdp, Side::kInside));

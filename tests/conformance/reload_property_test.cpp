@@ -76,6 +76,7 @@ class ReloadProperty : public Stateful {
       return std::vector<Ipv4Prefix>{{choose_value({kServer.address, kOtherServer.address, kRouter}), 32}};
     };
     nat::NatSettings next{
+        .inside_prefixes = settings.inside_prefixes,
         .exempt_destinations = draw_servers(),
         .max_ports_per_subscriber = choose_value({2U, 5U, 100U}),
         .max_connections_per_subscriber = choose_value({6U, 100U}),
@@ -148,7 +149,7 @@ class ReloadProperty : public Stateful {
     }
     EXPECT_TRUE(contains_address(settings.external_prefixes, external.address));
     EXPECT_TRUE(paired_addresses.empty() || paired_addresses.contains(external.address));
-    external.port -= external.port % layout.port_block_size;
+    external.port -= external.port % settings.port_block_size;
     Block& block = blocks_.emplace(external, Block{subscriber.value % 256}).first->second;
     EXPECT_EQ(block.subscriber, subscriber.value % 256);
     block.has_mapping = true;
@@ -238,13 +239,13 @@ class ReloadProperty : public Stateful {
       const std::set<Endpoint> ports =
           list_dynamic_ports(get_state().get_numbering().get_address(block.subscriber));
       const Endpoint last_port{first_port.address,
-                               static_cast<std::uint16_t>(first_port.port + layout.port_block_size - 1)};
+                               static_cast<std::uint16_t>(first_port.port + settings.port_block_size - 1)};
       if (block.has_mapping && ports.lower_bound(first_port) == ports.upper_bound(last_port)) {
         block.has_mapping = false;
         block.last_round = std::max(
             block.last_round, round_ + 1 + count_whole_rounds(settings.timeouts.port_block_quarantine_ms));
       }
-      EXPECT_EQ(pool.get_owner(pool.find_block(get_state().get_policy(), first_port)),
+      EXPECT_EQ(pool.get_owner(get_state().get_policy().find_block(first_port)),
                 is_released(block) ? nat::kNoIndex : block.subscriber);
     }
     std::erase_if(blocks_, [&](const auto& entry) { return is_released(entry.second); });

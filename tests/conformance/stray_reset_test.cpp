@@ -132,7 +132,7 @@ TEST_P(StrayReset, AnUnconfirmedResetEndsTheConnectionOnlyOverThreeQuartersOfALi
       {[&] { settings.max_ports_per_subscriber = 8; }, true},
       {[&] { layout.max_connections = 8; }, false},
       {[&] {
-         layout.port_block_size = nat::kDynamicPortCount / 8;
+         settings.port_block_size = nat::kDynamicPortCount / 8;
          settings.external_prefixes = {{kFirstExternal, 32}};
        },
        false}};

@@ -47,12 +47,13 @@ class ConnectionLoad {
       : scale_shift_(scale_shift), idle_shift_(idle_shift) {
     const auto policy = nat::derive_policy(
         primary_,
-        {.external_prefixes = {{{0xC6120000}, static_cast<std::uint8_t>(18 + scale_shift)}},
+        {.inside_prefixes = {{{0x64400000}, static_cast<std::uint8_t>(11 + scale_shift)}},
+         .external_prefixes = {{{0xC6120000}, static_cast<std::uint8_t>(18 + scale_shift)}},
          .timeouts = {.tcp_closed_ms = 2000, .udp_ms = 2000}},
         {});
     for (const nat::NatState* state : {&primary_, &replica_}) {
       state->prefault();
-      state->pool.prefault(*policy);
+      state->prefault_tables(*policy);
     }
     log_.prefault();
     sequencer_.open_batch(1);
@@ -160,8 +161,7 @@ class ConnectionLoad {
 
   const std::uint8_t scale_shift_;
   const std::uint8_t idle_shift_;
-  nat::NatState primary_{
-      {{{{0x64400000}, static_cast<std::uint8_t>(11 + scale_shift_)}}, 64, 20'000'000U >> scale_shift_}, 16};
+  nat::NatState primary_{{.max_connections = 20'000'000U >> scale_shift_}, 16};
   nat::NatState replica_{primary_.layout, 16};
   log::BatchLog log_{std::size_t{64} << 20};
   log::Sequencer sequencer_{1, log::Stream::kMaxCapacityBytes};

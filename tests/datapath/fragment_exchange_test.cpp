@@ -21,7 +21,8 @@ class FragmentExchangeTest : public testing::Test {
       convert_ms_to_ns(nat::FragmentCache::kReportTimeoutMs.get_value());
 
   FragmentExchangeTest() {
-    const auto policy = nat::derive_policy(state_, {.external_prefixes = {{{0xCB007101}, 32}}}, {});
+    const auto policy = nat::derive_policy(
+        state_, {.inside_prefixes = {{kFirstSubscriber, 28}}, .external_prefixes = {{{0xCB007101}, 32}}}, {});
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
     nodes_[0].controller.set_writable_epoch(3);
@@ -106,7 +107,7 @@ class FragmentExchangeTest : public testing::Test {
   }
 
   const log::BatchHeader header_{.position = {3, 0}};
-  nat::NatState state_{{.inside_prefixes = {{kFirstSubscriber, 28}}, .max_connections = 1000}, 1};
+  nat::NatState state_{{.max_connections = 1000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   std::array<MemoryPort, kGroupSize> ports_;

@@ -120,6 +120,7 @@ class LoadShedding : public testing::Test {
  protected:
   LoadShedding() {
     const nat::NatSettings settings{
+        .inside_prefixes = {{{kInsideBase}, 16}},
         .external_prefixes = {{{0xCB007100}, 24}},
         .max_ports_per_subscriber = 64'000,
         .max_connections_per_subscriber = 400'000,
@@ -239,7 +240,7 @@ class LoadShedding : public testing::Test {
   std::uint32_t serial_ = 0;
   std::int64_t now_ms_ = 1000;
   std::vector<Endpoint> external_;  // Of the quiet subscribers, then of the heavy one's connections.
-  nat::NatState state_{{{{{kInsideBase}, 16}}, 64, 1'000'000}, 1};
+  nat::NatState state_{{.max_connections = 1'000'000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   SimulatedPort port_;

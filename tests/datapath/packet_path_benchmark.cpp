@@ -20,13 +20,14 @@ using Header = std::array<std::uint8_t, kHeaderBytes>;
 
 void prefault_state(const nat::NatState& state, const nat::Policy& policy) {
   state.prefault();
-  state.pool.prefault(policy);
+  state.prefault_tables(policy);
 }
 
 class Fixture {
  public:
   Fixture() {
-    const auto policy = nat::derive_policy(state, {.external_prefixes = {{{0xC6120000}, 18}}}, {});
+    const auto policy = nat::derive_policy(
+        state, {.inside_prefixes = {{{0x64400000}, 11}}, .external_prefixes = {{{0xC6120000}, 18}}}, {});
     prefault_state(state, *policy);
     log.prefault();
     sequencer_.open_batch(1);
@@ -60,7 +61,7 @@ class Fixture {
     return batches;
   }
 
-  nat::NatState state{{{{{0x64400000}, 11}}, 64, 20'000'000}, 16};
+  nat::NatState state{{.max_connections = 20'000'000}, 16};
   log::BatchLog log{std::size_t{1500} << 20};
   DiscardingQueue port;
   BatchIndex last_opening_batch = 0;

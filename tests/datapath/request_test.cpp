@@ -19,8 +19,11 @@ class RequestTest : public testing::TestWithParam<std::uint64_t> {
   static constexpr Ipv4Address kSender{0x64400000};  // 100.64.0.0
 
   RequestTest() {
-    const auto policy = nat::derive_policy(
-        state_, {.external_prefixes = {{{0xCB007100}, 30}}, .firewall_rules = {{.is_allowed = true}}}, {});
+    const auto policy = nat::derive_policy(state_,
+                                           {.inside_prefixes = {{kSender, 30}},
+                                            .external_prefixes = {{{0xCB007100}, 30}},
+                                            .firewall_rules = {{.is_allowed = true}}},
+                                           {});
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, {.position = {epoch_, 0}}, policy,
                        nat::encode_policy(policy->get_data()));
@@ -92,7 +95,7 @@ class RequestTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   std::mt19937_64 random_{GetParam()};
-  nat::NatState state_{{.inside_prefixes = {{kSender, 30}}, .max_connections = 1000}, 1};
+  nat::NatState state_{{.max_connections = 1000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   std::array<MemoryPort, kGroupSize> ports_;

@@ -20,8 +20,11 @@ class RingOrderTest : public testing::Test {
   static constexpr std::size_t kPacketCount = 8;
 
   RingOrderTest() {
-    const auto policy =
-        nat::derive_policy(state_, {.external_prefixes = {{{0xCB007100}, 30}}, .outside_mtu = 1000}, {});
+    const auto policy = nat::derive_policy(state_,
+                                           {.inside_prefixes = {{kClient.address, 24}},
+                                            .external_prefixes = {{{0xCB007100}, 30}},
+                                            .outside_mtu = 1000},
+                                           {});
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
     node_.commit_batches(1);
@@ -56,7 +59,7 @@ class RingOrderTest : public testing::Test {
   port::NetworkLink& link_ = network_.get_link(2);
   port::TrafficPort port_ = port::create_ring_port(path_, 1, 0);
   const log::BatchHeader header_{.position = {3, 0}};
-  nat::NatState state_{{.inside_prefixes = {{kClient.address, 24}}, .max_connections = 1000}, 1};
+  nat::NatState state_{{.max_connections = 1000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   ManualClock clock_;

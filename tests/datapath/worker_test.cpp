@@ -88,14 +88,15 @@ class WorkerTest : public testing::TestWithParam<config::OutputCommit> {
   }
 
   const bool waits_for_disk_;
-  nat::NatSettings settings_{.external_prefixes = {{{0xCB007100}, 30}}};
+  nat::NatSettings settings_{.inside_prefixes = {{kSubscriber, 24}},
+                             .external_prefixes = {{{0xCB007100}, 30}}};
   test::PacketSpec segment_{.protocol = packet::Protocol::kTcp,
                             .source = {kSubscriber, 2000},
                             .destination = {{0xC0000201}, 80},
                             .sequence = 100,
                             .acknowledgment = 501};
   const log::BatchHeader header_{.position = {3, 0}};
-  nat::NatState state_{{.inside_prefixes = {{kSubscriber, 24}}, .max_connections = 1000}, 1};
+  nat::NatState state_{{.max_connections = 1000}, 1};
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   MemoryPort port_;

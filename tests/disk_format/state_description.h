@@ -8,7 +8,8 @@
 namespace ftnat {
 
 inline nat::NatLayout get_fixture_layout() {
-  return {{{Ipv4Address{0x64400000}, 27}}, 200, 2000, nat::Filtering::kAddressDependent};
+  return {.max_connections = 2000,
+          .unlogged_settings = {{{{Ipv4Address{0x64400000}, 27}}, 200, nat::Filtering::kAddressDependent}}};
 }
 
 inline std::string describe_events(log::BatchView batch) {

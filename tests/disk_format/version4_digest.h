@@ -14,7 +14,13 @@ inline std::uint64_t compute_version4_digest(const nat::NatState& state) {
     return hash;
   };
   const nat::PortPool& pool = state.pool;
-  const auto policy = nat::encode_policy(state.get_policy().get_data());
+  nat::PolicyData data = state.get_policy().get_data();  // Without what the Policy has filled in.
+  data.subscriber_ranges = {};
+  data.block_ranges = {};
+  data.settings.inside_prefixes = {};
+  data.settings.port_block_size = nat::NatSettings().port_block_size;
+  data.settings.filtering = {};
+  const auto policy = nat::encode_policy(data);
   std::uint64_t digest = XXH3_64bits(policy.data(), policy.size());
   for (std::uint32_t slot = 1; slot < state.get_connection_end_slot(); ++slot) {
     const nat::Connection row = state.connections.load(slot).row;
@@ -31,8 +37,8 @@ inline std::uint64_t compute_version4_digest(const nat::NatState& state) {
     const std::array old_row{std::uint64_t{row.paired_address} << 32 | row.sequence, arrivals_us[0],
                              arrivals_us[1]};
     digest += hash_values(index, old_row, state.load_reservations(index).row.copy_without_batches(),
-                          usage.connection_count.get(), usage.unverified_count.get(), usage.port_count.get(),
-                          usage.block_count.get(), first_open_block);
+                          usage.connection_count.get(), usage.count_unverified(), usage.port_count.get(),
+                          nat::BlockTree(pool.blocks, usage).count_blocks(), first_open_block);
   }
   for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
     digest += hash_values(index, pool.addresses.load(index).row,

@@ -106,9 +106,9 @@ TEST(FleetFile, GeneratesAGroupFileFromDefaultsOverridesAndSlots) {
         config::format_config(make_group_config(fleet.local, fleet, shard, make_shard_placement())),
         "/group/ftnat.toml");
   };
-  EXPECT_EQ(generate("north").layout.port_block_size, 128);
+  EXPECT_EQ(generate("north").nat.port_block_size, 128);
   const config::Config config = generate("south");
-  EXPECT_EQ(config.layout.port_block_size, 32);
+  EXPECT_EQ(config.nat.port_block_size, 32);
   EXPECT_EQ(config.replication.key_file, "/group/ftnat.key");
   EXPECT_EQ(config.nodes[1].worker_cpus, std::vector{2});
   EXPECT_EQ(fmt::format("{}:{}", config.nodes[2].host, config.nodes[2].port), "192.0.2.1:7003");
@@ -122,7 +122,6 @@ TEST(FleetFile, RejectsChangesThatRunningMembersCannotFollow) {
       {"\"m2\"", "\"m4\"", "run `ftnat fleet drain m2` first"},
       {"192.0.2.1", "192.0.2.9", "machine m1 runs a member in slot 3"},
       {"name = \"m1\"", "name = \"m1\"\nslot_count = 3", "machine m1 runs a member in slot 3"},
-      {"port_block_size = 32", "port_block_size = 16", "its nat.port_block_size cannot change"},
       {"nat.port_block_size = 32", "nat.port_block_size = 32\nvlan = 9",
        "its datapath.xdp.vlans cannot change"},
       {"\"north\"", "\"east\"", "198.18.0.0/24 of shard east is still used by shard north"},

@@ -17,7 +17,9 @@ constexpr log::BatchHeader kHeader{.position = {3, 0}};
 // Lasts for all inputs, so that later ones find connections.
 struct SharedLog {
   SharedLog() {
-    const auto policy = nat::derive_policy(state, {.external_prefixes = {{{kExternalAddress}, 32}}}, {});
+    const auto policy = nat::derive_policy(
+        state,
+        {.inside_prefixes = {{{kFirstSubscriber}, 28}}, .external_prefixes = {{{kExternalAddress}, 32}}}, {});
     sequencer.open_batch(1);
     nat::append_policy(state, sequencer, log, kHeader, policy, nat::encode_policy(policy->get_data()));
     FTNAT_ASSERT(replayer.replay(std::array{log.get_batch(1)}));
@@ -41,7 +43,7 @@ struct SharedLog {
             .fragment_shard_count = 2};
   }
 
-  nat::NatState state{{.inside_prefixes = {{{kFirstSubscriber}, 28}}, .max_connections = 1000}, 1};
+  nat::NatState state{{.max_connections = 1000}, 1};
   nat::NatState replayed_state{state.layout, 1};
   recovery::Replayer replayer{replayed_state};
   log::BatchLog log{std::size_t{4} << 20};

@@ -26,10 +26,7 @@ class Program {
  public:
   explicit Program(Bytes input)
       : input_(input),
-        layout_{{kInside},
-                nat::kDynamicPortCount / (1 + draw(2)),
-                4 + draw(32),
-                static_cast<nat::Filtering>(draw(3))},
+        layout_{.max_connections = 4 + draw(32)},
         nat_(layout_, draw_settings(), 1),
         translator_(nat_, 1, 0, /*fragment_shard_count=*/2) {}
 
@@ -61,12 +58,15 @@ class Program {
 
   nat::NatSettings draw_settings() {
     nat::NatSettings settings = {
+        .inside_prefixes = {kInside},
         .external_prefixes = {{kAddresses[5], static_cast<std::uint8_t>(32 - draw(2))}},
         .max_ports_per_subscriber = 8 - draw(8),
         .max_connection_rate_per_subscriber = draw(8),
         .inside_mtu = static_cast<std::uint16_t>(576 + draw(1000)),
         .outside_mtu = static_cast<std::uint16_t>(576 + draw(1000)),
         .timeouts = {8000, 4000, 2000, 4000, 1000, 1000 + 1000 * draw(4), 2000}};
+    settings.port_block_size = nat::kDynamicPortCount / (1 + draw(2));
+    settings.filtering = static_cast<nat::Filtering>(draw(3));
     if (draw(2) == 1) settings.exempt_destinations = {{kExempt, 32}};
     if (draw(2) == 1)
       settings.static_mappings = {{kProtocols[draw(2)], {kAddresses[0], 53}, {kAddresses[5], 53}}};
@@ -144,7 +144,7 @@ class Program {
         packet::DropReason::kNone)
       return;
     const nat::FoundConnection found = nat_.get_state().find_connection(packet.flow.key);
-    const nat::TimeoutTable& timeouts = nat_.get_state().get_policy().get_timeouts();
+    const nat::TimeoutTable& timeouts = nat_.get_state().get_policy().get_class_timeouts()[0];
     nat::Connection connection = found.version.row;
     if (found.slot == nat::kNoSlot || !connection.is_steady(packet.flow, translator_.get_time(), timeouts))
       return;

@@ -26,7 +26,9 @@ const json kPrimaryStatus = R"({
   "primary": {"name": "a", "address": "192.0.2.1:7400"}, "firewall_hits": {"0": 24},
   "pool": {"addresses": 25, "total_blocks": 26, "used_blocks": 27, "spare_blocks": 28,
            "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5,
-           "unavailable_blocks": 100},
+           "unavailable_blocks": 100, "excluded_addresses": 101, "draining_subscribers": 102,
+           "pools": [{"name": "business", "addresses": 103, "total_blocks": 104, "used_blocks": 105,
+                      "spare_blocks": 106, "unavailable_blocks": 107}]},
   "audit": {"written_records": 32, "dropped_records": 33, "write_errors": 34, "gaps": 35},
   "ipfix": {"sent_events": 36, "dropped_events": 37, "errors": 38},
   "syslog": {"sent_events": 39, "dropped_events": 40, "errors": 41}})"_json;

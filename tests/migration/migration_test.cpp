@@ -147,7 +147,7 @@ TEST_F(Migration, ACorruptVersionFieldIsNotALaterVersion) {
 
 TEST_F(Migration, AStateThatDoesNotFitTheConfigurationIsRefused) {
   nat::NatLayout layout = get_version1_layout();
-  layout.port_block_size = 64;
+  layout.unlogged_settings->port_block_size = 64;
   check_refusal(layout);
   layout = get_version1_layout();
   layout.max_connections = 100;
@@ -202,8 +202,11 @@ TEST_F(Migration, AVersion4StateKeepsItsHistoryItsCommittedPositionAndItsDamage)
     nat::NatState old_state(get_version1_layout(), 1);
     const recovery::LoadResult old_result = recovery::load_state(disk, old_state, {}, {}, 4);
     storage::migrate_node_state(disk, get_version1_layout(), 1, nullptr);
-    nat::NatState state(get_version1_layout(), 1);
+    nat::NatState state({.max_connections = old_state.layout.max_connections}, 1);
     const recovery::LoadResult result = recovery::load_state(disk, state);
+    EXPECT_EQ(get_unlogged_settings(state.get_policy().get_settings()), old_state.layout.unlogged_settings);
+    for (std::uint32_t slot = 1; slot < state.get_connection_end_slot(); ++slot)
+      ASSERT_EQ(state.connections.load(slot).row.get_filtering(), nat::Filtering::kEndpointIndependent);
     EXPECT_EQ(old_state.get_policy().get_data().history.recovery_count, 1U);
     EXPECT_EQ(state.get_policy().get_data().history, old_state.get_policy().get_data().history);
     EXPECT_EQ(result.end.position, old_result.end.position);

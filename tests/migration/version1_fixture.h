@@ -12,10 +12,9 @@ namespace ftnat {
 
 // That of local_group.py.
 inline nat::NatLayout get_version1_layout() {
-  return {.inside_prefixes = {parse_prefix("100.64.0.0/24").value()},
-          .port_block_size = 8,
-          .max_connections = 5000,
-          .filtering = nat::Filtering::kEndpointIndependent};
+  return {.max_connections = 5000,
+          .unlogged_settings = {
+              {{parse_prefix("100.64.0.0/24").value()}, 8, nat::Filtering::kEndpointIndependent}}};
 }
 
 // `node` is a path such as "version2/crash/b".

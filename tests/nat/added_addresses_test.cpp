@@ -36,7 +36,7 @@ TEST_F(AddedAddresses, AreUsedOnlyAfterTheirDeferral) {
 }
 
 TEST_F(AddedAddresses, AreUsedAtOnceIfTheOthersAreFull) {
-  layout_.port_block_size = kDynamicPortCount;
+  settings_.port_block_size = kDynamicPortCount;
   start_nat();
   EXPECT_EQ(count_users_of_added_addresses(8), 0);
   add_deferred_prefix(256);

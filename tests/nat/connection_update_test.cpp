@@ -65,8 +65,10 @@ class ConnectionUpdateTest : public testing::TestWithParam<int> {
 
   static constexpr std::uint64_t kUnsyncedBatchCount = 30;
 
-  const NatLayout layout_{{{Ipv4Address{0x64400000}, 30}}, 64, 1000, static_cast<Filtering>(GetParam() % 3)};
-  const NatSettings settings_{.external_prefixes = {{Ipv4Address{0xC6120000}, 32}},
+  const NatLayout layout_{.max_connections = 1000};
+  const NatSettings settings_{.inside_prefixes = {{Ipv4Address{0x64400000}, 30}},
+                              .external_prefixes = {{Ipv4Address{0xC6120000}, 32}},
+                              .filtering = static_cast<Filtering>(GetParam() % 3),
                               .max_connection_rate_per_subscriber = 20,
                               .timeouts = {.tcp_established_ms = 2000,
                                            .tcp_transitory_ms = 1000,

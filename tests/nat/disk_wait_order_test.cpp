@@ -11,8 +11,11 @@ namespace {
 TEST(DiskWaitOrder, AHairpinPacketWaitsOnlyUntilItsFlowCanPass) {
   const Endpoint sender{{0x64400001}, 1000};
   const Endpoint receiver{{0x64400002}, 2000};
-  nat::StandaloneNat nat({{{Ipv4Address{0x64400000}, 24}}, 64, 1000, nat::Filtering::kEndpointIndependent},
-                         {.external_prefixes = {{Ipv4Address{0xC6120000}, 32}}}, 1);
+  nat::StandaloneNat nat({.max_connections = 1000},
+                         {.inside_prefixes = {{Ipv4Address{0x64400000}, 24}},
+                          .external_prefixes = {{Ipv4Address{0xC6120000}, 32}},
+                          .filtering = nat::Filtering::kEndpointIndependent},
+                         1);
   const auto open_connection = [&](Endpoint inside, Endpoint remote) {
     const packet::FlowKey key{inside.address, remote.address, inside.port, remote.port,
                               packet::Protocol::kUdp};

@@ -8,23 +8,37 @@ namespace {
 
 class PolicySections : public testing::Test {
  protected:
-  static NatLayout make_layout(std::initializer_list<const char*> prefixes) {
-    NatLayout layout{.max_connections = 100};
-    for (const char* prefix : prefixes) layout.inside_prefixes.push_back(parse_prefix(prefix).value());
-    return layout;
-  }
-
-  NatState state_{make_layout({"100.64.1.0/24"}), 1};
-  PolicyData data_ = derive_policy(state_, {.external_prefixes = {{{0xC6120000}, 30}}}, {})->get_data();
+  NatState state_{{.max_connections = 100}, 1};
+  NatSettings settings_{.inside_prefixes = {{{0x64400100}, 24}}, .external_prefixes = {{{0xC6120000}, 30}}};
+  PolicyData data_ = derive_policy(state_, settings_, {})->get_data();
 };
 
 TEST_F(PolicySections, AreDecodedAsTheyWereEncoded) {
+  settings_.excluded_addresses = {{{0xC6120001}, 32}};
+  settings_.max_connections = 100;
+  settings_.port_block_size = 32;
+  settings_.pairing = Pairing::kPreferred;
+  settings_.filtering = Filtering::kAddressDependent;
+  settings_.protocol_quotas = {{{1, 2}, {3, 4}, {5, 6}}};
+  settings_.pools = {{"other", {{{0xC6120100}, 31}}, {{{0xC6120101}, 32}}, 100, Pairing::kPreferred}};
+  set_external_prefixes(settings_, settings_.external_prefixes);
+  settings_.classes = {{"business",
+                        {{{0x64400100}, 25}},
+                        "other",
+                        Filtering::kEndpointIndependent,
+                        7,
+                        8,
+                        9,
+                        settings_.protocol_quotas,
+                        {1, 2, 3, 4, 5, 6, 7}}};
+  data_ = derive_policy(state_, settings_, {})->get_data();
   data_.slot_numbering_id = 7;
   const PolicyData decoded = decode_policy(encode_policy(data_)).value();
-  EXPECT_EQ(decoded.settings.max_connections, 100U);
+  EXPECT_EQ(decoded.settings, settings_);
   EXPECT_EQ(decoded.slot_numbering_id, 7U);
   EXPECT_EQ(decoded.subscriber_ranges, (std::vector<PoolRange>{{{0x64400100}, 256}}));
-  EXPECT_EQ(decoded.block_ranges, (std::vector<BlockRange>{{4, 0, 64}}));
+  EXPECT_EQ(decoded.block_ranges, (std::vector<BlockRange>{{4, 32}, {2, 100}}));
+  EXPECT_EQ(decoded.class_names, std::vector<std::string>{"business"});
 }
 
 TEST_F(PolicySections, AnUnknownRepeatedOrTruncatedOneIsRefused) {
@@ -43,46 +57,45 @@ TEST_F(PolicySections, AnUnknownRepeatedOrTruncatedOneIsRefused) {
   for (std::size_t count = 1; count < 8; ++count) EXPECT_FALSE(is_decoded(3, 4, count));
 }
 
-TEST_F(PolicySections, TheValuesOfLaterLevelsAreRefused) {
-  const auto is_decoded = [&](auto edit) {
+TEST_F(PolicySections, InvalidValuesAreRefused) {
+  const auto is_accepted = [&](auto edit) {
     PolicyData data = data_;
     edit(data);
-    return decode_policy(encode_policy(data)).has_value();
+    try {
+      const auto decoded = decode_policy(encode_policy(data));
+      return decoded && Policy(state_.layout, *decoded).get_address_count() != 0;
+    } catch (const InputError&) {
+      return false;
+    }
   };
-  EXPECT_FALSE(is_decoded([](PolicyData& data) { data.block_ranges[0].pool = 1; }));
-  EXPECT_FALSE(is_decoded([](PolicyData& data) { data.block_ranges[0].first_block = 1; }));
-  EXPECT_FALSE(is_decoded([](PolicyData& data) {
-    data.block_ranges = {{2, 0, 64}, {2, 0, 128, 2016, 2016}};
-  }));
+  EXPECT_TRUE(is_accepted([](PolicyData& data) { data.block_ranges = {{2, 64}, {2, 128}}; }));
+  EXPECT_FALSE(is_accepted([](PolicyData& data) { data.block_ranges = {{4, 0}}; }));
+  EXPECT_FALSE(is_accepted([](PolicyData& data) { data.block_ranges = {{3, 64}}; }));
+  EXPECT_FALSE(is_accepted([](PolicyData& data) { data.subscriber_ranges[0].state = AddressState{3}; }));
   EXPECT_FALSE(
-      is_decoded([](PolicyData& data) { data.subscriber_ranges[0].state = AddressState::kDraining; }));
+      is_accepted([](PolicyData& data) { data.subscriber_ranges[0].count = kMaxSubscriberCount + 1; }));
+  EXPECT_FALSE(is_accepted([](PolicyData& data) { data.subscriber_ranges.push_back({{0xC6120003}, 1}); }));
+  EXPECT_FALSE(is_accepted([](PolicyData& data) { data.settings.filtering = Filtering{3}; }));
+  EXPECT_FALSE(is_accepted([](PolicyData& data) { data.settings.classes = {{"unnumbered"}}; }));
+  EXPECT_FALSE(is_accepted([](PolicyData& data) {
+    data.class_names = {"business"};
+    data.settings.classes = {{.name = "business", .pool = "missing"}};
+  }));
 }
 
 TEST_F(PolicySections, SubscribersKeepTheirIndexesWhenTheInsidePrefixesGrow) {
-  NatState state(make_layout({"10.0.0.0/30", "100.64.0.0/22", "100.64.4.0/24"}), 1);
-  const auto previous = std::make_shared<Policy>(state.layout, data_);
-  state.install_policy(previous);
-  EXPECT_FALSE(has_logged_layout(state, *previous));
-  EXPECT_FALSE(previous->is_inside({0x0A000000}));
-  const auto policy = derive_policy(state, data_.settings, {});
-  EXPECT_TRUE(has_logged_layout(state, *policy));
-  EXPECT_EQ(policy->get_subscriber_ranges(),
+  state_.install_policy(std::make_shared<Policy>(state_.layout, data_));
+  settings_.inside_prefixes = parse_address_set("10.0.0.0/30,100.64.0.0/22,100.64.4.0/24")->get_prefixes();
+  const auto policy = derive_policy(state_, settings_, {});
+  EXPECT_EQ(policy->get_data().subscriber_ranges,
             (std::vector<PoolRange>{
                 {{0x64400100}, 256}, {{0x0A000000}, 4}, {{0x64400000}, 256}, {{0x64400200}, 768}}));
   EXPECT_EQ(policy->get_numbering().find_index({0x0A000001}), 257U);
-  EXPECT_NO_THROW(check_policy_conflicts(state, *policy));
-  const auto renumbered = policy->copy_with(state.layout, [](PolicyData& data) {
+  EXPECT_NO_THROW(check_policy_conflicts(state_, *policy));
+  const auto renumbered = policy->copy_with(state_.layout, [](PolicyData& data) {
     std::swap(data.subscriber_ranges[0], data.subscriber_ranges[2]);
   });
-  EXPECT_THROW(check_policy_conflicts(state, *renumbered), InputError);
-}
-
-TEST_F(PolicySections, ALayoutNeedsEverySubscriberAndTheBlockSize) {
-  EXPECT_TRUE(fits_layout(data_, make_layout({"100.64.1.0/25", "100.64.1.128/25"})));
-  EXPECT_FALSE(fits_layout(data_, make_layout({"100.64.0.0/24", "100.64.1.0/25"})));
-  NatLayout layout = state_.layout;
-  layout.port_block_size = 32;
-  EXPECT_THROW(Policy(layout, data_), InputError);
+  EXPECT_THROW(check_policy_conflicts(state_, *renumbered), InputError);
 }
 
 }  // namespace

@@ -71,12 +71,17 @@ class PoolTest : public testing::Test {
   }
 
   PortPool& get_pool() { return nat_->get_state().pool; }
+  std::uint32_t count_subscriber_blocks(std::uint32_t subscriber) {
+    return BlockTree(get_pool().blocks, nat_->get_state().subscribers.get_derived(subscriber)).count_blocks();
+  }
   std::uint32_t count_owned_blocks(std::uint32_t address_index) {
     return get_pool().addresses.get_derived(address_index).owned_block_count.get();
   }
 
-  NatLayout layout_{{{Ipv4Address{kFirstInside}, 21}}, 64, 200'000, Filtering::kEndpointIndependent};
-  NatSettings settings_{.external_prefixes = {{Ipv4Address{kFirstExternal}, 29}},
+  NatLayout layout_{.max_connections = 200'000};
+  NatSettings settings_{.inside_prefixes = {{Ipv4Address{kFirstInside}, 21}},
+                        .external_prefixes = {{Ipv4Address{kFirstExternal}, 29}},
+                        .filtering = Filtering::kEndpointIndependent,
                         .timeouts = {.udp_ms = 1000, .port_block_quarantine_ms = 500}};
   GroupTimeMs now_ = 1;
   std::vector<NatEvent> events_;

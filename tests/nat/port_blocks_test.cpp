@@ -18,12 +18,13 @@ TEST_F(PortBlocks, AreReleasedIfAnUndoRemovesTheirOnlyMapping) {
   ASSERT_TRUE(unlink_row(state, slot, version.row, {}));
   state.connections.restore(slot, {}, version.batch);
   run_idle(1000);
-  EXPECT_FALSE(get_pool().is_allocated(get_pool().find_block(state.get_policy(), external)));
+  EXPECT_FALSE(get_pool().is_allocated(state.get_policy().find_block(external)));
 }
 
 TEST_F(PortBlocks, OfferThePortsOfAnEndedQuarantineAfterTheNextRecovery) {
-  layout_.port_block_size = kDynamicPortCount;
-  settings_ = {.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+  settings_ = {.inside_prefixes = settings_.inside_prefixes,
+               .external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+               .port_block_size = kDynamicPortCount,
                .max_ports_per_subscriber = kDynamicPortCount,
                .max_connections_per_subscriber = kDynamicPortCount,
                .timeouts = {4000, 4000, 4000, 4000, 4000, 4000, 500}};
@@ -41,7 +42,7 @@ TEST_F(PortBlocks, OfferThePortsOfAnEndedQuarantineAfterTheNextRecovery) {
 
 // An expected failure: it asserts today's result, which is a known issue. Random ports would be in 8 groups.
 TEST_F(PortBlocks, GiveSuccessiveMappingsPortsOfOneGroup) {
-  layout_.port_block_size = 32'256;
+  settings_.port_block_size = 32'256;
   start_nat();
   run_idle(100);
   const std::uint16_t first_port = send_with_sync(0, 0).translated.port;

@@ -129,7 +129,7 @@ TEST_F(PortReservations, TheyCountTowardNoQuota) {
   for (std::uint16_t port = 0; port < 100; ++port)
     ASSERT_EQ(send_with_sync(0, port).drop_reason, packet::DropReason::kNone);
   EXPECT_EQ(send(0, 100).drop_reason, packet::DropReason::kPortQuota);
-  EXPECT_EQ(nat_->get_state().subscribers.get_derived(0).block_count.get(), 2);
+  EXPECT_EQ(count_subscriber_blocks(0), 2);
 }
 
 TEST_F(PortReservations, TheyLeaveADrainingAddress) {
@@ -163,7 +163,7 @@ TEST_F(PortReservations, SpareBlocksGiveWayToStaticMappings) {
 }
 
 TEST_F(PortReservations, NewSubscribersSpreadEvenlyWhicheverPrefixAReloadRemoves) {
-  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 19}};
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 19}};
   const std::vector<Ipv4Prefix> prefixes = {{Ipv4Address{kFirstExternal}, 24},
                                             {Ipv4Address{kFirstExternal + 512}, 24},
                                             {Ipv4Address{kFirstExternal + 1024}, 28}};

@@ -35,6 +35,10 @@ class RecordGroupTest : public testing::TestWithParam<int> {
   NatSettings draw_settings() {
     NatSettings settings{
         .external_prefixes = {{{kFirstExternal}, static_cast<std::uint8_t>(draw_below(3) == 0 ? 32 : 31)}}};
+    settings.inside_prefixes = {{{kFirstInside}, 30}, {{kFirstInside + 8}, 29}, {{kFirstInside + 16}, 28}};
+    if (draw_below(4) != 0) settings.inside_prefixes.push_back({{kFirstInside + 4}, 30});
+    settings.port_block_size = std::array{8U, 64U, 2048U}[GetParam() % 3];
+    settings.filtering = static_cast<Filtering>(GetParam() / 3 % 3);
     if (draw_below(2) == 0) settings.exempt_destinations = {{{kFirstRemote + 8}, 32}};
     settings.max_ports_per_subscriber = draw_below(2) == 0 ? 20 : 1000;
     settings.max_connections_per_subscriber = draw_below(2) == 0 ? 30 : 1000;
@@ -52,6 +56,16 @@ class RecordGroupTest : public testing::TestWithParam<int> {
       rule.is_allowed = is_allowed;
       rule.destinations = {{{kFirstRemote + (is_allowed ? 11 : 10)}, 32}};
     }
+    if (draw_below(2) == 0) return settings;
+    settings.pools = {{.name = "other", .prefixes = {{{kFirstExternal + 4}, 31}}, .port_block_size = 100}};
+    set_external_prefixes(settings, settings.external_prefixes);
+    SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+    keys.name = keys.pool = "other";
+    keys.subscribers = {{{kFirstInside + 2 * draw_below(4)}, 31}};
+    keys.filtering = static_cast<Filtering>(draw_below(3));
+    keys.max_connection_rate_per_subscriber = 20 - keys.max_connection_rate_per_subscriber;
+    keys.protocol_quotas[draw_below(3)] = {1 + draw_below(8), 1 + draw_below(16)};
+    keys.timeouts.udp_ms = keys.timeouts.tcp_transitory_ms = 1500;
     return settings;
   }
 
@@ -167,10 +181,7 @@ class RecordGroupTest : public testing::TestWithParam<int> {
   }
 
   static NatLayout create_layout() {
-    NatLayout layout{{{{kFirstInside}, 27}},
-                     std::array{8U, 64U, 2048U}[GetParam() % 3],
-                     GetParam() < 8 ? 1000U : 100U,
-                     static_cast<Filtering>(GetParam() / 3 % 3)};
+    NatLayout layout{.max_connections = GetParam() < 8 ? 1000U : 100U};
     layout.own_addresses = {{kFirstRemote + 9}};
     return layout;
   }

@@ -13,13 +13,13 @@ std::int64_t read_resident_bytes() {
 
 TEST(RetiredAddresses, TakeNoMemoryInALoadedState) {
   constexpr std::uint32_t kRetiredCount = 8192;  // 300 MB.
-  NatState state({{{Ipv4Address{kFirstInside}, 24}}, 64, 1000}, 1);
+  NatState state({.max_connections = 1000}, 1);
   const auto policy = std::make_shared<Policy>(
       state.layout, PolicyData{.address_ranges = {{{kFirstExternal}, kRetiredCount, AddressState::kRetired},
                                                   {{kFirstExternal + kRetiredCount}, 1}}});
   const std::int64_t start_bytes = read_resident_bytes();
   state.install_policy(policy);
-  state.pool.prefault(*policy);
+  state.prefault_tables(*policy);
   EXPECT_LT(read_resident_bytes() - start_bytes, std::int64_t{64} << 20);
 }
 

@@ -12,7 +12,7 @@ namespace {
 // The table of a state without a policy. A used row has only a protocol.
 class SlotTable {
  public:
-  explicit SlotTable(std::uint32_t capacity) : state_({{{Ipv4Address{0x64400000}, 30}}, 64, capacity}, 2) {}
+  explicit SlotTable(std::uint32_t capacity) : state_({.max_connections = capacity}, 2) {}
 
   std::uint32_t insert_row(std::uint32_t limit, std::size_t writer = 0) {
     const std::uint32_t slot = slots.allocate(writer, limit, batch);

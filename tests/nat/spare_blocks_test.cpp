@@ -12,7 +12,10 @@ constexpr GroupTimeMs kEarlyEndMs = 337'500;  // Of a recovery quarantine with t
 
 class SpareBlocks : public PoolTest {
  protected:
-  SpareBlocks() { settings_ = {.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}}}; }
+  SpareBlocks() {
+    settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
+    settings_.timeouts = {};
+  }
 
   void add_addresses() {
     settings_.external_prefixes.push_back({Ipv4Address{kFirstExternal + 256}, 24});
@@ -107,8 +110,8 @@ TEST_F(SpareBlocks, DoNotKeepSubscribersFromAddedAddresses) {
 }
 
 TEST_F(SpareBlocks, LeaveEveryLargeBlockToMappings) {
-  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 25}};
-  layout_.port_block_size = 512;
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 25}};
+  settings_.port_block_size = 512;
   start_nat();
   for (const std::uint32_t first_subscriber : {0, 21, 42, 63, 84, 105}) {
     for (std::uint16_t port = 0; port < 500; ++port, now_ += 90)
@@ -156,11 +159,11 @@ TEST_F(SpareBlocks, OnlyAnAddressThatWouldRefuseEndsItsQuarantineEarly) {
 
 class SpareBlocksOfSize : public SpareBlocks, public testing::WithParamInterface<std::uint32_t> {
  protected:
-  SpareBlocksOfSize() { layout_.port_block_size = GetParam(); }
+  SpareBlocksOfSize() { settings_.port_block_size = GetParam(); }
 };
 
 TEST_P(SpareBlocksOfSize, CauseRefusalsOnlyUntilTheEarlyEndOfARecoveryQuarantine) {
-  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 16}};
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 16}};
   const std::uint32_t block_count = kDynamicPortCount / GetParam();
   for (const std::uint32_t established_ms : {4000, 1'000'000}) {
     settings_.timeouts = {established_ms, 500, 500, 4000, 500, 500, 200};
@@ -188,10 +191,20 @@ class PoolWithoutReservations : public SpareBlocksOfSize {
     for (const NatEvent& event : std::exchange(events_, {})) {
       if (event.kind != NatEventKind::kPortsAllocated && event.kind != NatEventKind::kPortsReleased) continue;
       const int change = event.kind == NatEventKind::kPortsAllocated ? 1 : -1;
-      subscriber_blocks_[{event.inside_address.value - kFirstInside, event.external_address}] += change;
+      std::uint32_t& own_count =
+          subscriber_blocks_[{event.inside_address.value - kFirstInside, event.external_address}];
+      if (own_count == 0 || own_count + change == 0) holder_counts_[event.external_address] += change;
+      own_count += change;
       address_blocks_[event.external_address] += change;
       block_count_ += change;
     }
+  }
+
+  // The last sixteenth is for the holders with less than an equal share.
+  std::uint32_t count_obtainable_blocks(Ipv4Address address, std::uint32_t port_count) {
+    const std::uint32_t block_count = kDynamicPortCount / GetParam();
+    const bool is_heavy = port_count * holder_counts_[address] >= block_count * GetParam();
+    return is_heavy ? block_count - block_count / 16 : block_count;
   }
 
   void check_new_mapping(std::uint32_t subscriber, std::uint16_t port) {
@@ -199,8 +212,9 @@ class PoolWithoutReservations : public SpareBlocksOfSize {
     const std::uint32_t port_count = nat_->get_state().subscribers.get_derived(subscriber).port_count.get();
     Ipv4Address& address = addresses_[subscriber];
     const bool has_port = port_count < subscriber_blocks_[{subscriber, address}] * GetParam();
-    const bool has_block = port_count == 0 ? block_count_ < get_pool().get_block_count()
-                                           : address_blocks_[address] < get_pool().get_blocks_per_address();
+    const bool has_block = port_count == 0
+                               ? block_count_ < get_pool().get_block_count()
+                               : address_blocks_[address] < count_obtainable_blocks(address, port_count);
     const Decision decision = send_with_sync(subscriber, port);
     const bool is_accepted = decision.drop_reason == packet::DropReason::kNone;
     ASSERT_EQ(is_accepted, has_port || has_block) << packet::get_name(decision.drop_reason);
@@ -215,6 +229,7 @@ class PoolWithoutReservations : public SpareBlocksOfSize {
 
   std::map<std::pair<std::uint32_t, Ipv4Address>, std::uint32_t> subscriber_blocks_;
   std::map<Ipv4Address, std::uint32_t> address_blocks_;
+  std::map<Ipv4Address, std::uint32_t> holder_counts_;
   std::map<std::uint32_t, Ipv4Address> addresses_;
   std::uint32_t block_count_ = 0;
   std::size_t accepted_count_ = 0;
@@ -224,8 +239,10 @@ class PoolWithoutReservations : public SpareBlocksOfSize {
 // The load rises beyond the pool's capacity and falls again, while the active subscribers drift.
 TEST_P(PoolWithoutReservations, AcceptsTheSameMappings) {
   const std::uint32_t block_count = 2 * (kDynamicPortCount / GetParam());
-  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 18}};
-  settings_ = {.external_prefixes = {{Ipv4Address{kFirstExternal}, 31}},
+  settings_ = {.inside_prefixes = {{Ipv4Address{kFirstInside}, 18}},
+               .external_prefixes = {{Ipv4Address{kFirstExternal}, 31}},
+               .port_block_size = GetParam(),
+               .filtering = Filtering::kEndpointIndependent,
                .max_ports_per_subscriber = kDynamicPortCount,
                .max_connections_per_subscriber = kDynamicPortCount,
                .timeouts = {.udp_ms = 2000, .port_block_quarantine_ms = 500}};
@@ -255,8 +272,9 @@ TEST(ReservedPortsOfACrowdedAddress, LeaveTheBlocksThatTheMappingsDoNotNeed) {
   constexpr GroupTimeMs kRampMs = 200'000;
   for (const std::uint32_t port_count : {40, 100}) {
     const std::uint32_t subscriber_count = kDynamicPortCount / 64 / (port_count / 64 + 1) * 9 / 10;
-    StandaloneNat nat({{{Ipv4Address{kFirstInside}, 22}}, 64, 100'000},
-                      {.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+    StandaloneNat nat({.max_connections = 100'000},
+                      {.inside_prefixes = {{Ipv4Address{kFirstInside}, 22}},
+                       .external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
                        .timeouts = {.udp_ms = 10'000, .port_block_quarantine_ms = 30'000}},
                       1);
     std::size_t refused_count = 0;

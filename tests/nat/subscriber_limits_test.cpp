@@ -27,8 +27,8 @@ class SubscriberLimits : public PoolTest {
 
 // A walk over the subscriber's blocks gives ratios of 20 to 85.
 TEST_F(SubscriberLimits, TheWorkForAMappingDoesNotGrowWithTheSubscribersBlocks) {
-  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 32}};
-  layout_.port_block_size = 1;
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 32}};
+  settings_.port_block_size = 1;
   settings_.max_ports_per_subscriber = settings_.max_connections_per_subscriber = 65536;
   settings_.timeouts.port_block_quarantine_ms = 120'000;
   for (const bool has_recovery : {false, true})
@@ -42,7 +42,7 @@ TEST_F(SubscriberLimits, ExpiredMappingsLeaveNoMultipleOfTheQuotaInQuarantine) {
   for (int round = 0; round < 4; ++round) {
     EXPECT_EQ(count_refusals(0, 1, 16'384), 0);
     run_idle(2000, 500);
-    EXPECT_LE(nat_->get_state().subscribers.get_derived(0).block_count.get(), 16'384 / 64 + 1);
+    EXPECT_LE(count_subscriber_blocks(0), 16'384 / 64 + 1);
   }
 }
 

@@ -13,7 +13,7 @@ constexpr GroupTimeMs kDnsTimeoutMs = 2000;
 constexpr GroupTimeMs kDeadlineMs = kDnsTimeoutMs * 9 / 8;
 
 NatSettings create_settings() {
-  NatSettings settings{.external_prefixes = {{{0xC6120000}, 26}}};
+  NatSettings settings{.inside_prefixes = {{{0x64400000}, 22}}, .external_prefixes = {{{0xC6120000}, 26}}};
   settings.timeouts.dns_ms = kDnsTimeoutMs.get_value();
   return settings;
 }
@@ -49,8 +49,7 @@ class SweeperTest : public testing::Test {
 
  private:
   std::uint32_t opened_count_ = 0;
-  StandaloneNat nat_{
-      {{{{0x64400000}, 22}}, /*port_block_size=*/64, /*max_connections=*/1'000'000}, create_settings(), 1};
+  StandaloneNat nat_{{.max_connections = 1'000'000}, create_settings(), 1};
   Sweeper sweeper_{nat_.get_executor(), 0, 1, 0};
 };
 

@@ -61,17 +61,18 @@ class UnknownPorts : public PoolTest {
 
 TEST_F(UnknownPorts, AnAddressUnderTwoFifthsFullBindsNoneOfThemAgain) {
   for (const std::uint32_t block_size : {1, 8, 64, 80}) {
-    layout_.port_block_size = block_size;
+    settings_.port_block_size = block_size;
     EXPECT_EQ(count_double_bindings(300, 150), 0U) << "port_block_size " << block_size;
   }
 }
 
 TEST_F(UnknownPorts, TheBlocksOfAnEarlierSuchRecoveryAreAvoidedToo) {
-  layout_.inside_prefixes = {{Ipv4Address{kFirstInside}, 24}};
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 24}};
   EXPECT_EQ(count_double_bindings(256, 40, /*has_upper_blocks=*/true), 0U);
 }
 
 TEST_F(UnknownPorts, AvoidingThemLeavesTwoFifthsOfAnAddressFree) {
+  settings_.pairing = Pairing::kPreferred;  // The busy subscribers may then fill the only address.
   for (const std::uint32_t subscriber_count : {300, 390, 448, 600})
     EXPECT_EQ(count_refusals_after_recovery(subscriber_count, 8), 0U) << subscriber_count << " subscribers";
 }

@@ -74,7 +74,7 @@ std::set<std::string> decode_allocations(const std::filesystem::path& directory)
 class OperationsAudit : public RunningGroup {
  protected:
   OperationsAudit() {
-    config_.layout.port_block_size = kBlockSize;
+    config_.nat.port_block_size = kBlockSize;
     config_.nat.external_prefixes = {parse_prefix("203.0.113.0/31").value()};
     config_.nat.timeouts.udp_ms = 200;
     config_.nat.timeouts.port_block_quarantine_ms = 100;

@@ -128,12 +128,12 @@ TEST_F(Operations, ReloadIsAllOrNothingAndDrainsRemovedAddresses) {
   config_.nat.external_prefixes = {new_prefix};
   replace_file(config_.path, config::format_config(config_) + "[[firewall.rule]]\naction = 'drop'\n");
   expect_output({"reload"}, 2, "firewall.rule[0].action: expected one of");
-  config_.layout.port_block_size = 32;
+  config_.nodes[2].name += "2";
   write_config();
-  expect_output({"reload"}, 2, "ftnat.toml:5: nat.port_block_size: cannot change");
+  expect_output({"reload"}, 2, "node[2].name: cannot change");
   EXPECT_EQ(run_json_command({"status"})["pool"]["addresses"], 64);
 
-  config_.layout.port_block_size = 64;
+  config_.nodes[2].name.pop_back();
   config_.datapath.busy_poll_us = 1;
   write_config();
   expect_output({"reload"}, 0, "when the node restarts: datapath.busy_poll_us\n");

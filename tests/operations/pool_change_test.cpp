@@ -54,7 +54,7 @@ TEST_F(OperationsPoolChange, OneCommandEndsAMappingThatKeepsOpeningConnectionsOn
 }
 
 TEST_F(OperationsPoolChange, OnlyActiveAndDrainingAddressesCountTowardThePoolsLimit) {
-  config_.layout.port_block_size = 32'257;
+  config_.nat.port_block_size = 32'257;
   start_group();
   wait_until_protected();
   config_.nat.external_prefixes = {{{0x0B000000}, 14}};

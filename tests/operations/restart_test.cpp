@@ -62,12 +62,10 @@ TEST_F(OperationsRestart, TwoNodesResumeWhileTheThirdIsDown) {
   wait_until_protected();
 }
 
-TEST_F(OperationsRestart, GroupResumesAfterAFileThatDoesNotFitItsState) {
+TEST_F(OperationsRestart, GroupResumesWithItsOwnSettingsUnderAFileWithOthers) {
   stop_group();
-  config_.layout.port_block_size *= 2;
-  write_config();
-  expect_refused_start();
-  config_.layout.port_block_size /= 2;
+  config_.nat.port_block_size *= 2;
+  config_.nat.inside_prefixes = {{{0x0A000000}, 24}};
   restart_group();
   check_connections();
 }
@@ -127,7 +125,7 @@ class OperationsForeignDisk : public OperationsRestart {
     stop_group();
     for (const config::NodeConfig& node : config_.nodes)
       std::filesystem::rename(node.data_directory / "state", node.data_directory / name);
-    config_.layout.port_block_size *= 2;
+    config_.nat.port_block_size *= 2;
   }
   void SetUp() override {
     start_group();
@@ -149,7 +147,7 @@ class OperationsForeignDisk : public OperationsRestart {
 };
 
 TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplaced) {
-  config_.layout.port_block_size /= 2;
+  config_.nat.port_block_size /= 2;
   start_from("newer", "older");
   wait_until_protected();
   check_connections();
@@ -159,7 +157,7 @@ TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplaced) {
 }
 
 TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplacedWhileThePeersServe) {
-  config_.layout.port_block_size /= 2;
+  config_.nat.port_block_size /= 2;
   start_from("newer", "newer");
   wait_until_protected();
   ASSERT_EQ(nodes_[0]->stop(kExitTimeoutMs), 0);
@@ -172,18 +170,13 @@ TEST_F(OperationsForeignDisk, AnOlderStateOfAnotherLayoutIsReplacedWhileThePeers
 }
 
 TEST_F(OperationsForeignDisk, ACopyOfALaterGroupWithAnotherLayoutIsSetAsideAlthoughItsNodeStartsFirst) {
-  config_.layout.port_block_size /= 4;
+  config_.nat.port_block_size /= 4;
   write_config();
   create_ring();  // The fence has seen the later group's epochs.
   const std::filesystem::path& directory = config_.nodes[0].data_directory;
   std::filesystem::copy(directory / "newer", directory / "state");
   start_node(0);
-  ASSERT_TRUE(wait_until(
-      [&] {
-        return read_input_file(directory_.get_path() / "nodes.log", 1 << 20).find("waits for both peers") !=
-               std::string::npos;
-      },
-      60));
+  wait_for_load(0);
   for (const NodeIndex index : {1, 2})
     std::filesystem::rename(config_.nodes[index].data_directory / "older",
                             config_.nodes[index].data_directory / "state");
@@ -202,9 +195,14 @@ TEST_F(OperationsForeignDisk, ACopyOfALaterGroupWithAnotherLayoutIsSetAsideAltho
 }
 
 TEST_F(OperationsForeignDisk, ANewerStateOfAnotherLayoutIsKept) {
-  config_.layout.port_block_size /= 4;
+  config_.nat.port_block_size /= 4;
   start_from("older", "newer");
-  EXPECT_EQ(nodes_[0]->wait_for_exit(kExitTimeoutMs), 2);
+  wait_for_load(0);
+  ASSERT_TRUE(
+      wait_until([&] { return run_command({"status"}).output.find("ftnat recover") != std::string::npos; }));
+  EXPECT_EQ(run_json_command({"status"})["is_serving"], false);
+  EXPECT_EQ(admin::try_get_node_status(config_.nodes[0].admin_socket).value().table_entries,
+            translations_.size());
 }
 
 using OperationsSingleNode = RunningGroup;

@@ -145,7 +145,7 @@ TEST_F(OperationsTableSize, AGroupKeepsItsConnectionsAndCountersWhenItGetsAnInsi
   start_group();
   const Datagram reply = fill_table();
   stop_nodes({0, 1, 2});
-  config_.layout.inside_prefixes.insert(config_.layout.inside_prefixes.begin(), {{0x0A000000}, 24});
+  config_.nat.inside_prefixes.insert(config_.nat.inside_prefixes.begin(), {{0x0A000000}, 24});
   write_config();
   restart_group();
   Datagram request = make_requests(0, 1).at(0);

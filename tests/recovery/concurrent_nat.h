@@ -15,13 +15,11 @@ class ConcurrentNat {
  public:
   static constexpr std::size_t kWorkerCount = 16;
 
-  static nat::NatLayout create_layout(nat::Filtering filtering) {
-    return {{{Ipv4Address{0x64400000}, 27}}, /*port_block_size=*/2500, /*max_connections=*/60'000, filtering};
-  }
-
-  // 32 subscribers share the 25 blocks of one address, and each block is released soon after it is idle.
-  explicit ConcurrentNat(nat::Filtering filtering) : state(create_layout(filtering), kWorkerCount) {
-    nat::NatSettings settings{.external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+  explicit ConcurrentNat(nat::Filtering filtering) : state({.max_connections = 60'000}, kWorkerCount) {
+    nat::NatSettings settings{.inside_prefixes = {{Ipv4Address{0x64400000}, 27}},
+                              .external_prefixes = {{Ipv4Address{0xC6120001}, 32}},
+                              .port_block_size = 2500,
+                              .filtering = filtering,
                               .max_ports_per_subscriber = 40};
     settings.timeouts = {400, 300, 100, 300, 100, 100, 50};
     sequencer.open_batch(1);

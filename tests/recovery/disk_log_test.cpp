@@ -149,36 +149,11 @@ TEST(DiskLog, ALaterFormatLevelIsRefusedInTheLogAndInASnapshot) {
   }
 }
 
-TEST(DiskLog, LoadsUnderMoreInsidePrefixesAndIsRefusedUnderFewer) {
-  DiskLogRun run(Role::kPrimary, 64, 1);
-  for (int step = 0; step < 50; ++step)
-    run.primary.run_step([&](log::BatchView batch) { run.write_batch(batch); });
-  nat::NatLayout layout = run.primary.state.layout;
-  layout.inside_prefixes.insert(layout.inside_prefixes.begin(), {{0x0A000000}, 24});
-  nat::NatState grown(layout, 1);
-  const LogPosition position = load_state(*run.files, grown).end.position;
-  ASSERT_EQ(position, run.primary.log.get_position());
-  EXPECT_EQ(grown.compute_digest(), run.primary.state.compute_digest());
-
-  // Only the log has the added subscribers.
-  const auto policy = nat::derive_policy(grown, grown.get_policy().get_settings(), {});
-  const auto batch = log::build_batch({.kind = log::BatchKind::kPolicy, .position = {1, position.batch + 1}},
-                                      nat::encode_policy(policy->get_data()));
-  run.write_batch(log::BatchView(batch.data()));
-  nat::NatState loaded(layout, 1);
-  load_state(*run.files, loaded);
-  EXPECT_EQ(loaded.get_numbering().find_index({0x0A000000}), 32U);
-  nat::NatState smaller(run.primary.state.layout, 1);
-  EXPECT_THROW(load_state(*run.files, smaller), OtherLayoutError);
-  EXPECT_EQ(smaller.share_policy(), nullptr);
-}
-
-// The new filtering mode would refuse some of the logged inbound connections.
-TEST(DiskLog, LoadsUnderAnotherFilteringMode) {
+TEST(DiskLog, LoadsWithoutAnySettingOfTheFile) {
   DiskLogRun run(Role::kPrimary, 64, static_cast<std::uint64_t>(nat::Filtering::kEndpointIndependent));
   for (int step = 0; step < 50; ++step)
     run.primary.run_step([&](log::BatchView batch) { run.write_batch(batch); });
-  nat::NatState loaded(RandomPrimary::create_layout(64, nat::Filtering::kAddressAndPortDependent), 1);
+  nat::NatState loaded({.max_connections = run.primary.state.layout.max_connections}, 1);
   EXPECT_EQ(load_state(*run.files, loaded).end.position, run.primary.log.get_position());
   EXPECT_EQ(loaded.compute_digest(), run.primary.state.compute_digest());
 }

@@ -183,15 +183,6 @@ TEST_F(DiskStoreTest, ReservesAndFreesSpace) {
   }
 }
 
-TEST_F(DiskStoreTest, RefusesAStateOfAnotherLayout) {
-  write_batches(1);
-  write_snapshot();
-  nat::NatLayout layout = SampleHistory::get_layout();
-  layout.port_block_size = 64;
-  nat::NatState state(layout, 1);
-  EXPECT_THROW(DiskStore(*files_).load(state), InputError);
-}
-
 TEST_F(DiskStoreTest, ReturnsTheCleanStopOnlyOnce) {
   const std::vector<std::uint8_t> contents{1, 2, 3};
   store_.save_clean_stop(contents);

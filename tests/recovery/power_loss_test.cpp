@@ -41,14 +41,12 @@ struct Outcome {
 class PowerLossRun {
  public:
   PowerLossRun(const Scenario& scenario, std::uint64_t seed)
-      : scenario_(scenario),
-        random_(seed),
-        layout_{{{Ipv4Address{kFirstInside}, 20}},
-                scenario.block_size,
-                100'000,
-                nat::Filtering::kAddressDependent} {
+      : scenario_(scenario), random_(seed), layout_{.max_connections = 100'000} {
     const nat::NatSettings settings{
+        .inside_prefixes = {{Ipv4Address{kFirstInside}, 20}},
         .external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+        .port_block_size = scenario.block_size,
+        .filtering = nat::Filtering::kAddressDependent,
         .timeouts = {scenario.tcp_established_ms, 500, 500, kTimeoutMs, 500, 500, 200}};
     adopt(std::make_unique<nat::StandaloneNat>(layout_, settings, seed));
   }

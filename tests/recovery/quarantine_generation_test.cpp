@@ -11,8 +11,11 @@ namespace {
 
 TEST(QuarantineGenerationTest, EveryRecoveryQuarantinesTheBlocksOfAllEarlierOnes) {
   constexpr std::uint32_t kFirstSubscriber = 0x64400000;
-  const nat::NatLayout layout{{{Ipv4Address{kFirstSubscriber}, 24}}, 64, 1000};
-  nat::StandaloneNat nat(layout, {.external_prefixes = {{Ipv4Address{0xC6120001}, 32}}}, 1);
+  const nat::NatLayout layout{.max_connections = 1000};
+  nat::StandaloneNat nat(layout,
+                         {.inside_prefixes = {{Ipv4Address{kFirstSubscriber}, 24}},
+                          .external_prefixes = {{Ipv4Address{0xC6120001}, 32}}},
+                         1);
   const nat::NatState& state = nat.get_state();
   nat::NatState replayed(layout, 1);
   nat::NatState loaded(layout, 1);
@@ -29,7 +32,7 @@ TEST(QuarantineGenerationTest, EveryRecoveryQuarantinesTheBlocksOfAllEarlierOnes
     copy_batches();
     const packet::FlowKey key{{kFirstSubscriber + index}, {0xC6130000}, 5000, 80, packet::Protocol::kUdp};
     const Endpoint external = nat.get_executor().process({key}, 0, true).translated;
-    blocks.push_back(state.pool.find_block(state.get_policy(), external));
+    blocks.push_back(state.get_policy().find_block(external));
     nat.seal_batch();
     copy_batches();
     nat.start_recovery_quarantine();

@@ -14,8 +14,10 @@ class RandomPrimary {
  public:
   static constexpr std::size_t kStreamCount = 4;
 
+  // Its unlogged_settings are the defaults of every policy.
   static nat::NatLayout create_layout(std::uint32_t port_block_size, nat::Filtering filtering) {
-    return {{{Ipv4Address{kFirstInside}, 27}}, port_block_size, /*max_connections=*/2000, filtering};
+    return {.max_connections = 2000,
+            .unlogged_settings = {{{{Ipv4Address{kFirstInside}, 27}}, port_block_size, filtering}}};
   }
 
   // The log starts with the barrier of the first policy.
@@ -71,8 +73,11 @@ class RandomPrimary {
   // The first policy has a rate limit and a static mapping, so that every run uses them.
   nat::NatSettings draw_settings() {
     const bool is_first = state.share_policy() == nullptr;
+    const nat::UnloggedSettings& defaults = state.layout.unlogged_settings.value();
     nat::NatSettings settings{.external_prefixes = {{{kFirstExternal + draw(2)}, 32}},
                               .exempt_destinations = {{{kFirstRemote + draw(8)}, 32}},
+                              .port_block_size = defaults.port_block_size,
+                              .filtering = is_first || draw(4) != 0 ? defaults.filtering : draw_filtering(),
                               .max_ports_per_subscriber = 10 + draw(200),
                               .max_connection_rate_per_subscriber = is_first ? 100 : draw(4) * 100,
                               .timeouts = {1200, 600, 200, 900, 100, 300, 200}};
@@ -82,7 +87,39 @@ class RandomPrimary {
                                    {settings.external_prefixes[0].address, 5000}}};
     }
     if (draw(4) == 0) settings.firewall_rules = {{.protocol = packet::Protocol::kIcmp}};
+    // The subscribers are numbered out of the order of their addresses.
+    for (std::uint32_t offset = is_first ? 4 : 0; offset < 32; offset += 4) {
+      if (is_first || draw(8) != 0) settings.inside_prefixes.push_back({{kFirstInside + offset}, 30});
+    }
+    if (draw(3) != 0) add_pool_and_classes(settings);
     return settings;
+  }
+
+  nat::Filtering draw_filtering() { return static_cast<nat::Filtering>(draw(3)); }
+
+  // The pool's addresses may have one or two blocks, so that they fill up. One may come from the default
+  // pool.
+  void add_pool_and_classes(nat::NatSettings& settings) {
+    constexpr std::array kBlockSizes = {64U, 100U, nat::kDynamicPortCount / 2, nat::kDynamicPortCount};
+    nat::AddressPool pool{
+        .name = "other",
+        .prefixes = {{{kFirstExternal + 2 + draw(3)}, 32}, {{kFirstExternal + 5 + draw(3)}, 32}},
+        .port_block_size = kBlockSizes[draw(kBlockSizes.size())],
+        .pairing = static_cast<nat::Pairing>(draw(2))};
+    if (draw(4) == 0) pool.prefixes.push_back({{settings.external_prefixes[0].address.value ^ 3}, 32});
+    if (draw(4) == 0) pool.excluded_addresses = {pool.prefixes[0]};
+    settings.pools = {pool};
+    set_external_prefixes(settings, {settings.external_prefixes[0]});
+    for (const std::uint8_t length : {28, 30}) {
+      nat::SubscriberClass keys = make_class(settings);
+      keys.name = fmt::format("class-{}-{}", length, draw(3));
+      keys.subscribers = {{{(kFirstInside + draw(32)) >> (32 - length) << (32 - length)}, length}};
+      if (draw(3) != 0) keys.pool = pool.name;
+      keys.filtering = draw_filtering();
+      keys.protocol_quotas[draw(3)] = {1 + draw(8), 1 + draw(16)};
+      keys.timeouts.udp_ms = keys.timeouts.tcp_established_ms = 300 + draw(1500);
+      settings.classes.push_back(keys);
+    }
   }
 
   bool append_policy(const std::shared_ptr<nat::Policy>& policy) try {
@@ -124,7 +161,7 @@ class RandomPrimary {
     if (choice < 5) {
       nat::Sweeper(executor, 0, 1, 0, true).sweep_all(now_);
     } else if (choice < 8) {
-      executor.reserve_ports(draw(32), now_);
+      executor.reserve_ports(draw(state.get_numbering().get_count()), now_);
     } else if (choice < 10) {
       for (const nat::StaticMapping& mapping : state.get_policy().get_settings().static_mappings) {
         send_packet(executor,

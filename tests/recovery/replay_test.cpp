@@ -150,12 +150,15 @@ TEST_P(ReplayTest, StoresTheLoggedRowsOfOtherRules) {
 // The creations are in the first stream, so replay runs them before the removals that made room for them
 // under the limit.
 TEST(ReplayOfAFullTable, SurvivesABatchThatReplacesEveryConnection) {
-  const nat::NatLayout layout{.inside_prefixes = {{Ipv4Address{0x64400000}, 16}}, .max_connections = 1000};
+  const nat::NatLayout layout{.max_connections = 1000};
   nat::NatState primary(layout, 2);
   log::BatchLog log(std::size_t{1} << 20);
   log::Sequencer sequencer(2, log::Stream::kMaxCapacityBytes);
   sequencer.open_batch(1);
-  const auto policy = nat::derive_policy(primary, {.external_prefixes = {{Ipv4Address{0xC6120000}, 28}}}, {});
+  const auto policy = nat::derive_policy(primary,
+                                         {.inside_prefixes = {{Ipv4Address{0x64400000}, 16}},
+                                          .external_prefixes = {{Ipv4Address{0xC6120000}, 28}}},
+                                         {});
   nat::append_policy(primary, sequencer, log, {.position = {1, 0}}, policy,
                      nat::encode_policy(policy->get_data()));
   nat::Executor creator(primary, sequencer.get_stream(0), 0);

@@ -8,9 +8,7 @@ namespace ftnat {
 
 class SampleHistory {
  public:
-  static nat::NatLayout get_layout() {
-    return {{{Ipv4Address{0x64400000}, 28}}, 4032, 200, nat::Filtering::kAddressDependent};
-  }
+  static nat::NatLayout get_layout() { return {.max_connections = 200}; }
 
   // Runs some packets and expiries, and returns their batch.
   log::BatchView run_batch() {
@@ -35,7 +33,10 @@ class SampleHistory {
   }
 
   nat::StandaloneNat nat{get_layout(),
-                         {.external_prefixes = {{Ipv4Address{0xC6120000}, 31}},
+                         {.inside_prefixes = {{Ipv4Address{0x64400000}, 28}},
+                          .external_prefixes = {{Ipv4Address{0xC6120000}, 31}},
+                          .port_block_size = 4032,
+                          .filtering = nat::Filtering::kAddressDependent,
                           .timeouts = {.udp_ms = 500, .port_block_quarantine_ms = 100}},
                          1};
 

@@ -105,14 +105,21 @@ TEST_F(StagedRulesTest, AnIncrementLeavesOutUnchangedRules) {
 
 TEST(PolicyCodec, ReadsBackEveryMemberAndRefusesEveryTruncation) {
   const nat::StaticMapping mapping{packet::Protocol::kUdp, {{1}, 2}, {{3}, 4}};
-  nat::PolicyData data{
-      {1, 2, 3},
-      {{{{0x0A000000}, 8}}, {{{0}, 0}}, 5, 6, 7, 1400, 1300, {8, 9, 10, 11, 12, 13, 14}, {mapping}},
-      {{{15}, 16, nat::AddressState::kDraining}},
-      {17, 1, 16, 1, 1, 18},
-      true,
-      {mapping, mapping},
-      {mapping}};
+  nat::PolicyData data{{1, 2, 3},
+                       {.external_prefixes = {{{0x0A000000}, 8}},
+                        .exempt_destinations = {{{0}, 0}},
+                        .max_ports_per_subscriber = 5,
+                        .max_connections_per_subscriber = 6,
+                        .max_connection_rate_per_subscriber = 7,
+                        .inside_mtu = 1400,
+                        .outside_mtu = 1300,
+                        .timeouts = {8, 9, 10, 11, 12, 13, 14},
+                        .static_mappings = {mapping}},
+                       {{{15}, 16, nat::AddressState::kDraining}},
+                       {17, 1, 16, 1, 1, 18},
+                       true,
+                       {mapping, mapping},
+                       {mapping}};
   data.settings.firewall_rules = make_large_rules(RuleShape::kWideRanges, 2, 8);
   data.settings.firewall_rules.push_back({true, nat::RuleDirection::kInbound, packet::Protocol::kIcmp});
   Buffer bytes = nat::encode_policy(data);

@@ -53,7 +53,9 @@ struct LogNode {
   static constexpr MonotonicNs kReadLeaseNs = 5 * kMillisecondNs;
 
   static nat::NatSettings get_initial_settings() {
-    return {.external_prefixes = {{kExternalAddress, 32}}, .max_connections = 1000};
+    return {.inside_prefixes = {{{0x64400000}, 24}},
+            .external_prefixes = {{kExternalAddress, 32}},
+            .max_connections = 1000};
   }
   static packet::FlowKey get_key(std::uint16_t source_port) {
     return {kSubscriberAddress, {0xC6130001}, source_port, 80, packet::Protocol::kUdp};
@@ -124,8 +126,9 @@ struct LogNode {
     step_follower();
   }
   [[nodiscard]] std::uint64_t get_packet_count() const {
-    const std::uint32_t subscriber =
-        nat::AddressNumbering(rows.layout.inside_prefixes).find_index(kSubscriberAddress).value_or(0);
+    const std::uint32_t subscriber = nat::AddressNumbering(get_initial_settings().inside_prefixes)
+                                         .find_index(kSubscriberAddress)
+                                         .value_or(0);
     return rows.counters.load(nat::get_traffic_counter(subscriber, Side::kInside)).packet_count;
   }
 
@@ -138,7 +141,7 @@ struct LogNode {
   const config::Config config;
   std::uint64_t last_random_word = 1;
   const RandomSource random = [this] { return last_random_word *= 0x9E3779B97F4A7C15; };
-  nat::NatState rows{{.inside_prefixes = {{{0x64400000}, 24}}, .max_connections = 1000}, 2};
+  nat::NatState rows{{.max_connections = 1000}, 2};
   log::BatchLog log;
   log::Sequencer sequencer{2, std::size_t{256} << 10};
   nat::Executor executor{rows, sequencer.get_stream(0), 0};

@@ -401,7 +401,8 @@ TEST(OperatorTaskTest, ADeposedPrimaryReportsWhetherItsSuccessorKeptTheChange) {
 
 TEST(OperatorTaskTest, ReplicatesTheSettingsVersionAndRefusesAnOlderOne) {
   Primary node;
-  const nat::NatSettings settings{.external_prefixes = {{{0xC6120002}, 32}}, .max_connections = 1000};
+  nat::NatSettings settings = LogNode::get_initial_settings();
+  settings.external_prefixes = {{{0xC6120002}, 32}};
   ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings, {{7, 2}})), "");
   node.run_steps(1100);
   ASSERT_EQ(node.rows.get_policy().get_address_state(0), nat::AddressState::kRetired);

@@ -11,8 +11,8 @@ constexpr MonotonicNs kMaxPreemptionNs = 16 * kMicrosecondNs;
 
 config::Config create_config(const WorldSettings& settings) {
   return {
-      .layout = {{kInsidePrefix}, kPortBlockSize, 512, settings.filtering},
-      .nat = create_nat_settings(0),
+      .layout = {.max_connections = 512},
+      .nat = create_nat_settings(0, settings.filtering),
       .replication = {.enabled = settings.is_replicated,
                       .output_commit = settings.holds_all_packets ? config::OutputCommit::kAll
                                                                   : config::OutputCommit::kDependency,

@@ -169,7 +169,7 @@ void force_election(World& world, NodeIndex primary) {
 void start_reload(World& world, Process& process, RunResult& result) {
   if (!world.operated_process.expired()) return;
   const std::uint16_t denied_port_count = world.packet_checker.begin_reload();
-  const nat::NatSettings settings = create_nat_settings(denied_port_count);
+  const nat::NatSettings settings = create_nat_settings(denied_port_count, world.settings.filtering);
   process.change_settings(
       settings, begin_operation(world, process, result, "reload", [&world, denied_port_count, settings] {
         if (!world.packet_checker.confirm_reload(denied_port_count)) return;

@@ -4,8 +4,11 @@
 
 namespace ftnat::simulation {
 
-nat::NatSettings create_nat_settings(std::uint16_t denied_port_count) {
-  nat::NatSettings settings{.external_prefixes = {kExternalPrefix},
+nat::NatSettings create_nat_settings(std::uint16_t denied_port_count, nat::Filtering filtering) {
+  nat::NatSettings settings{.inside_prefixes = {kInsidePrefix},
+                            .external_prefixes = {kExternalPrefix},
+                            .port_block_size = kPortBlockSize,
+                            .filtering = filtering,
                             .timeouts = {.tcp_established_ms = kFlowTimeoutMs,
                                          .tcp_transitory_ms = kFlowTimeoutMs,
                                          .tcp_closed_ms = kClosedTcpTimeoutMs,

@@ -25,7 +25,8 @@ constexpr std::size_t kWorkerCount = 2;
 constexpr MonotonicNs kWorkerStallTimeoutNs = 300 * kMillisecondNs;
 
 // See kFirstDeniedPort for denied_port_count.
-nat::NatSettings create_nat_settings(std::uint16_t denied_port_count);
+nat::NatSettings create_nat_settings(std::uint16_t denied_port_count,
+                                     nat::Filtering filtering = nat::Filtering::kAddressAndPortDependent);
 
 // What stays the same throughout a run.
 struct WorldSettings {

@@ -54,12 +54,12 @@ KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table
                            const AddressSet& destinations)
     : interface_index_(interface.index),
       table_(table),
-      destinations_(destinations.get_prefixes()),
       route_events_(
           subscribe_to_events({RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV4_IFADDR, RTNLGRP_LINK, RTNLGRP_NEXTHOP})),
       neighbour_events_(subscribe_to_events({RTNLGRP_NEIGH})),
       source_mac_(interface.mac, {.requires_switch_filter = false}, 0),
       update_step_(fmt::format("reading the routes of {} in table {}", interface.name, table)) {
+  set_destinations(destinations);
   publish_snapshot({}, 0);
 }
 
@@ -76,7 +76,8 @@ MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
         publish_snapshot(std::move(gateway_macs), now_ns);
     });
   }
-  if (next_ready_ns_ && now_ns >= *next_ready_ns_) publish_snapshot(snapshot_.get()->gateway_macs, now_ns);
+  if ((next_ready_ns_ && now_ns >= *next_ready_ns_) || next_destinations_.get() != destinations_)
+    publish_snapshot(snapshot_.get()->gateway_macs, now_ns);
   progress_count_.add();
   return now_ns + kMaxRouteWaitNs;
 }
@@ -159,9 +160,10 @@ void KernelRoutes::publish_snapshot(Neighbours gateway_macs, MonotonicNs now_ns)
     std::erase_if(gateways, [&](Ipv4Address gateway) { return !gateway_macs.contains(gateway); });
   std::erase_if(routes, [](const auto& route) { return route.second.empty(); });
   remove_new_gateways(routes, now_ns);
+  destinations_ = next_destinations_.get();
   std::uint64_t address_count = 0;
   for (const auto& [prefix, gateways] : routes)
-    address_count += count_common_addresses(destinations_, prefix);
+    address_count += count_common_addresses(*destinations_, prefix);
   const bool has_routes = !routes.empty();
   // The other routes still hide shorter prefixes. Their frames are dropped, or wait for a gateway's address.
   routes.insert(routes_.begin(), routes_.end());

@@ -18,6 +18,11 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   // `destinations` are the addresses to which the side may have to deliver packets.
   KernelRoutes(const port::Interface& interface, std::uint32_t table, const AddressSet& destinations);
 
+  // The next step counts the routed addresses again.
+  void set_destinations(const AddressSet& destinations) {
+    next_destinations_.set(std::make_shared<const std::vector<Ipv4Prefix>>(destinations.get_prefixes()));
+  }
+
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
 
@@ -49,7 +54,8 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
 
   const int interface_index_;
   const std::uint32_t table_;
-  const std::vector<Ipv4Prefix> destinations_;  // Disjoint and sorted.
+  std::shared_ptr<const std::vector<Ipv4Prefix>> destinations_;  // Disjoint and sorted.
+  SharedValue<std::shared_ptr<const std::vector<Ipv4Prefix>>> next_destinations_;
   const port::NetlinkPointer<nl_sock> request_socket_ = port::open_netlink_socket();
   const port::NetlinkPointer<nl_sock> route_events_;
   const port::NetlinkPointer<nl_sock> neighbour_events_;

@@ -34,6 +34,7 @@ class RoutedAttachment final : public Attachment {
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
     announcer_.set_early_prefixes(prefixes);
   }
+  void set_inside_addresses(const AddressSet& addresses) override { routes_[0].set_destinations(addresses); }
   void set_mtus(port::SideMtus mtus) override;
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;

@@ -4,17 +4,35 @@
 #include <optional>
 #include <vector>
 
+#include "base/address_set.h"
 #include "nat/policy/settings.h"
 
 namespace ftnat::nat {
+
+// An external or inside address that a reload removed drains until no row refers to it. Then it is retired.
+enum class AddressState : std::uint8_t { kActive, kDraining, kRetired };
+
+// Consecutive addresses with consecutive indexes, which continue those of the range before it.
+struct PoolRange {
+  Ipv4Address first;
+  std::uint32_t count = 0;
+  AddressState state = AddressState::kActive;
+
+  [[nodiscard]] std::uint64_t get_end() const { return std::uint64_t{first.value} + count; }
+  bool operator==(const PoolRange&) const = default;
+};
+
+// The addresses of those `ranges` whose state is from first_state to last_state.
+AddressSet collect_addresses(std::vector<PoolRange> ranges, AddressState first_state,
+                             AddressState last_state);
 
 // The look-ups are inline, since GCC returns an optional through the stack, and that load waits for every
 // earlier store.
 class AddressRanges {
  public:
-  // finish_ranges() follows the last call.
-  void add_range(Ipv4Address first, std::uint32_t count);
-  // Returns false if two ranges overlap.
+  // finish_ranges() follows the last call. find_index() does not find the addresses of a retired range.
+  void add_range(const PoolRange& range);
+  // Returns false if two ranges overlap that are not retired.
   bool finish_ranges();
 
   [[nodiscard]] std::uint32_t get_count() const { return count_; }

@@ -6,11 +6,11 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "nat/policy/numbering.h"
+#include "nat/policy/pool_map.h"
 
 namespace ftnat::nat {
 namespace {
-
-constexpr std::uint32_t kMaxBlockCount = 1U << kBlockIndexBitCount;
 
 std::uint64_t pack_static_key(Side side, packet::Protocol protocol, Endpoint endpoint) {
   return std::uint64_t{endpoint.address.value} << 32 | std::uint64_t{endpoint.port} << 16 |
@@ -40,100 +40,86 @@ void merge_oldest_limits(std::vector<ReplacedLimits>& limits) {
   for (const ReplacedLimits& entry : std::span(limits).first(2)) {
     merge_values(lower.egress_mtus, entry.egress_mtus, select_min);
     merge_values(upper.egress_mtus, entry.egress_mtus, select_max);
-    merge_values(upper.timeouts.steady_margins_ms, entry.timeouts.steady_margins_ms, select_max);
-    merge_values(upper.timeouts.hint_margins_ms, entry.timeouts.hint_margins_ms, select_max);
+    // The later entry has at least as many classes.
+    for (std::size_t index = 0; index < upper.timeouts.size(); ++index) {
+      TimeoutTable& table = upper.timeouts[index];
+      merge_values(table.steady_margins_ms, entry.get_timeouts(index).steady_margins_ms, select_max);
+      merge_values(table.hint_margins_ms, entry.get_timeouts(index).hint_margins_ms, select_max);
+    }
   }
   limits.erase(limits.begin());
   limits[0] = lower;
   limits[1] = upper;
 }
 
-std::vector<PoolRange> list_inside_ranges(const NatLayout& layout) {
-  std::vector<PoolRange> ranges;
-  for (const Ipv4Prefix& prefix : layout.inside_prefixes)
-    ranges.push_back({prefix.address, static_cast<std::uint32_t>(prefix.get_address_count())});
-  return ranges;
-}
-
-// The addresses of `ranges` that `excluded` lacks, as sorted ranges of which no two are adjacent.
-std::vector<PoolRange> subtract_ranges(std::vector<PoolRange> ranges, std::vector<PoolRange> excluded) {
-  const auto get_end = [](const PoolRange& range) { return std::uint64_t{range.first.value} + range.count; };
-  std::ranges::sort(ranges, {}, &PoolRange::first);
-  std::ranges::sort(excluded, {}, &PoolRange::first);
-  std::vector<PoolRange> rest;
-  auto next = excluded.begin();
-  for (const PoolRange& range : ranges) {
-    for (std::uint64_t first = range.first.value; first < get_end(range);) {
-      while (next != excluded.end() && get_end(*next) <= first) ++next;
-      if (next != excluded.end() && next->first.value <= first) {
-        first = get_end(*next);
-        continue;
-      }
-      const std::uint64_t end = next == excluded.end()
-                                    ? get_end(range)
-                                    : std::min<std::uint64_t>(get_end(range), next->first.value);
-      if (rest.empty() || get_end(rest.back()) != first)
-        rest.push_back({{static_cast<std::uint32_t>(first)}});
-      rest.back().count += end - first;
-      first = end;
-    }
+// Fills in what a policy before format version 5 lacks.
+PolicyData complete_data(const NatLayout& layout, PolicyData data) {
+  NatSettings& settings = data.settings;
+  if (const auto& unlogged = layout.unlogged_settings; unlogged && data.subscriber_ranges.empty()) {
+    settings.inside_prefixes = unlogged->inside_prefixes;
+    settings.port_block_size = unlogged->port_block_size;
+    settings.filtering = unlogged->filtering;
   }
-  return rest;
+  if (data.subscriber_ranges.empty()) data.subscriber_ranges = number_subscribers(nullptr, settings, {});
+  if (data.block_ranges.empty() && !data.address_ranges.empty()) {
+    data.block_ranges = {{.block_size = settings.port_block_size}};
+    for (const PoolRange& range : data.address_ranges) data.block_ranges[0].address_count += range.count;
+  }
+  check_ranges(data.subscriber_ranges, data.address_ranges);
+  return data;
 }
 
 }  // namespace
 
-std::vector<PoolRange> extend_subscriber_ranges(std::vector<PoolRange> ranges, const NatLayout& layout) {
-  std::ranges::copy(subtract_ranges(list_inside_ranges(layout), ranges), std::back_inserter(ranges));
-  return ranges;
-}
-
-bool fits_layout(const PolicyData& data, const NatLayout& layout) {
-  const auto has_block_size = [&](const BlockRange& range) {
-    return range.block_size == layout.port_block_size;
-  };
-  return std::ranges::all_of(data.block_ranges, has_block_size) &&
-         subtract_ranges(data.subscriber_ranges, list_inside_ranges(layout)).empty();
-}
-
-std::uint32_t Policy::get_max_address_count(const NatLayout& layout) {
-  return std::min(kMaxExternalAddressCount, kMaxBlockCount / (kDynamicPortCount / layout.port_block_size));
-}
-
-void Policy::check_address_count(const NatLayout& layout, std::size_t address_count) {
-  if (address_count <= get_max_address_count(layout)) return;
-  throw InputError(
-      fmt::format("nat.external_prefixes: with port_block_size = {}, the pool can have at most {} "
-                  "addresses, including those that are draining",
-                  layout.port_block_size, get_max_address_count(layout)));
+void check_ranges(const std::vector<PoolRange>& subscriber_ranges,
+                  const std::vector<PoolRange>& address_ranges) {
+  std::uint64_t subscriber_count = 0;
+  for (const PoolRange& range : subscriber_ranges) subscriber_count += range.count;
+  if (subscriber_count > kMaxSubscriberCount) {
+    throw InputError(fmt::format(
+        "nat.inside_prefixes: a group can number at most {} addresses, and these make {} with those that "
+        "earlier reloads have removed",
+        kMaxSubscriberCount, subscriber_count));
+  }
+  const AddressSet common =
+      collect_addresses(subscriber_ranges, AddressState::kActive, AddressState::kDraining) &
+      collect_addresses(address_ranges, AddressState::kActive, AddressState::kDraining);
+  if (common.is_empty()) return;
+  throw InputError(fmt::format(
+      "nat.inside_prefixes: {} would be both inside and external; remove it from one side, and add it to the "
+      "other when `ftnat status` no longer shows it as draining",
+      to_string(common.get_prefixes().front())));
 }
 
 Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
-    : data_(std::move(data)),
+    : data_(complete_data(layout, std::move(data))),
       max_connections_(data_.settings.max_connections == 0
                            ? layout.max_connections
                            : std::min(data_.settings.max_connections, layout.max_connections)),
-      timeouts_(build_timeout_table(data_.settings.timeouts)),
-      subscriber_ranges_(data_.subscriber_ranges.empty() ? extend_subscriber_ranges({}, layout)
-                                                         : data_.subscriber_ranges),
+      class_map_(data_.settings, data_.class_names, data_.subscriber_ranges),
+      blocks_(data_.block_ranges),
       exempt_prefixes_(remove_nested_prefixes(data_.settings.exempt_destinations)),
       firewall_(previous != nullptr &&
                         previous->get_settings().firewall_rules == data_.settings.firewall_rules
                     ? previous->firewall_
                     : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
   check_format_level("the policy", data_.format_level, layout.format_level);
-  if (!fits_layout(data_, layout))
-    throw InputError("the policy has other nat.inside_prefixes or another nat.port_block_size");
-  for (const PoolRange& range : subscriber_ranges_) subscribers_.add_range(range.first, range.count);
+  timeouts_.fill(build_timeout_table(data_.settings.timeouts));
+  for (std::size_t number = 0; number < data_.settings.classes.size(); ++number) {
+    timeouts_[class_map_.get_classes()[number + 1].index] =
+        build_timeout_table(data_.settings.classes[number].timeouts);
+  }
+  for (const PoolRange& range : data_.subscriber_ranges) subscribers_.add_range(range);
   if (!subscribers_.finish_ranges()) throw InputError("nat.inside_prefixes: an address is listed twice");
+  std::uint64_t address_count = 0;
+  for (const PoolRange& range : data_.address_ranges) address_count += range.count;
+  if (address_count != blocks_.get_address_count()) throw InputError("an external address has no block size");
   for (const PoolRange& range : data_.address_ranges) {
-    check_address_count(layout, address_states_.size() + range.count);
-    addresses_.add_range(range.first, range.count);
+    addresses_.add_range(range);
     address_states_.resize(address_states_.size() + range.count, range.state);
   }
-  if (!addresses_.finish_ranges()) {
-    throw InputError("nat.external_prefixes: an address is listed twice");
-  }
+  if (!addresses_.finish_ranges()) throw InputError("nat.external_prefixes: an address is listed twice");
+  assign_pools();
   for (const StaticMapping& mapping : data_.settings.static_mappings) {
     static_mappings_[pack_static_key(Side::kInside, mapping.protocol, mapping.inside)] = &mapping;
     static_mappings_[pack_static_key(Side::kOutside, mapping.protocol, mapping.external)] = &mapping;
@@ -141,6 +127,27 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
       static_address_indexes_.emplace(mapping.inside.address.value, *index);
     }
   }
+}
+
+void Policy::assign_pools() {
+  std::vector<Ipv4Prefix> excluded_prefixes = data_.settings.excluded_addresses;
+  for (const AddressPool& pool : data_.settings.pools)
+    std::ranges::copy(pool.excluded_addresses, std::back_inserter(excluded_prefixes));
+  const AddressNumbering excluded(remove_nested_prefixes(std::move(excluded_prefixes)));
+  const PoolMap pools(data_.settings);
+  address_pools_.resize(get_address_count(), kNoPool);
+  for (std::uint32_t index = 0; index < get_address_count(); ++index) {
+    if (get_address_state(index) == AddressState::kActive && !excluded.find_index(get_address(index)))
+      address_pools_[index] = pools.find_pool(get_address(index));
+    if (index == default_address_count_ && address_pools_[index] == 0) ++default_address_count_;
+  }
+}
+
+bool Policy::is_draining_mapping(const Connection& connection, Ipv4Address external) const {
+  const auto index = find_address_index(external);
+  if (!index) return false;  // The connection is exempt.
+  return connection.has_flag(Connection::kStatic) ? get_address_state(*index) != AddressState::kActive
+                                                  : !is_usable(*index, find_class(connection.subscriber));
 }
 
 void Policy::set_batch(BatchIndex batch, const Policy* previous) {
@@ -152,8 +159,12 @@ void Policy::set_batch(BatchIndex batch, const Policy* previous) {
   last_unknown_batch_ = previous->last_unknown_batch_;
   replaced_limits_ = previous->replaced_limits_;
   if (previous->get_egress_mtus() != get_egress_mtus() ||
-      previous->timeouts_.steady_margins_ms != timeouts_.steady_margins_ms)
-    replaced_limits_.push_back({batch, previous->get_egress_mtus(), previous->timeouts_});
+      !std::ranges::equal(previous->timeouts_, timeouts_, {}, &TimeoutTable::steady_margins_ms,
+                          &TimeoutTable::steady_margins_ms)) {
+    const auto first = previous->timeouts_.begin();
+    replaced_limits_.push_back(
+        {batch, previous->get_egress_mtus(), {first, first + previous->data_.class_names.size() + 1}});
+  }
   if (replaced_limits_.size() > kMaxReplacedLimitsCount) merge_oldest_limits(replaced_limits_);
 }
 
@@ -191,16 +202,6 @@ std::optional<std::span<const ReplacedLimits>> Policy::find_limits_replaced_afte
 bool Policy::is_exempt(Ipv4Address address) const {
   const auto end = std::ranges::upper_bound(exempt_prefixes_, address, {}, &Ipv4Prefix::address);
   return end != exempt_prefixes_.begin() && (end - 1)->contains(address) && !is_external(address);
-}
-
-AddressSet Policy::collect_pool_addresses() const {
-  std::vector<PoolRange> ranges = data_.address_ranges;
-  std::ranges::sort(ranges, {}, &PoolRange::first);
-  AddressSet pool;
-  for (const PoolRange& range : ranges) {
-    if (range.state != AddressState::kRetired) pool.append_range(range.first, range.count);
-  }
-  return pool;
 }
 
 Ipv4Address Policy::get_first_external_address() const {

@@ -12,39 +12,15 @@
 #include "base/address_set.h"
 #include "log/history.h"
 #include "nat/events.h"
-#include "nat/policy/address_ranges.h"
+#include "nat/policy/block_layout.h"
+#include "nat/policy/class_map.h"
 #include "nat/policy/firewall.h"
 #include "nat/state/connection.h"
 #include "nat/state/expiry_schedule.h"
 
 namespace ftnat::nat {
 
-constexpr std::uint32_t kBlockIndexBitCount = 28;
-
 using HashKey = std::array<std::uint8_t, 16>;
-
-// An address that a reload removed drains until it has no port block. Then it is retired, and an added
-// address can take its index.
-enum class AddressState : std::uint8_t { kActive, kDraining, kRetired };
-
-// Consecutive addresses with consecutive indexes, which continue those of the range before it.
-struct PoolRange {
-  Ipv4Address first;
-  std::uint32_t count = 0;
-  AddressState state = AddressState::kActive;
-  bool operator==(const PoolRange&) const = default;
-};
-
-// The port blocks of consecutive address indexes, which continue those of the range before it. At format
-// level 0 one range has all addresses, in pool 0 and from block 0.
-struct BlockRange {
-  std::uint32_t address_count = 0;
-  std::uint16_t pool = 0;
-  std::uint16_t block_size = 0;
-  std::uint32_t first_block = 0;
-  std::uint32_t first_group = 0;
-  bool operator==(const BlockRange&) const = default;
-};
 
 // See recovery_quarantine.h.
 struct RecoveryQuarantine {
@@ -102,24 +78,29 @@ struct PolicyData {
   FormatLevel format_level = 0;  // No record, message or file of the group uses a later one.
   // Changes when a load moves the connections to other slots. Records apply only under their own ID.
   std::uint32_t slot_numbering_id = 0;
-  // Numbers the subscribers, and only grows at its end. Empty: the NatLayout's inside prefixes, sorted.
+  // These two only grow at their ends. A Policy fills in an empty one from the settings.
   std::vector<PoolRange> subscriber_ranges;
-  std::vector<BlockRange> block_ranges;  // Empty: the NatLayout's block size.
+  std::vector<BlockRange> block_ranges;
   std::vector<QuarantinedBlock> quarantined_blocks;
+  std::vector<std::string> class_names;  // By index, from 1. See class_map.h.
 };
 
-// `ranges`, and then the addresses of the layout's inside prefixes that they lack.
-std::vector<PoolRange> extend_subscriber_ranges(std::vector<PoolRange> ranges, const NatLayout& layout);
-// Whether the tables of `layout` can hold a state with this policy: its inside prefixes have every
-// subscriber, and the block size is the same. A policy without those two sections fits.
-bool fits_layout(const PolicyData& data, const NatLayout& layout);
+// Throws InputError if there are too many subscribers, or if one that is not retired has an external address.
+void check_ranges(const std::vector<PoolRange>& subscriber_ranges,
+                  const std::vector<PoolRange>& address_ranges);
 
 // What a policy before `batch` demanded of a steady packet.
 struct ReplacedLimits {
   BatchIndex batch;
   std::array<std::uint16_t, 2> egress_mtus;
-  TimeoutTable timeouts;
+  std::vector<TimeoutTable> timeouts;  // By class index. Not empty.
+
+  [[nodiscard]] const TimeoutTable& get_timeouts(std::size_t class_index) const {
+    return timeouts[class_index < timeouts.size() ? class_index : 0];
+  }
 };
+
+using ClassTimeouts = std::array<TimeoutTable, kMaxClassCount>;  // By class index.
 
 class Policy;
 
@@ -144,13 +125,10 @@ FormatLevel decode_format_level(Bytes bytes);
 
 class Policy {
  public:
-  // Throws InputError unless fits_layout() and the layout supports the format level, or if the pool has more
-  // addresses or port blocks than the tables can number.
+  // Throws InputError if the data contradicts itself, has more than the tables can number, or is of a format
+  // level that the layout does not support.
   // It shares the compiled rules of `previous` if they are equal.
   Policy(const NatLayout& layout, PolicyData data, const Policy* previous = nullptr);
-  static std::uint32_t get_max_address_count(const NatLayout& layout);
-  // Throws InputError if address_count exceeds that.
-  static void check_address_count(const NatLayout& layout, std::size_t address_count);
 
   // A copy without a batch, whose data edit(PolicyData&) has changed.
   template <class Edit>
@@ -167,7 +145,18 @@ class Policy {
   [[nodiscard]] const PolicyData& get_data() const { return data_; }
   [[nodiscard]] const NatSettings& get_settings() const { return data_.settings; }
   [[nodiscard]] const RecoveryQuarantine& get_recovery() const { return data_.recovery; }
-  [[nodiscard]] const TimeoutTable& get_timeouts() const { return timeouts_; }
+  // Those of the class with which `connection` opened.
+  [[nodiscard]] const TimeoutTable& get_timeouts(const Connection& connection) const {
+    return timeouts_[connection.class_index];
+  }
+  [[nodiscard]] const ClassTimeouts& get_class_timeouts() const { return timeouts_; }
+  [[nodiscard]] const ClassMap& get_class_map() const { return class_map_; }
+  [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(std::uint32_t subscriber) const {
+    return class_map_.find_class(subscriber);
+  }
+  [[nodiscard]] std::string_view get_class_name(std::size_t class_index) const {
+    return class_index == 0 ? kDefaultName : data_.class_names[class_index - 1];
+  }
   [[nodiscard]] const Firewall& get_firewall() const { return *firewall_; }
   // The logged limit, within this node's capacity.
   [[nodiscard]] std::uint32_t get_max_connections() const { return max_connections_; }
@@ -185,19 +174,22 @@ class Policy {
 
   // From an inside address to its subscriber's index, and back.
   [[nodiscard]] const AddressRanges& get_numbering() const { return subscribers_; }
-  // The layout's, if the data has none.
-  [[nodiscard]] const std::vector<PoolRange>& get_subscriber_ranges() const { return subscriber_ranges_; }
+  // This and the next are also true for a draining address.
   [[nodiscard]] bool is_inside(Ipv4Address address) const {
     return subscribers_.find_index(address).has_value();
   }
   [[nodiscard]] bool is_external(Ipv4Address address) const {
-    const auto index = find_address_index(address);
-    return index && get_address_state(*index) != AddressState::kRetired;
+    return find_address_index(address).has_value();
   }
   [[nodiscard]] bool is_exempt(Ipv4Address address) const;
   [[nodiscard]] Ipv4Address get_first_external_address() const;
   // With the addresses that a reload has removed and that still have mappings.
-  [[nodiscard]] AddressSet collect_pool_addresses() const;
+  [[nodiscard]] AddressSet collect_pool_addresses() const {
+    return collect_addresses(data_.address_ranges, AddressState::kActive, AddressState::kDraining);
+  }
+  [[nodiscard]] AddressSet collect_inside_addresses() const {
+    return collect_addresses(data_.subscriber_ranges, AddressState::kActive, AddressState::kDraining);
+  }
 
   [[nodiscard]] std::uint32_t get_address_count() const { return address_states_.size(); }
   [[nodiscard]] Ipv4Address get_address(std::uint32_t index) const { return addresses_.get_address(index); }
@@ -206,6 +198,33 @@ class Policy {
       Ipv4Address address) const {
     return addresses_.find_index(address);
   }
+  [[nodiscard]] const BlockLayout& get_blocks() const { return blocks_; }
+  // The block that contains `external`, or kNoIndex.
+  [[nodiscard, gnu::always_inline]] std::uint32_t find_block(Endpoint external) const {
+    const auto address_index = find_address_index(external.address);
+    return address_index ? blocks_.find_port_block(*address_index, external.port) : kNoIndex;
+  }
+
+  [[nodiscard]] std::size_t get_pool_count() const { return data_.settings.pools.size() + 1; }
+  [[nodiscard]] std::string_view get_pool_name(PoolIndex pool) const {
+    return pool == 0 ? kDefaultName : data_.settings.pools[pool - 1].name;
+  }
+  [[nodiscard]] Pairing get_pairing(PoolIndex pool) const {
+    return pool == 0 ? data_.settings.pairing : data_.settings.pools[pool - 1].pairing;
+  }
+  // The pool that takes port blocks from the address. kNoPool if it is excluded or removed, or no index.
+  [[nodiscard]] PoolIndex get_pool(std::uint32_t address_index) const {
+    if (address_index < default_address_count_) [[likely]]
+      return 0;  // Saves a cache miss.
+    return address_index < address_pools_.size() ? address_pools_[address_index] : kNoPool;
+  }
+  // Whether the new mappings of a subscriber of that class may use the address.
+  [[nodiscard]] bool is_usable(std::uint32_t address_index, const ClassPolicy& subscriber_class) const {
+    return get_pool(address_index) == subscriber_class.pool && !subscriber_class.is_removed();
+  }
+  // Whether the mapping of `connection`, with the address `external`, is one that should end: it is on a
+  // removed address, or is a dynamic one on an address that is no longer usable.
+  [[nodiscard]] bool is_draining_mapping(const Connection& connection, Ipv4Address external) const;
 
   // The static mapping whose endpoint on `side` is `endpoint`, or null.
   [[nodiscard]] const StaticMapping* find_static_mapping(Side side, packet::Protocol protocol,
@@ -222,13 +241,16 @@ class Policy {
   using MappingBatches =
       std::unordered_map<std::uint64_t, BatchIndex>;  // By the key of the external endpoint.
 
+  void assign_pools();
   void inherit_mapping_batches(const Policy& previous);
 
   PolicyData data_;
   BatchIndex batch_ = 0;
   std::uint32_t max_connections_;
-  TimeoutTable timeouts_;
-  std::vector<PoolRange> subscriber_ranges_;
+  ClassMap class_map_;
+  BlockLayout blocks_;
+  std::uint32_t default_address_count_ = 0;  // The first elements of address_pools_ that are 0.
+  std::vector<PoolIndex> address_pools_;
   AddressRanges subscribers_;
   std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.
   std::shared_ptr<const Firewall> firewall_;
@@ -240,6 +262,7 @@ class Policy {
   BatchIndex last_unknown_batch_ = 0;
   BatchIndex default_mapping_batch_ = 0;
   std::shared_ptr<const MappingBatches> mapping_batches_;  // Those after the default. May be null.
+  ClassTimeouts timeouts_;
 };
 
 }  // namespace ftnat::nat

@@ -1,49 +1,23 @@
 #include "nat/policy/policy_change.h"
 
+#include "nat/policy/numbering.h"
 #include "nat/policy/static_quarantine.h"
+#include "nat/policy/subscriber_drain.h"
 #include "nat/pool/recovery_quarantine.h"
 
 namespace ftnat::nat {
 namespace {
 
-void append_address(std::vector<PoolRange>& ranges, Ipv4Address address, AddressState state) {
-  if (!ranges.empty() && ranges.back().state == state &&
-      ranges.back().first.value + ranges.back().count == address.value) {
-    ++ranges.back().count;
-  } else {
-    ranges.push_back({address, 1, state});
-  }
-}
-
 bool is_drained(const NatState& state, const Policy& policy, std::uint32_t address_index) {
-  return policy.get_address_state(address_index) != AddressState::kActive &&
-         state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0 &&
+  return state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0 &&
          !has_quarantined_block(policy, policy.get_address(address_index));
 }
 
-std::vector<PoolRange> number_addresses(const NatState& state, const Policy* previous,
-                                        const NatSettings& settings) {
-  const AddressNumbering configured(settings.external_prefixes);
-  std::vector<Ipv4Address> added;
-  for (std::uint32_t index = 0; index < configured.get_count(); ++index) {
-    const Ipv4Address address = configured.get_address(index);
-    if (previous == nullptr || !previous->find_address_index(address)) added.push_back(address);
-  }
-  auto next_added = added.begin();
-  std::vector<PoolRange> ranges;
-  for (std::uint32_t index = 0; previous != nullptr && index < previous->get_address_count(); ++index) {
-    const Ipv4Address address = previous->get_address(index);
-    if (configured.find_index(address)) {
-      append_address(ranges, address, AddressState::kActive);
-    } else if (previous->get_address_state(index) == AddressState::kRetired && next_added != added.end()) {
-      append_address(ranges, *next_added++, AddressState::kActive);
-    } else {
-      append_address(ranges, address,
-                     is_drained(state, *previous, index) ? AddressState::kRetired : AddressState::kDraining);
-    }
-  }
-  for (; next_added != added.end(); ++next_added) append_address(ranges, *next_added, AddressState::kActive);
-  return ranges;
+ClassSet find_used_classes(const NatState& state) {
+  ClassSet classes{};
+  for (std::uint32_t slot = 1, end = state.get_connection_end_slot(); slot < end; ++slot)
+    classes[state.connections.load(slot).row.class_index] = true;
+  return classes;
 }
 
 NatSettings fit_connection_limit(NatSettings settings, const NatState& state, const Policy* previous) {
@@ -54,17 +28,6 @@ NatSettings fit_connection_limit(NatSettings settings, const NatState& state, co
 }
 
 }  // namespace
-
-std::size_t count_unretired_addresses(const Policy* previous, const NatSettings& settings) {
-  const AddressNumbering configured(settings.external_prefixes);
-  std::size_t count = configured.get_count();
-  for (std::uint32_t index = 0; previous != nullptr && index < previous->get_address_count(); ++index) {
-    if (previous->get_address_state(index) != AddressState::kRetired &&
-        !configured.find_index(previous->get_address(index)))
-      ++count;
-  }
-  return count;
-}
 
 std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other) {
   const auto get_fields = [](const StaticMapping& mapping) {
@@ -86,16 +49,18 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
-  const std::vector<PoolRange> address_ranges = number_addresses(state, previous.get(), settings);
-  BlockRange block_range{.block_size = static_cast<std::uint16_t>(state.layout.port_block_size)};
-  for (const PoolRange& range : address_ranges) block_range.address_count += range.count;
+  const NumberedAddresses addresses = number_addresses(
+      previous.get(), settings, [&](std::uint32_t index) { return is_drained(state, *previous, index); });
+  const auto are_subscribers_drained = [&](std::uint32_t first, std::uint32_t count) {
+    return find_undrained_subscriber(state, first, first + count) == first + count;
+  };
   const std::vector<StaticMapping> removed_mappings = subtract_mappings(previous_settings, settings);
   return std::make_shared<Policy>(
       state.layout,
       PolicyData{
           .hash_key = previous ? previous->get_data().hash_key : hash_key,
           .settings = fit_connection_limit(settings, state, previous.get()),
-          .address_ranges = address_ranges,
+          .address_ranges = addresses.ranges,
           .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
           .added_mappings = subtract_mappings(settings, previous_settings),
@@ -104,18 +69,17 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .history = previous ? previous->get_data().history : log::History(),
           .format_level = previous ? previous->get_data().format_level : state.layout.format_level,
           .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0,
-          .subscriber_ranges = extend_subscriber_ranges(
-              previous ? previous->get_subscriber_ranges() : std::vector<PoolRange>(), state.layout),
-          .block_ranges = {block_range},
+          .subscriber_ranges = number_subscribers(previous.get(), settings, are_subscribers_drained),
+          .block_ranges = addresses.block_ranges,
           .quarantined_blocks =
               previous ? list_quarantined_blocks(state, *previous, removed_mappings, settings.timeouts, now)
-                       : std::vector<QuarantinedBlock>()},
+                       : std::vector<QuarantinedBlock>(),
+          .class_names = number_classes(previous.get(), settings, [&] { return find_used_classes(state); })},
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 
-bool has_logged_layout(const NatState& state, const Policy& policy) {
-  return policy.get_settings().max_connections == policy.get_max_connections() &&
-         policy.get_numbering().get_count() == state.subscribers.get_slot_count();
+bool has_logged_limit(const Policy& policy) {
+  return policy.get_settings().max_connections == policy.get_max_connections();
 }
 
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,

@@ -6,24 +6,21 @@
 
 namespace ftnat::nat {
 
-// The policy that follows the state's current one; hash_key is used only if there is none. Addresses that
-// `settings` no longer has start to drain, and those that have drained are retired. Without `recovery` or
-// `version` it keeps the current one. compiled_rules, if not null, has the rules of `settings`. The
-// quarantines of removed static mappings begin and end by `now`. Throws InputError.
+// The policy that follows the state's current one; hash_key is used only if there is none. Addresses and
+// subscribers that `settings` no longer has start to drain, and those that have drained are retired. Without
+// `recovery` or `version` it keeps the current one. compiled_rules, if not null, has the rules of `settings`.
+// The quarantines of removed static mappings begin and end by `now`. Throws InputError.
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key,
                                       std::optional<RecoveryQuarantine> recovery = {},
                                       const Policy* compiled_rules = nullptr,
                                       std::optional<SettingsVersion> version = {}, GroupTimeMs now = 0);
 
-// The active and the draining addresses after a reload to `settings`. `previous` may be null.
-std::size_t count_unretired_addresses(const Policy* previous, const NatSettings& settings);
-
 // The static mappings of `settings` that `other` lacks.
 std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other);
 
-// False if deriving `policy` again would lower its limit to the capacity, or log further subscribers.
-bool has_logged_layout(const NatState& state, const Policy& policy);
+// False if deriving `policy` again would lower its limit to the capacity.
+bool has_logged_limit(const Policy& policy);
 
 // The policy that starts a recovery quarantine at `now`.
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,

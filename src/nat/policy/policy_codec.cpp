@@ -26,6 +26,21 @@ void require(bool condition) {
   if (!condition) throw cereal::Exception("invalid policy");
 }
 
+bool is_block_size(std::uint32_t size) { return size >= 1 && size <= kDynamicPortCount; }
+
+// An 8-bit length and the characters.
+struct Name {
+  template <class Archive>
+  void serialize(Archive& archive) {
+    auto length = static_cast<std::uint8_t>(text.size());
+    archive(length);
+    if constexpr (Archive::is_loading::value) text.resize(length);
+    archive(cereal::binary_data(text.data(), length));
+  }
+
+  std::string& text;
+};
+
 // cereal's own vector allocates whatever count the input states.
 template <class Element>
 struct List {
@@ -37,6 +52,8 @@ struct List {
     // is slow.
     if constexpr (std::is_same_v<Element, PortRange>) {
       archive(cereal::binary_data(elements.data(), elements.size() * sizeof(PortRange)));
+    } else if constexpr (std::is_same_v<Element, std::string>) {
+      for (std::string& element : elements) archive(Name{element});
     } else {
       for (const Element& element : elements) archive(element);
     }
@@ -53,6 +70,8 @@ struct List {
         const std::span ranges = std::span(elements).subspan(first);
         archive(cereal::binary_data(ranges.data(), ranges.size_bytes()));
         for (const PortRange range : ranges) require(range.first <= range.last);
+      } else if constexpr (std::is_same_v<Element, std::string>) {
+        archive(Name{elements.emplace_back()});
       } else {
         archive(elements.emplace_back());
       }
@@ -120,11 +139,39 @@ namespace ftnat::nat {
 template <class Archive>
 void serialize(Archive& archive, PoolRange& range) {
   archive(range.first.value, range.count, range.state);
+  if constexpr (Archive::is_loading::value)
+    require(range.state <= AddressState::kRetired && range.get_end() <= std::uint64_t{1} << 32);
 }
 
 template <class Archive>
 void serialize(Archive& archive, BlockRange& range) {
-  archive(range.address_count, range.pool, range.block_size, range.first_block, range.first_group);
+  archive(range.address_count, range.block_size);
+  if constexpr (Archive::is_loading::value) require(is_block_size(range.block_size));
+}
+
+template <class Archive>
+void serialize(Archive& archive, Quota& quota) {
+  archive(quota.max_ports, quota.max_connections);
+}
+
+template <class Archive>
+void serialize(Archive& archive, Timeouts& timeouts) {
+  auto& [established_ms, transitory_ms, closed_ms, udp_ms, dns_ms, icmp_ms, quarantine_ms] = timeouts;
+  archive(established_ms, transitory_ms, closed_ms, udp_ms, dns_ms, icmp_ms, quarantine_ms);
+}
+
+template <class Archive>
+void serialize(Archive& archive, AddressPool& pool) {
+  auto& [name, prefixes, excluded_addresses, block_size, pairing] = pool;
+  archive(Name{name}, List(prefixes), List(excluded_addresses), block_size, pairing);
+}
+
+template <class Archive>
+void serialize(Archive& archive, SubscriberClass& keys) {
+  auto& [name, subscribers, pool, filtering, max_ports, max_connections, max_rate, protocol_quotas,
+         timeouts] = keys;
+  archive(Name{name}, List(subscribers), Name{pool}, filtering, max_ports, max_connections, max_rate,
+          protocol_quotas, timeouts);
 }
 
 template <class Archive>
@@ -155,12 +202,11 @@ namespace {
 // The structured bindings stop the build when a member is added.
 template <class Archive>
 void serialize_settings(Archive& archive, NatSettings& settings) {
-  auto& [external_prefixes, exempt_destinations, max_ports, max_connections, max_rate, inside_mtu,
-         outside_mtu, timeouts, static_mappings, firewall_rules, table_limit] = settings;
-  auto& [established_ms, transitory_ms, closed_ms, udp_ms, dns_ms, icmp_ms, quarantine_ms] = timeouts;
+  auto& [inside_prefixes, external_prefixes, excluded_addresses, exempt_destinations, block_size, pairing,
+         filtering, max_ports, max_connections, max_rate, protocol_quotas, inside_mtu, outside_mtu, timeouts,
+         pools, classes, static_mappings, firewall_rules, table_limit] = settings;
   archive(List(external_prefixes), List(exempt_destinations), max_ports, max_connections, max_rate,
-          inside_mtu, outside_mtu, List(static_mappings));
-  archive(established_ms, transitory_ms, closed_ms, udp_ms, dns_ms, icmp_ms, quarantine_ms);
+          inside_mtu, outside_mtu, List(static_mappings), timeouts);
 }
 
 template <class Archive>
@@ -173,7 +219,7 @@ template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
          version, history, format_level, slot_numbering_id, subscriber_ranges, block_ranges,
-         quarantined_blocks] = data;
+         quarantined_blocks, class_names] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -185,7 +231,16 @@ enum class Section : std::uint8_t {
   kSlotNumberingId = 3,
   kSubscriberRanges = 4,
   kBlockRanges = 5,
-  kQuarantinedBlocks = 6
+  kQuarantinedBlocks = 6,
+  kClassNames = 7,
+  kInsidePrefixes = 8,
+  kPortBlockSize = 9,
+  kFiltering = 10,
+  kExcludedAddresses = 11,
+  kPairing = 12,
+  kProtocolQuotas = 13,
+  kPools = 14,
+  kClasses = 15
 };
 
 // Calls visit(section, member) for each section, in the order of the tags.
@@ -197,33 +252,46 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kSubscriberRanges, data.subscriber_ranges);
   visit(Section::kBlockRanges, data.block_ranges);
   visit(Section::kQuarantinedBlocks, data.quarantined_blocks);
+  visit(Section::kClassNames, data.class_names);
+  visit(Section::kInsidePrefixes, data.settings.inside_prefixes);
+  visit(Section::kPortBlockSize, data.settings.port_block_size);
+  visit(Section::kFiltering, data.settings.filtering);
+  visit(Section::kExcludedAddresses, data.settings.excluded_addresses);
+  visit(Section::kPairing, data.settings.pairing);
+  visit(Section::kProtocolQuotas, data.settings.protocol_quotas);
+  visit(Section::kPools, data.settings.pools);
+  visit(Section::kClasses, data.settings.classes);
 }
 
 template <class Archive, class Member>
 void serialize_section(Archive& archive, Member& member) {
-  if constexpr (std::ranges::range<Member>) {
+  if constexpr (requires { member.clear(); }) {
     archive(List(member));
   } else {
     archive(member);
   }
 }
 
-// False for the values that docs/disk-format.md reserves for later levels.
-bool has_supported_ranges(const PolicyData& data) {
-  std::uint32_t address_count = 0;
-  for (const PoolRange& range : data.address_ranges) address_count += range.count;
-  const auto is_supported = [](const PoolRange& range) {
-    return range.count != 0 && range.state == AddressState::kActive;
+bool has_valid_pools_and_classes(const PolicyData& data) {
+  const auto is_valid_pool = [](const auto& keys) {
+    return is_block_size(keys.port_block_size) && keys.pairing <= Pairing::kPreferred;
   };
-  return std::ranges::all_of(data.subscriber_ranges, is_supported) &&
-         (data.block_ranges.empty() ||
-          data.block_ranges == std::vector<BlockRange>{{address_count, 0, data.block_ranges[0].block_size}});
+  const auto is_valid_class = [](const auto& keys) {
+    return keys.filtering <= Filtering::kEndpointIndependent &&
+           keys.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber;
+  };
+  const NatSettings& settings = data.settings;
+  return is_valid_pool(settings) && std::ranges::all_of(settings.pools, is_valid_pool) &&
+         is_valid_class(settings) && std::ranges::all_of(settings.classes, is_valid_class) &&
+         settings.pools.size() < kMaxPoolCount && data.class_names.size() < kMaxClassCount &&
+         settings.classes.size() <= data.class_names.size();
 }
 
 std::vector<std::uint8_t> encode_sections(PolicyData& data) {
   std::vector<std::uint8_t> bytes;
+  const bool is_default_size = data.settings.port_block_size == NatSettings().port_block_size;
   visit_sections(data, [&]<class Member>(Section section, Member& member) {
-    if (member != Member())
+    if (member != Member() && !(section == Section::kPortBlockSize && is_default_size))
       append_tagged_part(bytes, section,
                          write_archive([&](auto& archive) { serialize_section(archive, member); }));
   });
@@ -259,11 +327,10 @@ bool decode_members(Bytes bytes, PolicyData& data, RuleReference& rules) {
     if (rules.source == RuleSource::kStaged) archive(rules.staged_hash);
     if (!get_unread_bytes().empty()) archive(data.version);
     if (!get_unread_bytes().empty()) archive(cereal::binary_data(&data.history, sizeof data.history));
-    require(decode_sections(get_unread_bytes(), data) && has_supported_ranges(data) &&
+    require(decode_sections(get_unread_bytes(), data) && has_valid_pools_and_classes(data) &&
             rules.source <= RuleSource::kStaged &&
             data.recovery.optional_tick_count <= data.recovery.end_tick &&
             data.settings.firewall_rules.size() <= kMaxFirewallRuleCount &&
-            data.settings.max_connections_per_subscriber <= kMaxConnectionsPerSubscriber &&
             data.settings.max_connections <= kMaxConnectionCount);
   });
 }

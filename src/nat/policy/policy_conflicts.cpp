@@ -5,6 +5,21 @@
 #include "base/errors.h"
 
 namespace ftnat::nat {
+namespace {
+
+// Compares the two numberings at the start of each range of `ranges_of`, which is one of the two policies.
+bool keeps_subscriber_indexes(const Policy& ranges_of, const Policy& previous, const Policy& policy) {
+  const AddressRanges& before = previous.get_numbering();
+  const AddressRanges& after = policy.get_numbering();
+  std::uint32_t index = 0;
+  for (const PoolRange& range : ranges_of.get_data().subscriber_ranges) {
+    if (index < before.get_count() && before.get_address(index) != after.get_address(index)) return false;
+    index += range.count;
+  }
+  return after.get_count() >= before.get_count();
+}
+
+}  // namespace
 
 bool has_inside_endpoint_rows(const NatState& state, const StaticMapping& mapping) {
   const auto policy = state.share_policy();
@@ -28,7 +43,7 @@ void check_added_mappings(const NatState& state, const Policy& policy) {
                       "sending, then reload again",
                       to_string(mapping.inside)));
     }
-    const std::uint32_t block = state.pool.find_block(policy, mapping.external);
+    const std::uint32_t block = policy.find_block(mapping.external);
     if (block != kNoIndex && state.pool.get_owner(block) != kNoIndex) {
       throw InputError(fmt::format(
           "nat.static_mapping: {} is in a port block that subscriber {} holds; choose another port",
@@ -42,12 +57,13 @@ void check_policy_conflicts(const NatState& state, const Policy& policy) {
   const auto previous = state.share_policy();
   if (previous && policy.get_data().slot_numbering_id != previous->get_data().slot_numbering_id)
     throw InputError("the policy is of another numbering of the slots");
-  if (previous &&
-      std::ranges::mismatch(previous->get_subscriber_ranges(), policy.get_subscriber_ranges()).in1 !=
-          previous->get_subscriber_ranges().end())
+  if (previous && !(keeps_subscriber_indexes(*previous, *previous, policy) &&
+                    keeps_subscriber_indexes(policy, *previous, policy)))
     throw InputError("the policy renumbers the subscribers");
   for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
     if (index >= policy.get_address_count() ||
+        policy.get_blocks().find_address_range(index).block_size !=
+            previous->get_blocks().find_address_range(index).block_size ||
         (policy.get_address(index) != previous->get_address(index) &&
          previous->get_address_state(index) != AddressState::kRetired)) {
       throw InputError("the policy renumbers the external addresses");

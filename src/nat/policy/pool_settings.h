@@ -5,10 +5,22 @@
 
 namespace ftnat::nat {
 
-// `settings` with `addresses` as its pool, and without the static mappings on other addresses.
+// `settings` with `addresses` as its external ones, and without the static mappings on others. Those that no
+// named pool has are in the default one.
 inline NatSettings restrict_to_addresses(NatSettings settings, const AddressSet& addresses) {
-  if (AddressSet(settings.external_prefixes) != addresses)
-    settings.external_prefixes = addresses.get_prefixes();
+  if (AddressSet(settings.external_prefixes) != addresses) {
+    const auto restrict_list = [&](std::vector<Ipv4Prefix>& prefixes) {
+      prefixes = (AddressSet(prefixes) & addresses).get_prefixes();
+    };
+    std::vector<Ipv4Prefix> named_prefixes;
+    for (AddressPool& pool : settings.pools) {
+      restrict_list(pool.prefixes);
+      restrict_list(pool.excluded_addresses);
+      std::ranges::copy(pool.prefixes, std::back_inserter(named_prefixes));
+    }
+    restrict_list(settings.excluded_addresses);
+    set_external_prefixes(settings, (addresses - AddressSet(named_prefixes)).get_prefixes());
+  }
   std::erase_if(settings.static_mappings, [&](const StaticMapping& mapping) {
     return !addresses.contains(AddressSet({{mapping.external.address, 32}}));
   });

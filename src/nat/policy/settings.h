@@ -1,6 +1,9 @@
 // The [nat] and [firewall] configuration, validated. docs/configuration.md describes each key.
 #pragma once
 
+#include <algorithm>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/address.h"
@@ -16,6 +19,10 @@ constexpr std::uint32_t kMaxConnectionsPerSubscriber = 500'000;
 constexpr std::uint32_t kMaxFirewallRuleCount = 1U << 15;
 constexpr std::uint32_t kMaxFirewallElementCount = 1U << 22;  // Prefixes and port ranges, in all rules.
 constexpr std::uint32_t kMaxStaticMappingCount = 1U << 16;
+constexpr std::uint32_t kMaxPoolCount = 256;   // With the default one.
+constexpr std::uint32_t kMaxClassCount = 256;  // Likewise.
+// Of the pool and the class that the keys of [nat] define.
+constexpr std::string_view kDefaultName = "default";
 constexpr std::uint32_t kFirstDynamicPort = 1024;
 constexpr std::uint32_t kDynamicPortCount = 65536 - kFirstDynamicPort;
 
@@ -30,6 +37,45 @@ struct Timeouts {
   std::uint32_t icmp_ms = 60'000;
   std::uint32_t port_block_quarantine_ms = 120'000;
   bool operator==(const Timeouts&) const = default;
+};
+
+// Whether a subscriber whose address is full takes its next port block from another one (RFC 6888 REQ-2).
+enum class Pairing : std::uint8_t { kStrict, kPreferred };
+
+struct Quota {
+  std::uint32_t max_ports = 0;
+  std::uint32_t max_connections = 0;
+  bool operator==(const Quota&) const = default;
+};
+
+// By to_quota_index(). In the settings, 0 is a key's default.
+using ProtocolQuotas = std::array<Quota, 3>;
+constexpr unsigned to_quota_index(packet::Protocol protocol) { return static_cast<unsigned>(protocol) % 3; }
+static_assert(to_quota_index(packet::Protocol::kTcp) == 0 && to_quota_index(packet::Protocol::kIcmp) == 1 &&
+              to_quota_index(packet::Protocol::kUdp) == 2);
+
+// The members after `prefixes` mean what those of NatSettings mean for the default pool.
+struct AddressPool {
+  std::string name;
+  std::vector<Ipv4Prefix> prefixes;  // Each is also an element of external_prefixes.
+  std::vector<Ipv4Prefix> excluded_addresses;
+  std::uint32_t port_block_size = 64;
+  Pairing pairing = Pairing::kStrict;
+  bool operator==(const AddressPool&) const = default;
+};
+
+// The members after `pool` mean what those of NatSettings mean for the default class.
+struct SubscriberClass {
+  std::string name;
+  std::vector<Ipv4Prefix> subscribers;  // The longest prefix of all classes decides.
+  std::string pool{kDefaultName};
+  Filtering filtering = Filtering::kAddressAndPortDependent;
+  std::uint32_t max_ports_per_subscriber = 4096;
+  std::uint32_t max_connections_per_subscriber = 16384;
+  std::uint32_t max_connection_rate_per_subscriber = 0;
+  ProtocolQuotas protocol_quotas{};
+  Timeouts timeouts;  // A block's quarantine is always that of NatSettings.
+  bool operator==(const SubscriberClass&) const = default;
 };
 
 // TCP or UDP. The external address is in external_prefixes and the inside address in inside_prefixes.
@@ -70,33 +116,89 @@ inline std::size_t count_rule_elements(std::span<const FirewallRule> rules) {
   return count;
 }
 
-// The settings that size and shape the tables. Equal on all nodes; a reload cannot change them.
-struct NatLayout {
-  std::vector<Ipv4Prefix> inside_prefixes;    // Disjoint and sorted.
-  std::uint32_t port_block_size = 64;         // 1 to kDynamicPortCount.
-  std::uint32_t max_connections = 1'000'000;  // This node's capacity, which may differ from its peers'.
+// The settings that a state before format version 5 does not store. Its migration takes them from the file.
+struct UnloggedSettings {
+  std::vector<Ipv4Prefix> inside_prefixes;
+  std::uint32_t port_block_size = 64;
   Filtering filtering = Filtering::kAddressAndPortDependent;
+  bool operator==(const UnloggedSettings&) const = default;
+};
+
+// What is local to a node, and fixed at its start.
+struct NatLayout {
+  std::uint32_t max_connections = 1'000'000;  // This node's capacity, which may differ from its peers'.
   // Sorted. The initial value of NatState::own_addresses, so a restart may change them.
   std::vector<Ipv4Address> own_addresses;
   FormatLevel format_level = get_release_format_level();  // The newest that this node supports.
+  std::optional<UnloggedSettings> unlogged_settings;      // Only in a migration.
   bool operator==(const NatLayout&) const = default;
 };
 
 // The settings that travel through the log, and that a reload can change.
 struct NatSettings {
-  std::vector<Ipv4Prefix> external_prefixes;  // Disjoint, and disjoint from inside_prefixes.
+  std::vector<Ipv4Prefix> inside_prefixes;  // Disjoint and sorted.
+  // Those of the default pool, and then those of `pools`. Disjoint, and disjoint from inside_prefixes.
+  std::vector<Ipv4Prefix> external_prefixes;
+  std::vector<Ipv4Prefix> excluded_addresses;  // Of any pool. They get no new port block.
   std::vector<Ipv4Prefix> exempt_destinations;
+  std::uint32_t port_block_size =
+      64;  // 1 to kDynamicPortCount. An address keeps the size that it was added with.
+  Pairing pairing = Pairing::kStrict;
+  Filtering filtering = Filtering::kAddressAndPortDependent;
   std::uint32_t max_ports_per_subscriber = 4096;
   std::uint32_t max_connections_per_subscriber = 16384;
   std::uint32_t max_connection_rate_per_subscriber = 0;  // Each second, with a one-second burst; 0: no limit.
+  ProtocolQuotas protocol_quotas{};
   std::uint16_t inside_mtu = 1500;
   std::uint16_t outside_mtu = 1500;
   Timeouts timeouts;
+  std::vector<AddressPool> pools;
+  std::vector<SubscriberClass> classes;
   std::vector<StaticMapping> static_mappings;  // No inside or external endpoint twice for one protocol.
   std::vector<FirewallRule> firewall_rules;    // The first match decides. No match allows.
   // The limit of the table. It exceeds no node's capacity. 0: unchanged, or before format version 5 unknown.
   std::uint32_t max_connections = 0;
   bool operator==(const NatSettings&) const = default;
 };
+
+// Whether the filtering of any class admits packets that belong to no connection.
+inline bool has_permissions(const NatSettings& settings) {
+  const auto is_permissive = [](const auto& keys) {
+    return keys.filtering != Filtering::kAddressAndPortDependent;
+  };
+  return is_permissive(settings) || std::ranges::any_of(settings.classes, is_permissive);
+}
+
+// The first of external_prefixes, which no named pool has.
+inline std::vector<Ipv4Prefix> list_default_prefixes(const NatSettings& settings) {
+  std::vector<Ipv4Prefix> prefixes = settings.external_prefixes;
+  for (const AddressPool& pool : settings.pools)
+    prefixes.resize(prefixes.size() - std::min(prefixes.size(), pool.prefixes.size()));
+  return prefixes;
+}
+
+// Follows a change of the pools.
+inline void set_external_prefixes(NatSettings& settings, std::vector<Ipv4Prefix> default_prefixes) {
+  settings.external_prefixes = std::move(default_prefixes);
+  for (const AddressPool& pool : settings.pools)
+    settings.external_prefixes.insert(settings.external_prefixes.end(), pool.prefixes.begin(),
+                                      pool.prefixes.end());
+}
+
+// A class with the keys of the default one.
+inline SubscriberClass make_class(const NatSettings& settings) {
+  SubscriberClass result{.filtering = settings.filtering,
+                         .max_ports_per_subscriber = settings.max_ports_per_subscriber,
+                         .max_connections_per_subscriber = settings.max_connections_per_subscriber,
+                         .max_connection_rate_per_subscriber = settings.max_connection_rate_per_subscriber,
+                         .protocol_quotas = settings.protocol_quotas,
+                         .timeouts = settings.timeouts};
+  result.timeouts.port_block_quarantine_ms = Timeouts().port_block_quarantine_ms;  // No key of a class.
+  return result;
+}
+
+inline UnloggedSettings get_unlogged_settings(const NatSettings& settings) {
+  return {settings.inside_prefixes, settings.port_block_size, settings.filtering};
+}
 
 }  // namespace ftnat::nat

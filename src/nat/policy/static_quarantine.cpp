@@ -14,9 +14,9 @@ std::vector<QuarantinedBlock> list_quarantined_blocks(const NatState& state, con
   // that.
   const Tick new_end_tick = get_tick_after(now + kMaxRowStalenessMs + timeouts.port_block_quarantine_ms);
   for (const StaticMapping& mapping : removed_mappings) {
-    const std::uint32_t block = state.pool.find_block(previous, mapping.external);
+    const std::uint32_t block = previous.find_block(mapping.external);
     if (block == kNoIndex || timeouts.port_block_quarantine_ms == 0) continue;
-    Tick& end_tick = end_ticks[{mapping.external.address, state.pool.get_first_port(block)}];
+    Tick& end_tick = end_ticks[{mapping.external.address, previous.get_blocks().get_first_port(block)}];
     end_tick = std::max(end_tick, new_end_tick);
   }
   // Another shard already uses the ports of these.

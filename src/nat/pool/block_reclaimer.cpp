@@ -12,11 +12,12 @@ constexpr GroupTimeMs kScanIntervalMs = 1000;
 // stops if the stream is a quarter full, so that it causes no packet to be dropped as overload.
 template <class Change>
 bool change_blocks(Executor& executor, std::uint32_t address_index, Change change) {
-  const std::uint32_t block_count = executor.get_state().pool.get_blocks_per_address();
+  const PortPool& pool = executor.get_state().pool;
   log::Stream& stream = executor.get_stream();
   bool has_changed = false;
-  for (std::uint32_t offset = 0; offset < block_count; ++offset) {
-    has_changed |= change(address_index * block_count + offset);
+  for (std::uint32_t block = pool.get_first_block(address_index);
+       block < pool.get_first_block(address_index + 1); ++block) {
+    has_changed |= change(block);
     if (has_changed && !stream.has_space(stream.get_capacity_bytes() / 4 * 3)) break;
   }
   return has_changed;

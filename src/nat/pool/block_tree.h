@@ -20,8 +20,9 @@ static_assert(sizeof(BlockRow) == 8 &&
               kMaxSubscriberCount >> (32 - RecoveryQuarantine::kGenerationBitCount) == 0);
 
 struct BlockUsage {
-  static constexpr unsigned kMapped = 1;  // It has a bound port.
-  static constexpr unsigned kOpen = 2;    // It is allocated, and has an unbound port.
+  static constexpr unsigned kMapped = 1;                   // It has a bound port.
+  static constexpr unsigned kOpen = 2;                     // It is allocated, and has an unbound port.
+  static constexpr unsigned kAllocated = kMapped | kOpen;  // It has one of the two.
   // It is open, and its quarantine rows lack one of the unbound ports.
   static constexpr unsigned kOpenInQuarantine = 4;
   static constexpr unsigned kSpare = 8;  // Only in subtree_flags. A spare block's `flags` are 0.
@@ -49,6 +50,17 @@ class BlockTree {
   // Follows a change of the block's flags.
   void update_block(std::uint32_t block) const { update_path(root_.get(), block); }
 
+  [[nodiscard]] bool has_one_block() const {
+    return root_.get() != kNoIndex &&
+           (get_children(root_.get()).left & get_children(root_.get()).right) == kNoIndex;
+  }
+  // Takes linear time.
+  [[nodiscard]] std::uint32_t count_blocks() const {
+    std::uint32_t count = 0;
+    find_block(0, kNoIndex, BlockUsage::kAllocated | BlockUsage::kSpare,
+               [&](std::uint32_t) { return ++count == 0; });
+    return count;
+  }
   // The first block in [begin, end) that has `flag` and for which predicate(block) is true, or kNoIndex.
   template <class Predicate>
   std::uint32_t find_block(std::uint32_t begin, std::uint32_t end, unsigned flag, Predicate predicate) const {

@@ -59,6 +59,7 @@ bool IdleReserver::visit_next(GroupTimeMs now) {
   }
   if (subscribers_.next == subscribers_.end || state_.pool.has_deferred_addresses(now)) return false;
   release_reported_spare_blocks(subscribers_.next, now);
+  release_unusable_spare_blocks(subscribers_.next, now);
   if (may_gain_ports(subscribers_.next, now)) executor_.reserve_ports(subscribers_.next, now);
   ++subscribers_.next;
   return true;
@@ -73,18 +74,43 @@ void IdleReserver::release_reported_spare_blocks(std::uint32_t subscriber, Group
   }
 }
 
+// Those of a subscriber that a reload has removed, or whose pool no longer has their address.
+void IdleReserver::release_unusable_spare_blocks(std::uint32_t subscriber, GroupTimeMs now) {
+  const Policy& policy = state_.get_policy();
+  const ClassPolicy& subscriber_class = policy.find_class(subscriber);
+  SubscriberUsage& usage = state_.subscribers.get_derived(subscriber);
+  if ((policy.get_pool_count() == 1 && !subscriber_class.is_removed()) || usage.root_block.get() == kNoIndex)
+    return;
+  const auto is_unusable = [&](std::uint32_t block) {
+    return !policy.is_usable(state_.pool.get_address_index(block), subscriber_class);
+  };
+  for (std::uint32_t block = 0;; ++block) {
+    {
+      const std::lock_guard guard(usage.lock);
+      block =
+          BlockTree(state_.pool.blocks, usage).find_block(block, kNoIndex, BlockUsage::kSpare, is_unusable);
+    }
+    if (block == kNoIndex) return;
+    release_if_spare(executor_, block, now);
+  }
+}
+
 // Reads without a lock, to save most subscribers a transaction.
 bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
   const PortPool& pool = state_.pool;
+  const ClassPolicy& subscriber_class = state_.get_policy().find_class(subscriber);
+  if (subscriber_class.is_removed()) return false;
   const Reservations row = state_.load_reservations(subscriber).row;
-  if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).block_count.get() == 0) {
+  if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).root_block.get() == kNoIndex) {
     // It leaves 2% below the spare limit, so that active subscribers seldom have to displace it.
-    const std::uint32_t address_index = pool.choose_address(subscriber * 0x9E3779B97F4A7C15ULL, now);
+    const std::uint32_t address_index =
+        pool.choose_address(subscriber_class.pool, subscriber * 0x9E3779B97F4A7C15ULL, now);
     return address_index != kNoIndex &&
-           pool.count_blocks_to_spare_limit(address_index) > pool.get_blocks_per_address() / 50;
+           pool.count_blocks_to_spare_limit(address_index) > pool.get_blocks_per_address(address_index) / 50;
   }
   return row.has_empty_set() || state_.get_policy().get_recovery().is_active(now) ||
-         !pool.is_active(pool.get_address_index(pool.get_block(row.sets[0].group)));
+         !state_.get_policy().is_usable(pool.get_address_index(pool.get_block(row.sets[0].group)),
+                                        subscriber_class);
 }
 
 bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, GroupTimeMs now) {
@@ -92,7 +118,7 @@ bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, 
   const PortPool& pool = state.pool;
   for (const StaticMapping& mapping : policy.get_data().added_mappings) {
     if (!executor.get_stream().has_space(executor.get_stream().get_capacity_bytes() / 2)) return false;
-    const std::uint32_t block = pool.find_block(policy, mapping.external);
+    const std::uint32_t block = policy.find_block(mapping.external);
     release_if_spare(executor, block, now);
     const auto subscriber = state.get_numbering().find_index(mapping.inside.address);
     if (!subscriber) continue;

@@ -27,6 +27,7 @@ class IdleReserver {
   [[nodiscard]] Range get_share(std::uint32_t count) const;
   [[nodiscard]] bool may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const;
   void release_reported_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
+  void release_unusable_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
   // Returns false at the end of the pass.
   bool visit_next(GroupTimeMs now);
 

@@ -11,12 +11,16 @@
 // Beyond that, each block that a mapping needs replaces one of them.
 //
 // A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group.
+//
+// The addresses of all of a policy's pools share these tables. An active address is one of a pool, and so is
+// neither removed nor excluded.
 #pragma once
 
 #include <map>
 
 #include "base/prefetch_list.h"
 #include "nat/events.h"
+#include "nat/policy/table_demand.h"
 #include "nat/pool/block_tree.h"
 #include "nat/state/expiry_schedule.h"
 
@@ -31,18 +35,19 @@ struct AddressUsage {
   Relaxed<std::uint32_t> owned_block_count;
   // Relaxed: a hint. It is atomic because threads link a snapshot's ports without `lock`.
   std::atomic<std::uint32_t> allocated_block_count;
-  std::uint32_t static_block_count;      // Those of static mappings, and each QuarantinedBlock.
-  Relaxed<Tick> next_scan_tick;          // Rate-limits reclaim_blocks().
-  std::array<std::uint8_t, 16> padding;  // Gives each address its own cache line.
+  std::atomic<std::uint32_t> holder_count;  // Likewise. The subscribers with an allocated block here.
+  std::uint32_t static_block_count;         // Those of static mappings, and each QuarantinedBlock.
+  Relaxed<Tick> next_scan_tick;             // Rate-limits reclaim_blocks().
+  std::array<std::uint8_t, 12> padding;     // Gives each address its own cache line.
 };
 
 struct QuarantineRow {
   std::uint64_t bits;  // See recovery_quarantine.h.
 };
 
-class PortPool {
+class PortPool : private BlockLayout {
  public:
-  PortPool(const NatLayout& layout, log::CaptureSet& captures);
+  explicit PortPool(log::CaptureSet& captures);
 
   // Adopts the addresses and static mappings of `policy` in place of those of `previous`, which may be null.
   void install_policy(const Policy& policy, const Policy* previous);
@@ -61,59 +66,55 @@ class PortPool {
   void inherit_holdings(std::span<const NatEvent> holdings);
   void prefault(const Policy& policy) const;  // Leaves out the retired addresses.
   void clear();
-  [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
+  [[nodiscard]] static std::size_t estimate_size_bytes(const TableDemand& demand);
 
-  [[nodiscard]] std::uint32_t get_block_size() const { return block_size_; }
-  [[nodiscard]] std::uint32_t get_blocks_per_address() const { return blocks_per_address_; }
-  // The blocks of an address's lower half.
-  [[nodiscard]] std::uint32_t get_lower_block_count() const { return (blocks_per_address_ + 1) / 2; }
+  // These three are for any thread.
   [[nodiscard]] std::uint32_t get_address_count() const { return address_count_.get(); }
-  [[nodiscard]] std::uint32_t get_block_count() const { return get_address_count() * blocks_per_address_; }
-  [[nodiscard]] std::uint32_t get_address_index(std::uint32_t block) const {
-    return block / blocks_per_address_;
-  }
-  [[nodiscard]] std::uint16_t get_first_port(std::uint32_t block) const {
-    return kFirstDynamicPort + block % blocks_per_address_ * block_size_;
-  }
-  [[nodiscard]] std::uint32_t get_groups_per_block() const { return groups_per_block_; }
-  [[nodiscard]] std::uint32_t get_first_group(std::uint32_t block) const { return block * groups_per_block_; }
-  [[nodiscard]] std::uint32_t get_block(std::uint32_t group) const {
-    return groups_per_block_ == 1 ? group : group / groups_per_block_;
-  }
-  [[nodiscard]] std::uint16_t get_port(std::uint32_t group, std::uint32_t bit) const;
+  [[nodiscard]] std::uint32_t get_block_count() const { return block_count_.get(); }
   // The slots of quarantined_ports that may be in use: none until the first recovery.
   [[nodiscard]] std::uint32_t get_quarantined_group_count() const { return quarantined_group_count_.get(); }
-  // The block that contains `external`, or kNoIndex.
-  [[nodiscard]] std::uint32_t find_block(const Policy& policy, Endpoint external) const {
-    auto address_index = policy.find_address_index(external.address);
-    if (!address_index || external.port < kFirstDynamicPort) return kNoIndex;
-    const std::uint32_t offset = (external.port - kFirstDynamicPort) / block_size_;
-    return offset < blocks_per_address_ ? *address_index * blocks_per_address_ + offset : kNoIndex;
+  // For writers and workers, which never run during install_policy(). Other threads use Policy::get_blocks().
+  using BlockLayout::get_address_index, BlockLayout::get_block, BlockLayout::get_block_size,
+      BlockLayout::get_blocks_per_address, BlockLayout::get_first_block, BlockLayout::get_first_group,
+      BlockLayout::get_first_port, BlockLayout::get_groups_per_block, BlockLayout::get_last_port,
+      BlockLayout::get_lower_block_count, BlockLayout::get_port;
+  [[nodiscard]] std::uint32_t get_address_block_size(std::uint32_t address_index) const {
+    return find_address_range(address_index).block_size;
   }
-  // Whether new mappings may use the address.
-  [[nodiscard]] bool is_active(std::uint32_t address_index) const;
+  [[nodiscard]] std::uint32_t get_group_block_size(std::uint32_t group) const {
+    return find_group_range(group).block_size;
+  }
+  [[nodiscard]] bool is_active(std::uint32_t address_index) const {
+    return policy_->get_pool(address_index) != kNoPool;
+  }
   // The subscriber that owns `block`, or kNoIndex.
   [[nodiscard]] std::uint32_t get_owner(std::uint32_t block) const {
     return blocks.load(block).row.owner - 1;
   }
 
-  // These ten take no lock, so what depends on them is logged as an input.
-  // An active address with a free block, or kNoIndex.
-  [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, GroupTimeMs now) const;
+  // From here to count_spare_blocks(), they take no lock, so what depends on them is logged as an input.
+  // An address of `pool` with a free block, or kNoIndex.
+  [[nodiscard]] std::uint32_t choose_address(PoolIndex pool, std::uint64_t hash, GroupTimeMs now) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
   // The blocks of the address that are owned or contain a static mapping.
   [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
   // How many more blocks the address may have in use before its spare limit. Negative beyond the limit.
   [[nodiscard]] std::int64_t count_blocks_to_spare_limit(std::uint32_t address_index) const {
-    return std::int64_t{blocks_per_address_} * 9 / 10 - count_used_blocks(address_index);
+    return std::int64_t{get_blocks_per_address(address_index)} * 9 / 10 - count_used_blocks(address_index);
   }
   [[nodiscard]] std::uint32_t count_allocated_blocks(std::uint32_t address_index) const {
     return addresses.get_derived(address_index).allocated_block_count.load(std::memory_order_relaxed);
   }
-  // Whether its share of allocated blocks, less one block, is over 10 percentage points above the pool's.
+  [[nodiscard]] std::uint32_t count_allocated_ports(std::uint32_t address_index) const {
+    return count_allocated_blocks(address_index) * get_address_block_size(address_index);
+  }
+  // Whether a subscriber with port_count bound ports must leave the address's free blocks to others: the last
+  // sixteenth is for those of its holders that have less than an equal share.
+  [[nodiscard]] bool is_kept_for_others(std::uint32_t address_index, std::uint32_t port_count) const;
+  // Whether its share of allocated blocks, less one block, is over 10 percentage points above its pool's.
   [[nodiscard]] bool is_overloaded(std::uint32_t address_index) const;
-  // Any active address, or kNoIndex.
-  [[nodiscard]] std::uint32_t choose_active_address(std::uint64_t hash) const;
+  // Any address of `pool`, or kNoIndex.
+  [[nodiscard]] std::uint32_t choose_active_address(PoolIndex pool, std::uint64_t hash) const;
   [[nodiscard]] bool is_spare(std::uint32_t block) const;
   // The first spare block of the address at or after an offset that `hash` chooses, or kNoIndex.
   [[nodiscard]] std::uint32_t find_spare_block(std::uint32_t address_index, std::uint64_t hash) const;
@@ -124,7 +125,8 @@ class PortPool {
   [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
   // The same, but always in the upper half.
   [[nodiscard]] std::uint32_t find_free_upper_block(std::uint32_t address_index, std::uint64_t hash) const {
-    return find_free_block_in(address_index, get_lower_block_count(), blocks_per_address_, hash);
+    return find_free_block_in(address_index, get_lower_block_count(address_index),
+                              get_blocks_per_address(address_index), hash);
   }
   [[nodiscard]] bool is_free(std::uint32_t block) const;  // The caller holds the lock of its address.
   // find_free_block(), but not a block of the previous group.
@@ -137,13 +139,25 @@ class PortPool {
   // Whether a block is not spare. The caller holds the lock of its owner.
   [[nodiscard]] bool is_allocated(std::uint32_t block) const { return blocks.get_derived(block).flags != 0; }
   [[nodiscard]] std::uint32_t count_bound_ports(std::uint32_t block) const {
+    return count_bound_ports(*this, block);
+  }
+  // For any thread, with the layout of a policy.
+  [[nodiscard]] std::uint32_t count_bound_ports(const BlockLayout& layout, std::uint32_t block) const {
     const std::uint64_t word = blocks.get_derived(block).bound_ports.get();
-    return groups_per_block_ == 1 ? std::popcount(word) : word;
+    return layout.get_groups_per_block(block) == 1 ? std::popcount(word) : word;
   }
   [[nodiscard]] std::uint64_t get_bound_ports(std::uint32_t group) const {
-    return groups_per_block_ == 1 ? blocks.get_derived(group).bound_ports.get() : large_bitmaps_[group].get();
+    return find_group_range(group).groups_per_block == 1
+               ? blocks.get_derived(get_block(group)).bound_ports.get()
+               : large_bitmaps_[group].get();
   }
-  [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const;
+  [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const {
+    const Range& range = find_group_range(group);
+    const std::uint32_t offset =
+        range.groups_per_block == 1 ? 0 : (group - range.first_group) % range.groups_per_block;
+    const std::uint32_t port_count = std::min(range.block_size - offset * kGroupPortCount, kGroupPortCount);
+    return ~get_bound_ports(group) & UINT64_MAX >> (kGroupPortCount - port_count);
+  }
   [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
   void add_allocation_prefetches(std::uint32_t block, PrefetchList& list) const;
 
@@ -155,8 +169,16 @@ class PortPool {
   void update_block(SubscriberUsage& subscriber, std::uint32_t block);  // After a change of its rows.
   void link_block(SubscriberUsage& subscriber, std::uint32_t block);
   void unlink_block(SubscriberUsage& subscriber, std::uint32_t block);
-  void link_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
-  void unlink_port(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port);
+  void link_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
+                 std::uint16_t port) {
+    subscriber.port_count.add(protocol, 1);
+    set_port_bound(subscriber, block, port, true);
+  }
+  void unlink_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
+                   std::uint16_t port) {
+    subscriber.port_count.add(protocol, -1);
+    set_port_bound(subscriber, block, port, false);
+  }
 
   log::RowTable<AddressRow, AddressUsage> addresses;
   BlockTable blocks;
@@ -170,51 +192,69 @@ class PortPool {
     std::atomic<std::uint64_t> spare;
   };
 
+  struct PoolUsage {
+    std::vector<std::uint32_t> addresses;
+    std::vector<std::uint32_t> preferred_addresses;  // Until deferral_end_ms_.
+    std::vector<std::uint64_t> address_bits;         // As available_addresses_.
+    // The ports of its allocated blocks. Each address's are rounded down by under 1% of the address, so that
+    // workers seldom write it. Relaxed: a hint.
+    alignas(kCacheLineBytes) std::atomic<std::uint64_t> allocated_port_count{0};
+  };
+
+  // The most that any layout since the last clear() has had, including those of undone policies.
+  struct Extent {
+    std::uint32_t address_count = 0;
+    std::uint32_t block_count = 0;
+    std::uint32_t group_count = 0;
+    std::uint32_t word_count = 0;
+    std::uint32_t large_group_end = 0;
+  };
+
   [[nodiscard]] Relaxed<std::uint64_t>* get_bitmap(std::uint32_t block) const {
-    return groups_per_block_ == 1 ? &blocks.get_derived(block).bound_ports
-                                  : &large_bitmaps_[std::size_t{block} * groups_per_block_];
-  }
-  [[nodiscard]] std::size_t count_large_bitmap_words(std::size_t block_count) const {
-    return groups_per_block_ == 1 ? 0 : block_count * groups_per_block_;
+    return get_groups_per_block(block) == 1 ? &blocks.get_derived(block).bound_ports
+                                            : &large_bitmaps_[get_first_group(block)];
   }
   [[nodiscard]] BlockBits* get_block_bits(std::uint32_t address_index) const {
-    return &block_bits_[std::size_t{address_index} * address_word_count_];
+    return &block_bits_[get_first_word(address_index)];
   }
+  void list_inherited_blocks();
   [[nodiscard]] std::uint32_t find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
                                                  std::uint32_t end_offset, std::uint64_t hash,
                                                  const std::uint64_t* excluded_bits = nullptr) const;
-  void prefault_addresses(std::size_t begin, std::size_t end, bool has_quarantine) const;
+  void prefault_addresses(const Policy& policy, std::uint32_t begin, std::uint32_t end) const;
+  void adopt_layout(const BlockLayout& layout);
+  void list_pool_addresses();
+  void list_preferred_addresses();
   void flip_used_bit(std::uint32_t block);
   void set_spare_bit(std::uint32_t block, bool is_spare);
   // The unbound ports that the group's quarantine row lacks.
   [[nodiscard]] std::uint64_t get_unrecorded_ports(std::uint32_t group) const;
   [[nodiscard]] unsigned compute_allocated_flags(std::uint32_t block) const;
+  // The block has become allocated, or ceased to be.
+  void count_allocation(SubscriberUsage& subscriber, std::uint32_t block, bool is_allocated);
+  // allocated_block_count in ports, as PoolUsage sums it.
+  [[nodiscard]] std::uint64_t round_port_count(std::uint32_t address_index, std::uint32_t block_count) const;
   void set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags);
   void set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port, bool is_bound);
-  [[nodiscard]] std::uint32_t choose_candidate(std::uint64_t hash, GroupTimeMs now) const;
+  [[nodiscard]] std::uint32_t choose_candidate(PoolIndex pool, std::uint64_t hash, GroupTimeMs now) const;
   void reserve_static_blocks(const Policy& policy, bool is_reserved);
   void update_availability(std::uint32_t address_index);
 
-  std::uint32_t block_size_;
-  std::uint32_t blocks_per_address_;
-  std::uint32_t groups_per_block_;
-  std::uint32_t address_word_count_;
-  std::uint32_t count_step_;  // A power of two, and 1 or under 1% of blocks_per_address_.
   Relaxed<std::uint32_t> address_count_;
+  Relaxed<std::uint32_t> block_count_;
   Relaxed<std::uint32_t> quarantined_group_count_;
-  std::uint32_t max_removed_end_index_ = 0;  // clear() covers the addresses before it too.
   const Policy* policy_ = nullptr;
-  LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;
+  LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;  // By group.
   LargeArray<BlockBits> block_bits_;
-  std::map<Ipv4Address, std::vector<std::uint64_t>> inherited_bits_;  // As BlockBits::used.
-  std::vector<std::uint32_t> active_addresses_;
-  std::vector<std::uint32_t> preferred_addresses_;  // Until deferral_end_ms_.
-  GroupTimeMs deferral_end_ms_ = 0;
   LargeArray<std::atomic<std::uint64_t>>
-      available_addresses_;  // A bit for each active address with a free block.
-  // The sum of the active addresses' allocated blocks, each rounded down to a multiple of count_step_, so
-  // that workers seldom write it. Relaxed: a hint.
-  alignas(kCacheLineBytes) std::atomic<std::uint32_t> allocated_block_count_{0};
+      available_addresses_;  // A bit for each active one with a free block.
+  std::vector<PoolUsage> pools_;
+  GroupTimeMs deferral_end_ms_ = 0;
+  std::vector<bool> is_deferred_;  // By address index. It may be shorter.
+  std::map<Ipv4Address, std::vector<PortRange>> inherited_ports_;
+  // By address index, as BlockBits::used. Those are of the address's block size.
+  std::map<std::uint32_t, std::vector<std::uint64_t>> inherited_bits_;
+  Extent extent_;
 };
 
 }  // namespace ftnat::nat

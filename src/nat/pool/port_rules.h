@@ -24,9 +24,9 @@ inline bool has_mapping_on_address(const PortPool& pool, SubscriberUsage& usage,
   if (address_index == kNoIndex) return false;
   const std::uint32_t root = usage.root_block.get();  // Prefetched, unlike the other blocks.
   if (pool.get_address_index(root) == address_index && pool.count_bound_ports(root) != 0) return true;
-  const std::uint32_t begin = address_index * pool.get_blocks_per_address();
   return BlockTree(pool.blocks, usage)
-             .find_block(begin, begin + pool.get_blocks_per_address(), BlockUsage::kMapped) != kNoIndex;
+             .find_block(pool.get_first_block(address_index), pool.get_first_block(address_index + 1),
+                         BlockUsage::kMapped) != kNoIndex;
 }
 
 // False only if a subscriber without a mapping stays paired with address_index.
@@ -59,10 +59,10 @@ struct Unbinding {
 inline Unbinding plan_unbinding(const NatState& state, const SubscriberRow& subscriber,
                                 const Connection& connection, GroupTimeMs now) {
   const PortPool& pool = state.pool;
-  Unbinding unbinding{pool.find_block(state.get_policy(), connection.get_local_endpoint(Side::kOutside))};
+  Unbinding unbinding{state.get_policy().find_block(connection.get_local_endpoint(Side::kOutside))};
   const std::uint32_t port_count = pool.count_bound_ports(unbinding.block);
   // The port may be the only free one, which the next mapping takes.
-  if (port_count == pool.get_block_size()) {
+  if (port_count == pool.get_block_size(unbinding.block)) {
     const std::uint32_t reserved_block = pool.get_block(subscriber.first_set.group);
     unbinding.needs_reservation = subscriber.first_set.bits == 0 ||
                                   pool.get_address_index(reserved_block) != subscriber.get_paired_index() ||

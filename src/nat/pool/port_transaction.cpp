@@ -51,22 +51,24 @@ std::uint32_t choose_bit(std::uint64_t bits, std::uint64_t hash) {
   return shift + count_bytes_up_to(spread_bits * kEveryByte, rank - (sums << 8 >> shift & 0xFF));
 }
 
-// Pairs the subscriber with an active address on which it has a mapping, and returns whether there is one.
-// paired_address alone may name an address that the subscriber took while a reload had removed its own.
+std::uint32_t PortTransaction::find_own_address(std::uint32_t first_index, unsigned flag) const {
+  for (std::uint32_t index = first_index;; ++index) {
+    const std::uint32_t block = get_block_tree().find_block(pool_.get_first_block(index), kNoIndex, flag);
+    if (block == kNoIndex) return kNoIndex;
+    index = pool_.get_address_index(block);
+    if (is_usable(index)) return index;
+  }
+}
+
+// Pairs the subscriber with a usable address on which it has a mapping, and returns whether there is one.
+// paired_address alone may name an address that the subscriber took while a reload had made its own unusable.
 bool PortTransaction::update_pairing() {
-  if (!pool_.is_active(changes_.subscriber.get_paired_index())) changes_.subscriber.paired_address = 0;
+  if (!is_usable(changes_.subscriber.get_paired_index())) changes_.subscriber.paired_address = 0;
   if (get_usage().port_count.get() == 0) return false;
   if (has_mapping_on_address(pool_, get_usage(), changes_.subscriber.get_paired_index())) return true;
-  for (std::uint32_t index = 0;; ++index) {
-    const std::uint32_t block =
-        get_block_tree().find_block(index * pool_.get_blocks_per_address(), kNoIndex, BlockUsage::kMapped);
-    if (block == kNoIndex) return false;
-    index = pool_.get_address_index(block);
-    if (pool_.is_active(index)) {
-      changes_.subscriber.paired_address = index + 1;
-      return true;
-    }
-  }
+  const std::uint32_t index = find_own_address(0, BlockUsage::kMapped);
+  if (index != kNoIndex) changes_.subscriber.paired_address = index + 1;
+  return index != kNoIndex;
 }
 
 // Whether the record is a new mapping that takes a port of the first set and leaves the rest as they are. A
@@ -128,7 +130,7 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
                                                              std::uint32_t last_needed_block) const {
   GroupPorts best;
   const auto search_block = [&](std::uint32_t block) {
-    const std::uint32_t group_count = pool_.get_groups_per_block();
+    const std::uint32_t group_count = pool_.get_groups_per_block(block);
     const std::size_t start = reduce_hash(std::rotl(hash, 48), group_count);
     for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
       const std::uint32_t group = pool_.get_first_group(block) + (start + step) % group_count;
@@ -139,12 +141,11 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
   };
   if (block_ != kNoIndex) search_block(block_);
   const bool is_in_quarantine = get_policy().get_recovery().is_active(record_.time_ms);
-  const std::uint32_t first_offset = uses_upper_half_ ? pool_.get_lower_block_count() : 0;
   int block_count = 0;
   for (const unsigned flag :
        {is_in_quarantine ? BlockUsage::kOpenInQuarantine : BlockUsage::kOpen, BlockUsage::kSpare}) {
     if (best.bits != 0) break;
-    find_paired_block_from(first_offset, flag, [&](std::uint32_t block) {
+    find_paired_block_in(uses_upper_half_, flag, [&](std::uint32_t block) {
       if (best.bits != 0 && (block > last_needed_block || ++block_count > kMaxComparedBlockCount))
         return true;
       if (!uses_upper_half_ || !predates_recovery(state_, block, record_.time_ms)) search_block(block);
@@ -168,12 +169,13 @@ PortTransaction::GroupPorts PortTransaction::choose_free_ports(std::uint64_t has
 // A subscriber's first such block costs the address the free ports of the subscriber's earlier blocks, so it
 // must leave two fifths of the address free. Further ones add nothing to that cost.
 bool PortTransaction::has_room_for_upper_block(std::uint32_t address_index) const {
-  if (pool_.count_used_blocks(address_index) < pool_.get_blocks_per_address() * 3 / 5) return true;
+  if (pool_.count_used_blocks(address_index) < pool_.get_blocks_per_address(address_index) * 3 / 5)
+    return true;
   const auto is_new = [this](std::uint32_t block) {
     return !predates_recovery(state_, block, record_.time_ms);
   };
   return pool_.count_blocks_to_spare_limit(address_index) > 0 &&
-         find_paired_block_from(pool_.get_lower_block_count(), BlockUsage::kMapped, is_new) != kNoIndex;
+         find_paired_block_in(/*needs_upper_half=*/true, BlockUsage::kMapped, is_new) != kNoIndex;
 }
 
 // The unlocked test of the fill is an input: the pool access names a free block of the paired address.
@@ -184,7 +186,7 @@ bool PortTransaction::plan_upper_block(std::uint64_t hash, bool is_replay) {
   if (is_replay) {
     if (choose_address(hash, is_replay) != paired_index) return false;
     const std::uint32_t block =
-        pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
+        get_policy().find_block({record_.pool.external_address, record_.pool.first_port});
     if (block == kNoIndex || pool_.get_owner(block) != kNoIndex) return false;
   } else if (!has_room_for_upper_block(paired_index)) {
     return false;
@@ -194,14 +196,17 @@ bool PortTransaction::plan_upper_block(std::uint64_t hash, bool is_replay) {
 
 // The first allocated open blocks, up to the result, would hold the mappings of all of them and one more.
 std::uint32_t PortTransaction::find_last_needed_block() const {
-  if (get_usage().block_count.get() <= 1) return kNoIndex;
+  if (changes_.subscriber.paired_address == 0 || get_usage().root_block.get() == kNoIndex ||
+      get_block_tree().has_one_block())
+    return kNoIndex;
   std::uint32_t port_count = 0;
   int open_count = 0;
   find_paired_block(BlockUsage::kOpen, [&](std::uint32_t block) {
     port_count += pool_.count_bound_ports(block);
     return ++open_count == kMaxComparedBlockCount;
   });
-  std::uint32_t needed_count = port_count / pool_.get_block_size() + 1;
+  std::uint32_t needed_count =
+      port_count / pool_.get_address_block_size(changes_.subscriber.get_paired_index()) + 1;
   return find_paired_block(BlockUsage::kOpen, [&](std::uint32_t) { return --needed_count == 0; });
 }
 
@@ -243,17 +248,20 @@ bool PortTransaction::plan_reservation(bool is_replay) {
   drop_surplus_reservations();
   const std::uint32_t port_count = get_usage().port_count.get();
   if (port_count != 0) changes_.reservations.active_tick = get_tick_after(record_.time_ms);
-  const std::int64_t quota = get_policy().get_settings().max_ports_per_subscriber;
+  const std::int64_t quota = get_class().quota.max_ports;
   std::uint64_t hash =
       compute_port_hash(get_policy(), {state_.get_numbering().get_address(record_.subscriber), 0},
                         changes_.subscriber.sequence);
   bool has_reserved = false;
   for (ReservedPorts& set : std::span(changes_.reservations.sets).subspan(changes_.first_new_set)) {
-    const auto count = static_cast<int>(
-        std::min<std::int64_t>({Reservations::get_set_size(port_count), pool_.get_block_size(),
-                                quota - port_count - changes_.reservations.count_ports()}));
+    const auto count = static_cast<int>(std::min<std::int64_t>(
+        Reservations::get_set_size(port_count), quota - port_count - changes_.reservations.count_ports()));
     if (count <= 0) break;
-    const int expected_count = (count + 1) / 2;
+    const std::uint32_t paired_index = changes_.subscriber.get_paired_index();
+    const int expected_count =
+        (std::min<int>(count, paired_index == kNoIndex ? count : pool_.get_address_block_size(paired_index)) +
+         1) /
+        2;
     // After a set in the lower half, replay would take the next set's block for the first one.
     const bool may_take_block = uses_upper_half_ || !prefers_upper_half();
     GroupPorts ports = choose_free_ports(hash, expected_count, last_needed_block, is_replay);
@@ -276,19 +284,23 @@ std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay
   }
   const auto static_index = find_static_address();
   if (static_index && pool_.is_available(*static_index)) return *static_index;
-  return pool_.choose_address(advance_hash(hash), record_.time_ms);
+  return pool_.choose_address(get_class().pool, advance_hash(hash), record_.time_ms);
 }
 
 std::optional<std::uint32_t> PortTransaction::find_static_address() const {
-  return get_policy().find_static_address_index(state_.get_numbering().get_address(record_.subscriber));
+  const auto index =
+      get_policy().find_static_address_index(state_.get_numbering().get_address(record_.subscriber));
+  return index && is_usable(*index) ? index : std::nullopt;
 }
 
 // The allocated blocks of an address that the subscriber leaves stay with it for their quarantine, on top of
 // its quota. So they may be one block, or an eighth of the quota.
 bool PortTransaction::may_abandon_blocks() const {
-  const std::uint32_t quota = get_policy().get_settings().max_ports_per_subscriber;
-  std::uint32_t remaining_count = std::clamp(quota / 8 / pool_.get_block_size(), 1U, kMaxAbandonedBlockCount);
-  return get_block_tree().find_block(0, kNoIndex, BlockUsage::kMapped | BlockUsage::kOpen,
+  const std::uint32_t quota = get_class().quota.max_ports;
+  std::uint32_t remaining_count =
+      std::clamp(quota / 8 / pool_.get_address_block_size(changes_.subscriber.get_paired_index()), 1U,
+                 kMaxAbandonedBlockCount);
+  return get_block_tree().find_block(0, kNoIndex, BlockUsage::kAllocated,
                                      [&](std::uint32_t) { return remaining_count-- == 0; }) == kNoIndex;
 }
 
@@ -300,9 +312,10 @@ std::uint32_t PortTransaction::choose_better_address(std::uint64_t hash) const {
   const auto static_index = find_static_address();
   if (static_index && (*static_index == old_index || pool_.is_available(*static_index))) return *static_index;
   if (!pool_.is_overloaded(old_index) || !may_abandon_blocks()) return kNoIndex;
-  const std::uint32_t new_index = pool_.choose_address(advance_hash(hash), record_.time_ms);
-  const bool is_emptier = new_index != kNoIndex && pool_.count_allocated_blocks(new_index) + 1 <
-                                                       pool_.count_allocated_blocks(old_index);
+  const std::uint32_t new_index = pool_.choose_address(get_class().pool, advance_hash(hash), record_.time_ms);
+  const bool is_emptier = new_index != kNoIndex &&
+                          pool_.count_allocated_ports(new_index) + pool_.get_address_block_size(new_index) <
+                              pool_.count_allocated_ports(old_index);
   return is_emptier ? new_index : kNoIndex;
 }
 
@@ -316,14 +329,35 @@ void PortTransaction::change_address(std::uint64_t hash, bool is_replay) {
     drop_reservations();
 }
 
+// Pairs the subscriber with another address on which its blocks have a free port, if there is one.
+bool PortTransaction::pair_with_free_ports(std::uint64_t hash) {
+  constexpr unsigned kFlags = BlockUsage::kOpen | BlockUsage::kSpare;
+  const std::uint32_t old_address = changes_.subscriber.paired_address;
+  uses_upper_half_ = false;
+  for (std::uint32_t index = find_own_address(0, kFlags); index != kNoIndex;
+       index = find_own_address(index + 1, kFlags)) {
+    changes_.subscriber.paired_address = index + 1;
+    if (find_free_ports(hash, 1).bits != 0) return true;
+  }
+  changes_.subscriber.paired_address = old_address;
+  return false;
+}
+
+// Whether the paired address had a block for the subscriber is an input, which the pool access logs.
 packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_replay) {
   const std::uint32_t paired_index = changes_.subscriber.get_paired_index();
   if (paired_index != kNoIndex) {
-    if (try_take_block(paired_index, hash, is_replay)) return packet::DropReason::kNone;
-    if (has_active_mapping_) {  // RFC 7857 section 4: a full paired address does not spill.
+    // RFC 7857 section 4: by default, a full paired address does not spill.
+    const bool is_strict = get_policy().get_pairing(get_class().pool) == Pairing::kStrict;
+    const bool may_take_block =
+        is_replay ? choose_address(hash, is_replay) == paired_index
+                  : !is_strict || !pool_.is_kept_for_others(paired_index, get_usage().port_count.get());
+    if (may_take_block && try_take_block(paired_index, hash, is_replay)) return packet::DropReason::kNone;
+    if (has_active_mapping_ && is_strict) {
       full_address_ = paired_index;
       return packet::DropReason::kAddressExhausted;
     }
+    if (has_active_mapping_ && pair_with_free_ports(hash)) return packet::DropReason::kNone;
   }
   std::uint32_t inherited_index = kNoIndex;  // It has free blocks, but only inherited ones.
   // Another worker can take an address's last block between the choice and the lock.
@@ -334,7 +368,7 @@ packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_repla
     if (pool_.is_available(address_index)) inherited_index = address_index;
   }
   full_address_ = paired_index != kNoIndex ? paired_index : inherited_index;
-  if (full_address_ == kNoIndex) full_address_ = pool_.choose_active_address(hash);
+  if (full_address_ == kNoIndex) full_address_ = pool_.choose_active_address(get_class().pool, hash);
   return packet::DropReason::kPoolExhausted;
 }
 
@@ -361,7 +395,7 @@ std::uint32_t PortTransaction::find_free_block(std::uint32_t address_index, std:
   if (is_replay) {
     const std::uint32_t block =
         record_.has_pool_access
-            ? pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port})
+            ? get_policy().find_block({record_.pool.external_address, record_.pool.first_port})
             : kNoIndex;
     return block != kNoIndex && pool_.get_address_index(block) == address_index && pool_.is_free(block)
                ? block
@@ -397,7 +431,7 @@ void PortTransaction::lock_address(std::uint32_t address_index) {
 
 bool PortTransaction::plan_release() {
   const std::uint32_t block =
-      pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
+      get_policy().find_block({record_.pool.external_address, record_.pool.first_port});
   if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber ||
       pool_.count_bound_ports(block) != 0)
     return false;
@@ -418,13 +452,13 @@ bool PortTransaction::plan_release() {
                                                                                   : RecordType::kBlockRelease;
   block_ = block;
   lock_address(pool_.get_address_index(block));
-  if (get_usage().block_count.get() == 1) changes_.subscriber.paired_address = 0;
+  if (get_block_tree().has_one_block()) changes_.subscriber.paired_address = 0;
   return true;
 }
 
 bool PortTransaction::plan_quarantine_end() {
   const std::uint32_t block =
-      pool_.find_block(get_policy(), {record_.pool.external_address, record_.pool.first_port});
+      get_policy().find_block({record_.pool.external_address, record_.pool.first_port});
   const RecoveryQuarantine& recovery = get_policy().get_recovery();
   if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber) return false;
   if (has_obsolete_quarantine(state_, block)) {
@@ -475,7 +509,7 @@ void PortTransaction::complete_plan() {
   record_.pool = {get_policy().get_address(pool_.get_address_index(block_)),
                   static_cast<std::uint32_t>(address_.sequence),
                   state_.get_numbering().get_address(record_.subscriber), first_port,
-                  static_cast<std::uint16_t>(first_port + pool_.get_block_size() - 1)};
+                  pool_.get_last_port(block_)};
   changes_.address_index = pool_.get_address_index(block_);
   if (record_.type == RecordType::kBlockRelease || record_.type == RecordType::kSpareRelease) {
     changes_.edit_block(pool_, block_) = {.block = block_, .clears_quarantine = has_quarantine_rows};

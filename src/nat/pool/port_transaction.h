@@ -62,16 +62,22 @@ class PortTransaction {
   // BlockTree::find_block() on the paired address.
   template <class... Predicate>
   std::uint32_t find_paired_block(unsigned flag, Predicate... predicate) const {
-    return find_paired_block_from(0, flag, predicate...);
+    return find_paired_block_in(/*needs_upper_half=*/false, flag, predicate...);
   }
   template <class... Predicate>
-  std::uint32_t find_paired_block_from(std::uint32_t first_offset, unsigned flag,
-                                       Predicate... predicate) const {
-    const std::uint32_t end = changes_.subscriber.paired_address * pool_.get_blocks_per_address();
-    if (end == 0) return kNoIndex;
-    return get_block_tree().find_block(end - pool_.get_blocks_per_address() + first_offset, end, flag,
-                                       predicate...);
+  std::uint32_t find_paired_block_in(bool needs_upper_half, unsigned flag, Predicate... predicate) const {
+    const std::uint32_t index = changes_.subscriber.get_paired_index();
+    if (index == kNoIndex) return kNoIndex;
+    return get_block_tree().find_block(
+        pool_.get_first_block(index) + (needs_upper_half ? pool_.get_lower_block_count(index) : 0),
+        pool_.get_first_block(index + 1), flag, predicate...);
   }
+  [[nodiscard]] const ClassPolicy& get_class() const { return get_policy().find_class(record_.subscriber); }
+  [[nodiscard]] bool is_usable(std::uint32_t address_index) const {
+    return get_policy().is_usable(address_index, get_class());
+  }
+  // The first usable address, from first_index on, where the subscriber has a block with `flag`, or kNoIndex.
+  [[nodiscard]] std::uint32_t find_own_address(std::uint32_t first_index, unsigned flag) const;
   [[nodiscard]] bool prefers_upper_half() const {
     return get_policy().get_recovery().prefers_upper_half(record_.time_ms);
   }
@@ -96,6 +102,7 @@ class PortTransaction {
   [[nodiscard]] bool may_abandon_blocks() const;
   [[nodiscard]] std::uint32_t choose_better_address(std::uint64_t hash) const;
   void change_address(std::uint64_t hash, bool is_replay);
+  bool pair_with_free_ports(std::uint64_t hash);
   packet::DropReason plan_block(std::uint64_t hash, bool is_replay);
   bool plan_spare_block(std::uint64_t hash, bool is_replay);
   bool try_take_block(std::uint32_t address_index, std::uint64_t hash, bool is_replay,
@@ -120,7 +127,7 @@ class PortTransaction {
   std::uint32_t full_address_ = kNoIndex;
   bool needs_reservation_ = false;
   bool uses_upper_half_ = false;     // find_free_ports() searches only new blocks of the upper half.
-  bool has_active_mapping_ = false;  // A dynamic one, on an active address.
+  bool has_active_mapping_ = false;  // A dynamic one, on a usable address.
 };
 
 // The hash that chooses the block and the port of a new mapping. It covers the subscriber's sequence number,

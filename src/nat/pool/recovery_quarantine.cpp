@@ -30,13 +30,19 @@ Tick compute_end_tick(GroupTimeMs now, std::uint64_t timeout_ms) {
 RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now, bool has_unknown_ports) {
   const auto policy = state.share_policy();
   const RecoveryQuarantine& previous = policy->get_recovery();
-  const Timeouts& timeouts = policy->get_settings().timeouts;
+  std::uint32_t short_timeout_ms = 0;
+  std::uint32_t established_timeout_ms = 0;
+  const auto add_timeouts = [&](const Timeouts& timeouts) {
+    short_timeout_ms = std::max({short_timeout_ms, timeouts.tcp_transitory_ms, timeouts.tcp_closed_ms,
+                                 timeouts.udp_ms, timeouts.dns_ms, timeouts.icmp_ms});
+    established_timeout_ms = std::max(established_timeout_ms, timeouts.tcp_established_ms);
+  };
+  add_timeouts(policy->get_settings().timeouts);
+  for (const SubscriberClass& keys : policy->get_settings().classes) add_timeouts(keys.timeouts);
   const Tick early_end_tick =
-      std::max(previous.get_early_end_tick(),
-               compute_end_tick(now, std::max({timeouts.tcp_transitory_ms, timeouts.tcp_closed_ms,
-                                               timeouts.udp_ms, timeouts.dns_ms, timeouts.icmp_ms})));
+      std::max(previous.get_early_end_tick(), compute_end_tick(now, short_timeout_ms));
   const Tick end_tick =
-      std::max({previous.end_tick, early_end_tick, compute_end_tick(now, timeouts.tcp_established_ms)});
+      std::max({previous.end_tick, early_end_tick, compute_end_tick(now, established_timeout_ms)});
   const auto [generation, is_used] = choose_generation(state.pool, previous.generation);
   return {.generation = generation,
           .has_previous_ended = !previous.is_active(now),

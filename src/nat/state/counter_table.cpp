@@ -48,7 +48,7 @@ void CounterTable::fill_copy(Copy& copy, BatchIndex end_batch) const {
   const std::lock_guard guard(copy.mutex);
   BatchIndex cut = copy.pending_cut;
   if (!is_cut_before(cut, end_batch)) return;
-  std::memcpy(copy.rows.data(), static_cast<const void*>(slots_.data()), slots_.size() * sizeof(Slot));
+  std::memcpy(copy.rows.data(), static_cast<const void*>(slots_.data()), get_slot_count() * sizeof(Slot));
   copy.pending_cut.compare_exchange_strong(cut, 0);  // Fails if a later snapshot has replaced this one.
 }
 

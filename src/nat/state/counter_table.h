@@ -19,8 +19,12 @@ class CounterTable {
  public:
   using RowType = CounterRow;
 
-  explicit CounterTable(std::size_t slot_count)
-      : slots_(slot_count), copies_{Copy(slot_count), Copy(slot_count), Copy(slot_count)} {}
+  // extend_to() can raise slot_count up to `capacity`, for which the table reserves address space.
+  CounterTable(std::size_t slot_count, std::size_t capacity)
+      : slots_(capacity), copies_{Copy(capacity), Copy(capacity), Copy(capacity)} {
+    slot_count_.set(slot_count);
+  }
+  void extend_to(std::size_t slot_count) { slot_count_.set(std::max(slot_count, get_slot_count())); }
 
   [[nodiscard]] CounterRow load(std::uint32_t index) const {
     return {slots_[index].packet_count.get(), slots_[index].byte_count.get()};
@@ -48,10 +52,14 @@ class CounterTable {
   std::span<const CounterRow> get_copy(std::size_t capture_index);
 
   [[nodiscard]] const void* locate(std::uint32_t index) const { return &slots_[index]; }
-  [[nodiscard]] std::size_t get_slot_count() const { return slots_.size(); }
-  void prefault() const { slots_.prefault(); }
-  void prefault_copy(std::size_t capture_index) const { copies_[capture_index].rows.prefault(); }
-  void clear() const { slots_.clear(); }
+  [[nodiscard]] std::size_t get_slot_count() const { return slot_count_.get(); }
+  void prefault(std::size_t end_slot, std::size_t first_slot = 0) const {
+    slots_.prefault(end_slot, first_slot);
+  }
+  void prefault_copy(std::size_t capture_index) const {
+    copies_[capture_index].rows.prefault(get_slot_count());
+  }
+  void clear() const { slots_.clear(get_slot_count()); }
 
  private:
   struct Slot {
@@ -68,6 +76,8 @@ class CounterTable {
   void fill_copy(Copy& copy, BatchIndex end_batch) const;
 
   LargeArray<Slot> slots_;
+  Relaxed<std::size_t>
+      slot_count_;  // It never falls, so a copy is zero beyond the slots that it was made of.
   std::array<Copy, kGroupSize> copies_;
   std::vector<std::pair<std::uint32_t, CounterRow>> cleared_rule_counters_;
 };

@@ -49,8 +49,7 @@ bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, c
   const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);
   state.unlink_connection(slot, before);
   if (!before.get_links().binds_port) return true;
-  const std::uint32_t block =
-      state.pool.find_block(state.get_policy(), before.get_local_endpoint(Side::kOutside));
+  const std::uint32_t block = state.get_policy().find_block(before.get_local_endpoint(Side::kOutside));
   state.pool.update_block(state.subscribers.get_derived(before.subscriber), block);  // It may be spare again.
   // The sweeper forgets a block while it is in use.
   if (const Tick end_tick = state.pool.blocks.load(block).row.quarantine_end_tick;

@@ -26,8 +26,8 @@ inline void add_row_prefetches(const NatState&, const QuarantineRow&, const Quar
 
 // False if it has a value that docs/disk-format.md reserves for a later format level.
 inline bool is_supported_row(const Connection& row) {
-  return row.kind == ConnectionKind::kFlow && !row.has_flag(Connection::kExtended) && row.class_index == 0 &&
-         row.filtering == 0 && row.spare == 0;
+  return row.kind == ConnectionKind::kFlow && !row.has_flag(Connection::kExtended) &&
+         row.get_filtering() <= Filtering::kEndpointIndependent && row.spare == 0;
 }
 
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
@@ -35,7 +35,7 @@ inline bool is_same_flow(const Connection& left, const Connection& right) {
   constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
   return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
          left.subscriber == right.subscriber && left.kind == right.kind &&
-         ((left.flags ^ right.flags) & kMappingFlags) == 0;
+         left.filtering == right.filtering && ((left.flags ^ right.flags) & kMappingFlags) == 0;
 }
 
 // Whether the connection's external endpoint is its inside endpoint's, and no other's (P3).
@@ -50,7 +50,7 @@ inline bool has_valid_mapping(const NatState& state, const Connection& connectio
     return mapping != nullptr && connection.has_flag(Connection::kStatic) && mapping->external == external;
   }
   if (const auto existing = state.mappings.find(get_mapping_key(connection))) return *existing == external;
-  const std::uint32_t block = state.pool.find_block(state.get_policy(), external);
+  const std::uint32_t block = state.get_policy().find_block(external);
   return block != kNoIndex &&
          (block == taken_block || state.pool.get_owner(block) == connection.subscriber) &&
          !state.pool.is_port_used(block, external.port);

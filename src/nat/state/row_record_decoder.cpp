@@ -106,11 +106,12 @@ bool RowRecordView::decode_changes(const NatState& state, RowChanges& changes) c
   } else if (header.parts.takes_reserved_port || header.parts.has_reservations) {
     changes.changes_reservations = true;
     changes.old_reservations = state.load_reservations(header.subscriber).row;
-    changes.reservations = header.parts.has_reservations
-                               ? get_row(reader.read_part<StoredReservations>())
-                               : remove_reserved_port(changes.old_reservations,
-                                                      connection.get_local_endpoint(Side::kOutside).port,
-                                                      state.layout.port_block_size);
+    changes.reservations =
+        header.parts.has_reservations
+            ? get_row(reader.read_part<StoredReservations>())
+            : remove_reserved_port(changes.old_reservations,
+                                   connection.get_local_endpoint(Side::kOutside).port,
+                                   state.pool.get_group_block_size(changes.old_subscriber.first_set.group));
     keep_old_batches(changes);
   }
   for (bool has_next = header.parts.has_blocks; has_next;) {

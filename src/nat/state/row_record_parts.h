@@ -72,8 +72,8 @@ inline bool take_port_from_first_set(const NatState& state, const Connection& co
                                      ReservedPorts& set) {
   const PortPool& pool = state.pool;
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
-  const std::uint32_t block = pool.find_block(state.get_policy(), external);
-  const std::uint32_t offset = (external.port - kFirstDynamicPort) % pool.get_block_size();
+  const std::uint32_t block = state.get_policy().find_block(external);
+  const std::uint32_t offset = (external.port - kFirstDynamicPort) % pool.get_block_size(block);
   const std::uint64_t old_bits = set.bits;
   set.bits &= ~(std::uint64_t{1} << offset % 64);
   return (block != kNoIndex) & (set.group == pool.get_first_group(block) + offset / 64) &

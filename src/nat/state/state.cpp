@@ -11,8 +11,18 @@ std::size_t get_nominal_size(const NatLayout& layout) {
   return get_nominal_slot_count(layout.max_connections);
 }
 
-std::uint32_t count_inside_addresses(const NatLayout& layout) {
-  return AddressNumbering(layout.inside_prefixes).get_count();
+// Only a connection that the subscriber has used opens the filter, so that a remote host cannot keep a
+// mapping open by itself (RFC 7857 section 7).
+bool has_permission(const Connection& connection) {
+  return connection.get_filtering() != Filtering::kAddressAndPortDependent &&
+         connection.has_flag(Connection::kHasOutbound) &&
+         !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kTerminated |
+                              Connection::kWaitsForDisk) &&
+         connection.protocol != packet::Protocol::kIcmp;
+}
+
+bool is_verified(const Connection& connection) {
+  return connection.protocol != packet::Protocol::kNone && !connection.has_flag(Connection::kUnverified);
 }
 
 log::SnapshotCapture create_capture(const NatLayout& layout, std::size_t writer_count) {
@@ -36,22 +46,21 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomS
                log::UndoLog(writer_count)},
       worker_gate(writer_count),
       replay_pool("replay", writer_count),
-      counters(get_traffic_counter(count_inside_addresses(layout), Side::kInside)),
-      subscribers(kSubscriberTable, count_inside_addresses(layout), captures),
-      subscriber_details(kSubscriberDetailTable, subscribers.get_slot_count(), captures),
+      counters(get_traffic_counter(0, Side::kInside),
+               get_traffic_counter(kMaxSubscriberCount, Side::kInside)),
+      subscribers(kSubscriberTable, 0, captures, kMaxSubscriberCount),
+      subscriber_details(kSubscriberDetailTable, 0, captures, kMaxSubscriberCount),
       connections(kConnectionTable, get_max_slot_count(layout.max_connections), captures),
-      pool(layout, captures),
+      pool(captures),
       flow_index(2 * get_nominal_size(layout), random),
-      mappings((layout.filtering == Filtering::kAddressAndPortDependent ? 1 : 2) * get_nominal_size(layout),
-               random),
+      mappings(get_nominal_size(layout), random),
+      permissions(get_nominal_size(layout), random),
       slots(connections, writer_count),
       expiries(connections.get_slot_count()),
       writer_count_(writer_count) {}
 
 void NatState::prefault() const {
-  counters.prefault();
-  subscribers.prefault(subscribers.get_slot_count());
-  subscriber_details.prefault(subscriber_details.get_slot_count());
+  counters.prefault(get_traffic_counter(0, Side::kInside));
   connections.prefault(get_nominal_size(layout));
   flow_index.prefault();
   mappings.prefault();
@@ -59,11 +68,32 @@ void NatState::prefault() const {
   expiries.prefault(get_nominal_size(layout));
 }
 
-std::size_t NatState::estimate_size_bytes(std::size_t address_count) const {
-  return counters.get_slot_count() * sizeof(CounterRow) +
-         subscribers.get_slot_count() * (subscribers.get_slot_bytes() + subscriber_details.get_slot_bytes()) +
+void NatState::prefault_tables(const Policy& policy) const {
+  std::uint32_t end = 0;
+  for (const PoolRange& range : policy.get_data().subscriber_ranges) {
+    const std::uint32_t first = std::exchange(end, end + range.count);
+    if (range.state == AddressState::kRetired) continue;
+    counters.prefault(get_traffic_counter(end, Side::kInside), get_traffic_counter(first, Side::kInside));
+    subscribers.prefault(end, first);
+    subscriber_details.prefault(end, first);
+  }
+  if (policy.get_class_map().has_permissions()) permissions.prefault();
+  pool.prefault(policy);
+}
+
+std::size_t NatState::estimate_size_bytes(const TableDemand& demand) const {
+  return get_traffic_counter(demand.subscriber_count, Side::kInside) * sizeof(CounterRow) +
+         demand.subscriber_count * (subscribers.get_slot_bytes() + subscriber_details.get_slot_bytes()) +
          get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick)) +
-         flow_index.get_size_bytes() + mappings.get_size_bytes() + pool.estimate_size_bytes(address_count);
+         flow_index.get_size_bytes() + mappings.get_size_bytes() +
+         (demand.has_permissions ? permissions.get_size_bytes() : 0) + PortPool::estimate_size_bytes(demand);
+}
+
+void NatState::extend_tables(const Policy& policy) {
+  const std::uint32_t subscriber_count = policy.get_numbering().get_count();
+  counters.extend_to(get_traffic_counter(subscriber_count, Side::kInside));
+  subscribers.extend_to(subscriber_count);
+  subscriber_details.extend_to(subscriber_count);
 }
 
 std::shared_ptr<const Policy> NatState::share_policy() const {
@@ -72,6 +102,7 @@ std::shared_ptr<const Policy> NatState::share_policy() const {
 }
 
 void NatState::install_policy(std::shared_ptr<const Policy> policy) {
+  extend_tables(*policy);
   pool.install_policy(*policy, policy_.get());
   std::shared_ptr<const Policy> cleared_policy;  // Freed outside the lock.
   const std::lock_guard guard(policy_mutex_);
@@ -93,18 +124,8 @@ FoundConnection NatState::find_connection(const packet::FlowKey& key) const {
   return found;
 }
 
-// Only a connection that the subscriber has used opens the filter, so that a remote host cannot keep a
-// mapping open by itself (RFC 7857 section 7).
-bool NatState::has_permission(const Connection& connection) const {
-  return layout.filtering != Filtering::kAddressAndPortDependent &&
-         connection.has_flag(Connection::kHasOutbound) &&
-         !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kTerminated |
-                              Connection::kWaitsForDisk) &&
-         connection.protocol != packet::Protocol::kIcmp;
-}
-
-MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key) const {
-  const bool checks_address = layout.filtering == Filtering::kAddressDependent;
+MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key, Filtering filtering) const {
+  const bool checks_address = filtering == Filtering::kAddressDependent;
   return MappingKey::for_permission(policy_->find_address_index(inbound_key.local_address).value_or(0),
                                     inbound_key.protocol, inbound_key.local_port,
                                     checks_address ? inbound_key.remote_address : Ipv4Address{});
@@ -112,17 +133,24 @@ MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key) cons
 
 std::optional<Endpoint> NatState::find_permitted_endpoint(std::uint32_t subscriber,
                                                           const packet::FlowKey& inbound_key) const {
-  std::optional<Endpoint> inside = mappings.find(get_permission_key(inbound_key));
+  const Filtering filtering = policy_->find_class(subscriber).filtering;
+  if (filtering == Filtering::kAddressAndPortDependent) return std::nullopt;
+  const Filtering earlier_filtering = filtering == Filtering::kAddressDependent
+                                          ? Filtering::kEndpointIndependent
+                                          : Filtering::kAddressDependent;
+  std::optional<Endpoint> inside = permissions.find(get_permission_key(inbound_key, filtering));
+  if (!inside) inside = permissions.find(get_permission_key(inbound_key, earlier_filtering));
   if (inside && !is_host_id(inside->address)) inside->address = get_numbering().get_address(subscriber);
   return inside;
 }
 
 void NatState::update_flag_state(const Connection& before, const Connection& after) {
   if (const bool is_added = after.has_flag(Connection::kUnverified);
-      is_added != before.has_flag(Connection::kUnverified)) {
-    const int change = is_added ? 1 : -1;
-    subscribers.get_derived((is_added ? after : before).subscriber).unverified_count.add(change);
-    unverified_count_.fetch_add(change, std::memory_order_relaxed);
+      is_added != before.has_flag(Connection::kUnverified))
+    unverified_count_.fetch_add(is_added ? 1 : -1, std::memory_order_relaxed);
+  if (const bool is_added = is_verified(after); is_added != is_verified(before)) {
+    const Connection& connection = is_added ? after : before;
+    subscribers.get_derived(connection.subscriber).verified_count.add(connection.protocol, is_added ? 1 : -1);
   }
   const auto count_termination = [this](const Connection& connection, int change) {
     subscribers.get_derived(connection.subscriber).terminated_count.add(change);
@@ -132,12 +160,12 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
   if (after.has_flag(Connection::kTerminated)) count_termination(after, 1);
   if (has_permission(before) == has_permission(after)) return;
   if (has_permission(before)) {
-    mappings.remove_reference(get_permission_key(before.get_key(Side::kOutside)));
+    permissions.remove_reference(get_permission_key(before.get_key(Side::kOutside), before.get_filtering()));
     return;
   }
   const auto [address, port] = after.get_local_endpoint(Side::kInside);
-  mappings.add_reference(get_permission_key(after.get_key(Side::kOutside)),
-                         {is_host_id(address) ? address : Ipv4Address{}, port});
+  permissions.add_reference(get_permission_key(after.get_key(Side::kOutside), after.get_filtering()),
+                            {is_host_id(address) ? address : Ipv4Address{}, port});
 }
 
 void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
@@ -147,7 +175,7 @@ void NatState::link_connection(std::uint32_t slot, const Connection& connection)
   usage.connection_count.add();
   if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_add(1, std::memory_order_relaxed);
   if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
-    pool.link_port(usage, pool.find_block(*policy_, external), external.port);
+    pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
   update_flag_state({}, connection);
   if (!links.has_flow_keys) return;
   for (const Side side : {Side::kInside, Side::kOutside})
@@ -166,7 +194,7 @@ void NatState::unlink_connection(std::uint32_t slot, const Connection& connectio
   usage.connection_count.subtract();
   if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_sub(1, std::memory_order_relaxed);
   if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
-    pool.unlink_port(usage, pool.find_block(*policy_, external), external.port);
+    pool.unlink_port(usage, policy_->find_block(external), connection.protocol, external.port);
 }
 
 void NatState::complete_expiry_page(std::size_t page) {
@@ -210,7 +238,7 @@ bool NatState::may_need_details(std::uint32_t subscriber) const {
   return ((row.first_set.bits & (row.first_set.bits - 1)) == 0) | !row.has_second_set |
          (subscribers.get_derived(subscriber).port_count.get() == 0) |
          (pool.get_quarantined_group_count() != 0) |
-         (policy_->get_settings().max_connection_rate_per_subscriber != 0);
+         (policy_->find_class(subscriber).max_connection_rate != 0);
 }
 
 void NatState::add_second_set_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
@@ -234,6 +262,7 @@ void NatState::clear() {
   if (slots.get_end_slot() > 1) {
     flow_index.clear();
     mappings.clear();
+    permissions.clear();
   }
   slots.reset(1, 0);
   const std::lock_guard guard(policy_mutex_);
@@ -262,8 +291,8 @@ std::uint64_t NatState::compute_digest(bool covers_slots) const {
     row.first_set.batch_low_bits = 0;
     digest += hash_values(index, row, subscriber_details.load(index).row.rate_arrivals_us,
                           load_reservations(index).row.copy_without_batches(), usage.connection_count.get(),
-                          usage.unverified_count.get(), usage.port_count.get(), usage.block_count.get(),
-                          first_open_block);
+                          usage.count_unverified(), usage.port_count.get(),
+                          BlockTree(pool.blocks, usage).count_blocks(), first_open_block);
   }
   for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
     digest += hash_values(index, pool.addresses.load(index).row,

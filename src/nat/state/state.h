@@ -8,6 +8,7 @@
 #include "log/worker_gate.h"
 #include "nat/policy/policy_undo.h"
 #include "nat/policy/rule_compiler.h"
+#include "nat/policy/table_demand.h"
 #include "nat/pool/port_pool.h"
 #include "nat/pool/port_reservations.h"
 #include "nat/state/closed_mappings.h"
@@ -44,13 +45,16 @@ class NatState {
   // Each thread that changes the state has its own writer index below writer_count. Touches no memory.
   // `random` keys the hashes of the indexes.
   NatState(NatLayout nat_layout, std::size_t writer_count, const RandomSource& random = generate_random_word);
+  // Commits the memory that depends only on the layout.
   void prefault() const;
-  [[nodiscard]] std::size_t estimate_size_bytes(std::size_t address_count) const;
+  // Commits the rest of what `policy` needs. Any thread may call it, before or after install_policy().
+  void prefault_tables(const Policy& policy) const;
+  [[nodiscard]] std::size_t estimate_size_bytes(const TableDemand& demand) const;
   [[nodiscard]] std::size_t get_writer_count() const { return writer_count_; }
 
   // For writers and workers, which never run during install_policy(). There must be a policy.
   [[nodiscard]] const Policy& get_policy() const { return *policy_; }
-  // Likewise. The tables have room for all inside addresses of the layout, which may be more.
+  // Likewise. The tables never shrink, so after an undo they may have more slots.
   [[nodiscard]] const AddressRanges& get_numbering() const { return policy_->get_numbering(); }
   // For other threads. Null before the first policy batch.
   [[nodiscard]] std::shared_ptr<const Policy> share_policy() const;
@@ -58,6 +62,8 @@ class NatState {
   // sender may time out while they compile.
   [[nodiscard]] std::shared_ptr<const Policy> share_last_policy() const;
   void install_policy(std::shared_ptr<const Policy> policy);
+  // The part of that which gives the subscribers of `policy` their slots.
+  void extend_tables(const Policy& policy);
   // These two are for any thread.
   [[nodiscard]] std::uint32_t get_slot_numbering_id() const {
     const auto policy = share_policy();
@@ -110,10 +116,9 @@ class NatState {
   void update_flag_state(const Connection& before, const Connection& after);
   // For the sweeper that has the page: schedules the rows that this node has not changed as the primary.
   void complete_expiry_page(std::size_t page);
-  // The local address of inbound_key is in the pool.
-  [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key) const;
-  // The inside endpoint that a permission admits inbound_key to. The caller holds the lock of `subscriber`,
-  // who owns the key's port.
+  // The inside endpoint that a permission admits inbound_key to. A connection gives the permission of the
+  // filtering with which it opened, but none counts while the subscriber's class has none. The caller holds
+  // the lock of `subscriber`, who owns the key's port.
   [[nodiscard]] std::optional<Endpoint> find_permitted_endpoint(std::uint32_t subscriber,
                                                                 const packet::FlowKey& inbound_key) const;
 
@@ -153,6 +158,7 @@ class NatState {
   PortPool pool;
   FlowIndex flow_index;
   MappingTable mappings;
+  MappingTable permissions;  // Its memory is committed only for a policy that has any.
   SlotAllocator slots;
   ExpirySchedule expiries;  // By connection slot.
   PolicyUndo policy_undo;
@@ -160,7 +166,8 @@ class NatState {
   RuleCompiler rule_compiler;
 
  private:
-  [[nodiscard]] bool has_permission(const Connection& connection) const;
+  // The local address of inbound_key is in the pool.
+  [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key, Filtering filtering) const;
 
   std::size_t writer_count_;
   std::shared_ptr<const Policy> policy_;
@@ -179,7 +186,7 @@ inline MappingKey get_mapping_key(const Connection& connection) {
 inline std::uint32_t NatState::add_mapping_prefetches(const Connection& connection,
                                                       PrefetchList& list) const {
   mappings.add_prefetches(get_mapping_key(connection), list);
-  const std::uint32_t block = pool.find_block(*policy_, connection.get_local_endpoint(Side::kOutside));
+  const std::uint32_t block = policy_->find_block(connection.get_local_endpoint(Side::kOutside));
   if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
   return block;
 }

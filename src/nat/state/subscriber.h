@@ -3,11 +3,10 @@
 #pragma once
 
 #include "log/row_table.h"
+#include "nat/policy/block_layout.h"
 #include "nat/state/expiry_schedule.h"
 
 namespace ftnat::nat {
-
-constexpr std::uint32_t kNoIndex = UINT32_MAX;
 
 // An index in zero-filled memory, where zero means kNoIndex.
 class OptionalIndex {
@@ -17,6 +16,28 @@ class OptionalIndex {
 
  private:
   Relaxed<std::uint32_t> successor_;
+};
+
+// A count for each protocol, in one word. One thread at a time changes it, and the sum is below 2^21.
+class ProtocolCounts {
+ public:
+  [[nodiscard]] std::uint32_t get() const {
+    constexpr std::uint64_t kEveryField =
+        1 | std::uint64_t{1} << kBitCount | std::uint64_t{1} << 2 * kBitCount;
+    return word_.get() * kEveryField >> 2 * kBitCount & kMask;
+  }
+  [[nodiscard]] std::uint32_t get(packet::Protocol protocol) const {
+    return word_.get() >> to_quota_index(protocol) * kBitCount & kMask;
+  }
+  void add(packet::Protocol protocol, std::int64_t change) {
+    word_.add(static_cast<std::uint64_t>(change) << to_quota_index(protocol) * kBitCount);
+  }
+
+ private:
+  static constexpr unsigned kBitCount = 21;
+  static constexpr std::uint32_t kMask = (1U << kBitCount) - 1;
+
+  Relaxed<std::uint64_t> word_;
 };
 
 // One set of a subscriber's Reservations.
@@ -61,16 +82,22 @@ static_assert(sizeof(SubscriberDetailRow) == 48);
 struct SubscriberUsage {
   SpinLock lock;
   Relaxed<std::uint32_t> connection_count;
-  Relaxed<std::uint32_t> unverified_count;  // Those of its connections with Connection::kUnverified.
-  Relaxed<std::uint32_t> terminated_count;  // Those with Connection::kTerminated.
-  Relaxed<std::uint32_t> port_count;
-  Relaxed<std::uint32_t> block_count;
-  OptionalIndex root_block;        // Of its BlockTree.
-  std::uint32_t next_notice_tick;  // Rate-limits the events about its quota; decides nothing.
+  ProtocolCounts verified_count;            // Those of its connections without Connection::kUnverified.
+  ProtocolCounts port_count;                // Its bound ports.
+  Relaxed<std::uint32_t> terminated_count;  // Its connections with Connection::kTerminated.
+  OptionalIndex root_block;                 // Of its BlockTree.
+
+  [[nodiscard]] std::uint32_t count_unverified() const {
+    return connection_count.get() - verified_count.get();
+  }
+};
+
+struct SubscriberNotices {
+  std::uint32_t next_tick;  // Rate-limits the events about its quota, under its lock; decides nothing.
 };
 
 using SubscriberTable = log::RowTable<SubscriberRow, SubscriberUsage>;
-using SubscriberDetailTable = log::RowTable<SubscriberDetailRow>;
+using SubscriberDetailTable = log::RowTable<SubscriberDetailRow, SubscriberNotices>;
 
 // The tables of logged state, in the order that a snapshot scans them: those that need the most pre-images
 // first.

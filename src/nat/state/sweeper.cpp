@@ -143,7 +143,7 @@ bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs no
     }
     const Candidate& candidate = candidates[candidate_count++] = {
         due, connection.subscriber,
-        pool.find_block(state_.get_policy(), connection.get_local_endpoint(Side::kOutside)),
+        state_.get_policy().find_block(connection.get_local_endpoint(Side::kOutside)),
         static_cast<std::uint32_t>(state_.mappings.get_home(get_mapping_key(connection)))};
     list.add_write(state_.subscribers.locate(candidate.subscriber));
     list.add_write(pool.blocks.locate(candidate.block));
@@ -194,7 +194,7 @@ bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs no
 }
 
 Tick Sweeper::reclaim_connection(std::uint32_t slot, const Connection& connection, GroupTimeMs now) {
-  const Tick reclaim_tick = connection.get_reclaim_tick(state_.get_policy().get_timeouts());
+  const Tick reclaim_tick = connection.get_reclaim_tick(state_.get_policy().get_timeouts(connection));
   if (get_current_tick(now) < reclaim_tick) return reclaim_tick;
   if (!is_short_of_room(state_, connection)) return get_tick_after(now + kRoomCheckIntervalMs);
   record_credit_ -= 1;

@@ -6,8 +6,15 @@
 
 namespace ftnat::nat {
 
-// Fills in what the key of the first packet tells about `connection`.
-inline void set_first_key(Connection& connection, const packet::FlowKey& key, std::uint32_t subscriber) {
+// Fills in what the key of the first packet tells about `connection`. A new row also gets its subscriber's
+// class, which it keeps.
+inline void set_first_key(const Policy& policy, Connection& connection, const packet::FlowKey& key,
+                          std::uint32_t subscriber) {
+  if (connection.protocol == packet::Protocol::kNone) {
+    const ClassPolicy& subscriber_class = policy.find_class(subscriber);
+    connection.class_index = subscriber_class.index;
+    connection.filtering = static_cast<std::uint8_t>(subscriber_class.filtering);
+  }
   connection.remote_address = key.remote_address;
   connection.remote_port = key.remote_port;
   connection.protocol = key.protocol;
@@ -31,8 +38,8 @@ inline bool is_allowed_by_rule(const Policy& policy, std::uint32_t rule) {
 }
 
 // In connections a second. 0: no limit.
-inline std::uint32_t get_connection_rate_limit(const Policy& policy, std::uint32_t /*subscriber*/) {
-  return policy.get_settings().max_connection_rate_per_subscriber;
+inline std::uint32_t get_connection_rate_limit(const Policy& policy, std::uint32_t subscriber) {
+  return policy.find_class(subscriber).max_connection_rate;
 }
 
 // RFC 6888 REQ-5, by the generic cell rate algorithm with a burst of one second. Each direction has the
@@ -53,18 +60,25 @@ inline bool try_charge_arrival(RateArrivals& arrivals_us, Side opener, std::uint
 
 // Unverified connections count only against further inbound ones, so a flood leaves the subscriber its quota.
 inline bool is_within_connection_quota(const Policy& policy, const SubscriberUsage& usage,
-                                       const Connection& /*connection*/, Side opener) {
-  const std::uint32_t quota = policy.get_settings().max_connections_per_subscriber;
+                                       const Connection& connection, Side opener) {
+  const ClassPolicy& subscriber_class = policy.find_class(connection.subscriber);
+  if (usage.verified_count.get(connection.protocol) >=
+      subscriber_class.get_quota(connection.protocol).max_connections)
+    return false;
+  const std::uint32_t quota = subscriber_class.quota.max_connections;
   const std::uint32_t count = usage.connection_count.get();
-  const std::uint32_t unverified_count = usage.unverified_count.get();
+  const std::uint32_t unverified_count = usage.count_unverified();
   if (opener == Side::kOutside) return count < quota && unverified_count < kMaxConnectionsPerSubscriber / 2;
   return count - unverified_count < quota && count < std::min(2 * quota, kMaxConnectionsPerSubscriber);
 }
 
 // For a connection that needs a new mapping.
 inline bool is_within_port_quota(const Policy& policy, const SubscriberUsage& usage,
-                                 const Connection& /*connection*/) {
-  return usage.port_count.get() < policy.get_settings().max_ports_per_subscriber;
+                                 const Connection& connection) {
+  const ClassPolicy& subscriber_class = policy.find_class(connection.subscriber);
+  return usage.port_count.get() < subscriber_class.quota.max_ports &&
+         usage.port_count.get(connection.protocol) <
+             subscriber_class.get_quota(connection.protocol).max_ports;
 }
 
 // SlotPart::order of an insertion into the free `slot`, whose record is not in a batch before open_batch.

@@ -27,7 +27,7 @@ inline bool reads_only_its_row(const StateRecord& record, const Connection& befo
                                                                  std::uint8_t* output) {
   if (!before.has_key(input.key) || !reads_only_its_row(input, time_ms, before)) return 0;
   after = before;
-  if (after.advance(input, time_ms, policy.get_timeouts()) != packet::DropReason::kNone ||
+  if (after.advance(input, time_ms, policy.get_timeouts(before)) != packet::DropReason::kNone ||
       after.flags != before.flags)
     return 0;
   return encode_update_record(input, time_ms, slot, before, after, output);

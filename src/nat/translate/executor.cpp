@@ -28,7 +28,7 @@ Decision Executor::inspect_segment(const packet::FlowInput& input, GroupTimeMs n
   Decision decision = find(input.key, now);
   if (decision.drop_reason == packet::DropReason::kNone) {
     Connection copy = state_.find_connection(input.key).version.row;
-    decision.drop_reason = copy.advance(input, now, get_policy().get_timeouts());
+    decision.drop_reason = copy.advance(input, now, get_policy().get_timeouts(copy));
   } else if (input.key.side == Side::kInside) {
     decision.drop_reason = packet::DropReason::kTcpNoState;
   }
@@ -48,8 +48,8 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
     record.subscriber = located.subscriber;
     return process_locked(record, may_create, hairpin_peer);
   }
-  if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts())) {
-    if (version.row.needs_shorter_deadline(input, now, policy.get_timeouts())) {
+  if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts(version.row))) {
+    if (version.row.needs_shorter_deadline(input, now, policy.get_timeouts(version.row))) {
       record.input.is_hint = true;
       execute(record);
     }
@@ -78,11 +78,12 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
     if (mapping == nullptr) {
       if (!policy.is_external(external.address))
         return {.drop_reason = packet::DropReason::kInvalidDestination};
-      const bool has_permissions = state.layout.filtering != Filtering::kAddressAndPortDependent;
-      const std::uint32_t block = has_permissions ? state.pool.find_block(policy, external) : kNoIndex;
+      const std::uint32_t block =
+          policy.get_class_map().has_permissions() ? policy.find_block(external) : kNoIndex;
       const std::uint32_t owner = block == kNoIndex ? kNoIndex : state.pool.get_owner(block);
-      return {.drop_reason = owner == kNoIndex ? packet::DropReason::kUnsolicited : packet::DropReason::kNone,
-              .subscriber = owner};
+      if (owner == kNoIndex || policy.find_class(owner).filtering == Filtering::kAddressAndPortDependent)
+        return {.drop_reason = packet::DropReason::kUnsolicited, .subscriber = kNoIndex};
+      return {.subscriber = owner};
     }
     inside_address = mapping->inside.address;
   }
@@ -198,7 +199,7 @@ void Executor::report_refusal(Transaction& transaction, const StateRecord& recor
     if (record.time_ms < next_notice_ms_) return;
     next_notice_ms_ = record.time_ms + kSharedNoticeIntervalMs;
   } else {
-    std::uint32_t& next_tick = state_.subscribers.get_derived(record.subscriber).next_notice_tick;
+    std::uint32_t& next_tick = state_.subscriber_details.get_derived(record.subscriber).next_tick;
     if (get_current_tick(record.time_ms) < next_tick) return;
     next_tick = get_tick_after(record.time_ms + kSubscriberNoticeIntervalMs);
   }

@@ -30,7 +30,7 @@ std::optional<Endpoint> find_hairpin_peer(const NatState& state, const packet::F
       destination, predict_external_source(state, outbound_key), outbound_key.protocol, Side::kOutside);
   if (const auto [slot, version] = state.find_connection(inbound_key); slot != kNoSlot)
     return version.row.get_local_endpoint(Side::kInside);
-  const std::uint32_t block = state.pool.find_block(policy, destination);
+  const std::uint32_t block = policy.find_block(destination);
   const std::uint32_t owner = block == kNoIndex ? kNoIndex : state.pool.get_owner(block);
   if (owner == kNoIndex) return std::nullopt;
   const std::lock_guard guard(state.subscribers.get_derived(owner).lock);

@@ -89,11 +89,11 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
   if (usage.terminated_count.get() != 0 || state_.flow_index.find(prepared.flow_hash, has_key) != kNoSlot)
     return false;
   Connection& connection = opening.connection = {};
-  set_first_key(connection, input.key, prepared.subscriber);
-  connection.open(input, now_ms, policy.get_timeouts());
+  set_first_key(policy, connection, input.key, prepared.subscriber);
+  connection.open(input, now_ms, policy.get_timeouts(connection));
   opening.rule = find_firewall_rule(policy, connection, Side::kInside,
                                     {input.key.remote_address, input.key.remote_port});
-  if (!is_allowed_by_rule(policy, opening.rule) ||
+  if (policy.find_class(prepared.subscriber).is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
       !is_within_connection_quota(policy, usage, connection, Side::kInside))
     return false;
   opening.rate_arrival_us = 0;
@@ -133,7 +133,8 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms
   const Endpoint inside = opening.connection.get_local_endpoint(Side::kInside);
   if (set.bits == 0 ||
       set.get_batch(state_.subscribers.get_batch(prepared.subscriber)) > executor_.get_durable_batch() ||
-      !pool.is_active(address_index) || !is_first_set_ready(state_, prepared.subscriber, row, now_ms))
+      !policy.is_usable(address_index, policy.find_class(prepared.subscriber)) ||
+      !is_first_set_ready(state_, prepared.subscriber, row, now_ms))
     return false;
   if (usage.port_count.get() == 0 ? may_prefer_other_address(state_, inside.address, address_index)
                                   : !has_mapping_on_address(pool, usage, address_index))

@@ -28,7 +28,7 @@ LocalVerdict judge_without_connection(const NatState& state, const RouteRequest&
     // The lock covers the permissions of a block only while the subscriber owns it.
     if (locate_subscriber(state, key).subscriber == located.subscriber &&
         state.subscribers.get_batch(located.subscriber) <= readable_batch &&
-        !state.mappings.find(state.get_permission_key(key)))
+        !state.find_permitted_endpoint(located.subscriber, key))
       return refuse_unless_stale(packet::DropReason::kUnsolicited);
   }
   return {.subscriber = located.subscriber};
@@ -131,7 +131,7 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
   LocalVerdict verdict{.subscriber = connection.subscriber};
   if (version.batch > readable_batch || state.get_policy().is_external(connection.remote_address))
     return verdict;
-  const TimeoutTable& timeouts = state.get_policy().get_timeouts();
+  const TimeoutTable& timeouts = state.get_policy().get_timeouts(connection);
   if (connection.is_steady(input, now_ms, timeouts)) {
     verdict.kind = LocalVerdict::Kind::kDecided;
     verdict.needs_hint = !connection.is_steady_without_hint(input, now_ms, timeouts);

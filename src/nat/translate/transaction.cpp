@@ -81,7 +81,8 @@ ConnectionChange Transaction::plan_packet() {
   const Connection& before = changes_.old_connection;
   Connection& after = changes_.connection;
   const bool exists = find_own_connection();
-  if (record_.input.is_hint && !before.is_steady(record_.input, record_.time_ms, policy_.get_timeouts()))
+  if (record_.input.is_hint &&
+      !before.is_steady(record_.input, record_.time_ms, policy_.get_timeouts(before)))
     return ConnectionChange::kNone;
   if (before.has_flag(Connection::kWaitsForDisk)) {
     if (const BatchIndex batch = state_.connections.get_batch(changes_.slot); batch > durable_batch_) {
@@ -106,7 +107,7 @@ ConnectionChange Transaction::plan_packet() {
       drop_reason_ = packet::DropReason::kInboundLimit;
       return ConnectionChange::kNone;
     }
-    drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts());
+    drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts(after));
     if (drop_reason_ == packet::DropReason::kNone && before.is_reopened_by(record_.input))
       return plan_reopening();
     return after == before ? ConnectionChange::kNone : ConnectionChange::kUpdate;
@@ -126,7 +127,7 @@ packet::DropReason Transaction::judge_waiting_row() {
   const Side opener = row.has_flag(Connection::kHasOutbound) ? Side::kInside : Side::kOutside;
   if (opener == Side::kInside && policy_.is_exempt(row.remote_address) != row.has_flag(Connection::kExempt))
     return packet::DropReason::kInvalidDestination;
-  const packet::DropReason reason = check_firewall(opener);
+  const packet::DropReason reason = check_policy(opener);
   if (reason == packet::DropReason::kNone) rule_ = kNoIndex;  // The insertion has counted the hit.
   return reason;
 }
@@ -150,25 +151,25 @@ ConnectionChange Transaction::plan_reopening() {
 packet::DropReason Transaction::plan_opening() {
   Connection& after = changes_.connection;
   const packet::FlowInput& input = record_.input;
-  set_first_key(after, input.key, record_.subscriber);
+  set_first_key(policy_, after, input.key, record_.subscriber);
   const packet::DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
   if (reason != packet::DropReason::kNone) return reason;
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
     return packet::DropReason::kTcpNoState;
   if (would_keep_address_from_draining()) return packet::DropReason::kAddressDraining;
   if (is_mapping_closed()) return packet::DropReason::kMappingRemoved;
-  after.open(input, record_.time_ms, policy_.get_timeouts());
+  after.open(input, record_.time_ms, policy_.get_timeouts(after));
   return judge_first_packet();
 }
 
-// Terminated rows keep their mapping until they are removed. On a removed address it gets no new connection
+// Terminated rows keep their mapping until they are removed. If it is draining, it gets no new connection
 // meanwhile, so that it ends with those rows.
 bool Transaction::would_keep_address_from_draining() const {
   if (usage_.terminated_count.get() == 0 || changes_.connection.has_flag(Connection::kExempt)) return false;
   const MappingKey key = get_mapping_key(changes_.connection);
   const auto external = state_.mappings.find(key);
   return external && state_.mappings.count_terminated(key) != 0 &&
-         !state_.pool.is_active(policy_.find_address_index(external->address).value_or(kNoIndex));
+         policy_.is_draining_mapping(changes_.connection, external->address);
 }
 
 bool Transaction::is_mapping_closed() const {
@@ -181,7 +182,7 @@ bool Transaction::takes_closed_block() const {
 
 packet::DropReason Transaction::judge_first_packet() {
   if (mode_ == CreationMode::kRefused) return packet::DropReason::kOverload;
-  const packet::DropReason reason = check_firewall(record_.input.key.side);
+  const packet::DropReason reason = check_policy(record_.input.key.side);
   return reason != packet::DropReason::kNone ? reason : charge_connection_rate();
 }
 
@@ -212,7 +213,7 @@ packet::DropReason Transaction::admit_inbound() {
     after.set_local_endpoint(Side::kInside, mapping->inside);
   } else {
     // The subscriber was found without its lock, so the block may have changed hands since.
-    const std::uint32_t block = state_.pool.find_block(policy_, get_local_endpoint(key));
+    const std::uint32_t block = policy_.find_block(get_local_endpoint(key));
     if (block == kNoIndex || state_.pool.get_owner(block) != record_.subscriber)
       return packet::DropReason::kUnsolicited;
     const auto inside = state_.find_permitted_endpoint(record_.subscriber, key);  // RFC 4787 REQ-8.
@@ -225,8 +226,10 @@ packet::DropReason Transaction::admit_inbound() {
                                                          : packet::DropReason::kNone;
 }
 
-packet::DropReason Transaction::check_firewall(Side side) {
+packet::DropReason Transaction::check_policy(Side side) {
   const Connection& after = changes_.connection;
+  if (policy_.find_class(record_.subscriber).is_removed())
+    return side == Side::kInside ? packet::DropReason::kSourceNotInside : packet::DropReason::kUnsolicited;
   // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
   if (mode_ == CreationMode::kReplay && policy_.is_external(after.remote_address))
     return packet::DropReason::kNone;
@@ -259,7 +262,7 @@ bool Transaction::is_within_inbound_limit() const {
   const std::uint64_t own_weight = changes_.old_connection.has_flag(Connection::kUnverified) ? 3
                                    : has_row                                                 ? 1
                                                                                              : 0;
-  return used_count + state_.get_unverified_count() + usage_.unverified_count.get() <
+  return used_count + state_.get_unverified_count() + usage_.count_unverified() <
          policy_.get_max_connections() + own_weight;
 }
 
@@ -337,10 +340,9 @@ ConnectionChange Transaction::plan_termination() {
     return ConnectionChange::kNone;
   if (changes_.old_connection.is_live(record_.time_ms)) {
     changes_.connection.deadline_ms = record_.time_ms.get_value();
-  } else if (const auto index =
-                 policy_.find_address_index(changes_.connection.get_local_endpoint(Side::kOutside).address);
-             !index || state_.pool.is_active(*index)) {
-    return ConnectionChange::kNone;  // Only on a removed address must an expired row not be revived.
+  } else if (!policy_.is_draining_mapping(changes_.connection,
+                                          changes_.connection.get_local_endpoint(Side::kOutside).address)) {
+    return ConnectionChange::kNone;  // Only with a draining mapping must an expired row not be revived.
   }
   changes_.connection.flags |= Connection::kTerminated;
   return ConnectionChange::kUpdate;

@@ -30,7 +30,8 @@ class Transaction {
   // into a kTermination. hairpin_peer is for a packet that is a leg of a hairpin (hairpin.h).
   bool plan(CreationMode mode, std::optional<Endpoint> hairpin_peer = {});
   Bytes encode_record(StateRecordBuffer& buffer) const {
-    return encode_state_record(record_, changes_, state_.layout.port_block_size, buffer);
+    return encode_state_record(
+        record_, changes_, state_.pool.get_group_block_size(changes_.old_subscriber.first_set.group), buffer);
   }
   void apply(BatchIndex batch);
 
@@ -60,7 +61,8 @@ class Transaction {
   packet::DropReason judge_first_packet();
   packet::DropReason judge_waiting_row();
   [[nodiscard]] bool is_within_inbound_limit() const;
-  packet::DropReason check_firewall(Side side);  // `side` sent the first packet.
+  // The firewall, and whether the subscriber is still one. `side` sent the first packet.
+  packet::DropReason check_policy(Side side);
   packet::DropReason charge_connection_rate();
   packet::DropReason plan_insertion();
   packet::DropReason plan_slot();

@@ -1,6 +1,7 @@
 #include "recovery/migration/conversion.h"
 
 #include "recovery/migration/version2_tcp.h"
+#include "recovery/migration/version4_rows.h"
 
 namespace ftnat::recovery {
 namespace {
@@ -116,7 +117,8 @@ void convert_rows(const version1::Rows& rows, nat::NatState& state) {
                                 batch);
       state.subscriber_details.restore(index, {.rate_arrivals_us = {row.rate_arrival_us, 0}}, batch);
     }
-    for (const auto& row : subscriber.connections) state.connections.restore(slot++, convert(row), batch);
+    for (const auto& row : subscriber.connections)
+      state.connections.restore(slot++, version4::add_filtering(state, convert(row)), batch);
   }
   state.slots.extend_to(slot);
   for (std::uint32_t index = 0; index < rows.address_sequences.size(); ++index)

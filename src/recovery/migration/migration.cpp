@@ -215,7 +215,7 @@ class Version1Migration {
 
  private:
   [[nodiscard]] version1::Layout get_old_layout() const {
-    return {layout_.inside_prefixes, layout_.port_block_size};
+    return {layout_.unlogged_settings->inside_prefixes, layout_.unlogged_settings->port_block_size};
   }
 
   // The newest full snapshot and its consecutive increments.
@@ -333,6 +333,7 @@ bool has_older_format(FileSystem& files) {
 
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                              const MigrationOptions& options) {
+  FTNAT_ASSERT(layout.unlogged_settings);
   const std::uint16_t clean_stop_version = has_clean_stop(files) ? read_version(files, kCleanStopName) : 0;
   std::vector<VersionedFile> state_files = list_versioned_files(files);
   std::vector<std::string> old_names;

@@ -36,6 +36,7 @@ void check_format_versions(FileSystem& files);
 // Whether migrate_state_directory() has a file to convert or to remove.
 bool has_older_format(FileSystem& files);
 
+// `layout` has unlogged_settings.
 // Corrupt files are skipped, as DiskStore::load() skips them. Throws InputError, with nothing changed, if a
 // file is of a later version or the state does not fit `layout`; and std::system_error if a write fails.
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,

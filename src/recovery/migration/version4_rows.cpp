@@ -56,6 +56,9 @@ bool restore_rows(nat::NatState& state, Bytes payload, BatchIndex batch) {
       is_valid = slot < end_slot;
       if (is_valid && table_index <= nat::kSubscriberDetailTable) {
         restore_subscriber_part(state, table_index == nat::kSubscriberTable, slot, row.data(), batch);
+      } else if (is_valid && table_index == nat::kConnectionTable) {
+        state.connections.restore(slot, add_filtering(state, load_unaligned<nat::Connection>(row.data())),
+                                  batch);
       } else if (is_valid) {
         table.restore(slot, load_unaligned<typename Table::RowType>(row.data()), batch);
       }

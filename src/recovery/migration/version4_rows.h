@@ -12,4 +12,11 @@ constexpr std::uint16_t kVersion = 4;
 // Threads may work on different chunks at the same time.
 bool restore_rows(nat::NatState& state, Bytes payload, BatchIndex batch);
 
+// Those versions have one filtering for all connections, and store it in none.
+inline nat::Connection add_filtering(const nat::NatState& state, nat::Connection row) {
+  if (row.protocol != packet::Protocol::kNone)
+    row.filtering = static_cast<std::uint8_t>(state.get_policy().get_settings().filtering);
+  return row;
+}
+
 }  // namespace ftnat::recovery::version4

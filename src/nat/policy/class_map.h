@@ -1,0 +1,80 @@
+// From a subscriber's index to the rules of its class.
+//
+// A class has an index, which its connections store. The keys of [nat] are class 0. A class keeps its index
+// while the settings have its name. After that, the index means class 0 until no connection has it.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "nat/policy/address_ranges.h"
+
+namespace ftnat::nat {
+
+// Pool 0 is the default one, and pool i + 1 is NatSettings::pools[i].
+using PoolIndex = std::uint16_t;
+constexpr PoolIndex kNoPool = UINT16_MAX;
+
+// What admits a subscriber's new connections.
+struct ClassPolicy {
+  std::uint8_t index = 0;
+  Filtering filtering = Filtering::kAddressAndPortDependent;
+  PoolIndex pool = kNoPool;  // kNoPool: a reload has removed the subscriber, so it opens no connection.
+  Quota quota;
+  std::uint32_t max_connection_rate = 0;  // Each second. 0: no limit.
+  ProtocolQuotas protocol_quotas;         // None is 0, or above `quota`.
+
+  [[nodiscard]] bool is_removed() const { return pool == kNoPool; }
+  [[nodiscard]] const Quota& get_quota(packet::Protocol protocol) const {
+    return protocol_quotas[to_quota_index(protocol)];
+  }
+};
+
+// What ProtocolQuotas with zeros mean under the quota `total`.
+ProtocolQuotas resolve_protocol_quotas(ProtocolQuotas quotas, Quota total);
+
+// The addresses whose longest prefix is of one class.
+struct ClassInterval {
+  std::uint32_t first_address = 0;  // It ends where the next one starts.
+  std::uint32_t class_number = 0;   // 0: the default class. Otherwise 1 + an index in NatSettings::classes.
+};
+
+// Sorted, from address 0.
+std::vector<ClassInterval> list_class_intervals(const NatSettings& settings);
+
+class ClassMap {
+ public:
+  // class_names is PolicyData::class_names. Throws InputError if it lacks a class, or a class's pool is
+  // unknown.
+  ClassMap(const NatSettings& settings, std::span<const std::string> class_names,
+           std::span<const PoolRange> subscriber_ranges);
+
+  [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(std::uint32_t subscriber) const {
+    if (subscriber >= last_range_.first_subscriber) [[likely]]
+      return last_class_;
+    const Range* first = earlier_ranges_.data();
+    for (std::size_t count = earlier_ranges_.size(); count > 1; count -= count / 2)
+      first += first[count / 2].first_subscriber <= subscriber ? count / 2 : 0;
+    return classes_[first->class_number];
+  }
+  // Those of the settings, by ClassInterval::class_number, and then that of removed subscribers.
+  [[nodiscard]] const std::vector<ClassPolicy>& get_classes() const { return classes_; }
+  // Whether the filtering of any class admits packets that belong to no connection.
+  [[nodiscard]] bool has_permissions() const { return has_permissions_; }
+
+ private:
+  struct Range {
+    std::uint32_t first_subscriber = 0;
+    std::uint32_t class_number = 0;
+  };
+
+  void append_range(Range range);
+
+  Range last_range_;
+  ClassPolicy last_class_;
+  bool has_permissions_;
+  std::vector<Range> earlier_ranges_;
+  std::vector<ClassPolicy> classes_;
+};
+
+}  // namespace ftnat::nat
