@@ -23,6 +23,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.shard $labels.job }} is not protected, so one more failure may stop it or lose data. See ftnat status."
+      - alert: FtnatRecovered
+        expr: time() - max by (job, shard) (ftnat_last_recovery_timestamp_seconds) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.shard $labels.job }} lost its quorum and has recovered. Its last changes may be lost."
+      - alert: FtnatRecoveringRepeatedly
+        expr: >-
+          max by (job, shard) (ftnat_consecutive_automatic_recoveries) > 2
+          and time() - max by (job, shard) (ftnat_last_recovery_timestamp_seconds) < 900
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ or $labels.shard $labels.job }} keeps losing its quorum, and waits longer before each recovery."
       - alert: FtnatNodeLate
         expr: quantile_over_time(0.5, ftnat_health[5m]) < 3 and ftnat_forwarding == 1
         for: 5m

@@ -8,6 +8,7 @@
 #include "audit/wall_time.h"
 #include "base/address_set.h"
 #include "base/errors.h"
+#include "group/automatic_recovery.h"
 #include "base/files.h"
 #include "base/logging.h"
 #include "config/host_check.h"
@@ -124,7 +125,29 @@ nlohmann::json AdminCommands::switch_over(const nlohmann::json& request) {
   return wait_for_new_primary(status.epoch);
 }
 
-nlohmann::json AdminCommands::recover_group(const nlohmann::json& request) {
+// An operator or a script that comes after the automatic recovery has the result that it asks for.
+nlohmann::json AdminCommands::recover_group(const nlohmann::json& request) try {
+  return run_recovery(request);
+} catch (const std::runtime_error&) {
+  const group::MemberStatus status = node_.get_member_status();
+  const log::History& history = status.history;
+  const bool is_recent =
+      get_wall_time_ms() - history.recovery_time_ms < group::AutomaticRecovery::kRepetitionWindowMs;
+  if (!request.value("source", "").empty() || !status.has_quorum || history.automatic_count == 0 || !is_recent)
+    throw;
+  nlohmann::json absent_nodes = nlohmann::json::array();
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    if ((history.compared_mask >> node & 1) == 0) absent_nodes.push_back(node_.get_config().nodes[node].name);
+  }
+  const LogPosition origin = history.recoveries[0].origin;
+  return {{"primary", node_.get_config().nodes[status.primary].name},
+          {"epoch", status.epoch},
+          {"absent_nodes", absent_nodes},
+          {"resumed_from", {{"epoch", origin.epoch}, {"batch", origin.batch}}},
+          {"is_automatic", true}};
+}
+
+nlohmann::json AdminCommands::run_recovery(const nlohmann::json& request) {
   const WallTimeMs wall_time_ms = node_.get_last_wall_time_ms();
   const std::string name = request.value("source", "");
   const group::MemberStatus before =

@@ -94,6 +94,7 @@ class AdminCommands {
   nlohmann::json show_synced_policy();
   nlohmann::json switch_over(const nlohmann::json& request);
   nlohmann::json recover_group(const nlohmann::json& request);
+  nlohmann::json run_recovery(const nlohmann::json& request);
   // Waits until the node knows a primary of an epoch after old_epoch, and names it.
   nlohmann::json wait_for_new_primary(Epoch old_epoch);
   // This node's release, format levels and capacity.

@@ -132,6 +132,8 @@ metrics::NodeStatus AdminCommands::get_status() {
   status.is_network_unreachable = node_.get_port().is_network_unreachable();
   status.config_mismatch = config_monitor_.get_mismatch();
   add_telemetry_status(statistics, status);
+  if (const log::History& history = member.history; history.recovery_count != 0)
+    status.recovery = {history.recovery_time_ms, history.recovery_count, history.automatic_count};
   if (member.has_primary() && !is_isolated) {
     const std::scoped_lock lock(nodes_mutex_);
     const config::NodeConfig& primary = nodes_[member.primary];

@@ -37,7 +37,8 @@ void recover_group(const RecoverOptions& options) {
   const nlohmann::json reply =
       request_recovery(find_newest_node(query_nodes(options)).node.admin_socket, options.source_name);
   if (options.is_json) return print_json(reply);
-  fmt::print("Recovered: node {} is the primary of epoch {}\n", format_cell(reply["primary"]),
+  fmt::print("Recovered{}: node {} is the primary of epoch {}\n",
+             reply.contains("is_automatic") ? " automatically" : "", format_cell(reply["primary"]),
              format_cell(reply["epoch"]));
   if (!reply.contains("resumed_from")) {
     return fmt::print(

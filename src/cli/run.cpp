@@ -25,6 +25,7 @@ const CommandRegistration kRunCommand([](CLI::App& app) {
                     "Start a new group if all three nodes are empty");
   command->add_option("--agent-socket", arguments->options.agent_socket)->group("");  // Hidden.
   command->add_option("--format-level", arguments->options.initial_format_level)->group("");
+  command->add_flag("--successor", arguments->options.is_successor)->group("");
   nat::SettingsVersion& version = arguments->options.foreign_addresses.version;
   command->add_option("--file-version", version.file_version)->group("");
   command->add_option("--granted-address-count", version.granted_address_count)->group("");

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "admin/admin_client.h"
+#include "audit/wall_time.h"
 #include "base/clock.h"
 #include "base/clock_error.h"
 #include "base/threads.h"
@@ -149,6 +150,10 @@ void print_usage(const NodeStatus& status, const std::optional<Rates>& rates) {
                rates->received_packets, rates->emitted_packets, rates->created_connections, rates->log_bytes);
   }
   fmt::print("Table        {} of {} entries\n", status.table_entries, status.table_capacity);
+  if (const auto& recovery = status.recovery) {
+    fmt::print("Recovered    {}, {}\n", audit::format_wall_time(recovery->time_ms),
+               recovery->automatic_count == 0 ? "by `ftnat recover`" : "automatically");
+  }
   if (status.pool) {
     print_pool(*status.pool);
   } else {

@@ -40,6 +40,7 @@ struct ReplicationConfig {
   // no connection. Off because a connection's first packet then waits for the disk, and a slow disk delays or
   // drops it. Turn it on if the nodes share a power supply and have fast disks (journal/power-loss.md).
   bool wait_for_disk = false;
+  bool automatic_recovery = true;
   std::filesystem::path key_file;  // The shared key of the peers and the tunnel.
 };
 

@@ -27,6 +27,7 @@ void bind_replication(TomlTable& table, ReplicationConfig& replication) {
   table.bind_integer("disk_snapshot_interval_s", replication.disk_snapshot_interval_s, 1, 86'400);
   table.bind_integer("disk_sync_interval_ms", replication.disk_sync_interval_ms, 0, 1000);
   table.bind_bool("wait_for_disk", replication.wait_for_disk);
+  table.bind_bool("automatic_recovery", replication.automatic_recovery);
   table.bind_path("key_file", replication.key_file);
 }
 

@@ -15,6 +15,8 @@ namespace ftnat::group {
 
 constexpr MonotonicNs kNeverNs = std::numeric_limits<MonotonicNs>::max();
 
+enum class RecoveryKind : std::uint8_t { kRequested, kAutomaticOfThree, kAutomaticOfTwo };
+
 struct GroupContext {
   MemberOptions options;
   PeerNetwork& network;
@@ -52,6 +54,7 @@ struct GroupContext {
   MonotonicNs min_seal_interval_ns = 0;  // See Member::step().
   BatchIndex committed_batch = 0;
   std::uint64_t last_id = options.nonce;
+  RecoveryKind recovery_kind = RecoveryKind::kRequested;  // Of the last one in which this node took part.
 
   // Of the log. It changes only with a fetch, or when this node starts a group or a recovery.
   log::History history = options.history;

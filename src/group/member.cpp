@@ -89,6 +89,7 @@ void Member::Protocol::advance_control() {
   if (membership_.is_leaving()) context_.condition.fault = "it is moving to another machine";
   if (stop_request_ns_ != kNeverNs) context_.condition.fault = "it is stopping";
   detector_.update_suspicions();
+  advance_automatic_recovery();
   const bool is_in_recovery = is_recovering();
   membership_.advance_admission(is_in_recovery);
   if (primary_) advance_primary(*primary_, is_in_recovery);
@@ -104,6 +105,7 @@ void Member::Protocol::advance_control() {
     return membership_.get_heartbeat(peer).has_flag(Heartbeat::kWaitsForDisk);
   }));
   advance_operation();
+  membership_.update_run_record();
   if (context_.options.is_replicated) send_heartbeats();
   send_steering_heartbeat();
 }
@@ -206,9 +208,8 @@ void Member::Protocol::advance_drain() {
            membership_.get_heartbeat(peer).has_flag(Heartbeat::kIsDraining);
   });
   // With a primary, a frame that waits for slow disks may still leave until its hold limit.
-  const bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
   const MonotonicNs timeout_ns =
-      std::max(kDrainTimeoutNs, has_primary ? context_.options.limits.hold_limit_ns : 0);
+      std::max(kDrainTimeoutNs, has_primary() ? context_.options.limits.hold_limit_ns : 0);
   const bool has_drained = (!is_draining_ && !has_draining_peer && !awaits_last_primary()) ||
                            context_.check_deadline(stop_request_ns_ + timeout_ns);
   // A peer that has only just failed must count as down when the witness is chosen.
@@ -280,6 +281,7 @@ void Member::Protocol::advance_replica(bool is_recovering) {
       if (restart_witness_) state->witness_mask = std::uint64_t{1} << *restart_witness_;
       clean_stop_state_ = state;
     }
+    if (clean_stop_state_) membership_.record_clean_stop(*clean_stop_state_);
     membership_.set_admission_state(AdmissionState::kStopped);
     receiver_.follow_primary(std::nullopt);
     return;
@@ -337,8 +339,25 @@ bool Member::Protocol::requests_recovery() const {
          (context_.options.bootstrap && !membership_.has_seen_log() && is_group_empty());
 }
 
-bool Member::Protocol::is_recovering() const {
+bool Member::Protocol::is_recovery_requested() const {
   return requests_recovery() || find_recovering_peer(/*includes_relays=*/true);
+}
+
+bool Member::Protocol::is_recovering() const {
+  return is_recovery_requested() || automatic_recovery_.is_agreed();
+}
+
+void Member::Protocol::advance_automatic_recovery() {
+  const bool stays_in_group = stop_request_ns_ == kNeverNs && !membership_.is_leaving() &&
+                              !membership_.is_superseded() && !must_load_disk_;
+  automatic_recovery_.advance(stays_in_group && !has_primary());
+  if (is_recovery_requested()) {
+    context_.recovery_kind = RecoveryKind::kRequested;
+  } else if (const std::uint32_t proposal = automatic_recovery_.get_proposal(); proposal != 0) {
+    context_.recovery_kind = proposal == Heartbeat::kProposesRecoveryOfTwo
+                                 ? RecoveryKind::kAutomaticOfTwo
+                                 : RecoveryKind::kAutomaticOfThree;
+  }
 }
 
 std::optional<NodeIndex> Member::Protocol::find_recovering_peer(bool includes_relays) const {
@@ -400,6 +419,7 @@ void Member::Protocol::send_heartbeats() {
                         .routed_address_count = context_.condition.path.routed_address_count,
                         .path_report = context_.condition.path.report};
     if (context_.options.waits_for_disk) heartbeat.state_flags |= Heartbeat::kWaitsForDisk;
+    heartbeat.state_flags |= automatic_recovery_.get_proposal();
     membership_.fill_heartbeat(peer, heartbeat);
     if (primary_) {
       primary_->fill_heartbeat(peer, heartbeat);
@@ -450,7 +470,7 @@ void Member::Protocol::send_heartbeat(NodeIndex peer, const Heartbeat& heartbeat
       !is_admitted(own.admission_state) || other.admission_state < AdmissionState::kJoining ||
       own.election_state == ElectionState::kIdle || own.election_state == ElectionState::kPreVoting ||
       own.history_id != other.history_id || own.session_state == SessionState::kNeedsSnapshot ||
-      is_recovering() || membership_.is_loading(peer);
+      automatic_recovery_.get_proposal() != 0 || is_recovering() || membership_.is_loading(peer);
   if (!needs_summary) return context_.network.send_datagram(peer, get_object_bytes(heartbeat));
   StateSummary summary = context_.get_state_summary();
   summary.fence_epoch = context_.host.get_fence_epoch();

@@ -6,7 +6,8 @@
 //     primary, refuses batches and candidates of every lower epoch.
 //   - Read lease: the time for which a node may emit packets. See group/read_lease.h.
 //   - Incarnation: one run of a node's process. See group/membership.h.
-//   - Recovery: an election that the operator forces after the quorum is lost. It may lose committed batches.
+//   - Recovery: an election that is forced after the quorum is lost, by the operator or by the rules of
+//     group/automatic_recovery.h. It may lose committed batches.
 //   - Link: the network path between two nodes. The link thread is the one that serves a node's links.
 //
 // The link thread makes every call:

@@ -7,25 +7,20 @@
 #include <string>
 
 #include "base/forwarding.h"
+#include "group/run_record.h"
 #include "group/state_summary.h"
 
 namespace ftnat::group {
-
-// One run of a node's process. A later run has a greater number.
-struct Incarnation {
-  std::uint64_t number = 0;
-  std::uint64_t nonce = 0;
-  bool operator==(const Incarnation&) const = default;
-};
-using Incarnations = std::array<Incarnation, kGroupSize>;
 
 // Trivially copyable and without padding: the host stores its bytes with a version and a checksum.
 struct CleanStopState {
   Epoch adopted_epoch = 0;
   LogPosition position;
   Incarnations incarnations;
-  std::uint64_t witness_mask = 0;  // The bit of the one peer whose answer admits the next run, or 0.
-  Epoch recovery_epoch = 0;        // See Membership::is_recovery().
+  // The bit of the one peer whose answer admits the next run. With the bits of both, either does if the
+  // RunRecord names this stop. With none, the next run needs both.
+  std::uint64_t witness_mask = 0;
+  Epoch recovery_epoch = 0;  // See Membership::is_recovery().
   // The bit of the node that stopped. A file from before format version 4 has all three bits instead.
   std::uint64_t node_mask = 0;
 };
@@ -41,8 +36,11 @@ struct MemberOptions {
   bool bootstrap = false;     // Starts a new group if all three nodes are empty.
   bool has_gateway = false;   // The fence's epoch is then known once the traffic path has no fault.
   std::uint64_t nonce = 0;    // Random, and different at every start.
+  bool recovers_automatically = false;  // See group/automatic_recovery.h.
+  bool is_successor = false;            // In a planned move, so the earlier incarnation may still be a voter.
+  RunRecord* run_record = nullptr;      // May be null. It outlives the Member, which reads and rewrites it.
   // Present if the last run stopped cleanly. Ignored unless the loaded log ends at its position. Without it,
-  // a loaded state (any log position but 0, 0) is used only by request_recover().
+  // a loaded state (any log position but 0, 0) is used only by a recovery.
   std::optional<CleanStopState> clean_stop;
   // These three are of the loaded state.
   log::History history;

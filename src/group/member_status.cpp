@@ -55,7 +55,7 @@ std::optional<std::string> Member::Protocol::request_switchover(std::optional<No
 
 std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeIndex> source) {
   if (!context_.options.is_replicated) return "replication is disabled";
-  bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
+  bool is_primary_known = has_primary();
   Epoch max_log_epoch = receiver_.get_vote_position().epoch;
   bool has_state = receiver_.is_ready() && receiver_.get_vote_position() != LogPosition();
   bool reaches_peer = false;
@@ -64,11 +64,11 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     reaches_peer = true;
     max_log_epoch = std::max(max_log_epoch, heartbeat.position.epoch);
-    has_primary |= heartbeat.has_flag(Heartbeat::kReachesPrimary) ||
+    is_primary_known |= heartbeat.has_flag(Heartbeat::kReachesPrimary) ||
                    (heartbeat.state.is_serving && peer == receiver_.get_primary());
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
-  if (has_primary) return kNothingToRecover;
+  if (is_primary_known) return kNothingToRecover;
   const RecoverySources sources =
       find_recovery_sources(context_, membership_, receiver_, source.value_or(kNoNode));
   if (!sources.refusal.empty()) return sources.refusal;
@@ -133,8 +133,7 @@ void Member::Protocol::finish_operation(bool has_succeeded, const std::string& e
 
 void Member::Protocol::advance_recovery(bool is_overdue) {
   record_participants();
-  const bool has_primary = primary_ ? primary_->has_quorum() : reaches_primary();
-  const Epoch epoch = has_primary ? membership_.get_adopted_epoch() : find_unreachable_primary_epoch();
+  const Epoch epoch = has_primary() ? membership_.get_adopted_epoch() : find_unreachable_primary_epoch();
   if (epoch != 0) {
     operation_.epoch = epoch;
     operation_.primary = get_epoch_owner(epoch);
@@ -217,6 +216,8 @@ MemberStatus Member::Protocol::get_status() const {
                       .committed_batch = context_.committed_batch,
                       .election_timeout_ns = context_.election_timeout_ns,
                       .operation = operation_,
+                      .has_quorum = has_primary(),
+                      .history = context_.history,
                       .must_load_disk = must_load_disk_,
                       .must_stop_cleanly = restart_witness_.has_value()};
   static_cast<RoleStatus&>(status) = {.role = get_role(),
@@ -329,6 +330,8 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
       membership_.has_recent_echo(context_.peers[0]) + membership_.has_recent_echo(context_.peers[1]) > 0) {
     reasons.emplace_back("if two nodes have lost their memory, run `ftnat recover`");
   }
+  if (std::string reason = automatic_recovery_.explain_wait(); !reason.empty())
+    reasons.push_back(std::move(reason));
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
@@ -407,6 +410,8 @@ std::string Member::Protocol::explain_waiting() const {
         "fewer than two reachable nodes can prove that they have every committed record; if that lasts, run "
         "`ftnat recover` to resume from the newest state");
   }
+  if (std::string reason = automatic_recovery_.explain_wait(); !reason.empty())
+    reasons.push_back(std::move(reason));
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 

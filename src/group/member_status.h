@@ -7,11 +7,12 @@
 #include <string_view>
 
 #include "base/forwarding.h"
+#include "log/history.h"
 
 namespace ftnat::group {
 
 enum class Role : std::uint8_t {
-  kWaiting,     // Has no primary: waits for its peers, a bootstrap or `ftnat recover`.
+  kWaiting,     // Has no primary: waits for its peers, a bootstrap or a recovery.
   kJoining,     // Catches up from a primary.
   kReplica,     // Stores the primary's log.
   kCandidate,   // Asks for a vote.
@@ -73,6 +74,8 @@ struct MemberStatus : RoleStatus {
   MonotonicNs election_timeout_ns = 0;
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   OperationStatus operation;
+  bool has_quorum = false;  // This node is or follows a primary with one.
+  log::History history;  // Of the log. Its last recovery may not be committed yet.
   // An election needs the state that a fetch has left only on this node's disk. The host must start the node
   // again: after a clean stop if must_stop_cleanly, and for a recovery as after a crash. The peers wait for
   // that.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 namespace ftnat::group {
 namespace {
 
@@ -27,6 +29,7 @@ bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
 
 Membership::Membership(GroupContext& context) : context_(context), clean_disk_(context.options.clean_stop) {
   incarnations_[context_.self].nonce = context_.create_id();
+  if (context_.options.run_record != nullptr) read_run_record(*context_.options.run_record);
   // Another node's clean stop says nothing of this node's votes and acknowledgements.
   if (!clean_disk_ || clean_disk_->position != context_.log.get_position() ||
       (clean_disk_->node_mask >> context_.self & 1) == 0) {
@@ -39,6 +42,50 @@ Membership::Membership(GroupContext& context) : context_(context), clean_disk_(c
   if (clean_disk_->position.epoch >= clean_disk_->recovery_epoch)
     lone_stop_epoch_ = clean_disk_->adopted_epoch;
   forget_clean_disk();
+}
+
+void Membership::read_run_record(RunRecord& record) {
+  const std::uint64_t nonce = std::exchange(record.clean_stop_nonce, 0);
+  is_clean_disk_unused_ = clean_disk_ && nonce != 0 && nonce == clean_disk_->incarnations[context_.self].nonce;
+  recorded_incarnations_ = record.incarnations;
+  // An epoch whose first batch was not synced yet then explains the fence's, and does not suggest stale disks.
+  if (!clean_disk_ && record.group_id == context_.history.group_id && context_.get_state_summary().is_intact())
+    adopt_epoch(record.adopted_epoch);
+}
+
+void Membership::update_run_record() {
+  RunRecord* const record = context_.options.run_record;
+  if (record == nullptr || !is_admitted(admission_state_)) return;
+  record->incarnations = incarnations_;
+  recorded_incarnations_ = {};
+  if (const BatchIndex batch = context_.host.get_synced_batch(); batch != 0 && context_.state_flags == 0) {
+    log::History history = context_.history;
+    history.remove_recoveries_after(batch, {});
+    record->group_id = history.group_id;
+    record->recovery_count = history.recovery_count;
+    record->synced_batch = batch;
+  }
+  if (record->group_id == context_.history.group_id) record->adopted_epoch = adopted_epoch_;
+}
+
+// A stop that only saves the loaded clean stop again proves no more than the start did.
+void Membership::record_clean_stop(const CleanStopState& state) {
+  if (context_.options.run_record != nullptr && (!clean_disk_ || is_clean_disk_unused_))
+    context_.options.run_record->clean_stop_nonce = state.incarnations[context_.self].nonce;
+}
+
+bool Membership::has_left_group(NodeIndex peer, LogPosition position) const {
+  const Heartbeat& heartbeat = get_heartbeat(peer);
+  if (incarnations_[peer].nonce == kRetiredNonce) return incarnations_[peer].number != 0;
+  return heartbeat.state.admission_state == AdmissionState::kStopped &&
+         heartbeat.state.incarnations[peer] == incarnations_[peer] && heartbeat.position <= position;
+}
+
+bool Membership::matches_last_run(NodeIndex peer) const {
+  const NodeIndex third_node = kGroupSize - context_.self - peer;
+  const Incarnations& known = get_heartbeat(peer).state.incarnations;
+  return recorded_incarnations_[context_.self].number != 0 && confirming_nonces_[peer] == known[peer].nonce &&
+         recorded_incarnations_[third_node] == known[third_node];
 }
 
 void Membership::handle_loading_notice(NodeIndex peer) {
@@ -74,6 +121,8 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
     distant_echo_end_ns_[peer] = is_distant ? context_.now_ns + context_.get_peer_timeout_ns() : 0;
   last = heartbeat;
   if (heartbeat.has_flag(Heartbeat::kHasCleanDisk)) clean_disk_nonces_[peer] = sender.nonce;
+  if (heartbeat.state.incarnations[context_.self] == recorded_incarnations_[context_.self])
+    confirming_nonces_[peer] = sender.nonce;
   summaries_[peer] = summary;
   loading_end_ns_[peer] =
       heartbeat.has_flag(Heartbeat::kMustLoadDisk)
@@ -181,7 +230,7 @@ bool Membership::is_clean_disk_current() const {
   // Only the witness may have known of a later incarnation. If the witness has lost its state, the other
   // peer's clean disk confirms this one; otherwise one empty disk would keep a stopped group from starting.
   const auto has_no_evidence = [&](NodeIndex witness, NodeIndex other) {
-    return is_witness(witness) && !knows_incarnations(witness) &&
+    return is_witness(witness) && !is_clean_disk_unused_ && !knows_incarnations(witness) &&
            (!has_started_from_clean_disk(other) || has_unknown_fence_epoch(other));
   };
   const auto [first, second] = context_.peers;
@@ -287,14 +336,21 @@ bool Membership::has_unknown_fence_epoch(NodeIndex peer) const {
 bool Membership::is_confirmed_by_witness() const {
   if (!clean_disk_ || context_.running_ns < std::max(kSecondAnswerTimeoutNs, context_.get_peer_timeout_ns()))
     return false;
+  const bool names_both_peers = std::popcount(clean_disk_->witness_mask) > 1;
   return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
     const Announcement& state = get_heartbeat(peer).state;
+    if (names_both_peers && !may_admit_alone(peer)) return false;
     // The disk of a witness that is not admitted may be stale too, and then only the fence can expose both.
     const bool is_verifiable = is_admitted(state.admission_state) || context_.host.get_fence_epoch() != 0;
     return is_witness(peer) && has_recent_echo(peer) && knows_incarnations(peer) && is_verifiable &&
            !has_unknown_fence_epoch(peer) &&
            state.incarnations[context_.self] == clean_disk_->incarnations[context_.self];
   });
+}
+
+// For a stop that names both peers. One whose own disk is unconfirmed may be the stale one.
+bool Membership::may_admit_alone(NodeIndex peer) const {
+  return is_clean_disk_unused_ && is_admitted(get_heartbeat(peer).state.admission_state);
 }
 
 void Membership::forget_clean_disk() {
@@ -311,7 +367,7 @@ void Membership::complete_admission() {
     const Announcement& state = get_heartbeat(peer).state;
     if (!is_accepted(peer) || !(clean_disk_ || is_admitted(state.admission_state))) continue;
     ++answer_count;
-    has_witness_answer |= is_witness(peer);
+    has_witness_answer |= is_witness(peer) && (!is_witness(kGroupSize - context_.self - peer) || may_admit_alone(peer));
     highest_epoch = std::max(highest_epoch, state.adopted_epoch);
   }
   if (!has_witness_answer && answer_count < context_.peers.size()) return;
@@ -344,15 +400,17 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
 
 std::string Membership::explain_copied_states() const {
   const StateSummaries summaries = collect_summaries();
-  std::vector<std::string_view> names;
-  for (NodeIndex node = 0; node < kGroupSize; ++node) {
-    const std::optional<StateSummary>& state = summaries[node];
-    if (state && (state->flags & StateSummary::kIsCopy) != 0)
-      names.push_back(context_.options.node_names[node]);
+  std::vector<std::string> reasons;
+  for (const auto& [flag, description] : {std::pair(StateSummary::kIsCopy, "is a copy, which may be outdated"),
+                                          std::pair(StateSummary::kIsRolledBack, "was rolled back")}) {
+    std::vector<std::string_view> names;
+    for (NodeIndex node = 0; node < kGroupSize; ++node) {
+      const std::optional<StateSummary>& state = summaries[node];
+      if (state && (state->flags & flag) != 0) names.push_back(context_.options.node_names[node]);
+    }
+    if (!names.empty()) reasons.push_back(fmt::format("state/ of {} {}", fmt::join(names, " and "), description));
   }
-  return names.empty()
-             ? ""
-             : fmt::format("state/ of {} is a copy, which may be outdated", fmt::join(names, " and "));
+  return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
 bool Membership::has_unreadable_state(NodeIndex node) const {
@@ -413,7 +471,12 @@ bool Membership::has_polled_peers(MonotonicNs time_ns) const {
 // and has named this node as its own witness.
 std::uint64_t Membership::choose_witness() const {
   if (clean_disk_) return clean_disk_->witness_mask;
-  if (is_live_member(context_.peers[0]) && is_live_member(context_.peers[1])) return 0;
+  if (is_live_member(context_.peers[0]) && is_live_member(context_.peers[1])) {
+    // After a reboot, the next run then needs a recovery if either peer has crashed meanwhile.
+    const bool names_both_peers =
+        context_.options.run_record != nullptr && context_.options.recovers_automatically;
+    return names_both_peers ? 1U << context_.peers[0] | 1U << context_.peers[1] : 0;
+  }
   return std::uint64_t{1} << std::ranges::max(context_.peers, {}, [&](NodeIndex peer) {
            return std::pair(is_live_member(peer), get_heartbeat(peer).echo_sent_ns);
          });

@@ -14,6 +14,9 @@
 // needs the witness's answer and no other. The witness thus knows of every later incarnation, and can detect
 // a stale disk alone (journal/restart-with-one-peer.md).
 //
+// If both peers are up, it names both. Either of them then admits the next incarnation alone, but only if the
+// machine's RunRecord proves that no other run has used that stop.
+//
 // Two stale disks may confirm each other. So a node with a clean disk also stays in kQueryingPeers while a
 // reachable node or the fence shows committed history that no trusted state covers. Every committed batch was
 // on two nodes, so two current states cover all of it.
@@ -39,6 +42,10 @@ class Membership {
   // In a recovery, one peer's answer is enough to choose an incarnation number.
   void advance_admission(bool is_recovering);
   void fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const;
+  // Precedes the heartbeats of each step.
+  void update_run_record();
+  // After the last step, with the state that the host will save.
+  void record_clean_stop(const CleanStopState& state);
 
   // The last heartbeat from any incarnation of `peer` that was not refused. Zeroes if there was none.
   [[nodiscard]] const Heartbeat& get_heartbeat(NodeIndex peer) const { return heartbeats_[peer]; }
@@ -75,6 +82,15 @@ class Membership {
   }
   // Of this node, and of the peers with a recent echo.
   [[nodiscard]] StateSummaries collect_summaries() const;
+  [[nodiscard]] bool has_clean_disk() const { return clean_disk_.has_value(); }
+  // Whether `peer` is a voter or has a clean disk.
+  [[nodiscard]] bool has_trusted_state(NodeIndex peer) const;
+  // Whether a recovery has retired the last known incarnation of `peer`, or that incarnation has announced its
+  // stop with a log that ends no later than `position`.
+  [[nodiscard]] bool has_left_group(NodeIndex peer, LogPosition position) const;
+  // Whether the RunRecord is of the last run of this node that `peer` knew, and that run knew the same
+  // incarnation of the third node as `peer` does.
+  [[nodiscard]] bool matches_last_run(NodeIndex peer) const;
   // What keeps this node from using its clean disk. Empty if nothing does, or if it has none.
   [[nodiscard]] std::string explain_later_history() const;
   // The highest epoch that this node has adopted or logged, or has seen in a heartbeat or at the egress
@@ -109,7 +125,7 @@ class Membership {
 
   // Names the reachable nodes that are empty only because a read failed. Empty if there is none.
   [[nodiscard]] std::string explain_unreadable_states() const;
-  // Names the reachable nodes whose state is from a copied directory. Empty if there is none.
+  // Names the reachable nodes whose directory is a copy, or is known to be rolled back. Empty if there is none.
   [[nodiscard]] std::string explain_copied_states() const;
   // Whether this node has heard that the group once had a log, even if every copy is now lost.
   [[nodiscard]] bool has_seen_log() const { return has_seen_log_; }
@@ -134,6 +150,8 @@ class Membership {
   void begin_leaving() { is_leaving_ = true; }
   void cancel_leaving(const AbandonedIncarnation& successor);
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }
+  // Whether a planned move can still be rolled back to this node's earlier incarnation.
+  [[nodiscard]] bool may_be_abandoned() const { return context_.options.is_successor && !may_have_voted_; }
 
  private:
   // An unbroken run of refused heartbeats that say that a recovery has retired this node.
@@ -142,13 +160,14 @@ class Membership {
     MonotonicNs last_ns = 0;
   };
 
+  void read_run_record(RunRecord& record);
   void handle_refused_retirement(NodeIndex peer);
   [[nodiscard]] std::uint64_t choose_witness() const;
   [[nodiscard]] bool has_unreadable_state(NodeIndex node) const;
   [[nodiscard]] bool is_witness(NodeIndex peer) const;
+  [[nodiscard]] bool may_admit_alone(NodeIndex peer) const;
   [[nodiscard]] bool knows_incarnations(NodeIndex peer) const;
   [[nodiscard]] bool has_started_from_clean_disk(NodeIndex peer) const;
-  [[nodiscard]] bool has_trusted_state(NodeIndex peer) const;
   // Requires a clean disk.
   [[nodiscard]] bool has_unknown_fence_epoch(NodeIndex peer) const;
   [[nodiscard]] bool contradicts_clean_disk(NodeIndex peer, const Incarnation& saved) const;
@@ -172,6 +191,10 @@ class Membership {
   Incarnations incarnations_;
   std::array<std::optional<Retirement>, kGroupSize> refused_retirements_;
   std::optional<CleanStopState> clean_disk_;  // Until this node is admitted.
+  bool is_clean_disk_unused_ = false;         // The RunRecord has proved that.
+  Incarnations recorded_incarnations_;        // From the RunRecord. Zeroes once this node is admitted.
+  // By peer: the nonce of its last incarnation that reported the recorded run as this node's last one.
+  std::array<std::uint64_t, kGroupSize> confirming_nonces_{};
   AdmissionState admission_state_ = AdmissionState::kQueryingPeers;
   Epoch adopted_epoch_ = 0;
   Epoch max_received_epoch_ =

@@ -124,6 +124,9 @@ struct Heartbeat {
   // See LogReceiver for these two.
   static constexpr std::uint32_t kHasStateOnDisk = 16777216;
   static constexpr std::uint32_t kHasFailedFetch = 33554432;
+  // See AutomaticRecovery for these two.
+  static constexpr std::uint32_t kProposesRecoveryOfThree = 1U << 26;
+  static constexpr std::uint32_t kProposesRecoveryOfTwo = 1U << 27;
   static constexpr std::uint32_t kHasSummary = 1U << 31;  // HeartbeatWithSummary sets it.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }

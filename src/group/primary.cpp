@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "group/automatic_recovery.h"
 #include "group/epoch.h"
 
 namespace ftnat::group {
@@ -37,12 +38,16 @@ void Primary::record_recovery() {
     compared_mask |= 1U << node;
     if (state->is_intact()) ++intact_state_count;
   }
-  // Of any two intact disks, one has each durable reservation.
-  const bool has_one_state = intact_state_count < 2;
+  // Of any two intact disks, one has each durable reservation. Without an operator, who would know of it, one
+  // of the volumes may have been rolled back.
+  const bool has_one_state =
+      intact_state_count < (context_.recovery_kind == RecoveryKind::kAutomaticOfThree ? 3 : 2);
   // An earlier term may have ended before it logged its recovery.
   context_.history.remove_recoveries_after(own.position.batch, own.position);
   context_.history.add_recovery({context_.create_id(), own.position}, context_.options.read_wall_clock(),
                                 compared_mask, has_one_state);
+  if (context_.recovery_kind != RecoveryKind::kRequested)
+    context_.history.automatic_count = AutomaticRecovery::count_consecutive_recoveries(own);
   if (intact_state_count == 0 && !own.is_intact())
     context_.history.is_from_one_state = log::History::kNoIntactState;
 }

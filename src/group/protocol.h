@@ -2,6 +2,7 @@
 // member.cpp has the steps, and member_status.cpp the operator's view.
 #pragma once
 
+#include "group/automatic_recovery.h"
 #include "group/durability_tracker.h"
 #include "group/election.h"
 #include "group/health_monitor.h"
@@ -52,7 +53,9 @@ class Member::Protocol final : public PeerListener {
   void advance_drain();
   [[nodiscard]] std::uint32_t get_state_flags(NodeIndex peer) const;
   [[nodiscard]] bool requests_recovery() const;
+  [[nodiscard]] bool is_recovery_requested() const;  // Of this node, or of one that it hears of.
   [[nodiscard]] bool is_recovering() const;
+  void advance_automatic_recovery();
   // A reachable peer that requests a recovery or, with includes_relays, relays such a request.
   [[nodiscard]] std::optional<NodeIndex> find_recovering_peer(bool includes_relays) const;
   // The operator's choice for the running recovery, or kNoNode.
@@ -73,6 +76,8 @@ class Member::Protocol final : public PeerListener {
   [[nodiscard]] std::string explain_replica(NodeIndex primary) const;
   [[nodiscard]] std::string explain_group(NodeIndex primary) const;
   [[nodiscard]] bool reaches_primary() const;
+  // Whether this node is or follows a primary with a quorum.
+  [[nodiscard]] bool has_primary() const { return primary_ ? primary_->has_quorum() : reaches_primary(); }
   // The epoch of a primary that a peer follows and that this node does not reach, or 0.
   [[nodiscard]] Epoch find_unreachable_primary_epoch() const;
   [[nodiscard]] bool has_following_peer() const;
@@ -86,6 +91,7 @@ class Member::Protocol final : public PeerListener {
   FailureDetector detector_{context_, membership_};
   PeerLinkMonitor link_monitor_{context_, membership_, receiver_};
   Election election_{context_, membership_, receiver_, detector_};
+  AutomaticRecovery automatic_recovery_{context_, membership_, receiver_};
   ReadLease lease_{context_, membership_};
   HealthMonitor health_monitor_{context_, lease_, membership_};
   DurabilityTracker durability_{context_, membership_};

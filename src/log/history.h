@@ -21,6 +21,7 @@ struct RecoveryRecord {
 struct History {
   static constexpr std::size_t kMaxRecordCount = 8;
   static constexpr std::uint16_t kNoIntactState = 2;  // A value of is_from_one_state.
+  static constexpr std::uint16_t kMaxAutomaticCount = 31;
 
   std::uint64_t group_id = 0;  // Random. 0: there is no state.
   // A migrated state has the start of its last branch instead, or 0. Those formats record no recovery, so it
@@ -29,8 +30,11 @@ struct History {
   WallTimeMs recovery_time_ms = 0;  // Of the last recovery.
   std::uint32_t recovery_count = 0;
   // One bit for each node whose state the last recovery compared, and found to precede or equal its origin.
-  std::uint16_t compared_mask = 0;
-  // Not 0 if no second node had an intact state at the last recovery, or at a bootstrap without replication.
+  std::uint16_t compared_mask : kGroupSize = 0;
+  // The automatic recoveries that followed each other closely, up to the last one. 0 if that was an operator's.
+  // It shares a byte with compared_mask, since a heartbeat has room for no further one.
+  std::uint16_t automatic_count : 16 - kGroupSize = 0;
+  // Not 0 if too few nodes had an intact state at the last recovery, or at a bootstrap without replication.
   std::uint16_t is_from_one_state = 0;
   std::array<RecoveryRecord, kMaxRecordCount> recoveries{};  // The last one is first.
 
@@ -49,6 +53,7 @@ struct History {
     ++recovery_count;
     recovery_time_ms = time_ms;
     compared_mask = compared_node_mask;
+    automatic_count = 0;
     is_from_one_state = has_one_state ? 1 : 0;
   }
 
@@ -61,7 +66,7 @@ struct History {
       recoveries.back() = {};
       --recovery_count;
       recovery_time_ms = 0;
-      compared_mask = is_from_one_state = 0;
+      compared_mask = automatic_count = is_from_one_state = 0;
     }
     return end;
   }

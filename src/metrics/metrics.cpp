@@ -60,6 +60,11 @@ void add_role_metrics(MetricList& list, const NodeStatus& status) {
   list.add_value("protected", status.is_protected, "1 if any one node of the group may fail.");
   list.add_value("can_take_over", status.can_take_over, "1 if this node is a replica that could take over.");
   list.add_value("takeovers_total", status.takeover_count, "Epochs that this process started as primary.");
+  const RecoveryStatus recovery = status.recovery.value_or(RecoveryStatus());
+  list.add_value("last_recovery_timestamp_seconds", static_cast<double>(recovery.time_ms.get_value()) / 1000,
+                 "The time of the group's last recovery, or 0.");
+  list.add_value("consecutive_automatic_recoveries", recovery.automatic_count,
+                 "Automatic recoveries, up to the last one, with under 10 minutes of service between them.");
 }
 
 void add_state_metrics(MetricList& list, const NodeStatus& status) {

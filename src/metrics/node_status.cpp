@@ -36,6 +36,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PoolStatus, addresses, total_blo
                                                 draining_subscribers, pools)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditStatus, written_records, dropped_records, write_errors, gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportStatus, sent_events, dropped_events, errors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryStatus, time_ms, count, automatic_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch, is_serving, can_take_over,
                                    is_protected, reason, peers, takeover_count, last_batch, table_entries,
                                    table_capacity, resident_bytes, log_bytes, replay_debt_bytes,
@@ -55,6 +56,7 @@ void visit_optional_members(auto& status, const auto& visit) {
   visit("audit", status.audit);
   visit("ipfix", status.ipfix);
   visit("syslog", status.syslog);
+  visit("recovery", status.recovery);
 }
 
 }  // namespace

@@ -66,6 +66,13 @@ struct ExportStatus {
   std::uint64_t errors = 0;
 };
 
+// The group's last recovery.
+struct RecoveryStatus {
+  WallTimeMs time_ms = 0;
+  std::uint32_t count = 0;            // Since the group's bootstrap.
+  std::uint32_t automatic_count = 0;  // See log::History.
+};
+
 // The members that a node has in every role and configuration. Counters start with the process.
 struct CommonStatus : group::RoleStatus {
   std::string node;
@@ -114,6 +121,7 @@ struct NodeStatus : CommonStatus {
   std::optional<AuditStatus> audit;          // If enabled.
   std::optional<ExportStatus> ipfix;         // If enabled.
   std::optional<ExportStatus> syslog;        // If enabled.
+  std::optional<RecoveryStatus> recovery;    // If the group has had one.
   bool is_network_unreachable = false;       // See PathQuality. Only for the metrics, so it has no key.
 };
 

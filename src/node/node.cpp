@@ -80,6 +80,7 @@ auto call_member(LinkTask& link, Function function) {
 
 Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
     : directory_lock_(config.nodes[self].data_directory),
+      run_record_file_(config.nodes[self].data_directory),
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
       loading_announcer_(*network_, self),
@@ -111,6 +112,8 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                               .port = port_,
                               .files = *files_,
                               .owner = config::read_node_owner(config, self),
+                              .run_record = run_record_file_.get_record(),
+                              .is_successor = options.is_successor,
                               .initial_format_level = options.initial_format_level,
                               .audit_sink = audit_trail_.get(),
                               .event_exporter = event_exporter_.get(),

@@ -9,6 +9,7 @@
 #include "node/directory_lock.h"
 #include "node/node_threads.h"
 #include "node/run_node.h"
+#include "node/run_record_file.h"
 #include "recovery/memory_overlay.h"
 
 namespace ftnat::node {
@@ -77,6 +78,7 @@ class Node final : public admin::NodeControl {
       const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const DirectoryLock directory_lock_;
+  const RunRecordFile run_record_file_;
   const std::unique_ptr<peer::ClockExchange> network_;
   group::LoadingAnnouncer loading_announcer_;
   std::jthread loading_thread_;  // Runs loading_announcer_ until join_group().

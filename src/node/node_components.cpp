@@ -186,6 +186,12 @@ std::uint64_t NodeComponents::get_saved_state_flags() const {
          (saved && saved->has_other_key(environment.owner) ? group::StateSummary::kHasOtherKey : 0);
 }
 
+bool NodeComponents::is_state_rolled_back() const {
+  const auto policy = state.share_policy();
+  return environment.run_record != nullptr && policy && !disk_store.is_copy() && !disk_store.is_damaged() &&
+         environment.run_record->shows_rollback(policy->get_data().history, log.get_last_batch());
+}
+
 bool NodeComponents::is_state_outvoted(const recovery::OtherLayoutError& saved) const {
   if (!config.replication.enabled) return false;
   group::StateSummaries summaries = environment.wait_for_peer_states();
@@ -223,6 +229,9 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
       .bootstrap = bootstrap,
       .has_gateway = config.datapath.port == config::PortKind::kTunnel,
       .nonce = environment.random(),
+      .recovers_automatically = config.replication.automatic_recovery,
+      .is_successor = environment.is_successor,
+      .run_record = environment.run_record,
       .history = state.share_policy() ? state.share_policy()->get_data().history : log::History(),
       .committed_position = disk_store.get_loaded_committed_position(),
       .state_flags = log.get_position() == LogPosition() ? 0 : get_saved_state_flags(),
@@ -237,6 +246,11 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
     options.clean_stop = load_unaligned<group::CleanStopState>(saved.data());
   if (const auto& saved = disk_store.get_saved_owner(); saved && options.clean_stop)
     options.clean_stop = group::apply_node_order(*options.clean_stop, saved->nodes, environment.owner.nodes);
+  if (is_state_rolled_back()) {
+    log_warning("state/ lacks batches that this node has synced, so the node starts as after a crash");
+    options.state_flags |= group::StateSummary::kIsRolledBack;
+    options.clean_stop.reset();
+  }
   if (log.get_position() != LogPosition()) disk_store.renew_owner();
   member.emplace(std::move(options), environment.network, log, member_host);
   link_task.emplace(*member, worker_environment, host, workers.get_link_feedback());

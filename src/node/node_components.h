@@ -33,6 +33,8 @@ struct NodeEnvironment {
   port::TrafficPort port;
   recovery::FileSystem& files;
   DirectoryOwner owner;                                  // As the configuration names this node.
+  group::RunRecord* run_record = nullptr;          // Null if the machine keeps none.
+  bool is_successor = false;                       // See group::MemberOptions.
   nat::HashKey hash_key{};                               // Of the port hash, if this node starts a new group.
   std::optional<nat::FormatLevel> initial_format_level;  // Of that group. By default the newest.
   audit::AuditSink* audit_sink = nullptr;                // Null if disabled.
@@ -131,6 +133,7 @@ class NodeComponents {
   [[nodiscard]] DirectoryOwner describe_owner() const;
   // The StateSummary::flags of the directory at the start.
   [[nodiscard]] std::uint64_t get_saved_state_flags() const;
+  [[nodiscard]] bool is_state_rolled_back() const;
   [[nodiscard]] bool is_state_outvoted(const recovery::OtherLayoutError& saved) const;
   [[nodiscard]] bool checks_rows() const {
     return config.replication.enabled && config.replication.row_check_interval_ms != 0;

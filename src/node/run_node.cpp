@@ -65,6 +65,7 @@ void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
 bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
   std::string last_description;
   std::weak_ptr<const nat::Policy> prefaulted_policy;
+  std::uint64_t history_id = node.get_member_status().history.get_id();
   while (!wait_for_stop_signal(kSupervisionIntervalMs)) {
     group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
@@ -75,6 +76,11 @@ bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
         fmt::format("{} in epoch {}, {}", group::get_role_name(status.role), status.epoch,
                     status.is_protected ? "protected" : "not protected: " + status.reason);
     if (std::exchange(last_description, description) != description) log_info("{}", description);
+    if (const log::History& history = status.history;
+        std::exchange(history_id, history.get_id()) != history.get_id() && history.automatic_count != 0) {
+      log_warning("the group has recovered automatically from batch {} of epoch {}; later changes are lost",
+                  history.recoveries[0].origin.batch, history.recoveries[0].origin.epoch);
+    }
     // Meanwhile its heartbeats tell the peers, and the command gets its reply.
     if (status.must_load_disk) return !wait_for_stop_signal(kSupervisionIntervalMs);
     const std::int64_t delay_ms = convert_to_whole_ms(node.take_longest_link_iteration_ns());
@@ -163,6 +169,7 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     if (options.agent_socket.empty()) report_service_started();  // Otherwise the agent is the service.
     must_load_disk = supervise_node(node, open_admin_socket);
     if (must_load_disk && !node.get_member_status().must_stop_cleanly) return true;
+    options.is_successor = false;  // Only a voter or a recovery makes a node load its disk.
   } catch (const std::runtime_error&) {
     node.stop();
     throw;

@@ -13,6 +13,7 @@ TEST(HeartbeatWithSummaryTest, TheLargestSummaryFitsAnMtuOf576) {
   StateSummary summary{{UINT64_MAX, time_ms}, position, position, time_ms, position.epoch};
   for (int count = 0; count < 1000; ++count)
     summary.history.add_recovery({UINT64_MAX, position}, time_ms, 7, true);
+  summary.history.automatic_count = log::History::kMaxAutomaticCount;
   const HeartbeatWithSummary message({.sequence = 7}, summary);
   const Bytes payload = message.get_bytes();
   EXPECT_LE(payload.size(), 576U - 60);  // The headers of IP, UDP and the encryption.

@@ -29,6 +29,7 @@ const json kPrimaryStatus = R"({
            "unavailable_blocks": 100, "excluded_addresses": 101, "draining_subscribers": 102,
            "pools": [{"name": "business", "addresses": 103, "total_blocks": 104, "used_blocks": 105,
                       "spare_blocks": 106, "unavailable_blocks": 107}]},
+  "recovery": {"time_ms": 42500, "count": 44, "automatic_count": 43},
   "audit": {"written_records": 32, "dropped_records": 33, "write_errors": 34, "gaps": 35},
   "ipfix": {"sent_events": 36, "dropped_events": 37, "errors": 38},
   "syslog": {"sent_events": 39, "dropped_events": 40, "errors": 41}})"_json;
@@ -84,6 +85,8 @@ ftnat_election_timeout_seconds 0.25
 ftnat_protected 0
 ftnat_can_take_over 0
 ftnat_takeovers_total 4
+ftnat_last_recovery_timestamp_seconds 42.5
+ftnat_consecutive_automatic_recoveries 43
 ftnat_table_entries 7
 ftnat_table_capacity 8
 ftnat_pool_used_blocks 127

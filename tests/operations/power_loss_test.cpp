@@ -1,5 +1,6 @@
-// All three nodes lose their memory, and `ftnat recover` resumes from their disks.
+// All three nodes lose their memory, and a recovery resumes from their disks.
 #include "audit/wall_time.h"
+#include "node/run_record_file.h"
 #include "tests/operations/running_group.h"
 
 namespace ftnat {
@@ -9,7 +10,10 @@ using testing::HasSubstr;
 
 class OperationsPowerLoss : public RunningGroup {
  protected:
-  OperationsPowerLoss() { config_.nat.external_prefixes = {parse_prefix("203.0.113.1/32").value()}; }
+  OperationsPowerLoss() {
+    config_.nat.external_prefixes = {parse_prefix("203.0.113.1/32").value()};
+    config_.replication.automatic_recovery = false;
+  }
 
   void start_group_and_wait_for_snapshots() {
     start_group();
@@ -103,6 +107,39 @@ TEST_F(OperationsPowerLoss, ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRe
   nodes_[wait_until_protected()].reset();
   ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 50).empty(); }));
   check_replies(newest);
+}
+
+TEST_F(OperationsPowerLoss, TheGroupRecoversByItselfAndBindsNoLostPortAgain) {
+  config_.replication.automatic_recovery = true;
+  config_.replication.disk_sync_interval_ms = 1000;
+  start_group_and_wait_for_snapshots();
+  const auto kept = open_connections(0, 250, 5000);
+  // New subscribers' packets wait for a sync, which includes the earlier connections.
+  std::map<Endpoint, Endpoint> lost = open_connections(900, 100, 5000);
+  ASSERT_EQ(look_up(kept.begin()->first, get_wall_time_ms() + 1500).exit_code, 0);  // Waits until that time.
+  for (std::uint16_t port = 6000; port < 6006; ++port) lost.merge(open_connections(0, 250, port));
+  for (const auto& node : nodes_) node->send_signal(SIGKILL);
+  nodes_ = {};
+  for (NodeIndex index = 0; index < kGroupSize; ++index) {
+    std::filesystem::remove(node::RunRecordFile::get_path(config_.nodes[index].data_directory));
+    start_node(index);
+  }
+  // A stall of the host can cause an election just before the power loss, which the ring's fence remembers.
+  const auto has_obstacle = [&] { return run_command({"status"}).output.find("the fence has") != std::string::npos; };
+  ASSERT_TRUE(wait_until([&] { return run_command({"status"}).exit_code == 0 || has_obstacle(); }));
+  if (has_obstacle()) GTEST_SKIP() << "an election preceded the power loss";
+  const NodeIndex primary = wait_until_protected();
+  check_replies(kept);
+  for (std::uint16_t port = 7000; port < 7010; ++port) {
+    for (const auto& [external, inside] : open_connections(0, 250, port))
+      EXPECT_FALSE(lost.contains(external)) << to_string(external);
+  }
+  EXPECT_THAT(run_command({"status"}).output, testing::ContainsRegex("Recovered +2.*, automatically"));
+  EXPECT_THAT(fetch_url(primary, "/metrics").output, HasSubstr("\nftnat_consecutive_automatic_recoveries 1\n"));
+  const CommandResult result = run_command({"recover"});
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_THAT(result.output, HasSubstr("Recovered automatically"));
+  EXPECT_EQ(run_command({"recover", "--from", "a"}).exit_code, 1);
 }
 
 TEST_F(OperationsPowerLoss, LookupNamesASpareBlocksSubscriberOnlyForTheLostTail) {

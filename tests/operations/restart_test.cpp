@@ -105,6 +105,22 @@ TEST_F(OperationsRestart, AReplicaLoadsItsDiskAgainWhenTheFirstPrimaryCrashes) {
   check_connections();
 }
 
+TEST_F(OperationsRestart, ACrashDuringARollingRestartNeedsNoOperator) {
+  const auto passes_packet = [&] { return !send_datagrams(make_requests(0, 1), Side::kInside, 100).empty(); };
+  // A stall can hide node 0 from the stopping node, which then names node 1 as its only witness.
+  for (int attempt = 0;; ++attempt) {
+    ASSERT_EQ(nodes_[2]->stop(kExitTimeoutMs), 0);
+    nodes_[1].reset();
+    std::this_thread::sleep_for(std::chrono::nanoseconds(ForwardingLimits().read_lease_ns.get_value()));
+    start_node(2);
+    if (wait_until(passes_packet, 10)) break;
+    ASSERT_LT(attempt, 2);
+    start_node(1);
+    wait_until_protected();
+  }
+  check_connections();
+}
+
 TEST_F(OperationsRestart, CopiedDirectoriesOpenWholeThroughARecovery) {
   stop_group();
   for (const config::NodeConfig& node : config_.nodes) {

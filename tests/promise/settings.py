@@ -62,6 +62,7 @@ standby = "{options.standby}"
 log_buffer_mb = 16
 cold_snapshot_interval_ms = 150
 disk_snapshot_interval_s = 1
+automatic_recovery = false
 wait_for_disk = {str(options.wait_for_disk).lower()}
 [datapath]
 worker_count = {WORKER_COUNT}

@@ -1,4 +1,5 @@
 """Three `ftnat run` processes on the test network, and their faults."""
+import hashlib
 import json
 import os
 import shutil
@@ -231,6 +232,18 @@ class Group:
         process.kill()
         process.wait()
         shutil.rmtree(self._get_data_directory(name))
+
+    def cut_power(self) -> None:
+        """All three machines fall silent, and keep only their disks."""
+        for process in self.processes.values():
+            process.send_signal(signal.SIGSTOP)
+        for name in NODE_NAMES:
+            self.network.disconnect_machine(name)
+            process = self.processes.pop(name)
+            process.kill()
+            process.wait()
+            digest = hashlib.blake2b(bytes(self._get_data_directory(name)), digest_size=16).hexdigest()
+            Path(f"/dev/shm/ftnat-run1-{digest}").unlink()
 
     def crash_primary(self, takeover_timeout_s: float = DEFAULT_TIMEOUT_S) -> str:
         """Returns the primary's name once another node serves."""

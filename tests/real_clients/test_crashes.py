@@ -196,6 +196,23 @@ def test_clients_survive_two_crashes(network: Network) -> None:
         assert get_tcp_counter(network, host, "TcpInCsumErrors") == 0
 
 
+def test_clients_survive_a_power_loss_without_an_operator(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    web_server = WebServer(network)
+    connections = open_idle_connections(network, 1000)
+    with run_downloads(network, web_server):
+        # A reload ends only once two disks have the log, and so every connection above.
+        group.wait_for_protection()
+        group.reload_config("max_connections", "timeouts.icmp = 61\nmax_connections")
+        group.cut_power()
+        for name in NODE_NAMES:
+            group.start_machine(name)
+        assert group.get_status(group.wait_for_protection())["recovery"]["automatic_count"] == 1
+        check_new_connections(network)
+    check_echo(connections)
+    assert get_tcp_counter(network, "near", "TcpEstabResets") == 0
+
+
 def test_clients_survive_a_crash_behind_the_gateway(network: Network) -> None:
     group = Group(network, GroupOptions(gateway_count=1))
     with run_ping(network), run_downloads(network, WebServer(network)):

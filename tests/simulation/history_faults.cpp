@@ -259,6 +259,7 @@ class HistoryFaults {
     }
     const bool has_later_fence = version_epoch_ > known_epoch && world_.far_end.fence_epoch >= version_epoch_;
     scheduler_.run_for(4 * kRoundNs);  // A primary notices that it has lost its quorum.
+    wait_for_automatic_recovery(world_);
     const bool needs_recovery = !wait_for_primary(500 * kMillisecondNs);
     expect(needs_recovery || !has_later_fence,
            "P2: the group resumes before an epoch that the fence has seen");

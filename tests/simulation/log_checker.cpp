@@ -21,6 +21,8 @@ void LogChecker::allow_loss(Loss loss, MonotonicNs end_ns) {
 void LogChecker::record_epoch(Epoch epoch, LogPosition parent) {
   std::optional<Loss> allowed_loss;
   if (scheduler_.get_time_ns() < loss_end_ns_) allowed_loss = allowed_loss_;
+  if (const auto entry = automatic_losses_.extract(epoch))
+    allowed_loss = std::max(allowed_loss.value_or(entry.mapped()), entry.mapped());
   const bool is_new_group =
       parent == LogPosition() && (allowed_loss == Loss::kEverything || committed_position_ == LogPosition());
   if (is_new_group) {
@@ -39,6 +41,19 @@ void LogChecker::record_epoch(Epoch epoch, LogPosition parent) {
     for (auto& stored : stored_batches_) stored.erase(epoch);
   }
   epochs_[epoch] = {parent, allowed_loss};
+}
+
+void LogChecker::forget_epochs(Epoch first_epoch) {
+  if (committed_position_.epoch >= first_epoch) {
+    while (committed_position_.epoch >= first_epoch)
+      committed_position_ = epochs_.at(committed_position_.epoch).parent;
+    committed_batch_ = get_batch(committed_position_);
+    const auto lost = std::ranges::upper_bound(commits_, committed_position_, {}, &Commit::position);
+    lost->position = committed_position_;
+    commits_.erase(lost + 1, commits_.end());
+    recovered_epoch_ = std::min(recovered_epoch_, first_epoch - 1);
+  }
+  for (auto& stored : stored_batches_) stored.erase(stored.lower_bound(first_epoch), stored.end());
 }
 
 void LogChecker::check_digest(NodeIndex node, LogPosition position, std::uint64_t digest) const {

@@ -62,6 +62,11 @@ class LogChecker {
   [[nodiscard]] bool is_prefix(LogPosition position, LogPosition end) const;
   // An operator has accepted that epochs which start before end_ns may lose records.
   void allow_loss(Loss loss, MonotonicNs end_ns);
+  // `epoch` is about to start as an automatic recovery.
+  void allow_epoch_loss(Epoch epoch, Loss loss) { automatic_losses_[epoch] = loss; }
+  // No node has a batch of `first_epoch` or later any more, and no frame has left in those epochs, so a recovery
+  // may use their numbers again.
+  void forget_epochs(Epoch first_epoch);
 
   // Whether `epoch` belongs to a history that a recovery abandoned.
   [[nodiscard]] bool is_abandoned(Epoch epoch) const { return epoch < recovered_epoch_; }
@@ -96,6 +101,7 @@ class LogChecker {
   Epoch recovered_epoch_ = 0;
   Loss allowed_loss_ = Loss::kEverything;
   MonotonicNs loss_end_ns_ = 0;
+  std::map<Epoch, Loss> automatic_losses_;
 };
 
 }  // namespace ftnat::simulation

@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
     total.epoch_count += result.epoch_count;
     total.fault_count += result.fault_count;
     total.recovery_count += result.recovery_count;
+    total.automatic_recovery_count += result.automatic_recovery_count;
     total.operation_count += result.operation_count;
     total.truncation_count += result.truncation_count;
     total.simulated_ns += result.simulated_ns;
@@ -37,10 +38,9 @@ int main(int argc, char** argv) {
     std::fflush(stdout);
   }
   fmt::print(
-      "{} seeds, {} failed, {} faults, {} epochs, {} recoveries, {} operations, {} truncations, {} packets, "
-      "{} simulated "
-      "seconds\n",
-      seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
+      "{} seeds, {} failed, {} faults, {} epochs, {} requested and {} automatic recoveries, {} operations, "
+      "{} truncations, {} packets, {} simulated seconds\n",
+      seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count, total.automatic_recovery_count,
       total.operation_count, total.truncation_count, total.emitted_count,
       total.simulated_ns / ftnat::kSecondNs);
   return failure_count == 0 ? 0 : 1;

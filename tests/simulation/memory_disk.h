@@ -18,6 +18,7 @@ struct DiskFile {
   std::size_t synced_bytes = 0;
   bool is_readable = true;
   std::uint64_t inode = 0;
+  bool operator==(const DiskFile&) const = default;
 };
 using DiskImage = std::map<std::string, DiskFile>;
 

@@ -156,6 +156,7 @@ void ObservedHost::set_committed_batch(BatchIndex batch) {
     world_.log_checker.record_commit(process_.get_components().log.get_position(), batch);
     world_.count_checker.record_commit(world_.log_checker.get_committed_batch().packet_count);
     world_.connection_checker.check_removals();
+    if (get_synced_batch() != 0) world_.recovery_checker.record_synced_disk(process_.get_node());
   }
   host_.set_committed_batch(batch);
 }
@@ -186,6 +187,8 @@ void ObservedHost::start_primary(Epoch epoch, bool is_recovery, const log::Histo
   if (epoch_ != 0 || get_state_status() != group::StateStatus::kReady)
     throw Violation("P5: start_primary() without a ready state");
   epoch_ = epoch;
+  if (is_recovery && history.automatic_count != 0 && !process_.has_exited())
+    world_.recovery_checker.check_recovery(process_.get_node(), epoch, history.recoveries[0].origin);
   delay_cold_replay();
   if (!process_.has_exited()) world_.handle_transition(process_.get_node());
   host_.start_primary(epoch, is_recovery, history);

@@ -36,6 +36,7 @@ class ObservedHost final : public group::StateHost {
   // Faults.
   void lose_state();
   void ignore_switchovers() { ignores_switchovers_ = true; }
+  void set_promotable(bool is_promotable) { is_promotable_ = is_promotable; }
   // A real lag of that size takes 48 MB of log.
   void set_replay_lag(bool has_replay_lag) { has_replay_lag_ = has_replay_lag; }
 
@@ -52,7 +53,9 @@ class ObservedHost final : public group::StateHost {
 
   [[nodiscard]] group::StateStatus get_state_status() const override { return host_.get_state_status(); }
   [[nodiscard]] group::HostCondition check_condition(MonotonicNs now_ns) override {
-    return host_.check_condition(now_ns);
+    group::HostCondition condition = host_.check_condition(now_ns);
+    condition.can_promote &= is_promotable_;
+    return condition;
   }
   [[nodiscard]] BatchIndex get_applied_batch() const override { return host_.get_applied_batch(); }
   [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override {
@@ -99,6 +102,7 @@ class ObservedHost final : public group::StateHost {
   bool has_unchecked_undo_ = false;
   bool has_replay_lag_ = false;
   bool ignores_switchovers_ = false;
+  bool is_promotable_ = true;
 };
 
 }  // namespace ftnat::simulation

@@ -1,4 +1,4 @@
-// All three machines lose power, and `ftnat recover` resumes from their disks. By default the last
+// All three machines lose power, and a recovery resumes from their disks. By default the last
 // connections may break, but no port is bound twice. With wait_for_disk no connection breaks.
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
@@ -83,6 +83,13 @@ void check_loaded_batch(World& world, BatchIndex required_batch) {
     throw Violation(fmt::format("P2: no disk has batch {}, which was synced or confirmed", required_batch));
 }
 
+// An election while the disks hang leaves an epoch that only the fence knows. A write error leaves a gap.
+bool needs_operator(const World& world, bool have_disks_failed) {
+  const std::string description = world.describe_nodes();
+  return description.find("no automatic recovery: the fence") != std::string::npos ||
+         (have_disks_failed && description.find("no automatic recovery: fewer") != std::string::npos);
+}
+
 }  // namespace
 
 void run_power_losses(World& world, RunResult& result) {
@@ -101,9 +108,12 @@ void run_power_losses(World& world, RunResult& result) {
     for (NodeIndex node = 0; node < kGroupSize; ++node) world.start_process(node);
     check_loaded_batch(world, required_batch);
     scheduler.run_for(2 * kRoundNs);
-    Process& process = *world.machines[scheduler.draw_below(kGroupSize)].process;
-    if (const auto refusal = request_recovery(world, process, result, loss))
-      throw Violation("P5: a recovery is refused: " + *refusal);
+    wait_for_automatic_recovery(world);
+    if (!world.settings.recovers_automatically || needs_operator(world, result.fault_count + 1 == kPowerLossCount)) {
+      Process& process = *world.machines[scheduler.draw_below(kGroupSize)].process;
+      if (const auto refusal = request_recovery(world, process, result, loss))
+        throw Violation("P5: a recovery is refused: " + *refusal);
+    }
     wait_for_protection(world);
   }
   scheduler.run_for(8 * kRoundNs);

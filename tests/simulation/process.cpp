@@ -24,7 +24,8 @@ config::Config create_config(const WorldSettings& settings) {
                       .row_check_interval_ms = settings.row_check_interval_ms,
                       .disk_snapshot_interval_s = 1,
                       .disk_sync_interval_ms = settings.disk_sync_interval_ms,
-                      .wait_for_disk = settings.waits_for_disk},
+                      .wait_for_disk = settings.waits_for_disk,
+.automatic_recovery = settings.recovers_automatically},
       .datapath = {.worker_count = kWorkerCount, .busy_poll_us = 0},
       .nodes = {{"node 0"}, {"node 1"}, {"node 2"}}};
 }
@@ -80,6 +81,8 @@ void Process::create_components() {
           .port = {port_, port_},
           .files = disk_,
           .owner = {.key_id = world_.settings.key_id, .nodes = world_.node_names, .self = self_},
+          .run_record = world_.settings.has_run_records ? run_record_.get() : nullptr,
+          .is_successor = world_.machines[self_].is_successor,
           .hash_key = {static_cast<std::uint8_t>(scheduler.draw_word())},
           .audit_sink = &audit_,
           .read_replay_cpu_ns = [this,
@@ -172,7 +175,12 @@ void Process::crash() {
   runner_.exit();
   has_lost_power_ = !is_stopping_ && world_.scheduler.draw_percent(50);
   Machine& machine = world_.machines[self_];
-  if (machine.process.get() == this) machine.disk = disk_.create_crash_image(world_.scheduler);
+  if (machine.process.get() == this) {
+    machine.disk = machine.last_disk = disk_.create_crash_image(world_.scheduler);
+    // The threads of this process run to their ends, and must not write to the next one's record.
+    machine.run_record = std::make_shared<group::RunRecord>(*run_record_);
+    if (has_lost_power_) world_.reboot_machine(self_);
+  }
   world_.remove_process(*this);
 }
 
@@ -269,6 +277,7 @@ void Process::save_and_exit() {
       if (world_.settings.are_hosts_observed) world_.log_checker.record_clean_stop(stop_state->position);
       runner_.stop_tasks("disk");
       components_->save_clean_stop(*stop_state);
+      if (!has_exited()) world_.recovery_checker.record_clean_stop(self_, stop_state->position);
     }
   } catch (const std::system_error& error) {
     world_.trace("node {} cannot save its state: {}", self_, error.what());

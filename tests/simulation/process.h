@@ -65,6 +65,7 @@ class Process : public std::enable_shared_from_this<Process> {
   [[nodiscard]] SimulatedNetwork& get_network() { return *network_; }
   [[nodiscard]] SimulatedPort& get_port() { return *port_; }
   [[nodiscard]] MemoryDisk& get_disk() { return disk_; }
+  [[nodiscard]] const group::RunRecord* get_run_record() const { return run_record_.get(); }
   [[nodiscard]] SimulatedAudit& get_audit() { return audit_; }
   [[nodiscard]] ObservedHost& get_host() { return *host_; }
   [[nodiscard]] node::NodeComponents& get_components() { return *components_; }
@@ -109,6 +110,7 @@ class Process : public std::enable_shared_from_this<Process> {
   bool is_stopping_ = false;
   std::string traced_state_;
   std::vector<MonotonicNs> count_times_ns_;  // Of the counts whose loss is not allowed.
+  std::shared_ptr<group::RunRecord> run_record_ = world_.machines[self_].run_record;
   MemoryDisk disk_;
   SimulatedAudit audit_;
   std::shared_ptr<SimulatedPort> port_;

@@ -197,7 +197,7 @@ void start_termination(World& world, Process& process, RunResult& result) {
 std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss) {
   auto refusal = member.request_recover();
   // Wall clocks that start anywhere can leave a history unordered with that of an earlier, lossy recovery.
-  if (loss == Loss::kEverything && result.recovery_count > 0 && refusal &&
+  if (loss == Loss::kEverything && result.recovery_count + world.recovery_checker.get_recovery_count() > 0 && refusal &&
       refusal->find("--from") != std::string::npos) {
     for (NodeIndex source = 0; refusal && source < kGroupSize; ++source)
       refusal = member.request_recover(source);
@@ -215,12 +215,24 @@ std::optional<std::string> request_recovery(World& world, Process& process, RunR
       [&, loss](group::Member& member) { return start_recovery(world, member, result, loss); });
 }
 
+void wait_for_automatic_recovery(World& world) {
+  if (!world.settings.recovers_automatically) return;
+  const auto has_primary = [&] { return world.find_primary() != nullptr; };
+  for (int second = 0; second < 300 && !world.run_until(has_primary, kSecondNs); ++second) {
+    const std::string description = world.describe_nodes();
+    if (description.find("automatic recovery is") == std::string::npos && !has_primary()) {
+      if (world.run_until(has_primary, kSecondNs) || world.describe_nodes() == description) return;
+    }
+  }
+}
+
 void restore_service(World& world, RunResult& result, bool may_need_recovery) {
   const auto wait_for_primary = [&] {
     return world.run_until([&] { return world.find_primary() != nullptr; },
                            world.settings.max_replay_ns + 800 * kMillisecondNs);
   };
   world.scheduler.run_for(4 * kRoundNs);
+  if (may_need_recovery) wait_for_automatic_recovery(world);
   if (may_need_recovery && !wait_for_primary()) {
     if (world.describe_nodes().find("ftnat recover") == std::string::npos) {
       throw Violation("P5: service has stopped, and no status says why:" + world.describe_nodes());
@@ -242,7 +254,7 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery) {
     }
   }
   wait_for_protection(world);
-  if (result.recovery_count == 0) check_traffic_counts(world);
+  if (result.recovery_count + world.recovery_checker.get_recovery_count() == 0) check_traffic_counts(world);
 }
 
 void check_traffic_counts(World& world, MonotonicNs extra_delay_ns) {
@@ -283,6 +295,8 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     settings.has_mixed_rules = seed % 7 == 6;
     settings.executes_records = seed % 3 != 0;
     settings.row_check_interval_ms = seed % 11 < 4 ? 50 : 0;
+    settings.recovers_automatically = seed % 101 < 80;
+    settings.has_run_records = seed % 103 % 4 != 0;
     settings.is_traced = is_traced;
     settings.are_packets_traced = trace_level >= TraceLevel::kPackets;
     world.start(settings);
@@ -291,6 +305,8 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
         run_power_losses};
     if (seed >= kFirstStartSeed) {
       run_start_faults(world, result);
+    } else if (seed >= kFirstRecoverySeed) {
+      run_recovery_faults(world, result);
     } else {
       (seed >= kFirstHistorySeed ? run_history_faults : kSchedules.at(seed % kScheduleCount))(world, result);
     }
@@ -299,6 +315,7 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
   }
   result.emitted_count = world.packet_checker.get_emitted_count();
   result.epoch_count = world.log_checker.get_epoch_count();
+  result.automatic_recovery_count = world.recovery_checker.get_recovery_count();
   result.truncation_count = world.truncation_count;
   result.simulated_ns = world.scheduler.get_time_ns();
   result.last_random_word = world.scheduler.draw_word();

@@ -15,8 +15,9 @@ enum class Schedule : std::uint8_t {
   kPowerLosses
 };
 constexpr std::uint64_t kScheduleCount = 5;
-// The seeds from these on have the schedules run_history_faults() and run_start_faults().
+// The seeds from these on have the schedules run_history_faults(), run_recovery_faults() and run_start_faults().
 constexpr std::uint64_t kFirstHistorySeed = 1'000'000'000'000;
+constexpr std::uint64_t kFirstRecoverySeed = 5'000'000'000'000;
 constexpr std::uint64_t kFirstStartSeed = 9'000'000'000'000;
 
 struct SeedSequence {
@@ -37,7 +38,8 @@ struct RunResult {
   std::uint64_t emitted_count = 0;
   std::uint64_t epoch_count = 0;
   std::uint64_t fault_count = 0;
-  std::uint64_t recovery_count = 0;
+  std::uint64_t recovery_count = 0;  // Of the operator's.
+  std::uint64_t automatic_recovery_count = 0;
   std::uint64_t operation_count = 0;  // Reloads and terminations that succeeded.
   std::uint64_t truncation_count = 0;
   MonotonicNs simulated_ns = 0;
@@ -73,6 +75,9 @@ void run_power_losses(World& world, RunResult& result);
 // Nodes start from stale and foreign disks. Checks that the last confirmed reload survives.
 void run_history_faults(World& world, RunResult& result);
 
+// Power losses, and crashes during a rolling restart. The group must recover by itself.
+void run_recovery_faults(World& world, RunResult& result);
+
 // A cleanly stopped group starts with stalled fetches and further faults. It must need no recovery.
 void run_start_faults(World& world, RunResult& result);
 
@@ -103,6 +108,8 @@ std::optional<std::string> start_recovery(World& world, group::Member& member, R
 // Runs `ftnat recover` on `process`, and returns why it refuses.
 std::optional<std::string> request_recovery(World& world, Process& process, RunResult& result,
                                             Loss loss = Loss::kEverything);
+// Runs until the group has a primary, or no node has announced an automatic recovery for a second.
+void wait_for_automatic_recovery(World& world);
 // After the last fault. If may_need_recovery and no primary appears, a status must ask for a recovery.
 void restore_service(World& world, RunResult& result, bool may_need_recovery);
 // Pauses the traffic of a protected group until the last packets have left, which takes up to extra_delay_ns

@@ -36,6 +36,17 @@ TEST_P(SimulationTest, ReplaysASeedExactly) {
   }
 }
 
+TEST(RecoveryFaults, KeepEveryPromiseWithoutAnOperator) {
+  constexpr std::uint64_t kSeedCount = 40;
+  std::uint64_t recovery_count = 0;
+  for (std::uint64_t seed = kFirstRecoverySeed; seed < kFirstRecoverySeed + kSeedCount; ++seed) {
+    const RunResult result = run_seed(seed);
+    EXPECT_EQ(result.violation, "") << "seed " << seed;
+    recovery_count += result.automatic_recovery_count;
+  }
+  EXPECT_GT(recovery_count, kSeedCount / 2);
+}
+
 // The bulk thread of a cold group's primary stalls within the lock that sealing needs.
 TEST(SingleSeed, AStallAtASnapshotsCutStaysWithinItsBound) { EXPECT_EQ(run_seed(45020640).violation, ""); }
 
@@ -116,6 +127,9 @@ std::vector<Mutant> list_mutants() {
       {"trust_stale_disk", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"accept_any_witness", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
       {"trust_witness_without_memory", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
+      {"recover_from_one_state", {kFirstHistorySeed}, "P2"},
+      {"recover_behind_fence", {kFirstHistorySeed}, "P2"},
+      {"recover_without_voter", {kFirstRecoverySeed}, "P2"},
       {"accept_old_incarnation", get_script_seeds("wake_replaced_replica"), "P6"},
       {"count_lease_from_receipt", get_script_seeds("outlast_read_lease"), "P6"},
       {"renew_lease_at_commit_index", get_script_seeds("truncate_beside_unknown_commits"), "P6"},

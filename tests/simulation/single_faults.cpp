@@ -490,6 +490,7 @@ class SingleFaults {
 }  // namespace
 
 void run_single_faults(World& world, RunResult& result) {
+  world.recovery_checker.forbid_recoveries();
   bootstrap_group(world);
   SingleFaults faults(world, result);
   for (; result.fault_count < kFaultCount; ++result.fault_count)

@@ -31,6 +31,7 @@ void inject_start_fault(World& world, NodeIndex last_node, bool may_crash) {
 
 void run_start_faults(World& world, RunResult& result) {
   Scheduler& scheduler = world.scheduler;
+  world.recovery_checker.forbid_recoveries();
   bootstrap_group(world);
   scheduler.run_for(4 * kRoundNs);
   // The last node's traffic counts are in an uncommitted tail.

@@ -92,7 +92,15 @@ void World::offer_packet() {
 
 void World::start_process(NodeIndex node, bool bootstrap) {
   trace("node {} starts", node);
-  machines[node].process = std::make_shared<Process>(*this, node, bootstrap);
+  Machine& machine = machines[node];
+  if (machine.replaced && machine.replaced->get_run_record() == machine.run_record.get()) reboot_machine(node);
+  recovery_checker.record_start(node, machine.replaced || machine.disk != machine.last_disk);
+  machine.process = std::make_shared<Process>(*this, node, bootstrap);
+}
+
+void World::reboot_machine(NodeIndex node) {
+  trace("the machine of node {} reboots", node);
+  machines[node].run_record = std::make_shared<group::RunRecord>();
 }
 
 void World::remove_process(Process& process) {

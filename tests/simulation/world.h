@@ -6,11 +6,13 @@
 #include <memory>
 
 #include "base/directory_owner.h"
+#include "group/run_record.h"
 #include "nat/policy/settings.h"
 #include "tests/simulation/count_checker.h"
 #include "tests/simulation/far_end.h"
 #include "tests/simulation/memory_disk.h"
 #include "tests/simulation/packet_checker.h"
+#include "tests/simulation/recovery_checker.h"
 #include "tests/simulation/simulated_stream.h"
 
 namespace ftnat::simulation {
@@ -48,6 +50,8 @@ struct WorldSettings {
   bool waits_for_disk = false;
   bool holds_all_packets = false;  // output_commit = "all"
   bool is_replicated = true;
+  bool recovers_automatically = false;
+  bool has_run_records = false;  // Otherwise no machine keeps one.
   bool compares_digests = true;       // A digest encodes the policy, which takes long if that has megabytes.
   bool are_hosts_observed = true;     // False: no checker sees what the nodes log, commit or save.
   bool has_true_wall_clocks = false;  // Otherwise that of each process starts anywhere.
@@ -63,7 +67,10 @@ struct Machine {
   std::shared_ptr<Process> process;   // Null if none is running.
   std::shared_ptr<Process> replaced;  // On the old machine. Gets datagrams again once `process` is admitted.
   std::optional<NodeIndex> replaced_peer;  // If set, `replaced` reaches this node alone, whatever the links.
-  DiskImage disk;                          // As the last process left it.
+  DiskImage disk;                          // For the next process. Faults may change it.
+  bool is_successor = false;  // Its next process takes over in a planned move.
+  DiskImage last_disk;                     // As the last process left it.
+  std::shared_ptr<group::RunRecord> run_record = std::make_shared<group::RunRecord>();
 };
 
 class World {
@@ -73,6 +80,8 @@ class World {
   // Starts the traffic.
   void start(const WorldSettings& world_settings);
   void start_process(NodeIndex node, bool bootstrap = false);
+  // Erases its run record.
+  void reboot_machine(NodeIndex node);
   // A thread of `process` may be running, so a later event destroys it.
   void remove_process(Process& process);
   // Sends `packet` to the node that the router chooses, or to any.
@@ -109,6 +118,7 @@ class World {
   PacketChecker packet_checker{scheduler, log_checker};
   ConnectionChecker connection_checker{scheduler, log_checker, settings.limits};
   CountChecker count_checker;
+  RecoveryChecker recovery_checker{*this};
   std::array<std::array<Link, kGroupSize>, kGroupSize> links;  // By sender, then receiver.
   MonotonicNs sync_delay_ns = 0;                               // Of every disk.
   std::optional<NodeIndex> stray_node;                         // If set, it gets every packet.

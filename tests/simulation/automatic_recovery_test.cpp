@@ -1,0 +1,293 @@
+// Automatic recovery, and crashes during a rolling restart. A test whose parameter names a mutant shows that
+// its scenario ends differently without that rule.
+#include "tests/mutants/mutant_switch.h"
+#include "tests/simulation/history_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class AutomaticRecoveryTest : public HistoryTest {
+ protected:
+  void SetUp() override {
+    start_group({.recovers_automatically = true, .has_run_records = true, .has_true_wall_clocks = true});
+  }
+
+  // The machines keep running, whatever the simulator draws.
+  void end_processes(Nodes nodes, bool is_clean) {
+    for (const NodeIndex node : nodes) {
+      const auto record = world_.machines[node].run_record;
+      is_clean ? stop_nodes({node}) : crash_nodes({node});
+      *world_.machines[node].run_record = *record;
+    }
+  }
+  void kill_processes(Nodes nodes) { end_processes(nodes, false); }
+  void stop_processes(Nodes nodes) { end_processes(nodes, true); }
+  void cut_power(Nodes nodes) {
+    crash_nodes(nodes);
+    for (const NodeIndex node : nodes) world_.reboot_machine(node);
+  }
+  void isolate_node(NodeIndex node) {
+    world_.links = {};
+    world_.change_links(node, true, true, [](Link& link) { link.is_cut = true; });
+  }
+  bool resumes_service(MonotonicNs timeout_ns = 3 * kSecondNs) {
+    run_rounds(4);
+    return world_.run_until([&] { return world_.find_primary() != nullptr; }, timeout_ns);
+  }
+  std::uint64_t count_recoveries() { return world_.recovery_checker.get_recovery_count(); }
+
+  // Node 2 stops, and then runs again with node 0 while node 1 is cut off. Returns its disk of that stop.
+  DiskImage run_unseen_by_node_1() {
+    stop_processes({2});
+    const DiskImage disk = world_.machines[2].disk;
+    isolate_node(1);
+    start_nodes({2});
+    EXPECT_TRUE(resumes_service());
+    run_rounds(8);
+    return disk;
+  }
+};
+
+TEST_F(AutomaticRecoveryTest, ThreeNodesResumeAfterAPowerLoss) {
+  cut_power({0, 1, 2});
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  EXPECT_EQ(count_recoveries(), 1);
+  EXPECT_EQ(get_history(1).automatic_count, 1);
+  EXPECT_FALSE(has_unknown_ports(1));
+}
+
+TEST_F(AutomaticRecoveryTest, TwoNodesWaitForTheThirdWithoutATimeLimit) {
+  cut_power({0, 1, 2});
+  start_nodes({0, 1});
+  EXPECT_FALSE(resumes_service(60 * kSecondNs));
+  start_nodes({2});
+  wait_for_protection(world_);
+}
+
+TEST_F(AutomaticRecoveryTest, OneNodeWithoutTheOptionPreventsIt) {
+  cut_power({0, 1, 2});
+  start_nodes({0, 1});
+  world_.settings.recovers_automatically = false;
+  start_nodes({2});
+  EXPECT_FALSE(resumes_service());
+  EXPECT_THAT(get_status(0).reason, HasSubstr("awaits a peer's consent"));
+  EXPECT_EQ(get_history(recover_on(0)).automatic_count, 0);
+}
+
+TEST_F(AutomaticRecoveryTest, ACutLinkPreventsIt) {
+  cut_power({0, 1, 2});
+  world_.links[1][2].is_cut = true;
+  start_nodes({0, 1, 2});
+  EXPECT_FALSE(resumes_service());
+  world_.links = {};
+  wait_for_protection(world_);
+}
+
+TEST_F(AutomaticRecoveryTest, ASurvivorLosesNothing) {
+  const LogPosition committed = world_.log_checker.get_committed_position();
+  cut_power({1, 2});
+  start_nodes({1, 2});
+  wait_for_protection(world_);
+  EXPECT_GE(get_history(1).recoveries[0].origin, committed);
+}
+
+TEST_F(AutomaticRecoveryTest, ThePrimaryCrashesWhileBothReplicasFetchItsRecoveredState) {
+  cut_power({0, 1, 2});
+  for (const NodeIndex node : {0, 1})
+    world_.change_links(node, true, true, [](Link& link) { link.is_bulk_stalled = true; });
+  start_nodes({0, 1, 2});
+  const NodeIndex winner = get_status(0).primary;
+  ASSERT_EQ(get_status(winner).role, group::Role::kPrimary);
+  cut_power({winner});
+  world_.links = {};
+  start_nodes({winner});
+  EXPECT_TRUE(resumes_service());
+  wait_for_protection(world_);
+}
+
+TEST_F(AutomaticRecoveryTest, AStoppedNodeRejoinsThroughEitherPeerUntilItsMachineReboots) {
+  for (const NodeIndex crashed : {1, 0}) {
+    stop_processes({2});
+    cut_power({crashed});
+    start_nodes({2});
+    EXPECT_TRUE(resumes_service());
+    start_nodes({crashed});
+    wait_for_protection(world_);
+  }
+  EXPECT_EQ(count_recoveries(), 0);
+  stop_processes({2});
+  world_.reboot_machine(2);
+  cut_power({1});
+  start_nodes({2});
+  EXPECT_FALSE(resumes_service());
+  start_nodes({1});
+  wait_for_protection(world_);
+}
+
+TEST_F(AutomaticRecoveryTest, TwoNodesRecoverAgainAndAgainWhileTheThirdStaysStopped) {
+  stop_processes({2});
+  for (const NodeIndex crashed : {0, 1}) {
+    run_rounds(8);
+    const LogPosition committed = world_.log_checker.get_committed_position();
+    kill_processes({crashed});
+    start_nodes({crashed});
+    ASSERT_TRUE(resumes_service());
+    EXPECT_GE(get_history(1 - crashed).recoveries[0].origin, committed);
+    EXPECT_FALSE(has_unknown_ports(1 - crashed));
+  }
+  EXPECT_EQ(count_recoveries(), 2);
+  start_nodes({2});
+  wait_for_protection(world_);
+}
+
+// The parameter is whether the rule holds.
+class RecoveryRuleTest : public AutomaticRecoveryTest, public testing::WithParamInterface<bool> {
+ protected:
+  void test_rule(std::string_view mutant_name) {
+    if (!GetParam()) mutant_.emplace(mutant_name);
+  }
+  // With the rule, the group must not serve. Without it, a checker must find a violation of P2.
+  void expect_rule_to_prevent_loss(Nodes started_nodes) {
+    std::string violation;
+    try {
+      start_nodes(started_nodes);
+      EXPECT_FALSE(resumes_service());
+    } catch (const Violation& error) {
+      violation = error.what();
+    }
+    EXPECT_EQ(violation.substr(0, 2), GetParam() ? "" : "P2") << violation;
+  }
+
+ private:
+  std::optional<mutants::ScopedMutant> mutant_;
+};
+
+TEST_P(RecoveryRuleTest, TwoVotersNeedNoRecoveryHoweverLongTheirElectionTakes) {
+  test_rule("recover_beside_two_voters");
+  for (const NodeIndex node : {1, 2}) get_process(node).get_host().set_promotable(false);
+  cut_power({0});
+  start_nodes({0});
+  run_rounds(40);
+  EXPECT_EQ(get_status(0).reason.find("automatic recovery") == std::string::npos, GetParam());
+}
+
+TEST_P(RecoveryRuleTest, ANodeThatIsOnlyCutOffIsNotLeftOut) {
+  test_rule("recover_without_stop");
+  world_.links[1][2].is_cut = world_.links[2][1].is_cut = true;
+  world_.links[0][1].is_stream_stalled = true;
+  run_rounds(8);
+  kill_processes({0});
+  isolate_node(2);
+  expect_rule_to_prevent_loss({0});
+}
+
+TEST_P(RecoveryRuleTest, AStoppedNodeWithALongerLogIsNotLeftOut) {
+  test_rule("recover_before_stop_position");
+  world_.links[0][1].is_stream_stalled = world_.links[2][1].is_stream_stalled = true;
+  get_process(0).stall_disk(10 * kSecondNs);
+  run_rounds(4);
+  stop_processes({2});
+  kill_processes({0});
+  world_.links = {};
+  expect_rule_to_prevent_loss({0});
+}
+
+TEST_P(RecoveryRuleTest, AStoppedNodeThatHasRunAgainIsNotLeftOut) {
+  test_rule("recover_without_run_record");
+  run_unseen_by_node_1();
+  get_process(0).stall_disk(10 * kSecondNs);
+  run_rounds(4);
+  kill_processes({0});
+  isolate_node(2);
+  expect_rule_to_prevent_loss({0});
+}
+
+TEST_P(RecoveryRuleTest, ARolledBackVolumeDoesNotVoteWithOnePeer) {
+  test_rule("admit_without_run_record");
+  const DiskImage disk = run_unseen_by_node_1();
+  cut_power({2});
+  world_.machines[2].disk = disk;
+  isolate_node(0);
+  expect_rule_to_prevent_loss({2});
+}
+
+TEST_P(RecoveryRuleTest, ARolledBackVolumeDoesNotVoteWithAPeerThatHasForgottenItsLaterRun) {
+  test_rule("trust_restarted_peer");
+  const DiskImage disk = run_unseen_by_node_1();
+  cut_power({0, 2});
+  world_.machines[0].disk.clear();
+  world_.machines[2].disk = disk;
+  world_.links = {};
+  const auto restart_nodes = [&] {
+    start_nodes({0, 2});
+    wait_for_protection(world_);
+    EXPECT_TRUE(has_unknown_ports(0));
+  };
+  if (GetParam()) return restart_nodes();
+  EXPECT_THAT(restart_nodes, testing::ThrowsMessage<Violation>(testing::StartsWith("P2")));
+}
+
+TEST_P(RecoveryRuleTest, WithOnlyTwoIntactStatesOneMayBeRolledBack) {
+  test_rule("count_two_disks_as_intact");
+  cut_power({0, 1, 2});
+  world_.machines[1].disk.clear();
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  EXPECT_EQ(has_unknown_ports(0), GetParam());
+}
+
+TEST_P(RecoveryRuleTest, VolumesThatWereRolledBackWithoutARebootWaitForTheOperator) {
+  test_rule("ignore_rollback");
+  std::array<DiskImage, kGroupSize> disks;
+  for (const NodeIndex node : {0, 1, 2})
+    disks[node] = get_process(node).get_disk().create_crash_image(world_.scheduler);
+  run_rounds(8);
+  kill_processes({0, 1, 2});
+  for (const NodeIndex node : {0, 1, 2}) world_.machines[node].disk = disks[node];
+  start_nodes({0, 1, 2});
+  ASSERT_EQ(resumes_service(), !GetParam());
+  if (!GetParam()) return;
+  EXPECT_THAT(get_status(0).reason, HasSubstr("state/ of node 0 and node 1 and node 2 was rolled back"));
+  EXPECT_TRUE(has_unknown_ports(recover_on(0)));
+}
+
+TEST_P(RecoveryRuleTest, APlannedMoveIsRolledBackInstead) {
+  test_rule("recover_during_move");
+  get_process(2).post_to_member([](group::Member& member) { member.begin_leaving(); });
+  run_rounds(2);
+  Machine& machine = world_.machines[2];
+  machine.replaced = std::exchange(machine.process, nullptr);
+  machine.disk.clear();
+  machine.is_successor = true;
+  world_.change_links(2, true, true, [](Link& link) { link.is_stream_stalled = true; });
+  start_nodes({2});
+  ASSERT_EQ(get_status(2).role, group::Role::kJoining);
+  cut_power({0});
+  start_nodes({0});
+  run_rounds(40);
+  EXPECT_EQ(count_recoveries() == 0, GetParam());
+}
+
+TEST_P(RecoveryRuleTest, RepeatedRecoveriesBackOff) {
+  test_rule("recover_without_backoff");
+  std::vector<std::int64_t> delays_s;
+  for (int count = 0; count < 5; ++count) {
+    cut_power({0, 1, 2});
+    const MonotonicNs start_ns = world_.scheduler.get_time_ns();
+    start_nodes({0, 1, 2});
+    ASSERT_TRUE(resumes_service(20 * kSecondNs));
+    delays_s.push_back((world_.scheduler.get_time_ns() - start_ns + 200 * kMillisecondNs) / kSecondNs);
+    wait_for_protection(world_);
+  }
+  EXPECT_EQ(delays_s, GetParam() ? std::vector<std::int64_t>({0, 1, 2, 4, 8}) : std::vector<std::int64_t>(5));
+}
+
+INSTANTIATE_TEST_SUITE_P(, RecoveryRuleTest, testing::Bool(), [](const testing::TestParamInfo<bool>& test) {
+  return test.param ? "WithRule" : "Mutant";
+});
+
+}  // namespace
+}  // namespace ftnat::simulation
