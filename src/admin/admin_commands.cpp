@@ -8,13 +8,13 @@
 #include "audit/wall_time.h"
 #include "base/address_set.h"
 #include "base/errors.h"
-#include "group/automatic_recovery.h"
 #include "base/files.h"
 #include "base/logging.h"
 #include "config/host_check.h"
 #include "config/nat_config.h"
 #include "config/rule_warnings.h"
 #include "config/toml_table.h"
+#include "group/automatic_recovery.h"
 #include "nat/policy/pool_settings.h"
 
 namespace ftnat::admin {
@@ -133,7 +133,8 @@ nlohmann::json AdminCommands::recover_group(const nlohmann::json& request) try {
   const log::History& history = status.history;
   const bool is_recent =
       get_wall_time_ms() - history.recovery_time_ms < group::AutomaticRecovery::kRepetitionWindowMs;
-  if (!request.value("source", "").empty() || !status.has_quorum || history.automatic_count == 0 || !is_recent)
+  if (!request.value("source", "").empty() || !status.has_quorum || history.automatic_count == 0 ||
+      !is_recent)
     throw;
   nlohmann::json absent_nodes = nlohmann::json::array();
   for (NodeIndex node = 0; node < kGroupSize; ++node) {

@@ -296,7 +296,8 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     std::vector<std::string> arguments = {"--config", config_.path, "--node", config_.nodes[index_].name};
     has_bootstrap_option_ = assignment.may_bootstrap && !has_seen_epoch_;
     if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
-    if (const MemberMove& move = assignment.placement.move; move.has_started() && move.new_member.id == report_.id)
+    if (const MemberMove& move = assignment.placement.move;
+        move.has_started() && move.new_member.id == report_.id)
       arguments.emplace_back("--successor");
     append_foreign_addresses(arguments, foreign_addresses_);
     // With a read-only or hanging disk, the node logs to this process's standard error.

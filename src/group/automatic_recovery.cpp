@@ -23,9 +23,9 @@ MonotonicNs compute_recovery_delay_ns(const StateSummary& source) {
 // no state, so the operator decides whether it replaces the group's.
 std::ptrdiff_t count_intact_ancestors(const StateSummaries& summaries, const StateSummary& source) {
   return std::ranges::count_if(summaries, [&](const std::optional<StateSummary>& state) {
-           return state && state->is_intact() && descends_from(source, *state) &&
-                  (has_same_history(source, *state) || !source.history.is_unreplicated());
-         });
+    return state && state->is_intact() && descends_from(source, *state) &&
+           (has_same_history(source, *state) || !source.history.is_unreplicated());
+  });
 }
 
 }  // namespace

@@ -354,9 +354,8 @@ void Member::Protocol::advance_automatic_recovery() {
   if (is_recovery_requested()) {
     context_.recovery_kind = RecoveryKind::kRequested;
   } else if (const std::uint32_t proposal = automatic_recovery_.get_proposal(); proposal != 0) {
-    context_.recovery_kind = proposal == Heartbeat::kProposesRecoveryOfTwo
-                                 ? RecoveryKind::kAutomaticOfTwo
-                                 : RecoveryKind::kAutomaticOfThree;
+    context_.recovery_kind = proposal == Heartbeat::kProposesRecoveryOfTwo ? RecoveryKind::kAutomaticOfTwo
+                                                                           : RecoveryKind::kAutomaticOfThree;
   }
 }
 

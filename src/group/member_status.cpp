@@ -65,7 +65,7 @@ std::optional<std::string> Member::Protocol::request_recover(std::optional<NodeI
     reaches_peer = true;
     max_log_epoch = std::max(max_log_epoch, heartbeat.position.epoch);
     is_primary_known |= heartbeat.has_flag(Heartbeat::kReachesPrimary) ||
-                   (heartbeat.state.is_serving && peer == receiver_.get_primary());
+                        (heartbeat.state.is_serving && peer == receiver_.get_primary());
     has_state |= heartbeat.has_flag(Heartbeat::kHasState) && heartbeat.position != LogPosition();
   }
   if (is_primary_known) return kNothingToRecover;

@@ -75,7 +75,7 @@ struct MemberStatus : RoleStatus {
   std::array<PeerStatus, kGroupSize> peers;  // By node index. This node's element is unused.
   OperationStatus operation;
   bool has_quorum = false;  // This node is or follows a primary with one.
-  log::History history;  // Of the log. Its last recovery may not be committed yet.
+  log::History history;     // Of the log. Its last recovery may not be committed yet.
   // An election needs the state that a fetch has left only on this node's disk. The host must start the node
   // again: after a clean stop if must_stop_cleanly, and for a recovery as after a crash. The peers wait for
   // that.

@@ -46,10 +46,13 @@ Membership::Membership(GroupContext& context) : context_(context), clean_disk_(c
 
 void Membership::read_run_record(RunRecord& record) {
   const std::uint64_t nonce = std::exchange(record.clean_stop_nonce, 0);
-  is_clean_disk_unused_ = clean_disk_ && nonce != 0 && nonce == clean_disk_->incarnations[context_.self].nonce;
+  is_clean_disk_unused_ =
+      clean_disk_ && nonce != 0 && nonce == clean_disk_->incarnations[context_.self].nonce;
   recorded_incarnations_ = record.incarnations;
-  // An epoch whose first batch was not synced yet then explains the fence's, and does not suggest stale disks.
-  if (!clean_disk_ && record.group_id == context_.history.group_id && context_.get_state_summary().is_intact())
+  // An epoch whose first batch was not synced yet then explains the fence's, and does not suggest stale
+  // disks.
+  if (!clean_disk_ && record.group_id == context_.history.group_id &&
+      context_.get_state_summary().is_intact())
     adopt_epoch(record.adopted_epoch);
 }
 
@@ -336,21 +339,21 @@ bool Membership::has_unknown_fence_epoch(NodeIndex peer) const {
 bool Membership::is_confirmed_by_witness() const {
   if (!clean_disk_ || context_.running_ns < std::max(kSecondAnswerTimeoutNs, context_.get_peer_timeout_ns()))
     return false;
-  const bool names_both_peers = std::popcount(clean_disk_->witness_mask) > 1;
   return std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
     const Announcement& state = get_heartbeat(peer).state;
-    if (names_both_peers && !may_admit_alone(peer)) return false;
     // The disk of a witness that is not admitted may be stale too, and then only the fence can expose both.
     const bool is_verifiable = is_admitted(state.admission_state) || context_.host.get_fence_epoch() != 0;
-    return is_witness(peer) && has_recent_echo(peer) && knows_incarnations(peer) && is_verifiable &&
+    return may_admit_alone(peer) && has_recent_echo(peer) && knows_incarnations(peer) && is_verifiable &&
            !has_unknown_fence_epoch(peer) &&
            state.incarnations[context_.self] == clean_disk_->incarnations[context_.self];
   });
 }
 
-// For a stop that names both peers. One whose own disk is unconfirmed may be the stale one.
+// If the stop names both peers, one whose own disk is unconfirmed may be the stale one.
 bool Membership::may_admit_alone(NodeIndex peer) const {
-  return is_clean_disk_unused_ && is_admitted(get_heartbeat(peer).state.admission_state);
+  if (!clean_disk_ || !is_witness(peer)) return false;
+  return std::popcount(clean_disk_->witness_mask) < 2 ||
+         (is_clean_disk_unused_ && is_admitted(get_heartbeat(peer).state.admission_state));
 }
 
 void Membership::forget_clean_disk() {
@@ -367,7 +370,7 @@ void Membership::complete_admission() {
     const Announcement& state = get_heartbeat(peer).state;
     if (!is_accepted(peer) || !(clean_disk_ || is_admitted(state.admission_state))) continue;
     ++answer_count;
-    has_witness_answer |= is_witness(peer) && (!is_witness(kGroupSize - context_.self - peer) || may_admit_alone(peer));
+    has_witness_answer |= may_admit_alone(peer);
     highest_epoch = std::max(highest_epoch, state.adopted_epoch);
   }
   if (!has_witness_answer && answer_count < context_.peers.size()) return;
@@ -401,14 +404,16 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
 std::string Membership::explain_copied_states() const {
   const StateSummaries summaries = collect_summaries();
   std::vector<std::string> reasons;
-  for (const auto& [flag, description] : {std::pair(StateSummary::kIsCopy, "is a copy, which may be outdated"),
-                                          std::pair(StateSummary::kIsRolledBack, "was rolled back")}) {
+  for (const auto& [flag, description] :
+       {std::pair(StateSummary::kIsCopy, "is a copy, which may be outdated"),
+        std::pair(StateSummary::kIsRolledBack, "was rolled back")}) {
     std::vector<std::string_view> names;
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       const std::optional<StateSummary>& state = summaries[node];
       if (state && (state->flags & flag) != 0) names.push_back(context_.options.node_names[node]);
     }
-    if (!names.empty()) reasons.push_back(fmt::format("state/ of {} {}", fmt::join(names, " and "), description));
+    if (!names.empty())
+      reasons.push_back(fmt::format("state/ of {} {}", fmt::join(names, " and "), description));
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
 }

@@ -85,8 +85,8 @@ class Membership {
   [[nodiscard]] bool has_clean_disk() const { return clean_disk_.has_value(); }
   // Whether `peer` is a voter or has a clean disk.
   [[nodiscard]] bool has_trusted_state(NodeIndex peer) const;
-  // Whether a recovery has retired the last known incarnation of `peer`, or that incarnation has announced its
-  // stop with a log that ends no later than `position`.
+  // Whether a recovery has retired the last known incarnation of `peer`, or that incarnation has announced
+  // its stop with a log that ends no later than `position`.
   [[nodiscard]] bool has_left_group(NodeIndex peer, LogPosition position) const;
   // Whether the RunRecord is of the last run of this node that `peer` knew, and that run knew the same
   // incarnation of the third node as `peer` does.
@@ -125,7 +125,8 @@ class Membership {
 
   // Names the reachable nodes that are empty only because a read failed. Empty if there is none.
   [[nodiscard]] std::string explain_unreadable_states() const;
-  // Names the reachable nodes whose directory is a copy, or is known to be rolled back. Empty if there is none.
+  // Names the reachable nodes whose directory is a copy, or is known to be rolled back. Empty if there is
+  // none.
   [[nodiscard]] std::string explain_copied_states() const;
   // Whether this node has heard that the group once had a log, even if every copy is now lost.
   [[nodiscard]] bool has_seen_log() const { return has_seen_log_; }

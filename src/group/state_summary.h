@@ -16,9 +16,9 @@ namespace ftnat::group {
 struct StateSummary {
   // The flags describe the directory that the state was loaded from, until the node has fetched another state
   // or committed a batch.
-  static constexpr std::uint64_t kIsDamaged = 1;    // It has damage that a torn last write does not explain.
-  static constexpr std::uint64_t kIsCopy = 2;       // See recovery/state_owner.h.
-  static constexpr std::uint64_t kHasOtherKey = 4;  // Its owner had another shared key.
+  static constexpr std::uint64_t kIsDamaged = 1;     // It has damage that a torn last write does not explain.
+  static constexpr std::uint64_t kIsCopy = 2;        // See recovery/state_owner.h.
+  static constexpr std::uint64_t kHasOtherKey = 4;   // Its owner had another shared key.
   static constexpr std::uint64_t kIsRolledBack = 8;  // See RunRecord::shows_rollback().
 
   log::History history;
@@ -31,7 +31,9 @@ struct StateSummary {
   [[nodiscard]] bool is_empty() const { return position == LogPosition(); }
   // Whether it has every batch that its node has synced, as far as that node can tell. Of any two intact
   // states of one history, one has each durable batch.
-  [[nodiscard]] bool is_intact() const { return !is_empty() && (flags & (kIsDamaged | kIsCopy | kIsRolledBack)) == 0; }
+  [[nodiscard]] bool is_intact() const {
+    return !is_empty() && (flags & (kIsDamaged | kIsCopy | kIsRolledBack)) == 0;
+  }
   // The same state without its batches after committed_position.
   [[nodiscard]] StateSummary get_committed_prefix() const;
   // The same state without the recoveries that have committed no batch, and so supersede nothing.

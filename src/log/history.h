@@ -31,8 +31,8 @@ struct History {
   std::uint32_t recovery_count = 0;
   // One bit for each node whose state the last recovery compared, and found to precede or equal its origin.
   std::uint16_t compared_mask : kGroupSize = 0;
-  // The automatic recoveries that followed each other closely, up to the last one. 0 if that was an operator's.
-  // It shares a byte with compared_mask, since a heartbeat has room for no further one.
+  // The automatic recoveries that followed each other closely, up to the last one. 0 if that was an
+  // operator's. It shares a byte with compared_mask, since a heartbeat has room for no further one.
   std::uint16_t automatic_count : 16 - kGroupSize = 0;
   // Not 0 if too few nodes had an intact state at the last recovery, or at a bootstrap without replication.
   std::uint16_t is_from_one_state = 0;

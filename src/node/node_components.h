@@ -33,8 +33,8 @@ struct NodeEnvironment {
   port::TrafficPort port;
   recovery::FileSystem& files;
   DirectoryOwner owner;                                  // As the configuration names this node.
-  group::RunRecord* run_record = nullptr;          // Null if the machine keeps none.
-  bool is_successor = false;                       // See group::MemberOptions.
+  group::RunRecord* run_record = nullptr;                // Null if the machine keeps none.
+  bool is_successor = false;                             // See group::MemberOptions.
   nat::HashKey hash_key{};                               // Of the port hash, if this node starts a new group.
   std::optional<nat::FormatLevel> initial_format_level;  // Of that group. By default the newest.
   audit::AuditSink* audit_sink = nullptr;                // Null if disabled.

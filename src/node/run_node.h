@@ -11,7 +11,7 @@ namespace ftnat::node {
 struct NodeOptions {
   bool bootstrap = false;                                // Starts a new group if all three nodes are empty.
   std::optional<nat::FormatLevel> initial_format_level;  // Of that group. By default the newest.
-  bool is_successor = false;           // Of a running node, in a fleet's planned move.
+  bool is_successor = false;                             // Of a running node, in a fleet's planned move.
   const Clock* clock = &kSystemClock;  // The only source of wall time. It outlives the node.
   // Decorators, for fault injection.
   std::function<std::unique_ptr<group::PeerNetwork>(std::unique_ptr<group::PeerNetwork>)> wrap_network;

@@ -36,7 +36,8 @@ RunRecordFile::RunRecordFile(const std::filesystem::path& data_directory) {
     record_ = static_cast<group::RunRecord*>(address);
     file_ = std::move(file);
   } catch (const std::runtime_error& error) {
-    log_warning("cannot use {}: {}; a restart of this node will need both peers", path.string(), error.what());
+    log_warning("cannot use {}: {}; a restart of this node will need both peers", path.string(),
+                error.what());
   }
 }
 

@@ -10,8 +10,8 @@ namespace ftnat::node {
 
 class RunRecordFile {
  public:
-  // Maps the record of the last run, or an empty one. Logs a warning, and has no record, if the file is not in
-  // memory, is another user's, or is in use.
+  // Maps the record of the last run, or an empty one. Logs a warning, and has no record, if the file is not
+  // in memory, is another user's, or is in use.
   explicit RunRecordFile(const std::filesystem::path& data_directory);
   RunRecordFile(const RunRecordFile&) = delete;
   RunRecordFile& operator=(const RunRecordFile&) = delete;

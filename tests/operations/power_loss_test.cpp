@@ -125,7 +125,9 @@ TEST_F(OperationsPowerLoss, TheGroupRecoversByItselfAndBindsNoLostPortAgain) {
     start_node(index);
   }
   // A stall of the host can cause an election just before the power loss, which the ring's fence remembers.
-  const auto has_obstacle = [&] { return run_command({"status"}).output.find("the fence has") != std::string::npos; };
+  const auto has_obstacle = [&] {
+    return run_command({"status"}).output.find("the fence has") != std::string::npos;
+  };
   ASSERT_TRUE(wait_until([&] { return run_command({"status"}).exit_code == 0 || has_obstacle(); }));
   if (has_obstacle()) GTEST_SKIP() << "an election preceded the power loss";
   const NodeIndex primary = wait_until_protected();
@@ -135,7 +137,7 @@ TEST_F(OperationsPowerLoss, TheGroupRecoversByItselfAndBindsNoLostPortAgain) {
       EXPECT_FALSE(lost.contains(external)) << to_string(external);
   }
   EXPECT_THAT(run_command({"status"}).output, testing::ContainsRegex("Recovered +2.*, automatically"));
-  EXPECT_THAT(fetch_url(primary, "/metrics").output, HasSubstr("\nftnat_consecutive_automatic_recoveries 1\n"));
+  EXPECT_EQ(admin::get_node_status(config_.nodes[primary].admin_socket).recovery.value().automatic_count, 1);
   const CommandResult result = run_command({"recover"});
   EXPECT_EQ(result.exit_code, 0);
   EXPECT_THAT(result.output, HasSubstr("Recovered automatically"));

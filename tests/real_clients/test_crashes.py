@@ -16,8 +16,8 @@ import pytest
 from deadlines import DEFAULT_TIMEOUT_S, IS_QUIET_HOST, select_timeout_s
 from flows import open_connection, receive_messages
 from group import Group, GroupOptions
-from network import (EXTERNAL_PREFIX, FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS,
-                     SERVER_SMALL_MTU_ADDRESS, SMALL_MTU, BORDER_ADDRESS, Network, wait_until)
+from network import (EXTERNAL_PREFIX, FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS, NEAR_ADDRESSES, NODE_NAMES,
+                     SERVER_ADDRESS, SERVER_SMALL_MTU_ADDRESS, SMALL_MTU, BORDER_ADDRESS, Network, wait_until)
 from servers import ECHO_PORT, FILE_CONTENTS, WebServer, raise_descriptor_limit, start_echo_server
 
 IDLE_CONNECTION_COUNT = 10_000
@@ -203,7 +203,7 @@ def test_clients_survive_a_power_loss_without_an_operator(network: Network) -> N
     with run_downloads(network, web_server):
         # A reload ends only once two disks have the log, and so every connection above.
         group.wait_for_protection()
-        group.reload_config("max_connections", "timeouts.icmp = 61\nmax_connections")
+        group.reload_config("[replication]", "[nat.timeouts]\nicmp = 61\n[replication]")
         group.cut_power()
         for name in NODE_NAMES:
             group.start_machine(name)

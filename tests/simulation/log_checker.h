@@ -64,8 +64,8 @@ class LogChecker {
   void allow_loss(Loss loss, MonotonicNs end_ns);
   // `epoch` is about to start as an automatic recovery.
   void allow_epoch_loss(Epoch epoch, Loss loss) { automatic_losses_[epoch] = loss; }
-  // No node has a batch of `first_epoch` or later any more, and no frame has left in those epochs, so a recovery
-  // may use their numbers again.
+  // No node has a batch of `first_epoch` or later any more, and no frame has left in those epochs, so a
+  // recovery may use their numbers again.
   void forget_epochs(Epoch first_epoch);
 
   // Whether `epoch` belongs to a history that a recovery abandoned.

@@ -40,8 +40,8 @@ int main(int argc, char** argv) {
   fmt::print(
       "{} seeds, {} failed, {} faults, {} epochs, {} requested and {} automatic recoveries, {} operations, "
       "{} truncations, {} packets, {} simulated seconds\n",
-      seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count, total.automatic_recovery_count,
-      total.operation_count, total.truncation_count, total.emitted_count,
+      seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
+      total.automatic_recovery_count, total.operation_count, total.truncation_count, total.emitted_count,
       total.simulated_ns / ftnat::kSecondNs);
   return failure_count == 0 ? 0 : 1;
 }

@@ -109,7 +109,8 @@ void run_power_losses(World& world, RunResult& result) {
     check_loaded_batch(world, required_batch);
     scheduler.run_for(2 * kRoundNs);
     wait_for_automatic_recovery(world);
-    if (!world.settings.recovers_automatically || needs_operator(world, result.fault_count + 1 == kPowerLossCount)) {
+    if (!world.settings.recovers_automatically ||
+        needs_operator(world, result.fault_count + 1 == kPowerLossCount)) {
       Process& process = *world.machines[scheduler.draw_below(kGroupSize)].process;
       if (const auto refusal = request_recovery(world, process, result, loss))
         throw Violation("P5: a recovery is refused: " + *refusal);

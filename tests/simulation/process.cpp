@@ -25,7 +25,7 @@ config::Config create_config(const WorldSettings& settings) {
                       .disk_snapshot_interval_s = 1,
                       .disk_sync_interval_ms = settings.disk_sync_interval_ms,
                       .wait_for_disk = settings.waits_for_disk,
-.automatic_recovery = settings.recovers_automatically},
+                      .automatic_recovery = settings.recovers_automatically},
       .datapath = {.worker_count = kWorkerCount, .busy_poll_us = 0},
       .nodes = {{"node 0"}, {"node 1"}, {"node 2"}}};
 }

@@ -1,5 +1,5 @@
-// Judges each automatic recovery by what really happened to the machines, and tells the LogChecker what it may
-// lose. It shares no logic with src/group/automatic_recovery.cpp.
+// Judges each automatic recovery by what really happened to the machines, and tells the LogChecker what it
+// may lose. It shares no logic with src/group/automatic_recovery.cpp.
 #pragma once
 
 #include "tests/simulation/log_checker.h"

@@ -1,6 +1,6 @@
-// The faults after which a group recovers by itself: power losses, and crashes during a rolling restart, among
-// cuts, reboots and one stale disk. The RecoveryChecker judges each recovery, and in the end the group must
-// serve without an operator unless its status names one of the documented obstacles.
+// The faults after which a group recovers by itself: power losses, and crashes during a rolling restart,
+// among cuts, reboots and one stale disk. The RecoveryChecker judges each recovery, and in the end the group
+// must serve without an operator unless its status names one of the documented obstacles.
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 
@@ -123,7 +123,8 @@ class RecoveryFaults {
   // `witness` may miss a part of the log before the stop, or a whole run after it.
   void disturb_rolling_restart(NodeIndex stopped, NodeIndex crashed, NodeIndex witness) {
     if (scheduler_.draw_percent(25)) {
-      world_.links[crashed][witness].is_stream_stalled = world_.links[stopped][witness].is_stream_stalled = true;
+      world_.links[crashed][witness].is_stream_stalled = world_.links[stopped][witness].is_stream_stalled =
+          true;
       run_briefly();
     }
     if (scheduler_.draw_percent(85)) {

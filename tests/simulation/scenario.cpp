@@ -197,8 +197,8 @@ void start_termination(World& world, Process& process, RunResult& result) {
 std::optional<std::string> start_recovery(World& world, group::Member& member, RunResult& result, Loss loss) {
   auto refusal = member.request_recover();
   // Wall clocks that start anywhere can leave a history unordered with that of an earlier, lossy recovery.
-  if (loss == Loss::kEverything && result.recovery_count + world.recovery_checker.get_recovery_count() > 0 && refusal &&
-      refusal->find("--from") != std::string::npos) {
+  if (loss == Loss::kEverything && result.recovery_count + world.recovery_checker.get_recovery_count() > 0 &&
+      refusal && refusal->find("--from") != std::string::npos) {
     for (NodeIndex source = 0; refusal && source < kGroupSize; ++source)
       refusal = member.request_recover(source);
   }

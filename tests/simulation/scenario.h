@@ -15,7 +15,8 @@ enum class Schedule : std::uint8_t {
   kPowerLosses
 };
 constexpr std::uint64_t kScheduleCount = 5;
-// The seeds from these on have the schedules run_history_faults(), run_recovery_faults() and run_start_faults().
+// The seeds from these on have the schedules run_history_faults(), run_recovery_faults() and
+// run_start_faults().
 constexpr std::uint64_t kFirstHistorySeed = 1'000'000'000'000;
 constexpr std::uint64_t kFirstRecoverySeed = 5'000'000'000'000;
 constexpr std::uint64_t kFirstStartSeed = 9'000'000'000'000;

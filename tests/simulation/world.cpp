@@ -93,7 +93,8 @@ void World::offer_packet() {
 void World::start_process(NodeIndex node, bool bootstrap) {
   trace("node {} starts", node);
   Machine& machine = machines[node];
-  if (machine.replaced && machine.replaced->get_run_record() == machine.run_record.get()) reboot_machine(node);
+  if (machine.replaced && machine.replaced->get_run_record() == machine.run_record.get())
+    reboot_machine(node);
   recovery_checker.record_start(node, machine.replaced || machine.disk != machine.last_disk);
   machine.process = std::make_shared<Process>(*this, node, bootstrap);
 }

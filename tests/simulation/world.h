@@ -51,7 +51,7 @@ struct WorldSettings {
   bool holds_all_packets = false;  // output_commit = "all"
   bool is_replicated = true;
   bool recovers_automatically = false;
-  bool has_run_records = false;  // Otherwise no machine keeps one.
+  bool has_run_records = false;       // Otherwise no machine keeps one.
   bool compares_digests = true;       // A digest encodes the policy, which takes long if that has megabytes.
   bool are_hosts_observed = true;     // False: no checker sees what the nodes log, commit or save.
   bool has_true_wall_clocks = false;  // Otherwise that of each process starts anywhere.
@@ -68,7 +68,7 @@ struct Machine {
   std::shared_ptr<Process> replaced;  // On the old machine. Gets datagrams again once `process` is admitted.
   std::optional<NodeIndex> replaced_peer;  // If set, `replaced` reaches this node alone, whatever the links.
   DiskImage disk;                          // For the next process. Faults may change it.
-  bool is_successor = false;  // Its next process takes over in a planned move.
+  bool is_successor = false;               // Its next process takes over in a planned move.
   DiskImage last_disk;                     // As the last process left it.
   std::shared_ptr<group::RunRecord> run_record = std::make_shared<group::RunRecord>();
 };
