@@ -150,8 +150,7 @@ void MemifConnection::receive(std::size_t first_queue_index, std::size_t queue_c
   for (const Queue& queue : queues) {
     for (std::size_t offset = 0; offset < count_frames(queue.from_client); ++offset) {
       const MutableBytes buffer = get_buffer(queue.from_client.get_descriptor(offset));
-      // The client has changed only the header. This core wrote the rest a moment ago.
-      prefetch_for_read(buffer.data());
+      prefetch_lines<prefetch_for_read>(buffer);
       pipeline.add_copy(buffer, nullptr);
     }
   }

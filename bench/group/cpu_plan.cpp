@@ -22,7 +22,7 @@ constexpr std::size_t kMaxGeneratorThreadCount = 20;
 // Enough for a quick warm-up. The nodes' replay gets the CPUs that the workload's rate does not need.
 constexpr std::size_t kWarmUpThreadCount = 6;
 constexpr double kGeneratorThreadRatePps = 0.8e6;  // Leaves a thread the time to send each packet when due.
-constexpr double kMaxGeneratorThreadRatePps = 2.4e6;  // If replay needs the CPUs.
+constexpr double kMaxGeneratorThreadRatePps = 1.5e6;  // If replay needs the CPUs.
 constexpr double kReplayCpuConnectionRate = 1e6;
 
 std::size_t count_useful_generator_threads(const CpuDemand& demand) {

@@ -281,17 +281,26 @@ void Endpoints::process_events(MonotonicNs now_ns) {
     binding.external = source;
     subscribers_.prefetch_binding(binding);
   }
-  prefetch_answers(now_ns);
+  prefetch_due_connections(answer_timers_, now_ns);
+  prefetch_due_connections(ordered_retry_timers_, now_ns);
   subscribers_.maintain(to_wrapping_ms(now_ns));
   for (const Delivery& delivery : deliveries) handle_delivery(delivery, now_ns);
   for (const PacketRecord& record : checker_.take_losses(now_ns)) handle_loss(record, now_ns);
   run_timers(now_ns);
 }
 
-void Endpoints::prefetch_answers(MonotonicNs now_ns) const {
-  auto timer = answer_timers_.begin();
-  for (std::size_t count = std::min(answer_timers_.size(), kMaxStagedCount);
-       count > 0 && timer->due_ns <= now_ns; --count, ++timer)
+void Endpoints::add_retry(Connection& connection, MonotonicNs due_ns) {
+  constexpr MonotonicNs kMaxPostponementNs = 2 * kMillisecondNs;
+  const MonotonicNs last_ns = ordered_retry_timers_.empty() ? 0 : ordered_retry_timers_.back().due_ns;
+  if (connection.step == Step::kPunch || due_ns < last_ns - kMaxPostponementNs)
+    return retry_timers_.push({due_ns, &connection});
+  ordered_retry_timers_.push_back({std::max(due_ns, last_ns), &connection});
+}
+
+void Endpoints::prefetch_due_connections(const std::deque<Timer>& timers, MonotonicNs now_ns) {
+  auto timer = timers.begin();
+  for (std::size_t count = std::min(timers.size(), kMaxStagedCount); count > 0 && timer->due_ns <= now_ns;
+       --count, ++timer)
     prefetch_for_write(timer->connection);
 }
 
@@ -299,8 +308,9 @@ void Endpoints::run_timers(MonotonicNs now_ns) {
   const auto is_due = [&](const Timer& timer) {
     return timer.due_ns <= now_ns && checker_.get_staged_count() < kMaxStagedCount;
   };
-  for (; !answer_timers_.empty() && is_due(answer_timers_.front()); answer_timers_.pop_front()) {
-    send_step(*answer_timers_.front().connection, answer_timers_.front().due_ns);
+  for (std::deque<Timer>* timers : {&answer_timers_, &ordered_retry_timers_}) {
+    for (; !timers->empty() && is_due(timers->front()); timers->pop_front())
+      send_step(*timers->front().connection, timers->front().due_ns);
   }
   while (!retry_timers_.empty() && is_due(retry_timers_.top())) {
     const Timer timer = retry_timers_.top();
@@ -456,7 +466,7 @@ void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {
   }
   release_bindings(*connection);
   connection->step = *retry;
-  retry_timers_.push({std::max(now_ns, record.scheduled_ns + kRetryIntervalNs), connection});
+  add_retry(*connection, std::max(now_ns, record.scheduled_ns + kRetryIntervalNs));
 }
 
 void Endpoints::abandon_opening(Connection& connection, MonotonicNs now_ns) {

@@ -85,7 +85,8 @@ class Endpoints {
 
   Connection create_blank_connection(ConnectionKind kind);
   void send_step(Connection& connection, MonotonicNs time_ns);
-  void prefetch_answers(MonotonicNs now_ns) const;
+  void add_retry(Connection& connection, MonotonicNs due_ns);
+  static void prefetch_due_connections(const std::deque<Timer>& timers, MonotonicNs now_ns);
   void run_timers(MonotonicNs now_ns);
   void handle_delivery(const Delivery& delivery, MonotonicNs now_ns);
   bool check_translation(const Delivery& delivery, Connection* connection, MonotonicNs now_ns);
@@ -114,6 +115,8 @@ class Endpoints {
 
   TransientPool transients_;
   std::deque<Timer> answer_timers_;  // All one round trip long.
+  // An overload has millions of retries, nearly all in the order of their times. The others are in a heap.
+  std::deque<Timer> ordered_retry_timers_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> retry_timers_;
   MonotonicNs round_trip_ns_ = 0;
   bool is_warming_up_ = false;

@@ -12,6 +12,8 @@ constexpr MonotonicNs kClosedLoopMaxDelayNs = 500 * kMillisecondNs;
 // A generator is behind if it is this late at the end of a period, or at any time.
 constexpr MonotonicNs kMaxFinalLagNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kMaxLagNs = 500 * kMillisecondNs;
+// How much longer a packet waits in the generator while few buffers are in use, before it takes any.
+constexpr MonotonicNs kOptionalDelayNs = kOpenLoopMaxDelayNs * 3 / 4;
 constexpr MonotonicNs kMinPauseNs = 5 * kMillisecondNs;  // Far longer than a poll takes.
 constexpr int kIdlePauseCount = 4;
 constexpr int kBlockedPauseCount = 256;
@@ -226,17 +228,21 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
   const MonotonicNs poll_interval_ns =
       get_poll_interval_ns(spec.packets_per_second / options.thread_count,
                            spec.packets_per_second / (scenario_.queue_count * options.forwarding_node_count));
-  checker_.set_optional_delay(poll_interval_ns == 0 ? 0 : kOpenLoopMaxDelayNs * 3 / 4);
   MonotonicNs next_poll_ns = 0;
   MonotonicNs lag_ns = 0;
   // The part of lag_ns during which this thread did not run. That backlog may not fit into the NAT's queues.
   MonotonicNs paused_ns = 0;
+  // The part for which the link is not to blame. The thread makes that up with few buffers: more would leave
+  // the caches, and slow both ends so much that they stay late.
+  MonotonicNs own_lag_ns = 0;
   for (bool is_done = false; !is_done && !control_.is_cancelled;) {
     // Retries that waited for a full queue would fill the stage, and keep the schedule from advancing.
     const MonotonicNs previous_ns = std::max(part.last_send_ns, start_ns);
     const MonotonicNs max_delay_ns = kOpenLoopMaxDelayNs + paused_ns;
     const bool may_wait = lag_ns <= max_delay_ns + (previous_ns < end_ns ? kOpenLoopMaxDelayNs : 0);
     if (!may_wait) paused_ns = 0;  // Or each pause would add to the lag for as long as the queue is full.
+    const bool limits_buffers = poll_interval_ns != 0 || own_lag_ns >= kMinPauseNs;
+    checker_.set_optional_delay(limits_buffers ? kOptionalDelayNs + own_lag_ns : 0);
     part.last_send_ns = poll(may_wait ? max_delay_ns : 0);
     for (; part.last_send_ns < next_poll_ns; part.last_send_ns = get_monotonic_ns())
       pause_for(kBlockedPauseCount / 8);
@@ -247,9 +253,12 @@ PeriodPart Generator::run_period(const PeriodSpec& spec, MonotonicNs start_ns) {
     const MonotonicNs next_ns = stage_due_events(start_ns, std::min(part.last_send_ns, end_ns));
     if (next_ns >= part.last_send_ns || checker_.is_blocked())
       next_poll_ns = part.last_send_ns + poll_interval_ns;
-    lag_ns = part.last_send_ns - std::min(next_ns, part.last_send_ns);
+    const MonotonicNs old_lag_ns =
+        std::exchange(lag_ns, part.last_send_ns - std::min(next_ns, part.last_send_ns));
     const MonotonicNs gap_ns = part.last_send_ns - previous_ns;
     paused_ns = std::min(paused_ns + (gap_ns >= kMinPauseNs ? gap_ns : 0), lag_ns);
+    if (gap_ns >= kMinPauseNs || !checker_.has_refused_packets()) own_lag_ns += lag_ns - old_lag_ns;
+    own_lag_ns = lag_ns - own_lag_ns > kOptionalDelayNs ? 0 : std::clamp<MonotonicNs>(own_lag_ns, 0, lag_ns);
     part.max_lag_ns = std::max(part.max_lag_ns, lag_ns);
     const bool gives_up = next_ns < end_ns && part.last_send_ns > end_ns + kMaxFinalLagNs;
     part.is_behind = gives_up || part.max_lag_ns > kMaxLagNs;

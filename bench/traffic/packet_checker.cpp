@@ -13,11 +13,17 @@ constexpr std::uint64_t kSequenceMask = (std::uint64_t{1} << kSequenceBits) - 1;
 constexpr std::size_t kPrefetchDistance = 16;
 constexpr std::size_t kEthernetHeaderBytes = 14;
 
-// Whether every byte of `frame` after the first kBuiltBytes is kBufferFillByte.
+using Block16 [[gnu::vector_size(16)]] = std::uint64_t;
+using Block32 [[gnu::vector_size(32)]] = std::uint64_t;
+using Block64 [[gnu::vector_size(64)]] = std::uint64_t;
+
+// Whether every byte of `frame` after the first kBuiltBytes is kBufferFillByte. A Block is as wide as a
+// vector register: the compiler keeps a wider one in memory.
+template <class Block>
 [[gnu::always_inline]] inline bool has_intact_fill(Bytes frame) {
-  using Block [[gnu::vector_size(kCacheLineBytes)]] = std::uint64_t;
+  constexpr std::size_t kBlockBytes = sizeof(Block);
   if (frame.size() < kBuiltBytes + sizeof(Block)) {
-    return std::ranges::all_of(frame.subspan(std::min(frame.size(), kBuiltBytes)),
+    return std::ranges::all_of(frame.subspan(kBuiltBytes),
                                [](std::uint8_t byte) { return byte == port::kBufferFillByte; });
   }
   Block difference{};
@@ -29,7 +35,8 @@ constexpr std::size_t kEthernetHeaderBytes = 14;
   add_block(kBuiltBytes);
   const std::size_t last_offset = frame.size() - sizeof(Block);
 #pragma GCC unroll 4
-  for (std::size_t offset = 2 * sizeof(Block); offset < last_offset; offset += sizeof(Block))
+  for (std::size_t offset = (kBuiltBytes / kBlockBytes + 1) * kBlockBytes; offset < last_offset;
+       offset += sizeof(Block))
     add_block(offset);
   add_block(last_offset);
   std::uint64_t bits = 0;
@@ -38,11 +45,16 @@ constexpr std::size_t kEthernetHeaderBytes = 14;
   return bits == 0;
 }
 
-[[gnu::target("avx512f")]] bool has_intact_fill_avx512(Bytes frame) { return has_intact_fill(frame); }
+[[gnu::target("avx512f")]] bool has_intact_fill_avx512(Bytes frame) {
+  return has_intact_fill<Block64>(frame);
+}
+[[gnu::target("avx2")]] bool has_intact_fill_avx2(Bytes frame) { return has_intact_fill<Block32>(frame); }
+[[gnu::noinline]] bool has_intact_fill_sse2(Bytes frame) { return has_intact_fill<Block16>(frame); }
 
 bool has_intact_payload(Bytes frame) {
   if (frame.size() <= kBuiltBytes) return true;
-  return __builtin_cpu_supports("avx512f") ? has_intact_fill_avx512(frame) : has_intact_fill(frame);
+  if (__builtin_cpu_supports("avx512f")) return has_intact_fill_avx512(frame);
+  return __builtin_cpu_supports("avx2") ? has_intact_fill_avx2(frame) : has_intact_fill_sse2(frame);
 }
 
 // Compares the first kBuiltBytes of a frame of at least kMinWireBytes, as far as it has them, with `words`
@@ -133,13 +145,13 @@ PacketRecord* PacketChecker::find_record(std::uint64_t sequence) const {
 }
 
 bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
+  has_refused_packets_ = false;
   if (staged_.empty()) return false;
   const std::size_t hashed_count = offered_.size();  // Those that the last call kept.
   offered_.resize(staged_.size());
   // Young packets that waited behind old ones would fill the stage.
-  const bool can_wait = std::ranges::all_of(staged_, [&](const PacketRecord& record) {
-    return now_ns - record.scheduled_ns < std::min(optional_delay_ns_, max_delay_ns);
-  });
+  const bool can_wait = std::ranges::all_of(
+      staged_, [&](const PacketRecord& record) { return now_ns - record.scheduled_ns < optional_delay_ns_; });
   for (std::size_t index = 0; index < staged_.size(); ++index) {
     PacketRecord& record = staged_[index];
     if (index >= hashed_count) {
@@ -155,7 +167,8 @@ bool PacketChecker::send_staged(MonotonicNs now_ns, MonotonicNs max_delay_ns) {
   for (std::size_t index = 0; index < staged_.size(); ++index) {
     PacketRecord& record = staged_[index];
     Frame& frame = offered_[index].frame;
-    if (frame.data == nullptr && now_ns - record.scheduled_ns < max_delay_ns) {
+    has_refused_packets_ |= frame.data == nullptr;
+    if (frame.data == nullptr && (can_wait || now_ns - record.scheduled_ns < max_delay_ns)) {
       if (kept_count != index) staged_[kept_count] = record;
       offered_[kept_count++].flow_hash = offered_[index].flow_hash;  // Only acquire() reads it.
       continue;
@@ -215,7 +228,9 @@ void PacketChecker::report_loss(PacketRecord& record) {
   record.was_lost = 1;
   if (record.period_number == period_number_)
     recorder_->record_lost(attribute_loss(summarize_packet(record), record, scenario_.options), 1);
-  if (record.connection != nullptr) losses_.push_back(record);
+  if (record.connection == nullptr) return;
+  prefetch_for_write(record.connection);
+  losses_.push_back(record);
 }
 
 std::vector<PacketRecord> PacketChecker::take_losses(MonotonicNs now_ns) {
@@ -223,6 +238,7 @@ std::vector<PacketRecord> PacketChecker::take_losses(MonotonicNs now_ns) {
   const std::uint64_t end = std::min(next_sequence_, oldest_sequence_ + kMaxRetiredCount);
   while (oldest_sequence_ < end) {
     const PacketRecord& record = get_record(oldest_sequence_);
+    prefetch_for_read(&get_record(oldest_sequence_ + kPrefetchDistance));
     if (is_awaited(record) && now_ns - record.scheduled_ns < kLossTimeoutNs) break;
     retire_oldest_record();
   }

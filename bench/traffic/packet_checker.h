@@ -92,6 +92,9 @@ class PacketChecker {
   [[nodiscard]] std::size_t get_staged_count() const { return staged_.size(); }
   // Whether the link refused a batch of packets in the last send_staged().
   [[nodiscard]] bool is_blocked() const { return offered_.size() >= kBatchSize; }
+  [[nodiscard]] bool has_refused_packets() const {
+    return has_refused_packets_;
+  }  // In the last send_staged().
   // Whether a closed-loop sender may add a batch.
   bool has_open_window(MonotonicNs now_ns);
   // The packets for which has_open_window() has stopped waiting.
@@ -151,6 +154,7 @@ class PacketChecker {
   std::vector<port::OfferedFrame> offered_;
   std::vector<Delivery> deliveries_;
   std::vector<PacketRecord> losses_;
+  bool has_refused_packets_ = false;
   MonotonicNs optional_delay_ns_ = 0;
   MonotonicNs last_disruption_ns_ = 0;
   MonotonicNs last_unreachable_ns_ = 0;

@@ -33,6 +33,17 @@ bool always_needs_primary(const nat::Policy& policy, const packet::Packet& packe
           policy.is_external(packet.flow.key.remote_address));
 }
 
+// An outbound SYN in the common layout. The result is unpredictable, so it takes no branch on the header.
+bool is_plain_outbound_syn(const Frame& frame) {
+  using namespace packet;
+  if (frame.length < kEthernetHeaderBytes + kIpHeaderBytes + kTcpHeaderBytes) return false;
+  const std::uint8_t* ip = frame.data + kEthernetHeaderBytes;
+  const std::uint8_t flags = ip[kIpHeaderBytes + kTcpFlagsOffset] & (kTcpSyn | kTcpAck | kTcpRst | kTcpFin);
+  return (frame.side == Side::kInside) & (load_be32(ip - 2) >> 8 == (kEtherTypeIpv4 << 8 | 0x45)) &
+         (ip[kIpProtocolOffset] == static_cast<int>(Protocol::kTcp)) & !is_ip_fragment(ip) &
+         (flags == kTcpSyn);
+}
+
 }  // namespace
 
 LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state,
@@ -78,7 +89,8 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
   const bool limits_openings = detector_.is_overloaded(now_ns) && !is_congestion_from_heavy_sources(now_ns);
   const std::size_t limit = limiter_.compute_limit(now_ns, limits_openings ? detector_.get_delay_ns() : 0);
   if (is_nearly_full && held_sources_.get_heavy_share(LoadClass::kConnection) < 0.5) return {frames, 0};
-  return {frames, limits_openings ? std::min(limit, kMaxBurstSize) : kMaxBurstSize};
+  if (!limits_openings || limit >= frames.size()) return {frames};
+  return {frames.first(drop_excess_syns(frames, limit)), limit};
 }
 
 bool LoadShedder::detect_lasting_congestion(MonotonicNs now_ns) {
@@ -223,6 +235,23 @@ std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSo
     }
     std::ranges::transform(is_dropped, is_heavy, is_dropped.begin(), std::bit_or());
   }
+  return drop_marked_frames(frames, is_dropped);
+}
+
+// Clients repeat a refused SYN several times, so its refusal must cost far less than a look-up.
+std::size_t LoadShedder::drop_excess_syns(std::span<Frame> frames, std::size_t max_count) {
+  for (const Frame& frame : frames) prefetch_for_write(frame.data);
+  std::array<bool, kMaxBurstSize> is_dropped;
+  std::size_t syn_count = 0;
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    const bool is_syn = is_plain_outbound_syn(frames[index]);
+    syn_count += is_syn ? 1 : 0;
+    is_dropped[index] = is_syn & (syn_count > max_count);
+  }
+  return drop_marked_frames(frames, is_dropped);
+}
+
+std::size_t LoadShedder::drop_marked_frames(std::span<Frame> frames, std::span<const bool> is_dropped) {
   std::array<Frame, kMaxBurstSize> dropped_frames;
   std::size_t dropped_count = 0;
   for (std::size_t index = 0; index < frames.size(); dropped_count += is_dropped[index++] ? 1 : 0)

@@ -52,9 +52,11 @@ class LoadShedder {
   void decay_samples(GroupTimeMs now);
   void sample_burst(std::span<const Frame> frames, bool samples_held);
   [[nodiscard]] bool is_congestion_from_heavy_sources(MonotonicNs now_ns) const;
-  // Returns the number of frames that remain.
+  // These three return the number of frames that remain.
   std::size_t drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
                                 ConnectionPackets dropped_packets);
+  std::size_t drop_excess_syns(std::span<Frame> frames, std::size_t max_count);
+  std::size_t drop_marked_frames(std::span<Frame> frames, std::span<const bool> is_dropped);
   [[nodiscard]] bool would_be_held(const packet::FlowInput& input, const nat::FoundConnection& found) const;
   // `is_heavy` has the packets of keys_ that are of a heavy source unless they have a connection.
   void unmark_connections(std::span<bool> is_heavy) const;

@@ -82,7 +82,8 @@ inline void Receiver::accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring,
   const auto* data = rte_pktmbuf_mtod(mbuf, const std::uint8_t*);
   const FrameVerdict verdict = classify_frame(&input.constants, data, data + mbuf->data_len);
   if (verdict.kind == kNatFrame && mbuf->nb_segs == 1 && frames.size() < max_count) [[likely]]
-    return frames.push_back({mbuf, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
+    return frames.push_back(
+        {mbuf, data, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
   if (verdict.kind == kNatFrame) {
     dropped_count_.add();
   } else if (verdict.kind != kForeignFrame && mbuf->nb_segs == 1 && input.has_control_thread) {

@@ -34,6 +34,7 @@ struct DeviceInput {
 // A frame of NAT traffic, which still has its side's VLAN tag.
 struct ReceivedFrame {
   rte_mbuf* mbuf = nullptr;
+  const std::uint8_t* data = nullptr;  // As in the mbuf.
   Side side = Side::kInside;
   std::uint8_t path_index = 0;
 };

@@ -51,6 +51,11 @@ std::size_t WorkerQueue::receive(std::span<Frame> frames) {
   register_thread();
   flush();
   const std::size_t unused_count = count_unused_buffers();
+  // Frames that have waited are no longer in the cache.
+  for (std::size_t index = 0; index < std::min(frames.size(), backlog_.size()); ++index) {
+    prefetch_for_write(backlog_[index].mbuf);
+    prefetch_for_write(backlog_[index].data);
+  }
   options_.receiver->poll_rings(backlog_, unused_count - std::min(unused_count, kAllocationReserveCount));
   const std::size_t count = std::min(frames.size(), backlog_.size());
   for (Frame& frame : frames.first(count)) {

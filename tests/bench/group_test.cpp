@@ -50,10 +50,10 @@ TEST(CpuPlan, NodesThatAllForwardShareNoWorkerCpu) {
 
 TEST(CpuPlan, ReplayGetsGeneratorCpusInAStorm) {
   const CpuPlan plan =
-      plan_cpus(list_cpus(32), {.worker_count = 10, .peak_rate_pps = 24e6, .peak_connection_rate = 5e6});
+      plan_cpus(list_cpus(32), {.worker_count = 6, .peak_rate_pps = 17e6, .peak_connection_rate = 3e6});
   EXPECT_EQ(plan.replay_cpus[0].size() - plan.service_cpus.size(), 5);
-  EXPECT_EQ(plan.service_cpus.size(), 4);
-  EXPECT_EQ(plan.generator_thread_count, 10);
+  EXPECT_EQ(plan.service_cpus.size(), 5);
+  EXPECT_EQ(plan.generator_thread_count, 13);
 }
 
 TEST(GroupConfig, PrefixesCoverExactlyTheRange) {
