@@ -37,6 +37,9 @@ HeldFrame* HoldQueue::add_overflow(std::uint64_t flow_hash, Frame frame) {
 HeldFrame* HoldQueue::append_copy(std::uint64_t flow_hash, Frame frame, bool is_overflow) {
   ++copy_count_;
   HeldFrame* const held = append_frame(flow_hash);
+  // Copies come in long runs. allocate_frame() leaves four free frames.
+  prefetch_for_write(&free_frames_[held_count_ + 3]->copy_);
+  prefetch_for_write(free_frames_[held_count_ + 1]->copy_.data());
   held->is_copy_ = true;
   held->is_overflow_ = is_overflow;
   held->copy_.assign(frame.data, frame.data + frame.length);

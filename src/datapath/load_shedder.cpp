@@ -252,11 +252,16 @@ std::size_t LoadShedder::drop_excess_syns(std::span<Frame> frames, std::size_t m
 }
 
 std::size_t LoadShedder::drop_marked_frames(std::span<Frame> frames, std::span<const bool> is_dropped) {
-  std::array<Frame, kMaxBurstSize> dropped_frames;
   std::size_t dropped_count = 0;
-  for (std::size_t index = 0; index < frames.size(); dropped_count += is_dropped[index++] ? 1 : 0)
-    dropped_frames[dropped_count] = frames[index - dropped_count] = Frame(frames[index]);
-  for (const Frame frame : std::span(dropped_frames).first(dropped_count))
+  for (std::size_t index = 0; index < frames.size(); dropped_count += is_dropped[index++] ? 1 : 0) {
+    // With its padding: the overlapping moves of an assignment would stall the store forwarding.
+    const auto words =
+        load_unaligned<std::array<std::uint64_t, 2>>(reinterpret_cast<const std::uint8_t*>(&frames[index]));
+    static_assert(sizeof words == sizeof(Frame));
+    std::memcpy(static_cast<void*>(&dropped_frames_[dropped_count]), &words, sizeof words);
+    std::memcpy(static_cast<void*>(&frames[index - dropped_count]), &words, sizeof words);
+  }
+  for (const Frame& frame : std::span(dropped_frames_).first(dropped_count))
     output_.drop(frame, packet::DropReason::kOverload);
   return frames.size() - dropped_count;
 }

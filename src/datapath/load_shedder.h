@@ -84,6 +84,7 @@ class LoadShedder {
   std::array<packet::FlowKey, kMaxBurstSize> keys_{};
   std::array<packet::TcpSegment, kMaxBurstSize> segments_{};
   std::array<LoadSample, kMaxBurstSize> samples_{};
+  std::array<Frame, kMaxBurstSize> dropped_frames_{};
 };
 
 }  // namespace ftnat::datapath
