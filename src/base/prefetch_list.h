@@ -14,8 +14,8 @@ namespace ftnat {
 
 class PrefetchList {
  public:
+  void add_read(const void* address) { add(reads_, address, true); }
   // is_needed takes no branch.
-  void add_read(const void* address, bool is_needed = true) { add(reads_, address, is_needed); }
   void add_write(const void* address, bool is_needed = true) { add(writes_, address, is_needed); }
   void issue() {
     for (std::size_t index = 0; index < reads_.count; ++index) prefetch_for_read(reads_.addresses[index]);

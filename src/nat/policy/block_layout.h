@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/divisor.h"
 #include "nat/policy/settings.h"
 
 namespace ftnat::nat {
@@ -39,6 +40,10 @@ class BlockLayout {
     std::uint32_t blocks_per_address = kDynamicPortCount / kGroupPortCount;
     std::uint32_t groups_per_block = 1;
     std::uint32_t words_per_address = (blocks_per_address + 63) / 64;
+    // A connection needs about twenty of these divisions.
+    Divisor by_block_size{block_size};
+    Divisor by_blocks_per_address{blocks_per_address};
+    Divisor by_groups_per_block{groups_per_block};
   };
 
   BlockLayout() = default;
@@ -79,7 +84,7 @@ class BlockLayout {
                                                                   std::uint16_t port) const {
     const Range& range = find_address_range(address_index);
     // A port below kFirstDynamicPort wraps to a large offset.
-    const std::uint32_t offset = (port - kFirstDynamicPort) / range.block_size;
+    const std::uint32_t offset = range.by_block_size.divide(port - kFirstDynamicPort);
     return offset < range.blocks_per_address
                ? range.first_block + (address_index - range.first_address) * range.blocks_per_address + offset
                : kNoIndex;
@@ -90,12 +95,13 @@ class BlockLayout {
   }
   [[nodiscard]] std::uint32_t get_address_index(std::uint32_t block) const {
     const Range& range = find_block_range(block);
-    return range.first_address + (block - range.first_block) / range.blocks_per_address;
+    return range.first_address + range.by_blocks_per_address.divide(block - range.first_block);
   }
   // Among the blocks of its address.
   [[nodiscard]] std::uint32_t get_block_offset(std::uint32_t block) const {
     const Range& range = find_block_range(block);
-    return (block - range.first_block) % range.blocks_per_address;
+    const std::uint32_t offset = block - range.first_block;
+    return offset - range.by_blocks_per_address.divide(offset) * range.blocks_per_address;
   }
   [[nodiscard]] std::uint16_t get_first_port(std::uint32_t block) const {
     return kFirstDynamicPort + get_block_offset(block) * get_block_size(block);
@@ -113,8 +119,7 @@ class BlockLayout {
 
   [[nodiscard]] std::uint32_t get_block(std::uint32_t group) const {
     const Range& range = find_group_range(group);
-    const std::uint32_t offset = group - range.first_group;
-    return range.first_block + (range.groups_per_block == 1 ? offset : offset / range.groups_per_block);
+    return range.first_block + range.by_groups_per_block.divide(group - range.first_group);
   }
   [[nodiscard]] std::uint16_t get_port(std::uint32_t group, std::uint32_t bit) const {
     const std::uint32_t block = get_block(group);

@@ -267,7 +267,7 @@ void PortPool::set_spare_bit(std::uint32_t block, bool is_spare) {
     word.fetch_xor(get_bit(offset), std::memory_order_relaxed);
 }
 
-void PortPool::set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags) {
+[[gnu::noinline]] void PortPool::set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags) {
   const unsigned old_flags = blocks.get_derived(block).flags;
   if (flags == old_flags) return;
   blocks.get_derived(block).flags = flags;
@@ -308,10 +308,9 @@ std::uint64_t PortPool::get_unrecorded_ports(std::uint32_t group) const {
          ~(group < get_quarantined_group_count() ? quarantined_ports.load(group).row.bits : 0);
 }
 
-unsigned PortPool::compute_allocated_flags(std::uint32_t block) const {
-  const std::uint32_t port_count = count_bound_ports(block);
-  if (port_count == get_block_size(block)) return BlockUsage::kMapped;
-  const unsigned flags = BlockUsage::kOpen | (port_count != 0 ? BlockUsage::kMapped : 0);
+[[gnu::noinline]] unsigned PortPool::compute_allocated_flags(std::uint32_t block) const {
+  if (is_full(block)) return BlockUsage::kMapped;
+  const unsigned flags = BlockUsage::kOpen | (has_no_bound_port(block) ? 0 : BlockUsage::kMapped);
   for (std::uint32_t group = get_first_group(block); group < get_first_group(block + 1); ++group) {
     if (get_unrecorded_ports(group) != 0) return flags | BlockUsage::kOpenInQuarantine;
   }
@@ -324,8 +323,7 @@ void PortPool::update_block(SubscriberUsage& subscriber, std::uint32_t block) {
 
 bool PortPool::is_spare(std::uint32_t block) const {
   const BlockRow row = blocks.load(block).row;
-  return row.owner != 0 && row.quarantine_end_tick == kNoTick &&
-         blocks.get_derived(block).bound_ports.get() == 0;
+  return row.owner != 0 && row.quarantine_end_tick == kNoTick && has_no_bound_port(block);
 }
 
 std::uint32_t PortPool::find_spare_block(std::uint32_t address_index, std::uint64_t hash) const {
@@ -454,8 +452,8 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   update_availability(get_address_index(block));
 }
 
-void PortPool::set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port,
-                              bool is_bound) {
+[[gnu::flatten]] void PortPool::set_port_bound(SubscriberUsage& subscriber, std::uint32_t block,
+                                               std::uint16_t port, bool is_bound) {
   const std::uint32_t offset = port - get_first_port(block);
   Relaxed<std::uint64_t>& bitmap = get_bitmap(block)[offset / kWordBits];
   bitmap.set(bitmap.get() ^ get_bit(offset));

@@ -146,6 +146,19 @@ class PortPool : private BlockLayout {
     const std::uint64_t word = blocks.get_derived(block).bound_ports.get();
     return layout.get_groups_per_block(block) == 1 ? std::popcount(word) : word;
   }
+  // Whether count_bound_ports() is 0, is 1, or is the block's size. They count no bits.
+  [[nodiscard]] bool has_no_bound_port(std::uint32_t block) const {
+    return blocks.get_derived(block).bound_ports.get() == 0;
+  }
+  [[nodiscard]] bool has_one_bound_port(std::uint32_t block) const {
+    const std::uint64_t word = blocks.get_derived(block).bound_ports.get();
+    return get_groups_per_block(block) == 1 ? word != 0 && (word & (word - 1)) == 0 : word == 1;
+  }
+  [[nodiscard]] bool is_full(std::uint32_t block) const {
+    const std::uint32_t size = get_block_size(block);
+    return blocks.get_derived(block).bound_ports.get() ==
+           (size <= kGroupPortCount ? UINT64_MAX >> (kGroupPortCount - size) : size);
+  }
   [[nodiscard]] std::uint64_t get_bound_ports(std::uint32_t group) const {
     return find_group_range(group).groups_per_block == 1
                ? blocks.get_derived(get_block(group)).bound_ports.get()

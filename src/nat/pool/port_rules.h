@@ -23,7 +23,7 @@ inline bool has_mapping_on_address(const PortPool& pool, SubscriberUsage& usage,
                                    std::uint32_t address_index) {
   if (address_index == kNoIndex) return false;
   const std::uint32_t root = usage.root_block.get();  // Prefetched, unlike the other blocks.
-  if (pool.get_address_index(root) == address_index && pool.count_bound_ports(root) != 0) return true;
+  if (pool.get_address_index(root) == address_index && !pool.has_no_bound_port(root)) return true;
   return BlockTree(pool.blocks, usage)
              .find_block(pool.get_first_block(address_index), pool.get_first_block(address_index + 1),
                          BlockUsage::kMapped) != kNoIndex;
@@ -60,15 +60,15 @@ inline Unbinding plan_unbinding(const NatState& state, const SubscriberRow& subs
                                 const Connection& connection, GroupTimeMs now) {
   const PortPool& pool = state.pool;
   Unbinding unbinding{state.get_policy().find_block(connection.get_local_endpoint(Side::kOutside))};
-  const std::uint32_t port_count = pool.count_bound_ports(unbinding.block);
   // The port may be the only free one, which the next mapping takes.
-  if (port_count == pool.get_block_size(unbinding.block)) {
+  if (pool.is_full(unbinding.block)) {
     const std::uint32_t reserved_block = pool.get_block(subscriber.first_set.group);
     unbinding.needs_reservation = subscriber.first_set.bits == 0 ||
                                   pool.get_address_index(reserved_block) != subscriber.get_paired_index() ||
                                   !pool.is_allocated(reserved_block);
   }
-  if (port_count == 1 && state.mappings.count_references(get_mapping_key(connection)) == 1) {
+  if (pool.has_one_bound_port(unbinding.block) &&
+      state.mappings.count_references(get_mapping_key(connection)) == 1) {
     const GroupTimeMs quarantine_ms{state.get_policy().get_settings().timeouts.port_block_quarantine_ms};
     unbinding.quarantine_end_tick = std::max(pool.blocks.load(unbinding.block).row.quarantine_end_tick,
                                              get_tick_after(now + quarantine_ms));

@@ -79,9 +79,9 @@ class ExpirySchedule {
 
   [[nodiscard]] const void* locate(std::uint32_t slot) const { return &ticks_[slot]; }
   // The lines that schedule() needs.
-  void add_prefetches(std::uint32_t slot, PrefetchList& list, bool is_needed = true) const {
-    list.add_write(locate(slot), is_needed);
-    list.add_read(&page_ticks_[slot / kPageSlots], is_needed);
+  void add_prefetches(std::uint32_t slot, PrefetchList& list) const {
+    list.add_write(locate(slot));
+    list.add_read(&page_ticks_[slot / kPageSlots]);
   }
   void prefetch_page(std::size_t page, Tick now) const;
   void prefault(std::size_t end_slot, std::size_t first_slot = 0) const {

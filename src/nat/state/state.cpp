@@ -168,7 +168,7 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
                             {is_host_id(address) ? address : Ipv4Address{}, port});
 }
 
-void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
+[[gnu::flatten]] void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   const ConnectionLinks links = connection.get_links();
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
@@ -178,15 +178,15 @@ void NatState::link_connection(std::uint32_t slot, const Connection& connection)
     pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
   update_flag_state({}, connection);
   if (!links.has_flow_keys) return;
-  for (const Side side : {Side::kInside, Side::kOutside})
-    flow_index.insert(flow_index.compute_hash(connection.get_key(side)), slot);
+  flow_index.insert(flow_index.compute_hash(connection.get_key(Side::kInside)), slot);
+  flow_index.insert(flow_index.compute_hash(connection.get_key(Side::kOutside)), slot);
 }
 
-void NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
+[[gnu::flatten]] void NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
   const ConnectionLinks links = connection.get_links();
   if (links.has_flow_keys) {
-    for (const Side side : {Side::kInside, Side::kOutside})
-      flow_index.erase(flow_index.compute_hash(connection.get_key(side)), slot);
+    flow_index.erase(flow_index.compute_hash(connection.get_key(Side::kInside)), slot);
+    flow_index.erase(flow_index.compute_hash(connection.get_key(Side::kOutside)), slot);
   }
   update_flag_state(connection, {});
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);

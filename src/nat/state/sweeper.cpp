@@ -156,7 +156,7 @@ bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs no
   }
   list.issue();
   for (const Candidate& candidate : std::span(candidates).first(candidate_count)) {
-    if (pool.count_bound_ports(candidate.block) == 1) pool.quarantines.add_prefetches(candidate.block, list);
+    if (pool.has_one_bound_port(candidate.block)) pool.quarantines.add_prefetches(candidate.block, list);
     state_.mappings.add_spill_prefetch(candidate.mapping_home, list);
   }
   list.issue();

@@ -6,34 +6,39 @@
 namespace ftnat::nat {
 
 [[gnu::flatten]] void TransactionPrefetcher::prefetch_inputs() {
+  // Sorted by kind without a branch, since the kinds come at random.
   std::array<PreparedInput*, kPrefetchGroupSize> lookups;
+  std::array<std::uint32_t, kPrefetchGroupSize> slots;
+  std::array<std::uint32_t, kPrefetchGroupSize> ending_slots;
   std::size_t lookup_count = 0;
+  std::size_t slot_count = 0;
+  std::size_t ending_count = 0;
   for (PreparedInput& input : std::span(inputs_).first(std::exchange(input_count_, 0))) {
-    add_row_prefetches(input);
     lookups[lookup_count] = &input;
+    slots[slot_count] = ending_slots[ending_count] = input.slot;
     lookup_count += input.slot == kNoSlot ? 1 : 0;
+    slot_count += input.slot != kNoSlot ? 1 : 0;
+    // A FIN or a RST can shorten the deadline.
+    ending_count += (input.flow->tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0 ? 1 : 0;
   }
+  for (const std::uint32_t slot : std::span(slots).first(slot_count))
+    prefetch_for_write(state_.connections.locate(slot));
+  for (const std::uint32_t slot : std::span(ending_slots).first(ending_count))
+    state_.expiries.add_prefetches(slot, list_);
   std::size_t opening_count = 0;
   for (PreparedInput* input : std::span(lookups).first(lookup_count))
     add_lookup_prefetches(*input, opening_count);
   list_.issue();
   for (PreparedInput* input : std::span(lookups).first(lookup_count)) {
     input->slot = state_.flow_index.predict_slot(input->flow_hash);
-    if (input->slot != kNoSlot) {
-      add_row_prefetches(*input);
+    if (input->slot != kNoSlot) [[unlikely]] {
+      list_.add_write(state_.connections.locate(input->slot));
       continue;
     }
     if (const void* bucket = state_.flow_index.locate_spill(input->flow_hash)) list_.add_write(bucket);
     if (input->subscriber != kNoIndex) add_port_prefetches(*input);
   }
   list_.issue();
-}
-
-// A FIN or a RST can shorten the deadline.
-void TransactionPrefetcher::add_row_prefetches(const PreparedInput& input) {
-  list_.add_write(state_.connections.locate(input.slot), input.slot != kNoSlot);
-  state_.expiries.add_prefetches(input.slot, list_,
-                                 (input.flow->tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0);
 }
 
 void TransactionPrefetcher::add_lookup_prefetches(PreparedInput& input, std::size_t& opening_count) {

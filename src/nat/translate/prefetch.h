@@ -43,7 +43,6 @@ class TransactionPrefetcher {
   [[nodiscard]] const PreparedInput& get_input(std::size_t index) const { return inputs_[index]; }
 
  private:
-  void add_row_prefetches(const PreparedInput& input);
   // The two levels for the inputs without a slot.
   void add_lookup_prefetches(PreparedInput& input, std::size_t& opening_count);
   void add_port_prefetches(PreparedInput& input);

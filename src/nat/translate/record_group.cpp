@@ -24,7 +24,8 @@ namespace ftnat::nat {
 [[gnu::flatten]] bool RecordGroup::add_update(const packet::FlowInput& input, std::uint32_t slot,
                                               GroupTimeMs now_ms, Route::Leg& leg) {
   const Policy& policy = state_.get_policy();
-  if (policy.is_external(input.key.remote_address) || !has_space()) return false;
+  if (policy.is_external(input.key.remote_address) || !has_space()) [[unlikely]]
+    return false;
   if (!state_.connections.try_lock(slot)) [[unlikely]] {
     commit_records();
     state_.connections.lock(slot);
@@ -54,7 +55,7 @@ namespace ftnat::nat {
   const Endpoint inside{key.local_address, key.local_port};
   if (!is_valid_destination(policy, key.remote_address) || policy.is_external(key.remote_address) ||
       policy.is_exempt(key.remote_address) || state_.own_addresses.contains(key.remote_address) ||
-      policy.find_static_mapping(Side::kInside, key.protocol, inside) != nullptr || !has_space())
+      policy.find_static_mapping(Side::kInside, key.protocol, inside) != nullptr || !has_space()) [[unlikely]]
     return false;
   lock_subscriber(prepared.subscriber);
   Opening& opening = openings_[opening_count_];
@@ -87,6 +88,7 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
     return state_.connections.load(slot).row.has_key(input.key);
   };
   if (usage.terminated_count.get() != 0 || state_.flow_index.find(prepared.flow_hash, has_key) != kNoSlot)
+      [[unlikely]]
     return false;
   Connection& connection = opening.connection = {};
   set_first_key(policy, connection, input.key, prepared.subscriber);
@@ -94,29 +96,31 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
   opening.rule = find_firewall_rule(policy, connection, Side::kInside,
                                     {input.key.remote_address, input.key.remote_port});
   if (policy.find_class(prepared.subscriber).is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
-      !is_within_connection_quota(policy, usage, connection, Side::kInside))
+      !is_within_connection_quota(policy, usage, connection, Side::kInside)) [[unlikely]]
     return false;
   opening.rate_arrival_us = 0;
   opening.takes_reserved_port = opening.needs_reservation = opening.changes_details = false;
   if (const std::uint32_t rate = get_connection_rate_limit(policy, prepared.subscriber); rate != 0) {
     RateArrivals& arrivals_us = edit_details(opening).rate_arrivals_us;
     const RateArrivals old_arrivals_us = arrivals_us;
-    if (!try_charge_arrival(arrivals_us, Side::kInside, rate, now_ms)) return false;
+    if (!try_charge_arrival(arrivals_us, Side::kInside, rate, now_ms)) [[unlikely]]
+      return false;
     if (arrivals_us != old_arrivals_us) opening.rate_arrival_us = arrivals_us[to_index(Side::kInside)];
   }
   state_.subscribers.load_locked(prepared.subscriber, opening.subscriber);
   if (const auto external = state_.mappings.find(get_mapping_key(connection))) {
     connection.set_local_endpoint(Side::kOutside, *external);
     if (state_.subscriber_details.load(prepared.subscriber).row.unsynced_batch >
-        executor_.get_durable_batch())
+        executor_.get_durable_batch()) [[unlikely]]
       return false;
   } else if (state_.closed_mappings.is_active() || !is_within_port_quota(policy, usage, connection) ||
-             !plan_binding(prepared, now_ms, opening)) {
+             !plan_binding(prepared, now_ms, opening)) [[unlikely]] {
     return false;
   }
   const BatchIndex open_batch = stream_.get_open_batch();
   opening.slot = state_.slots.allocate(executor_.get_writer(), policy.get_max_connections(), open_batch);
-  if (opening.slot == kNoSlot) return false;
+  if (opening.slot == kNoSlot) [[unlikely]]
+    return false;
   opening.slot_age = compute_slot_age(state_.connections, opening.slot, open_batch);
   opening.subscriber_sequence = opening.subscriber.sequence++;
   dependency_ = get_later_batch(dependency_, state_.subscribers.get_batch(prepared.subscriber));
@@ -134,14 +138,15 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms
   if (set.bits == 0 ||
       set.get_batch(state_.subscribers.get_batch(prepared.subscriber)) > executor_.get_durable_batch() ||
       !policy.is_usable(address_index, policy.find_class(prepared.subscriber)) ||
-      !is_first_set_ready(state_, prepared.subscriber, row, now_ms))
+      !is_first_set_ready(state_, prepared.subscriber, row, now_ms)) [[unlikely]]
     return false;
   if (usage.port_count.get() == 0 ? may_prefer_other_address(state_, inside.address, address_index)
-                                  : !has_mapping_on_address(pool, usage, address_index))
+                                  : !has_mapping_on_address(pool, usage, address_index)) [[unlikely]]
     return false;
   if (pool.get_quarantined_group_count() != 0) {
     for (const ReservedPorts& other : state_.load_reservations(prepared.subscriber).row.sets) {
-      if (other.bits != 0 && is_stale_block(state_, pool.get_block(other.group))) return false;
+      if (other.bits != 0 && is_stale_block(state_, pool.get_block(other.group))) [[unlikely]]
+        return false;
     }
   }
   const std::uint32_t bit =
@@ -160,7 +165,8 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms
 
 [[gnu::flatten]] bool RecordGroup::add_expiry(std::uint32_t slot, std::uint32_t subscriber,
                                               GroupTimeMs time_ms, BatchIndex reclaimable_batch) {
-  if (!has_space()) return false;
+  if (!has_space()) [[unlikely]]
+    return false;
   lock_subscriber(subscriber);
   if (state_.connections.try_lock(slot)) [[likely]] {
     Expiry& expiry = expiries_[expiry_count_];
@@ -183,11 +189,12 @@ bool RecordGroup::plan_expiry(std::uint32_t subscriber, GroupTimeMs time_ms, Bat
   const BatchIndex batch = state_.connections.get_batch(expiry.slot);
   if (connection.protocol == packet::Protocol::kNone || connection.subscriber != subscriber ||
       connection.deadline_ms > time_ms || batch > reclaimable_batch || !connection.get_links().binds_port)
+      [[unlikely]]
     return false;
   state_.subscribers.load_locked(subscriber, expiry.subscriber);
   const Unbinding unbinding = plan_unbinding(state_, expiry.subscriber, connection, time_ms);
-  if (unbinding.needs_reservation ||
-      (state_.pool.get_quarantined_group_count() != 0 && is_stale_block(state_, unbinding.block)))
+  if (unbinding.needs_reservation || (state_.pool.get_quarantined_group_count() != 0 &&
+                                      is_stale_block(state_, unbinding.block))) [[unlikely]]
     return false;
   expiry.block = unbinding.quarantine_end_tick != kNoTick ? unbinding.block : kNoIndex;
   state_.pool.blocks.load_locked(unbinding.block, expiry.block_row);
