@@ -34,7 +34,6 @@ void ExpirySchedule::collect_page(std::size_t page, Tick now, std::vector<DueSlo
   for (std::uint32_t first = page * kPageSlots; first < (page + 1) * kPageSlots; first += kMaskSlots) {
     std::uint64_t later_bits = 0;
     std::array<SignedVector, kMaskSlots / kVectorSlots> vectors;
-#pragma GCC unroll 16
     for (std::uint32_t index = 0; index < vectors.size(); ++index) {
       const SignedVector ticks = vectors[index] = load_signed_ticks(&ticks_[first + index * kVectorSlots]);
       const SignedVector is_later = ticks > signed_now;
