@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace ftnat::dpdk {
+namespace {
+
+// A ring that accepts nothing for so long has no working link.
+constexpr MonotonicNs kBlockedTimeoutNs = 20 * kMillisecondNs;
+
+}  // namespace
 
 TransmitQueue::~TransmitQueue() {
   drop_waiting_frames();
@@ -13,8 +19,12 @@ std::size_t TransmitQueue::flush(MonotonicNs now_ns) {
   const std::size_t old_count = get_waiting_count();
   release_sent_frames(now_ns);
   if (erases_late_frames_) drop_expired_frames(now_ns);
+  const std::size_t unsent_count = get_waiting_count();
   while (get_waiting_count() != 0 && send_burst()) continue;
-  drop_expired_frames(now_ns);
+  if (get_waiting_count() < unsent_count || blocked_end_ns_ == 0)
+    blocked_end_ns_ = now_ns + kBlockedTimeoutNs;
+  if (now_ns >= blocked_end_ns_) drop_expired_frames(now_ns);
+  if (get_waiting_count() == 0) blocked_end_ns_ = 0;
   // Moves each frame a bounded number of times.
   if (first_index_ >= get_waiting_count()) {
     const auto count = static_cast<std::ptrdiff_t>(std::exchange(first_index_, 0));
@@ -63,6 +73,7 @@ void TransmitQueue::drop_waiting_frames() {
   mbufs_.clear();
   expiry_times_ns_.clear();
   first_index_ = 0;
+  blocked_end_ns_ = 0;
 }
 
 }  // namespace ftnat::dpdk

@@ -18,8 +18,8 @@ class TransmitQueue {
   TransmitQueue& operator=(const TransmitQueue&) = delete;
   ~TransmitQueue();
 
-  // Takes a frame of one segment, which is dropped if the ring has no room for it at expiry_ns. No earlier
-  // frame waits longer than that.
+  // Takes a frame of one segment, which is dropped after expiry_ns if the ring has stopped accepting frames.
+  // No earlier frame waits longer than that.
   void push_frame(rte_mbuf* mbuf, MonotonicNs expiry_ns) {
     for (std::size_t index = mbufs_.size(); index > first_index_ && expiry_times_ns_[index - 1] > expiry_ns;
          --index)
@@ -51,6 +51,7 @@ class TransmitQueue {
   std::vector<rte_mbuf*> mbufs_;
   std::vector<MonotonicNs> expiry_times_ns_;
   std::size_t first_index_ = 0;
+  MonotonicNs blocked_end_ns_ = 0;  // When the ring counts as stopped, while frames wait.
   std::deque<SentFrame> sent_frames_;
 };
 

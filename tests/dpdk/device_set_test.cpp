@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "dpdk/transmit_queue.h"
 
 namespace ftnat::dpdk {
 namespace {
@@ -307,15 +308,21 @@ TEST_F(DeviceSetTest, TheNextIncarnationHasAllBuffersAgain) {
 }
 
 // The node has counted it, so only the fence's count of dropped frames can explain its loss.
-TEST_F(DeviceSetTest, AnExpiredFrameWithATokenIsLeftToTheFenceIfTheRingHasRoom) {
+TEST_F(DeviceSetTest, AnExpiredFrameWithATokenIsLeftToTheFenceUnlessTheRingHasStopped) {
   start_device(port::DpdkControl::kHeartbeat);
-  inject_numbered_frames(0, kRingSize + 10);
-  for (const Frame& frame : receive_all_frames(0))
-    ASSERT_TRUE(queues.workers[0]->enqueue(frame, 0, /*expiry_ns=*/0));
-  queues.workers[0]->flush();
+  QueueAddress address;
+  ASSERT_EQ(rte_eth_dev_get_port_by_name(settings.sides[0].device.c_str(), &address.port_id), 0);
+  TransmitQueue queue(address, /*erases_late_frames=*/false);
+  for (std::size_t count = 0; count < 2 * kRingSize + 10; ++count)
+    queue.push_frame(rte_pktmbuf_alloc(wire_pool), /*expiry_ns=*/0);
+  queue.flush(kSecondNs);
+  queue.flush(kSecondNs + 19 * kMillisecondNs);
   EXPECT_EQ(take_frames(transmit_rings[0]).size(), kRingSize);
-  queues.workers[0]->flush();
-  EXPECT_THAT(take_frames(transmit_rings[0]), IsEmpty());
+  queue.flush(2 * kSecondNs);  // After a pause.
+  EXPECT_EQ(queue.get_waiting_count(), 10);
+  queue.flush(2 * kSecondNs + 20 * kMillisecondNs);
+  EXPECT_EQ(queue.get_waiting_count(), 0);
+  EXPECT_EQ(take_frames(transmit_rings[0]).size(), kRingSize);
 }
 
 TEST_F(DeviceSetTest, AMissingDeviceOrQueueIsNamed) {
