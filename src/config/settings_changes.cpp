@@ -115,8 +115,8 @@ std::vector<SettingChange> find_setting_changes(const nat::NatSettings& before,
   PrefixLists old_lists = list_prefixes(before);
   PrefixLists new_lists = list_prefixes(after);
   for (const auto& [key, prefixes] : old_lists) new_lists.try_emplace(key);
-  for (const auto& [key, prefixes] : std::views::reverse(new_lists))
-    add_list_changes(key, old_lists[key], prefixes, format_prefix, changes);
+  for (auto list = new_lists.rbegin(); list != new_lists.rend(); ++list)  // NOLINT(modernize-loop-convert)
+    add_list_changes(list->first, old_lists[list->first], list->second, format_prefix, changes);
   add_list_changes("nat.static_mapping", before.static_mappings, after.static_mappings, format_static_mapping,
                    changes);
   add_list_changes("firewall.rule", before.firewall_rules, after.firewall_rules, format_firewall_rule,
