@@ -139,9 +139,9 @@ void print_setup(const BenchOptions& options, const RunSetup& setup) {
                              config.path.parent_path().string()));
   print_progress("CPUs: " + to_string(setup.cpus));
   if (setup.cpus.is_pinned()) return;
-  print_progress(fmt::format(
-      "{}: busy_poll_us = {}, so outages and latencies are longer than on dedicated CPUs",
-      options.is_pinning_disabled ? "--no-pin" : "too few CPUs for one each", config.datapath.busy_poll_us));
+  print_progress(
+      fmt::format("{}: nothing is pinned, so outages and latencies are longer than on dedicated CPUs",
+                  options.is_pinning_disabled ? "--no-pin" : "too few CPUs for one each"));
 }
 
 }  // namespace ftnat::bench

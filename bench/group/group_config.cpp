@@ -113,7 +113,6 @@ void add_local_nodes(config::Config& config, const std::filesystem::path& direct
   config.tunnel.gateways = {to_string(Endpoint{kLoopback, reserve_port()})};
   config.gateway.thread_count = std::max<std::size_t>(cpus.gateway_thread_count, 1);
   config.gateway.cpus = cpus.gateway_cpus;
-  if (!cpus.is_pinned()) config.datapath.busy_poll_us = 0;
 }
 
 std::uint32_t count_forwarding_nodes(const config::Config& config) {

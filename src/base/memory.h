@@ -60,6 +60,9 @@ class LargeArray {
 // The assembly keeps the compiler from deleting a loop that only prefetches. Every x86-64 processor either
 // executes PREFETCHW or treats it as a no-op.
 inline void prefetch_for_read(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+inline void prefetch_to_second_level(const void* address) {
+  asm volatile("prefetcht1 (%0)" : : "r"(address));
+}
 inline void prefetch_for_write(const void* address) { asm volatile("prefetchw (%0)" : : "r"(address)); }
 
 }  // namespace ftnat

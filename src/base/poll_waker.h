@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
+#include <optional>
 
 #include "base/errors.h"
 #include "base/socket.h"
@@ -19,10 +20,15 @@ class alignas(kCacheLineBytes) PollWaker {
 
   [[nodiscard]] pollfd create_poll_entry() const { return {event_.get(), POLLIN, 0}; }
 
-  // The last of `descriptors` is from create_poll_entry().
-  void wait(std::span<pollfd> descriptors, MonotonicNs timeout_ns) {
+  // The last of `descriptors` is from create_poll_entry(). Without timeout_ns, one of them is a timer.
+  void wait(std::span<pollfd> descriptors, std::optional<MonotonicNs> timeout_ns) {
     is_sleeping_ = true;
-    wait_for_events(descriptors, is_woken_ ? 0 : timeout_ns);
+    if (is_woken_) timeout_ns = MonotonicNs{0};
+    if (timeout_ns) {
+      wait_for_events(descriptors, *timeout_ns);
+    } else {
+      poll(descriptors.data(), descriptors.size(), -1);
+    }
     is_sleeping_ = false;
     is_woken_.exchange(false);  // Reads the waker's write, so that the caller sees the announced work.
     eventfd_t count = 0;

@@ -2,8 +2,11 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <mutex>
@@ -21,6 +24,12 @@ cpu_set_t build_cpu_set(std::span<const int> cpus) {
   CPU_ZERO(&cpu_set);
   for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
   return cpu_set;
+}
+
+MonotonicNs read_thread_cpu_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return convert_s_to_ns(time.tv_sec) + time.tv_nsec;
 }
 
 }  // namespace
@@ -53,6 +62,22 @@ void configure_thread(const std::string& name, std::span<const int> cpus) {
 
 // On Linux the nice value belongs to the thread.
 void lower_thread_priority() { setpriority(PRIO_PROCESS, 0, 10); }
+
+void minimize_timer_slack() { prctl(PR_SET_TIMERSLACK, 1); }
+
+MonotonicNs measure_sleep_cost_ns() {
+  static const MonotonicNs median_ns = [] {
+    std::array<MonotonicNs, 21> costs_ns;
+    for (MonotonicNs& cost_ns : costs_ns) {
+      const MonotonicNs start_ns = read_thread_cpu_ns();
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
+      cost_ns = read_thread_cpu_ns() - start_ns;
+    }
+    std::ranges::sort(costs_ns);
+    return costs_ns[costs_ns.size() / 2];
+  }();
+  return median_ns;
+}
 
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function) {
   run_on_threads(thread_count, {}, function);

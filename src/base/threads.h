@@ -9,6 +9,8 @@
 #include <string>
 #include <thread>
 
+#include "base/types.h"
+
 // States which mutex protects a member. It is not checked: libstdc++'s mutexes have no thread-safety
 // attributes.
 #define GUARDED_BY(mutex)
@@ -26,6 +28,13 @@ void pin_process(pid_t pid, std::span<const int> cpus);
 
 // Lets other threads on the same CPUs run before the calling one.
 void lower_thread_priority();
+
+// Makes the calling thread's timeouts end on time. By default the kernel may add 50 us to each.
+void minimize_timer_slack();
+
+// The CPU time that one short sleep costs on this machine: about 4 us, but over 30 us in some virtual
+// machines. The first call measures it, in a few milliseconds.
+MonotonicNs measure_sleep_cost_ns();
 
 // Calls function(0) to function(thread_count - 1), each on its own thread, the first on the caller's.
 void run_on_threads(std::size_t thread_count, const std::function<void(std::size_t)>& function);

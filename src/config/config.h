@@ -47,7 +47,10 @@ struct ReplicationConfig {
 // [datapath]
 struct DatapathConfig {
   std::uint32_t worker_count = 2;
-  std::uint32_t busy_poll_us = 200;  // How long a worker or the link thread polls after its last work.
+  // How long a worker or the link thread polls after its last work. Above 0, each worker also stays on its
+  // own thread. That saves a packet about 20 us and costs a core for each thread, so set it where the cores
+  // are dedicated anyway (journal/idle-cores.md).
+  std::uint32_t busy_poll_us = 0;
   SteeringMode steering = SteeringMode::kPrimary;
   PortKind port = PortKind::kRing;
   std::filesystem::path ring_file;  // With PortKind::kRing.

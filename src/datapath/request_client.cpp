@@ -49,7 +49,7 @@ RequestSequence RequestClient::send_counts(MonotonicNs now_ns) {
     excess_counts_->add_record(open_counts_);
   }
   open_counts_.clear();
-  next_counts_ns_ = now_ns + kMillisecondNs;
+  next_counts_ns_ = (now_ns / kMillisecondNs + 1) * kMillisecondNs;  // All workers' counts share a batch.
   return sequence;
 }
 

@@ -14,9 +14,7 @@ constexpr MonotonicNs kMaxDrainNs = 200 * kMillisecondNs;
 constexpr MonotonicNs kMaxHoldWaitNs = 20 * kMillisecondNs;
 // A longer WorkerPause counts as a stall of the workers. A reload gives up its own sooner.
 constexpr MonotonicNs kMaxPauseNs = 250 * kMillisecondNs;
-constexpr double kBacklogBurstSize = 16;
-constexpr double kMaxBacklogHeldShare = 1.0 / 3;
-constexpr double kBurstSizeWindow = 64;  // Bursts.
+constexpr std::size_t kBacklogBurstSize = 16;
 
 }  // namespace
 
@@ -74,7 +72,7 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   }
   has_spare_time_ = has_short_queue && server_.get_backlog().is_empty();
   if (has_spare_time_ && replay_pool_.try_run_task()) {
-    if (busy_poll_ns_ > 0) replay_poll_end_ns_ = now_ns + kReplayPollNs;
+    replay_poll_end_ns_ = now_ns + kReplayPollNs;
     has_worked = true;
   }
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
@@ -163,14 +161,11 @@ bool Worker::run_burst(MonotonicNs now_ns) {
       processor_.begin_burst(now_ns, lease_end_ns)) {
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
-      const std::uint64_t added_count = held_frames_.get_added_count();
       const auto [frames, max_opening_count] =
           shedder_.admit_burst(std::span(frames_).first(frame_count), now_ns,
                                client_.is_primary_overloaded(now_ns), may_overflow(now_ns));
       const bool refuses_all = permission_.is_log_overloaded() || server_.refuses_connections();
       shedder_.record_openings(processor_.judge_frames(frames, refuses_all ? 0 : max_opening_count));
-      if (!waits_for_counts_)
-        report_backlog(frame_count, held_frames_.get_added_count() - added_count, now_ns);
       has_worked = true;
     }
     has_worked |= processor_.verify_segments();
@@ -179,15 +174,6 @@ bool Worker::run_burst(MonotonicNs now_ns) {
   }
   client_.send_requests(now_ns);
   return (server_.is_active() && server_.run_step(now_ns)) || has_worked;
-}
-
-// One long burst follows any scheduling gap, so only a high average counts. Fewer batches delay each held
-// frame, so there is no report while those are a large share, as in a connection storm.
-void Worker::report_backlog(std::size_t burst_size, std::size_t held_count, MonotonicNs now_ns) {
-  mean_burst_size_ += (static_cast<double>(burst_size) - mean_burst_size_) / kBurstSizeWindow;
-  mean_held_count_ += (static_cast<double>(held_count) - mean_held_count_) / kBurstSizeWindow;
-  if (mean_burst_size_ >= kBacklogBurstSize && mean_held_count_ < kMaxBacklogHeldShare * mean_burst_size_)
-    link_feedback_.report_backlog(now_ns);
 }
 
 void Worker::notify_link_task() {
@@ -210,10 +196,12 @@ void Worker::flush_output(MonotonicNs now_ns) {
 }
 
 Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
-  if (now_ns - last_input_ns_ < busy_poll_ns_ || now_ns < replay_poll_end_ns_) return {WaitReason::kBusyPoll};
+  const bool awaits_replay = now_ns < replay_poll_end_ns_;
+  if (now_ns - last_input_ns_ < busy_poll_ns_ || (awaits_replay && busy_poll_ns_ > 0))
+    return {WaitReason::kBusyPoll};
   is_asleep_ = true;
   if (inbox_.has_messages()) return {};
-  const bool is_waiting = has_frames() || server_.has_waiting_requests() ||
+  const bool is_waiting = awaits_replay || has_frames() || server_.has_waiting_requests() ||
                           !outbox_.get_unpublished().is_empty() || has_fragment_work(now_ns);
   return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand, is_waiting ? kShortWaitNs
                                                                             : client_.has_counts()
@@ -221,10 +209,24 @@ Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
                                                                                 : kIdleWaitNs};
 }
 
-void Worker::wake_if_asleep() {
-  if (!is_asleep_ || !is_asleep_.exchange(false)) return;
+StepOutcome Worker::get_step_outcome() const {
+  if (wait_reason_ == WaitReason::kNone)
+    return has_spare_time_ ? StepOutcome::kWorked : StepOutcome::kBacklog;
+  return wait_reason_ == WaitReason::kBusyPoll ? StepOutcome::kBusyPoll : StepOutcome::kIdle;
+}
+
+void Worker::wait_for_work(MonotonicNs timeout_ns) {
+  if (wait_reason_ != WaitReason::kFrames) return Task::wait_for_work(timeout_ns);
+  port_.wait_for_frames(convert_to_whole_us(timeout_ns + kMicrosecondNs - 1));
+}
+
+void Worker::interrupt_wait() {
   wake();
   port_.wake();
+}
+
+void Worker::wake_if_asleep() {
+  if (is_asleep_ && is_asleep_.exchange(false)) interrupt_wait();
 }
 
 }  // namespace ftnat::datapath

@@ -8,15 +8,15 @@
 //                            RequestClient <--> RequestServer, here or through the link task
 #pragma once
 
+#include "base/polled_task.h"
 #include "base/stall_detector.h"
-#include "base/task.h"
 #include "datapath/link_feedback.h"
 #include "datapath/load_shedder.h"
 #include "datapath/request_server.h"
 
 namespace ftnat::datapath {
 
-// What a worker waits for until its next step. Its thread chooses by this how to spend the time.
+// What a worker waits for until its next step.
 enum class WaitReason : std::uint8_t {
   kNone,      // There may be more work.
   kBusyPoll,  // Frames or requests, which arrived less than datapath.busy_poll_us ago.
@@ -24,7 +24,7 @@ enum class WaitReason : std::uint8_t {
   kCommand,   // Task::wake(), or the time of the next step.
 };
 
-class Worker final : public Task {
+class Worker final : public PolledTask {
  public:
   // node_id is that of the Holder.
   Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback, nat::FragmentCache& fragments,
@@ -34,8 +34,9 @@ class Worker final : public Task {
   MonotonicNs step(MonotonicNs now_ns) override;
   // For whoever runs the task.
   [[nodiscard]] WaitReason get_wait_reason() const { return wait_reason_; }
-  // Whether a polling worker can leave its CPU for a moment, although the last step found work.
-  [[nodiscard]] bool may_yield() const { return has_spare_time_ && busy_poll_ns_ > 0; }
+  [[nodiscard]] StepOutcome get_step_outcome() const override;
+  void wait_for_work(MonotonicNs timeout_ns) override;
+  void interrupt_wait() override;
   [[nodiscard]] const HoldQueue& get_held_frames() const { return held_frames_; }
   [[nodiscard]] port::PortQueue& get_queue() { return port_; }
   [[nodiscard]] RequestServer& get_server() { return server_; }
@@ -75,7 +76,6 @@ class Worker final : public Task {
   [[nodiscard]] std::size_t count_waiting_frames() const;
   [[nodiscard]] bool has_frames() const;
   [[nodiscard]] bool has_fragment_work(MonotonicNs now_ns) const;
-  void report_backlog(std::size_t burst_size, std::size_t held_count, MonotonicNs now_ns);
   void notify_link_task();
   void flush_output(MonotonicNs now_ns);
   Wait choose_wait(MonotonicNs now_ns);
@@ -105,8 +105,6 @@ class Worker final : public Task {
   std::size_t unjudged_count_ = 0;  // Of frames_.
   WaitReason wait_reason_ = WaitReason::kNone;
   bool has_spare_time_ = false;
-  double mean_burst_size_ = 0;
-  double mean_held_count_ = 0;  // Of a burst's frames.
   MonotonicNs overflow_end_ns_ = 0;
   MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
   MonotonicNs replay_poll_end_ns_ = 0;

@@ -13,6 +13,10 @@ constexpr MonotonicNs kMaxSealIntervalNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kAnswerWaitNs = 10 * kMicrosecondNs;
 // While a message to the slower replica is in flight, its next batches are collected for this long.
 constexpr MonotonicNs kCoalesceIntervalNs = 100 * kMicrosecondNs;
+// While nothing waits for that replica, its batches accompany the next heartbeat, or leave after this long.
+constexpr MonotonicNs kLazyIntervalNs = kMillisecondNs;
+// A replica's packets wait for its log, so it gets that promptly for this long after a request.
+constexpr MonotonicNs kRequestHoldNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kBlockedRetryNs = kMillisecondNs;
 // Bounds the time that a lagging replica takes from one step.
 constexpr std::size_t kMaxBytesPerStep = std::size_t{256} << 10;
@@ -50,7 +54,14 @@ void LogSender::handle_ack(NodeIndex peer, const Ack& ack) {
   replica.is_stored = ack.is_stored != 0 && ack.position.epoch == epoch_;
   if (!replica.is_stored) return;
   if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
-  if (context_.commit_batch(ack.position.batch)) fastest_peer_index_ = peer == context_.peers[0] ? 0 : 1;
+  if (!context_.commit_batch(ack.position.batch)) return;
+  fastest_peer_index_ = peer == context_.peers[0] ? 0 : 1;
+  commit_wait_start_ns_ = context_.now_ns;
+}
+
+void LogSender::expect_answers(NodeIndex peer) {
+  has_new_requests_ = true;
+  replicas_[peer].prompt_end_ns = context_.now_ns + kRequestHoldNs;
 }
 
 MonotonicNs LogSender::get_seal_interval_ns() const {
@@ -70,9 +81,12 @@ bool LogSender::seal_batch_if_due() {
     answers_due_ns_ = context_.now_ns + kAnswerWaitNs;
   due_ns = std::max(due_ns, answers_due_ns_);
   if (context_.now_ns < due_ns) {
-    context_.set_log_timer(due_ns);
+    // The host is asked once, since that takes a cache line from each worker.
+    is_collecting_batch_ = is_collecting_batch_ || context_.host.has_pending_batch();
+    if (is_collecting_batch_) context_.set_log_timer(due_ns);
     return false;
   }
+  is_collecting_batch_ = false;
   // The replicas judge the primary by its commits, and a log that no request reaches may have no other batch.
   const auto requests_probe = [this](NodeIndex peer) { return membership_.requests_probe(peer); };
   if (!context_.host.seal_batch(std::ranges::any_of(context_.peers, requests_probe))) {
@@ -81,6 +95,7 @@ bool LogSender::seal_batch_if_due() {
   }
   FTNAT_ASSERT(context_.log.get_position().epoch == epoch_);
   sealed_ns_ = context_.now_ns;
+  if (context_.committed_batch + 1 == context_.log.get_position().batch) commit_wait_start_ns_ = sealed_ns_;
   record_policy_batch();
   if (!context_.options.is_replicated) {
     if (!std::exchange(is_epoch_committed_, true)) context_.request_control_step();
@@ -97,12 +112,28 @@ void LogSender::record_policy_batch() {
       std::max(policy_transit_end_ns_, context_.running_ns) + header.size_bytes * kPolicyByteNs;
 }
 
-bool LogSender::send_batches() {
-  const bool has_sent = send_batches(context_.peers[fastest_peer_index_], true);
-  return send_batches(context_.peers[1 - fastest_peer_index_], false) || has_sent;
+bool LogSender::send_batches(bool is_handing_over) {
+  const bool has_sent = send_batches(context_.peers[fastest_peer_index_], Urgency::kImmediate);
+  const NodeIndex slower_peer = context_.peers[1 - fastest_peer_index_];
+  const bool is_awaited =
+      is_handing_over || !is_epoch_committed_ || context_.now_ns < replicas_[slower_peer].prompt_end_ns;
+  return send_batches(slower_peer, is_awaited ? Urgency::kPrompt : Urgency::kLazy) || has_sent;
 }
 
-bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
+MonotonicNs LogSender::get_send_time_ns(const ReplicaProgress& replica, Urgency urgency) const {
+  if (replica.is_blocked) return replica.sent_ns + kBlockedRetryNs;
+  if (urgency == Urgency::kImmediate || replica.has_backlog) return 0;
+  const MonotonicNs prompt_ns =
+      replica.received_batch == replica.sent_batch ? 0 : replica.sent_ns + kCoalesceIntervalNs;
+  if (urgency == Urgency::kPrompt || replica.heartbeat_ns == context_.now_ns) return prompt_ns;
+  // The faster replica may have failed.
+  const bool awaits_commit = context_.committed_batch < context_.log.get_position().batch;
+  return std::min(
+      replica.sent_ns + kLazyIntervalNs,
+      awaits_commit ? std::max(prompt_ns, commit_wait_start_ns_ + kCoalesceIntervalNs) : kNeverNs);
+}
+
+bool LogSender::send_batches(NodeIndex peer, Urgency urgency) {
   ReplicaProgress& replica = replicas_[peer];
   const BatchIndex end_batch = context_.log.get_position().batch;
   if (replica.state != SessionState::kStreaming || replica.sent_batch == end_batch) return false;
@@ -111,10 +142,8 @@ bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
     replica = {.session = replica.session, .nonce = replica.nonce, .state = SessionState::kNeedsSnapshot};
     return false;
   }
-  const bool may_skip_wait =
-      !replica.is_blocked && (is_urgent || replica.received_batch == replica.sent_batch);
-  if (!may_skip_wait && context_.now_ns < replica.next_send_ns) {
-    context_.set_log_timer(replica.next_send_ns);
+  if (const MonotonicNs send_ns = get_send_time_ns(replica, urgency); context_.now_ns < send_ns) {
+    context_.set_log_timer(send_ns);
     return false;
   }
   const BatchesHeader header{.session = replica.session, .committed_batch = context_.committed_batch};
@@ -123,16 +152,14 @@ bool LogSender::send_batches(NodeIndex peer, bool is_urgent) {
     BatchIndex last_batch = replica.sent_batch + 1;
     const Bytes batches = get_adjacent_batches(last_batch);
     replica.is_blocked = !context_.network.send_message(peer, get_object_bytes(header), batches);
-    if (replica.is_blocked) {
-      replica.next_send_ns = context_.now_ns + kBlockedRetryNs;
-      break;
-    }
+    if (replica.is_blocked) break;
     sent_bytes += batches.size();
     replica.sent_batch = last_batch;
     if (batches.size() >= sizeof(Padding)) replica.long_message_ns = context_.now_ns;
-    replica.next_send_ns = context_.now_ns + (last_batch == end_batch ? kCoalesceIntervalNs : 0);
   }
-  if (replica.sent_batch != end_batch) context_.set_log_timer(replica.next_send_ns);
+  replica.sent_ns = context_.now_ns;
+  replica.has_backlog = replica.sent_batch != end_batch;
+  if (replica.has_backlog) context_.set_log_timer(get_send_time_ns(replica, urgency));
   return sent_bytes != 0;
 }
 

@@ -13,15 +13,19 @@ class LogSender {
 
   void handle_ack(NodeIndex peer, const Ack& ack);
   void end_session(NodeIndex peer) { replicas_[peer] = {}; }
-  // Requests have arrived, and the host is about to log their answers.
-  void expect_answers() { has_new_requests_ = true; }
+  // Requests have arrived from `peer`, and the host is about to log their answers.
+  void expect_answers(NodeIndex peer);
+  // A heartbeat has just been sent to `peer`. It wakes that node, so a message is cheap now.
+  void record_heartbeat(NodeIndex peer) { replicas_[peer].heartbeat_ns = context_.now_ns; }
   // Each returns whether it did anything.
   bool seal_batch_if_due();
-  bool send_batches();
+  bool send_batches(bool is_handing_over);
   // Finds the replicas that lag, and resets the connections that are stalled.
   void check_replicas();
   void fill_announcement(NodeIndex peer, Announcement& state) const;
 
+  // See Member.
+  [[nodiscard]] bool is_collecting_batch() const { return is_collecting_batch_; }
   // Whether a batch of this epoch is committed.
   [[nodiscard]] bool is_epoch_committed() const { return is_epoch_committed_; }
   // Whether `peer` is reachable, has stored all that was sealed a peer timeout ago, and has no slow link.
@@ -44,6 +48,13 @@ class LogSender {
   }
 
  private:
+  // How soon a replica gets a batch. A message costs both ends far more than its bytes do.
+  enum class Urgency : std::uint8_t {
+    kImmediate,  // Its Ack commits the batch.
+    kPrompt,     // It waits for the batch.
+    kLazy,       // It needs the batch only if the other replica fails.
+  };
+
   struct ReplicaProgress {
     std::uint64_t session = 0;
     std::uint64_t nonce = 0;
@@ -52,7 +63,10 @@ class LogSender {
     LogPosition shared_limit;  // With kNeedsTruncation.
     BatchIndex sent_batch = 0;
     BatchIndex received_batch = 0;
-    MonotonicNs next_send_ns = 0;
+    MonotonicNs sent_ns = 0;
+    MonotonicNs heartbeat_ns = 0;
+    MonotonicNs prompt_end_ns = 0;     // Until then, its packets may wait for its log.
+    bool has_backlog = false;          // The last send left batches out.
     bool is_blocked = false;           // The last send failed.
     MonotonicNs stalled_since_ns = 0;  // 0 after progress.
     MonotonicNs long_message_ns = 0;   // When it last sent a message that fills a packet.
@@ -72,7 +86,8 @@ class LogSender {
   void send_padding_if_due(NodeIndex peer);
   [[nodiscard]] bool is_up_to_date(NodeIndex peer) const;
   void start_session(ReplicaProgress& replica, const Ack& ack);
-  bool send_batches(NodeIndex peer, bool is_urgent);
+  [[nodiscard]] MonotonicNs get_send_time_ns(const ReplicaProgress& replica, Urgency urgency) const;
+  bool send_batches(NodeIndex peer, Urgency urgency);
   [[nodiscard]] Bytes get_adjacent_batches(BatchIndex& last_batch) const;
 
   GroupContext& context_;
@@ -85,8 +100,10 @@ class LogSender {
   std::size_t fastest_peer_index_ = 0;     // In context_.peers: the replica whose Ack committed last.
   bool is_epoch_committed_ = false;
   MonotonicNs sealed_ns_ = 0;
+  MonotonicNs commit_wait_start_ns_ = 0;  // Since then, a batch has been uncommitted and none has committed.
   MonotonicNs answers_due_ns_ = 0;
   bool has_new_requests_ = false;
+  bool is_collecting_batch_ = false;
   MonotonicNs next_sample_ns_ = 0;
   BatchIndex sampled_batch_ = 0;  // The log's last batch at the latest sample.
   BatchIndex overdue_batch_ = 0;  // The previous sample. A replica that lacks this batch is not up to date.

@@ -40,7 +40,7 @@ void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
     if (const auto ack = parse_ack(payload)) primary_->get_sender().handle_ack(peer, *ack);
     if (!parse_requests_header(payload)) return;
     context_.host.handle_requests(peer, payload.subspan(sizeof(RequestsHeader)));
-    primary_->get_sender().expect_answers();
+    primary_->get_sender().expect_answers(peer);
   } else if (const auto header = parse_batches_header(payload)) {
     receiver_.handle_batches(peer, *header, payload.subspan(sizeof *header));
   }
@@ -452,6 +452,7 @@ void Member::Protocol::send_heartbeats() {
                                (receiver_.has_state_on_disk() ? Heartbeat::kHasStateOnDisk : 0) |
                                (receiver_.has_failed_fetch() ? Heartbeat::kHasFailedFetch : 0);
       send_heartbeat(peer, heartbeat);
+      if (primary_) primary_->get_sender().record_heartbeat(peer);
       if (should_probe_link(peer)) context_.network.send_message(peer, get_object_bytes(kPadding), {});
       sent = {heartbeat.state, heartbeat.echo_sent_ns,
               context_.now_ns + context_.heartbeat_interval_ns * (primary_ ? 3 : 2) / 2, context_.now_ns,
@@ -515,6 +516,10 @@ Member::~Member() = default;
 bool Member::step(std::uint32_t max_wait_us, MonotonicNs min_seal_interval_ns) {
   protocol_->context_.min_seal_interval_ns = min_seal_interval_ns;
   return protocol_->step(max_wait_us);
+}
+
+bool Member::is_collecting_batch() const {
+  return protocol_->primary_ && protocol_->primary_->is_collecting_batch();
 }
 
 std::optional<std::string> Member::request_switchover(std::optional<NodeIndex> target) {

@@ -38,6 +38,8 @@ class Member {
   // the wait, and the primary then calls StateHost::seal_batch() as soon as group commit allows, and not
   // within min_seal_interval_ns of its last batch.
   bool step(std::uint32_t max_wait_us, MonotonicNs min_seal_interval_ns = 0);
+  // Whether this primary has records that a timer will seal.
+  [[nodiscard]] bool is_collecting_batch() const;
 
   // Each of these two returns why it refuses. If it accepts, MemberStatus::operation reports the outcome.
   // On the primary: hands the group to `target`, or to any caught-up replica, without losing a packet.

@@ -75,7 +75,7 @@ void Primary::advance_term(bool is_recovering) {
 bool Primary::advance_log() {
   const bool has_sealed = phase_ < Phase::kStopping && sender_.seal_batch_if_due();
   if (has_sealed) update_writable();
-  return sender_.send_batches() || has_sealed;
+  return sender_.send_batches(phase_ != Phase::kServing) || has_sealed;
 }
 
 // Only a commit frees log space, and a commit may first need one more batch: a snapshot's cut or the start of

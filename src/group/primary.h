@@ -35,6 +35,9 @@ class Primary {
 
   [[nodiscard]] LogSender& get_sender() { return sender_; }
   [[nodiscard]] const LogSender& get_sender() const { return sender_; }
+  [[nodiscard]] bool is_collecting_batch() const {
+    return phase_ < Phase::kStopping && sender_.is_collecting_batch();
+  }
   // Whether a peer in this epoch answers.
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] bool is_serving() const { return is_writable_ && has_quorum(); }

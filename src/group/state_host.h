@@ -97,6 +97,8 @@ class StateHost {
   // workers do not write and nothing commits, the host appends only what a snapshot or the epoch's start
   // needs. With is_probing, an idle log gets its empty batches every few milliseconds.
   virtual bool seal_batch(bool is_probing) = 0;
+  // False only if seal_batch() could append nothing but an idle log's empty batch.
+  [[nodiscard]] virtual bool has_pending_batch() { return true; }
   // After the epoch's first batch: the group clock's value at time_ns.
   [[nodiscard]] virtual MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const = 0;
   // Whether the workers may run requests and change the state. Not before the epoch's first batch commits.

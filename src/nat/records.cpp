@@ -1,6 +1,7 @@
 #include "nat/records.h"
 
 #include "base/copy_bytes.h"
+#include "nat/record_index.h"
 #include "nat/state/state.h"
 #include "packet/wire.h"
 
@@ -177,6 +178,10 @@ Bytes TrafficRecord::finish_record() {
 }
 
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
+  extract_events(batch, {}, events);
+}
+
+void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<NatEvent>& events) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kPolicy) return extract_static_mapping_events(batch, events);
   struct PoolRecord {
@@ -184,23 +189,20 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
     NatEventKind kind;
   };
   std::vector<PoolRecord> pool_records;
-  batch.visit_segments([&](Bytes segment) {
-    log::visit_records(segment, [&](std::uint8_t type, Bytes bytes) {
-      if (is_state_record(type)) {
-        if (!load_unaligned<RowRecordParts>(&bytes[offsetof(RowRecordHeader, parts)]).has_pool_access) return;
-        const auto kind = get_block_event(static_cast<RecordType>(type));
-        if (const auto view = RowRecordView::parse(bytes); view && kind)
-          pool_records.push_back({view->get_pool_access(), *kind});
-      } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
-        NoticeRecord notice;
-        std::memcpy(&notice, bytes.data(), std::min(bytes.size(), sizeof notice));
-        events.push_back({.wall_time_ms = header.wall_time_ms,
-                          .inside_address = notice.inside_address,
-                          .external_address = notice.external_address,
-                          .kind = notice.kind,
-                          .protocol = notice.protocol});
-      }
-    });
+  index.visit_side_records(batch, [&](std::uint8_t type, Bytes bytes) {
+    if (is_state_record(type)) {
+      const auto kind = get_block_event(static_cast<RecordType>(type));
+      if (const auto view = RowRecordView::parse(bytes); view && kind)
+        pool_records.push_back({view->get_pool_access(), *kind});
+    } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
+      NoticeRecord notice;
+      std::memcpy(&notice, bytes.data(), std::min(bytes.size(), sizeof notice));
+      events.push_back({.wall_time_ms = header.wall_time_ms,
+                        .inside_address = notice.inside_address,
+                        .external_address = notice.external_address,
+                        .kind = notice.kind,
+                        .protocol = notice.protocol});
+    }
   });
   // Streams are not ordered inside a batch, and a spare block can change hands several times in one.
   const auto is_earlier = [](const PoolAccess& left, const PoolAccess& right) {
@@ -216,8 +218,10 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
 }
 
 // The streams become one segment. Records collect in a small buffer, so that `output` grows in large steps.
-bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts) {
+bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts,
+                       RecordIndex* index) {
   const Bytes bytes = batch.get_bytes();
+  if (index != nullptr) index->begin_batch(batch.get_header().position.batch);
   if (batch.get_header().kind == log::BatchKind::kPolicy) {
     output.insert(output.end(), bytes.begin(), bytes.end());
     return false;
@@ -233,6 +237,7 @@ bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, 
   bool is_awaited = false;
   batch.visit_segments([&](Bytes segment) {
     log::visit_records(segment, [&](std::uint8_t type, Bytes record) {
+      if (is_side_record(type, record) && index != nullptr) index->add_record(record);
       if (is_state_record(type)) {
         is_awaited |= get_trailer(record).waits_for_disk != 0;
         buffered_bytes +=

@@ -134,12 +134,16 @@ struct NoticeRecord {
 };
 static_assert(sizeof(NoticeRecord) == 2 * log::kLogWordBytes);
 
+class RecordIndex;
+
 // Appends the audit events of `batch` to `events`. A batch on disk has them all, except the notices.
 void extract_events(log::BatchView batch, std::vector<NatEvent>& events);
+void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<NatEvent>& events);
 
 // Appends `batch` to `output` as the disk stores it: state records without their inputs, and unless
 // keeps_counts, no traffic counts or notices. Returns whether a packet waits for the batch to reach the
-// disks.
-bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false);
+// disks. Also adds the batch to `index`, unless that is null.
+bool append_disk_batch(log::BatchView batch, std::vector<std::uint8_t>& output, bool keeps_counts = false,
+                       RecordIndex* index = nullptr);
 
 }  // namespace ftnat::nat

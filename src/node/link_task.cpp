@@ -4,35 +4,38 @@ namespace ftnat::node {
 namespace {
 
 constexpr std::uint32_t kIdleWaitUs = 5000;
-constexpr MonotonicNs kBacklogBatchIntervalNs = 300 * kMicrosecondNs;
 
 }  // namespace
 
-LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, primary::Host& host,
-                   datapath::LinkFeedback& feedback)
+LinkTask::LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment,
+                   const log::BatchLog& log, primary::Host& host, datapath::LinkFeedback& feedback,
+                   MonotonicNs sleep_cost_ns)
     : member_(member),
       network_(environment.network),
       clock_(environment.clock),
       permission_(environment.permission),
+      log_(log),
       host_(host),
       feedback_(feedback),
-      busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)) {}
+      busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)),
+      pacer_(sleep_cost_ns) {}
 
 MonotonicNs LinkTask::step(MonotonicNs now_ns) {
   measure_iteration(now_ns);
   if (has_posted_functions_) run_posted_functions();
-  // With a backlog, the task sleeps until a message or its timer, and no worker wakes it.
-  const bool has_backlog = feedback_.has_backlog(now_ns);
-  const MonotonicNs seal_interval_ns = has_backlog ? kBacklogBatchIntervalNs : 0;
+  const bool is_polling = pacer_.should_poll() || now_ns < poll_end_ns_;
+  // While records wait for their batch, a timer ends the wait, and no worker needs to.
+  const bool is_idle = !is_polling && !member_.is_collecting_batch();
   // A worker wakes this task only if the flag is set, so one step after setting it must not wait.
-  const bool is_idle = now_ns >= poll_end_ns_ && !has_backlog;
   const bool was_asleep = feedback_.set_link_asleep(is_idle);
-  const std::uint32_t wait_us = is_idle && was_asleep ? kIdleWaitUs : convert_to_whole_us(seal_interval_ns);
-  const bool has_log_work = member_.step(has_relayed_ ? 0 : wait_us, seal_interval_ns);
+  const bool may_wait = !is_polling && !has_relayed_ && (was_asleep || !is_idle);
+  const bool has_log_work = member_.step(may_wait ? kIdleWaitUs : 0, pacer_.get_seal_interval_ns());
   has_relayed_ = host_.relay_messages();
   // A send takes about 10 us. So the workers get their messages first, and requests share one with an Ack.
   network_.flush_messages();
-  if (has_log_work || has_relayed_) record_work(clock_.get_monotonic_ns());
+  const MonotonicNs end_ns = clock_.get_monotonic_ns();
+  pacer_.record_step(end_ns, has_log_work || has_relayed_, log_.get_appended_bytes());
+  if (has_log_work || has_relayed_) record_work(end_ns);
   return member_.has_stopped() ? now_ns + convert_us_to_ns(kIdleWaitUs) : now_ns;
 }
 

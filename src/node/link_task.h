@@ -2,6 +2,7 @@
 #pragma once
 
 #include "group/member.h"
+#include "node/link_pacer.h"
 #include "primary/host.h"
 
 namespace ftnat::node {
@@ -10,8 +11,8 @@ namespace ftnat::node {
 // PeerNetwork::poll().
 class LinkTask final : public Task {
  public:
-  LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, primary::Host& host,
-           datapath::LinkFeedback& feedback);
+  LinkTask(group::Member& member, const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
+           primary::Host& host, datapath::LinkFeedback& feedback, MonotonicNs sleep_cost_ns);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
@@ -34,9 +35,11 @@ class LinkTask final : public Task {
   group::PeerNetwork& network_;
   const Clock& clock_;
   const datapath::EmitPermission& permission_;
+  const log::BatchLog& log_;
   primary::Host& host_;
   datapath::LinkFeedback& feedback_;
   const MonotonicNs busy_poll_ns_;
+  LinkPacer pacer_;
   bool has_relayed_ = false;  // In the last step, which may have left more to relay.
   MonotonicNs last_work_ns_ = 0;
   MonotonicNs poll_end_ns_ = 0;

@@ -132,7 +132,8 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                                         return *states;
                                     }
                                   },
-                              .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)}};
+                              .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)},
+                              .sleep_cost_ns = measure_sleep_cost_ns()};
   nat::NatLayout old_layout = config.layout;
   old_layout.unlogged_settings = nat::get_unlogged_settings(config.nat);
   // Before the tables are committed, so that a migration has their memory.

@@ -116,8 +116,9 @@ transfer::LogFollower::Options NodeComponents::load_state() {
                      .read_cpu_time_ns = environment.read_replay_cpu_ns,
                      .prepare_promotion = [this](recovery::StatePosition end) { writer.prepare_epoch(end); },
                      .on_role_change = [this] { environment.network.wake(); }},
-          .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t log_id) {
-            disk_writer.get_log().queue_batches(batches, log_id);
+          .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t log_id,
+                                  nat::RecordIndex& index) {
+            disk_writer.get_log().queue_batches(batches, log_id, &index);
           }};
 }
 
@@ -253,7 +254,8 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
   }
   if (log.get_position() != LogPosition()) disk_store.renew_owner();
   member.emplace(std::move(options), environment.network, log, member_host);
-  link_task.emplace(*member, worker_environment, host, workers.get_link_feedback());
+  link_task.emplace(*member, worker_environment, log, host, workers.get_link_feedback(),
+                    environment.sleep_cost_ns);
 }
 
 std::vector<NamedTask> NodeComponents::list_tasks() {

@@ -54,6 +54,7 @@ struct NodeEnvironment {
   std::function<group::StateSummaries()> wait_for_peer_states = [] { return group::StateSummaries(); };
   BufferSizes sizes;
   ForwardingLimits limits;
+  MonotonicNs sleep_cost_ns = 0;  // See measure_sleep_cost_ns().
 };
 
 struct NamedTask {

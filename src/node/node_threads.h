@@ -1,6 +1,7 @@
-// Runs a node's tasks, each on a thread of its own.
+// Runs a node's tasks, each on a thread of its own. The workers share theirs while their load allows.
 #pragma once
 
+#include "base/polling_threads.h"
 #include "base/thread_cpu_clock.h"
 #include "node/node_components.h"
 #include "node/task_thread.h"
@@ -14,10 +15,11 @@ class NodeThreads {
               ThreadCpuClock& operator_cpu_clock);
   ~NodeThreads();
 
-  // Returns once the threads of `kind` have ended.
+  // Returns once the threads of `kind`, which is not kWorker, have ended.
   void stop(NamedTask::Kind kind) { threads_.erase(kind); }
 
  private:
+  std::optional<PollingThreads> worker_threads_;
   std::multimap<NamedTask::Kind, std::jthread> threads_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/poll_timer.h"
 #include "base/poll_waker.h"
 #include "peer/segment_counts.h"
 #include "peer/socket_bulk_channel.h"
@@ -100,9 +101,12 @@ class SocketNetwork final : public group::PeerNetwork {
     flush_messages();
     bool has_delivered = apply_updates(listener);
     now_ns_ = get_monotonic_ns();  // Before the wait: a pause of this thread must not count as silence.
-    std::array descriptors = {create_poll_entry(peers_[0]), create_poll_entry(peers_[1]),
+    std::array descriptors = {create_poll_entry(peers_[0]),
+                              create_poll_entry(peers_[1]),
                               pollfd{datagram_sockets_[0].get(), POLLIN},
-                              pollfd{datagram_sockets_[1].get(), POLLIN}, waker_.create_poll_entry()};
+                              pollfd{datagram_sockets_[1].get(), POLLIN},
+                              timer_.create_poll_entry(),
+                              waker_.create_poll_entry()};
     wait_for_input(descriptors,
                    has_delivered ? 0 : std::min(convert_us_to_ns(timeout_us), kKeepaliveIntervalNs));
     for (const pollfd& entry : std::span(descriptors).subspan(peers_.size(), datagram_sockets_.size())) {
@@ -140,13 +144,15 @@ class SocketNetwork final : public group::PeerNetwork {
             static_cast<short>(stream.has_queued_output() ? POLLIN | POLLOUT : POLLIN)};
   }
 
-  // The last of `descriptors` is the wake event.
+  // The last two of `descriptors` are the timer and the wake event.
   void wait_for_input(std::span<pollfd> descriptors, MonotonicNs timeout_ns) {
     if (timeout_ns == 0) {
-      wait_for_events(descriptors.first(descriptors.size() - 1), 0);
+      wait_for_events(descriptors.first(descriptors.size() - 2), 0);
       return;
     }
-    waker_.wait(descriptors, timeout_ns);
+    timer_.arm(now_ns_, timeout_ns);
+    waker_.wait(descriptors, std::nullopt);
+    timer_.handle_events(descriptors.last(2).front());
   }
 
   // Installs new connections and announces lost ones.
@@ -223,6 +229,7 @@ class SocketNetwork final : public group::PeerNetwork {
   const std::array<NodeIndex, kGroupSize - 1> peers_;
   const std::array<FileDescriptor, kGroupSize - 1> datagram_sockets_;  // In the order of peers_.
   PollWaker waker_;
+  PollTimer timer_;
   MonotonicNs now_ns_ = 0;  // At the start of the latest poll.
   std::array<Link, kGroupSize> links_;
   // Held to seal with, or to replace, a link's codec and address. So no two threads use the same nonce.

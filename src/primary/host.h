@@ -58,6 +58,7 @@ class Host final : public group::StateHost {
   void start_primary(Epoch epoch, bool is_recovery, const log::History& history) override;
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return follower_.replay.get_progress(); }
   bool seal_batch(bool is_probing) override { return writer_.seal_batch(is_probing); }
+  [[nodiscard]] bool has_pending_batch() override { return writer_.has_pending_batch(); }
   [[nodiscard]] MonotonicNs read_group_clock_ns(MonotonicNs time_ns) const override {
     return group_clock_.get_time_ns(time_ns);
   }

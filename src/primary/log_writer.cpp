@@ -105,6 +105,11 @@ bool LogWriter::seal_batch(bool is_probing) {
   return true;
 }
 
+bool LogWriter::has_pending_batch() {
+  const std::unique_lock lock(seal_mutex_, std::try_to_lock);
+  return !lock || !is_flushed() || policy_batch_;
+}
+
 void LogWriter::reset_blocked_time() {
   blocked_ns_ = 0;
   failed_lock_ns_.reset();

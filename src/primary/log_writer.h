@@ -31,6 +31,7 @@ class LogWriter {
   // For the link task; see StateHost. None of them blocks.
   void start(Epoch epoch, bool is_recovery, const log::History& history = {});
   bool seal_batch(bool is_probing = false);
+  [[nodiscard]] bool has_pending_batch();
   // For how long another task has kept seal_batch() from sealing. A pause of the link task does not count.
   [[nodiscard]] MonotonicNs get_blocked_ns() const { return blocked_ns_; }
   // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose

@@ -3,12 +3,14 @@
 #pragma once
 
 #include "log/batch.h"
+#include "nat/record_index.h"
 #include "nat/state/counter_table.h"
 
 namespace ftnat::recovery {
 
 // `batches` are consecutive and follow the last ones folded. Skips entries that are out of range.
-void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches);
+void fold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches,
+                   const nat::RecordIndex& index = {});
 // Takes back the last fold of `batches`, at most one of which has a policy.
 void unfold_counters(nat::CounterTable& counters, std::span<const log::BatchView> batches);
 

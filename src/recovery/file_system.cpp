@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "base/logging.h"
+#include "base/memory.h"
 #include "recovery/file_identity.h"
 #include "recovery/space_reserve.h"
 
@@ -18,6 +19,9 @@ namespace ftnat::recovery {
 namespace {
 
 constexpr off_t kWritebackBytes = off_t{1} << 20;
+constexpr std::size_t kPageBytes = 4096;
+constexpr std::size_t kMinDirectBytes = std::size_t{128} << 10;
+constexpr std::size_t kMaxDirectBytes = std::size_t{2} << 20;
 constexpr off_t kTruncationBytes = off_t{32} << 20;
 // A file that another program has just copied may be dirty as a whole, so its sync, like its read, gets the
 // time that it takes at 20 MB/s.
@@ -103,7 +107,7 @@ class PosixFile : public OutputFile {
       // The attempt that failed may have written a part.
       if (std::exchange(is_retry, true))
         check_system_call(lseek(file_.get(), size_bytes_, SEEK_SET), "lseek in " + path_.string());
-      write_all(file_, bytes, path_);
+      write_bytes(bytes);
     });
     size_bytes_ += static_cast<off_t>(bytes.size());
     status.st_size = size_bytes_;
@@ -119,6 +123,39 @@ class PosixFile : public OutputFile {
   void sync() override { check_system_call(fdatasync(file_.get()), "fdatasync of " + path_.string()); }
 
  private:
+  // The page cache costs about 1 ns of CPU time a byte, so a long write passes it by. Only the partial pages
+  // at its two ends are cached. They keep the file's size exact, and overlap no direct write.
+  void write_bytes(Bytes bytes) {
+    if (bytes.size() >= kMinDirectBytes && supports_direct_writes_) {
+      const std::size_t head_bytes = (kPageBytes - size_bytes_ % kPageBytes) % kPageBytes;
+      write_all(file_, bytes.first(head_bytes), path_);
+      bytes = bytes.subspan(head_bytes);
+      bytes = bytes.subspan(write_directly(bytes.first(bytes.size() / kPageBytes * kPageBytes)));
+    }
+    write_all(file_, bytes, path_);
+  }
+  // Returns how much it has written. The caller's cached write of the rest reports any error.
+  std::size_t write_directly(Bytes pages) {
+    const int flags = fcntl(file_.get(), F_GETFL);
+    supports_direct_writes_ = fcntl(file_.get(), F_SETFL, flags | O_DIRECT) == 0;
+    if (!supports_direct_writes_) return 0;
+    if (!aligned_buffer_) aligned_buffer_.emplace(kMaxDirectBytes);
+    std::size_t written_bytes = 0;
+    int error = 0;
+    while (written_bytes < pages.size() && error == 0) {
+      const std::size_t size_bytes = std::min(pages.size() - written_bytes, kMaxDirectBytes);
+      std::memcpy(aligned_buffer_->data(), &pages[written_bytes], size_bytes);
+      const ssize_t result = write(file_.get(), aligned_buffer_->data(), size_bytes);
+      if (result < 0) error = errno;
+      written_bytes += std::max<ssize_t>(result, 0);
+      if (result >= 0 && static_cast<std::size_t>(result) < size_bytes) break;
+    }
+    check_system_call(fcntl(file_.get(), F_SETFL, flags), "fcntl of " + path_.string());
+    if (error == EINVAL) supports_direct_writes_ = false;  // The device's blocks are larger than a page.
+    if (error != 0 && error != EINVAL && error != EINTR)
+      throw std::system_error(error, std::generic_category(), "write of " + path_.string());
+    return written_bytes;
+  }
   // A write error that this call reports is not reported again by sync().
   void write_back(off_t offset, off_t size_bytes, unsigned flags) const {
     check_system_call(sync_file_range(file_.get(), offset, size_bytes, flags),
@@ -130,6 +167,8 @@ class PosixFile : public OutputFile {
   FileIdentities& identities_;
   FileDescriptor file_;
   bool is_damaged_ = false;
+  bool supports_direct_writes_ = true;
+  std::optional<MemoryRegion> aligned_buffer_;
   off_t size_bytes_ = 0;
   off_t submitted_bytes_ = 0;
 };

@@ -27,7 +27,9 @@ CommitDispatcher::CommitDispatcher(nat::CounterTable& counters, log::BatchLog& l
 MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
   std::unique_lock lock(mutex_);
   const BatchIndex last_batch = log_.get_last_batch();
-  std::size_t size_bytes = deliver_batches(std::min(last_batch, get_committed_batch()));
+  // Replay lags behind the delivery, which replaces the index.
+  std::size_t size_bytes = fold_batches(get_delivered_batch());
+  size_bytes += deliver_batches(std::min(last_batch, get_committed_batch()));
   size_bytes += fold_batches();
   // The rows contain every folded batch, so replay has finished with these too.
   log_.release_batches(std::min(get_folded_batch(), get_delivered_batch()));
@@ -60,6 +62,7 @@ bool CommitDispatcher::try_reset_log(LogPosition position, const std::function<v
   committed_batch_ = 0;  // First, so that nobody takes it for a commit index of the new log.
   invalidate_rows();
   log_.reset(position);
+  index_.clear();
   folded_batch_ = delivered_batch_ = position.batch;
   recorder_.skip_to(position);
   return true;
@@ -109,13 +112,13 @@ std::optional<std::vector<std::uint8_t>> CommitDispatcher::try_encode_held_batch
   return recorder_.get_cursor().encode_state(batches);
 }
 
-std::size_t CommitDispatcher::fold_batches() {
+std::size_t CommitDispatcher::fold_batches(BatchIndex last_batch) {
   progress_count_.add();
   if (!state_.has_valid_rows()) return 0;
   const auto [batches, size_bytes] =
-      read_batches(log_, folded_batch_, state_.get_applied_batch(), kStepBytes);
+      read_batches(log_, folded_batch_, std::min(last_batch, state_.get_applied_batch()), kStepBytes);
   if (batches.empty()) return 0;
-  recovery::fold_counters(counters_, batches);
+  recovery::fold_counters(counters_, batches, index_);
   folded_batch_ = batches.back().get_header().position.batch;
   return size_bytes;
 }
@@ -128,15 +131,16 @@ std::size_t CommitDispatcher::deliver_batches(BatchIndex last_batch) {
   const auto [batches, size_bytes] = read_batches(log_, delivered_batch_, last_batch, kStepBytes);
   recorder_.set_primary(!state_.is_following());
   if (batches.empty()) return 0;
+  index_.clear();
+  store_batches_(batches, state_.get_identity().log_id, index_);
   for (const log::BatchView batch : batches) {
     history_.record_commit(batch.get_header().position);
     if (batch.get_header().position.batch < log_.get_recovery_batch()) {
       recorder_.hold_batch(batch);
     } else {
-      recorder_.record_batch(batch);
+      recorder_.record_batch(batch, index_);
     }
   }
-  store_batches_(batches, state_.get_identity().log_id);
   delivered_batch_ = batches.back().get_header().position.batch;
   return size_bytes;
 }

@@ -16,8 +16,10 @@ namespace ftnat::replica {
 
 class CommitDispatcher final : public Task {
  public:
-  // Queues the next committed batches for the disk. They are valid only during the call.
-  using StoreBatches = std::function<void(std::span<const log::BatchView> batches, std::uint64_t log_id)>;
+  // Queues the next committed batches for the disk. They are valid only during the call. It may add
+  // them to `index`, which saves the other readers a pass.
+  using StoreBatches = std::function<void(std::span<const log::BatchView> batches, std::uint64_t log_id,
+                                          nat::RecordIndex& index)>;
 
   // `counters` and `recorder` have had every batch up to the end of `log`.
   CommitDispatcher(nat::CounterTable& counters, log::BatchLog& log, const ReplicaState& state,
@@ -69,7 +71,7 @@ class CommitDispatcher final : public Task {
 
  private:
   // Each takes one step's share of the batches, and returns their size in bytes.
-  std::size_t fold_batches();
+  std::size_t fold_batches(BatchIndex last_batch = kMaxBatchIndex);
   std::size_t deliver_batches(BatchIndex last_batch);
 
   nat::CounterTable& counters_;
@@ -79,6 +81,7 @@ class CommitDispatcher final : public Task {
   const Clock& clock_;
   const StoreBatches store_batches_;
 
+  nat::RecordIndex index_ GUARDED_BY(mutex_);  // Of the batches that were delivered last.
   LogBackpressure backpressure_;
   CommitHistory history_;
   StepMutex mutex_;

@@ -8,14 +8,14 @@ EventRecorder::EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_
   last_wall_time_ms_.set(last_wall_time_ms);
 }
 
-void EventRecorder::record_batch(log::BatchView batch) {
+void EventRecorder::record_batch(log::BatchView batch, const nat::RecordIndex& index) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kPolicy) last_policy_batch_ = header.position.batch;
   record_held_batches(header);
   if (audit_sink_ == nullptr && event_exporter_ == nullptr) return;
   if (header.position.epoch == recovery_epoch_.get()) report_recovered_allocations(header);
   events_.clear();
-  nat::extract_events(batch, events_);
+  nat::extract_events(batch, index, events_);
   report_events(header, events_);
 }
 

@@ -4,6 +4,7 @@
 #include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
 #include "audit/event_exporter.h"
+#include "nat/record_index.h"
 #include "nat/state/state.h"
 
 namespace ftnat::replica {
@@ -16,7 +17,7 @@ class EventRecorder {
                 WallTimeMs last_wall_time_ms = 0);
 
   // `batch` is committed, and follows the last one or the position of skip_to().
-  void record_batch(log::BatchView batch);
+  void record_batch(log::BatchView batch, const nat::RecordIndex& index = {});
   // `batch` is the next one, but may never commit, or only by a recovery. It is reported with a later batch.
   void hold_batch(log::BatchView batch);
   // `header` is of the last held batch or of the next one, and is committed.

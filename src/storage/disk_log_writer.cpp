@@ -18,7 +18,8 @@ DiskLogWriter::DiskLogWriter(recovery::DiskStore& store, const Clock& clock, Opt
 }
 
 // The queue stays consecutive. The store detects the gap before it.
-void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id) {
+void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id,
+                                  nat::RecordIndex* index) {
   std::unique_lock lock(mutex_);
   const bool was_empty = queued_bytes_.empty();
   if (std::exchange(queued_log_id_, log_id) != log_id) queued_bytes_.clear();
@@ -27,7 +28,8 @@ void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::
     const bool has_room_for_counts =
         !is_short_of_space_.get() &&
         queued_bytes_.size() < std::min(kMaxQueuedBytesWithCounts, options_.max_queued_bytes / 8);
-    is_awaited_ |= nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts || has_room_for_counts);
+    is_awaited_ |=
+        nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts || has_room_for_counts, index);
     queued_last_batch_ = batch.get_header().position.batch;
   }
   is_awaited_ |= options_.sync_interval_ns != 0 && are_syncs_awaited_.get();

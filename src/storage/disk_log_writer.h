@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/task.h"
+#include "nat/record_index.h"
 #include "recovery/disk_store.h"
 
 namespace ftnat::storage {
@@ -32,8 +33,9 @@ class DiskLogWriter final : public Task {
   MonotonicNs step(MonotonicNs now_ns) override;
 
   // Any thread calls the remaining functions, and none of them waits for the disk.
-  // Queues the state records of `batches`.
-  void queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id);
+  // Queues the state records of `batches`, and adds those to `index` unless it is null.
+  void queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id,
+                     nat::RecordIndex* index = nullptr);
   // While it is paused it discards the batches. Returns the previous value.
   bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
   void set_short_of_space(bool is_short_of_space) { is_short_of_space_.set(is_short_of_space); }

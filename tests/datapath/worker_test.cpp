@@ -646,21 +646,6 @@ TEST_P(WorkerTest, AnExpiredFrameIsNotCounted) {
   }
 }
 
-TEST_P(WorkerTest, ABacklogOfOpeningsDoesNotDelayTheBatches) {
-  const auto has_backlog_after_bursts = [&] {
-    for (std::uint16_t port = 1001; port <= 1900; ++port) {
-      for (int count = 0; count < 4; ++count) add_packet(port);
-    }
-    node_.run_until_idle();
-    return node_.workers.get_link_feedback().has_backlog(clock_.now_ns);
-  };
-  EXPECT_FALSE(has_backlog_after_bursts());
-  commit_answers();
-  node_.run_until_idle();
-  for (int round = 0; round < 3; ++round) has_backlog_after_bursts();  // The packets are steady now.
-  EXPECT_EQ(has_backlog_after_bursts(), GetParam() == config::OutputCommit::kDependency);
-}
-
 TEST_P(WorkerTest, AnOverloadEndsWithItsEpoch) {
   RequestServer& server = node_.worker.get_server();
   const std::vector<Request> requests(kMaxRequestsPerMessage);

@@ -22,7 +22,7 @@ CONNECTION_COUNT = 8
 CRASH_COUNT = int(os.environ.get("CRASH_COUNT", 20))
 QUIET_DURATION_S = int(os.environ.get("QUIET_DURATION_S", 600))
 SETTLE_TIME_S = 1  # A node that has rejoined is `recovering` at first.
-DEFAULT_OPTIONS = GroupOptions(lease_ms=0, busy_poll_us=200)  # The defaults of the program.
+DEFAULT_OPTIONS = GroupOptions(lease_ms=0)  # The defaults of the program.
 
 
 def choose_node(group: Group, is_primary: bool) -> str:

@@ -21,7 +21,9 @@ TEST_F(FileSystemTest, ReadsWhatWasWrittenBackInPieces) {
   std::vector<std::uint8_t> expected;
   const auto file = files_->create_file("file");
   for (int step = 0; step < 12; ++step) {
-    const std::vector<std::uint8_t> bytes(random() % 1'500'000, step);
+    // Short writes are cached, and long ones are direct.
+    std::vector<std::uint8_t> bytes(random() % (step % 3 == 0 ? 5000 : 5'000'000));
+    std::ranges::generate(bytes, std::ref(random));
     file->append(bytes);
     expected.insert(expected.end(), bytes.begin(), bytes.end());
   }

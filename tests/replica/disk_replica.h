@@ -18,8 +18,8 @@ class DiskReplica final : public SteppedReplica {
       const Clock& clock, audit::AuditSink& audit_sink, config::Standby standby,
       std::uint32_t snapshot_interval_s, std::function<void()> before_write = [] {})
       : SteppedReplica(clock, {standby, &audit_sink,
-                               [this](auto batches, std::uint64_t log_id) {
-                                 writer.get_log().queue_batches(batches, log_id);
+                               [this](auto batches, std::uint64_t log_id, auto& index) {
+                                 writer.get_log().queue_batches(batches, log_id, &index);
                                }}),
         disk(std::move(before_write)),
         writer(create_config(snapshot_interval_s), store, source, follower, clock,

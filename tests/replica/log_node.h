@@ -76,7 +76,8 @@ struct LogNode {
                                    if (during_promotion) std::exchange(during_promotion, nullptr)();
                                  },
                              .on_role_change = [] {}},
-                  .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t /*log_id*/) {
+                  .store_batches = [this](std::span<const log::BatchView> batches, std::uint64_t /*log_id*/,
+                                          auto& /*index*/) {
                     for (const log::BatchView batch : batches)
                       stored_batches.push_back(batch.get_header().position.batch);
                   }}) {}

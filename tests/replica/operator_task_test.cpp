@@ -471,7 +471,7 @@ TEST(OperatorTaskTest, RulesThatAColdTakeoverWouldCompileCountAsReplayLag) {
 
 TEST(OperatorTaskTest, ALostPolicyBatchIsUndoneWithItsRuleCountersAndCanReturn) {
   Primary node;
-  node.rows.counters.add(0, 100);
+  node.rows.counters.restore(0, {1, 100});
   const auto result = node.operator_task.change_settings(create_settings_with_rules());
   node.is_committing = false;
   while (node.get_settings() == LogNode::get_initial_settings()) {

@@ -38,7 +38,7 @@ class SteppedReplica : private transfer::PrimaryCuts {
   struct Options {
     config::Standby standby = config::Standby::kHot;
     audit::AuditSink* audit_sink = nullptr;
-    replica::CommitDispatcher::StoreBatches store_batches = [](auto, std::uint64_t) {};
+    replica::CommitDispatcher::StoreBatches store_batches = [](auto, std::uint64_t, auto&) {};
     std::size_t chunk_entry_count = recovery::SnapshotScanner::kDefaultChunkEntryCount;
     std::uint64_t random_seed = 1;
   };

@@ -12,7 +12,6 @@ duration_s = 2
 fault_sequence = [{{ target = "primary", action = "crash", duration_s = 0.5, count = {CRASH_COUNT} }}]
 """
 MINIMAL_CONFIG = 'nat = { inside_prefixes = "100.64.0.0/24", external_prefixes = "203.0.113.1" }'
-KEYS_CHANGED_BY_NO_PIN = ["datapath.busy_poll_us"]
 
 
 def read_settings(config_path):
@@ -26,7 +25,7 @@ def read_settings(config_path):
 def test_crashes_of_the_primary_break_nothing(tmp_path):
     (tmp_path / "minimal.toml").write_text(MINIMAL_CONFIG)
     defaults = read_settings(tmp_path / "minimal.toml")
-    with BenchRun(CRASHES, *(f"--set={key}={defaults[key]}" for key in KEYS_CHANGED_BY_NO_PIN)) as run:
+    with BenchRun(CRASHES) as run:
         report = run.wait_for_report()
         assert read_settings(run.config_path) == defaults
     assert not any(report["violations"].values())

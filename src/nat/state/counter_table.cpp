@@ -2,15 +2,92 @@
 
 #include <algorithm>
 
-#include "nat/policy/settings.h"
+#include "nat/records.h"
 
 namespace ftnat::nat {
 namespace {
+
+constexpr std::uint32_t kDeltaPacket = 1U << 22;
+// The top bit of each of a delta's two fields. Below it, a field has room for any packet.
+constexpr std::uint32_t kCarryMask = 1U << 31 | kDeltaPacket / 2;
+static_assert(UINT16_MAX < kDeltaPacket / 2);
+constexpr std::size_t kPrefetchEntryCount = 64;
+
+std::uint32_t get_counter(Bytes entries, std::size_t index) {
+  return load_unaligned<std::uint32_t>(&entries[index * kTrafficEntryBytes]);
+}
+
+std::uint16_t get_ip_length(Bytes entries, std::size_t index) {
+  return load_unaligned<std::uint16_t>(&entries[index * kTrafficEntryBytes + sizeof(std::uint32_t)]);
+}
 
 // Subtracting 1 makes the absent cut, 0, the greatest.
 bool is_cut_before(BatchIndex cut, BatchIndex batch) { return cut - 1 < batch - 1; }
 
 }  // namespace
+
+void CounterTable::prefault(std::size_t end_slot, std::size_t first_slot) const {
+  deltas_.prefault(end_slot, first_slot);
+  totals_.prefault(end_slot, first_slot);
+}
+
+void CounterTable::clear() const {
+  deltas_.clear(get_slot_count());
+  totals_.clear(get_slot_count());
+}
+
+CounterRow CounterTable::add_delta(std::uint32_t index, std::uint32_t delta) const {
+  return {totals_[index].packet_count.get() + delta / kDeltaPacket,
+          totals_[index].byte_count.get() + delta % kDeltaPacket};
+}
+
+CounterRow CounterTable::load(std::uint32_t index) const {
+  for (SpinWait wait;; wait.pause()) {
+    const std::uint64_t version = carry_version_.get();
+    const CounterRow row = add_delta(index, deltas_[index].get());
+    if (version % 2 == 0 && carry_version_.get() == version) return row;
+  }
+}
+
+void CounterTable::carry_row(std::uint32_t index, const CounterRow& row) {
+  const std::uint64_t version = carry_version_.get();
+  carry_version_.set(version + 1);
+  restore(index, row);
+  carry_version_.set(version + 2);
+}
+
+void CounterTable::add_entries(Bytes entries) {
+  // Local copies, which the compiler need not reload after each store.
+  Delta* const deltas = deltas_.data();
+  const std::size_t slot_count = get_slot_count();
+  const std::size_t entry_count = entries.size() / kTrafficEntryBytes;
+  const auto prefetch_entry = [&](std::size_t index) {
+    prefetch_to_second_level(deltas + std::min<std::size_t>(get_counter(entries, index), slot_count));
+  };
+  for (std::size_t index = 0; index < std::min(entry_count, kPrefetchEntryCount); ++index)
+    prefetch_entry(index);
+  for (std::size_t index = 0; index < entry_count; ++index) {
+    if (index + kPrefetchEntryCount < entry_count) prefetch_entry(index + kPrefetchEntryCount);
+    const std::uint32_t counter = get_counter(entries, index);
+    if (counter >= slot_count) [[unlikely]]
+      continue;
+    const std::uint32_t delta = deltas[counter].get() + kDeltaPacket + get_ip_length(entries, index);
+    if ((delta & kCarryMask) != 0) [[unlikely]] {
+      carry_row(counter, add_delta(counter, delta));
+    } else {
+      deltas[counter].set(delta);
+    }
+  }
+}
+
+void CounterTable::subtract_entries(Bytes entries) {
+  for (std::size_t index = 0; index < entries.size() / kTrafficEntryBytes; ++index) {
+    const std::uint32_t counter = get_counter(entries, index);
+    if (counter >= get_slot_count()) continue;
+    const CounterRow row = load(counter);
+    carry_row(counter, {row.packet_count - 1, row.byte_count - get_ip_length(entries, index)});
+  }
+}
 
 void CounterTable::reset_rule_counters() {
   cleared_rule_counters_.clear();
@@ -48,7 +125,8 @@ void CounterTable::fill_copy(Copy& copy, BatchIndex end_batch) const {
   const std::lock_guard guard(copy.mutex);
   BatchIndex cut = copy.pending_cut;
   if (!is_cut_before(cut, end_batch)) return;
-  std::memcpy(copy.rows.data(), static_cast<const void*>(slots_.data()), get_slot_count() * sizeof(Slot));
+  for (std::uint32_t index = 0; index < get_slot_count(); ++index)
+    copy.rows[index] = add_delta(index, deltas_[index].get());
   copy.pending_cut.compare_exchange_strong(cut, 0);  // Fails if a later snapshot has replaced this one.
 }
 

@@ -1,5 +1,8 @@
 // Packet and byte counts by counter index (nat/records.h). One thread adds to them, behind the log.
 //
+// Each packet's addition is a random access, whose cost grows with the table. So it goes to a 32-bit *delta*,
+// which is *carried* to the 128-bit totals every 512 packets or 2 MiB. A row is the sum of the two.
+//
 // Nearly every row changes within a second, so a snapshot copies the whole table at its cut, not row by row:
 // the adding thread does so before its first later batch, unless the scan has already.
 #pragma once
@@ -21,22 +24,22 @@ class CounterTable {
 
   // extend_to() can raise slot_count up to `capacity`, for which the table reserves address space.
   CounterTable(std::size_t slot_count, std::size_t capacity)
-      : slots_(capacity), copies_{Copy(capacity), Copy(capacity), Copy(capacity)} {
+      : deltas_(capacity), totals_(capacity), copies_{Copy(capacity), Copy(capacity), Copy(capacity)} {
     slot_count_.set(slot_count);
   }
   void extend_to(std::size_t slot_count) { slot_count_.set(std::max(slot_count, get_slot_count())); }
 
-  [[nodiscard]] CounterRow load(std::uint32_t index) const {
-    return {slots_[index].packet_count.get(), slots_[index].byte_count.get()};
-  }
-  // Counts a packet of ip_length bytes. A `sign` of -1 takes that back.
-  void add(std::uint32_t index, std::uint64_t ip_length, std::int64_t sign = 1) {
-    slots_[index].packet_count.add(sign);
-    slots_[index].byte_count.add(sign * ip_length);
-  }
+  // Any thread.
+  [[nodiscard]] CounterRow load(std::uint32_t index) const;
+  // Counts a packet for each of the entries of a traffic record. Both skip those that are out of range.
+  void add_entries(Bytes entries);
+  // Takes back an earlier add_entries().
+  void subtract_entries(Bytes entries);
+  // Several threads may restore different rows.
   void restore(std::uint32_t index, const CounterRow& row, BatchIndex /*batch*/ = 0) {
-    slots_[index].packet_count.set(row.packet_count);
-    slots_[index].byte_count.set(row.byte_count);
+    deltas_[index].set(0);
+    totals_[index].packet_count.set(row.packet_count);
+    totals_[index].byte_count.set(row.byte_count);
   }
   void reset_rule_counters();
   // Restores the rule counters that the last reset_rule_counters() cleared.
@@ -51,20 +54,31 @@ class CounterTable {
   // The rows at the requested cut, up to which everything has been added.
   std::span<const CounterRow> get_copy(std::size_t capture_index);
 
-  [[nodiscard]] const void* locate(std::uint32_t index) const { return &slots_[index]; }
+  [[nodiscard]] const void* locate(std::uint32_t index) const { return &totals_[index]; }
   [[nodiscard]] std::size_t get_slot_count() const { return slot_count_.get(); }
-  void prefault(std::size_t end_slot, std::size_t first_slot = 0) const {
-    slots_.prefault(end_slot, first_slot);
-  }
+  [[nodiscard]] static constexpr std::size_t get_slot_bytes() { return sizeof(Totals) + sizeof(Delta); }
+  void prefault(std::size_t end_slot, std::size_t first_slot = 0) const;
   void prefault_copy(std::size_t capture_index) const {
     copies_[capture_index].rows.prefault(get_slot_count());
   }
-  void clear() const { slots_.clear(get_slot_count()); }
+  void clear() const;
 
  private:
-  struct Slot {
-    Counter packet_count;
-    Counter byte_count;
+  // It has one writer. Release and acquire: a reader that sees a carry's value also sees carry_version_
+  // change.
+  template <class Value>
+  class Published {
+   public:
+    [[nodiscard]] Value get() const { return value_.load(std::memory_order_acquire); }
+    void set(Value value) { value_.store(value, std::memory_order_release); }
+
+   private:
+    std::atomic<Value> value_{};
+  };
+  using Delta = Published<std::uint32_t>;  // The packets in the upper 10 bits, and their bytes.
+  struct Totals {
+    Published<std::uint64_t> packet_count;
+    Published<std::uint64_t> byte_count;
   };
   struct Copy {
     explicit Copy(std::size_t slot_count) : rows(slot_count) {}
@@ -73,11 +87,16 @@ class CounterTable {
     std::atomic<BatchIndex> pending_cut{0};
   };
 
+  [[nodiscard]] CounterRow add_delta(std::uint32_t index, std::uint32_t delta) const;
+  // Replaces a row, so that load() sees either value whole.
+  void carry_row(std::uint32_t index, const CounterRow& row);
   void fill_copy(Copy& copy, BatchIndex end_batch) const;
 
-  LargeArray<Slot> slots_;
-  Relaxed<std::size_t>
-      slot_count_;  // It never falls, so a copy is zero beyond the slots that it was made of.
+  LargeArray<Delta> deltas_;
+  LargeArray<Totals> totals_;
+  alignas(kCacheLineBytes) Published<std::uint64_t> carry_version_;  // A sequence lock: odd in carry_row().
+  // It never falls, so a copy is zero beyond the slots that it was made of.
+  Relaxed<std::size_t> slot_count_;
   std::array<Copy, kGroupSize> copies_;
   std::vector<std::pair<std::uint32_t, CounterRow>> cleared_rule_counters_;
 };

@@ -82,7 +82,7 @@ void NatState::prefault_tables(const Policy& policy) const {
 }
 
 std::size_t NatState::estimate_size_bytes(const TableDemand& demand) const {
-  return get_traffic_counter(demand.subscriber_count, Side::kInside) * sizeof(CounterRow) +
+  return get_traffic_counter(demand.subscriber_count, Side::kInside) * CounterTable::get_slot_bytes() +
          demand.subscriber_count * (subscribers.get_slot_bytes() + subscriber_details.get_slot_bytes()) +
          get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick)) +
          flow_index.get_size_bytes() + mappings.get_size_bytes() +

@@ -1,0 +1,48 @@
+#include "node/link_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace ftnat::node {
+namespace {
+
+class LinkLoad {
+ public:
+  explicit LinkLoad(std::int64_t sleep_cost_us) : pacer(sleep_cost_us * kMicrosecondNs) {}
+
+  // For 100 ms, with work at each step.
+  void run_steps(std::int64_t interval_us, std::uint64_t megabytes_per_second) {
+    for (std::int64_t time_us = 0; time_us < 100'000; time_us += interval_us)
+      pacer.record_step(now_ns_ += interval_us * kMicrosecondNs, true,
+                        log_bytes_ += megabytes_per_second * interval_us);
+  }
+
+  LinkPacer pacer;
+
+ private:
+  MonotonicNs now_ns_ = kSecondNs;
+  std::uint64_t log_bytes_ = 0;
+};
+
+TEST(LinkPacerTest, BatchesGrowOnlyUnderLoad) {
+  LinkLoad load(4);
+  for (const auto& [megabytes_per_second, expected_us] :
+       {std::pair(0, 50), {90, 50}, {300, 150}, {2000, 250}, {1, 50}}) {
+    load.run_steps(50, megabytes_per_second);
+    EXPECT_EQ(load.pacer.get_seal_interval_ns(), expected_us * kMicrosecondNs) << megabytes_per_second;
+  }
+}
+
+TEST(LinkPacerTest, PollsOnlyWhileSleepsWouldCostMuchOfACore) {
+  LinkLoad cheap_sleeps(4);
+  cheap_sleeps.run_steps(25, 90);
+  EXPECT_FALSE(cheap_sleeps.pacer.should_poll());
+  LinkLoad load(33);
+  for (const auto& [interval_us, expects_polling] :
+       {std::pair(85, false), {50, true}, {85, true}, {250, false}}) {
+    load.run_steps(interval_us, 90);
+    EXPECT_EQ(load.pacer.should_poll(), expects_polling) << interval_us;
+  }
+}
+
+}  // namespace
+}  // namespace ftnat::node
