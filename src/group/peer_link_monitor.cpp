@@ -21,10 +21,12 @@ void PeerLinkMonitor::count_heartbeat(NodeIndex peer, const Heartbeat& heartbeat
   // Half as many keep a link lossy, or one window below the mean would outlast the hold time.
   if (reception.gap_count >= kMinLossyGapCount / (has_lossy_link() ? 2 : 1)) {
     lossy_end_ns_ = context_.running_ns + kSlowLinkHoldNs;
-  } else if (++reception.heartbeat_count < kLossWindowHeartbeatCount) {
-    return;
+    reception.heartbeat_count = reception.gap_count = 0;
+  } else if (++reception.heartbeat_count == kLossWindowHeartbeatCount) {
+    // Half of the window stays, so that losses which begin late in it are not forgotten.
+    reception.heartbeat_count /= 2;
+    reception.gap_count /= 2;
   }
-  reception.heartbeat_count = reception.gap_count = 0;
 }
 
 void PeerLinkMonitor::handle_padding(NodeIndex peer, std::uint64_t probe_number) {
