@@ -43,8 +43,11 @@ TEST_F(TrafficCountTest, APrimaryThatReturnsToItsRoleAcceptsThem) {
 class EarlyTrafficCountTest : public MemberTest {
  protected:
   void check_cut_of_primary(MonotonicNs traffic_duration_ns, bool expects_fetch) {
-    start_group(
-        {.packet_interval_ns = 500 * kMicrosecondNs, .stray_percent = 100, .holds_all_packets = true});
+    // The log has room for about 250 ms of these packets.
+    start_group({.packet_interval_ns = 500 * kMicrosecondNs,
+                 .log_bytes = 128 << 10,
+                 .stray_percent = 100,
+                 .holds_all_packets = true});
     check_traffic_counts(world_);  // No count is in flight at the cut.
     const std::uint64_t fetch_count = world_.fetch_counts[0];
     world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
