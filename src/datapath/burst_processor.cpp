@@ -103,45 +103,6 @@ nat::LocalVerdict BurstProcessor::judge_packet(const packet::Packet& packet, con
   output_.count_traffic(leg.subscriber, side, packet.ip_length);
 }
 
-[[gnu::always_inline]] inline bool BurstProcessor::forward_item(Frame frame, const Item& item) {
-  const packet::Packet& packet = item.packet;
-  const Side side = frame.side;
-  const auto [connection, batch] = state_.connections.load(item.slot);
-  const bool is_fast_path_packet = (item.parse_error == packet::DropReason::kNone) &
-                                   is_plain_packet(packet, side) & !held_frames_.may_have_flow(item.hash) &
-                                   (batch <= readable_batch_);
-  if (!is_fast_path_packet || !connection.has_key(packet.flow.key) ||
-      policy_->is_external(connection.remote_address) ||
-      !connection.is_steady_without_hint(packet.flow, now_ms_, get_timeouts(connection))) [[unlikely]] {
-    return false;
-  }
-  verifier_.add_packet(packet.flow, item.slot);
-  emit_plain_packet(frame, packet,
-                    {connection.get_local_endpoint(get_opposite(side)), connection.subscriber});
-  return true;
-}
-
-// About one key in a hundred has spilled from its home bucket. Those go through the stages one step later.
-void BurstProcessor::predict_slots(std::span<Item> items) const {
-  const nat::FlowIndex& index = state_.flow_index;
-  for (const Item& item : items) prefetch_for_read(item.bucket);
-  std::array<Item*, kMaxGroupSize> missed_items;
-  std::size_t missed_count = 0;
-  for (Item& item : items) {
-    item.slot = index.predict_slot(item.hash);
-    missed_items[missed_count] = &item;
-    missed_count += item.slot == nat::kNoSlot ? 1 : 0;
-  }
-  for (const Item* item : std::span(missed_items).first(missed_count)) {
-    if (const void* bucket = index.locate_spill(item->hash)) prefetch_for_read(bucket);
-  }
-  for (const Item& item : items) prefetch_for_read(state_.connections.locate(item.slot));
-  for (Item* item : std::span(missed_items).first(missed_count)) {
-    item->slot = index.find(item->hash, [](std::uint32_t /*slot*/) { return true; });
-    prefetch_for_read(state_.connections.locate(item->slot));
-  }
-}
-
 void BurstProcessor::begin_segments() {
   verifier_.begin_burst(kMaxBurstSize, now_ns_, permission_.estimate_group_time_ns(now_ns_),
                         permission_.get_writable_epoch());
@@ -150,31 +111,55 @@ void BurstProcessor::begin_segments() {
 std::size_t BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
   remaining_opening_count_ = max_opening_count;
   begin_segments();
-  // Equal groups, since a short one waits as long for memory as a full one.
-  for (std::size_t count = (frames.size() + kMaxGroupSize - 1) / kMaxGroupSize; count > 0; --count) {
-    const std::size_t group_size = frames.size() / count;
-    judge_group(frames.first(group_size));
-    frames = frames.subspan(group_size);
+  output_.record_arrival(now_ns_);
+  const GroupContext context{state_, *policy_, *timeouts_, egress_mtus_, now_ms_, readable_batch_};
+  constexpr std::size_t kGroupSize = PacketGroup::kMaxSize;
+  const std::size_t group_count = (frames.size() + kGroupSize - 1) / kGroupSize;
+  const auto prefetch_headers = [&](std::size_t index) {
+    PacketGroup& group = groups_[index % groups_.size()];
+    group.frames =
+        frames.subspan(index * kGroupSize, std::min(kGroupSize, frames.size() - index * kGroupSize));
+#pragma GCC unroll 4
+    for (const Frame& frame : group.frames) prefetch_for_write(frame.data);
+  };
+  // A software pipeline, in which work on other groups follows each stage's prefetches. The index of a stage
+  // that has no group yet wraps.
+  const auto run_stage = [&](GroupStages::Stage stage, std::size_t index) {
+    if (index < group_count) stage(context, groups_[index % groups_.size()]);
+  };
+  if (group_count > 0) prefetch_headers(0);
+  for (std::size_t index = 0; index < group_count + 2; ++index) {
+    if (index + 1 < group_count) prefetch_headers(index + 1);
+    run_stage(stages_.find_spilled_slots, index - 2);
+    run_stage(stages_.parse_frames, index);
+    run_stage(stages_.find_steady_packets, index - 2);
+    run_stage(stages_.find_slots, index - 1);
+    if (index >= 2) finish_group(groups_[(index - 2) % groups_.size()]);
   }
   return max_opening_count - remaining_opening_count_;
 }
 
-void BurstProcessor::judge_group(std::span<const Frame> frames) {
-  FTNAT_ASSERT(frames.size() <= items_.size());
-  const auto items = std::span(items_).first(frames.size());
-  const nat::FlowIndex& index = state_.flow_index;
-  for (const Frame& frame : frames) prefetch_for_write(frame.data);
-  for (std::size_t position = 0; position < frames.size(); ++position) {
-    Item& item = items[position];
-    item.parse_error = packet::parse_packet(frames[position], item.packet);
-    item.hash = index.compute_hash(item.packet.flow.key);
-    item.bucket = index.locate(item.hash);
-  }
-  predict_slots(items);
-  output_.record_arrival(now_ns_);
-  for (std::size_t position = 0; position < frames.size(); ++position) {
-    if (!forward_item(frames[position], items[position]) && !request_item(frames[position], items[position]))
-      judge_item(frames[position], items[position]);
+std::size_t BurstProcessor::emit_steady_packets(const PacketGroup& group, std::size_t position) {
+  const std::size_t first = position;
+  const std::size_t end = first + std::countr_one(group.steady_mask >> first);
+  for (; position < end && !held_frames_.may_have_flow(group.hashes[position]); ++position)
+    group.translations[position].apply_to(const_cast<std::uint8_t*>(group.ip_headers[position]));
+  if (position == first) return position;
+  verifier_.add_packets(std::span(group.segments).subspan(first, position - first));
+  output_.emit_frames(group.frames.subspan(first, position - first), &group.translations[first]);
+  return position;
+}
+
+void BurstProcessor::finish_group(const PacketGroup& group) {
+  Item item{};
+  for (std::size_t position = 0; position < group.frames.size(); ++position) {
+    if ((group.steady_mask >> position & 1) != 0) position = emit_steady_packets(group, position);
+    if (position == group.frames.size()) break;
+    const Frame& frame = group.frames[position];
+    item.parse_error = packet::parse_packet(frame, item.packet);
+    item.hash = group.hashes[position];
+    item.slot = group.slots[position];
+    if (!request_item(frame, item)) judge_item(frame, item);
   }
 }
 

@@ -1,10 +1,9 @@
 // The packet path of one worker, on any node: judges each frame on arrival, holds those that this node cannot
 // decide yet, and translates them at their release.
 //
-// A packet needs three cache lines that each depend on the one before: its header, its index bucket and its
-// connection. A group of packets passes through one stage after another, with the prefetches for a stage in a
-// tight loop before it (base/prefetch_list.h). A steady packet, which only reads a released connection, is
-// rewritten at the last stage, with no lock and no shared write.
+// A burst is divided into groups, which pass through the stages of packet_group.h. A steady packet, which
+// only reads a released connection, is then rewritten with no lock and no shared write. Any other takes the
+// general path, one at a time.
 //
 // A verdict is valid for the read lease under which its frame arrived, since `connections --end` outwaits
 // only that. A frame may wait for longer, and then leaves only after renew_verdicts().
@@ -16,6 +15,7 @@
 #include "datapath/output_queue.h"
 #include "datapath/segment_verifier.h"
 #include "datapath/source_filter.h"
+#include "packet/rewrite.h"
 
 namespace ftnat::datapath {
 
@@ -60,12 +60,9 @@ class BurstProcessor {
   void expire_frames(MonotonicNs min_arrival_ns);
 
  private:
-  static constexpr std::size_t kMaxGroupSize = 64;  // Its lines and items fit into the L1 cache.
-
   struct Item {
     packet::Packet packet;
     std::uint64_t hash;
-    const void* bucket;
     std::uint32_t slot;
     packet::DropReason parse_error;
   };
@@ -89,17 +86,17 @@ class BurstProcessor {
 
   // Precedes up to kMaxBurstSize calls of SegmentVerifier::add_packet().
   void begin_segments();
-  void judge_group(std::span<const Frame> frames);
-  // Sets each Item::slot to the likely connection, and prefetches that.
-  void predict_slots(std::span<Item> items) const;
+  // Emits or holds each packet of `group`, which has passed all stages.
+  void finish_group(const PacketGroup& group);
+  // Emits the steady packets from `position` on, up to the first that is none or may follow a held frame.
+  // Returns that one's position.
+  std::size_t emit_steady_packets(const PacketGroup& group, std::size_t position);
   // Whether a packet with one leg needs nothing but emit_plain_packet().
   [[nodiscard]] bool is_plain_packet(const packet::Packet& packet, Side side) const {
-    return (packet.kind == packet::PacketKind::kFlow) & (packet.ttl > 1) &
-           (packet.ip_length <= egress_mtus_[to_index(side)]);
+    return (packet.kind == packet::PacketKind::kFlow) &
+           packet::needs_only_rewrite(packet.ttl, packet.ip_length, egress_mtus_[to_index(side)]);
   }
   void emit_plain_packet(Frame frame, const packet::Packet& packet, const nat::Route::Leg& leg);
-  // Returns false unless the packet is steady and needs nothing but a rewrite.
-  bool forward_item(Frame frame, const Item& item);
   // Holds a plain packet that needs the primary, as judge_item() would. Returns false for any other.
   bool request_item(const Frame& frame, const Item& item);
   // For request_item(), in an overload. Returns false unless this node is the primary.
@@ -173,7 +170,9 @@ class BurstProcessor {
   MonotonicNs restoration_deadline_ns_ = 0;  // 0 unless the next releasable frame waits for a buffer.
   HintLimiter hint_limiter_;
   std::array<DatagramFlow, 8192> datagram_flows_{};
-  std::array<Item, kMaxGroupSize> items_{};
+  const GroupStages stages_ = list_group_stages().front();
+  std::array<PacketGroup, 4>
+      groups_{};  // By their index in the burst. That many are in the pipeline at a time.
   nat::ClassTimeouts merged_timeouts_{};
 };
 

@@ -10,6 +10,18 @@ OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters, Reques
   discarded_.reserve(port.get_buffer_count());
 }
 
+void OutputQueue::emit_frames(std::span<const Frame> frames, const Translation* translations) {
+  const auto first_index = static_cast<std::uint32_t>(translated_.frames.size());
+  translated_.frames.insert(translated_.frames.end(), frames.begin(), frames.end());
+  Frame* const emitted = &translated_.frames[first_index];
+  std::array<Count, PacketGroup::kMaxSize> counts;
+  for (std::uint32_t index = 0; index < frames.size(); ++index) {
+    emitted[index].side = get_opposite(frames[index].side);
+    counts[index] = {translations[index].counter, translations[index].ip_length, first_index + index + 1};
+  }
+  counts_.insert(counts_.end(), counts.begin(), counts.begin() + frames.size());
+}
+
 bool OutputQueue::prepare_frames(MonotonicNs now_ns) {
   if (waits_for_counts_) hold_until_counted(now_ns);
   if (!discarded_.empty()) port_.release(discarded_);
@@ -94,11 +106,8 @@ void OutputQueue::transmit_frames(port::FenceToken token, MonotonicNs now_ns) {
 }
 
 void OutputQueue::submit_counts(std::size_t frame_count, MonotonicNs now_ns) {
-  RequestClient& client = client_;  // The stores of the loop could alias a member.
-  for (const Count& count : counts_) {
-    if (count.frame_count > frame_count) break;
-    client.add_count(count.counter, count.ip_length, now_ns);
-  }
+  while (!counts_.empty() && counts_.back().frame_count > frame_count) counts_.pop_back();
+  client_.add_counts(std::span<const Count>(counts_), now_ns);
   counts_.clear();
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "base/threads.h"
+#include "datapath/packet_group.h"
 #include "datapath/request_client.h"
 #include "nat/translate/translator.h"
 #include "port/port_queue.h"
@@ -29,6 +30,9 @@ class OutputQueue final : public nat::FrameSink {
     counts_.push_back({nat::get_traffic_counter(subscriber, side), ip_length,
                        static_cast<std::uint32_t>(translated_.frames.size())});
   }
+  // emit() and count_traffic() for translated frames of one PacketGroup, whose `side` is still that of their
+  // arrival.
+  void emit_frames(std::span<const Frame> frames, const Translation* translations);
   void drop(Frame frame, packet::DropReason reason) override {
     count_drop(reason);
     discard(frame);

@@ -34,10 +34,13 @@ class RequestClient {
     request.set_segment_time(group_time_ns);
     append_request() = request;
   }
-  void add_count(std::uint32_t counter, std::uint16_t ip_length, MonotonicNs now_ns) {
-    if (open_counts_.is_full()) [[unlikely]]
-      send_counts(now_ns);
-    open_counts_.add_entry(counter, ip_length);
+  // Each Count has `counter` and ip_length.
+  template <class Count>
+  void add_counts(std::span<const Count> counts, MonotonicNs now_ns) {
+    while (!counts.empty()) {
+      if (open_counts_.is_full()) send_counts(now_ns);
+      counts = counts.subspan(open_counts_.add_entries(counts));
+    }
   }
   // Sends the requests that were added, and the counts once a millisecond.
   void send_requests(MonotonicNs now_ns);

@@ -15,6 +15,7 @@
 
 #include <map>
 
+#include "datapath/packet_group.h"
 #include "datapath/request_client.h"
 #include "datapath/reset_times.h"
 
@@ -28,10 +29,20 @@ class SegmentVerifier {
   // Makes room for max_packet_count calls of add_packet(). group_time_ns is not before the group clock.
   void begin_burst(std::size_t max_packet_count, MonotonicNs now_ns, MonotonicNs group_time_ns,
                    Epoch writable_epoch);
-  // For a steady packet. It always writes, since a branch on the protocol would be mispredicted.
+  // For steady packets. It always writes, since a branch on the protocol would be mispredicted.
+  void add_packets(std::span<const PassedSegment> packets) {
+    // Local copies, which the stores cannot alias.
+    Segment* const segments = segments_.data();
+    const std::uint64_t index_mask = index_mask_;
+    std::uint64_t end_index = end_index_;
+    for (const PassedSegment& packet : packets) {
+      segments[end_index & index_mask] = packet;
+      end_index += packet.key.protocol == packet::Protocol::kTcp ? 1 : 0;
+    }
+    end_index_ = end_index;
+  }
   void add_packet(const packet::FlowInput& input, std::uint32_t predicted_slot) {
-    segments_[end_index_ & index_mask_] = {input.key, input.tcp, predicted_slot};
-    end_index_ += input.key.protocol == packet::Protocol::kTcp ? 1 : 0;
+    add_packets(std::array{PassedSegment{input.key, input.tcp, predicted_slot}});
   }
 
   [[nodiscard]] bool has_work(MonotonicNs barrier_ns) const {
@@ -49,11 +60,7 @@ class SegmentVerifier {
   void report_unverified_segments(MonotonicNs now_ns);
 
  private:
-  struct Segment {
-    packet::FlowKey key;
-    packet::TcpSegment tcp;
-    std::uint32_t predicted_slot;
-  };
+  using Segment = PassedSegment;
   struct Burst {
     std::uint64_t begin_index;
     MonotonicNs time_ns;

@@ -65,6 +65,14 @@ class RowTable {
     copy_row(slots_[index], &row);
   }
 
+  // For a reader of whole slots, each of which is a 64-bit stamp and then the row. The row is valid if the
+  // stamp is the same before and after, and lacks kWritingBit.
+  static constexpr std::uint64_t kWritingBit = 1;
+  // The highest stamp of a row whose last change is in `batch` or earlier.
+  static constexpr std::uint64_t get_max_stamp(BatchIndex batch) {
+    return std::min(batch.get_value(), UINT64_MAX >> kBatchShift) << kBatchShift | ((1U << kBatchShift) - 1);
+  }
+
   // `writer` identifies the calling thread to the CaptureSet.
   [[gnu::always_inline]] void store(std::uint32_t index, const Row& row, BatchIndex batch,
                                     std::size_t writer) {
@@ -119,7 +127,6 @@ class RowTable {
  private:
   // The stamp is the batch, a count of writes, the lock, and a bit that is set during a write.
   static constexpr unsigned kBatchShift = 18;
-  static constexpr std::uint64_t kWritingBit = 1;
   static constexpr std::uint64_t kLockBit = 2;
   static constexpr std::uint64_t kOneWrite = 4;
   static constexpr std::uint64_t kCountMask = (1U << kBatchShift) - kOneWrite;

@@ -103,6 +103,20 @@ class TrafficRecord {
     std::memcpy(entry + sizeof counter, &ip_length, sizeof ip_length);
     entry_count_ = index + 1;  // Last, or a loop would reload it after the stores that may alias it.
   }
+  // Adds as many of `counts` as fit, and returns their number. Each Count has `counter` and ip_length.
+  template <class Count>
+  std::size_t add_entries(std::span<const Count> counts) {
+    counts = counts.first(std::min(counts.size(), kMaxTrafficEntryCount - entry_count_));
+    std::uint8_t* entry = &bytes_[sizeof(TrafficHeader) + entry_count_ * kTrafficEntryBytes];
+    entry_count_ += counts.size();
+#pragma GCC unroll 4
+    for (const Count& count : counts) {
+      // The next entry overwrites the last two bytes.
+      const std::uint64_t word = count.counter | std::uint64_t{count.ip_length} << 32;
+      std::memcpy(std::exchange(entry, entry + kTrafficEntryBytes), &word, sizeof word);
+    }
+    return counts.size();
+  }
   [[nodiscard]] Bytes get_entries() const {
     return Bytes(bytes_).subspan(sizeof(TrafficHeader), entry_count_ * kTrafficEntryBytes);
   }

@@ -28,21 +28,6 @@ DropReason parse_icmp(Bytes icmp, Packet& packet) {
   return DropReason::kNone;
 }
 
-// Skips VLAN tags and sets ip_offset to an IPv4 header of which at least kIpHeaderBytes are present.
-DropReason find_ip_header(const Frame& frame, std::uint16_t& ip_offset) {
-  for (std::size_t tag_count = 0; tag_count <= kMaxVlanTagCount; ++tag_count) {
-    ip_offset = kEthernetHeaderBytes + tag_count * kVlanTagBytes;
-    if (frame.length < ip_offset) return DropReason::kMalformed;
-    const std::uint16_t ether_type = load_be16(frame.data + ip_offset - 2);
-    if (ether_type == kEtherTypeIpv4) {
-      return frame.length < ip_offset + kIpHeaderBytes ? DropReason::kMalformed : DropReason::kNone;
-    }
-    if (ether_type == kEtherTypeIpv6) return DropReason::kIpv6;
-    if (!is_vlan_tag(ether_type)) break;
-  }
-  return DropReason::kNotIp;
-}
-
 DropReason parse_transport(const Frame& frame, Packet& packet) {
   const std::uint8_t* ip = frame.data + packet.ip_offset;
   const Bytes transport(frame.data + packet.transport_offset, packet.get_transport_length());
@@ -79,6 +64,20 @@ DropReason parse_transport(const Frame& frame, Packet& packet) {
 }
 
 }  // namespace
+
+DropReason find_ip_header(const Frame& frame, std::uint16_t& ip_offset) {
+  for (std::size_t tag_count = 0; tag_count <= kMaxVlanTagCount; ++tag_count) {
+    ip_offset = kEthernetHeaderBytes + tag_count * kVlanTagBytes;
+    if (frame.length < ip_offset) return DropReason::kMalformed;
+    const std::uint16_t ether_type = load_be16(frame.data + ip_offset - 2);
+    if (ether_type == kEtherTypeIpv4) {
+      return frame.length < ip_offset + kIpHeaderBytes ? DropReason::kMalformed : DropReason::kNone;
+    }
+    if (ether_type == kEtherTypeIpv6) return DropReason::kIpv6;
+    if (!is_vlan_tag(ether_type)) break;
+  }
+  return DropReason::kNotIp;
+}
 
 DropReason parse_any_packet(const Frame& frame, Packet& packet) {
   if (const DropReason reason = find_ip_header(frame, packet.ip_offset); reason != DropReason::kNone)

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/frame.h"
+#include "base/rule_words.h"
 #include "packet/drop_reason.h"
 #include "packet/flow.h"
 #include "packet/wire.h"
@@ -30,7 +31,41 @@ struct alignas(8) Packet {
   [[nodiscard]] std::size_t get_transport_length() const { return ip_offset + ip_length - transport_offset; }
 };
 
+// A *common* frame is unfragmented TCP or UDP without IP options, and has this many bytes from its IP header
+// on.
+constexpr std::size_t kMinCommonBytes = kIpHeaderBytes + kTcpHeaderBytes;
+
+// These two are rules (base/rule_words.h). The frame has room_bytes from its IP header on.
+[[gnu::always_inline]] inline auto is_common_header(const auto& first_byte, const auto& protocol,
+                                                    const auto& fragment_field, const auto& ip_length,
+                                                    const auto& room_bytes) {
+  // The product is zero only for TCP and UDP; one test keeps the compiler from branching between them.
+  const auto other_protocol =
+      (protocol - static_cast<int>(Protocol::kTcp)) * (protocol - static_cast<int>(Protocol::kUdp));
+  return (((first_byte ^ 0x45) | other_protocol |
+           (fragment_field & (kIpMoreFragments | kIpFragmentUnitsMask))) == 0) &
+         (ip_length <= room_bytes);
+}
+// The UDP length field may be at most udp_length_limit.
+[[gnu::always_inline]] inline auto has_valid_transport_length(const auto& is_tcp,
+                                                              const auto& tcp_header_length,
+                                                              const auto& udp_length,
+                                                              const auto& transport_length,
+                                                              const auto& udp_length_limit) {
+  const auto stated_length = select_word(is_tcp, tcp_header_length, udp_length);
+  return (select_word(is_tcp, kTcpHeaderBytes, kUdpHeaderBytes) <= stated_length) &
+         (stated_length <= select_word(is_tcp, transport_length, udp_length_limit));
+}
+
 namespace parse_detail {
+
+// Skips VLAN tags and sets ip_offset to an IPv4 header of which at least kIpHeaderBytes are present.
+DropReason find_ip_header(const Frame& frame, std::uint16_t& ip_offset);
+
+inline bool is_long_untagged_ipv4(const Frame& frame) {
+  return frame.length >= kEthernetHeaderBytes + kMinCommonBytes &&
+         load_be16(frame.data + kEthernetHeaderBytes - 2) == kEtherTypeIpv4;
+}
 
 // Handles every frame. parse_packet() calls it for all but the common ones.
 DropReason parse_any_packet(const Frame& frame, Packet& packet);
@@ -53,13 +88,9 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
                                                           int transport_length, int udp_length_limit,
                                                           Side side, Packet& packet) {
   const int tcp_mask = (ip[kIpProtocolOffset] & 1) - 1;  // TCP is even and UDP odd.
-  const auto select = [tcp_mask](int tcp_value, int udp_value) {
-    return udp_value ^ ((tcp_value ^ udp_value) & tcp_mask);
-  };
   const int tcp_header_length = (header[kTcpDataOffsetOffset] >> 4) * 4;
-  const int stated_length = select(tcp_header_length, load_be16(header + kUdpLengthOffset));
-  if (stated_length < select(kTcpHeaderBytes, kUdpHeaderBytes) ||
-      stated_length > select(transport_length, udp_length_limit)) [[unlikely]] {
+  if (!has_valid_transport_length(tcp_mask != 0, tcp_header_length, load_be16(header + kUdpLengthOffset),
+                                  transport_length, udp_length_limit)) [[unlikely]] {
     return DropReason::kMalformed;
   }
   const std::uint64_t numbers =
@@ -78,22 +109,24 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
 
 }  // namespace parse_detail
 
+// The offset of the IPv4 header, after any VLAN tags, if the frame is long enough to be common. Otherwise 0.
+[[gnu::always_inline]] inline std::size_t find_common_ip_offset(const Frame& frame) {
+  if (parse_detail::is_long_untagged_ipv4(frame)) [[likely]]
+    return kEthernetHeaderBytes;
+  std::uint16_t ip_offset = 0;
+  const bool is_ipv4 = parse_detail::find_ip_header(frame, ip_offset) == DropReason::kNone;
+  return is_ipv4 && frame.length >= ip_offset + kMinCommonBytes ? ip_offset : 0;
+}
+
 // `packet` is valid only if the result is DropReason::kNone. The direction is frame.side.
 [[gnu::always_inline]] inline DropReason parse_packet(const Frame& frame, Packet& packet) {
-  // The common frame is untagged and unfragmented TCP or UDP without IP options.
   constexpr std::size_t kTransportOffset = kEthernetHeaderBytes + kIpHeaderBytes;
-  constexpr std::uint32_t kEtherTypeAndVersion = kEtherTypeIpv4 << 8 | 0x45;
-  if (frame.length < kTransportOffset + kTcpHeaderBytes) [[unlikely]] {
+  if (!parse_detail::is_long_untagged_ipv4(frame)) [[unlikely]]
     return parse_detail::parse_any_packet(frame, packet);
-  }
   const std::uint8_t* ip = frame.data + kEthernetHeaderBytes;
   const int ip_length = load_be16(ip + kIpLengthOffset);
-  const int protocol = ip[kIpProtocolOffset];
-  // The product is zero only for TCP and UDP; one test keeps the compiler from branching between them.
-  const int is_other =
-      (protocol - static_cast<int>(Protocol::kTcp)) * (protocol - static_cast<int>(Protocol::kUdp));
-  if (load_be32(ip - 2) >> 8 != kEtherTypeAndVersion || is_other != 0 || is_ip_fragment(ip) ||
-      kEthernetHeaderBytes + ip_length > frame.length) [[unlikely]] {
+  if (!is_common_header(ip[0], ip[kIpProtocolOffset], load_be16(ip + kIpFragmentOffset), ip_length,
+                        frame.length - static_cast<int>(kEthernetHeaderBytes))) [[unlikely]] {
     return parse_detail::parse_any_packet(frame, packet);
   }
   const std::uint8_t ttl = ip[kIpTtlOffset];

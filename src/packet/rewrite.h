@@ -12,6 +12,12 @@ enum class PacketEnd : std::uint8_t { kSource = 0, kDestination = 1 };
 // The subscriber's end of a packet that arrived on `side`.
 inline PacketEnd get_local_end(Side side) { return static_cast<PacketEnd>(side); }
 
+// A rule (base/rule_words.h): whether a kFlow packet causes no ICMP error and no fragments.
+[[gnu::always_inline]] inline auto needs_only_rewrite(const auto& ttl, const auto& ip_length,
+                                                      const auto& egress_mtu) {
+  return (1 < ttl) & (ip_length <= egress_mtu);
+}
+
 // The caller has checked that the TTL is positive.
 inline ChecksumDelta decrement_ttl(std::uint8_t* ip) {
   --ip[kIpTtlOffset];

@@ -159,6 +159,7 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
     }
     spec.identification = random_();
     if (draw_chance(20)) spec.ttl = random_() % 3;
+    if (!draw_chance(5)) spec.payload = make_payload(12);  // Shorter UDP frames avoid the vector path.
     if (draw_chance(10)) spec.payload = make_payload(1340 + random_() % 100);  // Around both MTUs.
     if (draw_chance(20)) spec.ip_options = {1, 1, 1, 0};
     if (draw_chance(20)) spec.vlan_ether_types = {0x8100};

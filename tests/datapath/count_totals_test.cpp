@@ -6,6 +6,11 @@
 namespace ftnat::datapath {
 namespace {
 
+struct Count {
+  std::uint32_t counter;
+  std::uint32_t ip_length;
+};
+
 TEST(CountTotalsTest, NoCountIsLostWhileThePrimaryAnswersNothing) {
   using Totals = std::array<std::pair<std::uint64_t, std::uint64_t>, 7>;
   HoldQueue held_frames(1);
@@ -14,7 +19,7 @@ TEST(CountTotalsTest, NoCountIsLostWhileThePrimaryAnswersNothing) {
   client.handle_epoch({.epoch = 3}, {});
   Totals expected{};
   for (std::uint32_t index = 0; index < 6'000'000; ++index) {
-    client.add_count(index % 7, 40 + index % 1000, 0);
+    client.add_counts(std::span<const Count>(std::array{Count{index % 7, 40 + index % 1000}}), 0);
     ++expected[index % 7].first;
     expected[index % 7].second += 40 + index % 1000;
   }

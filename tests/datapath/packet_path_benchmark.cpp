@@ -52,6 +52,7 @@ class Fixture {
     port.input = frames;
     node_.run_until_idle();
     sequencer_.seal_batch(header_, log);
+    node_.commit_batches(log.get_last_batch());  // Answers the counts.
     return emitted.get() - emitted_count;
   }
 

@@ -21,6 +21,9 @@ Packet address_packet(const Flow& flow, Side side, Endpoint external) {
 std::string to_string(const Flow& flow) { return to_string(flow.inside) + " to " + to_string(flow.remote); }
 
 test::ByteVector Packet::build_frame(const test::PacketSpec& datagram) const {
+  // A UDP frame takes the vector path only with Ethernet's padding, which most flows get.
+  if (part == DatagramPart::kWhole && flow.inside.port % 4 != 0)
+    return test::build_frame(datagram.with(&test::PacketSpec::padding_bytes, std::size_t{18}));
   return test::build_fragment_frame(datagram, part == DatagramPart::kLaterFragment ? kFirstFragmentBytes : 0,
                                     part == DatagramPart::kFirstFragment ? kFirstFragmentBytes : SIZE_MAX);
 }

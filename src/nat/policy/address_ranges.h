@@ -35,6 +35,11 @@ class AddressRanges {
   // Returns false if two ranges overlap that are not retired.
   bool finish_ranges();
 
+  // No address outside these two has an index.
+  [[nodiscard]] std::pair<std::uint32_t, std::uint32_t> get_bounds() const {
+    return {by_address_.front().first_address,
+            by_address_.back().first_address + by_address_.back().count - 1};
+  }
   [[nodiscard]] std::uint32_t get_count() const { return count_; }
   [[nodiscard, gnu::always_inline]] std::optional<std::uint32_t> find_index(Ipv4Address address) const {
     const Range& range = find_range<&Range::first_address>(by_address_, address.value);

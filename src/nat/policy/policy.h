@@ -181,6 +181,7 @@ class Policy {
   [[nodiscard]] bool is_external(Ipv4Address address) const {
     return find_address_index(address).has_value();
   }
+  [[nodiscard]] auto get_external_bounds() const { return addresses_.get_bounds(); }
   [[nodiscard]] bool is_exempt(Ipv4Address address) const;
   [[nodiscard]] Ipv4Address get_first_external_address() const;
   // With the addresses that a reload has removed and that still have mappings.

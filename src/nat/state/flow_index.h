@@ -44,7 +44,11 @@ class FlowIndex {
 
   // The first slot in the home bucket with the hash's tag, or kNoSlot. Usually the one that find() returns.
   [[nodiscard]] std::uint32_t predict_slot(std::uint64_t hash) const {
-    const Bucket& bucket = buckets_[get_home(hash)];
+    return predict_slot_in(locate(hash), hash);
+  }
+  // home_bucket is locate(hash).
+  [[nodiscard]] static std::uint32_t predict_slot_in(const void* home_bucket, std::uint64_t hash) {
+    const Bucket& bucket = *static_cast<const Bucket*>(home_bucket);
     const unsigned matches = match_tag(bucket, get_tag(hash));
     // Relaxed: the caller confirms the key under the row's sequence lock.
     return matches == 0 ? kNoSlot : bucket.slots[std::countr_zero(matches)].load(std::memory_order_relaxed);
