@@ -41,5 +41,5 @@ A snapshot of version 4 with 20M connections of 2M subscribers took 16.3 s to mi
 
 ## Not built
 
-`PortPool` still has one block size, so level 0 refuses other block ranges. The subscribers' tables are sized at the start, so further addresses need a stop.
+Other block sizes and further inside addresses came with [pools and classes](pools-and-classes.md).
 Nothing raises the format level yet.

@@ -47,6 +47,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 90% of the port blocks of {{ or $labels.shard $labels.job }} are in use. Add external prefixes."
+      - alert: FtnatNamedPoolNearlyFull
+        expr: >-
+          max by (job, shard, pool) (last_over_time(ftnat_named_pool_used_blocks[2m]) / last_over_time(ftnat_named_pool_blocks[2m])) > 0.9
+          and on (job, shard) last_over_time(ftnat_named_pool_blocks{pool!="default"}[2m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 90% of the port blocks of pool {{ $labels.pool }} of {{ or $labels.shard $labels.job }} are in use."
       - alert: FtnatTableNearlyFull
         expr: max by (job, shard) (ftnat_table_entries / ftnat_table_capacity) > 0.9
         for: 5m

@@ -82,6 +82,8 @@ config::Config build_workload_config(const Workload& workload, const TrafficOpti
   config.nat.max_ports_per_subscriber = nat.max_ports_per_subscriber;
   // The only quota that a workload sets is the one on ports.
   config.nat.max_connections_per_subscriber = nat::kMaxConnectionsPerSubscriber;
+  config.nat.protocol_quotas[nat::to_quota_index(packet::Protocol::kUdp)] = {
+      config.nat.max_ports_per_subscriber, config.nat.max_connections_per_subscriber};
   config.nat.timeouts = {.tcp_established_ms = convert_to_ms(nat.timeouts.tcp_established),
                          .tcp_transitory_ms = convert_to_ms(nat.timeouts.tcp_transitory),
                          .tcp_closed_ms = convert_to_ms(nat.timeouts.tcp_closed),

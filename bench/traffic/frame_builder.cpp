@@ -42,8 +42,7 @@ void write_words(std::uint8_t* data, const FrameWords& words) {
   }
 }
 
-bool has_valid_checksum(Bytes bytes) {
-  std::uint64_t sum = 0;
+bool has_valid_checksum(Bytes bytes, std::uint64_t sum = 0) {
   for (std::size_t index = 0; index < bytes.size(); ++index) sum += bytes[index] << (index % 2 == 0 ? 8 : 0);
   return finish_checksum(sum) == 0;
 }
@@ -166,6 +165,22 @@ std::optional<Ipv4Address> parse_host_unreachable(Bytes frame) {
                         has_valid_checksum(frame.subspan(kIpOffset, kIpHeaderBytes)) &&
                         has_valid_checksum(frame.subspan(kTransportOffset, end - kTransportOffset)) &&
                         read_32(ip + 16) == read_32(frame.data() + kQuoteOffset + 12);
+  return is_valid ? std::optional(Ipv4Address{read_32(ip + 16)}) : std::nullopt;
+}
+
+std::optional<Ipv4Address> parse_empty_reset(Bytes frame) {
+  constexpr std::size_t kSegmentBytes = 20;
+  constexpr std::uint16_t kDataOffsetAndRst = 0x5004;
+  constexpr std::uint16_t kAckFlag = 0x10;
+  if (frame.size() < kTransportOffset + kSegmentBytes) return std::nullopt;
+  const std::uint8_t* ip = frame.data() + kIpOffset;
+  const std::uint64_t pseudo_header_sum =
+      std::uint64_t{read_32(ip + 12)} + read_32(ip + 16) + kTcp + kSegmentBytes;
+  const bool is_valid = read_32(ip - 2) >> 8 == 0x080045 &&
+                        read_16(ip + 2) == kIpHeaderBytes + kSegmentBytes && ip[9] == kTcp &&
+                        (read_16(frame.data() + kTransportOffset + 12) & ~kAckFlag) == kDataOffsetAndRst &&
+                        has_valid_checksum(frame.subspan(kIpOffset, kIpHeaderBytes)) &&
+                        has_valid_checksum(frame.subspan(kTransportOffset, kSegmentBytes), pseudo_header_sum);
   return is_valid ? std::optional(Ipv4Address{read_32(ip + 16)}) : std::nullopt;
 }
 

@@ -77,6 +77,8 @@ Endpoint read_source(const std::uint8_t* frame, PacketForm form, std::uint16_t f
 std::uint16_t read_identification(const std::uint8_t* frame);
 // If `frame` is a valid ICMP host unreachable that quotes a packet from its own destination: that address.
 std::optional<Ipv4Address> parse_host_unreachable(Bytes frame);
+// If `frame` is a RST without options or payload, and with valid checksums: its destination address.
+std::optional<Ipv4Address> parse_empty_reset(Bytes frame);
 
 // What a NIC's receive hashing would compute: of the addresses and ports, or the addresses alone for
 // fragments and ICMP. It is not symmetric. The low half selects the queue, and the high half the node.

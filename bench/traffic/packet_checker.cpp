@@ -409,13 +409,16 @@ void PacketChecker::count_emission(const PacketRecord& record) {
   totals_.unemitted_count -= count_valid_subscribers(record);
 }
 
-// The only packet that the NAT itself sends in a workload is the answer to a refused connection.
+// In a workload the NAT itself sends only the answers to a refused connection, and to a subscriber's segment
+// without a connection. If that segment should have passed, it counts as lost.
 void PacketChecker::check_untagged_frame(Bytes frame, Side side, MonotonicNs now_ns) {
-  const std::optional<Ipv4Address> destination =
-      frame.size() < kIcmpErrorFrameBytes ? std::nullopt : parse_host_unreachable(frame);
-  const std::uint32_t first_subscriber = scenario_.options.addresses.first_subscriber.value;
-  if (destination && side == Side::kInside &&
-      destination->value - first_subscriber < scenario_.workload.subscriber_count) {
+  const auto is_subscriber = [&](std::optional<Ipv4Address> destination) {
+    return destination && side == Side::kInside &&
+           destination->value - scenario_.options.addresses.first_subscriber.value <
+               scenario_.workload.subscriber_count;
+  };
+  if (is_subscriber(parse_empty_reset(frame))) return;
+  if (frame.size() >= kIcmpErrorFrameBytes && is_subscriber(parse_host_unreachable(frame))) {
     last_unreachable_ns_ = now_ns;
     if (recorder_ != nullptr && now_ns >= period_start_ns_) recorder_->record_unreachable(now_ns);
     return;

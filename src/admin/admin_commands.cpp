@@ -348,8 +348,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     const auto previous =
         apply_settings(request, next.nat, is_fleet_member_, parse_settings_version(request));
     is_applied = previous != nullptr;
-    if (is_applied && !request.contains("file_version"))
-      reply.update(describe_changes(previous->get_settings(), next.nat));
+    if (is_applied && !request.contains("file_version")) reply.update(describe_changes(*previous, next.nat));
   }
   bool is_in_force = is_applied;
   if (!is_applied && (status.role == group::Role::kReplica || status.is_serving)) {

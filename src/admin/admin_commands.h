@@ -63,8 +63,8 @@ class AdminCommands {
   nlohmann::json reload_config(const nlohmann::json& request, bool is_dry_run);
   // Lists how the file's [nat] and [firewall] differ from the committed ones.
   nlohmann::json compare_settings(const nlohmann::json& request);
-  // The members "changes" and "change_count" of a reply.
-  static nlohmann::json describe_changes(const nat::NatSettings& before, const nat::NatSettings& after);
+  // The members "changes", "change_count" and "block_size_warnings" of a reply.
+  static nlohmann::json describe_changes(const nat::Policy& before, const nat::NatSettings& after);
   // These two return a reply of compare_settings() for `text`, whose digest is settings_digest, and throw if
   // the settings in force have neither that digest nor the request's "expected_settings_digest".
   nlohmann::json forward_comparison(const nlohmann::json& request, const std::string& text,

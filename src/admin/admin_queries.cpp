@@ -182,9 +182,10 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
 
 metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy) {
   metrics::NamedCounts hits;
-  for (std::uint32_t rule = 0; rule < policy.get_settings().firewall_rules.size(); ++rule) {
+  const std::vector<nat::FirewallRule>& rules = policy.get_settings().firewall_rules;
+  for (std::uint32_t rule = 0; rule < rules.size(); ++rule) {
     if (const std::uint64_t count = state.counters.load(rule).packet_count)
-      hits[std::to_string(rule)] = count;
+      hits[rules[rule].name.empty() ? std::to_string(rule) : rules[rule].name] = count;
   }
   return hits;
 }

@@ -44,8 +44,7 @@ ExportBatches ExportSource::append_batch(LogPosition position, std::span<const n
   std::vector<ExportedEvent> refusals;
   for (const nat::NatEvent& event : events) {
     if (!nat::is_reservation_event(event.kind))
-      (nat::is_port_event(event.kind) ? port_events : refusals)
-          .push_back({event, limits.get_limit(event.kind)});
+      (nat::is_port_event(event.kind) ? port_events : refusals).push_back({event, limits.get_limit(event)});
   }
   const std::scoped_lock lock(mutex_);
   recent_.add_batch(position, port_events);

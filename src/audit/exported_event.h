@@ -1,7 +1,10 @@
 // An event as a collector receives it.
 #pragma once
 
+#include <functional>
+
 #include "nat/events.h"
+#include "nat/policy/settings.h"
 
 namespace ftnat::audit {
 
@@ -11,15 +14,22 @@ struct ExportedEvent : nat::NatEvent {
 
 // The values of the [nat] keys with these names.
 struct QuotaLimits {
+  // The value of the quota that `event` reports, or 0.
+  [[nodiscard]] std::uint32_t get_limit(const nat::NatEvent& event) const {
+    if (event.kind == nat::NatEventKind::kTableFull) return max_connections;
+    const bool is_port_quota = event.kind == nat::NatEventKind::kPortQuotaExceeded;
+    if (!is_port_quota && event.kind != nat::NatEventKind::kConnectionQuotaExceeded) return 0;
+    const nat::Quota quota =
+        (find_quota ? find_quota(event) : std::nullopt)
+            .value_or(nat::Quota{max_ports_per_subscriber, max_connections_per_subscriber});
+    return is_port_quota ? quota.max_ports : quota.max_connections;
+  }
+
   std::uint32_t max_connections = 0;
   std::uint32_t max_ports_per_subscriber = 0;
   std::uint32_t max_connections_per_subscriber = 0;
-
-  [[nodiscard]] std::uint32_t get_limit(nat::NatEventKind kind) const {
-    if (kind == nat::NatEventKind::kTableFull) return max_connections;
-    if (kind == nat::NatEventKind::kPortQuotaExceeded) return max_ports_per_subscriber;
-    return kind == nat::NatEventKind::kConnectionQuotaExceeded ? max_connections_per_subscriber : 0;
-  }
+  // Optional: the quota of an event's class and protocol, which takes the place of the two above.
+  std::function<std::optional<nat::Quota>(const nat::NatEvent&)> find_quota;
 };
 
 }  // namespace ftnat::audit

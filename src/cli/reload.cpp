@@ -90,8 +90,10 @@ void reload_nodes(const OperatorOptions& options, bool is_dry_run) {
   } else {
     std::ranges::for_each(replies, print_reply);
   }
-  for (const std::string warning : replies[0].value("warnings", nlohmann::json::array()))
-    print_error("warning: " + warning);
+  for (const char* key : {"warnings", "block_size_warnings"}) {
+    for (const std::string warning : replies[0].value(key, nlohmann::json::array()))
+      print_error("warning: " + warning);
+  }
   check_outcome(options, digest, replies);
 }
 

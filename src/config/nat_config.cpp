@@ -6,6 +6,7 @@
 #include <map>
 #include <sstream>
 
+#include "config/group_keys.h"
 #include "config/pool_config.h"
 #include "nat/policy/policy.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr double kMinTimeoutS = 0.001;
 constexpr double kMaxTimeoutS = 604'800;  // One week.
 constexpr std::int64_t kMinMtu = 576;
+constexpr std::uint16_t kMinTcpMss = 536;  // What a host assumes without the option.
 constexpr std::int64_t kMaxMtu = 9216;
 constexpr std::size_t kMaxPrefixCount = 1U << 16;
 
@@ -59,7 +61,13 @@ void bind_rule_list(TomlTable& table, const std::string& key, std::vector<Value>
 
 void bind_firewall_rule(TomlTable& table, nat::FirewallRule& rule) {
   table.require_keys({"action"});
-  table.bind_enum("action", rule.is_allowed, {{"allow", true}, {"deny", false}});
+  if (!table.is_writing() || !rule.name.empty()) table.bind("name", rule.name, make_name_type());
+  if (!rule.name.empty() && rule.name.find_first_not_of("0123456789") == std::string::npos)
+    table.reject("name", fmt::format("expected a name that is not a rule's number, found \"{}\"", rule.name));
+  std::pair action(rule.is_allowed, rule.notifies_sender);
+  table.bind_enum("action", action,
+                  {{"allow", {true, false}}, {"deny", {false, false}}, {"reject", {false, true}}});
+  std::tie(rule.is_allowed, rule.notifies_sender) = action;
   table.bind_enum("direction", rule.direction,
                   {{"both", nat::RuleDirection::kBoth},
                    {"outbound", nat::RuleDirection::kOutbound},
@@ -83,6 +91,17 @@ void check_count(const TomlTable& root, const std::string& key_path, std::uint64
                  std::uint64_t minimum, std::uint64_t maximum, std::string_view unit) {
   if (count >= minimum && count <= maximum) return;
   root.reject(key_path, fmt::format("expected {} to {} {}, found {}", minimum, maximum, unit, count));
+}
+
+void check_rule_names(const TomlTable& root, const std::vector<nat::FirewallRule>& rules) {
+  std::map<std::string_view, std::size_t> first_indexes;
+  for (std::size_t index = 0; index < rules.size(); ++index) {
+    if (rules[index].name.empty()) continue;
+    if (const auto [entry, is_new] = first_indexes.emplace(rules[index].name, index); !is_new) {
+      root.reject(fmt::format("firewall.rule[{}].name", index),
+                  fmt::format("firewall.rule[{}] already has the name \"{}\"", entry->second, entry->first));
+    }
+  }
 }
 
 void check_prefixes(const TomlTable& root, const nat::NatSettings& settings) {
@@ -175,6 +194,11 @@ void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& se
   if (!table.is_writing()) settings.max_connections = layout.max_connections;
   table.bind_integer("inside_mtu", settings.inside_mtu, kMinMtu, kMaxMtu);
   table.bind_integer("outside_mtu", settings.outside_mtu, kMinMtu, kMaxMtu);
+  table.bind_integer("max_tcp_mss", settings.max_tcp_mss, 0, nat::kUnlimitedTcpMss);
+  if (settings.max_tcp_mss != 0 && settings.max_tcp_mss < kMinTcpMss) {
+    table.reject("max_tcp_mss", fmt::format("expected 0, or {} to {}, found {}", kMinTcpMss,
+                                            nat::kUnlimitedTcpMss, settings.max_tcp_mss));
+  }
   bind_timeouts(table.bind_table("timeouts"), settings.timeouts);
   bind_pools_and_classes(table, settings);
   table.bind_tables("static_mapping", settings.static_mappings, bind_static_mapping);
@@ -188,6 +212,7 @@ std::vector<std::string> validate_nat(const TomlTable& root, nat::NatSettings& s
   check_count(root, "firewall.rule", settings.firewall_rules.size(), 0, nat::kMaxFirewallRuleCount, "rules");
   check_count(root, "firewall.rule", nat::count_rule_elements(settings.firewall_rules), 0,
               nat::kMaxFirewallElementCount, "prefixes and port ranges in all rules together");
+  check_rule_names(root, settings.firewall_rules);
   const std::vector<nat::StaticMapping>& mappings = settings.static_mappings;
   check_count(root, "nat.static_mapping", mappings.size(), 0, nat::kMaxStaticMappingCount, "mappings");
   check_static_endpoints(root, mappings, "inside", &nat::StaticMapping::inside, settings.inside_prefixes);

@@ -1,6 +1,7 @@
 #include "datapath/burst_processor.h"
 
 #include "packet/rewrite.h"
+#include "packet/tcp_segment.h"
 
 namespace ftnat::datapath {
 namespace {
@@ -98,6 +99,8 @@ nat::LocalVerdict BurstProcessor::judge_packet(const packet::Packet& packet, con
                                                                      const packet::Packet& packet,
                                                                      const nat::Route::Leg& leg) {
   const Side side = std::exchange(frame.side, get_opposite(frame.side));
+  // A SYN is never steady, so each one passes here or through the Translator.
+  if (packet::is_syn(packet)) packet::clamp_mss(frame, packet, get_max_tcp_mss(policy_->get_settings()));
   packet::rewrite_local_endpoint(frame, packet, leg.translated);
   output_.emit(frame);
   output_.count_traffic(leg.subscriber, side, packet.ip_length);

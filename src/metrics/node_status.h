@@ -117,7 +117,7 @@ struct NodeStatus : CommonStatus {
   std::optional<double> snapshot_age_s;      // Of the last snapshot on disk.
   std::optional<PrimaryLocation> primary;    // If the node is the primary or follows one.
   std::optional<PoolStatus> pool;            // On the primary.
-  std::optional<NamedCounts> firewall_hits;  // On the primary. By index, for the rules that have matched.
+  std::optional<NamedCounts> firewall_hits;  // On the primary. By name or index, for the rules with hits.
   std::optional<AuditStatus> audit;          // If enabled.
   std::optional<ExportStatus> ipfix;         // If enabled.
   std::optional<ExportStatus> syslog;        // If enabled.

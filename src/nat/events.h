@@ -62,7 +62,7 @@ struct NatEvent {
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0;
   NatEventKind kind = NatEventKind::kPortsAllocated;
-  // kNone: every protocol. Set only for a static mapping and for kAddressExhausted.
+  // kNone: every protocol. Set only for a static mapping, kAddressExhausted and a protocol's own quota.
   packet::Protocol protocol = packet::Protocol::kNone;
   std::uint16_t reserved = 0;
 };

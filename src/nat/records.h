@@ -136,7 +136,7 @@ constexpr std::uint32_t get_traffic_counter(std::uint32_t subscriber, Side side)
   return kMaxFirewallRuleCount + 2 * subscriber + to_index(side);
 }
 
-// A limit refused a connection. Only kAddressExhausted has a protocol and the second word.
+// A limit refused a connection. Only kAddressExhausted has the second word. `protocol` is as in NatEvent.
 struct NoticeRecord {
   RecordType type = RecordType::kNotice;
   std::uint8_t word_count = 1;

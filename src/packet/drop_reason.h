@@ -48,7 +48,8 @@ namespace ftnat::packet {
   REASON(kTransmitFailed, "transmit_failed")                         \
   REASON(kReceiveOverflow, "receive_overflow")                       \
   REASON(kInboundLimit, "inbound_limit")                             \
-  REASON(kMappingRemoved, "mapping_removed")
+  REASON(kMappingRemoved, "mapping_removed")                         \
+  REASON(kFirewallRejected, "firewall_rejected")
 
 enum class DropReason : std::uint8_t {
 #define FTNAT_ENUMERATOR(enumerator, name) enumerator,

@@ -81,37 +81,43 @@ bool may_cause_icmp_error(const Frame& frame, const Packet& packet) {
          is_unicast(packet.flow.key.remote_address);
 }
 
-void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage message, Ipv4Address source,
-                      Frame& reply) {
-  constexpr std::size_t kHeaderBytes = kIpHeaderBytes + kIcmpHeaderBytes;
+MutableBytes start_reply(const Frame& frame, const Packet& packet, Protocol protocol,
+                         std::size_t payload_bytes, Ipv4Address source, Frame& reply) {
   constexpr std::uint8_t kDiffservMask = 0xFC;
   constexpr std::uint8_t kInitialTtl = 64;
-  const std::uint8_t* quoted_ip = frame.data + packet.ip_offset;
-  const std::size_t ip_length = std::min(
-      {kHeaderBytes + packet.ip_length, kMaxErrorBytes, std::size_t{reply.length} - packet.ip_offset});
-  reply.length = packet.ip_offset + ip_length;
+  const std::uint8_t* received_ip = frame.data + packet.ip_offset;
+  const MutableBytes ip(reply.data + packet.ip_offset, kIpHeaderBytes + payload_bytes);
+  reply.length = packet.ip_offset + ip.size();
   reply.side = frame.side;
 
   std::copy_n(frame.data, packet.ip_offset, reply.data);
   std::swap_ranges(reply.data, reply.data + kMacAddressBytes, reply.data + kMacAddressBytes);
 
-  const MutableBytes ip(reply.data + packet.ip_offset, ip_length);
-  std::fill_n(ip.data(), kHeaderBytes, 0);
+  std::fill_n(ip.data(), kIpHeaderBytes, 0);
   ip[0] = 0x45;
-  ip[1] = quoted_ip[1] & kDiffservMask;  // RFC 5508 section 7.7.
-  store_be16(&ip[kIpLengthOffset], ip_length);
+  ip[1] = received_ip[1] & kDiffservMask;  // RFC 5508 section 7.7.
+  store_be16(&ip[kIpLengthOffset], ip.size());
   store_be16(&ip[kIpFragmentOffset], kIpDontFragment);  // So the identification may be 0 (RFC 6864).
   ip[kIpTtlOffset] = kInitialTtl;
-  ip[kIpProtocolOffset] = static_cast<std::uint8_t>(Protocol::kIcmp);
+  ip[kIpProtocolOffset] = static_cast<std::uint8_t>(protocol);
   store_be32(&ip[kIpSourceOffset], source.value);
-  store_be32(&ip[kIpDestinationOffset], load_be32(quoted_ip + kIpSourceOffset));
+  store_be32(&ip[kIpDestinationOffset], load_be32(received_ip + kIpSourceOffset));
   fill_checksum(ip.first(kIpHeaderBytes), kIpChecksumOffset);
+  return ip.subspan(kIpHeaderBytes);
+}
 
-  const MutableBytes icmp = ip.subspan(kIpHeaderBytes);
+void build_icmp_error(const Frame& frame, const Packet& packet, IcmpMessage message, Ipv4Address source,
+                      Frame& reply) {
+  constexpr std::size_t kHeaderBytes = kIpHeaderBytes + kIcmpHeaderBytes;
+  const std::size_t ip_length = std::min(
+      {kHeaderBytes + packet.ip_length, kMaxErrorBytes, std::size_t{reply.length} - packet.ip_offset});
+  const MutableBytes icmp =
+      start_reply(frame, packet, Protocol::kIcmp, ip_length - kIpHeaderBytes, source, reply);
+  std::fill_n(icmp.data(), kIcmpHeaderBytes, 0);
   icmp[0] = message.type;
   icmp[1] = message.code;
   store_be16(&icmp[kIcmpMtuOffset], message.next_hop_mtu);
-  std::copy_n(quoted_ip, ip_length - kHeaderBytes, icmp.data() + kIcmpHeaderBytes);
+  std::copy_n(frame.data + packet.ip_offset, ip_length - kHeaderBytes, icmp.data() + kIcmpHeaderBytes);
   fill_checksum(icmp, kIcmpChecksumOffset);
 }
 

@@ -29,11 +29,17 @@ struct IcmpMessage {
   std::uint16_t next_hop_mtu = 0;
 };
 constexpr IcmpMessage kHostUnreachable = {kIcmpUnreachable, 1};
+constexpr IcmpMessage kAdministrativelyProhibited = {kIcmpUnreachable, 13};
 constexpr IcmpMessage kTtlExceeded = {kIcmpTimeExceeded, 0};
 constexpr IcmpMessage make_fragmentation_needed(std::uint16_t mtu) { return {kIcmpUnreachable, 4, mtu}; }
 
 // RFC 1812, section 4.3.2.7: false for an error, a later fragment, and anything but unicast.
 bool may_cause_icmp_error(const Frame& frame, const Packet& packet);
+
+// Writes the link and IP headers of a packet from `source` to the sender of `frame` into `reply`, and sets
+// its length and egress side. Returns its payload, which is not initialized.
+MutableBytes start_reply(const Frame& frame, const Packet& packet, Protocol protocol,
+                         std::size_t payload_bytes, Ipv4Address source, Frame& reply);
 
 // Writes `message` from `source` to the sender of `frame` into `reply`, whose length is its capacity, and
 // sets its length and egress side. Quotes as much of the packet as fits in 576 bytes and in the capacity.

@@ -37,8 +37,15 @@ void EventRecorder::report_events(const log::BatchHeader& header, std::span<cons
 audit::QuotaLimits EventRecorder::get_quota_limits() const {
   const auto policy = rows_.share_policy();
   if (!policy) return {};
+  const auto find_quota = [policy](const nat::NatEvent& event) -> std::optional<nat::Quota> {
+    const auto subscriber = policy->get_numbering().find_index(event.inside_address);
+    if (!subscriber) return std::nullopt;
+    const nat::ClassPolicy& subscriber_class = policy->find_class(*subscriber);
+    return event.protocol == packet::Protocol::kNone ? subscriber_class.quota
+                                                     : subscriber_class.get_quota(event.protocol);
+  };
   return {policy->get_max_connections(), policy->get_settings().max_ports_per_subscriber,
-          policy->get_settings().max_connections_per_subscriber};
+          policy->get_settings().max_connections_per_subscriber, find_quota};
 }
 
 void EventRecorder::hold_batch(log::BatchView batch) {

@@ -21,6 +21,39 @@ testing::AssertionResult has_only_frame(const nat::TranslationResult& result, co
   return failure;
 }
 
+ByteVector build_reply_frame(const PacketSpec& spec) {
+  ByteVector frame = build_frame(spec);
+  std::swap_ranges(&frame[0], &frame[6], &frame[6]);  // The MAC addresses.
+  return frame;
+}
+
+// RFC 9293, section 3.10.7.1.
+PacketSpec make_reset(const PacketSpec& segment) {
+  PacketSpec reset{.protocol = packet::Protocol::kTcp,
+                   .source = segment.destination,
+                   .destination = segment.source,
+                   .type_of_service = static_cast<std::uint8_t>(segment.type_of_service & 0xFC),
+                   .identification = 0,
+                   .dont_fragment = true,
+                   .tcp_flags = packet::kTcpRst,
+                   .sequence = segment.acknowledgment,
+                   .tcp_window = 0,
+                   .vlan_ether_types = segment.vlan_ether_types};
+  if (segment.tcp_flags & packet::kTcpAck) return reset;
+  reset.tcp_flags |= packet::kTcpAck;
+  reset.sequence = 0;
+  reset.acknowledgment = segment.sequence + segment.payload.size() +
+                         (segment.tcp_flags & packet::kTcpSyn ? 1 : 0) +
+                         (segment.tcp_flags & packet::kTcpFin ? 1 : 0);
+  return reset;
+}
+
+bool is_reset_expected(const PacketSpec& spec, Side side, packet::DropReason reason) {
+  return spec.protocol == packet::Protocol::kTcp && !(spec.tcp_flags & packet::kTcpRst) &&
+         (reason == packet::DropReason::kFirewallRejected ||
+          (reason == packet::DropReason::kTcpNoState && side == Side::kInside));
+}
+
 nat::TranslationResult translate_each(nat::OfflineTranslator& translator,
                                       const std::vector<TestFrame>& frames) {
   nat::TranslationResult total;
@@ -181,6 +214,10 @@ void Conformance::send_burst(const std::vector<TestFrame>& frames) {
 std::string Conformance::send(const PacketSpec& spec, Side side) {
   take_over();
   send_frame(build_frame(spec), side);
+  if (result.drops.size() == 1 && is_reset_expected(spec, side, result.drops[0])) {
+    const auto comparison = has_only_frame(result, build_reply_frame(make_reset(spec)), side);
+    return comparison ? std::string(packet::get_name(result.drops[0])) : comparison.message();
+  }
   if (result.drops.size() == 1) {
     return std::string(packet::get_name(result.drops[0])) + (result.frames.empty() ? "" : "+icmp");
   }
@@ -217,9 +254,7 @@ testing::AssertionResult Conformance::has_sent_error(Ipv4Address reporter, packe
   error.type_of_service = quoted.type_of_service & 0xFC;
   error.identification = 0;
   error.dont_fragment = true;
-  ByteVector expected = build_frame(error);
-  std::swap_ranges(&expected[0], &expected[6], &expected[6]);  // The MAC addresses.
-  return has_only_frame(result, expected, get_ingress(quoted));
+  return has_only_frame(result, build_reply_frame(error), get_ingress(quoted));
 }
 
 }  // namespace ftnat::test

@@ -81,6 +81,7 @@ class Conformance : public testing::TestWithParam<TestMode> {
   void send_burst(const std::vector<TestFrame>& frames);
   // "pass" if exactly `spec` came out on the right side, with only its translated endpoints and TTL changed;
   // `received` is then that packet. Otherwise the drop reason, followed by "+icmp" if an error was generated.
+  // If the reason calls for a RST to the sender, exactly that must have come out.
   std::string send(const PacketSpec& spec, Side side);
   std::string send(const PacketSpec& spec) { return send(spec, get_ingress(spec)); }
   // Sends a packet that must pass, and returns it as received.

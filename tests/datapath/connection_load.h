@@ -43,14 +43,21 @@ class ConnectionLoad {
  public:
   // Divides the subscribers, the table, the pool and the rate by 2^scale_shift, and reaches the steady state.
   // One subscriber in 2^idle_shift is active.
-  explicit ConnectionLoad(std::uint8_t scale_shift, std::uint8_t idle_shift = 0)
+  // The subscribers are divided equally among class_count classes, with the default one.
+  explicit ConnectionLoad(std::uint8_t scale_shift, std::uint8_t idle_shift = 0,
+                          std::uint32_t class_count = 1)
       : scale_shift_(scale_shift), idle_shift_(idle_shift) {
-    const auto policy = nat::derive_policy(
-        primary_,
-        {.inside_prefixes = {{{0x64400000}, static_cast<std::uint8_t>(11 + scale_shift)}},
-         .external_prefixes = {{{0xC6120000}, static_cast<std::uint8_t>(18 + scale_shift)}},
-         .timeouts = {.tcp_closed_ms = 2000, .udp_ms = 2000}},
-        {});
+    nat::NatSettings settings{
+        .inside_prefixes = {{{0x64400000}, static_cast<std::uint8_t>(11 + scale_shift)}},
+        .external_prefixes = {{{0xC6120000}, static_cast<std::uint8_t>(18 + scale_shift)}},
+        .timeouts = {.tcp_closed_ms = 2000, .udp_ms = 2000}};
+    for (std::uint32_t index = 1; index < class_count; ++index) {
+      const auto length = static_cast<std::uint8_t>(11 + scale_shift + std::bit_width(class_count - 1));
+      nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+      keys.name = "class-" + std::to_string(index);
+      keys.subscribers = {{{0x64400000 + (index << (32 - length))}, length}};
+    }
+    const auto policy = nat::derive_policy(primary_, settings, {});
     for (const nat::NatState* state : {&primary_, &replica_}) {
       state->prefault();
       state->prefault_tables(*policy);

@@ -27,18 +27,20 @@ void count_instructions(std::string_view figure, std::size_t units_per_burst, Bu
   CALLGRIND_DUMP_STATS_AT(name.c_str());
 }
 
-bool run_load() {
-  const auto load = std::make_unique<ConnectionLoad>(kScaleShift);
+// `suffix` follows the name of each figure.
+bool run_load(std::uint32_t class_count, const std::string& suffix) {
+  const auto load = std::make_unique<ConnectionLoad>(kScaleShift, 0, class_count);
   CALLGRIND_START_INSTRUMENTATION;
-  count_instructions("connection", kOpeningsPerBurst,
+  count_instructions("connection" + suffix, kOpeningsPerBurst,
                      [&] { load->run_burst(kOpeningsPerBurst, create_meter(Stage::kPrimary)); });
-  count_instructions("connection_replay", kOpeningsPerBurst,
+  count_instructions("connection_replay" + suffix, kOpeningsPerBurst,
                      [&] { load->run_burst(kOpeningsPerBurst, create_meter(Stage::kReplay)); });
   // The first packet of a connection after a pause refreshes its row, and is no steady packet.
   for (std::size_t index = 0; index < 4 * kMeasuredBurstCount; ++index)
     load->run_steady_burst(ConnectionLoad::kRunUnmeasured);
-  count_instructions("steady_packet", kMaxBurstSize,
+  count_instructions("steady_packet" + suffix, kMaxBurstSize,
                      [&] { load->run_steady_burst(create_meter(Stage::kPrimary)); });
+  CALLGRIND_STOP_INSTRUMENTATION;
   return !load->has_failed;
 }
 
@@ -46,7 +48,9 @@ bool run_load() {
 }  // namespace ftnat::datapath
 
 int main() {
-  if (ftnat::datapath::run_load()) return 0;
+  if (ftnat::datapath::run_load(1, "") &&
+      ftnat::datapath::run_load(ftnat::nat::kMaxClassCount, "_256_classes"))
+    return 0;
   fmt::print(stderr, "a packet was dropped, or replay diverged\n");
   return 1;
 }

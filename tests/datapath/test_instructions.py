@@ -29,3 +29,7 @@ def instruction_counts(tmp_path_factory):
 @pytest.mark.parametrize("figure", EXPECTED_COUNTS)
 def test_the_instruction_count_is_as_expected(instruction_counts, figure):
     assert MIN_RATIO <= instruction_counts[figure] / EXPECTED_COUNTS[figure] <= MAX_RATIO
+
+
+def test_256_classes_cost_a_steady_packet_at_most_2_percent(instruction_counts):
+    assert instruction_counts["steady_packet_256_classes"] / instruction_counts["steady_packet"] <= 1.02

@@ -177,5 +177,17 @@ TEST(FleetAddresses, OmitTheStaticMappingsOfAnAddressThatIsNotGranted) {
   EXPECT_EQ(restricted.static_mappings, std::vector{granted});
 }
 
+TEST(FleetAddresses, StayInTheirPoolsWhileSomeAreNotGranted) {
+  nat::NatSettings settings{.pools = {{.name = "business",
+                                       .prefixes = {*parse_prefix("192.0.2.128/25")},
+                                       .excluded_addresses = {*parse_prefix("192.0.2.200/32")}}}};
+  set_external_prefixes(settings, {*parse_prefix("192.0.2.0/25")});
+  const nat::NatSettings restricted = nat::restrict_to_addresses(
+      settings, AddressSet({*parse_prefix("192.0.2.64/26"), *parse_prefix("192.0.2.128/26")}));
+  EXPECT_EQ(list_default_prefixes(restricted), std::vector{*parse_prefix("192.0.2.64/26")});
+  EXPECT_EQ(restricted.pools.at(0).prefixes, std::vector{*parse_prefix("192.0.2.128/26")});
+  EXPECT_TRUE(restricted.pools[0].excluded_addresses.empty());
+}
+
 }  // namespace
 }  // namespace ftnat::fleet

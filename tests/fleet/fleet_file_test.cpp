@@ -115,6 +115,22 @@ TEST(FleetFile, GeneratesAGroupFileFromDefaultsOverridesAndSlots) {
   EXPECT_EQ(config.nodes[2].data_directory, "/etc/ftnat/fleet-data/m1/south/member-7");
 }
 
+TEST(FleetFile, GivesAShardItsPoolsAndClasses) {
+  const auto parse_with_pool = [](const std::string& prefix) {
+    return parse_edited_file(
+        "nat.port_block_size = 32",
+        "nat.pool = [{name = 'business', prefixes = '" + prefix +
+            "'}]\n"
+            "nat.class = [{name = 'business', pool = 'business', subscribers = '100.65.1.0/24'}]");
+  };
+  const nat::NatSettings settings = parse_with_pool("198.18.2.0/24").shards.at("south").config.nat;
+  EXPECT_EQ(settings.pools.at(0).port_block_size, 128);
+  EXPECT_EQ(settings.external_prefixes.size(), 2);
+  EXPECT_EQ(settings.classes.at(0).pool, "business");
+  EXPECT_THAT([&] { parse_with_pool("198.18.0.7"); },
+              ThrowsMessage<InputError>(HasSubstr("198.18.0.7/32 of shard south overlaps")));
+}
+
 TEST(FleetFile, RejectsChangesThatRunningMembersCannotFollow) {
   const Fleet current = parse_original_file();
   const Placement placement{.shards = {{"south", make_shard_placement()}}};

@@ -92,6 +92,8 @@ ftnat_table_capacity 8
 ftnat_pool_used_blocks 127
 ftnat_pool_spare_blocks 28
 ftnat_pool_blocks 26
+ftnat_named_pool_used_blocks{pool="business"} 212
+ftnat_named_pool_blocks{pool="business"} 104
 ftnat_resident_bytes 9
 ftnat_log_bytes_total 10
 ftnat_replay_debt_bytes 11

@@ -28,6 +28,7 @@ TEST_F(PortBlocks, OfferThePortsOfAnEndedQuarantineAfterTheNextRecovery) {
                .max_ports_per_subscriber = kDynamicPortCount,
                .max_connections_per_subscriber = kDynamicPortCount,
                .timeouts = {4000, 4000, 4000, 4000, 4000, 4000, 500}};
+  settings_.protocol_quotas[to_quota_index(packet::Protocol::kUdp)] = {kDynamicPortCount, kDynamicPortCount};
   start_nat();
   ASSERT_EQ(count_refusals(0, 1, kDynamicPortCount), 0);
   run_idle(2000, 500);

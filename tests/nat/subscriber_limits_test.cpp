@@ -37,6 +37,7 @@ TEST_F(SubscriberLimits, TheWorkForAMappingDoesNotGrowWithTheSubscribersBlocks) 
 
 TEST_F(SubscriberLimits, ExpiredMappingsLeaveNoMultipleOfTheQuotaInQuarantine) {
   settings_.max_ports_per_subscriber = 16'384;
+  settings_.protocol_quotas[to_quota_index(packet::Protocol::kUdp)] = {16'384, 16'384};
   settings_.timeouts.port_block_quarantine_ms = 120'000;
   start_nat();
   for (int round = 0; round < 4; ++round) {

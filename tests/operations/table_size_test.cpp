@@ -148,6 +148,7 @@ TEST_F(OperationsTableSize, AGroupKeepsItsConnectionsAndCountersWhenItGetsAnInsi
   config_.nat.inside_prefixes.insert(config_.nat.inside_prefixes.begin(), {{0x0A000000}, 24});
   write_config();
   restart_group();
+  ASSERT_EQ(run_command({"reload"}).exit_code, 0);  // A restart applies no change of [nat].
   Datagram request = make_requests(0, 1).at(0);
   request.source.address = {0x0A000001};
   const Datagram new_reply{kServer, send_datagrams({request}, Side::kInside).at(0).source};

@@ -58,6 +58,7 @@ struct PacketSpec {
   std::uint8_t tcp_flags = packet::kTcpSyn;
   std::uint32_t sequence = 1000;
   std::uint32_t acknowledgment = 0;
+  std::uint16_t tcp_window = 0xFFFF;
   std::uint8_t icmp_type = 8;
   std::uint8_t icmp_code = 0;
   std::uint16_t icmp_sequence_or_mtu = 0;
@@ -94,7 +95,7 @@ inline ByteVector build_transport(const PacketSpec& spec) {
   if (spec.protocol == packet::Protocol::kTcp) {
     append_be(bytes, std::uint64_t{spec.sequence} << 32 | spec.acknowledgment, 8);
     append_be(bytes, (20 + spec.tcp_options.size()) / 4 << 12 | spec.tcp_flags, 2);
-    append_be(bytes, 0xFFFF'0000'0000, 6);  // Window, checksum, urgent pointer.
+    append_be(bytes, std::uint64_t{spec.tcp_window} << 32, 6);  // And the checksum and urgent pointer.
     append_bytes(bytes, spec.tcp_options);
     checksum_offset = 16;
   } else if (spec.protocol == packet::Protocol::kUdp) {

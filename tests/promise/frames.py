@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 ICMP, TCP, UDP = 1, 6, 17
 INSIDE, OUTSIDE = 0, 1
-FIN, SYN, ACK = 1, 2, 16
+FIN, SYN, RST, ACK = 1, 2, 4, 16
 ECHO_REPLY, UNREACHABLE, ECHO_REQUEST = 0, 3, 8
 SENT, REFUSED, EMITTED = range(3)
 ENTRY_HEADER = struct.Struct("<QQHB?BBBB")  # wire.cpp's EntryHeader.
@@ -82,12 +82,14 @@ def get_serial(frame):
 
 
 def parse_frame(frame):
-    """Returns None for an ICMP destination unreachable error, which the NAT generates at a limit."""
+    """Returns None for an ICMP destination unreachable error or an empty RST, which the NAT generates."""
     ttl, protocol, _, source_address, destination_address = IP_HEADER.unpack_from(frame, 14)[5:]
     flags = sequence = acknowledgment = 0
     if protocol == TCP:
         source_port, destination_port, sequence, acknowledgment, _, flags = struct.unpack_from(
             "!HHIIBB", frame, 34)
+        if flags & RST and len(frame) == 54:
+            return None
     elif protocol == UDP:
         source_port, destination_port = struct.unpack_from("!HH", frame, 34)
     else:

@@ -104,6 +104,9 @@ class Record:
                     is_pinned=is_pinned)
             elif packet or is_last_fragment:
                 self._add_emission(frame, packet, side, epoch, time_s)
+            elif frame[23] == TCP:  # The NAT's RST. The segment that it answers counts as not emitted.
+                if side != INSIDE or not has_valid_checksums(frame):
+                    self.invalid_frames.append(frame)
             elif side != INSIDE or frame[30:34] != frame[54:58]:  # Not to the source that it quotes.
                 self.invalid_frames.append(frame)
             elif frame[35] != FRAGMENTATION_NEEDED:

@@ -26,9 +26,7 @@ def discover_mapping(network: Network) -> str:
     return str(endpoints.pop())
 
 
-@pytest.mark.parametrize("filtering", FILTERING_NAMES)
-def test_stun_reports_the_configured_behavior(network: Network, filtering: str) -> None:
-    group = Group(network, GroupOptions(filtering=filtering))
+def start_stun_server(network: Network) -> None:
     network.start_server(
         "turnserver -n --stun-only --no-cli --no-tcp --no-tls --no-dtls --relay-threads 0 --log-file stdout"
         f" --pidfile {network.log_directory}/turnserver.pid --userdb {network.log_directory}/turnserver.db"
@@ -37,6 +35,12 @@ def test_stun_reports_the_configured_behavior(network: Network, filtering: str) 
     for address, port in itertools.product((SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS),
                                            (STUN_PORT, STUN_PORT + 1)):
         wait_until(lambda: network.run("server", f"ss -Hlun src {address}:{port}"), "STUN listener")
+
+
+@pytest.mark.parametrize("filtering", FILTERING_NAMES)
+def test_stun_reports_the_configured_behavior(network: Network, filtering: str) -> None:
+    group = Group(network, GroupOptions(filtering=filtering))
+    start_stun_server(network)
 
     def check_filtering() -> None:
         output = network.run("far", f"turnutils_natdiscovery -f {SERVER_ADDRESS}")

@@ -103,7 +103,8 @@ TEST_P(DiskLogTest, LoadsThePrimarysStateAndEventsAtEveryBatch) {
     expect_no_earlier_reservation_batch(loaded, run.primary.state);
     if (position.batch.get_value() % 40 == 0) run.write_snapshot(batch);
   };
-  for (int step = 0; step < 200 && !HasFailure(); ++step) run.primary.run_step(check_batch);
+  for (int step = 0; (step < 200 || (parts != kAllRecordParts && step < 2000)) && !HasFailure(); ++step)
+    run.primary.run_step(check_batch);
   EXPECT_EQ(parts, kAllRecordParts);
 }
 

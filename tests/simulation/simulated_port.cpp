@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kBufferBytes = 256;
 constexpr std::size_t kProtocolOffset = 23;
+constexpr std::size_t kTcpWindowOffset = 48;
 
 }  // namespace
 
@@ -51,6 +52,9 @@ std::optional<Frame> SimulatedQueue::allocate() {
 std::optional<PacketId> SimulatedQueue::find_packet_id(const Buffer& buffer) {
   const auto protocol = static_cast<packet::Protocol>(buffer.bytes[kProtocolOffset]);
   if (protocol != packet::Protocol::kTcp && protocol != packet::Protocol::kUdp) return std::nullopt;
+  // Only a node's own RST has no window. The refusal of the segment that it answers is checked instead.
+  if (protocol == packet::Protocol::kTcp && test::read_be(buffer.bytes, kTcpWindowOffset, 2) == 0)
+    return std::nullopt;
   return PacketChecker::read_packet_id(buffer.bytes);
 }
 

@@ -4,6 +4,36 @@
 
 namespace ftnat::simulation {
 
+namespace {
+
+// Changes what the checkers cannot tell apart: the classes and the pool of the subscribers with traffic, and
+// an inside prefix and an external address without traffic, which come and go.
+void add_pools_and_classes(nat::NatSettings& settings, std::uint16_t version) {
+  constexpr Ipv4Prefix kIdleInsidePrefix{{0x0A000000}, 30};
+  constexpr Ipv4Prefix kIdleExternalPrefix{{0xC6120100}, 32};
+  const bool has_named_pool = version % 3 == 2;
+  if (version % 2 == 1) settings.inside_prefixes.insert(settings.inside_prefixes.begin(), kIdleInsidePrefix);
+  if (has_named_pool) {
+    settings.pools = {{.name = "used", .prefixes = {kExternalPrefix}, .port_block_size = kPortBlockSize}};
+    settings.port_block_size = 2 * kPortBlockSize;
+    set_external_prefixes(settings, {kIdleExternalPrefix});
+  }
+  const Ipv4Prefix moving_pair{{kInsidePrefix.address.value + version % 4 * 2}, 31};
+  for (const Ipv4Prefix& prefix : {kInsidePrefix, moving_pair}) {
+    if (prefix == kInsidePrefix && !has_named_pool) continue;
+    nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+    keys.name = prefix == kInsidePrefix ? "all" : fmt::format("pair-{}", version % 5);
+    keys.subscribers = {prefix};
+    if (has_named_pool) keys.pool = "used";
+    // The traffic has one remote address.
+    if (keys.filtering != nat::Filtering::kAddressAndPortDependent)
+      keys.filtering =
+          version % 2 == 0 ? nat::Filtering::kAddressDependent : nat::Filtering::kEndpointIndependent;
+  }
+}
+
+}  // namespace
+
 nat::NatSettings create_nat_settings(std::uint16_t denied_port_count, nat::Filtering filtering) {
   nat::NatSettings settings{.inside_prefixes = {kInsidePrefix},
                             .external_prefixes = {kExternalPrefix},
@@ -20,6 +50,7 @@ nat::NatSettings create_nat_settings(std::uint16_t denied_port_count, nat::Filte
   if (denied_port_count > 0) {
     const auto last_port = static_cast<std::uint16_t>(kFirstDeniedPort + denied_port_count - 1);
     settings.firewall_rules = {{.destination_ports = {{kFirstDeniedPort, last_port}}}};
+    add_pools_and_classes(settings, denied_port_count);
   }
   return settings;
 }

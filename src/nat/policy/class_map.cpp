@@ -23,8 +23,15 @@ ClassPolicy compile_class(const auto& keys, std::size_t index, PoolIndex pool) {
 }  // namespace
 
 ProtocolQuotas resolve_protocol_quotas(ProtocolQuotas quotas, Quota total) {
-  for (Quota& quota : quotas) {
-    for (const auto member : {&Quota::max_ports, &Quota::max_connections})
+  // UDP has no end but its timeout, so one peer-to-peer program can fill a quota. Its default leaves a part
+  // to the other protocols, unless the quota is too small to divide.
+  constexpr std::uint32_t kMaxUndividedQuota = 256;
+  constexpr std::uint32_t kReserveDivisor = 16;
+  for (const auto member : {&Quota::max_ports, &Quota::max_connections}) {
+    std::uint32_t& udp_limit = quotas[to_quota_index(packet::Protocol::kUdp)].*member;
+    if (udp_limit == 0 && total.*member > kMaxUndividedQuota)
+      udp_limit = total.*member - total.*member / kReserveDivisor;
+    for (Quota& quota : quotas)
       quota.*member = quota.*member == 0 ? total.*member : std::min(quota.*member, total.*member);
   }
   return quotas;

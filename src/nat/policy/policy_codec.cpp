@@ -192,7 +192,18 @@ void serialize(Archive& archive, StaticMapping& mapping) {
 
 template <class Archive>
 void serialize(Archive& archive, FirewallRule& rule) {
-  serialize_flag(archive, rule.is_allowed);
+  constexpr unsigned kIsAllowed = 1;
+  constexpr unsigned kNotifiesSender = 2;
+  constexpr unsigned kHasName = 4;
+  std::uint8_t flags = (rule.is_allowed ? kIsAllowed : 0) | (rule.notifies_sender ? kNotifiesSender : 0) |
+                       (rule.name.empty() ? 0 : kHasName);
+  archive(flags);
+  if constexpr (Archive::is_loading::value) {
+    require(flags < 2 * kHasName);
+    rule.is_allowed = (flags & kIsAllowed) != 0;
+    rule.notifies_sender = (flags & kNotifiesSender) != 0;
+  }
+  if ((flags & kHasName) != 0) archive(Name{rule.name});
   archive(rule.direction, rule.protocol, List(rule.sources), List(rule.destinations), List(rule.source_ports),
           List(rule.destination_ports));
 }
@@ -203,8 +214,8 @@ namespace {
 template <class Archive>
 void serialize_settings(Archive& archive, NatSettings& settings) {
   auto& [inside_prefixes, external_prefixes, excluded_addresses, exempt_destinations, block_size, pairing,
-         filtering, max_ports, max_connections, max_rate, protocol_quotas, inside_mtu, outside_mtu, timeouts,
-         pools, classes, static_mappings, firewall_rules, table_limit] = settings;
+         filtering, max_ports, max_connections, max_rate, protocol_quotas, inside_mtu, outside_mtu,
+         max_tcp_mss, timeouts, pools, classes, static_mappings, firewall_rules, table_limit] = settings;
   archive(List(external_prefixes), List(exempt_destinations), max_ports, max_connections, max_rate,
           inside_mtu, outside_mtu, List(static_mappings), timeouts);
 }
@@ -240,7 +251,8 @@ enum class Section : std::uint8_t {
   kPairing = 12,
   kProtocolQuotas = 13,
   kPools = 14,
-  kClasses = 15
+  kClasses = 15,
+  kMaxTcpMss = 16
 };
 
 // Calls visit(section, member) for each section, in the order of the tags.
@@ -261,6 +273,7 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kProtocolQuotas, data.settings.protocol_quotas);
   visit(Section::kPools, data.settings.pools);
   visit(Section::kClasses, data.settings.classes);
+  visit(Section::kMaxTcpMss, data.settings.max_tcp_mss);
 }
 
 template <class Archive, class Member>

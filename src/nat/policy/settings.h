@@ -104,6 +104,8 @@ struct FirewallRule {
   std::vector<Ipv4Prefix> destinations;
   std::vector<PortRange> source_ports;
   std::vector<PortRange> destination_ports;
+  bool notifies_sender = false;  // Of a packet that is not allowed, by a RST or an ICMP error.
+  std::string name;              // Optional. Unique, and not a number.
   bool operator==(const FirewallRule&) const = default;
 };
 
@@ -151,6 +153,7 @@ struct NatSettings {
   ProtocolQuotas protocol_quotas{};
   std::uint16_t inside_mtu = 1500;
   std::uint16_t outside_mtu = 1500;
+  std::uint16_t max_tcp_mss = 0;  // See get_max_tcp_mss().
   Timeouts timeouts;
   std::vector<AddressPool> pools;
   std::vector<SubscriberClass> classes;
@@ -167,6 +170,16 @@ inline bool has_permissions(const NatSettings& settings) {
     return keys.filtering != Filtering::kAddressAndPortDependent;
   };
   return is_permissive(settings) || std::ranges::any_of(settings.classes, is_permissive);
+}
+
+constexpr std::uint16_t kUnlimitedTcpMss = UINT16_MAX;
+
+// What the MSS option of a SYN is lowered to.
+inline std::uint16_t get_max_tcp_mss(const NatSettings& settings) {
+  constexpr std::uint16_t kHeaderBytes = 40;  // IP and TCP, without options (RFC 6691).
+  if (settings.max_tcp_mss == kUnlimitedTcpMss) return kUnlimitedTcpMss;
+  const std::uint16_t fitting_mss = std::min(settings.inside_mtu, settings.outside_mtu) - kHeaderBytes;
+  return settings.max_tcp_mss == 0 ? fitting_mss : std::min(fitting_mss, settings.max_tcp_mss);
 }
 
 // The first of external_prefixes, which no named pool has.

@@ -81,6 +81,19 @@ inline bool is_within_port_quota(const Policy& policy, const SubscriberUsage& us
              subscriber_class.get_quota(connection.protocol).max_ports;
 }
 
+// For a refusal with `reason`: whether the subscriber has reached a quota of `protocol` that is below its
+// total.
+inline bool is_at_protocol_quota(const ClassPolicy& subscriber_class, const SubscriberUsage& usage,
+                                 packet::Protocol protocol, packet::DropReason reason) {
+  const Quota& quota = subscriber_class.get_quota(protocol);
+  if (reason == packet::DropReason::kPortQuota)
+    return quota.max_ports < subscriber_class.quota.max_ports &&
+           usage.port_count.get(protocol) >= quota.max_ports;
+  return reason == packet::DropReason::kConnectionQuota &&
+         quota.max_connections < subscriber_class.quota.max_connections &&
+         usage.verified_count.get(protocol) >= quota.max_connections;
+}
+
 // SlotPart::order of an insertion into the free `slot`, whose record is not in a batch before open_batch.
 inline std::uint16_t compute_slot_age(const ConnectionTable& table, std::uint32_t slot,
                                       BatchIndex open_batch) {

@@ -1,6 +1,7 @@
 #include "nat/translate/executor.h"
 
 #include "nat/pool/block_reclaimer.h"
+#include "nat/translate/admission.h"
 #include "nat/translate/connection_update.h"
 
 namespace ftnat::nat {
@@ -208,6 +209,10 @@ void Executor::report_refusal(Transaction& transaction, const StateRecord& recor
     notice.word_count = 2;
     notice.protocol = record.input.key.protocol;
     notice.external_address = state_.get_policy().get_address(transaction.get_ports().get_full_address());
+  } else if (is_at_protocol_quota(get_policy().find_class(record.subscriber),
+                                  state_.subscribers.get_derived(record.subscriber),
+                                  record.input.key.protocol, transaction.get_drop_reason())) {
+    notice.protocol = record.input.key.protocol;
   }
   stream_.append(get_object_bytes(notice).first(notice.word_count * log::kLogWordBytes), 0);
 }

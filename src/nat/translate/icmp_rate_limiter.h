@@ -1,4 +1,4 @@
-// Limits the ICMP errors that one worker generates (RFC 1812, section 4.3.2.8).
+// Limits the ICMP errors and RSTs that one worker generates (RFC 1812, section 4.3.2.8).
 //
 // Each message has its own budget, so that a flood of refused connections cannot stop path MTU discovery.
 // Within it each destination has a smaller one, so that one subscriber cannot use it up. A destination
@@ -24,9 +24,30 @@ class IcmpRateLimiter {
 
   // Takes a token for `message` to `destination` if both budgets have one.
   bool try_acquire(packet::IcmpMessage message, Ipv4Address destination, GroupTimeMs now) {
-    Budget& budget = budgets_[message.type == packet::kIcmpTimeExceeded ? 0
-                              : message.next_hop_mtu != 0               ? 1
-                                                                        : 2];
+    const bool is_rejection = message.code == packet::kAdministrativelyProhibited.code;
+    return try_acquire_from(budgets_[message.type == packet::kIcmpTimeExceeded ? 0
+                                     : message.next_hop_mtu != 0               ? 1
+                                     : is_rejection                            ? 2
+                                                                               : 3],
+                            destination, now);
+  }
+  bool try_acquire_reset(Ipv4Address destination, GroupTimeMs now) {
+    return try_acquire_from(budgets_.back(), destination, now);
+  }
+
+ private:
+  static constexpr std::uint64_t kSecondUs = 1'000'000;
+  static constexpr std::size_t kBucketCount = 4096;
+  // 100 heavy senders use up the total budget, and share all buckets of one destination in 50,000.
+  static constexpr std::size_t kBucketsPerDestination = 5;
+
+  // Each token bucket is stored as the time at which it is full again.
+  struct Budget {
+    std::uint64_t total_us = 0;
+    std::array<std::uint64_t, kBucketCount> destination_us{};
+  };
+
+  bool try_acquire_from(Budget& budget, Ipv4Address destination, GroupTimeMs now) const {
     std::uint64_t hash = XXH3_64bits_withSeed(&destination, sizeof destination, seed_);
     std::array<std::uint64_t*, kBucketsPerDestination> buckets;
     std::uint64_t earliest_us = UINT64_MAX;
@@ -43,20 +64,8 @@ class IcmpRateLimiter {
     return true;
   }
 
- private:
-  static constexpr std::uint64_t kSecondUs = 1'000'000;
-  static constexpr std::size_t kBucketCount = 4096;
-  // 100 heavy senders use up the total budget, and share all buckets of one destination in 50,000.
-  static constexpr std::size_t kBucketsPerDestination = 5;
-
-  // Each token bucket is stored as the time at which it is full again.
-  struct Budget {
-    std::uint64_t total_us = 0;
-    std::array<std::uint64_t, kBucketCount> destination_us{};
-  };
-
   std::uint64_t seed_;
-  std::array<Budget, 3> budgets_;
+  std::array<Budget, 5> budgets_;
 };
 
 }  // namespace ftnat::nat

@@ -235,7 +235,9 @@ packet::DropReason Transaction::check_policy(Side side) {
     return packet::DropReason::kNone;
   rule_ = find_firewall_rule(policy_, after, side, {after.remote_address, after.remote_port});
   if (hairpin_peer_) rule_ = std::min(rule_, find_firewall_rule(policy_, after, side, *hairpin_peer_));
-  return is_allowed_by_rule(policy_, rule_) ? packet::DropReason::kNone : packet::DropReason::kFirewallDenied;
+  if (is_allowed_by_rule(policy_, rule_)) return packet::DropReason::kNone;
+  return policy_.get_settings().firewall_rules[rule_].notifies_sender ? packet::DropReason::kFirewallRejected
+                                                                      : packet::DropReason::kFirewallDenied;
 }
 
 packet::DropReason Transaction::charge_connection_rate() {

@@ -2,6 +2,7 @@
 
 #include "nat/translate/destination.h"
 #include "packet/rewrite.h"
+#include "packet/tcp_segment.h"
 
 namespace ftnat::nat {
 namespace {
@@ -128,7 +129,7 @@ void Translator::apply_route(Frame frame, const packet::Packet& packet, Route ro
   }
   if (route.drop_reason == packet::DropReason::kNone)
     route.drop_reason = check_ttl_and_mtu(frame, packet, route.get_egress());
-  if (route.drop_reason != packet::DropReason::kNone) send_icmp_error(frame, packet, route, now_ms);
+  if (route.drop_reason != packet::DropReason::kNone) notify_sender(frame, packet, route, now_ms);
   if (is_fragment(frame, packet)) return translate_fragment(frame, packet, route, now_ms);
   forward_frame(frame, packet, route, now_ms);
 }
@@ -220,6 +221,8 @@ packet::DropReason Translator::rewrite_frame(Frame frame, const packet::Packet& 
        {std::pair(Side::kInside, route.outbound), std::pair(Side::kOutside, route.inbound)}) {
     if (leg) delta += rewrite_leg(frame, packet, side, leg->translated);
   }
+  if (packet.kind <= packet::PacketKind::kFirstFragment && packet::is_syn(packet))
+    packet::clamp_mss(frame, packet, get_max_tcp_mss(state_.get_policy().get_settings()));
   if (packet.kind == packet::PacketKind::kIcmpError && !route.outbound)
     delta += replace_invalid_reporter(state_.get_policy(), ip, packet.flow.key);
   if (route.quoted_identification)
@@ -293,6 +296,25 @@ bool Translator::emit_copy(Copy& copy) {
   return true;
 }
 
+// `route` has been released, so no node has committed a connection that a RST would end.
+void Translator::notify_sender(const Frame& frame, const packet::Packet& packet, const Route& route,
+                               GroupTimeMs now) {
+  const packet::FlowKey& key = packet.flow.key;
+  const bool is_outbound = key.side == Side::kInside;
+  const bool has_ended =
+      route.drop_reason == packet::DropReason::kTcpNoState && is_outbound && !route.outbound;
+  const bool is_rejected = route.drop_reason == packet::DropReason::kFirewallRejected;
+  if (key.protocol != packet::Protocol::kTcp || !(has_ended || is_rejected))
+    return send_icmp_error(frame, packet, route, now);
+  if (!packet::may_cause_reset(frame, packet) ||
+      !icmp_limiter_.try_acquire_reset(is_outbound ? key.local_address : key.remote_address, now))
+    return;
+  if (std::optional<Frame> reply = sink_.allocate()) {
+    packet::build_reset(frame, packet, *reply);
+    sink_.emit(*reply);
+  }
+}
+
 void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packet, const Route& route,
                                  GroupTimeMs now) {
   const packet::FlowKey& key = packet.flow.key;
@@ -302,6 +324,8 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
     message = packet::kTtlExceeded;
   } else if (route.drop_reason == packet::DropReason::kTooBig) {
     message = packet::make_fragmentation_needed(get_mtu(get_egress(key)));  // RFC 4787 REQ-13.
+  } else if (route.drop_reason == packet::DropReason::kFirewallRejected) {
+    message = packet::kAdministrativelyProhibited;
   } else if (get_limit_event(route.drop_reason) && is_outbound && !route.outbound) {
     message = packet::kHostUnreachable;  // RFC 6888 REQ-11.
   } else {

@@ -1,5 +1,5 @@
 // What happens to one packet before and after its Route is decided (route_request.h): the checks that need no
-// connection, and then the rewrite, ICMP errors and fragments. The frame is unmodified in between.
+// connection, and then the rewrite, ICMP errors, RSTs and fragments. The frame is unmodified in between.
 //
 // The burst loop handles the common packet itself and passes all others here.
 #pragma once
@@ -104,7 +104,8 @@ class Translator {
   // Returns false if it must be called again, because no buffer is free.
   bool emit_copy(Copy& copy);
   void count_traffic(const packet::Packet& packet, const Route& route);
-  // Tells the sender why `route` drops its packet, if that reason has an ICMP error.
+  // Tells the sender why `route` drops its packet, if that reason has a RST or an ICMP error.
+  void notify_sender(const Frame& frame, const packet::Packet& packet, const Route& route, GroupTimeMs now);
   void send_icmp_error(const Frame& frame, const packet::Packet& packet, const Route& route, GroupTimeMs now);
 
   const NatState& state_;

@@ -1,0 +1,53 @@
+#include "packet/tcp_segment.h"
+
+#include "packet/checksum.h"
+#include "packet/icmp_error.h"
+
+namespace ftnat::packet {
+
+void clamp_mss(const Frame& frame, const Packet& packet, std::uint16_t max_mss) {
+  constexpr std::uint8_t kMssOption = 2;
+  constexpr std::size_t kMssOptionBytes = 4;
+  std::uint8_t* const header = frame.data + packet.transport_offset;
+  MutableBytes options(header + kTcpHeaderBytes, header + (header[kTcpDataOffsetOffset] >> 4) * 4);
+  for (; const std::size_t length = get_option_length(options); options = options.subspan(length)) {
+    if (options[0] != kMssOption || length != kMssOptionBytes || load_be16(&options[2]) <= max_mss) continue;
+    const std::uint16_t delta = fold_sum(replace_be16(&options[2], max_mss));
+    // At an odd offset, each byte of the value is in the other half of a 16-bit word.
+    const bool is_odd_offset = (options.data() - header) % 2 != 0;
+    adjust_checksum(header + kTcpChecksumOffset, is_odd_offset ? __builtin_bswap16(delta) : delta);
+  }
+}
+
+bool may_cause_reset(const Frame& frame, const Packet& packet) {
+  return packet.kind == PacketKind::kFlow && packet.flow.key.protocol == Protocol::kTcp &&
+         (packet.flow.tcp.flags & kTcpRst) == 0 && may_cause_icmp_error(frame, packet) &&
+         has_valid_tcp_checksums(frame, packet);
+}
+
+void build_reset(const Frame& frame, const Packet& packet, Frame& reply) {
+  const MutableBytes tcp =
+      start_reply(frame, packet, Protocol::kTcp, kTcpHeaderBytes,
+                  {load_be32(frame.data + packet.ip_offset + kIpDestinationOffset)}, reply);
+  const TcpSegment& segment = packet.flow.tcp;
+  std::ranges::fill(tcp, 0);
+  store_be32(tcp.data(), std::rotl(load_be32(frame.data + packet.transport_offset), 16));  // The ports.
+  tcp[kTcpDataOffsetOffset] = kTcpHeaderBytes / 4 << 4;
+  if ((segment.flags & kTcpAck) != 0) {
+    store_be32(&tcp[kTcpSequenceOffset], segment.acknowledgment);
+    tcp[kTcpFlagsOffset] = kTcpRst;
+  } else {
+    const auto control_count =
+        static_cast<std::uint32_t>(std::popcount<unsigned>(segment.flags & (kTcpSyn | kTcpFin)));
+    store_be32(&tcp[kTcpAcknowledgmentOffset], segment.sequence + segment.payload_length + control_count);
+    tcp[kTcpFlagsOffset] = kTcpRst | kTcpAck;
+  }
+  const std::uint8_t* addresses = reply.data + packet.ip_offset + kIpSourceOffset;
+  fill_checksum(tcp, kTcpChecksumOffset);
+  adjust_checksum(&tcp[kTcpChecksumOffset],  // The pseudo-header.
+                  std::uint64_t{load_unaligned<std::uint32_t>(addresses)} +
+                      load_unaligned<std::uint32_t>(addresses + sizeof(Ipv4Address)) +
+                      __builtin_bswap16(static_cast<std::uint8_t>(Protocol::kTcp) + kTcpHeaderBytes));
+}
+
+}  // namespace ftnat::packet
