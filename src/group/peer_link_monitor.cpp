@@ -3,8 +3,8 @@
 namespace ftnat::group {
 namespace {
 
-constexpr int kLossWindowHeartbeatCount = 256;
-constexpr int kMinLossyGapCount = 12;
+constexpr std::uint64_t kLossWindowHeartbeatCount = 256;
+constexpr std::size_t kMinLossyGapCount = 12;
 // Until then only one probe is in flight, so that probes do not fill a slow link.
 constexpr MonotonicNs kProbeRetryNs = kSecondNs;
 constexpr MonotonicNs kLossProbeIntervalNs = 4 * kMillisecondNs;
@@ -15,18 +15,17 @@ constexpr MonotonicNs kLossProbeIntervalNs = 4 * kMillisecondNs;
 void PeerLinkMonitor::count_heartbeat(NodeIndex peer, const Heartbeat& heartbeat) {
   Reception& reception = links_[peer].reception;
   if (heartbeat.state.incarnations[peer].nonce != reception.nonce) return;
-  if (heartbeat.sequence > reception.heartbeat_sequence + 1) ++reception.gap_count;
-  if (heartbeat.sequence < reception.heartbeat_sequence) --reception.gap_count;
+  std::vector<std::uint64_t>& gaps = reception.gap_sequences;
+  if (heartbeat.sequence > reception.heartbeat_sequence + 1) gaps.push_back(heartbeat.sequence);
+  if (heartbeat.sequence < reception.heartbeat_sequence && !gaps.empty()) gaps.pop_back();
   reception.heartbeat_sequence = std::max(reception.heartbeat_sequence, heartbeat.sequence);
+  std::erase_if(gaps, [&](std::uint64_t sequence) {
+    return sequence + kLossWindowHeartbeatCount <= reception.heartbeat_sequence;
+  });
   // Half as many keep a link lossy, or one window below the mean would outlast the hold time.
-  if (reception.gap_count >= kMinLossyGapCount / (has_lossy_link() ? 2 : 1)) {
-    lossy_end_ns_ = context_.running_ns + kSlowLinkHoldNs;
-    reception.heartbeat_count = reception.gap_count = 0;
-  } else if (++reception.heartbeat_count == kLossWindowHeartbeatCount) {
-    // Half of the window stays, so that losses which begin late in it are not forgotten.
-    reception.heartbeat_count /= 2;
-    reception.gap_count /= 2;
-  }
+  if (gaps.size() < kMinLossyGapCount / (has_lossy_link() ? 2 : 1)) return;
+  lossy_end_ns_ = context_.running_ns + kSlowLinkHoldNs;
+  gaps.clear();
 }
 
 void PeerLinkMonitor::handle_padding(NodeIndex peer, std::uint64_t probe_number) {

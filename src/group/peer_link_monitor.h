@@ -59,8 +59,7 @@ class PeerLinkMonitor {
     MonotonicNs echo_sent_ns = 0;  // Of its last heartbeat.
     MonotonicNs echo_ns = 0;       // When that last changed.
     std::uint64_t heartbeat_sequence = 0;
-    int heartbeat_count = 0;  // These two are of the current window.
-    int gap_count = 0;
+    std::vector<std::uint64_t> gap_sequences;  // Of the recent heartbeats that followed a gap.
   };
   struct Link {
     std::uint64_t sent_number = 0;
