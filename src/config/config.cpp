@@ -29,6 +29,7 @@ void bind_node(TomlTable& table, NodeConfig& node) {
   if (const auto host_port = parse_host_port(address)) std::tie(node.host, node.port) = *host_port;
   table.bind_path("data_directory", node.data_directory);
   table.bind_path("admin_socket", node.admin_socket);
+  table.bind_integer("priority", node.priority, 0, UINT8_MAX);
   bind_node_resources(table, node);
   bind_device_keys(table, node);
 }

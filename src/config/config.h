@@ -97,6 +97,7 @@ struct NodeConfig {
   std::uint16_t port = 0;
   std::filesystem::path data_directory;
   std::filesystem::path admin_socket;     // Default: admin.sock in data_directory.
+  std::uint32_t priority = 0;             // The highest one gets the primary's role.
   std::vector<int> worker_cpus;           // Worker i runs on element i modulo the size. Empty: not pinned.
   std::vector<int> link_cpus;             // The link thread.
   std::vector<int> replay_cpus;           // The replay threads. Empty: service_cpus.

@@ -263,6 +263,7 @@ void Member::Protocol::advance_primary(Primary& primary, bool is_recovering) {
   if (stop_request_ns_ != kNeverNs)
     primary.limit_handover_attempts(handover_start_ns_ + 2 * Primary::kPreparationTimeoutNs);
   if (is_stopping_) primary.request_stop();
+  priority_monitor_.advance(primary);
   primary.advance_term(is_recovering);
   if (!primary.is_finished()) return;
   FTNAT_ASSERT(!primary.is_serving());
@@ -302,6 +303,7 @@ void Member::Protocol::advance_replica(bool is_recovering) {
   if (!epoch) return;
   ++takeover_count_;
   health_monitor_.handle_term_start();
+  priority_monitor_.handle_term_start();
   // A switchover's target takes the traffic with the role, also if it has only just started.
   if (std::ranges::all_of(context_.peers, [this](NodeIndex peer) {
         return membership_.has_recent_echo(peer) &&
@@ -431,6 +433,7 @@ void Member::Protocol::send_heartbeats() {
     heartbeat.state.requests_recovery = requests_recovery();
     heartbeat.state.relays_recovery = find_recovering_peer(/*includes_relays=*/false).has_value();
     heartbeat.state.recovery_source = get_recovery_source();
+    heartbeat.state.priority = context_.options.priority;
     heartbeat.state.has_fault = context_.has_fault();
     heartbeat.state.is_overloaded =
         primary_ ? is_log_overloaded()

@@ -36,6 +36,7 @@ struct MemberOptions {
   bool bootstrap = false;     // Starts a new group if all three nodes are empty.
   bool has_gateway = false;   // The fence's epoch is then known once the traffic path has no fault.
   std::uint64_t nonce = 0;    // Random, and different at every start.
+  std::uint8_t priority = 0;  // A primary hands over to a steady node with a higher one.
   bool recovers_automatically = false;  // See group/automatic_recovery.h.
   bool is_successor = false;            // In a planned move, so the earlier incarnation may still be a voter.
   RunRecord* run_record = nullptr;      // May be null. It outlives the Member, which reads and rewrites it.

@@ -26,7 +26,8 @@ constexpr std::array<std::uint8_t, 16> kMaxByteValues = {static_cast<std::uint8_
                                                          1,
                                                          1,
                                                          kNoNode,
-                                                         1};
+                                                         1,
+                                                         UINT8_MAX};
 static_assert(offsetof(Announcement, admission_state) + kMaxByteValues.size() == sizeof(Announcement));
 
 bool is_in_range(const Heartbeat& heartbeat) {

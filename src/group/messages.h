@@ -79,7 +79,7 @@ struct Announcement {
   bool relays_recovery = false;            // A node that the sender reaches requests one.
   std::uint8_t recovery_source = kNoNode;  // The node whose state the operator has chosen for that recovery.
   bool outranks_third_node = false;        // See ForwarderState.
-  std::uint8_t reserved = 0;
+  std::uint8_t priority = 0;               // See MemberOptions.
   bool operator==(const Announcement&) const = default;
 };
 

@@ -141,7 +141,7 @@ std::array<NodeIndex, 2> Primary::sort_peers_by_health() const {
   const auto get_rank = [this](NodeIndex peer) {
     const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
     return std::tuple(-preparation_timeout_counts_[peer], !heartbeat.has_flag(Heartbeat::kHasImpairedPath),
-                      heartbeat.state.health, peer != context_.distant_peer);
+                      heartbeat.state.health, heartbeat.state.priority, peer != context_.distant_peer);
   };
   const bool is_sorted = get_rank(first) >= get_rank(second);
   return is_sorted ? context_.peers : std::array{second, first};

@@ -4,7 +4,8 @@
 //   kServing ---------------> kStopping -> kFlushing -> kFinished   a clean stop
 //   any phase --------------> kStopping --------------> kFinished   a newer epoch exists
 //
-// A primary that cannot forward well starts a switchover by itself, so the role follows the traffic.
+// A primary that cannot forward well starts a switchover by itself, so the role follows the traffic. So does
+// one whose peer has a higher priority: see group/priority_monitor.h.
 #pragma once
 
 #include "group/log_sender.h"
@@ -45,6 +46,7 @@ class Primary {
   [[nodiscard]] bool has_current_rows() const;
   // Whether the term ends because replay stopped before the epoch's first batch.
   [[nodiscard]] bool has_stalled_promotion() const { return has_stalled_promotion_; }
+  [[nodiscard]] bool can_take_over(NodeIndex peer) const;
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
   // The target of the switchover that is running or that ended the term.
   [[nodiscard]] std::optional<NodeIndex> get_successor() const { return successor_; }
@@ -59,7 +61,6 @@ class Primary {
   [[nodiscard]] bool has_admitted_peer() const;
   // The better successor is first. Of two cold standbys, one may still forward.
   [[nodiscard]] std::array<NodeIndex, 2> sort_peers_by_health() const;
-  [[nodiscard]] bool can_take_over(NodeIndex peer) const;
   void record_log_progress(NodeIndex peer);
   [[nodiscard]] bool reaches_more_disks(NodeIndex peer) const;
   [[nodiscard]] bool should_hand_over(NodeIndex peer) const;

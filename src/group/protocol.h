@@ -9,6 +9,7 @@
 #include "group/member.h"
 #include "group/peer_link_monitor.h"
 #include "group/primary.h"
+#include "group/priority_monitor.h"
 
 namespace ftnat::group {
 
@@ -95,6 +96,7 @@ class Member::Protocol final : public PeerListener {
   ReadLease lease_{context_, membership_};
   HealthMonitor health_monitor_{context_, lease_, membership_};
   DurabilityTracker durability_{context_, membership_};
+  PriorityMonitor priority_monitor_{context_, membership_};
   std::optional<Primary> primary_;
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
   std::array<MonotonicNs, kGroupSize> overload_end_ns_{};  // A second after each peer last reported one.

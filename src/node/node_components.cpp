@@ -230,6 +230,7 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
       .bootstrap = bootstrap,
       .has_gateway = config.datapath.port == config::PortKind::kTunnel,
       .nonce = environment.random(),
+      .priority = static_cast<std::uint8_t>(config.nodes[self].priority),
       .recovers_automatically = config.replication.automatic_recovery,
       .is_successor = environment.is_successor,
       .run_record = environment.run_record,

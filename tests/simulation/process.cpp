@@ -72,8 +72,10 @@ void Process::create_components() {
   network_ = network.get();
   Scheduler& scheduler = world_.scheduler;
   clock_exchange_.emplace(std::move(network), self_, clock_, scheduler.draw_word());
+  config::Config config = create_config(world_.settings);
+  config.nodes[self_].priority = world_.priorities[self_];
   components_ = std::make_unique<node::NodeComponents>(
-      create_config(world_.settings), self_,
+      std::move(config), self_,
       node::NodeEnvironment{
           .clock = clock_,
           .random = [&scheduler] { return scheduler.draw_word(); },
