@@ -25,7 +25,8 @@ constexpr MonotonicNs kCleanRestartDelayNs = kSecondNs;
 
 // Among equal logs, a trusted one has the traffic counts, and the node that wrote the last batch has nothing
 // to replay.
-auto get_rank(NodeIndex node, LogPosition position, bool is_log_trusted, bool has_fault, std::uint8_t priority) {
+auto get_rank(NodeIndex node, LogPosition position, bool is_log_trusted, bool has_fault,
+              std::uint8_t priority) {
   return std::tuple(position, is_log_trusted, !has_fault, get_epoch_owner(position.epoch) == node, priority,
                     kGroupSize - node);
 }
@@ -284,6 +285,7 @@ void Election::cast_vote() {
     if (!is_voter || !is_complete) membership_.set_admission_state(AdmissionState::kJoining);
     membership_.adopt_epoch(request.state.claimed_epoch);
     receiver_.follow_primary(std::nullopt);
+    if (!request.state.is_forced) receiver_.request_early_session(peer);
     successor_ = kNoNode;
     vote_ = {request.state.claimed_epoch, request.state.incarnations[peer].nonce};
     election_state_ = ElectionState::kFollowing;
@@ -295,8 +297,9 @@ bool Election::is_outranked_by(NodeIndex peer) const {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
   return heartbeat.state.is_eligible &&
          get_rank(peer, heartbeat.position, heartbeat.has_flag(Heartbeat::kHasTrustedLog),
-                  heartbeat.state.has_fault, heartbeat.state.priority) > get_rank(context_.self, receiver_.get_vote_position(),
-                                                        membership_.is_log_trusted(), context_.has_fault(), context_.options.priority);
+                  heartbeat.state.has_fault, heartbeat.state.priority) >
+             get_rank(context_.self, receiver_.get_vote_position(), membership_.is_log_trusted(),
+                      context_.has_fault(), context_.options.priority);
 }
 
 bool Election::should_be_candidate() const {

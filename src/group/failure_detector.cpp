@@ -9,6 +9,7 @@ constexpr MonotonicNs kMaxGapTimeoutNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kTimeoutDecayNs = 4 * kSecondNs;
 // A takeover takes about five round trips. A peer counts as unreachable beyond twice this one.
 constexpr MonotonicNs kMaxDistantRoundTripNs = 80 * kMillisecondNs;
+constexpr MonotonicNs kMinJitterNs = 4 * kMillisecondNs;
 constexpr MonotonicNs kMinDistanceNs = 10 * kMillisecondNs;
 // The round trip of a peer that is silent for longer says nothing about the group's delays.
 constexpr MonotonicNs kMaxAnswerAgeNs = kSecondNs;
@@ -34,7 +35,7 @@ void FailureDetector::update_suspicions() {
   for (const NodeIndex index : context_.peers) {
     Peer& peer = peers_[index];
     const MonotonicNs remaining_ns =
-        peer.answer_ns ? *peer.answer_ns + context_.election_timeout_ns - listening_ns_ : 0;
+        peer.answer_ns ? *peer.answer_ns + suspicion_timeout_ns_ - listening_ns_ : 0;
     peer.is_suspected = remaining_ns <= 0 || !membership_.has_echo(index);
     if (!peer.is_suspected) context_.check_deadline(context_.now_ns + remaining_ns);
   }
@@ -66,6 +67,10 @@ void FailureDetector::update_timeout() {
   context_.election_timeout_ns = context_.options.election_timeout_ms != 0
                                      ? convert_ms_to_ns(context_.options.election_timeout_ms)
                                      : gap_timeout_ns_ + near_ns;
+  // Answers arrive in a stream, so the round trip only stands for its own jitter, which grows more slowly.
+  suspicion_timeout_ns_ = context_.options.election_timeout_ms != 0
+                              ? context_.election_timeout_ns
+                              : gap_timeout_ns_ + std::min(near_ns, kMinJitterNs + near_ns / 4);
   const NodeIndex distant_peer = peers_[first].round_trip_ns == distant_ns ? first : second;
   context_.distant_peer = distant_ns - min_ns > kMinDistanceNs ? std::optional(distant_peer) : std::nullopt;
   context_.near_round_trip_ns = std::min(near_ns, kMaxDistantRoundTripNs);

@@ -1,4 +1,5 @@
-// Suspects a peer that has answered no heartbeat for the election timeout, and chooses that timeout.
+// Suspects a peer that has answered no heartbeat for the election timeout, or somewhat less if the round trip
+// is long, and chooses that timeout.
 //
 // The timeout is for liveness alone, and a wrong suspicion costs one election. So by default it is as short
 // as the measured gaps between answers allow: it grows with each gap that a somewhat longer timeout would
@@ -42,7 +43,8 @@ class FailureDetector {
   std::array<Peer, kGroupSize> peers_;
   MonotonicNs updated_ns_ = 0;
   MonotonicNs listening_ns_ = 0;
-  MonotonicNs gap_timeout_ns_;  // The adaptive timeout, without the round trip.
+  MonotonicNs gap_timeout_ns_;            // The adaptive timeout, without the round trip.
+  MonotonicNs suspicion_timeout_ns_ = 0;  // The election timeout, less most of a long round trip.
 };
 
 }  // namespace ftnat::group

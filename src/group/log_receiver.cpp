@@ -24,6 +24,34 @@ void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
   catch_up_position_.reset();
   is_log_unusable_ = false;
   start_session();
+  if (primary && has_early_session(*primary) && !is_snapshot_requested_) {
+    session_ = early_session_->request.session;
+    has_full_packet_ = early_session_->has_full_packet;
+  }
+  early_session_.reset();
+}
+
+// The request acknowledges nothing: its position is of an earlier epoch.
+void LogReceiver::request_early_session(NodeIndex candidate) {
+  early_session_.reset();
+  if (!is_storing() || !membership_.is_log_trusted() ||
+      membership_.get_heartbeat(candidate).state.history_id != context_.history.get_lineage_id())
+    return;
+  const Ack request{.nonce = membership_.get_incarnation().nonce,
+                    .session = context_.create_id(),
+                    .epoch = membership_.get_adopted_epoch(),
+                    .position = context_.log.get_position()};
+  if (context_.network.send_message(candidate, get_object_bytes(request), {}))
+    early_session_ = {candidate, membership_.get_heartbeat(candidate).state.incarnations[candidate].nonce,
+                      request};
+}
+
+bool LogReceiver::has_early_session(NodeIndex primary) const {
+  return early_session_ && early_session_->candidate == primary && membership_.is_accepted(primary) &&
+         membership_.is_current_incarnation(primary, early_session_->candidate_nonce) &&
+         early_session_->request.epoch == membership_.get_adopted_epoch() &&
+         early_session_->request.nonce == membership_.get_incarnation().nonce &&
+         early_session_->request.position == context_.log.get_position();
 }
 
 void LogReceiver::start_session() {
@@ -170,6 +198,7 @@ bool LogReceiver::has_other_replica_failed_fetch(NodeIndex primary) const {
 }
 
 void LogReceiver::handle_padding(NodeIndex peer) {
+  if (has_early_session(peer)) early_session_->has_full_packet = true;
   if (peer != primary_) return;
   has_full_packet_ = true;
   if (get_session_state() == SessionState::kNeedsSnapshot) context_.request_control_step();
@@ -180,6 +209,8 @@ void LogReceiver::set_frozen(bool is_frozen) {
 }
 
 void LogReceiver::handle_batches(NodeIndex peer, const BatchesHeader& header, Bytes batches) {
+  // The winner's first batches can overtake the heartbeat that announces it.
+  if (has_early_session(peer) && header.session == early_session_->request.session) follow_primary(peer);
   if (peer != primary_ || header.session != session_ || session_ == 0 || is_frozen_) return;
   FTNAT_ASSERT(epoch_ == membership_.get_adopted_epoch());
   while (!batches.empty()) {

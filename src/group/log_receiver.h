@@ -15,6 +15,9 @@ class LogReceiver {
 
   // Follows `primary` in the adopted epoch, or nobody. Must be called as soon as that epoch rises.
   void follow_primary(std::optional<NodeIndex> primary);
+  // After a vote for `candidate` in the adopted epoch: requests a session at once, so that the winner's first
+  // batch need not wait a round trip for that request.
+  void request_early_session(NodeIndex candidate);
   // Acts on the primary's heartbeat and on the state's status.
   void advance_session();
   // While the log is frozen, batches are discarded. A new session then asks for them again.
@@ -49,6 +52,14 @@ class LogReceiver {
   [[nodiscard]] SessionState get_session_state() const;
 
  private:
+  struct EarlySession {
+    NodeIndex candidate = kNoNode;
+    std::uint64_t candidate_nonce = 0;
+    Ack request;
+    bool has_full_packet = false;
+  };
+
+  [[nodiscard]] bool has_early_session(NodeIndex primary) const;
   void start_session();
   void suspend_session(std::size_t refused_bytes);
   void repeat_request();
@@ -63,9 +74,10 @@ class LogReceiver {
   std::optional<NodeIndex> primary_;
   Epoch epoch_ = 0;
   std::uint64_t session_ = 0;  // 0: suspended, after a batch that was missing, malformed or did not fit.
-  bool is_snapshot_requested_ = false;  // In this session.
-  bool has_full_packet_ = false;        // From the primary, in this session.
-  std::size_t refused_bytes_ = 0;       // Of the batch that did not fit.
+  std::optional<EarlySession> early_session_;  // Until this node follows a primary.
+  bool is_snapshot_requested_ = false;         // In this session.
+  bool has_full_packet_ = false;               // From the primary, in this session.
+  std::size_t refused_bytes_ = 0;              // Of the batch that did not fit.
   bool is_log_unusable_ = false;  // It diverges from the primary's before any batch that can be truncated.
   bool is_frozen_ = false;
   bool keeps_state_ = false;

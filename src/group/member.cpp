@@ -43,12 +43,15 @@ void Member::Protocol::handle_message(NodeIndex peer, Bytes payload) {
     primary_->get_sender().expect_answers(peer);
   } else if (const auto header = parse_batches_header(payload)) {
     receiver_.handle_batches(peer, *header, payload.subspan(sizeof *header));
+  } else if (const auto ack = parse_ack(payload)) {
+    early_acks_[peer] = ack;
   }
 }
 
 // A replica repeats its Ack when the primary's heartbeat no longer names its session.
 void Member::Protocol::handle_connection_reset(NodeIndex peer) {
   if (primary_) primary_->get_sender().end_session(peer);
+  early_acks_[peer].reset();
   link_monitor_.handle_connection_reset(peer);
   context_.host.handle_connection_reset(peer);
   context_.request_control_step();
@@ -310,7 +313,11 @@ void Member::Protocol::advance_replica(bool is_recovering) {
                membership_.get_heartbeat(peer).state.health == Health::kHealthy;
       }))
     health_monitor_.end_recovery_period();
-  primary_.emplace(context_, membership_, *epoch).advance_term(false);
+  Primary& primary = primary_.emplace(context_, membership_, *epoch);
+  for (const NodeIndex peer : context_.peers) {
+    if (const auto ack = std::exchange(early_acks_[peer], {})) primary.get_sender().handle_ack(peer, *ack);
+  }
+  primary.advance_term(false);
 }
 
 // A crash has lost the batches that were not synced, and a group may have gone on without this node.

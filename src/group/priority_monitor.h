@@ -25,7 +25,8 @@ class PriorityMonitor {
 
   const GroupContext& context_;
   const Membership& membership_;
-  std::optional<NodeIndex> target_;  // The ready peer with the highest priority, if that is above this node's.
+  std::optional<NodeIndex>
+      target_;  // The ready peer with the highest priority, if that is above this node's.
   MonotonicNs hold_time_ns_ = kMinHoldTimeNs;
   // These two are in GroupContext::running_ns.
   MonotonicNs ready_since_ns_ = 0;

@@ -98,6 +98,7 @@ class Member::Protocol final : public PeerListener {
   DurabilityTracker durability_{context_, membership_};
   PriorityMonitor priority_monitor_{context_, membership_};
   std::optional<Primary> primary_;
+  std::array<std::optional<Ack>, kGroupSize> early_acks_;  // See LogReceiver::request_early_session().
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;
   std::array<MonotonicNs, kGroupSize> overload_end_ns_{};  // A second after each peer last reported one.
   SteeringHeartbeat steering_heartbeat_;                   // The last one sent.

@@ -91,7 +91,8 @@ TEST_F(SiteTest, ATakeoverTakesSixOneWayDelaysAndTheTimeout) {
     const NodeIndex primary = world_.find_primary()->get_node();
     const MonotonicNs start_ns = world_.scheduler.get_time_ns();
     get_process(primary).crash();
-    ASSERT_TRUE(world_.run_until([&] { return world_.find_primary() != nullptr; }, kSecondNs, kMillisecondNs));
+    ASSERT_TRUE(
+        world_.run_until([&] { return world_.find_primary() != nullptr; }, kSecondNs, kMillisecondNs));
     durations_ns.push_back(world_.scheduler.get_time_ns() - start_ns);
     world_.start_process(primary);
     wait_for_protection(world_);

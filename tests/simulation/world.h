@@ -127,7 +127,7 @@ class World {
   std::optional<Side> disconnected_side;
   std::vector<NodeName> node_names = {
       {"a", "host1"}, {"b", "host2"}, {"c", "host3"}};  // For the owner files.
-  std::array<std::uint8_t, kGroupSize> priorities{};  // For the next processes.
+  std::array<std::uint8_t, kGroupSize> priorities{};    // For the next processes.
   MonotonicNs count_loss_ns = kNeverNs;  // A process that exits may lose the counts of so long.
   MonotonicNs counts_settled_ns = 0;
   MonotonicNs max_log_blocked_ns = 0;  // For how long another task has kept a primary from sealing.
