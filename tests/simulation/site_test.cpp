@@ -49,7 +49,10 @@ TEST_F(PriorityTest, ANodeThatKeepsPausingDoesNotGetIt) {
     EXPECT_EQ(wait_for_primary(2, kHoldTimeNs / 2), kNeverNs);
     get_process(2).pause(4 * kRoundNs);
   }
-  EXPECT_NE(wait_for_primary(2, kHoldTimeNs + kSecondNs), kNeverNs);
+  ASSERT_TRUE(world_.run_until([&] { return !get_status(0).is_protected; }, kSecondNs));
+  wait_for_protection(world_);
+  const MonotonicNs delay_ns = wait_for_primary(2, 3 * kHoldTimeNs);
+  EXPECT_LT(convert_to_whole_ms(delay_ns), 11'000);
 }
 
 TEST_F(PriorityTest, ANodeThatIsCutFromTheThirdDoesNotGetIt) {

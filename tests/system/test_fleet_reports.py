@@ -57,6 +57,19 @@ def test_a_new_primary_refuses_the_file_before_the_one_in_force(fleet):
     assert "only `ftnat fleet apply`" in str(send_to_primary(fleet, old_request))
 
 
+def test_a_shard_recovers_by_itself_after_all_of_its_members_crash(fleet):
+    fleet.wait_for_traffic("s0")
+    pids = fleet.find_node_pids(get_machines(fleet.get_status(), "s0"), ["s0"])
+    for pid in pids:
+        suspend_process(pid)
+    for pid in pids:
+        kill_process(pid)
+    _, status = wait_until(lambda: (primary := find_primary(fleet, "s0")) and primary[1]["is_protected"]
+                           and "recovery" in primary[1] and primary)
+    assert status["recovery"]["automatic_count"] >= 1 and status["table_entries"] > 0
+    fleet.wait_for_traffic("s0")
+
+
 def test_a_delayed_request_of_an_agent_does_not_undo_its_later_peer_addresses(fleet):
     status = fleet.wait_for_balance()
     machine = status["shards"]["s0"]["primary"]
