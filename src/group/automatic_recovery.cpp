@@ -55,11 +55,11 @@ AutomaticRecovery::Verdict AutomaticRecovery::judge_group() const {
     if (membership_.is_loading(peer)) return {};
     if (!membership_.has_recent_echo(peer) && std::exchange(absent_node, peer)) return {};
   }
-  // A fetch that still makes progress may yield a newer state than any disk has.
-  const bool is_fetch_running =
-      receiver_.is_fetching() && context_.host.get_state_status() == StateStatus::kLoading;
-  if (is_fetch_running || can_elect() || membership_.may_be_abandoned()) return {};
+  if (can_elect() || membership_.may_be_abandoned()) return {};
   if (absent_node && !may_exclude_node(*absent_node)) return {};
+  // A fetch that still makes progress may yield a newer state than any disk has.
+  if (receiver_.is_fetching() && context_.host.get_state_status() == StateStatus::kLoading)
+    return {.awaits_fetch = true};
 
   const RecoverySources sources = find_recovery_sources(context_, membership_, receiver_, kNoNode);
   if (!sources.refusal.empty()) return {.obstacle = "no state is known to be the newest"};
@@ -126,6 +126,7 @@ std::string_view AutomaticRecovery::find_fence_obstacle(const StateSummaries& su
 
 std::string AutomaticRecovery::explain_wait() const {
   if (!verdict_.obstacle.empty()) return fmt::format("no automatic recovery: {}", verdict_.obstacle);
+  if (verdict_.awaits_fetch) return "an automatic recovery is waiting for the end of this node's fetch";
   if (verdict_.proposal == 0) return "";
   if (proposal_ != 0)
     return is_agreed() ? "an automatic recovery is running" : "an automatic recovery awaits a peer's consent";

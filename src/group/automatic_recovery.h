@@ -36,6 +36,7 @@ class AutomaticRecovery {
     std::uint32_t proposal = 0;
     MonotonicNs delay_ns = 0;
     std::string_view obstacle;  // Without a proposal: what only an operator can resolve, if anything.
+    bool awaits_fetch = false;
   };
 
   [[nodiscard]] Verdict judge_group() const;

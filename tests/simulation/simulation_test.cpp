@@ -47,6 +47,11 @@ TEST(RecoveryFaults, KeepEveryPromiseWithoutAnOperator) {
   EXPECT_GT(recovery_count, kSeedCount / 2);
 }
 
+// A node's fetch from a crashed primary ends only after its timeout.
+TEST(SingleSeed, AnAutomaticRecoveryWaitsForAFetchToFail) {
+  EXPECT_EQ(run_seed(5000000001523).violation, "");
+}
+
 // The bulk thread of a cold group's primary stalls within the lock that sealing needs.
 TEST(SingleSeed, AStallAtASnapshotsCutStaysWithinItsBound) { EXPECT_EQ(run_seed(45020640).violation, ""); }
 
