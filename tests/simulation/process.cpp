@@ -252,11 +252,14 @@ void Process::handle_thread_switch() {
 }
 
 void Process::run_periodic_work() {
+  bool is_ready = true;
   while (!has_exited()) {
     network_->connect_peers();
     if (world_.scheduler.draw_percent(5) && world_.settings.are_hosts_observed) host_->check_replayed_state();
-    const bool must_load_disk = host_->get_state_status() != group::StateStatus::kReady &&
-                                components_->member && get_status().must_load_disk;
+    // A fetch can end between the request and this poll.
+    const bool was_ready = std::exchange(is_ready, host_->get_state_status() == group::StateStatus::kReady);
+    const bool must_load_disk =
+        !(was_ready && is_ready) && components_->member && get_status().must_load_disk;
     // As run_node() does.
     if (must_load_disk && get_status().must_stop_cleanly) {
       if (!std::exchange(is_restarting_, true)) post_to_member(&group::Member::request_stop);

@@ -52,6 +52,10 @@ TEST(SingleSeed, AnAutomaticRecoveryWaitsForAFetchToFail) {
   EXPECT_EQ(run_seed(5000000001523).violation, "");
 }
 
+TEST(SingleSeed, ANodeWhoseFetchEndsAfterItsRequestToLoadItsDiskStillRestarts) {
+  EXPECT_EQ(run_seed(9000000001252).violation, "");
+}
+
 // The bulk thread of a cold group's primary stalls within the lock that sealing needs.
 TEST(SingleSeed, AStallAtASnapshotsCutStaysWithinItsBound) { EXPECT_EQ(run_seed(45020640).violation, ""); }
 
