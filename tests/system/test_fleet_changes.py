@@ -124,6 +124,28 @@ def test_an_address_moves_only_after_its_shard_has_retired_it(fleet):
                            for line in routes_path.read_text().splitlines()))
 
 
+def test_a_shard_gets_an_inside_prefix_and_a_class_whose_pool_comes_from_another_shard(fleet):
+    remove_prefix_from_s0(fleet)
+    shard_header = re.search(r'name = "s1"\nvlan = \d+\nnat.inside_prefixes = \[',
+                             (fleet.directory / "fleet.toml").read_text())[0]
+    edit_file(fleet, shard_header, f"""nat.pool = [{{name = "business", prefixes = "{MOVED_PREFIX}"}}]
+nat.class = [{{name = "business", pool = "business", subscribers = "10.9.0.0/24"}}]
+nat.filtering = "address_dependent"
+{shard_header}"10.9.0.0/24", """)
+    fleet.run_command("apply", "--wait", "0")
+
+    def get_named_pool_sizes():
+        return {pool["name"]: pool["addresses"] for pool in get_pool(fleet, "s1")["pools"]}
+    wait_until(lambda: get_named_pool_sizes() == {"default": 7, "business": 0})
+    finish_draining(fleet)
+    fleet.run_command("apply")
+    assert get_named_pool_sizes() == {"default": 7, "business": 4}
+    subscriber = json.loads(run_group_command(fleet, "s1", "subscriber", "10.9.0.1", "--json"))
+    assert subscriber["pool"] == "business"
+    wait_until(lambda: any(" announce s1 " in line and MOVED_PREFIX in line and "10.9.0.0/24" in line
+                           for line in (fleet.directory / "routes").read_text().splitlines()))
+
+
 def test_agents_undo_a_restore_of_etcd(fleet):
     backup = EtcdBackup(fleet)
     remove_prefix_from_s0(fleet)
