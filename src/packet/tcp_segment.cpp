@@ -1,5 +1,7 @@
 #include "packet/tcp_segment.h"
 
+#include <utility>
+
 #include "packet/checksum.h"
 #include "packet/icmp_error.h"
 
@@ -10,11 +12,12 @@ void clamp_mss(const Frame& frame, const Packet& packet, std::uint16_t max_mss) 
   constexpr std::size_t kMssOptionBytes = 4;
   std::uint8_t* const header = frame.data + packet.transport_offset;
   MutableBytes options(header + kTcpHeaderBytes, header + (header[kTcpDataOffsetOffset] >> 4) * 4);
-  for (; const std::size_t length = get_option_length(options); options = options.subspan(length)) {
-    if (options[0] != kMssOption || length != kMssOptionBytes || load_be16(&options[2]) <= max_mss) continue;
-    const std::uint16_t delta = fold_sum(replace_be16(&options[2], max_mss));
+  while (const std::size_t length = get_option_length(options)) {
+    const MutableBytes option = std::exchange(options, options.subspan(length));
+    if (option[0] != kMssOption || length != kMssOptionBytes || load_be16(&option[2]) <= max_mss) continue;
+    const std::uint16_t delta = fold_sum(replace_be16(&option[2], max_mss));
     // At an odd offset, each byte of the value is in the other half of a 16-bit word.
-    const bool is_odd_offset = (options.data() - header) % 2 != 0;
+    const bool is_odd_offset = (option.data() - header) % 2 != 0;
     adjust_checksum(header + kTcpChecksumOffset, is_odd_offset ? __builtin_bswap16(delta) : delta);
   }
 }

@@ -1,4 +1,4 @@
-"""A reload to 10,000 firewall rules, metrics scrapes and a listing of all connections lose no packet.
+"""Reloads, metrics scrapes and a listing of all connections lose no packet.
 
 With FTNAT_FULL_SCALE=1 it runs at the stated load, on 32 cores.
 """
@@ -66,3 +66,36 @@ def test_operations_lose_no_packet():
         for time_s in unprotected_times_s:
             period_time_s = time_s - report["start_wall_time_ms"] / 1000
             assert any(-0.1 <= period_time_s - election["at_s"] <= 1.5 for election in report["elections"])
+
+
+def test_reloads_of_the_inside_prefixes_pools_and_classes_lose_no_packet():
+    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "15")
+    with BenchRun(ROOT / "workloads/kenmare.toml", "--duration", duration_s, scale=scale) as run:
+        run.wait_for_output("measuring")
+        original_text = run.config_path.read_text()
+        # The generator knows one pool and one filtering mode, so its subscribers change only their class.
+        grown_text = original_text.replace("inside_prefixes = [", 'inside_prefixes = ["10.0.0.0/16", ') + """
+            [[nat.pool]]
+            name = "business"
+            prefixes = ["203.0.113.0/24"]
+            port_block_size = 512
+            [[nat.class]]
+            name = "business"
+            subscribers = ["10.0.0.0/16"]
+            pool = "business"
+            filtering = "endpoint_independent"
+            [[nat.class]]
+            name = "households"
+            subscribers = ["100.64.0.0/10"]
+            """
+        for text in (grown_text, original_text):
+            run.config_path.write_text(text)
+            result = run.run_command("reload", "--json")
+            assert result.returncode == 0, result.stderr
+            assert any(change["key"].startswith("nat.inside_prefixes")
+                       for change in json.loads(result.stdout)[0]["changes"])
+        report = run.wait_for_report()
+    print(f"{report['lost_packets']} packets lost, {report['refused_connections']} connections refused")
+    assert get_median_loss_count(report) == 0
+    if IS_QUIET_HOST:
+        assert report["lost_packets"] == report["refused_connections"] == 0
