@@ -201,6 +201,11 @@ class RecordGroupTest : public testing::TestWithParam<int> {
 };
 
 TEST_P(RecordGroupTest, HasTheAnswersTheRecordsAndTheRowsOfTheExecutor) {
+#if defined(__has_feature)
+#if __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "It has one thread. ConcurrentNat runs record groups on several.";
+#endif
+#endif
   for (int count = 0; count < 8; ++count) end_step(1);  // The batches that the disks lag behind.
   for (std::uint64_t step = 0; step < 8000; ++step) {
     SCOPED_TRACE(step);
