@@ -7,7 +7,7 @@ by itself and summed over the nodes. Four fifths of the gap to its 1.8 us were c
 
 | Change | Saves in the model (ns) | Built |
 | --- | --- | --- |
-| The outbound index replaces the mapping table | 330 | No. It changes no format |
+| The outbound index replaces the mapping table | 330 | [No](record-groups.md#not-kept) |
 | Reserved ports and the block's bitmap in the subscriber's line | 260 | [The ports](subscriber-line.md) |
 | An update is ordered by its row | 160 | Yes |
 | Only the primary schedules expiry | 130 | Yes |

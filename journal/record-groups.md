@@ -37,7 +37,33 @@ Instructions are callgrind's, for one connection of `instruction_load`.
 
 GCC turned `groups == 1 ? offset : offset / groups` into a plain division, and compiled the end of the opening for size, since each early return lowers its estimate.
 
-MEASURED
+## Measured
+
+`connection_benchmark` ran on a busy 32-core machine (Xeon, 2.1 GHz). The builds of one comparison took turns on each of three CPUs. Figures are ns for a connection.
+
+| Comparison | Build | Primary | Replay |
+| --- | --- | --- | --- |
+| One connection for each subscriber | Before | 2,273, 2,309, 2,166 | 1,256, 1,290, 1,219 |
+| | After, with classes, the vector path and replicas that apply rows | 1,349, 1,355, 1,366 | 699, 703, 709 |
+| Eight for each | With the mapping table | 1,191, 1,181, 1,174 | 633, 626, 625 |
+| | Without any access to it: a bound, and no working NAT | 1,117, 1,176, 1,132 | 539, 563, 547 |
+| Eight for each | `-O2` | 1,205, 1,224, 1,382 | 639, 644, 718 |
+| | With `-flto` | 1,194, 1,197, 1,233 | 618, 620, 636 |
+| | With `-flto` and the benchmark's own profile | 1,251, 1,304, 1,795 | 677, 700, 864 |
+
+That host is not the limit that counts. On a quiet 32-core machine (EPYC), an early version was offered 1.4M connections/s of `connection-rate.toml` with 4 workers, and accepted 0.75M.
+At 2M it accepted 0.36M and 0.15M: the repeated openings multiply the packets once refusals begin. In the first run's profile, an accepted connection with its five packets took about 2.4 us of
+the workers, and a prefetched line about 30 ns. 2M a second needs under 2 us.
+
+## Not kept
+
+| Change | Why |
+| --- | --- |
+| The mapping table merged into the outbound index | Removing the table altogether saves 40 ns on the primary and 80 on each replica. A merged index would get only part of that: it must still read the rows of an endpoint, and needs an overflow for an endpoint with many flows, which every steady packet would have to test |
+| The block's bitmap in the subscriber's line | Not built or measured. It would save one of an opening's eight lines, and an expiry's only if the port is in the current block. The counts for each protocol now use those bytes |
+| `-flto` | 1-2% in the two undisturbed pairs, and every test program would link slowly |
+| Profile-guided optimization | It was slower. The cause was not found |
+| `-march=x86-64-v2` | Within the noise. The three bit counts that it would have helped are gone instead |
 
 ## Overload
 
@@ -47,7 +73,7 @@ stay on the short path while openings are refused. Neither was measured by itsel
 
 ## What is left
 
-A third of the instructions is not reached. For one connection of three packets and four records:
+A third of the instructions is not reached: there are 9,050, and were 9,180 before the vector path. Of those, for one connection of three packets and four records:
 
 | Stage | Instructions |
 | --- | --- |
