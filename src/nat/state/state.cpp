@@ -214,12 +214,6 @@ std::uint32_t NatState::add_link_prefetches(const Connection& connection, Prefet
   return add_mapping_prefetches(connection, list);
 }
 
-void NatState::add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const {
-  const std::uint32_t slot = slots.peek(writer, distance);
-  list.add_write(connections.locate(slot));
-  expiries.add_prefetches(slot, list);
-}
-
 void NatState::add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
   const SubscriberUsage& usage = subscribers.get_derived(subscriber);
   const std::uint32_t root_block = usage.root_block.get();

@@ -104,8 +104,6 @@ class NatState {
   std::uint32_t add_link_prefetches(const Connection& connection, PrefetchList& list) const;
   // The part of those lines that belongs to the connection's mapping.
   std::uint32_t add_mapping_prefetches(const Connection& connection, PrefetchList& list) const;
-  // The slot that `writer` allocates after `distance` others.
-  void add_new_slot_prefetches(std::size_t writer, std::size_t distance, PrefetchList& list) const;
   // The subscriber's root block, and the one in which it binds a port next. Reads its first row.
   void add_open_block_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
   // Whether its next new mapping is likely to need its second row. Reads the first.
