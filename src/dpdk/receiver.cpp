@@ -79,11 +79,11 @@ bool Receiver::read_ring(const ReceiveRing& ring, std::size_t frame_count, std::
 inline void Receiver::accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring,
                                    boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count) {
   const DeviceInput& input = (*inputs_)[ring.device_index];
-  const auto* data = rte_pktmbuf_mtod(mbuf, const std::uint8_t*);
+  auto* data = rte_pktmbuf_mtod(mbuf, std::uint8_t*);
   const FrameVerdict verdict = classify_frame(&input.constants, data, data + mbuf->data_len);
   if (verdict.kind == kNatFrame && mbuf->nb_segs == 1 && frames.size() < max_count) [[likely]]
     return frames.push_back(
-        {mbuf, data, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
+        {mbuf, data, mbuf->data_len, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
   if (verdict.kind == kNatFrame) {
     dropped_count_.add();
   } else if (verdict.kind != kForeignFrame && mbuf->nb_segs == 1 && input.has_control_thread) {

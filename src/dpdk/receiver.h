@@ -34,7 +34,8 @@ struct DeviceInput {
 // A frame of NAT traffic, which still has its side's VLAN tag.
 struct ReceivedFrame {
   rte_mbuf* mbuf = nullptr;
-  const std::uint8_t* data = nullptr;  // As in the mbuf.
+  std::uint8_t* data = nullptr;  // These two are as in the mbuf.
+  std::uint16_t length = 0;
   Side side = Side::kInside;
   std::uint8_t path_index = 0;
 };

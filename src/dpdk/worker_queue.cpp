@@ -35,11 +35,11 @@ WorkerQueue::~WorkerQueue() {
   for (rte_mbuf* mbuf : slots_) rte_pktmbuf_free(mbuf);
 }
 
-Frame WorkerQueue::lend_buffer(rte_mbuf* mbuf, std::uint32_t path_index) {
+std::uint32_t WorkerQueue::lend_buffer(rte_mbuf* mbuf, std::uint32_t path_index) {
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   slots_[slot] = mbuf;
-  return {rte_pktmbuf_mtod(mbuf, std::uint8_t*), path_index << kPathShift | slot, mbuf->data_len};
+  return path_index << kPathShift | slot;
 }
 
 rte_mbuf* WorkerQueue::take_buffer(const Frame& frame) {
@@ -59,11 +59,13 @@ std::size_t WorkerQueue::receive(std::span<Frame> frames) {
   options_.receiver->poll_rings(backlog_, unused_count - std::min(unused_count, kAllocationReserveCount));
   const std::size_t count = std::min(frames.size(), backlog_.size());
   for (Frame& frame : frames.first(count)) {
-    const ReceivedFrame received = backlog_.front();
-    backlog_.pop_front();
-    frame = lend_buffer(received.mbuf, received.path_index);
+    const ReceivedFrame& received = backlog_.front();
+    frame.data = received.data;
+    frame.handle = lend_buffer(received.mbuf, received.path_index);
+    frame.length = received.length;
     frame.side = received.side;
-    if (options_.vlan_tags[to_index(frame.side)] != 0) port::remove_vlan_tag(frame);
+    if (options_.vlan_tags[to_index(received.side)] != 0) port::remove_vlan_tag(frame);
+    backlog_.pop_front();
   }
   if (count != 0) sleep_us_ = 0;
   return count;
@@ -101,9 +103,7 @@ void WorkerQueue::release(std::span<const Frame> frames) {
 std::optional<Frame> WorkerQueue::allocate() {
   rte_mbuf* mbuf = count_unused_buffers() > backlog_.size() ? rte_pktmbuf_alloc(options_.pool) : nullptr;
   if (mbuf == nullptr) return std::nullopt;
-  Frame frame = lend_buffer(mbuf, 0);
-  frame.length = rte_pktmbuf_tailroom(mbuf);
-  return frame;
+  return Frame{rte_pktmbuf_mtod(mbuf, std::uint8_t*), lend_buffer(mbuf, 0), rte_pktmbuf_tailroom(mbuf)};
 }
 
 void WorkerQueue::inherit_path(Frame& buffer, std::uint32_t received_handle) {

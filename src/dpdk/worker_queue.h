@@ -43,7 +43,8 @@ class alignas(2 * kCacheLineBytes) WorkerQueue final : public port::DeviceQueue 
  private:
   // How many more buffers may be in use, if the backlog were empty.
   [[nodiscard]] std::size_t count_unused_buffers() const { return free_slots_.size() - waiting_count_; }
-  Frame lend_buffer(rte_mbuf* mbuf, std::uint32_t path_index);
+  // Returns the frame's handle.
+  std::uint32_t lend_buffer(rte_mbuf* mbuf, std::uint32_t path_index);
   rte_mbuf* take_buffer(const Frame& frame);
 
   const WorkerQueueOptions options_;

@@ -30,38 +30,35 @@ struct EthernetFrame {
   Bytes payload;
 };
 
-// `stripped_tag` is an outermost tag that the kernel has removed from `frame`, or 0.
-inline std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag = 0) {
-  constexpr std::uint32_t kVlanIdMask = 0x0FFF;
-  constexpr std::uint32_t kVlanPriorityMask = 0xF000;
-  // Two variables stay in registers, where an indexed array would not.
+// The part of parse_ethernet() for the packet path, whose result stays in registers.
+struct EthernetLayout {
   std::uint32_t outer_tag = 0;
   std::uint32_t inner_tag = 0;
-  const auto add_tag = [&](std::uint32_t tag) {
-    if ((tag & kVlanIdMask) == 0) return;
-    if (outer_tag == 0) {
-      outer_tag = tag & ~kVlanPriorityMask;
-    } else {
-      inner_tag = tag & ~kVlanPriorityMask;
-    }
+  std::size_t payload_offset = 0;  // 0: the frame is invalid.
+};
+[[gnu::always_inline]] inline EthernetLayout find_ethernet_layout(Bytes frame,
+                                                                  std::uint32_t stripped_tag = 0) {
+  constexpr std::uint32_t kVlanIdMask = 0x0FFF;
+  constexpr std::uint32_t kVlanPriorityMask = 0xF000;
+  const auto normalize_tag = [](std::uint32_t tag) {
+    return (tag & kVlanIdMask) != 0 ? tag & ~kVlanPriorityMask : 0;
   };
-  add_tag(stripped_tag);
+  std::uint32_t outer_tag = normalize_tag(stripped_tag);
+  std::uint32_t inner_tag = 0;
   for (std::size_t offset = kEtherTypeOffset; offset + kVlanTagBytes <= frame.size();
        offset += kVlanTagBytes) {
     const std::uint32_t word = ntohl(load_unaligned<std::uint32_t>(&frame[offset]));
-    const auto ether_type = static_cast<std::uint16_t>(word >> 16);
-    if (ether_type != kEtherTypeVlan && ether_type != kEtherTypeServiceVlan) {
-      return EthernetFrame{{load_unaligned<MacAddress>(frame.data()),
-                            load_unaligned<MacAddress>(frame.data() + sizeof(MacAddress)),
-                            {outer_tag, inner_tag},
-                            ether_type},
-                           frame.subspan(offset + sizeof ether_type)};
-    }
+    if (word >> 16 != kEtherTypeVlan && word >> 16 != kEtherTypeServiceVlan)
+      return {outer_tag, inner_tag, offset + sizeof(std::uint16_t)};
     if (inner_tag != 0) break;
-    add_tag(word);
+    inner_tag = outer_tag != 0 ? normalize_tag(word) : 0;
+    outer_tag = outer_tag != 0 ? outer_tag : normalize_tag(word);
   }
-  return std::nullopt;
+  return {};
 }
+
+// `stripped_tag` is an outermost tag that the kernel has removed from `frame`, or 0.
+std::optional<EthernetFrame> parse_ethernet(Bytes frame, std::uint32_t stripped_tag = 0);
 
 // Turns a frame that a ring cannot take back into an empty probe, which no switch forwards.
 void erase_frame(MutableBytes frame);

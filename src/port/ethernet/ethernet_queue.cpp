@@ -52,23 +52,29 @@ FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
       SideTokens{SourceMac::backdate_token(tokens[0], age_ns), SourceMac::backdate_token(tokens[1], age_ns)});
 }
 
-[[gnu::flatten, gnu::always_inline]] inline std::optional<EthernetQueue::Path> EthernetQueue::find_path(
-    const Frame& frame) const {
-  const std::optional<EthernetFrame> parsed = parse_ethernet({frame.data, frame.length});
-  if (!parsed || parsed->payload.size() < sizeof(iphdr)) return std::nullopt;
-  const auto source = load_unaligned<std::uint32_t>(&parsed->payload[offsetof(iphdr, saddr)]);
-  const auto destination = load_unaligned<std::uint32_t>(&parsed->payload[offsetof(iphdr, daddr)]);
-  const std::uint32_t flow_hash = flow_hash_(source, destination);
-  const auto address = caches_[to_index(frame.side)].routes->find_next_hop({ntohl(destination)}, flow_hash);
-  if (!address) return std::nullopt;
-  return Path{{*address, parsed->header.tags}, flow_hash};
+[[gnu::always_inline]] inline bool EthernetQueue::find_path(const Frame& frame, Path& path) const {
+  const auto [outer_tag, inner_tag, payload_offset] = find_ethernet_layout({frame.data, frame.length});
+  if (payload_offset == 0 || frame.length < payload_offset + sizeof(iphdr)) return false;
+  const auto source = load_unaligned<std::uint32_t>(frame.data + payload_offset + offsetof(iphdr, saddr));
+  const auto destination =
+      load_unaligned<std::uint32_t>(frame.data + payload_offset + offsetof(iphdr, daddr));
+  path.flow_hash = flow_hash_(source, destination);
+  const auto address =
+      caches_[to_index(frame.side)].routes->find_next_hop({ntohl(destination)}, path.flow_hash);
+  if (!address) return false;
+  path.hop.address = *address;
+  path.hop.tags[0] = outer_tag;
+  path.hop.tags[1] = inner_tag;
+  return true;
 }
 
+// It compares the fields one by one: a wider load would wait for the stores of find_path().
 [[gnu::always_inline]] inline bool EthernetQueue::set_destination(const Frame& frame, const NextHop& hop) {
   NeighbourCache& cache = caches_[static_cast<std::size_t>(frame.side)];
   CacheEntry& entry =
       cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
-  if (entry.version != cache.version || entry.hop != hop)
+  if (entry.version != cache.version || entry.hop.address != hop.address ||
+      entry.hop.tags[0] != hop.tags[0] || entry.hop.tags[1] != hop.tags[1]) [[unlikely]]
     entry = {hop, cache.resolver->resolve_neighbour(hop), cache.version};
   if (!entry.mac) return false;
   std::memcpy(frame.data, entry.mac->data(), sizeof(MacAddress));
@@ -82,13 +88,14 @@ std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken to
   std::size_t accepted_count = 0;
   const MonotonicNs expiry_ns = latest_token_ns_ + kTokenLifetimeNs;
   for (const Frame& frame : frames.first(get_monotonic_ns() < expiry_ns ? frames.size() : 0)) {
-    const std::optional<Path> path = find_path(frame);
-    if (path)
+    Path path{};
+    const bool has_path = find_path(frame, path);
+    if (has_path)
       std::memcpy(frame.data + sizeof(MacAddress), &sources[to_index(frame.side)], sizeof(MacAddress));
-    if (path && set_destination(frame, path->hop)) {
-      if (!device_->enqueue(frame, path->flow_hash, expiry_ns)) break;
-    } else if (path && waiting_frames_.size() < kMaxWaitingFrameCount) {
-      waiting_frames_.push_back({frame, *path, get_monotonic_ns() + kWaitTimeoutNs, latest_token_ns_});
+    if (has_path && set_destination(frame, path.hop)) {
+      if (!device_->enqueue(frame, path.flow_hash, expiry_ns)) break;
+    } else if (has_path && waiting_frames_.size() < kMaxWaitingFrameCount) {
+      waiting_frames_.push_back({frame, path, get_monotonic_ns() + kWaitTimeoutNs, latest_token_ns_});
     } else {
       drop_frame(frame);
     }

@@ -65,7 +65,8 @@ class EthernetQueue final : public PortQueue {
     MonotonicNs token_ns;
   };
 
-  [[nodiscard]] std::optional<Path> find_path(const Frame& frame) const;
+  // Returns false if the frame has no route.
+  bool find_path(const Frame& frame, Path& path) const;
   // Returns false if `hop` is unresolved.
   bool set_destination(const Frame& frame, const NextHop& hop);
   void drop_frame(const Frame& frame);
