@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
+#include <map>
+#include <sstream>
 #include <utility>
 
 #include "base/errors.h"
@@ -53,7 +56,8 @@ std::size_t count_generator_cpus(const CpuDemand& demand, std::size_t spare_coun
 }
 
 std::string format_cpus(const std::vector<int>& cpus) {
-  const bool is_range = cpus.size() > 2 && cpus.back() - cpus.front() + 1 == std::ssize(cpus);
+  const bool is_range =
+      cpus.size() > 2 && cpus.back() - cpus.front() + 1 == std::ssize(cpus) && std::ranges::is_sorted(cpus);
   return is_range ? fmt::format("{}-{}", cpus.front(), cpus.back()) : fmt::to_string(fmt::join(cpus, ","));
 }
 
@@ -64,6 +68,29 @@ std::string format_node_cpus(const std::array<std::vector<int>, kGroupSize>& cpu
 
 }  // namespace
 
+std::vector<int> order_by_interrupts(std::vector<int> cpus, std::istream& interrupts) {
+  std::string line;
+  std::getline(interrupts, line);
+  std::istringstream header(line);
+  std::vector<int> column_cpus;
+  for (std::string name; header >> name;) column_cpus.push_back(std::stoi(name.substr(std::size("CPU") - 1)));
+  std::map<int, std::uint64_t> counts;
+  std::uint64_t total_count = 0;
+  while (std::getline(interrupts, line)) {
+    std::istringstream row(line);
+    // Only the interrupt of a device has a number.
+    if (int number = 0; !(row >> number) || row.get() != ':') continue;
+    for (const int cpu : column_cpus) {
+      std::uint64_t count = 0;
+      row >> count;
+      counts[cpu] += count;
+      total_count += count;
+    }
+  }
+  std::ranges::stable_partition(cpus, [&](int cpu) { return counts[cpu] * 10 > total_count; });
+  return cpus;
+}
+
 std::vector<int> get_allowed_cpus() {
   cpu_set_t allowed;
   check_system_call(::sched_getaffinity(0, sizeof allowed, &allowed), "sched_getaffinity");
@@ -71,7 +98,8 @@ std::vector<int> get_allowed_cpus() {
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
   }
-  return cpus;
+  std::ifstream interrupts("/proc/interrupts");
+  return order_by_interrupts(std::move(cpus), interrupts);
 }
 
 CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <istream>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,8 +16,8 @@ namespace ftnat::bench {
 
 // The lists are empty if nothing is pinned.
 struct CpuPlan {
-  std::vector<int> service_cpus;  // The lowest-numbered CPUs, since CPU 0 takes most interrupts.
-  std::vector<int> link_cpus;     // One for each node.
+  std::vector<int> service_cpus;                         // The first of the allowed CPUs.
+  std::vector<int> link_cpus;                            // One for each node.
   std::array<std::vector<int>, kGroupSize> worker_cpus;  // By node.
   std::array<std::vector<int>, kGroupSize> replay_cpus;
   std::vector<int> generator_cpus;
@@ -39,7 +40,10 @@ struct CpuDemand {
   [[nodiscard]] std::size_t get_worker_cpu_count() const { return worker_count * forwarding_node_count; }
 };
 
-// The CPUs that this process may run on.
+// Moves the CPUs that take over a tenth of the devices' interrupts to the front, where no worker is.
+// `interrupts` is the text of /proc/interrupts.
+std::vector<int> order_by_interrupts(std::vector<int> cpus, std::istream& interrupts);
+// The CPUs that this process may run on, in that order.
 std::vector<int> get_allowed_cpus();
 
 // Pins only if every worker, link thread and generator thread can have a CPU of its own.

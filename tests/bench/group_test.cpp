@@ -3,6 +3,7 @@
 #include <numeric>
 #include <random>
 #include <set>
+#include <sstream>
 
 #include "bench/faults/fault_record.h"
 #include "bench/group/group_config.h"
@@ -54,6 +55,18 @@ TEST(CpuPlan, ReplayGetsGeneratorCpusInAStorm) {
   EXPECT_EQ(plan.replay_cpus[0].size() - plan.service_cpus.size(), 5);
   EXPECT_EQ(plan.service_cpus.size(), 5);
   EXPECT_EQ(plan.generator_thread_count, 13);
+}
+
+TEST(CpuPlan, TheCpuOfADisksInterruptsComesFirst) {
+  std::istringstream interrupts(
+      "           CPU0       CPU1       CPU3       CPU4\n"
+      " 31:         12          0          0          7  PCI-MSIX-0000:00:01.0   1-edge      virtio0-stats\n"
+      " 36:          0          0       4100          0  PCI-MSIX-0000:00:02.0   1-edge      virtio1-req.0\n"
+      "LOC:     900000     900000     900000     900000   Local timer interrupts\n"
+      "ERR:          0\n");
+  EXPECT_THAT(order_by_interrupts({1, 3, 4}, interrupts), testing::ElementsAre(3, 1, 4));
+  std::istringstream missing_file;
+  EXPECT_THAT(order_by_interrupts({1, 3, 4}, missing_file), testing::ElementsAre(1, 3, 4));
 }
 
 TEST(GroupConfig, PrefixesCoverExactlyTheRange) {
