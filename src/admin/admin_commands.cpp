@@ -314,7 +314,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
                                                     : read_input_file(running.path, config::kMaxFileBytes);
   const config::Config next = parse_file(text);
   const std::vector<std::string> restart_keys = reload_check_.check_own_file(next);
-  if (!request.contains("text")) reload_check_.check_running_key_file();
+  if (!request.contains("text")) reload_check_.check_key_files(next.replication);
   if (!parse_settings_version(request)) check_peer_addresses(next.nodes);  // A fleet orders its own moves.
   config::check_memory(next);
   nlohmann::json requirements = reload_check_.describe_requirements(next, text);

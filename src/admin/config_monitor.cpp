@@ -25,6 +25,7 @@ void ConfigMonitor::read_changed_file() {
     config::Config file = S_ISFIFO(status.st_mode) ? node_.get_config() : config::load_config(path);
     std::ignore = reload_check_.check_own_file(file);
     file_settings_ = std::move(file.nat);
+    file_replication_ = std::move(file.replication);
     file_error_.clear();
   } catch (const std::exception& error) {
     file_error_ = error.what();
@@ -35,7 +36,7 @@ void ConfigMonitor::compare_file() {
   read_changed_file();
   std::string mismatch = file_error_;
   try {
-    reload_check_.check_running_key_file();
+    reload_check_.check_key_files(file_replication_);
   } catch (const std::exception& error) {
     mismatch = error.what();
   }

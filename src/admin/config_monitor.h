@@ -25,6 +25,7 @@ class ConfigMonitor {
   // The rest belongs to thread_.
   std::tuple<ino_t, off_t, time_t, long> file_identity_;  // Inode, size and change time of file_settings_.
   nat::NatSettings file_settings_;
+  config::ReplicationConfig file_replication_ = node_.get_config().replication;
   std::string file_error_;  // Empty if the file is valid.
   std::jthread thread_;
 };

@@ -7,6 +7,7 @@
 #include "config/host_check.h"
 #include "config/log_size.h"
 #include "config/nat_config.h"
+#include "config/node_owner.h"
 
 namespace ftnat::admin {
 namespace {
@@ -38,8 +39,8 @@ std::vector<std::string> find_restart_keys(const config::Config& running, config
   return keys;
 }
 
-std::optional<peer::SharedKey> try_load_key(const std::filesystem::path& path) try {
-  return peer::load_shared_key(path);
+std::optional<peer::KeyRing> try_load_keys(const config::ReplicationConfig& replication) try {
+  return config::load_key_ring(replication);
 } catch (const InputError&) {
   return std::nullopt;
 }
@@ -49,29 +50,29 @@ std::uint64_t compute_file_checksum(const std::string& text) { return XXH3_64bit
 }  // namespace
 
 ReloadCheck::ReloadCheck(NodeControl& node)
-    : node_(node), running_key_(try_load_key(node.get_config().replication.key_file)) {}
+    : node_(node), running_keys_(try_load_keys(node.get_config().replication)) {}
 
 std::vector<std::string> ReloadCheck::check_own_file(const config::Config& next) const {
   const config::Config& running = node_.get_config();
   std::vector<std::string> keys = find_restart_keys(running, next, node_.get_index());
-  if (next.replication.key_file == running.replication.key_file) return keys;
-  if (const peer::SharedKey key = peer::load_shared_key(next.replication.key_file);
-      running.replication.enabled && key != running_key_) {
-    config::TomlDocument(running.path)
-        .reject("replication.key_file",
-                "has another key, which cannot change while the group runs; nothing was applied");
+  if (next.replication.key_file != running.replication.key_file ||
+      next.replication.accepted_key_files != running.replication.accepted_key_files) {
+    config::load_key_ring(next.replication);
+    check_key_files(next.replication);
   }
   return keys;
 }
 
-void ReloadCheck::check_running_key_file() const {
-  const config::ReplicationConfig& replication = node_.get_config().replication;
-  if (!replication.enabled || std::filesystem::is_fifo(replication.key_file)) return;
-  if (running_key_ && peer::load_shared_key(replication.key_file) != running_key_) {
-    throw InputError(
-        fmt::format("replication.key_file: {} has another key, which cannot change while the group runs",
-                    replication.key_file.string()));
-  }
+void ReloadCheck::check_key_files(const config::ReplicationConfig& next) const {
+  if (!node_.get_config().replication.enabled || !running_keys_ || std::filesystem::is_fifo(next.key_file))
+    return;
+  const peer::KeyRing ring = config::load_key_ring(next);
+  if (std::ranges::find_first_of(ring.keys, running_keys_->keys) != ring.keys.end()) return;
+  throw InputError(
+      fmt::format("replication.key_file: {} has another key, with which a restarted node could not rejoin; "
+                  "list the present "
+                  "key in replication.accepted_key_files, and then restart the nodes one at a time",
+                  next.key_file.string()));
 }
 
 void ReloadCheck::check_group_keys(const config::Config& next) const {

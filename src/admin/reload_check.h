@@ -17,8 +17,8 @@ class ReloadCheck {
   [[nodiscard]] std::vector<std::string> check_own_file(const config::Config& next) const;
   // The same for a file of another host, whose paths may differ.
   void check_group_keys(const config::Config& next) const;
-  // Refuses another key in the file that the node was started with.
-  void check_running_key_file() const;
+  // Refuses key files that have no key in common with those of the node's start.
+  void check_key_files(const config::ReplicationConfig& next) const;
 
   // The request "check_settings": what [nat] and [firewall] of `next`, which was parsed from `text`, need of
   // each node.
@@ -40,7 +40,7 @@ class ReloadCheck {
   [[nodiscard]] std::map<Side, std::uint32_t> find_raised_mtus(const nlohmann::json& request) const;
 
   NodeControl& node_;
-  const std::optional<peer::SharedKey> running_key_;  // Empty if the node runs without one.
+  const std::optional<peer::KeyRing> running_keys_;  // Empty if the node runs without one.
 };
 
 }  // namespace ftnat::admin

@@ -28,9 +28,10 @@ struct DirectoryOwner {
   std::uint64_t group_id = 0;  // log::History::group_id.
   std::string file_identity;   // FileSystem::read_file_identity() of the owner file when it was written.
 
-  [[nodiscard]] bool has_other_key(const DirectoryOwner& other) const {
-    return !key_id.empty() && !other.key_id.empty() && key_id != other.key_id;
-  }
+  std::vector<std::string> accepted_key_ids;  // Of accepted_key_files.
+
+  // Whether both have keys, and none in common.
+  [[nodiscard]] bool has_other_key(const DirectoryOwner& other) const;
   bool operator==(const DirectoryOwner&) const = default;
 };
 

@@ -25,6 +25,7 @@ const CommandRegistration kCheckConfigCommand([](CLI::App& app) {
     const config::Config config = config::load_config(options->config_path);
     config::check_collector_addresses(config);
     peer::check_key_file_mode(config.replication.key_file);
+    std::ranges::for_each(config.replication.accepted_key_files, peer::check_key_file_mode);
     for (const std::string& warning : config::find_warnings(config)) print_error("warning: " + warning);
     if (const std::string error = api::find_api_file_error(config); !error.empty())
       print_error("warning: " + error);

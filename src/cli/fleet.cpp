@@ -15,6 +15,7 @@
 #include "fleet/local_fleet.h"
 #include "fleet/shard_gateway.h"
 #include "fleet/status.h"
+#include "fleet/upgrade.h"
 #include "gateway/gateway_service.h"
 #include "node/port_factory.h"
 #include "peer/shared_key.h"
@@ -106,6 +107,7 @@ void print_rule_warnings(const fleet::Fleet& fleet) {
 
 void check_local_settings_and_rules(const fleet::Fleet& fleet) {
   peer::check_key_file_mode(fleet.local.key_file);
+  std::ranges::for_each(fleet.local.accepted_key_files, peer::check_key_file_mode);
   print_rule_warnings(fleet);
 }
 
@@ -172,14 +174,46 @@ void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& argument
   }
 }
 
+nlohmann::json read_upgrade_status(fleet::FleetStore& store) {
+  store.refresh();
+  return fleet::describe_upgrade(store.get_fleet(), store.read_state());
+}
+
+void show_fleet_upgrade(const fleet::Fleet& fleet, const FleetArguments& arguments) {
+  fleet::FleetStore store(fleet);
+  const nlohmann::json status = read_upgrade_status(store);
+  if (arguments.is_json) return print_json(status);
+  const std::vector<std::string> shards = status.at("pending_shards");
+  fmt::print("Format level {}{}{}\n\n", format_cell(status.at("format_level")),
+             shards.empty() ? "" : ", not yet on shard ", fmt::join(shards, ", "));
+  print_table(status.at("machines"), {"machine", "version", "newest_level"});
+}
+
+void finalize_fleet_upgrade(const fleet::Fleet& fleet, const FleetArguments& arguments) {
+  constexpr std::uint32_t kDefaultWaitS = 30;
+  fleet::FleetStore store(fleet);
+  const nat::FormatLevel level = fleet::raise_format_level(store);
+  const std::uint32_t wait_s = arguments.apply_wait_s.value_or(kDefaultWaitS);
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_s_to_ns(wait_s);
+  for (; wait_s != 0; std::this_thread::sleep_for(std::chrono::milliseconds(fleet.local.poll_interval_ms))) {
+    const std::vector<std::string> shards = read_upgrade_status(store).at("pending_shards");
+    if (shards.empty()) break;
+    if (get_monotonic_ns() < deadline_ns) continue;
+    throw std::runtime_error(
+        fmt::format("format level {} is stored, but not yet in force on {}; see `ftnat fleet status`", level,
+                    fmt::join(shards, ", ")));
+  }
+  fmt::print("The fleet has format level {}\n", level);
+}
+
 void add_fleet_command(CLI::App& app) {
   CLI::App& parent =
       *app.add_subcommand("fleet", "Run many groups on shared machines")->require_subcommand(1);
   const auto arguments = std::make_shared<FleetArguments>();
   const auto add_command = [&](const char* name, const char* description,
                                void (*run)(const fleet::Fleet&, const FleetArguments&),
-                               fleet::FileUse use = fleet::FileUse::kInUse) {
-    CLI::App* command = parent.add_subcommand(name, description);
+                               fleet::FileUse use = fleet::FileUse::kInUse, CLI::App* group = nullptr) {
+    CLI::App* command = (group != nullptr ? *group : parent).add_subcommand(name, description);
     command->add_option("--config", arguments->path, "The fleet file")->required();
     return command->callback([=] { run(fleet::load_fleet(arguments->path, use), *arguments); });
   };
@@ -215,6 +249,15 @@ void add_fleet_command(CLI::App& app) {
   drain->add_option("--wait", arguments->wait_s, "Seconds to wait until it is empty; exits 1 if not");
   drain->add_flag("--force", arguments->is_forced,
                   "Replace a lost machine's members even in groups that have lost another member");
+  CLI::App* upgrade =
+      parent.add_subcommand("upgrade", "Follow or finish an upgrade of the machines")->require_subcommand(1);
+  add_command("status", "Show the format level and each agent's release", show_fleet_upgrade,
+              fleet::FileUse::kInUse, upgrade)
+      ->add_flag("--json", arguments->is_json, "Print JSON");
+  add_command("finalize", "Raise the format level, which ends the time for a rollback",
+              finalize_fleet_upgrade, fleet::FileUse::kInUse, upgrade)
+      ->add_option("--wait", arguments->apply_wait_s,
+                   "Seconds to wait until every shard has it; exits 1 if not. Default: 30");
   add_command("undrain", "Allow members on a drained machine again", undrain_machine)
       ->add_option("machine", arguments->machine, "The machine's name")
       ->required();

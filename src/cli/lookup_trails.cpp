@@ -16,10 +16,10 @@ bool may_have_trail(const std::filesystem::path& data_directory) {
 }
 
 // A user who may read the trails need not be one who may read the key. The node's address then decides alone.
-std::string read_key_id_if_permitted(const config::Config& config) try {
-  return config.replication.enabled ? config::read_key_id(config.replication.key_file) : "";
+DirectoryOwner read_owner_if_permitted(const config::Config& config) try {
+  return config::read_node_owner(config, 0);
 } catch (const InputError&) {
-  return "";
+  return config::describe_node_owner(config.nodes, 0);
 }
 
 // Omits hidden directories, such as etcd's, and lost+found, which only root can read.
@@ -62,8 +62,7 @@ TrailDirectories find_node_trails(const config::Config& config, const std::strin
 TrailOwner identify_trail_owner(const config::Config& config, const std::filesystem::path& directory) {
   const std::optional<DirectoryOwner> saved = audit::read_trail_owner(directory);
   if (!saved || saved->self >= saved->nodes.size()) return TrailOwner::kUnknown;
-  const DirectoryOwner expected =
-      config::describe_node_owner(config.nodes, 0, read_key_id_if_permitted(config));
+  const DirectoryOwner expected = read_owner_if_permitted(config);
   if (saved->has_other_key(expected)) return TrailOwner::kOtherGroup;
   for (NodeIndex index = 0; index < config.nodes.size(); ++index) {
     if (config.nodes[index].data_directory / audit::kAuditDirectoryName == directory &&

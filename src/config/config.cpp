@@ -135,6 +135,7 @@ Config load_node_list(const std::filesystem::path& path) {
   auto replication = document.get_root().bind_table("replication");
   replication.bind_bool("enabled", config.replication.enabled);
   replication.bind_path("key_file", config.replication.key_file);
+  bind_accepted_key_files(replication, config.replication.accepted_key_files);
   bind_nodes(document.get_root(), config);
   apply_defaults(config);
   return config;

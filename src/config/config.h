@@ -42,6 +42,7 @@ struct ReplicationConfig {
   bool wait_for_disk = false;
   bool automatic_recovery = true;
   std::filesystem::path key_file;  // The shared key of the peers and the tunnel.
+  std::vector<std::filesystem::path> accepted_key_files;
 };
 
 // [datapath]

@@ -7,6 +7,7 @@
 #include "config/dpdk_config.h"
 #include "config/nat_config.h"
 #include "config/xdp_config.h"
+#include "peer/shared_key.h"
 
 namespace ftnat::config {
 namespace {
@@ -29,6 +30,7 @@ void bind_replication(TomlTable& table, ReplicationConfig& replication) {
   table.bind_bool("wait_for_disk", replication.wait_for_disk);
   table.bind_bool("automatic_recovery", replication.automatic_recovery);
   table.bind_path("key_file", replication.key_file);
+  bind_accepted_key_files(table, replication.accepted_key_files);
 }
 
 void bind_datapath(TomlTable& table, DatapathConfig& datapath, PortKind gateway_port) {
@@ -119,6 +121,13 @@ TomlType<std::string> make_host_port_type(bool is_empty_allowed) {
   return make_text_type<std::string>(fmt::format(R"("host:port" with a port from 1 to 65535{})",
                                                  is_empty_allowed ? R"(, or "" for none)" : ""),
                                      parse, std::identity());
+}
+
+void bind_accepted_key_files(TomlTable& table, std::vector<std::filesystem::path>& paths) {
+  table.bind_list("accepted_key_files", paths, table.make_path_type());
+  if (constexpr std::size_t kMaxCount = peer::KeyRing::kMaxKeyCount - 1; paths.size() > kMaxCount)
+    table.reject("accepted_key_files",
+                 fmt::format("expected at most {} files, found {}", kMaxCount, paths.size()));
 }
 
 void bind_group_keys(TomlTable& root, Config& config) {

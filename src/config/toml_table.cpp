@@ -55,14 +55,17 @@ void TomlTable::bind_number(const std::string& key, double& value, double minimu
 
 void TomlTable::bind_bool(const std::string& key, bool& value) { bind(key, value, make_bool_type()); }
 
-void TomlTable::bind_path(const std::string& key, std::filesystem::path& value) {
-  if (is_writing() && value.empty()) return;
+TomlType<std::filesystem::path> TomlTable::make_path_type() const {
   const auto resolve = [this](const std::string& text) -> std::optional<std::filesystem::path> {
     if (text.empty()) return std::nullopt;
     return std::filesystem::absolute(document_.path_.parent_path() / text).lexically_normal();
   };
   const auto format = [](const std::filesystem::path& path) { return path.string(); };
-  bind(key, value, make_text_type<std::filesystem::path>("a path", resolve, format));
+  return make_text_type<std::filesystem::path>("a path", resolve, format);
+}
+
+void TomlTable::bind_path(const std::string& key, std::filesystem::path& value) {
+  if (!is_writing() || !value.empty()) bind(key, value, make_path_type());
 }
 
 TomlTable& TomlTable::bind_table(const std::string& key) {

@@ -66,6 +66,7 @@ class TomlTable {
   void bind_bool(const std::string& key, bool& value);
   // A relative path is resolved against the file's directory. An empty path is not written.
   void bind_path(const std::string& key, std::filesystem::path& value);
+  [[nodiscard]] TomlType<std::filesystem::path> make_path_type() const;
   // [key]. An absent table reads as an empty one. Repeated calls return the same object.
   TomlTable& bind_table(const std::string& key);
   // [[key]]: calls bind_element(TomlTable&, Element&) for each element.

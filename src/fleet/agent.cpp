@@ -54,7 +54,7 @@ void run_agent(const Fleet& local_fleet, const std::string& machine) {
   block_hangup_signal();
   install_service_logger("agent");
   get_machine(local_fleet, machine);
-  peer::load_shared_key(local_fleet.local.key_file);  // A bad key leaves no directory behind.
+  load_fleet_keys(local_fleet.local);  // A bad key leaves no directory behind.
   const std::filesystem::path directory = local_fleet.local.data_directory / machine;
   std::filesystem::create_directories(directory);
   const FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);

@@ -20,10 +20,10 @@ constexpr std::uint32_t kDefaultWaitS = 30;
 constexpr std::chrono::milliseconds kApplyPollInterval(100);
 
 [[noreturn]] void refuse_restart(const Fleet& next, const std::string& shard, const std::string& advice) {
-  throw InputError(fmt::format(
-      "{}: a change of nat.max_connections or tunnel.encrypt_frames restarts shard {}, which interrupts "
-      "its traffic; {}",
-      next.path.string(), shard, advice));
+  throw InputError(
+      fmt::format("{}: a change of tunnel.encrypt_frames restarts shard {}, which interrupts "
+                  "its traffic; {}",
+                  next.path.string(), shard, advice));
 }
 
 // A group resumes by itself only if all three members stop cleanly and start again. One that does not serve

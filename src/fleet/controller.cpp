@@ -150,6 +150,12 @@ std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetSt
   for (auto& [name, shard] : placement.shards) {
     if (!state.placement.shards.contains(name)) shard.group_id = generate_id();
   }
+  // A new fleet has the newest level that all of its agents support.
+  if (state.placement.last_member_id == 0 && placement.last_member_id != 0 && !state.releases.empty()) {
+    placement.format_level = nat::get_release_format_level();
+    for (const auto& [machine, release] : state.releases)
+      placement.format_level = std::min(placement.format_level, release.newest_level);
+  }
   return {std::move(placement), plan_addresses(fleet, state, generate_id)};
 }
 

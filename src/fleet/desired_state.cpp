@@ -151,10 +151,13 @@ DesiredState load_desired_state(const std::filesystem::path& path, const std::fi
     const json copy = json::parse(read_input_file(path, kMaxCopyBytes));
     version = copy.at("version");
     if (version <= kFormatVersion) {
+      Placement placement = copy.at("placement");  // It checks the format level.
       return {std::make_shared<Fleet>(parse_fleet(copy.at("file"), fleet_path, FileUse::kInUse)),
-              copy.value("file_version", std::int64_t{0}), copy.at("placement"),
+              copy.value("file_version", std::int64_t{0}), std::move(placement),
               copy.value("ledger", AddressLedger())};
     }
+  } catch (const nat::FormatLevelError&) {
+    throw;
   } catch (const std::exception& error) {
     log_warning("ignoring {} and waiting for etcd: {}", path.string(), error.what());
     return {};

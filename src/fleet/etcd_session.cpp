@@ -43,8 +43,15 @@ void EtcdSession::run_step(const AgentReport& report) {
   });
 }
 
+bool EtcdSession::read_desired_state() try {
+  return store_.refresh();
+} catch (const nat::FormatLevelError& error) {
+  instructions_.replacement_error = error.what();
+  throw;
+}
+
 bool EtcdSession::refresh_store() {
-  if (store_.refresh()) is_adopted_ = false;
+  if (read_desired_state()) is_adopted_ = false;
   // An etcd that was restored from a backup may have an earlier host.
   if (const DesiredState& stored = store_.get_desired_state();
       stored.fleet && stored.file_version >= instructions_.desired->file_version)
@@ -72,7 +79,7 @@ void EtcdSession::run_round(const AgentReport& report) {
 }
 
 void EtcdSession::join_fleet() {
-  store_.refresh();
+  read_desired_state();
   if (is_from_other_fleet(*instructions_.desired, store_.get_desired_state(), local_fleet_)) {
     instructions_.has_members_of_other_fleet = !find_local_members(*instructions_.desired, machine_).empty();
     if (instructions_.has_members_of_other_fleet) return;

@@ -17,7 +17,7 @@ struct Instructions {
   std::string ledger_digest;  // Empty while the copy on disk is older than `desired`.
   bool is_current = false;
   bool has_members_of_other_fleet = false;
-  std::string replacement_error;  // Not empty if another machine has taken this one's name.
+  std::string replacement_error;  // Why the agent must exit, as when another machine has taken its name.
   bool was_in_other_fleet = false;
   MonotonicNs fast_poll_end_ns = 0;
 
@@ -44,6 +44,9 @@ class EtcdSession {
 
   // Precedes the first write to etcd.
   void join_fleet();
+
+  // FleetStore::refresh(), which also ends the agent if its release lacks the fleet's format level.
+  bool read_desired_state();
 
   // Reads etcd, and returns whether this machine still has its name there.
   bool refresh_store();

@@ -40,6 +40,7 @@ struct LocalSettings {
   std::string etcd_user;  // Empty if etcd has no authentication.
   std::filesystem::path etcd_password_file;
   std::filesystem::path key_file;
+  std::vector<std::filesystem::path> accepted_key_files;
   std::filesystem::path data_directory;
   std::vector<std::string> route_hook;  // A program and its first arguments.
   std::uint32_t machine_timeout_s = 10;

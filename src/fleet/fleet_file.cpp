@@ -54,6 +54,7 @@ void bind_local_settings(config::TomlTable& table, LocalSettings& settings) {
   table.bind("etcd_user", settings.etcd_user, config::make_string_type());
   table.bind_path("etcd_password_file", settings.etcd_password_file);
   table.bind_path("key_file", settings.key_file);
+  config::bind_accepted_key_files(table, settings.accepted_key_files);
   table.bind_path("data_directory", settings.data_directory);
   table.bind_list("route_hook", settings.route_hook, config::make_string_type());
   table.bind_integer("machine_timeout_s", settings.machine_timeout_s, 2, 3600);
@@ -124,6 +125,9 @@ void check_group_keys(config::TomlTable& table, const config::Config& config) {
                  R"(a fleet does not support "dpdk", since its members cannot share a device)");
   if (!config.telemetry.shard.empty())
     table.reject("telemetry.shard", "a fleet sets it to each shard's name");
+  if (!config.replication.accepted_key_files.empty())
+    table.reject("replication.accepted_key_files",
+                 "each shard's keys are derived from fleet.accepted_key_files");
   if (!config.replication.key_file.empty()) {
     table.reject("replication.key_file", "each shard's key is derived from fleet.key_file");
   }
@@ -307,7 +311,7 @@ void check_machine_change(const std::string& name, const Machine& current, std::
 void check_shard_change(const std::string& name, const config::Config& current, const Fleet& next) {
   config::Config changed = next.shards.at(name).config;
   changed.nat = current.nat;
-  changed.layout.max_connections = current.layout.max_connections;  // See StopKeys.
+  changed.layout.max_connections = current.layout.max_connections;  // The members restart for a larger one.
   for (const std::string& key : config::find_changed_keys(current, changed)) {
     for (const char* fixed_key :
          {"nat.", "datapath.worker_count", "datapath.port", "datapath.xdp", "tunnel.gateway"}) {

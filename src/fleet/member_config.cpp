@@ -13,7 +13,9 @@ config::Config make_group_config(const LocalSettings& local, const Fleet& fleet,
                                  const ShardPlacement& placement) {
   config::Config config = fleet.shards.at(shard).config;
   config.path = fleet.path;
-  config.replication.key_file = "ftnat.key";
+  config.replication.key_file = get_key_file_name(0);
+  for (std::size_t index = 1; index <= local.accepted_key_files.size(); ++index)
+    config.replication.accepted_key_files.emplace_back(get_key_file_name(index));
   config.telemetry.shard = shard;
   for (const MemberPlacement& member : placement.members) {
     const Machine& machine = fleet.machines.at(member.machine);
@@ -53,6 +55,15 @@ peer::SharedKey derive_shard_key(const peer::SharedKey& fleet_key, const std::st
                      reinterpret_cast<const std::uint8_t*>(message.data()), message.size(),
                      fleet_key.bytes.data(), fleet_key.bytes.size());
   return key;
+}
+
+peer::KeyRing derive_shard_keys(peer::KeyRing fleet_keys, const std::string& shard) {
+  for (peer::SharedKey& key : fleet_keys.keys) key = derive_shard_key(key, shard);
+  return fleet_keys;
+}
+
+std::string get_key_file_name(std::size_t index) {
+  return index == 0 ? "ftnat.key" : fmt::format("accepted-{}.key", index);
 }
 
 }  // namespace ftnat::fleet

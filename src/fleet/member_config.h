@@ -20,13 +20,10 @@ config::Config make_group_config(const LocalSettings& local, const Fleet& fleet,
 
 // The values that a shard changes by a clean stop and start of all of its processes.
 struct StopKeys {
-  std::uint32_t max_connections = 0;
   bool encrypt_frames = false;
   bool operator==(const StopKeys&) const = default;
 };
-inline StopKeys get_stop_keys(const config::Config& config) {
-  return {config.layout.max_connections, config.tunnel.encrypt_frames};
-}
+inline StopKeys get_stop_keys(const config::Config& config) { return {config.tunnel.encrypt_frames}; }
 
 inline bool has_collectors(const config::Config& config) {
   return !config.telemetry.ipfix_collectors.empty() || !config.telemetry.syslog_collectors.empty();
@@ -38,5 +35,12 @@ void retire_data_directory(const std::filesystem::path& data_directory);
 
 // A slot passes from one shard to another, so each shard has its own key: stale peers are refused.
 peer::SharedKey derive_shard_key(const peer::SharedKey& fleet_key, const std::string& shard);
+peer::KeyRing derive_shard_keys(peer::KeyRing fleet_keys, const std::string& shard);
+// Throws InputError.
+inline peer::KeyRing load_fleet_keys(const LocalSettings& local) {
+  return peer::load_key_ring(local.key_file, local.accepted_key_files);
+}
+// In a member's directory, for the key at `index` of its ring.
+std::string get_key_file_name(std::size_t index);
 
 }  // namespace ftnat::fleet

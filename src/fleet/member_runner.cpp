@@ -25,7 +25,6 @@ constexpr MonotonicNs kWithdrawalDelayNs = kSecondNs;  // For the successor's ag
 // Two snapshots exist while one replaces the other.
 constexpr std::uint64_t kDiskBytesPerEntry = 256;
 constexpr std::uint64_t kMinDiskBytes = std::uint64_t{16} << 20;
-constexpr MonotonicNs kRestartQuorumTimeoutNs = 2 * kSecondNs;
 // For the releases of a removed shard. `apply` waits 30 s, which includes the node's stop.
 constexpr MonotonicNs kRemovalTimeoutNs = 20 * kSecondNs;
 constexpr MonotonicNs kRemovalQuorumTimeoutNs = kSecondNs;
@@ -54,11 +53,11 @@ void append_foreign_addresses(std::vector<std::string>& arguments, const nat::Fo
 }  // namespace
 
 MemberRunner::MemberRunner(AgentEnvironment& environment, const LocalSettings& local,
-                           const peer::SharedKey& fleet_key, const std::string& shard, NodeIndex index,
+                           const peer::KeyRing& fleet_key, const std::string& shard, NodeIndex index,
                            const MemberAssignment& assignment)
     : environment_(environment),
       local_(local),
-      key_(derive_shard_key(fleet_key, shard)),
+      key_(derive_shard_keys(fleet_key, shard)),
       shard_(shard),
       index_(index),
       assignment_(assignment),
@@ -158,15 +157,19 @@ std::uint32_t MemberRunner::run_step() {
   } else {
     report_.ledger_digest.clear();
   }
+  raise_format_level(assignment);
   report_disk_space(assignment.placement, status);
   report_.poll_id = assignment.placement.poll_id;
   if (!is_file_outdated_) report_.written_file_version = config_source_.file_version;
   report_.needs_restart = process_ && get_stop_keys(config_) != started_stop_keys_;
+  report_.needs_larger_table =
+      process_ && !is_file_outdated_ && config_.layout.max_connections > started_capacity_;
   const bool is_in_force = reloaded_epoch_ != 0 && reloaded_epoch_ == report_.epoch &&
                            config_source_.pool.is_complete && !report_.needs_restart;
   report_.file_version = is_in_force ? config_source_.file_version : 0;
   report_.error.clear();
-  for (const RetriedStep* step : {&file_step_, &start_step_, &peer_step_, &reload_step_, &termination_step_})
+  for (const RetriedStep* step :
+       {&file_step_, &start_step_, &peer_step_, &reload_step_, &upgrade_step_, &termination_step_})
     report_.error += (report_.error.empty() || step->get_error().empty() ? "" : "; ") + step->get_error();
   report_.is_start_blocked = !process_ && !is_file_current;
   report_.is_hook_failing = route_hook_.is_failing();
@@ -223,13 +226,19 @@ void MemberRunner::derive_config(const MemberAssignment& assignment) {
 
 void MemberRunner::write_config() {
   if (!is_file_outdated_) return;
-  config_task_.run_operation(config_version_,
-                             [path = config_.path, key_name = config_.replication.key_file,
-                              key = peer::format_shared_key(key_), text = config::format_config(config_)] {
-                               std::filesystem::create_directories(path.parent_path());
-                               update_file(path.parent_path() / key_name, key, 0600);
-                               update_file(path, text, 0644);
-                             });
+  config_task_.run_operation(
+      config_version_, [path = config_.path, ring = key_, text = config::format_config(config_)] {
+        std::filesystem::create_directories(path.parent_path());
+        for (std::size_t index = 0; index < peer::KeyRing::kMaxKeyCount; ++index) {
+          const std::filesystem::path key_path = path.parent_path() / get_key_file_name(index);
+          if (index < ring.keys.size()) {
+            update_file(key_path, peer::format_shared_key(ring.keys[index]), 0600);
+          } else if (std::filesystem::exists(key_path)) {
+            std::filesystem::remove(key_path);
+          }
+        }
+        update_file(path, text, 0644);
+      });
   is_file_outdated_ = false;
 }
 
@@ -269,20 +278,31 @@ bool MemberRunner::is_policy_outdated(const MemberAssignment& assignment) const 
   return report_.policy_file_version < assignment.file_version;
 }
 
-// With a new max_connections the peers refuse the node, so it waits until their agents have the file too.
-// Waiting is useless without a quorum, as when they have restarted already, or once the gateway refuses the
-// node.
-bool MemberRunner::may_restart(const MemberAssignment& assignment) const {
-  return assignment.placement.restart_file_version >= config_source_.file_version ||
-         status_read_ns_ - last_quorum_ns_ >= kRestartQuorumTimeoutNs ||
-         config_.tunnel.encrypt_frames != started_stop_keys_.encrypt_frames;
+// The gateway refuses a node with other StopKeys. For a larger table, the controller chooses one member at a
+// time, and the node's own status covers a placement that is outdated.
+bool MemberRunner::must_restart(const MemberAssignment& assignment) const {
+  return get_stop_keys(config_) != started_stop_keys_ ||
+         (config_.layout.max_connections > started_capacity_ && assignment.is_current &&
+          assignment.placement.restarting_member_id == report_.id && is_group_protected_);
+}
+
+// The primary refuses while a member has an older release.
+void MemberRunner::raise_format_level(const MemberAssignment& assignment) {
+  if (report_.format_level >= assignment.format_level || !report_.is_serving || get_now_ns() < next_raise_ns_)
+    return;
+  next_raise_ns_ = get_now_ns() + kRetryIntervalNs;
+  upgrade_step_.run([&] {
+    report_.format_level = process_->send_request({{"command", "release"}}).at("format_level");
+    if (report_.format_level >= assignment.format_level) return;
+    report_.format_level =
+        process_->send_request({{"command", "finalize_upgrade"}}, kOperationTimeoutMs).at("format_level");
+  });
 }
 
 // Throws if the node has exited.
 void MemberRunner::start_node(const MemberAssignment& assignment) {
   const std::filesystem::path log_path = config_.path.parent_path() / "node.log";
-  if (process_ && !is_file_outdated_ && get_stop_keys(config_) != started_stop_keys_ &&
-      may_restart(assignment)) {
+  if (process_ && !is_file_outdated_ && must_restart(assignment)) {
     log_info("restarting member {} of shard {} with new settings", report_.id, shard_);
     end_process(kCleanStopTimeoutMs);
   }
@@ -299,6 +319,8 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     if (const MemberMove& move = assignment.placement.move;
         move.has_started() && move.new_member.id == report_.id)
       arguments.emplace_back("--successor");
+    if (has_bootstrap_option_ && assignment.format_level != nat::get_release_format_level())
+      arguments.insert(arguments.end(), {"--format-level", std::to_string(assignment.format_level)});
     append_foreign_addresses(arguments, foreign_addresses_);
     // With a read-only or hanging disk, the node logs to this process's standard error.
     const auto open_log = [log_path] { return open_file(log_path, O_WRONLY | O_CREAT | O_APPEND); };
@@ -306,6 +328,7 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     has_started_ = true;
     served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);
+    started_capacity_ = config_.layout.max_connections;
     started_telemetry_ = config_.telemetry;
     are_peers_outdated_ = are_foreign_addresses_outdated_ = false;
     report_.generation = config_source_.placement.get_generation();
@@ -324,6 +347,7 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   report_.is_serving = status.is_serving;
   report_.is_protected =
       status.is_protected || status.can_take_over || status.reason == metrics::kMissingGatewayReason;
+  is_group_protected_ = status.is_protected;
   report_.is_disk_failing = status.is_disk_failing();
   report_.is_withdrawn = reply && !status.is_forwarding();
   report_.is_peer_caught_up = {};

@@ -19,6 +19,7 @@ struct MemberAssignment {
   MemberPool pool;
   std::string ledger_digest;  // Of the ledger that `pool` follows from. Empty if that is not on disk.
   std::uint32_t poll_interval_ms = 0;
+  nat::FormatLevel format_level = 0;  // Of the fleet.
   bool may_bootstrap = false;
   bool is_current = false;  // The agent's last exchange with etcd succeeded.
 };
@@ -26,7 +27,7 @@ struct MemberAssignment {
 class MemberRunner {
  public:
   // `environment` and `local` outlive the runner.
-  MemberRunner(AgentEnvironment& environment, const LocalSettings& local, const peer::SharedKey& fleet_key,
+  MemberRunner(AgentEnvironment& environment, const LocalSettings& local, const peer::KeyRing& fleet_key,
                const std::string& shard, NodeIndex index, const MemberAssignment& assignment);
   // Waits for the node to stop cleanly.
   ~MemberRunner();
@@ -60,7 +61,8 @@ class MemberRunner {
   nlohmann::json send_config(const char* command, const AddressSet& removed = {});
   [[nodiscard]] bool is_policy_outdated(const MemberAssignment& assignment) const;
   void start_node(const MemberAssignment& assignment);
-  [[nodiscard]] bool may_restart(const MemberAssignment& assignment) const;
+  [[nodiscard]] bool must_restart(const MemberAssignment& assignment) const;
+  void raise_format_level(const MemberAssignment& assignment);
   std::optional<metrics::NodeStatus> read_status();
   void report_export_errors(const metrics::NodeStatus& status);
   void update_routes(const MemberAssignment& assignment, Epoch epoch);
@@ -80,7 +82,7 @@ class MemberRunner {
 
   AgentEnvironment& environment_;
   const LocalSettings& local_;
-  const peer::SharedKey key_;
+  const peer::KeyRing key_;
   const std::string shard_;
   const NodeIndex index_;
   SharedValue<MemberAssignment> assignment_;
@@ -106,6 +108,9 @@ class MemberRunner {
   AddressSet last_pool_;  // The last one that was read, in last_pool_epoch_.
   Epoch last_pool_epoch_ = 0;
   StopKeys started_stop_keys_;  // Of process_.
+  std::uint32_t started_capacity_ = 0;
+  bool is_group_protected_ = false;  // In the last status.
+  MonotonicNs next_raise_ns_ = 0;
   config::TelemetryConfig started_telemetry_;
   bool is_file_outdated_ = false;
   bool are_peers_outdated_ = false;  // config_ has changed since the node got its peer addresses.
@@ -132,6 +137,7 @@ class MemberRunner {
   RetriedStep foreign_address_step_;
   RetriedStep pool_step_;
   RetriedStep reload_step_;
+  RetriedStep upgrade_step_{"format level of shard " + shard_};
   RetriedStep switchover_step_;
   RetriedStep move_step_;
   RetriedStep termination_step_;

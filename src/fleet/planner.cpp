@@ -40,6 +40,7 @@ class Planner {
       end_bootstrap(groups_.back());
       allow_restart(groups_.back());
       end_obsolete_switchover(groups_.back());
+      enlarge_tables(groups_.back());
       count_running_copies(groups_.back());
     }
   }
@@ -77,7 +78,9 @@ class Planner {
       return placement.switchover_epoch != 0 ? placement.switchover_target : health.primary.value_or(0);
     }
     [[nodiscard]] bool is_moving() const { return is_changed || placement.move.phase != MovePhase::kNone; }
-    [[nodiscard]] bool is_unchanged() const { return !is_moving() && placement.switchover_epoch == 0; }
+    [[nodiscard]] bool is_unchanged() const {
+      return !is_moving() && placement.switchover_epoch == 0 && placement.restarting_member_id == 0;
+    }
     [[nodiscard]] bool is_idle() const { return is_unchanged() && health.is_protected(); }
     [[nodiscard]] bool can_move(NodeIndex index) const {
       return is_unchanged() && health.can_spare_member(index) && health.primary != index;
@@ -132,7 +135,27 @@ class Planner {
     group.placement.poll_id = ++placement_.last_poll_id;
   }
 
-  // Nodes with different values of max_connections refuse each other, so all three restart or none does.
+  // One member at a time, the primary last.
+  static void enlarge_tables(Group& group) {
+    const auto needs_restart = [&](NodeIndex index) {
+      return group.health.reports[index] && group.health.reports[index]->needs_larger_table;
+    };
+    const MemberId previous_id = std::exchange(group.placement.restarting_member_id, 0);
+    if (group.is_moving()) return;
+    for (NodeIndex index = 0; index < kGroupSize; ++index) {
+      if (group.placement.members[index].id == previous_id && needs_restart(index) &&
+          group.health.is_protected())
+        group.placement.restarting_member_id = previous_id;
+    }
+    // An agent may still act on the previous choice.
+    if (previous_id != 0) return;
+    for (NodeIndex offset = 1; offset <= kGroupSize && group.is_idle(); ++offset) {
+      const NodeIndex index = (group.get_next_primary() + offset) % kGroupSize;
+      if (needs_restart(index)) group.placement.restarting_member_id = group.placement.members[index].id;
+    }
+  }
+
+  // See has_unchecked_restart() in desired_state.cpp.
   static void allow_restart(Group& group) {
     const auto& reports = group.health.reports;
     if (std::ranges::count(reports, nullptr) != 0 ||

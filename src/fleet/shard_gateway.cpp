@@ -31,7 +31,7 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
       store_(local_fleet),
       step_("placement of shard " + shard) {
   get_shard(local_fleet, shard);
-  const peer::SharedKey key = derive_shard_key(peer::load_shared_key(local_.key_file), shard);
+  const peer::KeyRing key = derive_shard_keys(load_fleet_keys(local_), shard);
   desired_ = load_desired_state(copy_path_, local_fleet.path);
   // The first attempt has short timeouts, so that an unreachable etcd barely delays a start from the copy.
   Fleet first_settings{.path = local_fleet.path, .local = local_};

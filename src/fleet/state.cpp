@@ -22,6 +22,7 @@ void to_json(nlohmann::json& value, const Placement& placement) {
   value = {{"last_member_id", placement.last_member_id},
            {"shards", placement.shards},
            {"last_poll_id", placement.last_poll_id}};
+  if (placement.format_level != 0) value["format_level"] = placement.format_level;
   for (nlohmann::json& shard : value["shards"]) {
     // Every format under /v1/ has this key, which a downgrade needs.
     for (nlohmann::json& member : shard["members"]) member["may_bootstrap"] = false;
@@ -32,6 +33,9 @@ void to_json(nlohmann::json& value, const Placement& placement) {
 }
 
 void from_json(const nlohmann::json& value, Placement& placement) {
+  placement.format_level = value.value("format_level", nat::FormatLevel{0});
+  if (value.at("last_member_id") != 0)
+    nat::check_format_level("the fleet", placement.format_level, nat::get_release_format_level());
   value.at("last_member_id").get_to(placement.last_member_id);
   value.at("shards").get_to(placement.shards);
   placement.last_poll_id = value.value("last_poll_id", std::uint64_t{0});

@@ -11,6 +11,7 @@
 #include "base/types.h"
 #include "fleet/address_ledger.h"
 #include "group/abandoned_incarnation.h"
+#include "nat/policy/format_level.h"
 
 template <>
 struct nlohmann::adl_serializer<ftnat::group::AbandonedIncarnation> {
@@ -59,9 +60,9 @@ struct ShardPlacement {
   MemberMove move;
   MemberId rollback_generation = 0;                   // Of the last move that was rolled back.
   group::AbandonedIncarnation abandoned_incarnation;  // Of that move's new member. Zeroes if it is not known.
-  std::int64_t restart_file_version =
-      0;                          // All three agents have this file, so each may restart its node for it.
-  bool awaits_bootstrap = false;  // No member has reported an epoch yet.
+  std::int64_t restart_file_version = 0;  // The last file for whose StopKeys the members restarted.
+  bool awaits_bootstrap = false;          // No member has reported an epoch yet.
+  MemberId restarting_member_id = 0;      // If not 0, that member may restart with a larger table.
 
   // Grows with each change of `members`.
   [[nodiscard]] MemberId get_generation() const {
@@ -73,10 +74,13 @@ struct ShardPlacement {
 };
 
 // Written by the controller. Other agents only end moves, and `apply` only sets poll_id.
+// `upgrade finalize` raises format_level.
 struct Placement {
   MemberId last_member_id = 0;  // Also numbers the generations of rollbacks.
   std::map<std::string, ShardPlacement> shards;
   std::uint64_t last_poll_id = 0;
+  // Of every shard, and of the keys in etcd. See fleet/upgrade.h.
+  nat::FormatLevel format_level = 0;
 
   // Orders two placements. A poll after a restore of etcd must not outrank a member that etcd has lost.
   [[nodiscard]] std::pair<MemberId, std::uint64_t> get_version() const {
@@ -113,6 +117,8 @@ struct MemberReport {
   std::uint64_t poll_id = 0;  // The agent had this ShardPlacement::poll_id before it read the rest.
   std::int64_t written_file_version = 0;  // Of the fleet file with which the node would start.
   bool needs_restart = false;             // That file has other StopKeys than the running node.
+  bool needs_larger_table = false;        // It has a higher nat.max_connections.
+  nat::FormatLevel format_level = 0;      // The group has at least this one.
   // The rest of the move's group has no quorum without the old member. The value is the new member's id.
   MemberId failed_move_id = 0;
   // On the new member of a cancelled move, one of these two is the answer.
@@ -132,12 +138,18 @@ using MachineReport = std::map<std::string, MemberReport>;
 // kForced also replaces the members of a lost machine whose groups have no primary.
 enum class Drain : std::uint8_t { kSafe, kForced };
 
+struct AgentRelease {
+  std::string version;
+  nat::FormatLevel newest_level = 0;
+};
+
 struct FleetState {
   Placement placement;
   AddressLedger ledger;
   std::map<std::string, MachineReport> reports;       // By machine name. A machine without one is lost.
   std::map<std::string, std::string> ledger_digests;  // By machine name, of the ledger on its disk.
   std::map<std::string, Drain> drains;                // By machine name.
+  std::map<std::string, AgentRelease> releases;       // By machine name.
 
   [[nodiscard]] bool is_declared_dead(const std::string& machine) const {
     const auto drain = drains.find(machine);
@@ -180,15 +192,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberPlacement, id, machine, slot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberMove, phase, index, old_member, new_member)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShardPlacement, members, switchover_epoch, switchover_target,
                                                 group_id, poll_id, move, rollback_generation,
-                                                abandoned_incarnation, restart_file_version, awaits_bootstrap)
+                                                abandoned_incarnation, restart_file_version, awaits_bootstrap,
+                                                restarting_member_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentRelease, version, newest_level)
 // Omits a shard's keys that have their default values, since etcd limits the size of a request.
 void to_json(nlohmann::json& value, const Placement& placement);
+// Throws FormatLevelError unless this release supports the level.
 void from_json(const nlohmann::json& value, Placement& placement);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     MemberReport, id, group_id, generation, ledger_digest, role, epoch, is_serving, is_protected,
     is_disk_failing, file_version, is_peer_caught_up, reason, pool, policy_file_version, synced_policy_batch,
     poll_id, written_file_version, needs_restart, failed_move_id, may_have_voted, is_abandoned,
     abandoned_incarnation, is_hook_failing, hook_error, error, is_withdrawn, required_disk_bytes,
-    free_disk_bytes, is_start_blocked, silence_timeout_s, is_export_failing, memory_bytes)
+    free_disk_bytes, is_start_blocked, silence_timeout_s, is_export_failing, memory_bytes, needs_larger_table,
+    format_level)
 
 }  // namespace ftnat::fleet

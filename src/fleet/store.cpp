@@ -77,12 +77,13 @@ bool FleetStore::refresh() {
   auto revisions = get_revisions(entries);
   const EtcdEntry& file = entries[kFileKey];
   DesiredState desired{.file_version = parse_file_version(entries[kFileVersionKey], file)};
+  // First, since the file of a later format level may have unknown keys.
+  if (revisions.contains(kPlacementKey)) desired.placement = json::parse(entries[kPlacementKey].value);
   if (desired_.fleet && desired_.fleet->text == file.value) {
     desired.fleet = desired_.fleet;
   } else if (file.revision != 0) {
     desired.fleet = std::make_shared<Fleet>(parse_fleet(file.value, path_, FileUse::kInUse));
   }
-  if (revisions.contains(kPlacementKey)) desired.placement = json::parse(entries[kPlacementKey].value);
   if (revisions.contains(kLedgerKey)) desired.ledger = json::parse(entries[kLedgerKey].value);
   desired_ = std::move(desired);
   revisions_ = std::move(revisions);
@@ -103,6 +104,8 @@ FleetState FleetStore::read_state() {
       json::parse(entry.value).get_to(state.reports[machine]);
     } else if (key.starts_with("ledgers/")) {
       state.ledger_digests[machine] = entry.value;
+    } else if (key.starts_with("releases/")) {
+      json::parse(entry.value).get_to(state.releases[machine]);
     } else if (key.starts_with("drains/")) {
       state.drains[machine] = entry.value == "forced" ? Drain::kForced : Drain::kSafe;
     }
@@ -231,7 +234,9 @@ void FleetStore::create_reference_lease() try {
 void FleetStore::write_report(const std::string& machine, const AgentReport& report) {
   if (lease_ == 0) throw EtcdError("etcd has refused this agent's reports, and has granted no new lease");
   etcd_->commit({.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
-                          {prefix_ + "live/ledgers/" + machine, report.ledger_digest}},
+                          {prefix_ + "live/ledgers/" + machine, report.ledger_digest},
+                          {prefix_ + "live/releases/" + machine,
+                           json(AgentRelease{FTNAT_VERSION, nat::get_release_format_level()}).dump()}},
                  .lease = lease_});
 }
 

@@ -7,6 +7,7 @@
 //   desired/write-<random>  Empty. Replaced by each write above, since a restored etcd reuses revisions.
 //   live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease.
 //   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
+//   live/releases/<name>    AgentRelease, as JSON. Likewise.
 //   live/gateways/<shard>/<index>  The last ShardPlacement::poll_id that this gateway has read.
 //   live/drains/<name>      "safe" or "forced".
 //   drain_writes/<name>     Empty. Written with each change of that drain.

@@ -65,6 +65,7 @@ AgentReport Supervisor::follow_instructions(const Instructions& instructions) {
         .pool = get_member_pool(desired, shard, index),
         .ledger_digest = instructions.ledger_digest,
         .poll_interval_ms = instructions.get_poll_interval_ms(local_, environment_.get_monotonic_ns()),
+        .format_level = desired.placement.format_level,
         .may_bootstrap = instructions.is_current && placement.awaits_bootstrap,
         .is_current = instructions.is_current};
     MemberRunner& runner =

@@ -14,7 +14,7 @@ class Supervisor {
       : environment_(environment),
         local_(local),
         machine_(std::move(machine)),
-        key_(peer::load_shared_key(local.key_file)),
+        key_(load_fleet_keys(local)),
         withdrawals_(environment, local, machine_) {}
   ~Supervisor() { stop_members(); }
 
@@ -32,7 +32,7 @@ class Supervisor {
   AgentEnvironment& environment_;
   const LocalSettings& local_;
   const std::string machine_;
-  const peer::SharedKey key_;
+  const peer::KeyRing key_;
   // Read once, since a balloon driver changes it, and each change would be a write to etcd.
   const std::size_t memory_bytes_ = config::read_memory_bytes();
   std::map<std::string, MemberRunner> runners_;

@@ -1,6 +1,7 @@
 #include "gateway/gateway_options.h"
 
 #include "base/errors.h"
+#include "config/node_owner.h"
 
 namespace ftnat::gateway {
 
@@ -13,7 +14,7 @@ NodeIndex find_gateway_index(const config::Config& config, const std::string& ad
       fmt::format("--address must be an element of tunnel.gateway: {}", fmt::join(gateways, ", ")));
 }
 
-port::GatewayOptions make_gateway_options(const config::Config& config, const peer::SharedKey& key,
+port::GatewayOptions make_gateway_options(const config::Config& config, const peer::KeyRing& key,
                                           NodeIndex gateway_index) {
   port::TunnelOptions options{.key = key,
                               .queue_count = config.datapath.worker_count,
@@ -36,7 +37,7 @@ port::GatewayOptions make_gateway_options(const config::Config& config, const pe
 }
 
 port::GatewayOptions load_gateway_options(const config::Config& config, NodeIndex gateway_index) {
-  return make_gateway_options(config, peer::load_shared_key(config.replication.key_file), gateway_index);
+  return make_gateway_options(config, config::load_key_ring(config.replication), gateway_index);
 }
 
 port::TunnelOptions load_tunnel_options(const config::Config& config) {

@@ -11,7 +11,7 @@ NodeIndex find_gateway_index(const config::Config& config, const std::string& ad
 
 port::TunnelOptions load_tunnel_options(const config::Config& config);
 port::GatewayOptions load_gateway_options(const config::Config& config, NodeIndex gateway_index);
-port::GatewayOptions make_gateway_options(const config::Config& config, const peer::SharedKey& key,
+port::GatewayOptions make_gateway_options(const config::Config& config, const peer::KeyRing& key,
                                           NodeIndex gateway_index);
 
 }  // namespace ftnat::gateway

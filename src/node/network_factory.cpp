@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/event.h"
+#include "config/node_owner.h"
 #include "log/batch.h"
 #include "peer/socket_network.h"
 #include "recovery/snapshot_format.h"
@@ -52,7 +53,7 @@ std::vector<peer::CompatibilityItem> get_compatibility_items(const config::Confi
 std::unique_ptr<group::PeerNetwork> create_peer_network(const config::Config& config, NodeIndex self) {
   if (!config.replication.enabled) return std::make_unique<PeerlessNetwork>();
   peer::PeerNetworkOptions options{.self = self,
-                                   .key = peer::load_shared_key(config.replication.key_file),
+                                   .key = config::load_key_ring(config.replication),
                                    .compatibility_items = get_compatibility_items(config)};
   for (NodeIndex index = 0; index < kGroupSize; ++index)
     options.addresses[index] = {config.nodes[index].host, config.nodes[index].port};

@@ -175,8 +175,10 @@ DirectoryOwner NodeComponents::describe_owner() const {
   if (const auto policy = state.share_policy()) owner.group_id = policy->get_data().history.group_id;
   // A state keeps its key until the group has accepted it.
   if (const auto& saved = disk_store.get_saved_owner();
-      saved && saved->group_id == owner.group_id && follower.dispatcher.get_committed_batch() == 0)
+      saved && saved->group_id == owner.group_id && follower.dispatcher.get_committed_batch() == 0) {
     owner.key_id = saved->key_id;
+    owner.accepted_key_ids = saved->accepted_key_ids;
+  }
   return owner;
 }
 

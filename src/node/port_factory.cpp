@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "config/dpdk_config.h"
+#include "config/node_owner.h"
 #include "gateway/gateway_options.h"
 #include "node/dpdk_port.h"
 #include "node/xdp_port.h"
@@ -32,7 +33,7 @@ port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex se
     source = open_dpdk_source(datapath, cpu);
   }
   return open_xdp_port(datapath, config.nat, self,
-                       config.replication.enabled ? peer::load_shared_key(config.replication.key_file)
+                       config.replication.enabled ? config::load_key_ring(config.replication)
                                                   : peer::generate_shared_key(),
                        std::move(source));
 }

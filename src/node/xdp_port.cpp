@@ -92,7 +92,7 @@ class SocketSource final : public FrameSource {
 class XdpPort final : public port::QueueSet {
  public:
   XdpPort(const std::array<port::Interface, 2>& interfaces, const config::DatapathConfig& datapath,
-          const nat::NatSettings& nat, NodeIndex self, const peer::SharedKey& key,
+          const nat::NatSettings& nat, NodeIndex self, const peer::KeyRing& key,
           std::unique_ptr<FrameSource> source)
       : devices_(interfaces,
                  datapath.xdp.attachment == port::AttachmentKind::kSegment ? datapath.xdp.group_id : 0,
@@ -162,7 +162,7 @@ class XdpPort final : public port::QueueSet {
 }  // namespace
 
 port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatSettings& nat,
-                                NodeIndex self, const peer::SharedKey& key,
+                                NodeIndex self, const peer::KeyRing& key,
                                 std::unique_ptr<FrameSource> source) {
   if (!source) source = std::make_unique<SocketSource>(datapath);
   const std::array interfaces = {port::read_interface(datapath.xdp.segments[0].interface),

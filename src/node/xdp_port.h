@@ -29,7 +29,7 @@ class FrameSource {
 // A null `source` means AF_XDP sockets. `nat` supplies the MTUs and the first external addresses. Throws as
 // port::check_interface() does. The kernel detaches the port when the process ends, however it ends.
 port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const nat::NatSettings& nat,
-                                NodeIndex self, const peer::SharedKey& key,
+                                NodeIndex self, const peer::KeyRing& key,
                                 std::unique_ptr<FrameSource> source = nullptr);
 
 }  // namespace ftnat::node

@@ -79,7 +79,10 @@ Handshake Connector::create_dialing_handshake(NodeIndex peer, Purpose purpose) c
     const std::lock_guard lock(mutex_);
     return Hello{purpose, list_items(index), encode_peer_parameters({process_id_, tls_options_.self})};
   };
-  return {tls_options_, create_hello, peer};
+  std::unique_lock lock(mutex_);
+  const TlsOptions options = peers_[peer].key_selector.select_key(tls_options_);
+  lock.unlock();
+  return {options, create_hello, peer};
 }
 
 // A machine may be replaced by one with its host name, and then boot again. DNS decides between the two.
@@ -215,6 +218,7 @@ std::optional<Session> Connector::admit_connection(PendingConnection& connection
   if (handshake.get_state() == Handshake::State::kMalformed) return std::nullopt;
   const NodeIndex index = handshake.get_peer();
   Peer& peer = peers_[index];
+  if (peer.key_selector.record_handshake(handshake, tls_options_.key)) return std::nullopt;
   const std::optional<std::string> refusal = find_refusal(handshake, list_items(index));
   const MonotonicNs now_ns = get_monotonic_ns();
   if (!refusal) {

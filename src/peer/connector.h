@@ -12,6 +12,7 @@
 #include "base/watched_mutex.h"
 #include "peer/acceptor.h"
 #include "peer/datagram_codec.h"
+#include "peer/key_selector.h"
 #include "peer/message_stream.h"
 #include "peer/socket_network.h"
 
@@ -50,6 +51,7 @@ class Connector {
     Ipv4Address link_address;           // The other end of the last link.
     std::uint64_t link_process_id = 0;  // That process may dial from another address.
     bool has_other_dialer = false;      // One was refused since the last resolution began.
+    KeySelector key_selector;
     PeerUpdate update;
     std::optional<std::string> refusal;
     MonotonicNs next_log_ns = 0;

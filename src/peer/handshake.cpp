@@ -116,7 +116,9 @@ Handshake::State Handshake::negotiate_tls(Bytes& input) {
     peer_ = *client;
   }
   if (tls_.get_state() == TlsSession::State::kWrongKey) {
-    return refuse_peer("authentication failed: key_file differs between this node and the peer");
+    return refuse_peer(
+        "authentication failed: key_file differs between this node and the peer, and accepted_key_files "
+        "lacks the other");
   }
   if (tls_.get_state() != TlsSession::State::kEstablished) return State::kNegotiating;
   if (!is_dialer_) send_hello();

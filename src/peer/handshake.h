@@ -62,10 +62,11 @@ class Handshake {
   [[nodiscard]] bool is_finished() const { return state_ >= State::kAuthenticated; }
   [[nodiscard]] NodeIndex get_peer() const { return peer_; }
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
+  [[nodiscard]] bool is_dialer() const { return is_dialer_; }
+  [[nodiscard]] const TlsSession& get_tls_session() const { return tls_; }
   // The rest need State::kAuthenticated.
   [[nodiscard]] const Hello& get_local_hello() const { return local_hello_; }
   [[nodiscard]] const Hello& get_peer_hello() const { return peer_hello_; }
-  [[nodiscard]] const TlsSession& get_tls_session() const { return tls_; }
   TlsSession take_tls_session() { return std::move(tls_); }
 
  private:

@@ -18,6 +18,14 @@ const int kSodiumStatus = sodium_init();
 
 }  // namespace
 
+std::string compute_key_id(const SharedKey& key) {
+  constexpr std::string_view kMessage = "ftnat key ID 1";
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(kMessage.data()),
+                     kMessage.size(), key.bytes.data(), key.bytes.size());
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
 void fill_random_bytes(MutableBytes bytes) {
   FTNAT_ASSERT(kSodiumStatus >= 0);
   randombytes_buf(bytes.data(), bytes.size());
@@ -59,6 +67,14 @@ SharedKey load_shared_key(const std::filesystem::path& path) {
         path.string()));
   }
   return key;
+}
+
+KeyRing load_key_ring(const std::filesystem::path& path,
+                      std::span<const std::filesystem::path> accepted_paths) {
+  KeyRing ring(load_shared_key(path));
+  for (const std::filesystem::path& accepted_path : accepted_paths)
+    ring.keys.push_back(load_shared_key(accepted_path));
+  return ring;
 }
 
 std::string format_shared_key(const SharedKey& key) {

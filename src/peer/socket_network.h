@@ -11,7 +11,7 @@ struct PeerNetworkOptions {
   NodeIndex self = 0;
   // A peer is refused unless it and this node spell its address alike.
   std::array<HostPort, kGroupSize> addresses;
-  SharedKey key;
+  KeyRing key;
   std::vector<CompatibilityItem> compatibility_items;  // At most 50.
   // A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner
   // than TCP's first retransmission, so a healed partition never waits for TCP's back-off.

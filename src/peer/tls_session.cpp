@@ -36,6 +36,10 @@ struct TlsSession::Connection {
     check_gnutls_call(gnutls_credentials_set(
         handle, GNUTLS_CRD_PSK,
         role == Role::kClient ? create_client_credentials() : create_server_credentials()));
+    if (role == Role::kClient) {
+      const std::string key_id = compute_key_id(options.key.keys.at(options.key_index));
+      check_gnutls_call(gnutls_server_name_set(handle, GNUTLS_NAME_DNS, key_id.data(), key_id.size()));
+    }
     gnutls_handshake_set_timeout(handle, 0);  // HandshakeSet has the timeout.
     gnutls_session_set_ptr(handle, this);
     gnutls_transport_set_ptr(handle, this);
@@ -47,7 +51,8 @@ struct TlsSession::Connection {
     gnutls_psk_client_credentials_t credentials = nullptr;
     check_gnutls_call(gnutls_psk_allocate_client_credentials(&credentials));
     client_credentials.reset(credentials);
-    const gnutls_datum_t key{options.key.bytes.data(), sizeof options.key.bytes};
+    auto& secret = options.key.keys.at(options.key_index).bytes;
+    const gnutls_datum_t key{secret.data(), sizeof secret};
     check_gnutls_call(gnutls_psk_set_client_credentials(
         credentials, format_identity(options.service, options.self).c_str(), &key, GNUTLS_PSK_KEY_RAW));
     return credentials;
@@ -61,9 +66,23 @@ struct TlsSession::Connection {
     return credentials;
   }
 
+  // An unknown ID selects the first key, so that the client gets the alert for a wrong one.
+  void select_offered_key() {
+    std::array<char, 64> name{};
+    std::size_t size = name.size();
+    unsigned type = 0;
+    options.key_index = 0;
+    if (gnutls_server_name_get(session.get(), name.data(), &size, &type, 0) < 0) return;
+    for (std::size_t index = 1; index < options.key.keys.size(); ++index) {
+      if (compute_key_id(options.key.keys[index]) == std::string_view(name.data(), size))
+        options.key_index = index;
+    }
+  }
+
   static int find_psk(gnutls_session_t handle, const char* identity, gnutls_datum_t* key) {
     Connection& connection = *static_cast<Connection*>(gnutls_session_get_ptr(handle));
-    const auto& secret = connection.options.key.bytes;
+    connection.select_offered_key();
+    const auto& secret = connection.options.key.keys[connection.options.key_index].bytes;
     for (NodeIndex client = 0; client < kGroupSize; ++client) {
       if (identity != format_identity(connection.options.service, client)) continue;
       connection.client_index = client;
@@ -120,6 +139,8 @@ TlsSession& TlsSession::operator=(TlsSession&&) noexcept = default;
 TlsSession::~TlsSession() = default;
 
 std::optional<NodeIndex> TlsSession::get_client_index() const { return connection_->client_index; }
+
+std::size_t TlsSession::get_key_index() const { return connection_->options.key_index; }
 
 void TlsSession::negotiate(RecordBuffers& buffers) {
   gnutls_session_t session = connection_->session.get();

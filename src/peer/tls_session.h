@@ -23,13 +23,16 @@ constexpr std::size_t kMaxRecordBytes = std::size_t{16} << 10;
 constexpr std::size_t kRecordOverheadBytes = 22;
 
 struct TlsOptions {
-  SharedKey key;
+  KeyRing key;
   // The client's PSK identity is "ftnat SERVICE INDEX". A server accepts only clients of its own service.
   std::string_view service;
   NodeIndex self = 0;
   // RFC 8446 section 5.5 allows 2^24.5 full records under one AES-GCM key. GnuTLS closes a connection that
   // changes its key more than eight times in a second.
   std::uint32_t records_per_key = 1 << 20;
+  // Of the one key that a client offers. It sends that key's ID as the server name, by which the server finds
+  // it.
+  std::size_t key_index = 0;
 };
 
 // The encrypted side of a call. The call advances each span past the bytes that it has read or written.
@@ -61,6 +64,8 @@ class TlsSession {
   [[nodiscard]] State get_state() const { return state_; }
   // Server: the node that the client claims to be, once its first message has arrived.
   [[nodiscard]] std::optional<NodeIndex> get_client_index() const;
+  // Of the key in use. A server knows it with the client's index.
+  [[nodiscard]] std::size_t get_key_index() const;
   // Advances the TLS handshake. Reads nothing beyond its last record.
   void negotiate(RecordBuffers& buffers);
 

@@ -66,10 +66,10 @@ TEST(FleetIdentity, IsUndecidedForAFileWithFewHostsAndNoShards) {
 
 // A copy with the shard on three machines, or with is_placed = false what `apply` writes to an emptied etcd.
 DesiredState make_copy(std::int64_t file_version, bool is_placed, std::uint32_t worker_count = 1,
-                       std::uint32_t max_connections = 1000) {
+                       bool encrypt_frames = true) {
   auto fleet = std::make_shared<Fleet>(*make_desired_state("198.18.0.0/24", 0).fleet);
   fleet->shards["north"].config.datapath.worker_count = worker_count;
-  fleet->shards["north"].config.layout.max_connections = max_connections;
+  fleet->shards["north"].config.tunnel.encrypt_frames = encrypt_frames;
   const Placement placement{3, {{"north", {.members = {{{1, "0"}, {2, "1"}, {3, "2"}}}}}}};
   return {fleet, file_version, is_placed ? placement : Placement()};
 }
@@ -78,9 +78,9 @@ TEST(EmptiedEtcd, KeepsAnAppliedFileOnlyIfItRestartsNoShard) {
   const DesiredState known = make_copy(10, true);
   const DesiredState applied = make_copy(20, false);
   EXPECT_EQ(repair_desired_state(known, applied).value().fleet, applied.fleet);
-  EXPECT_EQ(repair_desired_state(known, make_copy(20, false, 1, 2000)).value().fleet, known.fleet);
+  EXPECT_EQ(repair_desired_state(known, make_copy(20, false, 1, false)).value().fleet, known.fleet);
   // A restored etcd has a placement, so `apply --restart` has made its checks.
-  DesiredState restored = make_copy(20, true, 1, 2000);
+  DesiredState restored = make_copy(20, true, 1, false);
   restored.placement.last_member_id = 2;
   EXPECT_EQ(repair_desired_state(known, restored).value().fleet, restored.fleet);
 }
@@ -95,7 +95,7 @@ TEST(EmptiedEtcd, ADiscardedFileDoesNotMakeAnOutdatedCopyTheNewest) {
 
 TEST(RestoredEtcd, DiscardsAFileThatRestartsAShardWhichTheBackupLacks) {
   const DesiredState current = make_copy(10, true);
-  DesiredState restored = make_copy(20, false, 1, 2000);
+  DesiredState restored = make_copy(20, false, 1, false);
   restored.placement.last_member_id = 2;
   EXPECT_EQ(repair_desired_state(current, restored).value().fleet, current.fleet);
   EXPECT_FALSE(repair_desired_state(restored, current)) << "an agent that has adopted it gives it up";
@@ -106,7 +106,7 @@ TEST(RestoredEtcd, DiscardsAFileThatRestartsAShardWhichTheBackupLacks) {
 }
 
 TEST(RestoredEtcd, DiscardsAFileThatUndoesARestartWhichTheBackupLacks) {
-  DesiredState current = make_copy(10, true, 1, 2000);
+  DesiredState current = make_copy(10, true, 1, false);
   current.placement.last_poll_id = 1;
   current.placement.shards.at("north").restart_file_version = 10;
   EXPECT_EQ(repair_desired_state(current, make_copy(20, true)).value().fleet, current.fleet);

@@ -186,7 +186,7 @@ TEST_F(SocketNetworkTest, NamesTheItemThatDiffers) {
 
 TEST_F(SocketNetworkTest, RefusesAWrongKeyUntilItIsCorrected) {
   start_node(acceptor_, 1);
-  const SharedKey key = std::exchange(options_.key, generate_shared_key());
+  const KeyRing key = std::exchange(options_.key, generate_shared_key());
   start_node(dialer_, 0);
   expect_refusals("key_file differs", "key_file differs");
   dialer_.network.reset();
@@ -194,6 +194,23 @@ TEST_F(SocketNetworkTest, RefusesAWrongKeyUntilItIsCorrected) {
   start_node(dialer_, 0);
   wait_for_link(dialer_, acceptor_);
   EXPECT_EQ(acceptor_.network->get_refusal(0), std::nullopt);
+}
+
+TEST_F(SocketNetworkTest, LinksNodesWithAnyKeyInCommon) {
+  const std::array keys{generate_shared_key(), generate_shared_key(), generate_shared_key()};
+  using Keys = std::vector<SharedKey>;
+  for (const auto& [dialer_keys, acceptor_keys] : {std::pair<Keys, Keys>{{keys[0]}, {keys[1], keys[0]}},
+                                                   {{keys[1], keys[0]}, {keys[0]}},
+                                                   {{keys[1], keys[0]}, {keys[2], keys[0]}}}) {
+    dialer_.network.reset();
+    acceptor_.network.reset();
+    options_.key.keys = acceptor_keys;
+    start_node(acceptor_, 1);
+    options_.key.keys = dialer_keys;
+    start_node(dialer_, 0);
+    wait_for_link(dialer_, acceptor_);
+    EXPECT_EQ(dialer_.network->get_refusal(1), std::nullopt);
+  }
 }
 
 TEST_F(SocketNetworkTest, KeepalivesKeepAnIdleLinkOpen) {

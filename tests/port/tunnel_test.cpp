@@ -460,9 +460,16 @@ TEST_F(TunnelTest, LearnsTheAddressOfANodeThatTheCurrentPrimaryAnswers) {
   EXPECT_FALSE(run_until([&] { return get_fault(1).empty(); }, 100)) << "node 1 forwards at d";
 }
 
+TEST_F(TunnelTest, AcceptsANodeThatAlsoHasANewKey) {
+  start_group();
+  options_.key.keys.insert(options_.key.keys.begin(), peer::generate_shared_key());
+  start_node(2, 5);
+  EXPECT_TRUE(wait_for_steering(2));
+}
+
 TEST_F(TunnelTest, RefusesAnotherKeyAndAReplacedNode) {
   start_group();
-  const peer::SharedKey key = std::exchange(options_.key, peer::generate_shared_key());
+  const peer::KeyRing key = std::exchange(options_.key, peer::generate_shared_key());
   start_node(2, 5);
   options_.key = key;
   options_.nodes[1] = {"d", 1};

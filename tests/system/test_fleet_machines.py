@@ -171,14 +171,12 @@ def test_agents_start_nodes_after_their_program_is_replaced():
 def test_a_shard_grows_its_table_and_keeps_its_connections():
     with create_fleet() as fleet:
         fleet.start_all()
-        generators = [fleet.start_generator(shard, "--report", f"{shard}.json", "--max-outage-ms", "60000")
-                      for shard in SHARDS]
+        generators = [fleet.start_generator(shard, "--report", f"{shard}.json") for shard in SHARDS]
         fleet.wait_for_traffic("s0")
         machines = fleet.wait_for_balance()["machines"]
         other_pids = fleet.find_node_pids(machines, ["s1"])
         edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
-        assert "add --restart" in run_failing_command(fleet, "apply")
-        apply_with_restart(fleet)
+        fleet.run_command("apply", "--wait", "80")
         for machine in get_machines(fleet.wait_for_balance(), "s0"):
             assert fleet.get_node_status(machine, "s0")["table_capacity"] == 50000
         assert fleet.find_node_pids(machines, ["s1"]) == other_pids
@@ -186,9 +184,7 @@ def test_a_shard_grows_its_table_and_keeps_its_connections():
         generators[0].wait(60)
         report = json.loads((fleet.directory / "s0.json").read_text())
         assert report["probed_connections"] > 3000 and not any(report["violations"].values())
-        # For up to a read lease before the outage, the last node to stop passes steady packets and loses
-        # those that need a commit, which are at most 16%. Nothing else may fail.
-        assert_report_passes(report, allowed_loss_count=report["offered_pps"] * 0.5 * 0.16)
+        assert_report_passes(report)
 
 
 def test_a_shard_and_its_gateway_turn_encryption_on():

@@ -90,7 +90,7 @@ def test_a_delayed_request_of_an_agent_does_not_undo_its_later_peer_addresses(fl
 def test_apply_trusts_neither_an_old_report_nor_the_version_of_another_file(fleet):
     status = fleet.wait_for_balance()
     suspend_process(fleet.read_pid("agent-" + status["shards"]["s0"]["primary"]))
-    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
+    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ntunnel.encrypt_frames = false\n')
     assert "repair it first" in run_failing_command(fleet, "apply", "--restart", "--wait", "0")
     wait_until(lambda: fleet.get_status()["shards"]["s0"]["state"] == "degraded")
 
@@ -98,7 +98,7 @@ def test_apply_trusts_neither_an_old_report_nor_the_version_of_another_file(flee
     agent_pids = [fleet.read_pid(f"agent-{machine}") for machine in status["machines"]]
     for pid in agent_pids:
         suspend_process(pid)
-    edit_file(fleet, "nat.max_connections = 50000\n", 'firewall.rule = [{action = "deny"}]\n')
+    edit_file(fleet, "tunnel.encrypt_frames = false\n", 'firewall.rule = [{action = "deny"}]\n')
     first_apply = fleet.start_process("apply", FTNAT, "fleet", "apply", "--config", "fleet.toml")
     wait_until(lambda: read_stored_file(fleet) == (fleet.directory / "fleet.toml").read_text())
     edit_file(fleet, 'firewall.rule = [{action = "deny"}]\n', "")
@@ -133,7 +133,7 @@ def test_a_restart_waits_for_a_running_move(fleet):
     (socket_path / "entry").mkdir(parents=True)
     fleet.run_command("drain", next(name for name in machines if name != status["shards"]["s0"]["primary"]))
     wait_until(lambda: new_machine in get_machines(fleet.get_status(), "s0"))
-    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\nnat.max_connections = 50000\n')
+    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ntunnel.encrypt_frames = false\n')
     replace_setting(fleet, "machine_timeout_s", 15)
     command = fleet.start_process("apply", FTNAT, "fleet", "apply", "--restart", "--config", "fleet.toml")
     time.sleep(0.5)

@@ -44,22 +44,32 @@ struct FenceMessage : FenceProbe {
 };
 
 template <class Message>
-std::uint64_t compute_message_tag(const port::MacAddress& source, Message message,
-                                  const peer::SharedKey& key) {
+MessageTags compute_message_tags(const port::MacAddress& source, Message message, const peer::KeyRing& ring) {
   static constexpr std::uint8_t kPurpose[crypto_generichash_blake2b_PERSONALBYTES] = "ftnat segment";
-  message.tag = 0;
-  std::memcpy(&message.tag, source.data(), source.size());
-  std::array<std::uint8_t, crypto_generichash_blake2b_BYTES_MIN> hash{};
-  crypto_generichash_blake2b_salt_personal(hash.data(), hash.size(), get_object_bytes(message).data(),
-                                           sizeof message, key.bytes.data(), key.bytes.size(), nullptr,
-                                           kPurpose);
-  return load_unaligned<std::uint64_t>(hash.data());
+  message.tags = {};
+  std::memcpy(message.tags.data(), source.data(), source.size());
+  MessageTags tags{};
+  for (std::size_t index = 0; index < ring.keys.size(); ++index) {
+    const auto& key = ring.keys[index].bytes;
+    std::array<std::uint8_t, crypto_generichash_blake2b_BYTES_MIN> hash{};
+    crypto_generichash_blake2b_salt_personal(hash.data(), hash.size(), get_object_bytes(message).data(),
+                                             sizeof message, key.data(), key.size(), nullptr, kPurpose);
+    tags.at(index) = load_unaligned<std::uint64_t>(hash.data());
+  }
+  return tags;
 }
 
 template <class Message>
-ControlFrame build_tagged_frame(port::EthernetHeader header, Message message, const peer::SharedKey& key) {
+bool has_authentic_tag(const port::MacAddress& source, const Message& message, const peer::KeyRing& ring) {
+  const MessageTags tags = compute_message_tags(source, message, ring);
+  const auto own_tags = std::span(tags).first(ring.keys.size());
+  return std::ranges::find_first_of(own_tags, message.tags) != own_tags.end();
+}
+
+template <class Message>
+ControlFrame build_tagged_frame(port::EthernetHeader header, Message message, const peer::KeyRing& key) {
   header.ether_type = kEtherTypeProbe;
-  message.tag = compute_message_tag(header.source, message, key);
+  message.tags = compute_message_tags(header.source, message, key);
   return build_control_frame(header, get_object_bytes(message));
 }
 
@@ -97,57 +107,57 @@ ControlFrame build_arp_frame(port::EthernetHeader header, const ArpPacket& packe
 }
 
 ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbeat heartbeat,
-                                     const peer::SharedKey& key) {
+                                     const peer::KeyRing& key) {
   return build_tagged_frame(header, heartbeat, key);
 }
 
 std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
-                                                        std::uint8_t group_id, const peer::SharedKey& key) {
+                                                        std::uint8_t group_id, const peer::KeyRing& key) {
   constexpr MonotonicNs kMaxTimeoutNs = 3600 * kSecondNs;
   const auto heartbeat = parse_probe<SegmentHeartbeat>(frame, kSegmentHeartbeat, group_id);
   const bool is_valid = heartbeat && heartbeat->header.node < kGroupSize &&
                         heartbeat->health <= Health::kHealthy && heartbeat->primary_epoch <= kMaxProbeEpoch &&
                         heartbeat->timeout_ns >= 0 && heartbeat->timeout_ns <= kMaxTimeoutNs &&
-                        heartbeat->tag == compute_message_tag(frame.header.source, *heartbeat, key);
+                        has_authentic_tag(frame.header.source, *heartbeat, key);
   return is_valid ? heartbeat : std::nullopt;
 }
 
-PathProbe sign_peer_probe(PathProbe probe, const port::MacAddress& source, const peer::SharedKey& key) {
-  probe.tag = compute_message_tag(source, probe, key);
+PathProbe sign_peer_probe(PathProbe probe, const port::MacAddress& source, const peer::KeyRing& key) {
+  probe.tags = compute_message_tags(source, probe, key);
   return probe;
 }
 
 bool is_authentic_peer_probe(const PathProbe& probe, const port::MacAddress& source, std::uint8_t group_id,
-                             const peer::SharedKey& key) {
+                             const peer::KeyRing& key) {
   const ProbeHeader& header = probe.header;
   return header.version == kProbeVersion &&
          (header.operation == kPathProbe || header.operation == kPathAnswer) && header.group_id == group_id &&
-         header.node < kGroupSize && probe.tag == compute_message_tag(source, probe, key);
+         header.node < kGroupSize && has_authentic_tag(source, probe, key);
 }
 
-ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::SharedKey& key) {
+ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::KeyRing& key) {
   return build_tagged_frame(header, probe, key);
 }
 
 std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
-                                          const peer::SharedKey& key) {
+                                          const peer::KeyRing& key) {
   std::optional<VlanProbe> probe = parse_probe<VlanProbe>(frame, kVlanProbe, group_id);
   if (!probe) probe = parse_probe<VlanProbe>(frame, kVlanAnswer, group_id);
-  const bool is_valid = probe && probe->header.node < kGroupSize &&
-                        probe->tag == compute_message_tag(frame.header.source, *probe, key);
+  const bool is_valid =
+      probe && probe->header.node < kGroupSize && has_authentic_tag(frame.header.source, *probe, key);
   return is_valid ? probe : std::nullopt;
 }
 
 ControlFrame build_neighbour_list(port::EthernetHeader header, const NeighbourList& list,
-                                  const peer::SharedKey& key) {
+                                  const peer::KeyRing& key) {
   return build_tagged_frame(header, list, key);
 }
 
 std::optional<NeighbourList> parse_neighbour_list(const port::EthernetFrame& frame, std::uint8_t group_id,
-                                                  const peer::SharedKey& key) {
+                                                  const peer::KeyRing& key) {
   const auto list = parse_probe<NeighbourList>(frame, kNeighbourList, group_id);
-  const bool is_valid = list && list->count <= list->hops.size() &&
-                        list->tag == compute_message_tag(frame.header.source, *list, key);
+  const bool is_valid =
+      list && list->count <= list->hops.size() && has_authentic_tag(frame.header.source, *list, key);
   return is_valid ? list : std::nullopt;
 }
 

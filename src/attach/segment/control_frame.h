@@ -16,7 +16,9 @@ namespace ftnat::attach {
 constexpr port::MacAddress kBroadcastMac = {0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
 
 // Zero-padded to the size of a heartbeat with two VLAN tags.
-using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 128>;
+using ControlFrame = std::array<std::uint8_t, port::kMaxEthernetHeaderBytes + 152>;
+// One for each key of the sender's ring, and then zeroes. A receiver needs to have one of those keys.
+using MessageTags = std::array<std::uint64_t, peer::KeyRing::kMaxKeyCount>;
 ControlFrame build_control_frame(const port::EthernetHeader& header, Bytes payload);
 // The length to send of a frame that has `tags` and payload_bytes.
 inline std::size_t count_frame_bytes(const port::VlanTags& tags, std::size_t payload_bytes) {
@@ -61,29 +63,29 @@ struct SegmentHeartbeat {
   MonotonicNs timeout_ns = 0;
   PathReport report;
   std::array<PathMeasurement, kGroupSize> peer_paths;  // By node, on this side. See LinkProber.
-  std::uint64_t tag = 0;  // Authenticates the other fields and the frame's source address.
+  MessageTags tags{};  // Authenticates the other fields and the frame's source address.
 };
 static_assert(std::has_unique_object_representations_v<SegmentHeartbeat>);
 
 ControlFrame build_segment_heartbeat(port::EthernetHeader header, SegmentHeartbeat heartbeat,
-                                     const peer::SharedKey& key);
+                                     const peer::KeyRing& key);
 // Empty unless `frame` is an authentic heartbeat of this group with every field in range.
 std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFrame& frame,
-                                                        std::uint8_t group_id, const peer::SharedKey& key);
+                                                        std::uint8_t group_id, const peer::KeyRing& key);
 
 // A probe of a PathMeter, or its answer. See ip_probe.h.
 struct PathProbe {
   ProbeHeader header{};
   std::uint32_t host_fault_count = 0;  // Of a kPathAnswer: the sender's part. See PathMeter::handle_answer().
   std::uint64_t sequence = 0;
-  std::uint64_t tag = 0;  // As in a SegmentHeartbeat. A kRouterProbe has only its random sequence number.
+  MessageTags tags{};  // As in a SegmentHeartbeat. A kRouterProbe has only its random sequence number.
 };
 static_assert(std::has_unique_object_representations_v<PathProbe>);
 
-PathProbe sign_peer_probe(PathProbe probe, const port::MacAddress& source, const peer::SharedKey& key);
+PathProbe sign_peer_probe(PathProbe probe, const port::MacAddress& source, const peer::KeyRing& key);
 // Whether it is a kPathProbe or a kPathAnswer of this group from `source`.
 bool is_authentic_peer_probe(const PathProbe& probe, const port::MacAddress& source, std::uint8_t group_id,
-                             const peer::SharedKey& key);
+                             const peer::KeyRing& key);
 
 using VlanMask = std::bitset<port::kMaxVlanCount>;  // By index in XdpSettings::vlans.
 
@@ -93,14 +95,14 @@ struct VlanProbe {
   std::uint32_t settings_hash = 0;  // Of the sender's side and VLANs.
   std::uint64_t round = 0;
   VlanMask working_mask;  // The sender's.
-  std::uint64_t tag = 0;  // As in a SegmentHeartbeat.
+  MessageTags tags{};     // As in a SegmentHeartbeat.
 };
 static_assert(std::has_unique_object_representations_v<VlanProbe>);
 
-ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::SharedKey& key);
+ControlFrame build_vlan_probe(port::EthernetHeader header, VlanProbe probe, const peer::KeyRing& key);
 // Empty unless `frame` is an authentic kVlanProbe or kVlanAnswer of this group.
 std::optional<VlanProbe> parse_vlan_probe(const port::EthernetFrame& frame, std::uint8_t group_id,
-                                          const peer::SharedKey& key);
+                                          const peer::KeyRing& key);
 
 // See NeighbourSharer.
 struct NeighbourList {
@@ -108,15 +110,15 @@ struct NeighbourList {
   std::uint32_t count = 0;
   std::array<port::NextHop, 4> hops{};
   std::array<port::MacAddress, 4> macs{};
-  std::uint64_t tag = 0;  // As in a SegmentHeartbeat.
+  MessageTags tags{};  // As in a SegmentHeartbeat.
 };
 static_assert(std::has_unique_object_representations_v<NeighbourList>);
 
 ControlFrame build_neighbour_list(port::EthernetHeader header, const NeighbourList& list,
-                                  const peer::SharedKey& key);
+                                  const peer::KeyRing& key);
 // Empty unless `frame` is an authentic list of this group.
 std::optional<NeighbourList> parse_neighbour_list(const port::EthernetFrame& frame, std::uint8_t group_id,
-                                                  const peer::SharedKey& key);
+                                                  const peer::KeyRing& key);
 
 struct FenceReply {
   std::uint32_t token = 0;

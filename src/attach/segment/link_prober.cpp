@@ -13,8 +13,7 @@ constexpr MonotonicNs kMeasurementIntervalNs = 5 * kMillisecondNs;
 }  // namespace
 
 LinkProber::LinkProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                       NodeIndex self, const peer::SharedKey& key, const ControlLink& link,
-                       RandomSource random)
+                       NodeIndex self, const peer::KeyRing& key, const ControlLink& link, RandomSource random)
     : group_id_(settings.group_id),
       side_(side),
       self_(self),

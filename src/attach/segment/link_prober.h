@@ -18,7 +18,7 @@ class LinkProber {
  public:
   // `link` outlives the prober.
   LinkProber(const port::Interface& interface, const port::XdpSettings& settings, Side side, NodeIndex self,
-             const peer::SharedKey& key, const ControlLink& link, RandomSource random);
+             const peer::KeyRing& key, const ControlLink& link, RandomSource random);
 
   void set_mtu(std::uint16_t mtu) { mtu_.set(mtu); }
   [[nodiscard]] std::uint16_t get_mtu() const { return mtu_.get(); }
@@ -71,7 +71,7 @@ class LinkProber {
   const std::string interface_name_;
   const bool is_single_gateway_;
   const bool has_router_;
-  const peer::SharedKey key_;
+  const peer::KeyRing key_;
   const ControlLink& link_;
   const RandomSource random_;
   PaddedFrameSender sender_;

@@ -3,8 +3,7 @@
 namespace ftnat::attach {
 
 NeighbourSharer::NeighbourSharer(const port::Interface& interface, const port::XdpSettings& settings,
-                                 Side side, NodeIndex self, const peer::SharedKey& key,
-                                 const ControlLink& link)
+                                 Side side, NodeIndex self, const peer::KeyRing& key, const ControlLink& link)
     : header_{.source = interface.mac, .tags = settings.vlans.at(0)},
       probe_header_{kProbeVersion, kNeighbourList, settings.group_id, static_cast<std::uint8_t>(self)},
       subnet_(settings.segments[to_index(side)].subnet),

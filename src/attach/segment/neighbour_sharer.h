@@ -12,7 +12,7 @@ class NeighbourSharer {
  public:
   // `link` outlives the sharer.
   NeighbourSharer(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                  NodeIndex self, const peer::SharedKey& key, const ControlLink& link);
+                  NodeIndex self, const peer::KeyRing& key, const ControlLink& link);
 
   // The link thread calls it for each heartbeat. is_new: that node has just started, or was silent.
   void set_peer(NodeIndex node, const port::MacAddress& mac, MonotonicNs expiry_ns, bool is_new);
@@ -32,7 +32,7 @@ class NeighbourSharer {
   const port::EthernetHeader header_;
   const ProbeHeader probe_header_;
   const Ipv4Prefix subnet_;
-  const peer::SharedKey key_;
+  const peer::KeyRing key_;
   const ControlLink& link_;
   std::array<Peer, kGroupSize> peers_;
   std::atomic<bool> has_new_peer_{false};  // Sequentially consistent: the task sees that peer.

@@ -65,7 +65,7 @@ void check_on_link_pool(const port::XdpSettings& settings, const AddressSet& poo
 }
 
 Segment::Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                 NodeIndex self, const peer::SharedKey& key, const SegmentEnvironment& environment)
+                 NodeIndex self, const peer::KeyRing& key, const SegmentEnvironment& environment)
     : clock_(environment.clock),
       interface_(interface),
       settings_(settings),

@@ -40,7 +40,7 @@ struct SegmentEnvironment {
 class Segment final : public Task, public port::NextHopResolver {
  public:
   Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side, NodeIndex self,
-          const peer::SharedKey& key, const SegmentEnvironment& environment);
+          const peer::KeyRing& key, const SegmentEnvironment& environment);
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;

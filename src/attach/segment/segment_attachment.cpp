@@ -32,7 +32,7 @@ std::uint32_t compute_spread_hash(const port::XdpSettings& settings, SteeringMod
 
 SegmentAttachment::SegmentAttachment(const std::array<port::Interface, 2>& interfaces,
                                      const port::XdpSettings& settings, SteeringMode mode, NodeIndex self,
-                                     const peer::SharedKey& key, const SegmentEnvironment& environment)
+                                     const peer::KeyRing& key, const SegmentEnvironment& environment)
     : clock_(environment.clock),
       self_(self),
       spread_hash_(compute_spread_hash(settings, mode)),

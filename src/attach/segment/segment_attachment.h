@@ -16,7 +16,7 @@ class SegmentAttachment final : public Attachment {
   // `interfaces` is indexed by Side. Waits briefly for the switch filter's first reply: a bootstrap or a
   // recovery must know the fence's epoch before it chooses its own.
   SegmentAttachment(const std::array<port::Interface, 2>& interfaces, const port::XdpSettings& settings,
-                    SteeringMode mode, NodeIndex self, const peer::SharedKey& key,
+                    SteeringMode mode, NodeIndex self, const peer::KeyRing& key,
                     const SegmentEnvironment& environment);
 
   [[nodiscard]] port::NextHopResolvers get_resolvers() override { return {&segments_[0], &segments_[1]}; }

@@ -23,7 +23,7 @@ constexpr std::string_view kSilentGatewayFault = "the gateway of a traffic inter
 }  // namespace
 
 SegmentProber::SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                             NodeIndex self, std::uint64_t session_id, const peer::SharedKey& key,
+                             NodeIndex self, std::uint64_t session_id, const peer::KeyRing& key,
                              Segment& segment, const SegmentEnvironment& environment)
     : interface_(interface),
       tags_(settings.vlans.at(0)),

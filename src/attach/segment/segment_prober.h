@@ -21,7 +21,7 @@ namespace ftnat::attach {
 class SegmentProber {
  public:
   SegmentProber(const port::Interface& interface, const port::XdpSettings& settings, Side side,
-                NodeIndex self, std::uint64_t session_id, const peer::SharedKey& key, Segment& segment,
+                NodeIndex self, std::uint64_t session_id, const peer::KeyRing& key, Segment& segment,
                 const SegmentEnvironment& environment);
 
   // Passes the other nodes' heartbeats to accept_heartbeat, except for replayed ones.
@@ -80,7 +80,7 @@ class SegmentProber {
   const bool is_filter_optional_;
   const Side side_;
   const std::uint8_t self_;
-  const peer::SharedKey key_;
+  const peer::KeyRing key_;
   const std::uint64_t fence_nonce_;
   Segment& segment_;
   const Clock& clock_;

@@ -20,7 +20,7 @@ std::uint32_t hash_vlan_settings(const port::XdpSettings& settings, Side side) {
 }  // namespace
 
 VlanProber::VlanProber(const port::XdpSettings& settings, Side side, NodeIndex self,
-                       const port::MacAddress& mac, const peer::SharedKey& key,
+                       const port::MacAddress& mac, const peer::KeyRing& key,
                        std::span<const Counter> gateway_reply_counts, FrameSender send_frame,
                        AddressGetter get_arp_sender)
     : group_id_(settings.group_id),

@@ -23,8 +23,8 @@ class VlanProber {
   // gateway_reply_counts has the gateway's ARP replies in each VLAN, and outlives the prober.
   // get_arp_sender returns the sender address of an ARP request to the gateway.
   VlanProber(const port::XdpSettings& settings, Side side, NodeIndex self, const port::MacAddress& mac,
-             const peer::SharedKey& key, std::span<const Counter> gateway_reply_counts,
-             FrameSender send_frame, AddressGetter get_arp_sender);
+             const peer::KeyRing& key, std::span<const Counter> gateway_reply_counts, FrameSender send_frame,
+             AddressGetter get_arp_sender);
 
   // The VLAN with the longest frames. Its probes have the full size, unless LinkProber covers it.
   static const port::VlanTags& find_longest_tags(const port::XdpSettings& settings);
@@ -57,7 +57,7 @@ class VlanProber {
   const port::MacAddress mac_;
   const std::optional<Ipv4Address> gateway_;
   const std::uint32_t settings_hash_;
-  const peer::SharedKey key_;
+  const peer::KeyRing key_;
   const std::span<const Counter> gateway_reply_counts_;
   const FrameSender send_frame_;
   const AddressGetter get_arp_sender_;

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/errors.h"
+
 namespace ftnat::nat {
 
 using FormatLevel = std::uint16_t;
@@ -18,8 +20,12 @@ constexpr FormatLevel get_oldest_format_level(FormatLevel newest_level) {
   return newest_level == 0 ? 0 : newest_level - 1;
 }
 
-// Throws InputError, which names the remedy, unless a release with newest_level supports `level`. `subject`
-// is what has that level, such as "the saved state".
+struct FormatLevelError : InputError {
+  using InputError::InputError;
+};
+
+// Throws FormatLevelError, which names the remedy, unless a release with newest_level supports `level`.
+// `subject` is what has that level, such as "the saved state".
 void check_format_level(std::string_view subject, FormatLevel level, FormatLevel newest_level);
 
 }  // namespace ftnat::nat

@@ -76,7 +76,7 @@ void GatewayDialer::dial_gateway(const Endpoint& gateway) {
   };
   peer::dial_until(
       get_listen_endpoint(address_).address, gateway, kDialIntervalNs,
-      [&] { return peer::Handshake(tls_options_, create_hello, kGatewayIndex); },
+      [&] { return peer::Handshake(key_selector_.select_key(tls_options_), create_hello, kGatewayIndex); },
       [&](std::optional<peer::PendingConnection> connection) {
         if (connection) handle_connection(*connection);
         const std::lock_guard lock(mutex_);
@@ -85,6 +85,7 @@ void GatewayDialer::dial_gateway(const Endpoint& gateway) {
 }
 
 void GatewayDialer::handle_connection(const peer::PendingConnection& connection) {
+  if (key_selector_.record_handshake(connection.handshake, tls_options_.key)) return;
   if (const std::optional<std::string> refusal = find_tunnel_refusal(connection.handshake)) {
     if (get_monotonic_ns() < next_log_ns_) return;
     next_log_ns_ = get_monotonic_ns() + kSocketLogIntervalNs;

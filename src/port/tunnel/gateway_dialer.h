@@ -7,6 +7,7 @@
 
 #include "base/futex_condition.h"
 #include "base/threads.h"
+#include "peer/key_selector.h"
 #include "port/tunnel/session.h"
 
 namespace ftnat::port {
@@ -37,6 +38,7 @@ class GatewayDialer {
   const peer::TlsOptions tls_options_;
   // Only the dialer's thread uses these.
   TunnelParameters parameters_;
+  peer::KeySelector key_selector_;
   MonotonicNs next_log_ns_ = 0;
 
   std::mutex mutex_;

@@ -22,7 +22,7 @@ constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 // The settings of one group's tunnel. The gateway and the nodes use the same values.
 struct TunnelOptions {
   std::vector<HostPort> gateways;  // At most kGroupSize: to its network port, a gateway is a node.
-  peer::SharedKey key;
+  peer::KeyRing key;
   // The nodes' peer addresses. They identify the nodes; the tunnel sends nothing to them.
   std::vector<HostPort> nodes;
   std::size_t queue_count = 1;
