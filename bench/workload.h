@@ -109,8 +109,11 @@ enum class FaultAction : std::uint8_t {
   kCrash,
   kForceElection,
   kBlockedTcp,
-  kIntermittentPause
+  kIntermittentPause,
+  kFinalize
 };
+// What a node starts with after a stop. See bench/faults/rolling_change.h.
+enum class FaultChange : std::uint8_t { kNone, kUpgrade, kRollback, kGrowTable, kAddKey, kRemoveKey };
 enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
 // What the target is doing at the instant of a crash, a kill or a pause.
 enum class FaultPhase : std::uint8_t { kAny, kTransmit, kSnapshot, kCatchUp, kTakeover, kBlockedLog };
@@ -130,7 +133,9 @@ struct Fault {
   double offset_s = 0;          // With kClockJump.
   double pause_ms = 0;          // With kIntermittentPause: stopped for this long in every period_ms.
   double period_ms = 0;
-  bool cuts_one_peer = false;  // With a fault of the links: the link to one peer passes nothing.
+  bool cuts_one_peer = false;               // With a fault of the links: the link to one peer passes nothing.
+  FaultChange change = FaultChange::kNone;  // With kStop.
+  std::string program;                      // With FaultChange::kUpgrade: the other release's ftnat-bench.
   // In [[fault_sequence]]: starts this long after the previous fault has healed, protected or not.
   std::optional<double> after_s;
   std::uint32_t count = 1;  // In [[fault_sequence]]: how many times in a row.

@@ -39,6 +39,7 @@ const config::EnumNames<FaultAction> kActionNames = {{"crash", FaultAction::kCra
                                                      {"throttled_link", FaultAction::kThrottledLink},
                                                      {"switchover", FaultAction::kSwitchover},
                                                      {"stop", FaultAction::kStop},
+                                                     {"finalize", FaultAction::kFinalize},
                                                      {"full_disk", FaultAction::kFullDisk},
                                                      {"slow_disk", FaultAction::kSlowDisk},
                                                      {"blocked_log", FaultAction::kBlockedLog},
@@ -54,6 +55,10 @@ const config::EnumNames<FaultDisk> kDiskNames = {{"kept", FaultDisk::kKept},
                                                  {"empty", FaultDisk::kEmpty},
                                                  {"stale", FaultDisk::kStale},
                                                  {"corrupt", FaultDisk::kCorrupt}};
+const config::EnumNames<FaultChange> kChangeNames = {
+    {"none", FaultChange::kNone},         {"upgrade", FaultChange::kUpgrade},
+    {"rollback", FaultChange::kRollback}, {"grow_table", FaultChange::kGrowTable},
+    {"add_key", FaultChange::kAddKey},    {"remove_key", FaultChange::kRemoveKey}};
 const config::EnumNames<FaultPhase> kPhaseNames = {
     {"any", FaultPhase::kAny},           {"transmit", FaultPhase::kTransmit},
     {"snapshot", FaultPhase::kSnapshot}, {"catch_up", FaultPhase::kCatchUp},
@@ -172,6 +177,12 @@ void check_action_keys(config::TomlTable& table, const Fault& fault) {
     return is_applicable;
   };
   check_key("disk", {kCrash, kKill, kStop});
+  check_key("change", {kStop});
+  if (fault.change == FaultChange::kUpgrade) {
+    table.require_keys({"program"});
+  } else if (table.has_key("program") && !fault.program.empty()) {
+    table.reject("program", R"(has no meaning without change = "upgrade")");
+  }
   check_key("during", {kCrash, kKill, kPause});
   check_key("cuts_one_peer", {kSlowLink, kLossyLink, kSmallMtu, kBlockedTcp, kThrottledLink});
   if (check_key("delay_ms", {kSlowLink, kSlowDisk, kSlowWorkers})) table.require_keys({"delay_ms"});
@@ -194,6 +205,8 @@ void check_target(const config::TomlTable& table, const Fault& fault) {
     if (fault.action == FaultAction::kForceElection)
       table.reject("target", R"(expected "primary" with action = "force_election")");
   }
+  if (fault.change != FaultChange::kNone && fault.target != FaultTarget::kOther)
+    table.reject("target", R"(expected "other" with `change`)");
   if (fault.target == FaultTarget::kGateway &&
       (!is_crash(fault.action) || fault.during != FaultPhase::kAny)) {
     table.reject("action", R"(expected "kill" or "crash", without `during`, with target = "gateway")");
@@ -219,6 +232,8 @@ void bind_fault(config::TomlTable& table, Fault& fault) {
   table.bind_number("pause_ms", fault.pause_ms, 0.1, kMaxDelayMs);
   table.bind_number("period_ms", fault.period_ms, 0.1, kMaxDelayMs);
   table.bind_bool("cuts_one_peer", fault.cuts_one_peer);
+  table.bind_enum("change", fault.change, kChangeNames);
+  table.bind("program", fault.program, config::make_string_type());
   check_action_keys(table, fault);
   check_target(table, fault);
 }
@@ -368,6 +383,7 @@ Workload scale_workload(Workload workload, double factor) {
 
 std::string get_name(FaultAction action) { return find_name(kActionNames, action); }
 std::string get_name(FaultTarget target) { return find_name(kTargetNames, target); }
+std::string get_name(FaultChange change) { return find_name(kChangeNames, change); }
 std::string get_name(FaultDisk disk) { return find_name(kDiskNames, disk); }
 std::string get_name(FaultPhase phase) { return find_name(kPhaseNames, phase); }
 

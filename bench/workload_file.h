@@ -24,6 +24,7 @@ Workload scale_workload(Workload workload, double factor);
 // As in a workload file.
 std::string get_name(FaultAction action);
 std::string get_name(FaultTarget target);
+std::string get_name(FaultChange change);
 std::string get_name(FaultDisk disk);
 std::string get_name(FaultPhase phase);
 

@@ -39,6 +39,7 @@ bool is_finished(const std::future<void>& task) {
 
 void prepare_group(const std::vector<Fault>& faults, LocalGroup& group) {
   for (const Fault& fault : faults) {
+    RollingChange::check_fault(fault, group.get_config());
     if (fault.target == FaultTarget::kGateway &&
         group.get_config().datapath.port != config::PortKind::kTunnel) {
       throw InputError("the workload's fault on the gateway needs --port tunnel");
@@ -154,7 +155,7 @@ void FaultInjector::wait_until_protected() {
       records_.back().error = error;
       throw Cancelled();
     }
-    return group_.get_monitor().is_protected(start);
+    return group_.get_monitor().is_protected(start) && rolling_change_.is_in_force();
   });
 }
 
@@ -172,6 +173,7 @@ std::size_t FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random
   inject_fault(active);
   declare_silence(active);
   if (fault.action == FaultAction::kSwitchover) request_switchover(active);
+  if (fault.action == FaultAction::kFinalize) finalize_upgrade(active);
   if (fault.action == FaultAction::kForceElection) wait_for_successor(active);
   if (has_duration(fault.action)) {
     wait_for_duration(active, convert_s_to_ns(fault.duration_s.value_or(2 * kMaxWorkloadDurationS)));
@@ -202,8 +204,14 @@ FaultInjector::Nodes FaultInjector::list_candidates(FaultTarget target) const {
   return protected_nodes.empty() ? nodes : protected_nodes;
 }
 
-void FaultInjector::choose_nodes(ActiveFault& active) const {
+void FaultInjector::choose_nodes(ActiveFault& active) {
   Nodes& nodes = active.nodes;
+  if (active.fault.change != FaultChange::kNone) {
+    return wait_until([&] {
+      if (const auto node = rolling_change_.take_node(active.fault)) nodes = {*node};
+      return !nodes.empty();
+    });
+  }
   wait_until([&] { return !(nodes = list_candidates(active.fault.target)).empty(); });
   if (active.fault.target != FaultTarget::kAll) nodes = {nodes[active.random() % nodes.size()]};
 }
@@ -326,6 +334,12 @@ void FaultInjector::request_switchover(const ActiveFault& active) try {
   nlohmann::json request = {{"command", "switchover"}, {"should_forward", true}};
   if (active.fault.target == FaultTarget::kReplica) request["target"] = node.name;
   admin::send_admin_request(node.admin_socket, request, kSwitchoverTimeoutMs);
+} catch (const std::runtime_error& error) {
+  update_record(active.record_index, [&](FaultRecord& record) { record.error = error.what(); });
+}
+
+void FaultInjector::finalize_upgrade(const ActiveFault& active) try {
+  rolling_change_.finalize_upgrade(active.nodes.front());
 } catch (const std::runtime_error& error) {
   update_record(active.record_index, [&](FaultRecord& record) { record.error = error.what(); });
 }

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "bench/faults/fault_record.h"
-#include "bench/group/local_group.h"
+#include "bench/faults/rolling_change.h"
 
 namespace ftnat::bench {
 
@@ -55,7 +55,7 @@ class FaultInjector {
   std::size_t run_fault(const Fault& fault, std::mt19937_64& random);
   // The nodes that `target` could name at this instant.
   [[nodiscard]] Nodes list_candidates(FaultTarget target) const;
-  void choose_nodes(ActiveFault& active) const;
+  void choose_nodes(ActiveFault& active);
   void record_start(ActiveFault& active, MonotonicNs time);
   void update_record(std::size_t index, const std::function<void(FaultRecord&)>& update);
   void inject_fault(ActiveFault& active);
@@ -67,6 +67,7 @@ class FaultInjector {
       const Nodes& nodes, StopPoint point, const std::function<void()>& trigger,
       const std::function<bool()>& should_continue = [] { return true; });
   void request_switchover(const ActiveFault& active);
+  void finalize_upgrade(const ActiveFault& active);
   void wait_for_successor(const ActiveFault& active);
   // Tells the checker from when the fault's nodes cannot have a read lease.
   void declare_silence(const ActiveFault& active);
@@ -76,6 +77,7 @@ class FaultInjector {
 
   const Workload& workload_;
   LocalGroup& group_;
+  RollingChange rolling_change_{group_};
   FaultCallback report_fault_;
   bool has_sequence_;
   std::atomic<bool> is_cancelled_ = false;

@@ -42,7 +42,8 @@ inline bool is_crash(FaultAction action) {
 }
 // Whether the action lasts for duration_s. The others end by themselves.
 inline bool has_duration(FaultAction action) {
-  return action != FaultAction::kSwitchover && action != FaultAction::kForceElection;
+  return action != FaultAction::kFinalize && action != FaultAction::kSwitchover &&
+         action != FaultAction::kForceElection;
 }
 // Whether the target loses its memory.
 bool is_restart(const Fault& fault);

@@ -90,8 +90,14 @@ void LocalGroup::start_node(NodeIndex node, bool is_bootstrap) {
   if (is_bootstrap) arguments.emplace_back("--bootstrap");
   if (dpdk_switch_ != nullptr) dpdk_switch_->connect_node(node);
   const std::scoped_lock lock(mutex_);
+  if (!programs_[node].empty()) arguments[0] = programs_[node];
   processes_[node] = std::make_unique<ChildProcess>(arguments, get_log_path(config_, node));
   is_running_[node] = true;
+}
+
+void LocalGroup::set_program(NodeIndex node, std::string path) {
+  const std::scoped_lock lock(mutex_);
+  programs_[node] = std::move(path);
 }
 
 void LocalGroup::suspend_node(NodeIndex node) {

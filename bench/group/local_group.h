@@ -31,6 +31,8 @@ class LocalGroup {
   void wait_until_protected();
   // Starts a node that is not running.
   void start_node(NodeIndex node, bool is_bootstrap = false);
+  // For the node's later starts. Empty: this program.
+  void set_program(NodeIndex node, std::string path);
   // SIGSTOP: the node's sockets stay open, so its peers see only silence.
   void suspend_node(NodeIndex node);
   // For a node that is about to stop itself: a SIGCONT before its SIGSTOP would be lost.
@@ -66,7 +68,8 @@ class LocalGroup {
   DpdkSwitch* const dpdk_switch_;
   GatewayProcess gateway_{config_.path};
   std::vector<std::shared_ptr<FaultControl>> controls_;
-  mutable std::mutex mutex_;  // Guards processes_.
+  mutable std::mutex mutex_;  // Guards processes_ and programs_.
+  std::array<std::string, kGroupSize> programs_;
   std::array<std::unique_ptr<ChildProcess>, kGroupSize> processes_;
   std::array<std::atomic<bool>, kGroupSize> is_running_{};  // Started, and not suspended.
   GroupMonitor monitor_;

@@ -85,6 +85,7 @@ Report describe_fault(const Measurement& measurement, const FaultRecord& record,
   Report result = {
       {"action", get_name(fault.action)}, {"target", get_name(fault.target)}, {"node", record.node}};
   if (fault.duration_s && fault.action != FaultAction::kSwitchover) result["duration_s"] = *fault.duration_s;
+  if (fault.change != FaultChange::kNone) result["change"] = get_name(fault.change);
   if (fault.disk != FaultDisk::kKept) result["disk"] = get_name(fault.disk);
   if (fault.during != FaultPhase::kAny) result["during"] = get_name(fault.during);
   if (fault.delay_ms != 0) result["delay_ms"] = fault.delay_ms;

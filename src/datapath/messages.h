@@ -31,6 +31,9 @@ enum class MessageKind : std::uint16_t {
   kFragments,  // The body is nat::FragmentReports, from any node to both others. It has no answer.
   kAnswers,    // The body is Answers.
   kEpoch,      // The body is an EpochNotice.
+  // The body is tagged parts about the holder's next message. A primary skips them, so that a later release
+  // can add some.
+  kTaggedParts,
 };
 
 struct MessageHeader {
@@ -94,7 +97,7 @@ struct AnswerRecordHeader {
   nat::RecordType type = nat::RecordType::kAnswers;
   std::uint8_t word_count = 0;
   std::uint16_t worker = 0;
-  std::uint32_t reserved = 0;
+  std::uint32_t tagged_bytes = 0;  // Tagged parts of this size end the record. A holder skips them likewise.
   std::uint64_t node_id = 0;
 };
 

@@ -126,6 +126,8 @@ void RequestRelay::read_answers(BatchIndex committed_batch) {
 void RequestRelay::read_answer_record(Bytes record, CommittedBatch& committed) {
   if (record.size() < sizeof(AnswerRecordHeader)) return;
   const auto header = load_unaligned<AnswerRecordHeader>(record.data());
+  if (header.tagged_bytes > record.size() - sizeof header) return;
+  record = record.first(record.size() - header.tagged_bytes);
   if (record.size() == sizeof header + sizeof(Answer)) {
     if (const auto answer = load_unaligned<Answer>(&record[sizeof header]);
         answer.part == Answer::Part::kCounts)
@@ -178,6 +180,7 @@ MessageHeader RequestRelay::add_epoch_distance(MessageHeader header) const {
 void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
   while (!messages.empty() && !discards_requests_[peer]) {
     const auto message = MessageQueue::parse_message(messages);
+    if (message && message->header.kind == MessageKind::kTaggedParts) continue;
     MessageQueue& inbox =
         get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
     if (message && is_valid_request(peer, message->header) && inbox.get_bytes().size() < kMaxInboxBytes) {

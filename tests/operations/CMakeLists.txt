@@ -37,3 +37,6 @@ add_dependencies(reload_benchmark ftnat)
 target_include_directories(reload_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_definitions(reload_benchmark PRIVATE FTNAT_PROGRAM="$<TARGET_FILE:ftnat>")
 target_link_libraries(reload_benchmark PRIVATE ftnat_node GTest::gmock GTest::gtest_main)
+
+add_dependencies(operations_tests ftnat-next)
+target_compile_definitions(operations_tests PRIVATE FTNAT_NEXT_PROGRAM="$<TARGET_FILE:ftnat-next>")

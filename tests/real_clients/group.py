@@ -16,6 +16,7 @@ from network import (ACCESS_ADDRESS, EXTERNAL_PREFIX, INSIDE_ADDRESSES, NODE_NAM
 
 BUILD_DIRECTORY = Path(os.environ.get("FTNAT_BUILD_DIRECTORY", Path(__file__).parents[2] / "build/release"))
 FTNAT = BUILD_DIRECTORY / "ftnat"
+FTNAT_NEXT = BUILD_DIRECTORY / "tests/next_release/ftnat-next"
 PAUSING_NODE = str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")
 # The capabilities of packaging/ftnat@.service, and one to reach a checkout in another user's home directory.
 DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+perfmon,+net_admin,+net_raw,+ipc_lock,+dac_read_search"
@@ -118,6 +119,14 @@ class Group:
     def start_node(self, name: str, arguments: str = "") -> None:
         command = f"{self._run_command} --config {self._config_path} --node {name} {arguments}"
         self.processes[name] = self.network.start(name, command, f"node-{name}")
+
+    def restart_node(self, name: str, program: Path = FTNAT) -> None:
+        """A clean stop and start. Later starts of all nodes use `program` too."""
+        self.processes[name].terminate()
+        assert self.processes[name].wait(DEFAULT_TIMEOUT_S) == 0
+        self._run_command = f"{DROP_PRIVILEGES} {program} run"
+        self.start_node(name)
+        self.wait_for_protection()
 
     def start_gateway(self, name: str) -> None:
         """Returns once it steers to a node."""

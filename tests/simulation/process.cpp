@@ -55,6 +55,7 @@ Process::Process(World& world, NodeIndex self, bool bootstrap)
   clock_.set_true_wall_time(world.settings.has_true_wall_clocks);
   create_components();
   if (world.settings.has_mixed_rules && self == 0) ++components_->state.rules_id;
+  components_->state.rules_id += world.machines[self].newest_level;
   host_ = std::make_unique<ObservedHost>(world, *this, components_->host);
   if (world.settings.are_hosts_observed) {
     world_.log_checker.check_saved(self, components_->log.get_position());
@@ -74,6 +75,8 @@ void Process::create_components() {
   clock_exchange_.emplace(std::move(network), self_, clock_, scheduler.draw_word());
   config::Config config = create_config(world_.settings);
   config.nodes[self_].priority = world_.priorities[self_];
+  config.layout.format_level = world_.machines[self_].newest_level;
+  config.layout.max_connections = world_.machines[self_].capacity;
   components_ = std::make_unique<node::NodeComponents>(
       std::move(config), self_,
       node::NodeEnvironment{

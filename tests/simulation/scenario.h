@@ -20,6 +20,7 @@ constexpr std::uint64_t kScheduleCount = 5;
 constexpr std::uint64_t kFirstHistorySeed = 1'000'000'000'000;
 constexpr std::uint64_t kFirstRecoverySeed = 5'000'000'000'000;
 constexpr std::uint64_t kFirstStartSeed = 9'000'000'000'000;
+constexpr std::uint64_t kFirstUpgradeSeed = 10'000'000'000'000;  // run_upgrade_faults()
 
 struct SeedSequence {
   std::uint64_t first_seed = 0;
@@ -81,6 +82,9 @@ void run_recovery_faults(World& world, RunResult& result);
 
 // A cleanly stopped group starts with stalled fetches and further faults. It must need no recovery.
 void run_start_faults(World& world, RunResult& result);
+
+// Upgrades, rollbacks and changes of the table, while `ftnat upgrade finalize` races with crashes.
+void run_upgrade_faults(World& world, RunResult& result);
 
 // The faults of a link whose heartbeats still pass.
 enum class LinkFault : std::uint8_t { kLoss, kSmallMtu, kThrottle };

@@ -180,6 +180,9 @@ std::vector<Mutant> list_mutants() {
       {"keep_lost_snapshot", get_script_seeds("delay_undo"), "P2"},
       {"read_lost_tail", get_script_seeds("delay_undo"), "P1"},
       {"replay_uncommitted", get_script_seeds("replace_resent_batches"), "P5"},
+      {"raise_without_minimum_level", {kFirstUpgradeSeed}, "P5"},
+      {"raise_with_majority", {kFirstUpgradeSeed}, "P5"},
+      {"start_below_minimum_level", {kFirstUpgradeSeed}, "P5"},
       {"promote_without_pre_images", get_script_seeds("replace_resent_batches"), "P5"},
   };
 }

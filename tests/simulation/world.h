@@ -71,6 +71,9 @@ struct Machine {
   bool is_successor = false;               // Its next process takes over in a planned move.
   DiskImage last_disk;                     // As the last process left it.
   std::shared_ptr<group::RunRecord> run_record = std::make_shared<group::RunRecord>();
+  // These two are for its next process. A release with a higher level also has other rules.
+  nat::FormatLevel newest_level = 0;
+  std::uint32_t capacity = 512;
 };
 
 class World {

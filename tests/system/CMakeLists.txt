@@ -8,7 +8,7 @@ target_link_libraries(ftnat_mutant PRIVATE ftnat_bench_cli ftnat_mutants)
 file(CREATE_LINK ${PROJECT_BINARY_DIR}/ftnat ${CMAKE_CURRENT_BINARY_DIR}/ftnat SYMBOLIC)
 
 # `ftnat bench` executes ftnat-bench, so `scripts/test PATTERN` must build it with this directory.
-add_custom_target(system_programs ALL DEPENDS ftnat-bench ftnat-dpdk)
+add_custom_target(system_programs ALL DEPENDS ftnat-bench ftnat-dpdk next_release)
 
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 foreach(script ${scripts})

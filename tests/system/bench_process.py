@@ -12,6 +12,7 @@ from report_checks import IS_QUIET_HOST, list_failed_invariants
 ROOT = Path(__file__).resolve().parents[2]
 FTNAT = os.environ.get("FTNAT", str(ROOT / "build/release/ftnat"))
 FTNAT_MUTANT = os.environ.get("FTNAT_MUTANT", str(ROOT / "build/release/tests/system/ftnat_mutant"))
+NEXT_RELEASE_DIRECTORY = Path(FTNAT).parent / "tests/next_release"
 # 2,000 subscribers, 8,000 live connections, 5,000 packets/s and 200 connections/s.
 SMALL_SCALE = ("--scale", "0.001", "--workers", "2", "--no-pin")
 TIMEOUT_S = 240

@@ -122,8 +122,8 @@ class LocalFleet:
     def wait_for_traffic(self, shard):
         wait_until(lambda: "measuring" in (self.directory / f"{shard}.log").read_text(), 60)
 
-    def start_agent(self, machine, path="fleet.toml"):
-        return self.start_process(machine, FTNAT, "fleet", "agent", "--config", path, "--machine", machine)
+    def start_agent(self, machine, path="fleet.toml", program=FTNAT):
+        return self.start_process(machine, program, "fleet", "agent", "--config", path, "--machine", machine)
 
     def read_pid(self, name):
         return int((self.data_directory / f"{name}.pid").read_text())
