@@ -47,6 +47,17 @@ recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
   return {std::min(kMaxBackgroundThreadCount, cpu_count), node.replay_cpus};
 }
 
+// A migration follows a stop of the whole group, so no CPU of the node has other work. The threads that the
+// caller starts inherit them.
+recovery::ReplayOptions use_all_cpus(const config::NodeConfig& node) {
+  constexpr std::size_t kMaxThreadCount = 16;
+  std::vector<int> cpus = node.service_cpus;
+  for (const auto* other_cpus : {&node.worker_cpus, &node.link_cpus, &node.replay_cpus})
+    cpus.insert(cpus.end(), other_cpus->begin(), other_cpus->end());
+  if (!node.service_cpus.empty()) pin_thread(pthread_self(), cpus);
+  return {.thread_count = std::min(kMaxThreadCount, count_available_cpus())};
+}
+
 // A node that gives up on its disk also gives up its clean stop. Of a group, only one node may do that.
 std::unique_ptr<recovery::MemoryOverlay> open_state_directory(const config::Config& config, NodeIndex self,
                                                               const DirectoryLock& lock,
@@ -91,6 +102,8 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
       components_(config, self, prepare_environment(config, self, options)) {
   files_->discard_overlay();
+  if (const std::vector<int>& cpus = config.nodes[self].service_cpus; !cpus.empty())
+    pin_thread(pthread_self(), cpus);
 }
 
 void Node::join_group(bool bootstrap) {
@@ -105,6 +118,7 @@ void Node::join_group(bool bootstrap) {
 
 NodeEnvironment Node::prepare_environment(const config::Config& config, NodeIndex self,
                                           const NodeOptions& options) {
+  const bool has_older_format = recovery::has_older_format(*files_);
   const bool is_in_memory = storage::begin_overlay_if_needed(*files_);
   NodeEnvironment environment{.clock = kSystemClock,
                               .random = generate_random_word,
@@ -136,10 +150,11 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                               .sleep_cost_ns = measure_sleep_cost_ns()};
   nat::NatLayout old_layout = config.layout;
   old_layout.unlogged_settings = nat::get_unlogged_settings(config.nat);
+  if (has_older_format) environment.disk_load = use_all_cpus(config.nodes[self]);
   // Before the tables are committed, so that a migration has their memory.
   try {
     environment.migrated_wall_time_ms = storage::migrate_node_state(
-        *files_, old_layout, environment.background_replay.thread_count, audit_trail_.get(),
+        *files_, old_layout, environment.disk_load.thread_count, audit_trail_.get(),
         event_exporter_.get(), is_in_memory, environment.owner.nodes);
   } catch (const InputError&) {
     environment.migration_error = std::current_exception();

@@ -95,7 +95,7 @@ transfer::LogFollower::Options NodeComponents::load_state() {
     nat::check_format_level("the data directory", level, state.layout.format_level);
   check_migration_error();
   const recovery::StatePosition start = storage::load_saved_state(
-      disk_store, state, log, recorder, environment.background_replay, [this] { return can_fetch_state(); },
+      disk_store, state, log, recorder, environment.disk_load, [this] { return can_fetch_state(); },
       recovery::kSnapshotFormatVersion, std::bind_front(&NodeComponents::is_state_outvoted, this));
   // It would start a new group, and replace the files.
   if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())

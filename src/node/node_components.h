@@ -45,6 +45,7 @@ struct NodeEnvironment {
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;
   recovery::ReplayOptions background_replay;
+  recovery::ReplayOptions disk_load = background_replay;
   std::function<MonotonicNs()> read_replay_cpu_ns;
   std::function<MonotonicNs()> read_operator_cpu_ns = [] { return MonotonicNs{0}; };
   primary::Host::LockStallMeter measure_lock_stall_ns = [](MonotonicNs) { return MonotonicNs{0}; };

@@ -35,12 +35,21 @@ void renumber_slots(nat::NatState& state, LogPosition position, const ReplayOpti
     row_count += state.subscribers.get_derived(index).connection_count.get();
   }
   const LargeArray<nat::Connection> rows(row_count + 1);
-  run_in_parallel(state.get_connection_end_slot(), [&](std::uint32_t slot) {
+  rows.prefault();
+  const auto move_row = [&](std::uint32_t slot, std::size_t /*thread_index*/) {
     nat::Connection row = state.connections.load(slot).row;
-    if (row.protocol == packet::Protocol::kNone) return;
+    if (row.protocol == packet::Protocol::kNone) return true;
     row.sequence = 0;
     rows[offsets[row.subscriber].fetch_add(1, std::memory_order_relaxed)] = row;
-  });
+    return true;
+  };
+  const auto add_prefetch = [&](std::uint32_t slot, PrefetchList& list) {
+    const std::uint32_t subscriber = state.connections.load(slot).row.subscriber;
+    if (subscriber < offsets.size())
+      list.add_write(&rows[offsets[subscriber].load(std::memory_order_relaxed)]);
+  };
+  nat::process_in_parallel(0, state.get_connection_end_slot(), options.thread_count, options.cpus,
+                           add_prefetch, move_row);
   state.connections.clear(state.get_connection_end_slot());
   run_in_parallel(offsets.size(), [&](std::uint32_t index) {
     const std::uint32_t begin = index == 0 ? 0 : offsets[index - 1].load(std::memory_order_relaxed);

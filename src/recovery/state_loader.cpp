@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "recovery/counter_folder.h"
+#include "recovery/migration/version4_rows.h"
 #include "recovery/snapshot_loader.h"
 #include "recovery/state_copy.h"
 #include "recovery/state_files.h"
@@ -48,8 +49,14 @@ class StateLoader {
   };
 
   LoadResult load_into(nat::NatState& state) {
-    if (chain_.empty() || chain_[0].info.max_connections <= state.layout.max_connections)
+    if (chain_.empty() || chain_[0].info.max_connections <= state.layout.max_connections) {
+      // A migration writes the rows to a snapshot and discards the tables, so only a log needs the indexes.
+      needs_indexes_ = format_version_ != version4::kVersion || chain_.empty() ||
+                       std::ranges::any_of(state_files_, [this](const StateFile& file) {
+                         return file.is_log && file.log_id == chain_.back().file.log_id;
+                       });
       return load_files(state);
+    }
     // Increments refer to slots, and the log may need the room, so both are applied at the saved size.
     nat::NatLayout layout = state.layout;
     layout.max_connections = chain_[0].info.max_connections;
@@ -154,7 +161,9 @@ class StateLoader {
         files_.read_file(chain_[index].file.name, [&](Bytes bytes) {
           SnapshotLoader(state).load_snapshot(bytes, options_.thread_count, options_.cpus);
         });
-        if (index + 1 == chain_.size() && !state.rebuild_derived_state(options_.thread_count, options_.cpus))
+        if (index + 1 == chain_.size() &&
+            !(needs_indexes_ ? state.rebuild_derived_state(options_.thread_count, options_.cpus)
+                             : version4::count_connections(state, options_.thread_count)))
           throw SnapshotError("its rows contradict each other");
       } catch (const std::runtime_error& error) {
         if (dynamic_cast<const std::system_error*>(&error) != nullptr) read_error_ = error.what();
@@ -237,6 +246,7 @@ class StateLoader {
   const BatchVisitor& visit_batch_;
   const std::uint16_t format_version_;
   std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
+  bool needs_indexes_ = true;
   bool has_damage_ = false;
   BatchIndex last_seen_batch_ = 0;  // Of the intact ones in the log files, whether or not they were applied.
   std::string read_error_ = files_.get_listing_error();

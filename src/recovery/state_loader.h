@@ -44,7 +44,7 @@ using BatchVisitor =
 // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch applied,
 // with the position before it. Stops at corrupt data. Throws OtherLayoutError, TableTooSmallError, or
 // InputError for a later format level. Ignores snapshots of any version but format_version, and converts no
-// row.
+// row. A version 4 state without a log gets no indexes, and serves only a migration.
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options = {},
                       const BatchVisitor& visit_batch = {},
                       std::uint16_t format_version = kSnapshotFormatVersion);

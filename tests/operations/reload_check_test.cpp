@@ -196,9 +196,12 @@ TEST_F(OperationsReloadCheck, AKeyThatNeedsAStopIsRefusedAndReported) {
   EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("replication.key_file")));
   config_.replication.key_file = copied_key;
   EXPECT_EQ(reload_first_node().exit_code, 0);
-  ++config_.layout.max_connections;
+  config_.replication.key_file = directory_.get_path() / "new.key";
+  config_.replication.accepted_key_files = {copied_key};
+  EXPECT_EQ(reload_first_node().exit_code, 0);
+  config_.nodes[2].name = "other";
   write_config();
-  EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("nat.max_connections")));
+  EXPECT_TRUE(wait_for_mismatch(0, testing::HasSubstr("stop all nodes, and start them with it")));
 }
 
 TEST_F(OperationsReloadCheck, AColdStandbyReportsNoMismatchAfterAReload) {

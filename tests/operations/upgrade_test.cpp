@@ -33,7 +33,7 @@ class OperationsUpgrade : public RunningGroup {
   CommandResult reload_with_new_key() {
     std::string text = config::format_config(config_);
     std::ofstream(config_.path) << text.insert(text.find("[nat]\n") + 6, "high_connection_rate = 1500000\n");
-    CommandResult result = run_command({"reload"});
+    CommandResult result = run_program({FTNAT_NEXT_PROGRAM, "reload", "--config", config_.path});
     write_config();
     return result;
   }

@@ -125,7 +125,10 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
     assert fleet.get_node_status(old_machine, "s0")["pid"] == old_pid
 
 
-def test_a_restart_waits_for_a_running_move(fleet):
+# The generator's gateway does not restart, so a change of the encryption never comes into force here.
+@pytest.mark.parametrize("setting, options", [("nat.max_connections = 50000", ("--wait", "80")),
+                                              ("tunnel.encrypt_frames = false", ("--restart", "--wait", "0"))])
+def test_a_restart_waits_for_a_running_move(fleet, setting, options):
     status = fleet.wait_for_balance()
     machines = get_machines(status, "s0")
     new_machine, = set(status["machines"]) - set(machines)
@@ -133,9 +136,9 @@ def test_a_restart_waits_for_a_running_move(fleet):
     (socket_path / "entry").mkdir(parents=True)
     fleet.run_command("drain", next(name for name in machines if name != status["shards"]["s0"]["primary"]))
     wait_until(lambda: new_machine in get_machines(fleet.get_status(), "s0"))
-    edit_file(fleet, 'name = "s0"\n', 'name = "s0"\ntunnel.encrypt_frames = false\n')
+    edit_file(fleet, 'name = "s0"\n', f'name = "s0"\n{setting}\n')
     replace_setting(fleet, "machine_timeout_s", 15)
-    command = fleet.start_process("apply", FTNAT, "fleet", "apply", "--restart", "--config", "fleet.toml")
+    command = fleet.start_process("apply", FTNAT, "fleet", "apply", *options, "--config", "fleet.toml")
     time.sleep(0.5)
     socket_path.rename(fleet.directory / "removed")
     assert command.wait(90) == 0

@@ -170,6 +170,12 @@ void write_migrated_snapshot(FileSystem& files, nat::NatState& state, const Load
 void migrate_rows(FileSystem& files, std::uint16_t version, const nat::NatLayout& layout,
                   const MigrationOptions& options) {
   nat::NatState state(layout, options.thread_count);
+  // On huge pages. Otherwise page faults take most of the time.
+  state.connections.prefault(nat::get_nominal_slot_count(layout.max_connections));
+  if (std::ranges::any_of(list_state_files(files), &StateFile::is_log)) {
+    state.flow_index.prefault();
+    state.mappings.prefault();
+  }
   std::vector<nat::NatEvent> events;
   const auto append_events = [&](LogPosition predecessor, log::BatchView batch, const nat::NatState& rows) {
     events.clear();

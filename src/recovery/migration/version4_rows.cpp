@@ -1,5 +1,7 @@
 #include "recovery/migration/version4_rows.h"
 
+#include "nat/state/row_links.h"
+
 namespace ftnat::recovery::version4 {
 
 namespace {
@@ -65,6 +67,32 @@ bool restore_rows(nat::NatState& state, Bytes payload, BatchIndex batch) {
     });
     if (!is_valid) return false;
   }
+  return true;
+}
+
+bool count_connections(nat::NatState& state, std::size_t thread_count) {
+  const nat::AddressRanges& numbering = state.get_numbering();
+  const auto add_prefetch = [&](std::uint32_t slot, PrefetchList& list) {
+    if (const std::uint32_t index = state.connections.load(slot).row.subscriber;
+        index < numbering.get_count())
+      list.add_write(state.subscribers.locate(index));
+  };
+  const auto count_row = [&](std::uint32_t slot, std::size_t /*thread_index*/) {
+    const nat::Connection row = state.connections.load(slot).row;
+    if (row.protocol == packet::Protocol::kNone) return true;
+    if (numbering.find_index(row.get_local_endpoint(Side::kInside).address) != row.subscriber) return false;
+    nat::SubscriberUsage& usage = state.subscribers.get_derived(row.subscriber);
+    const std::lock_guard guard(usage.lock);
+    usage.connection_count.add();
+    return usage.connection_count.get() <= nat::kMaxConnectionsPerSubscriber;
+  };
+  if (!nat::process_in_parallel(0, state.get_connection_end_slot(), thread_count, {}, add_prefetch,
+                                count_row))
+    return false;
+  std::uint32_t used_count = 0;
+  for (std::uint32_t index = 0; index < numbering.get_count(); ++index)
+    used_count += state.subscribers.get_derived(index).connection_count.get();
+  state.slots.reset(state.get_connection_end_slot(), used_count);
   return true;
 }
 

@@ -19,4 +19,8 @@ inline nat::Connection add_filtering(const nat::NatState& state, nat::Connection
   return row;
 }
 
+// Derives only what renumber_slots() needs: the count of each subscriber's connections, and of all. Returns
+// false if a connection's subscriber is not that of its inside address.
+bool count_connections(nat::NatState& state, std::size_t thread_count);
+
 }  // namespace ftnat::recovery::version4
