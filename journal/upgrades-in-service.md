@@ -15,6 +15,7 @@ Each of the three stopped the group for 3 to 30 s, far longer than a crash. And 
 | Where `finalize` runs | In the group protocol; as admin requests | Admin requests around one function, which the simulator also calls. The protocol needed no new message |
 | Rounds for a new key | Three, in which each end signs with one key; two, in which it offers all | Two. GnuTLS offers one external key for each handshake, so a dialer tries them in turn. A segment's control frames are broadcast, and carry a tag for each key: 24 more bytes |
 | Where a client names its key | In the PSK identity; in the server name | The server name. 0.4.0 ignores it, and so still reaches the hello that explains the refusal |
+| Other keys that wait in the file | Take them from the peers; keep a copy of the last working configuration | The copy, used only after a crash and only if the file fails. Peers cannot supply a key, a port or a valid file |
 | A fleet's level | A key of its own in etcd; in the placement | The placement, which agents already store, and write back to an etcd that has lost it |
 | The tests' next release | A second build of patched headers; a mutant | A mutant, which costs two links. It cannot add a member, so its table and its record have constant contents |
 

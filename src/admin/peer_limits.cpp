@@ -1,6 +1,7 @@
 #include "admin/peer_limits.h"
 
 #include "base/background_loop.h"
+#include "base/detached_operation.h"
 #include "base/files.h"
 
 namespace ftnat::admin {
@@ -32,15 +33,6 @@ config::NodeLimits decode_limits(const nlohmann::json& entry) {
           entry.value("connection_capacity", 0U)};
 }
 
-// Unlike with std::async, nothing waits for a disk that hangs. So `operation` must own what it uses.
-template <class Operation>
-auto start_disk_operation(Operation operation) {
-  std::packaged_task<std::invoke_result_t<Operation>()> task(std::move(operation));
-  auto result = task.get_future();
-  std::thread(std::move(task)).detach();
-  return result;
-}
-
 }  // namespace
 
 PeerLimits::PeerLimits(NodeControl& node, NodeLister list_nodes)
@@ -57,7 +49,7 @@ std::filesystem::path PeerLimits::get_path() const {
 }
 
 void PeerLimits::load_limits() try {
-  std::future<std::string> text = start_disk_operation([path = get_path()] {
+  std::future<std::string> text = start_detached_operation([path = get_path()] {
     try {
       return read_input_file(path, kMaxLimitsFileBytes);
     } catch (const std::runtime_error&) {
@@ -88,7 +80,7 @@ void PeerLimits::save_limits() try {
     entries.emplace_back(limits.back())["time_ms"] = entry->time_ms;
   }
   if (std::exchange(saved_limits_, limits) == limits) return;
-  save_result_ = start_disk_operation([path = get_path(), text = entries.dump()] {
+  save_result_ = start_detached_operation([path = get_path(), text = entries.dump()] {
     try {
       replace_file(path, text, 0640);
       return true;

@@ -3,6 +3,7 @@
 #include "base/child_process.h"
 #include "base/errors.h"
 #include "cli/command.h"
+#include "node/fallback_config.h"
 #include "node/run_node.h"
 #include "port/dpdk/dpdk_devices.h"
 
@@ -15,6 +16,26 @@ struct RunArguments {
   std::vector<std::string> foreign_prefixes;
   node::NodeOptions options;
 };
+
+// See node/fallback_config.h. An invalid file must still name the node's data directory.
+config::Config load_node_config(RunArguments& arguments) {
+  try {
+    return config::load_config(arguments.config_path);
+  } catch (const InputError& error) {
+    std::optional<config::Config> copy;
+    try {
+      const config::Config file = config::load_node_list(arguments.config_path);
+      copy = node::load_fallback_config(file, config::find_node(file, arguments.node_name));
+    } catch (const InputError&) {
+      copy.reset();
+    }
+    if (!copy) throw;
+    print_error(
+        fmt::format("warning: {}; starting with the configuration from before the crash", error.what()));
+    arguments.options.bootstrap = false;
+    return *copy;
+  }
+}
 
 const CommandRegistration kRunCommand([](CLI::App& app) {
   const auto arguments = std::make_shared<RunArguments>();
@@ -34,7 +55,7 @@ const CommandRegistration kRunCommand([](CLI::App& app) {
     const auto addresses = parse_address_set(fmt::to_string(fmt::join(arguments->foreign_prefixes, ",")));
     if (!addresses) throw InputError("--foreign-prefixes: expected IPv4 prefixes");
     arguments->options.foreign_addresses.addresses = *addresses;
-    const config::Config config = config::load_config(arguments->config_path);
+    const config::Config config = load_node_config(*arguments);
     if (config.datapath.port == config::PortKind::kDpdk && port::open_dpdk_devices == nullptr)
       execute_sibling_program("ftnat-dpdk", get_program_arguments().subspan(1));
     node::run_node(config, config::find_node(config, arguments->node_name), arguments->options);

@@ -154,8 +154,8 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
   // Before the tables are committed, so that a migration has their memory.
   try {
     environment.migrated_wall_time_ms = storage::migrate_node_state(
-        *files_, old_layout, environment.disk_load.thread_count, audit_trail_.get(),
-        event_exporter_.get(), is_in_memory, environment.owner.nodes);
+        *files_, old_layout, environment.disk_load.thread_count, audit_trail_.get(), event_exporter_.get(),
+        is_in_memory, environment.owner.nodes);
   } catch (const InputError&) {
     environment.migration_error = std::current_exception();
   }

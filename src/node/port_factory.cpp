@@ -32,10 +32,10 @@ port::TrafficPort create_traffic_port(const config::Config& config, NodeIndex se
     if (!datapath.has_interfaces()) return open_direct_port(datapath, cpu, self);
     source = open_dpdk_source(datapath, cpu);
   }
-  return open_xdp_port(datapath, config.nat, self,
-                       config.replication.enabled ? config::load_key_ring(config.replication)
-                                                  : peer::generate_shared_key(),
-                       std::move(source));
+  return open_xdp_port(
+      datapath, config.nat, self,
+      config.replication.enabled ? config::load_key_ring(config.replication) : peer::generate_shared_key(),
+      std::move(source));
 }
 
 port::TrafficPort create_gateway_port(const config::Config& config, const port::GatewayOptions& options) {

@@ -15,6 +15,7 @@
 #include "config/host_check.h"
 #include "metrics/metrics.h"
 #include "node/announced_prefixes.h"
+#include "node/fallback_config.h"
 #include "node/node.h"
 #include "port/pool_thread.h"
 #include "recovery/state_copy.h"
@@ -62,7 +63,7 @@ void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
 
 // Logs changes of role and protection until a stop signal, and repeats open_admin_socket(). Returns true if
 // it ends earlier, because the node must load its disk.
-bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) {
+bool supervise_node(Node& node, FallbackConfig& fallback, const std::function<void()>& open_admin_socket) {
   std::string last_description;
   std::weak_ptr<const nat::Policy> prefaulted_policy;
   std::uint64_t history_id = node.get_member_status().history.get_id();
@@ -70,6 +71,7 @@ bool supervise_node(Node& node, const std::function<void()>& open_admin_socket) 
     group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
     node.check_group_requirements(status.role);
+    fallback.watch_node(node, status);
     if (node.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
       status.reason = metrics::kMissingGatewayReason;
     const std::string description =
@@ -103,7 +105,9 @@ bool have_same_device(const std::filesystem::path& first, const std::filesystem:
 
 // Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses,
 // and `options` the last foreign addresses.
-bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& options) {
+bool run_incarnation(FallbackConfig& fallback, NodeIndex self, NodeOptions& options) {
+  config::Config& config = fallback.get_config();
+  config::check_node_may_run(config, self);
   std::jthread stop_watchdog = start_stop_watchdog(kLoadStopTimeoutNs);
   Node node(config, self, options);
   if (!options.agent_socket.empty()) node.set_foreign_addresses(options.foreign_addresses);
@@ -126,7 +130,8 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     std::unique_ptr<api::HttpsServer> api_server;
     // The node joins only once its sockets are open, so that a failure to open one leaves its clean stop
     // unused. Requests wait for the join, and fail if the task is destroyed first.
-    std::packaged_task<void()> join_group([&] { node.join_group(options.bootstrap); });
+    std::packaged_task<void()> join_group(
+        [&] { node.join_group(options.bootstrap && !fallback.is_using_copy()); });
     const std::shared_future<void> join_result = join_group.get_future();
     const auto handle_request = [&commands, join_result](const auto&... arguments) {
       join_result.get();
@@ -165,9 +170,12 @@ bool run_incarnation(config::Config& config, NodeIndex self, NodeOptions& option
     commands.start_polling_peers();
     pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
     const std::shared_ptr<void> nodes_guard(nullptr,
-                                            [&](void* /*unused*/) { config.nodes = commands.get_nodes(); });
+                                            [&, was_using_copy = fallback.is_using_copy()](void* /*unused*/) {
+                                              if (fallback.is_using_copy() == was_using_copy)
+                                                config.nodes = commands.get_nodes();
+                                            });
     if (options.agent_socket.empty()) report_service_started();  // Otherwise the agent is the service.
-    must_load_disk = supervise_node(node, open_admin_socket);
+    must_load_disk = supervise_node(node, fallback, open_admin_socket);
     if (must_load_disk && !node.get_member_status().must_stop_cleanly) return true;
     options.is_successor = false;  // Only a voter or a recovery makes a node load its disk.
   } catch (const std::runtime_error&) {
@@ -194,22 +202,28 @@ void enlarge_tables(config::Config& config, const recovery::TableTooSmallError& 
 }  // namespace
 
 void run_node(const config::Config& config, NodeIndex self, const NodeOptions& options) {
-  config::check_node_may_run(config, self);
   block_stop_signals();
   block_hangup_signal();
   install_service_logger(config.nodes[self].name);
   lock_program_pages();
   pin_process(getpid(), config.nodes[self].service_cpus);  // The logger's thread too.
   configure_thread("ftnat", config.nodes[self].service_cpus);
-  config::Config running = config;
+  FallbackConfig fallback(config, self, /*is_fleet_member=*/!options.agent_socket.empty());
   NodeOptions running_options = options;
   for (bool must_start = true; must_start;) {
     try {
-      must_start = run_incarnation(running, self, running_options);
+      must_start = run_incarnation(fallback, self, running_options);
     } catch (const recovery::TableTooSmallError& error) {
-      enlarge_tables(running, error);
+      enlarge_tables(fallback.get_config(), error);
+    } catch (const OtherConfigError&) {
+      continue;
+    } catch (const nat::FormatLevelError&) {
+      throw;
+    } catch (const InputError& error) {
+      if (!fallback.handle_start_error(error)) throw;
     }
   }
+  fallback.handle_clean_stop();
 }
 
 }  // namespace ftnat::node

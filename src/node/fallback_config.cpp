@@ -1,0 +1,120 @@
+#include "node/fallback_config.h"
+
+#include "base/clock.h"
+#include "base/detached_operation.h"
+#include "base/files.h"
+#include "base/logging.h"
+#include "config/toml_table.h"
+
+namespace ftnat::node {
+namespace {
+
+constexpr std::chrono::seconds kCopyTimeout(2);
+constexpr MonotonicNs kRefusalTimeoutNs = 2 * kSecondNs;
+
+std::filesystem::path get_copy_path(const config::Config& config, NodeIndex self) {
+  return config.nodes[self].data_directory / "running.toml";
+}
+
+// Without the large lists, which the group's log has.
+std::string format_copy(config::Config config) {
+  config.nat.firewall_rules.clear();
+  config.nat.static_mappings.clear();
+  return config::format_config(config);
+}
+
+// A gateway tells only the dialer's log why it refuses.
+std::optional<std::string> find_refusal(const admin::NodeControl& node, const group::MemberStatus& status) {
+  const config::Config& config = node.get_config();
+  if (status.role == group::Role::kReplica) {
+    const bool lacks_gateway = config.datapath.port == config::PortKind::kTunnel && !status.can_take_over &&
+                               status.health == Health::kWithdrawn;
+    return lacks_gateway ? std::optional("no gateway accepts this node") : std::nullopt;
+  }
+  for (NodeIndex peer = 0; peer < kGroupSize && status.role == group::Role::kWaiting; ++peer) {
+    if (peer == node.get_index() || status.peers[peer].is_reachable) continue;
+    if (auto refusal = node.get_network().get_refusal(peer)) return refusal;
+  }
+  return std::nullopt;
+}
+
+// Whether the peers and the gateways can tell the two apart.
+bool differ_for_others(const config::Config& left, const config::Config& right) {
+  return std::ranges::any_of(config::find_changed_keys(left, right), [](const std::string& key) {
+    return key.starts_with("node") || key.starts_with("tunnel.") ||
+           key.find("key_file") != std::string::npos || key == "datapath.port" ||
+           key == "datapath.worker_count";
+  });
+}
+
+}  // namespace
+
+std::optional<config::Config> load_fallback_config(const config::Config& file, NodeIndex self) {
+  std::future<std::string> text = start_detached_operation([path = get_copy_path(file, self)] {
+    try {
+      return read_input_file(path, config::kMaxFileBytes);
+    } catch (const std::runtime_error&) {
+      return std::string();
+    }
+  });
+  if (text.wait_for(kCopyTimeout) != std::future_status::ready) return std::nullopt;
+  try {
+    config::Config copy = config::parse_config(text.get(), file.path);
+    if (self < copy.nodes.size() && copy.nodes[self].data_directory == file.nodes[self].data_directory)
+      return copy;
+  } catch (const InputError& error) {
+    log_debug("there is no usable copy of the configuration: {}", error.what());
+  }
+  return std::nullopt;
+}
+
+bool FallbackConfig::switch_config(std::string_view reason) {
+  if (!is_enabled_ || save_result_.valid()) return false;
+  if (!std::exchange(has_looked_for_copy_, true)) {
+    other_ = load_fallback_config(current_, self_);
+    if (other_ && format_copy(*other_) == format_copy(current_)) other_.reset();
+  }
+  if (!other_ || (!has_start_failed_ && !differ_for_others(current_, *other_))) return false;
+  std::swap(current_, *other_);
+  is_using_copy_ = !is_using_copy_;
+  refusal_start_ns_.reset();
+  log_error("{}; starting again with {}", reason,
+            is_using_copy_ ? "the configuration from before the crash" : current_.path.string());
+  return true;
+}
+
+bool FallbackConfig::handle_start_error(const std::exception& error) {
+  if (std::exchange(has_start_failed_, true) || !switch_config(error.what())) return false;
+  other_.reset();
+  return true;
+}
+
+void FallbackConfig::watch_node(const admin::NodeControl& node, const group::MemberStatus& status) {
+  if (!is_enabled_ || save_result_.valid() || !current_.replication.enabled) return;
+  if (status.is_protected) {
+    save_result_ = start_detached_operation([config = current_, self = self_] {
+      try {
+        replace_file(get_copy_path(config, self), format_copy(config), 0640);
+      } catch (const std::system_error& error) {
+        log_debug("cannot save a copy of the configuration: {}", error.what());
+      }
+    });
+    return;
+  }
+  const std::optional<std::string> refusal = find_refusal(node, status);
+  if (!refusal || !refusal_start_ns_) refusal_start_ns_ = get_monotonic_ns();
+  if (!refusal || get_monotonic_ns() - *refusal_start_ns_ < kRefusalTimeoutNs) return;
+  refusal_start_ns_.reset();
+  if (switch_config(*refusal)) throw OtherConfigError(*refusal);
+}
+
+void FallbackConfig::handle_clean_stop() {
+  if (!is_enabled_) return;
+  if (save_result_.valid()) save_result_.wait_for(kCopyTimeout);
+  start_detached_operation([path = get_copy_path(current_, self_)] {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+  }).wait_for(kCopyTimeout);
+}
+
+}  // namespace ftnat::node

@@ -1,0 +1,53 @@
+// Lets a crashed node rejoin although its file has a change that waits for a planned stop, or a mistake.
+//
+// Once a node is protected, it saves the configuration that it runs with in its data directory, and a clean
+// stop removes that copy. So a copy exists after a crash. The file always comes first. If the node cannot
+// start with it, or the peers or the gateway refuse it, the node alternates between the copy and the file.
+#pragma once
+
+#include <future>
+
+#include "admin/node_control.h"
+
+namespace ftnat::node {
+
+// The node must start again with FallbackConfig::get_config().
+struct OtherConfigError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The copy of node `self`, whose `path` is that of `file`. Only the nodes and the path of `file` are used.
+std::optional<config::Config> load_fallback_config(const config::Config& file, NodeIndex self);
+
+// No function waits long for a disk, or fails because of one. One thread calls them.
+class FallbackConfig {
+ public:
+  // It does nothing for a member of a fleet, whose agent writes a file that fits the group.
+  FallbackConfig(config::Config file, NodeIndex self, bool is_fleet_member)
+      : current_(std::move(file)), self_(self), is_enabled_(!is_fleet_member) {}
+
+  // What the node starts with next.
+  [[nodiscard]] config::Config& get_config() { return current_; }
+  [[nodiscard]] bool is_using_copy() const { return is_using_copy_; }
+
+  // After a failed start. Returns false if there is nothing else to try.
+  bool handle_start_error(const std::exception& error);
+  // Periodically, while `node` runs. Throws OtherConfigError.
+  void watch_node(const admin::NodeControl& node, const group::MemberStatus& status);
+  void handle_clean_stop();
+
+ private:
+  bool switch_config(std::string_view reason);
+
+  config::Config current_;
+  std::optional<config::Config> other_;
+  const NodeIndex self_;
+  bool is_enabled_;
+  bool has_looked_for_copy_ = false;
+  bool is_using_copy_ = false;
+  bool has_start_failed_ = false;
+  std::optional<MonotonicNs> refusal_start_ns_;
+  std::future<void> save_result_;  // Valid once the node has been protected.
+};
+
+}  // namespace ftnat::node
