@@ -27,7 +27,8 @@ def count_lost_datagrams(flows: list[Flow]) -> Iterator[list[int]]:
     is_stopping = threading.Event()
 
     def receive_datagrams() -> None:
-        counts[1] -= sum(payload == b"x" for flow in flows for payload, _, _ in receive_messages(flow.receiver))
+        for flow in flows:
+            counts[1] -= sum(payload == b"x" for payload, _, _ in receive_messages(flow.receiver))
 
     def send_datagrams() -> None:
         while not is_stopping.wait(SEND_INTERVAL_S):
@@ -50,11 +51,13 @@ def count_lost_datagrams(flows: list[Flow]) -> Iterator[list[int]]:
 
 def replace_key(group: Group, network: Network) -> None:
     network.run("a", f"{FTNAT} keygen {network.log_directory}/new.key")
-    group.edit_config("[replication]", '[replication]\nkey_file = "new.key"\naccepted_key_files = ["ftnat.key"]')
+    group.edit_config("[replication]",
+                      '[replication]\nkey_file = "new.key"\naccepted_key_files = ["ftnat.key"]')
 
 
 @pytest.mark.parametrize("has_crashes", [False, True])
-def test_clients_behind_routers_survive_planned_changes(routed_network: RoutedNetwork, has_crashes: bool) -> None:
+def test_clients_behind_routers_survive_planned_changes(routed_network: RoutedNetwork,
+                                                        has_crashes: bool) -> None:
     group = Group(routed_network, GroupOptions())
 
     def restart_nodes(names: tuple[str, ...], program: Path) -> None:

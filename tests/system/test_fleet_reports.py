@@ -126,8 +126,9 @@ def test_a_shard_outlives_its_primary_machine_during_a_move(fleet):
 
 
 # The generator's gateway does not restart, so a change of the encryption never comes into force here.
-@pytest.mark.parametrize("setting, options", [("nat.max_connections = 50000", ("--wait", "80")),
-                                              ("tunnel.encrypt_frames = false", ("--restart", "--wait", "0"))])
+@pytest.mark.parametrize("setting, options", [
+    ("nat.max_connections = 50000", ("--wait", "80")),
+    ("tunnel.encrypt_frames = false", ("--restart", "--wait", "0"))])
 def test_a_restart_waits_for_a_running_move(fleet, setting, options):
     status = fleet.wait_for_balance()
     machines = get_machines(status, "s0")

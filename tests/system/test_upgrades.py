@@ -43,7 +43,8 @@ def test_a_fleet_changes_its_release_and_its_key_one_machine_at_a_time():
             assert agents[machine].wait(60) == 0
             agents[machine] = fleet.start_agent(machine, program=program)
             wait_until(lambda: len(set(fleet.find_node_pids([machine])) - old_pids) == len(SHARDS))
-            wait_until(lambda: all(fleet.get_node_status(machine, shard).get("is_protected") for shard in SHARDS))
+            wait_until(lambda: all(fleet.get_node_status(machine, shard).get("is_protected")
+                                   for shard in SHARDS))
 
         wait_until(lambda: len(fleet.find_node_pids(agents)) == 3 * len(SHARDS))
         for shard in SHARDS:
@@ -54,7 +55,7 @@ def test_a_fleet_changes_its_release_and_its_key_one_machine_at_a_time():
         restart_agent("m0", FTNAT)
         for machine in agents:
             restart_agent(machine, FTNAT_NEXT)
-        wait_until(lambda: all(row.get("newest_level") == 1 for row in read_upgrade_status(fleet)["machines"]))
+        wait_until(lambda: {row.get("newest_level") for row in read_upgrade_status(fleet)["machines"]} == {1})
         subprocess.run([FTNAT_NEXT, "fleet", "upgrade", "finalize", "--wait", "80", "--config", "fleet.toml"],
                        cwd=fleet.directory, check=True)
         for shard in SHARDS:
@@ -68,5 +69,6 @@ def test_a_fleet_changes_its_release_and_its_key_one_machine_at_a_time():
         assert "the fleet has format level 1" in (fleet.directory / "m0.log").read_text()
         edit_file(fleet, 'accepted_key_files = ["fleet.key"]\n', "")
         fleet.start_agent("m0", program=FTNAT_NEXT)
-        wait_until(lambda: all(fleet.get_node_status("m0", shard).get("role") == "replica" for shard in SHARDS))
+        wait_until(lambda: all(fleet.get_node_status("m0", shard).get("role") == "replica"
+                               for shard in SHARDS))
         assert not list(fleet.data_directory.glob("m0/*/accepted-*.key"))
