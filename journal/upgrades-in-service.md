@@ -24,3 +24,18 @@ Each of the three stopped the group for 3 to 30 s, far longer than a crash. And 
 - Lowering the limit seemed to need nothing but the new number. But each writer caches slots and a share of the old limit, and would have used slots that a smaller replica lacks. The policy batch now clears them.
 - A node that had grown, logged a higher limit and crashed before its next snapshot would have loaded that log into the old size, and reported it as damaged. The loader now checks each limit in the log.
 - One more lock in `append_policy` moved the simulator's preemption points, and `PeerLinkTest.ALossyLinkIsNoProtection` failed. The lock was not needed, but that test depends on its seed.
+- With four tags a probe has 48 bytes, and the small one that is not IP relied on Ethernet's minimum of 46. A path test showed that its last two bytes were cut off.
+
+## The last stop
+
+`scripts/measure-migration` started three nodes from the 19.4M entries that 0.4.0 had saved, on a quiet 32-core machine on which they share one disk. The times are until a node is the primary.
+
+| Start | Three runs |
+| --- | --- |
+| 0.4.0, from its own format | 11.7, 5.4 and 5.1 s |
+| 0.5.0, with the migration | 9.9, 15.7 and 15.9 s |
+| Of that: renumbering, writing the new snapshot and removing the old one, on node a | 4.5, 10.9 and 11.3 s |
+| Of that: committing the tables and loading the new snapshot | 2.3, 2.2 and 1.7 s |
+
+0.4.0's clean stop before it took 6.3 s, in one run. So the aim of 10 s is missed. A migration after a clean stop no longer builds indexes, and uses huge pages and all of the node's CPUs; these were not measured apart.
+The step that remains varies between runs of the same input, which suggests the disk. The next thing to try is to serve from the converted tables while the snapshot is written.

@@ -161,7 +161,8 @@ void LinkProber::send_peer_probe(const port::MacAddress& destination, std::uint8
   probe = sign_peer_probe(probe, header.source, key_);
   if (is_ip) return send_ip_probe(sender_, destination, group_address_, group_address_, probe, packet_bytes);
   header.ether_type = kEtherTypeProbe;
-  sender_.send_frame(build_control_frame(header, get_object_bytes(probe)), packet_bytes);
+  sender_.send_frame(build_control_frame(header, get_object_bytes(probe)),
+                     std::max(packet_bytes, sizeof probe));
 }
 
 PathMeasurement LinkProber::measure_link(MonotonicNs now_ns) {
