@@ -81,3 +81,23 @@ Two changes were tried afterwards, neither of them at this load:
   which is the likely cause of the extra counts in `single-faults.toml`.
 
 If the switch is still the limit, the next step is a memif server of the bench's own: it could prefetch from the descriptors, and write and check each frame in the node's buffer with no mbuf between.
+
+## The switch's own memif server
+
+The switch now speaks memif itself (`bench/dpdk/memif_server.h`), and the node still runs DPDK's driver. It copies each frame from its egress buffer into the node's buffer and back into a packed array,
+with the descriptors of all queues and the lines of the next four frames prefetched. It maps all of a node's memory before it answers the connection, and unmaps it on a thread of its own.
+The switch no longer needs huge pages.
+
+On a busy 32-vCPU Xeon without huge pages, at 1.2 Mpps for each thread, the server and the copies took 37% of a generator thread's samples, where DPDK's driver had 57-63% on the AMD machine.
+The two were not alternated on one machine.
+
+| Cost in the node, from one worker's profile | Change |
+| --- | --- |
+| `memmove` for each VLAN tag, 6% | Two loads and two stores |
+| `parse_ethernet` and `find_path`, 15%, mostly stalls of store forwarding through `std::optional` | `find_ethernet_layout` keeps the result in registers |
+| One wait for memory for each ring, with a ring for each generator thread | All rings are read before any header |
+| A frame that had waited in the backlog missed the cache twice | It is prefetched a step ahead |
+
+These were not timed one by one. With a backlog of 100 ms on small pages, the port is still two thirds of a worker's time, and the memif driver alone 27%.
+
+A frame with an expired token was dropped if it did not fit into the ring at the first flush after a pause, although the node had counted it. It now waits while the ring accepts anything within 20 ms.

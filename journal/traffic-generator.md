@@ -73,3 +73,22 @@ The first guess was page faults, since a node was starting at the time. But the 
 again. Retries are staged with the current time, so each waited its full 20 ms for room, and together they filled the stage.
 A test with a stalled NAT gave a lag of 2.4 s. A generator that is over 40 ms late now lets no packet wait, which can only add
 to the losses that it reports.
+
+## Connection storms
+
+`generator_benchmark --workers 2 --threads 2 --live-connections 2000000 --prefill 0 --connection-rate 40000 --burst-rate RATE 1`, on a busy Xeon, single runs.
+
+| Change | Connections a second, for each thread |
+| --- | --- |
+| Before | 0.42-0.53M, with over 1M packets lost |
+| A poll collects up to 1,024 completions; the burst's subscribers and the due answers are prefetched in batches; opening connections are on huge pages | 0.73M, no loss |
+| A TCP or UDP header is computed and compared in registers. 20M random frames equalled those of the old builder | 0.87M |
+
+A packet took about 1,450 instructions before the last change, and no function has over a tenth of them now.
+
+- **"The losses are the stateless workers'."** A thread that was late sent up to 450 packets between two polls and collected 128 from each queue. With two workers it filled the ring with its own completions.
+- **"The AMD machine is as fast."** With 2.4 Mpps planned for each thread, six threads fell 2.4 s behind in `connection-storm.toml`. They carry about 1.6 Mpps there, so the plan assumes 1.5.
+- **"A late thread should use the whole ring."** At 44 Mpps offered, 17 threads delivered 19.8 and stayed 3.9 s late, with 41% of their time in the payload check. That check was SSE2 on a processor without AVX-512, and read
+  its buffers from memory. It now has an AVX2 form, and a thread makes up its own delay with as few buffers as it otherwise uses. Only a queue that is really full loses a packet, as before.
+
+The ring's limit of 196,608 buffers held 40 ms only up to 5 Mpps, and 8 ms in a storm of 5M connections a second. It is now 786,432.

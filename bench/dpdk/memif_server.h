@@ -1,5 +1,5 @@
 // A SwitchDevice for a node that runs DPDK's memif driver as a client. The server is the bench's own, since
-// DPDK's takes three times as long for a frame (journal/dpdk-port.md).
+// DPDK's took over half of a generator thread's time (journal/dpdk-port.md).
 #pragma once
 
 #include <filesystem>
