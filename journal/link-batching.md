@@ -42,3 +42,5 @@ The sleep saves the CPU that it was meant to. These runs do not show that it rai
 rate varies by more than the saving. 1 ms saves another 0.2 of a core for 2 ms on first packets, and was not taken.
 
 [Later measurements](packet-rate.md#changes) replaced the sleep with a wait in `poll()`, 48 packets with 16, and 150 us with 300.
+
+[The present rule](idle-cores.md#links) follows the log's rate instead of the workers' bursts.

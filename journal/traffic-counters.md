@@ -33,3 +33,19 @@ those of its cut, so a node that loads it would count some packets twice or not 
 
 Without the log entries the median gain is 10% for each core, less than the runs vary, and a takeover would lose all counts since the
 replica's last snapshot.
+
+## Making the fold cheap
+
+Every node still folds every count, since a count must reach a second machine within a millisecond, and a window that short merges only 1% of uniform traffic. Inside a node a count took 15-22 ns,
+nearly all of it one cache miss and page walk in a table of 64 MB.
+
+| ns for a count, 4M counters, in a microbenchmark | Xeon with 300 MB of L3 | Zen 3 |
+| --- | --- | --- |
+| 16-byte rows, 256 write prefetches and then their additions (before) | 4.6 | 9.6 |
+| The same with a prefetch into L2, 64 entries ahead | 4.3 | 6.4 |
+| Partitions of 16,384 rows, each with a buffer of 16,384 counts | 4.8 | 7.1 |
+| The same with 32,768 counts | 4.8 | 5.3 |
+| 4-byte deltas, with that prefetch (chosen) | 3.8 | 3.6 |
+
+The partitions were built first, since they cannot miss a cache. At 13.5 Mpps on Zen 3 they took the three `dispatch` threads from 0.89 to 0.71 cores, which is still 12 ns a count:
+reading the rows in sequence was slower than expected. They also made every reader scan a buffer. A delta needs no such thing, and no counter lags.

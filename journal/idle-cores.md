@@ -1,0 +1,59 @@
+# Idle cores: packing workers, and when to sleep
+
+## Problem
+
+Every worker and link thread polled for 200 us after its last work, so any steady traffic kept them all spinning. 0.1 Mpps took 4 cores of the three
+nodes, and the reference load took 20, although its packets need about 3. The targets were 1.5 and 5 cores, with a first packet's median under 100 us.
+
+Machine I is a shared Xeon VM, of which the runs had 4 CPUs. Machine A is a quiet 32-core Zen 3 VM.
+
+## The roofline is the cost of a sleep
+
+| One thread, in us | I | A |
+| --- | --- | --- |
+| CPU time of a timed sleep, and how late it ends | 3.5-5, 4-6 | 33, 45 |
+| `send()` of 4 KB on loopback TCP, to a polling and to a sleeping receiver | 5-7, 7-10 | 6-13, 15-21 |
+| Round trip, with a polling and a sleeping receiver | 13, 20 | 13-23, 57-68 |
+| The sleeping receiver's CPU time, with and without a timeout in `ppoll()` | 17, 14 | 43, 29 |
+
+The first design was measured only on I, and never polled. On A it gave 7.9 cores and a first packet of 244 us at the reference load, and 3.1 cores at 0.1 Mpps. Two sleeping
+link threads alone add 90 us there. No constant suits both machines, so a node now measures the cost of a sleep when it starts.
+
+On A, 100 us needs the primary's link thread and one replica's to poll, which is 2 of the 5 cores. Heartbeats alone wake each idle node about 6,000 times a second.
+
+## Workers
+
+| Option | Result |
+| --- | --- |
+| Each worker blocks until it has a frame | A wake-up for each packet. 0.1 Mpps on I: 0.79 cores of workers, and 1.69 in all |
+| Each worker sleeps for a fixed 50 us | Not built: 16 workers would wake 320,000 times a second, which is 1.1 cores on I and over 10 on A |
+| Few threads poll all workers in rounds (chosen) | 0.1 Mpps on I: 0.43 cores of workers |
+
+A worker was a task with a `step()` already, so any thread can run it. A polling thread always looks busy, so rounds are paced at 25 us, and the time inside
+the steps is then a true load. A plan is one word, and a thread that falls behind replaces it without waiting for the planner.
+
+## Links
+
+| Change | Why |
+| --- | --- |
+| At least 50 us between batches, rising with the log's rate | A batch costs three nodes about 40 us on I. It replaces the rule of [link-batching.md](link-batching.md), since paced rounds make long bursts normal |
+| The slower replica gets its batches with the primary's heartbeats | It is woken for those anyway. It commits a batch only if the other replica takes over 100 us |
+| A timer descriptor that keeps running | 14 us for each wake-up on A, by the table above |
+| All workers send their counts at the same millisecond | One batch instead of 16 |
+| A thread polls if its sleeps would cost 45% of a core | See above |
+
+These five were not measured apart.
+
+## Result
+
+`kenmare.toml --scale 0.02 --workers 2`, which is 0.1 Mpps, alternated on I. All threads shared the 4 CPUs, so the latencies say little.
+
+| | Before | After |
+| --- | --- | --- |
+| Cores of all nodes | 3.46, 3.36, 2.78 | 1.26, 1.27, 1.06 |
+| Of those, workers | 1.65, 1.62, 1.58 | 0.23, 0.23, 0.19 |
+| Of those, link threads | 1.60, 1.51, 1.20 | 0.79, 0.78, 0.60 |
+| Elections without a fault, in 6 s | 0, 0, 0 | 1, 2, 3 |
+
+With the simulator's lossy link forced on the primary 3,600 times, a packet at a replica exceeded its allowed delay 8 times, and 3 times when the slower replica got every batch promptly.
+That difference is within chance, and was not followed up.
