@@ -35,13 +35,15 @@ bool always_needs_primary(const nat::Policy& policy, const packet::Packet& packe
 
 // An outbound SYN in the common layout. The result is unpredictable, so it takes no branch on the header.
 bool is_plain_outbound_syn(const Frame& frame) {
-  using namespace packet;
-  if (frame.length < kEthernetHeaderBytes + kIpHeaderBytes + kTcpHeaderBytes) return false;
-  const std::uint8_t* ip = frame.data + kEthernetHeaderBytes;
-  const std::uint8_t flags = ip[kIpHeaderBytes + kTcpFlagsOffset] & (kTcpSyn | kTcpAck | kTcpRst | kTcpFin);
-  return (frame.side == Side::kInside) & (load_be32(ip - 2) >> 8 == (kEtherTypeIpv4 << 8 | 0x45)) &
-         (ip[kIpProtocolOffset] == static_cast<int>(Protocol::kTcp)) & !is_ip_fragment(ip) &
-         (flags == kTcpSyn);
+  if (frame.length < packet::kEthernetHeaderBytes + packet::kIpHeaderBytes + packet::kTcpHeaderBytes)
+    return false;
+  const std::uint8_t* ip = frame.data + packet::kEthernetHeaderBytes;
+  const std::uint8_t flags = ip[packet::kIpHeaderBytes + packet::kTcpFlagsOffset] &
+                             (packet::kTcpSyn | packet::kTcpAck | packet::kTcpRst | packet::kTcpFin);
+  return (frame.side == Side::kInside) &
+         (packet::load_be32(ip - 2) >> 8 == (packet::kEtherTypeIpv4 << 8 | 0x45)) &
+         (ip[packet::kIpProtocolOffset] == static_cast<int>(packet::Protocol::kTcp)) &
+         !packet::is_ip_fragment(ip) & (flags == packet::kTcpSyn);
 }
 
 }  // namespace

@@ -64,22 +64,22 @@ inline QuadLanes load_big_endian_quads(const std::uint8_t* const* sources, std::
 
 // Returns the mask of the common frames.
 inline std::uint64_t parse_lanes(PacketGroup& group, std::size_t first) {
-  using namespace packet;  // NOLINT(google-build-using-namespace): its offsets.
   const std::uint8_t* const* const headers = &group.ip_headers[first];
   const auto [ether_type, version_to_length, identification_and_fragment, ttl_to_checksum] =
       load_big_endian_quads(headers, -4);
   const auto [source, destination, ports, udp_length_and_checksum] =
-      load_big_endian_quads(headers, kIpSourceOffset);
+      load_big_endian_quads(headers, packet::kIpSourceOffset);
   const auto [sequence, acknowledgment, offset_to_window, tcp_checksum_and_urgent] =
-      load_big_endian_quads(headers, kIpHeaderBytes + kTcpSequenceOffset);
+      load_big_endian_quads(headers, packet::kIpHeaderBytes + packet::kTcpSequenceOffset);
   PacketGroup::Fields& fields = group.fields;
   const Lanes room_and_side = load_lanes(&fields.room_and_side[first]);
   const Lanes side = room_and_side >> 16;
   const LaneMask is_outbound = side == Side::kInside;
   const Lanes protocol = ttl_to_checksum >> 16 & UINT8_MAX;
-  const LaneMask is_tcp = protocol == Protocol::kTcp;
+  const LaneMask is_tcp = protocol == packet::Protocol::kTcp;
   const Lanes ip_length = version_to_length & UINT16_MAX;
-  const Lanes transport_length = keep_if(kIpHeaderBytes <= ip_length, ip_length - kIpHeaderBytes);
+  const Lanes transport_length =
+      keep_if(packet::kIpHeaderBytes <= ip_length, ip_length - packet::kIpHeaderBytes);
   const Lanes tcp_header_length = offset_to_window >> 28 << 2;
   const Lanes local_address = select_word(is_outbound, source, destination);
   const Lanes remote_address = select_word(is_outbound, destination, source);
@@ -97,10 +97,10 @@ inline std::uint64_t parse_lanes(PacketGroup& group, std::size_t first) {
               &fields.transport_checksum[first]);
   store_quads({local_address, remote_address, key_ports, protocol | side << 8}, &group.segments[first].key,
               sizeof(PassedSegment));
-  return (is_common_header(version_to_length >> 24, protocol, identification_and_fragment, ip_length,
-                           room_and_side & UINT16_MAX) &
-          has_valid_transport_length(is_tcp, tcp_header_length, udp_length_and_checksum >> 16,
-                                     transport_length, transport_length))
+  return (packet::is_common_header(version_to_length >> 24, protocol, identification_and_fragment, ip_length,
+                                   room_and_side & UINT16_MAX) &
+          packet::has_valid_transport_length(is_tcp, tcp_header_length, udp_length_and_checksum >> 16,
+                                             transport_length, transport_length))
       .get_bits();
 }
 
@@ -163,7 +163,6 @@ inline Lanes adjust_checksums(const Lanes& checksum, const Lanes& delta) {
 // Returns the lanes whose Translation is valid. The general path has the rules for a computed checksum of 0.
 inline LaneMask translate_lanes(const InputLanes::Key& key, const nat::ConnectionWords<Lanes>& connection,
                                 PacketGroup& group, std::size_t first) {
-  using namespace packet;                    // NOLINT(google-build-using-namespace): its offsets.
   constexpr std::uint32_t kOneTtl = 1 << 8;  // In its 16-bit word.
   const Lanes address = select_by_side(connection.local_addresses, get_opposite(key.side));
   const Lanes port = select_by_side(connection.local_ports, get_opposite(key.side));
@@ -173,7 +172,7 @@ inline LaneMask translate_lanes(const InputLanes::Key& key, const nat::Connectio
       adjust_checksums(ttl_to_checksum & UINT16_MAX, address_delta + (kOneTtl ^ UINT16_MAX));
   const Lanes old_checksum = load_lanes(&group.fields.transport_checksum[first]);
   const Lanes checksum = adjust_checksums(old_checksum, address_delta + (key.local_port ^ UINT16_MAX) + port);
-  const LaneMask is_tcp = key.protocol == Protocol::kTcp;
+  const LaneMask is_tcp = key.protocol == packet::Protocol::kTcp;
   const LaneMask is_inbound = key.side.is_outside;
   const Lanes inbound_ports = key.remote_port << 16 | port;
   Translation* const translations = &group.translations[first];
@@ -185,7 +184,8 @@ inline LaneMask translate_lanes(const InputLanes::Key& key, const nat::Connectio
   // A UDP checksum of 0 means none (RFC 768).
   store_quads(
       {get_traffic_counters(connection.subscriber, key.side), load_lanes(&group.fields.ip_length[first]),
-       select_word(is_tcp, kIpHeaderBytes + kTcpChecksumOffset, kIpHeaderBytes + kUdpChecksumOffset),
+       select_word(is_tcp, packet::kIpHeaderBytes + packet::kTcpChecksumOffset,
+                   packet::kIpHeaderBytes + packet::kUdpChecksumOffset),
        keep_if(is_tcp | (old_checksum != 0), swap_bytes(checksum << 16))},
       &translations->counter, sizeof(Translation));
   return checksum != 0;
