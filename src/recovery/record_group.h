@@ -35,35 +35,30 @@ struct RecordGroup {
   // There are 1 to nat::kPrefetchGroupSize records. pending_subscribers have earlier ones that have not run.
   RecordGroup(std::span<const LoggedRecord> group_records, SubscriberFilter pending_subscribers)
       : records(group_records) {
-    // The sets are built from the last record, since that needs only constant shifts.
-    RecordSet first_bits = 0;
-    RecordSet second_bits = 0;
-    RecordSet slotted = 0;
-    RecordSet row_ordered = 0;
-    RecordSet pool_changing = 0;
-    for (std::size_t index = records.size(); index-- > 0;) {
+    // One byte of each record's header in each array, so that a vector instruction collects 16 bits of a set.
+    std::array<ByteColumn, 4> columns{};
+    auto& [first_parts, last_parts, subscriber_flags, row_orders] = columns;
+    RecordSet bit = 1;
+    for (std::size_t index = 0; index < records.size(); ++index, bit *= 2) {
       const nat::RowRecordView view = records[index].view;
-      const nat::RowRecordHeader& header = view.get_header();
-      const auto change = static_cast<unsigned>(header.parts.connection_change);
-      first_bits = 2 * first_bits + (change & 1);
-      second_bits = 2 * second_bits + (change >> 1);
-      slotted = 2 * slotted + header.has_slot;
-      row_ordered = 2 * row_ordered + (view.is_ordered_by_row() ? 1 : 0);
-      pool_changing = 2 * pool_changing + (view.changes_pool() ? 1 : 0);
+      const auto header = load_unaligned<std::uint64_t>(view.get_bytes().data());
+      const bool is_ordered_by_row = view.is_ordered_by_row();
+      const std::uint32_t subscriber = view.get_header().subscriber;
+      first_parts[index] = header >> 16;
+      last_parts[index] = header >> 24;
+      subscriber_flags[index] = header >> 56;
+      row_orders[index] = is_ordered_by_row ? 1 : 0;
+      independent |= bit * pending_subscribers.insert(subscriber);
     }
-    RecordSet first = 0;
-    for (RecordSet bit = 1; const LoggedRecord& record : records) {
-      first |= pending_subscribers.insert(record.view.get_header().subscriber) ? bit : 0;
-      bit *= 2;
-    }
+    const RecordSet first_change_bits = collect_bits(first_parts, 1);
+    const RecordSet second_change_bits = collect_bits(first_parts, 2);
     all = UINT64_MAX >> (64 - records.size());
-    updates = first_bits & ~second_bits;
-    insertions = ~first_bits & second_bits;
-    removals = first_bits & second_bits;
-    with_slot = slotted;
-    ordered_by_row = row_ordered;
-    pool_changes = pool_changing;
-    independent = first;
+    updates = first_change_bits & ~second_change_bits;
+    insertions = ~first_change_bits & second_change_bits;
+    removals = first_change_bits & second_change_bits;
+    with_slot = collect_bits(subscriber_flags, 7);
+    ordered_by_row = collect_bits(row_orders, 0);
+    pool_changes = collect_bits(first_parts, 0) | collect_bits(last_parts, 6) | collect_bits(last_parts, 7);
   }
 
   template <class Visitor>
@@ -89,7 +84,20 @@ struct RecordGroup {
   RecordSet ordered_by_row;
   RecordSet pool_changes;  // See RowRecordView::changes_pool().
   // No earlier record of their subscribers is left to run, so they have no row or port in common with one.
-  RecordSet independent;
+  RecordSet independent = 0;
+
+ private:
+  using ByteColumn = std::array<std::uint8_t, std::numeric_limits<RecordSet>::digits>;
+
+  static RecordSet collect_bits(const ByteColumn& column, int bit_index) {
+    RecordSet set = 0;
+    for (std::size_t index = 0; index < column.size(); index += sizeof(__m128i)) {
+      const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&column[index]));
+      set |= RecordSet{static_cast<std::uint16_t>(_mm_movemask_epi8(_mm_slli_epi16(bytes, 7 - bit_index)))}
+             << index;
+    }
+    return set;
+  }
 };
 
 }  // namespace ftnat::recovery

@@ -8,11 +8,16 @@
 namespace ftnat::datapath {
 namespace {
 
-constexpr std::size_t kMeasuredBurstCount = 20'000;
+constexpr std::size_t kMeasuredBurstCount = 21'000;
 
-// The median burst counts, since a busy host preempts some.
+constexpr std::size_t kSampleBurstCount = 30;  // The sweeper runs in every fifth.
+
+// The median sample counts, since a busy host preempts some. Several replay threads
+// get a sample's bursts at once, like a replica that lags, and replay_ns is then the elapsed time.
 void run_connection_lives(benchmark::State& benchmark_state) {
   const auto load = std::make_unique<ConnectionLoad>(0, benchmark_state.range(0));
+  load->replay_options.thread_count = benchmark_state.range(1);
+  load->bursts_per_replay = benchmark_state.range(1) == 1 ? 1 : kSampleBurstCount;
   const std::uint64_t start_record_count = load->replayer.get_record_count();
   std::array<std::vector<double>, 2> times_ns;
   while (benchmark_state.KeepRunning()) {
@@ -25,7 +30,6 @@ void run_connection_lives(benchmark::State& benchmark_state) {
   }
   if (load->has_failed) benchmark_state.SkipWithError("a packet was dropped, or replay diverged");
   const auto get_median_ns = [](const std::vector<double>& burst_times_ns) {
-    constexpr std::size_t kSampleBurstCount = 10;  // The sweeper runs in every fifth.
     std::vector<double> samples(burst_times_ns.size() / kSampleBurstCount);
     for (std::size_t index = 0; index < burst_times_ns.size(); ++index)
       samples[index / kSampleBurstCount] += burst_times_ns[index];
@@ -39,7 +43,10 @@ void run_connection_lives(benchmark::State& benchmark_state) {
       (kMeasuredBurstCount * kOpeningsPerBurst);
 }
 // A subscriber has about one connection, or eight. With eight, every eighth opening reserves further ports.
-BENCHMARK(run_connection_lives)->ArgName("idle_shift")->Arg(0)->Arg(3)->Iterations(kMeasuredBurstCount);
+BENCHMARK(run_connection_lives)
+    ->ArgNames({"idle_shift", "replay_threads"})
+    ->ArgsProduct({{0, 3}, {1, 3}})
+    ->Iterations(kMeasuredBurstCount);
 
 }  // namespace
 }  // namespace ftnat::datapath

@@ -119,10 +119,10 @@ class ConnectionLoad {
     node_.commit_batches(log_.get_last_batch());
     node_.controller.age_commits(clock_.get_monotonic_ns());
     measure_stage(Stage::kReplay, [&] {
-      while (replayed_batch_ < log_.get_last_batch()) {
-        const log::BatchView batch = log_.get_batch(++replayed_batch_);
-        has_failed |= !replayer.replay({&batch, 1});
-      }
+      if (burst_count_ % bursts_per_replay != 0) return;
+      batches_.clear();
+      while (replayed_batch_ < log_.get_last_batch()) batches_.push_back(log_.get_batch(++replayed_batch_));
+      has_failed |= !replayer.replay(batches_, replay_options);
     });
     log_.release_batches(replayed_batch_);
     sent_count_ += frames.size();
@@ -189,9 +189,12 @@ class ConnectionLoad {
   std::size_t burst_count_ = 0;
   std::size_t sent_count_ = 0;
   BatchIndex replayed_batch_ = 0;
+  std::vector<log::BatchView> batches_;
 
  public:
   recovery::Replayer replayer{replica_, recovery::ReplayMode::kApply};
+  recovery::ReplayOptions replay_options;
+  std::size_t bursts_per_replay = 1;
   bool has_failed = false;
 };
 

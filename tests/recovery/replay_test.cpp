@@ -184,8 +184,21 @@ TEST_P(ReplayTest, ReportsADecisionThatDiffersFromTheLog) {
   batches_[0] = log::BatchView(barrier.data());
   nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
   EXPECT_FALSE(Replayer(replica).replay(batches_, {.thread_count = 4}));
-  nat::NatState applier(primary_.state.layout, ConcurrentNat::kWorkerCount);
-  EXPECT_FALSE(Replayer(applier, ReplayMode::kApply).replay(batches_));  // By its sample.
+}
+
+// On a log of one thread, since the sample may miss every new mapping of another.
+TEST(AppliedRows, TheirSampleReportsADecisionThatDiffersFromTheLog) {
+  RandomPrimary primary(RandomPrimary::create_layout(64, nat::Filtering::kAddressDependent), 1);
+  auto data = primary.state.get_policy().get_data();
+  data.hash_key[0] ^= 1;
+  const auto barrier = log::build_batch(primary.log.get_batch(1).get_header(), nat::encode_policy(data));
+  std::vector batches{log::BatchView(barrier.data())};
+  for (int step = 0; step < 1000; ++step)
+    primary.run_step([&](log::BatchView batch) { batches.push_back(batch); }, /*may_log_policy=*/false);
+  nat::NatState unsampled(primary.state.layout, 1);
+  EXPECT_TRUE(LogApplier(unsampled).apply_batches(batches));
+  nat::NatState sampled(primary.state.layout, 1);
+  EXPECT_FALSE(Replayer(sampled, ReplayMode::kApply).replay(batches));
 }
 
 INSTANTIATE_TEST_SUITE_P(Concurrent, ReplayTest,

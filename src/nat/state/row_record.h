@@ -69,6 +69,20 @@ struct StoredKey {
 
 constexpr unsigned kSubscriberBitCount = std::countr_zero(kMaxSubscriberCount);
 
+constexpr std::size_t kRowRecordHeaderBytes = 12;
+
+// `bits` has the first four of the RowRecordParts, and then is_connection_event and has_slot of the header. A
+// record without a slot finds its row by the input's key, which alone may lack the external address.
+constexpr std::size_t compute_key_end_offset(unsigned bits) {
+  const auto change = static_cast<ConnectionChange>(bits >> 1 & 3);
+  const bool has_slot = (bits & 32) != 0;
+  const bool has_whole_key = change == ConnectionChange::kInsert || (bits & 16) != 0;
+  const bool has_key = has_whole_key || (change != ConnectionChange::kNone && !has_slot);
+  const bool has_external_address = has_whole_key || ((bits & 8) != 0 && !has_slot);
+  return kRowRecordHeaderBytes + (bits & 1) * sizeof(PoolAccess) + (has_slot ? sizeof(SlotPart) : 0) +
+         (has_key ? sizeof(StoredKey) : 0) + (has_external_address ? sizeof(Ipv4Address) : 0);
+}
+
 // Read in place: a copy goes through the stack.
 struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   std::uint8_t type;
@@ -92,10 +106,13 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
     return sizeof *this + parts.has_pool_access * sizeof(PoolAccess);
   }
   [[nodiscard]] std::size_t get_key_offset() const { return get_slot_offset() + has_slot * sizeof(SlotPart); }
-  // A record without a slot finds its row by the input's key, which alone may lack the external address.
-  [[nodiscard]] std::size_t get_key_end_offset() const {
-    const bool has_external_address = has_whole_key() | ((parts.has_outside_key != 0) & !has_slot);
-    return get_key_offset() + has_key() * sizeof(StoredKey) + has_external_address * sizeof(Ipv4Address);
+  [[nodiscard, gnu::always_inline]] std::size_t get_key_end_offset() const {
+    static constexpr auto kOffsets = [] {
+      std::array<std::uint8_t, 64> offsets{};
+      for (unsigned bits = 0; bits < offsets.size(); ++bits) offsets[bits] = compute_key_end_offset(bits);
+      return offsets;
+    }();
+    return kOffsets[std::bit_cast<std::uint16_t>(parts) % 16 + 16 * is_connection_event + 32 * has_slot];
   }
 
  private:
@@ -103,7 +120,7 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
     return (parts.connection_change == ConnectionChange::kInsert) | (is_connection_event != 0);
   }
 };
-static_assert(sizeof(RowRecordHeader) == 12);
+static_assert(sizeof(RowRecordHeader) == kRowRecordHeaderBytes);
 
 constexpr std::size_t kMinInsertionRecordBytes = 32;
 constexpr std::size_t kMaxRowRecordBytes = 216;
