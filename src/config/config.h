@@ -33,6 +33,7 @@ struct ReplicationConfig {
   std::uint32_t worker_stall_timeout_ms = 300;
   std::uint32_t log_buffer_mb = 0;                 // 0: derived from max_connections.
   std::uint32_t cold_snapshot_interval_ms = 2000;  // Between the increments that a cold replica fetches.
+  std::uint32_t transfer_rate_mbit = 2000;         // Of a bulk connection to a distant node, in Mbit/s.
   std::uint32_t row_check_interval_ms = 25'000;    // For one comparison of all rows. 0: none.
   std::uint32_t disk_snapshot_interval_s = 60;
   std::uint32_t disk_sync_interval_ms = 5;  // The least time between two syncs of the log.

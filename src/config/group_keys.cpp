@@ -24,6 +24,7 @@ void bind_replication(TomlTable& table, ReplicationConfig& replication) {
   table.bind_integer("worker_stall_timeout_ms", replication.worker_stall_timeout_ms, 10, 600'000);
   table.bind_integer("log_buffer_mb", replication.log_buffer_mb, 0, 65'536);
   table.bind_integer("cold_snapshot_interval_ms", replication.cold_snapshot_interval_ms, 10, 600'000);
+  table.bind_integer("transfer_rate_mbit", replication.transfer_rate_mbit, 1, 100'000);
   table.bind_integer("row_check_interval_ms", replication.row_check_interval_ms, 0, 86'400'000);
   table.bind_integer("disk_snapshot_interval_s", replication.disk_snapshot_interval_s, 1, 86'400);
   table.bind_integer("disk_sync_interval_ms", replication.disk_sync_interval_ms, 0, 1000);

@@ -55,6 +55,7 @@ std::unique_ptr<group::PeerNetwork> create_peer_network(const config::Config& co
   peer::PeerNetworkOptions options{.self = self,
                                    .key = config::load_key_ring(config.replication),
                                    .compatibility_items = get_compatibility_items(config)};
+  options.bulk_rate_bytes_per_s = std::uint64_t{config.replication.transfer_rate_mbit} * 1'000'000 / 8;
   for (NodeIndex index = 0; index < kGroupSize; ++index)
     options.addresses[index] = {config.nodes[index].host, config.nodes[index].port};
   return peer::create_socket_network(options);

@@ -3,13 +3,12 @@
 #include <fmt/format.h>
 
 #include "group/peer_network.h"
+#include "peer/bulk_window.h"
 
 namespace ftnat::peer {
 
 void SocketBulkChannel::open_stream(Session session) {
-  // Linux doubles it. Bounds what a snapshot can queue ahead of a heartbeat, to 4 ms at 1 Gbit/s.
-  constexpr int kSendBufferBytes = 256 << 10;
-  set_socket_option(session.socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
+  limit_bulk_sender(session.socket, rate_bytes_per_s_);
   stream_.open(std::move(session));
   connector_ = nullptr;
 }

@@ -8,10 +8,13 @@ namespace ftnat::peer {
 
 class SocketBulkChannel final : public group::BulkChannel {
  public:
-  // A channel that a peer has opened.
-  explicit SocketBulkChannel(Session session) { open_stream(std::move(session)); }
+  // A channel that a peer has opened. See bulk_window.h for rate_bytes_per_s.
+  SocketBulkChannel(Session session, std::uint64_t rate_bytes_per_s) : rate_bytes_per_s_(rate_bytes_per_s) {
+    open_stream(std::move(session));
+  }
   // Connects to `peer` within the later calls, which need `connector` until then.
-  SocketBulkChannel(Connector& connector, NodeIndex peer) : connector_(&connector), peer_(peer) {}
+  SocketBulkChannel(Connector& connector, NodeIndex peer, std::uint64_t rate_bytes_per_s)
+      : rate_bytes_per_s_(rate_bytes_per_s), connector_(&connector), peer_(peer) {}
 
   bool try_send(Bytes message) override;
   bool try_flush() override;
@@ -24,6 +27,7 @@ class SocketBulkChannel final : public group::BulkChannel {
   bool try_connect();
   void check_open() const;
 
+  const std::uint64_t rate_bytes_per_s_;
   Connector* connector_ = nullptr;  // Null once connected.
   NodeIndex peer_ = 0;
   HandshakeSet handshakes_;

@@ -16,6 +16,7 @@ struct PeerNetworkOptions {
   // A connection that is silent for this long, plus twice its handshake time, is replaced. That is sooner
   // than TCP's first retransmission, so a healed partition never waits for TCP's back-off.
   MonotonicNs silence_timeout_ns = 150 * kMillisecondNs;
+  std::uint64_t bulk_rate_bytes_per_s = 250'000'000;  // See bulk_window.h.
 };
 
 // Throws std::system_error if the node's port is in use. The link thread must call poll() at least every
