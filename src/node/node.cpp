@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <set>
+
 #include "admin/request_forwarder.h"
 #include "base/clock.h"
 #include "base/errors.h"
@@ -25,6 +27,7 @@ namespace {
 constexpr MonotonicNs kPolicyTimeoutNs = 8 * kSecondNs;     // Several of a cold replica's snapshot intervals.
 constexpr MonotonicNs kPeerLoadTimeoutNs = 20 * kSecondNs;  // A recovery then refuses.
 constexpr std::size_t kMaxBackgroundThreadCount = 4;
+constexpr std::size_t kMaxLoadThreadCount = 24;
 
 template <class Component, class Wrapper>
 Component apply_wrapper(Component component, const Wrapper& wrapper) {
@@ -44,7 +47,19 @@ recovery::ReplayOptions get_takeover_replay(const config::Config& config, const 
 
 recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
   const std::size_t cpu_count = node.replay_cpus.empty() ? count_available_cpus() : node.replay_cpus.size();
-  return {std::min(kMaxBackgroundThreadCount, cpu_count), node.replay_cpus};
+  return {node.replay_cpus.empty() ? std::min(kMaxBackgroundThreadCount, cpu_count) : cpu_count,
+          node.replay_cpus};
+}
+
+// A node that loads its state forwards nothing, so the load has the workers' CPUs too.
+recovery::ReplayOptions get_load_threads(const config::NodeConfig& node) {
+  std::set<int> cpus(node.worker_cpus.begin(), node.worker_cpus.end());
+  cpus.insert(node.replay_cpus.begin(), node.replay_cpus.end());
+  cpus.insert(node.service_cpus.begin(), node.service_cpus.end());
+  const std::size_t cpu_count = std::max(cpus.size(), count_available_cpus());
+  return {.thread_count = std::min(kMaxLoadThreadCount, cpu_count),
+          .cpus = node.service_cpus.empty() ? std::vector<int>() : std::vector(cpus.begin(), cpus.end()),
+          .has_low_priority = !node.service_cpus.empty() && !node.worker_cpus.empty()};
 }
 
 // A migration follows a stop of the whole group, so no CPU of the node has other work. The threads that the
@@ -134,6 +149,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                               .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
                               .takeover_replay = get_takeover_replay(config, config.nodes[self]),
                               .background_replay = get_background_replay(config.nodes[self]),
+                              .load_threads = get_load_threads(config.nodes[self]),
                               .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
                               .read_operator_cpu_ns = [this] { return operator_cpu_clock_.read_ns(); },
                               .measure_lock_stall_ns = WatchedMutex::measure_stall_ns,

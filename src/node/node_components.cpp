@@ -11,6 +11,9 @@
 namespace ftnat::node {
 namespace {
 
+// Half of a snapshot: enough for a disk with half of the download's speed.
+constexpr std::size_t kMaxQueuedFetchBytesPerEntry = 36;
+
 // The file's log_buffer_mb is checked against the file's policy, but a recovery appends the saved one.
 void fit_log_to_policy(log::BatchLog& log, const nat::Policy& policy) {
   const std::size_t required_bytes = config::get_policy_log_bytes(policy.get_settings(), &policy.get_data());
@@ -49,10 +52,13 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                    .audit_sink = environment.audit_sink,
                    .audit_cursor = &recorder.get_cursor(),
                    .wake_link = [this] { environment.network.wake(); },
-                   .max_queued_log_bytes = environment.sizes.disk_queue_bytes}),
+                   .max_queued_log_bytes = environment.sizes.disk_queue_bytes,
+                   .max_queued_fetch_bytes = config.layout.max_connections * kMaxQueuedFetchBytesPerEntry +
+                                             environment.sizes.disk_queue_bytes}),
       fetcher(config.replication, state, log, follower, environment.network, environment.clock,
               {.self = self,
-               .rebuild_thread_count = environment.background_replay.thread_count,
+               .rebuild_threads = environment.load_threads,
+               .disk_copy = &disk_writer.get_fetched_snapshot(),
                .get_required_batch = [this] { return disk_writer.get_required_batch(); },
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
       host(worker_environment, log, follower, workers, emit_controller, writer, *environment.port.steering,

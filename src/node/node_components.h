@@ -45,7 +45,8 @@ struct NodeEnvironment {
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;
   recovery::ReplayOptions background_replay;
-  recovery::ReplayOptions disk_load = background_replay;
+  recovery::ReplayOptions load_threads;  // For a state from a peer, and except in a migration from the disk.
+  recovery::ReplayOptions disk_load = load_threads;
   std::function<MonotonicNs()> read_replay_cpu_ns;
   std::function<MonotonicNs()> read_operator_cpu_ns = [] { return MonotonicNs{0}; };
   primary::Host::LockStallMeter measure_lock_stall_ns = [](MonotonicNs) { return MonotonicNs{0}; };

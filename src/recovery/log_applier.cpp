@@ -13,7 +13,7 @@ namespace {
 // In a longer round, more records would be deferred.
 constexpr std::size_t kMaxBytesPerThread = std::size_t{512} << 10;
 constexpr std::size_t kMinBytesPerThread = std::size_t{48} << 10;
-constexpr std::size_t kMinBytesPerDivision = std::size_t{512} << 10;
+constexpr std::size_t kMinBytesPerDivision = std::size_t{96} << 10;
 // About 70 us, for which a worker that runs a lane leaves its packets waiting.
 constexpr std::size_t kMinBytesPerLane = std::size_t{12} << 10;
 // A thread that starts late then leaves part of its share to the others.
@@ -147,25 +147,23 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   may_execute_ = execute_record_ != nullptr && header.get_rules_id() == state_.rules_id;
   last_complete_batch_ = lane_count == 1 ? kMaxBatchIndex : header.position.batch - 1;
   std::atomic<bool> is_valid = true;  // The pool orders all other data.
-  state_.replay_pool.run_tasks(
-      divisions.size(), thread_count, options.cpus, [&](std::size_t index, std::size_t /*thread_index*/) {
-        const std::size_t first = batches.size() * index / divisions.size();
-        const std::size_t end = batches.size() * (index + 1) / divisions.size();
-        if (!divide_records(batches.subspan(first, end - first), lane_count, divisions[index]))
-          is_valid = false;
-      });
+  pool_.run_tasks(divisions.size(), thread_count, options.cpus,
+                  [&](std::size_t index, std::size_t /*thread_index*/) {
+                    const std::size_t first = batches.size() * index / divisions.size();
+                    const std::size_t end = batches.size() * (index + 1) / divisions.size();
+                    if (!divide_records(batches.subspan(first, end - first), lane_count, divisions[index]))
+                      is_valid = false;
+                  });
   if (!is_valid) return false;
-  state_.replay_pool.run_tasks(
-      lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
-        lanes[index].waiting.clear();
-        lanes[index].deferred.clear();
-        lanes[index].deferred_subscribers.clear();
-        lanes[index].pending_subscribers = {};
-        for (Division& division : divisions) {
-          if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer))
-            is_valid = false;
-        }
-      });
+  pool_.run_tasks(lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
+    lanes[index].waiting.clear();
+    lanes[index].deferred.clear();
+    lanes[index].deferred_subscribers.clear();
+    lanes[index].pending_subscribers = {};
+    for (Division& division : divisions) {
+      if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer)) is_valid = false;
+    }
+  });
   for (const Division& division : divisions) {
     for (const RecordList& records : std::span(division.lane_records).first(lane_count))
       record_count_ += records.size();
@@ -174,13 +172,14 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   return is_valid && execute_deferred_records(lanes);
 }
 
-bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::size_t lane_count,
-                                Division& division) const {
+[[gnu::flatten]] bool LogApplier::divide_records(std::span<const log::BatchView> batches,
+                                                 std::size_t lane_count, Division& division) const {
   const auto lane_records = get_first_elements(division.lane_records, lane_count);
   for (RecordList& records : lane_records) records.clear();
   division.rule_records.clear();
   const std::uint32_t subscriber_count = state_.get_numbering().get_count();
   const std::uint32_t numbering_id = state_.get_policy().get_data().slot_numbering_id;
+  const std::size_t slot_count = state_.connections.get_slot_count();
   bool is_valid = true;
   for (const log::BatchView batch : batches) {
     const BatchIndex batch_index = batch.get_header().position.batch;
@@ -195,7 +194,7 @@ bool LogApplier::divide_records(std::span<const log::BatchView> batches, std::si
         // fields.
         auto record = nat::RowRecordView::parse(bytes);
         is_valid = is_valid && record && record->get_header().subscriber < subscriber_count &&
-                   has_valid_slot(*record, has_slots, state_.connections.get_slot_count());
+                   has_valid_slot(*record, has_slots, slot_count);
         if (!is_valid) return;
         lane_records[reduce_hash(record->get_header().subscriber * 0x9E3779B97F4A7C15ULL, lane_count)]
             .push_back({*record, batch_index});

@@ -20,6 +20,21 @@ struct ReplayOptions {
   std::size_t thread_count = 1;    // At most; a short log uses fewer.
   std::vector<int> cpus;           // For the threads other than the caller's. Empty: not pinned.
   bool uses_idle_workers = false;  // Divides the work even for one thread.
+  bool has_low_priority = false;   // For a load on the workers' CPUs, which another node may share.
+
+  // Returns function(). With has_low_priority it runs on a thread that has that and `cpus`, which the threads
+  // that it starts inherit.
+  template <class Function>
+  auto call_at_priority(Function function) const {
+    if (!has_low_priority) return function();
+    return std::async(std::launch::async,
+                      [&] {
+                        configure_thread("load", cpus);
+                        lower_thread_priority();
+                        return function();
+                      })
+        .get();
+  }
 };
 
 // Applies a record whose turn has come. Returns false if it does not fit the state.
@@ -27,11 +42,15 @@ using RecordFunction = bool (*)(nat::NatState& state, const LoggedRecord& record
 
 class LogApplier {
  public:
-  // Stores the rows of every record.
-  explicit LogApplier(nat::NatState& state) : state_(state) {}
+  // Stores the rows of every record, on threads that end with it.
+  explicit LogApplier(nat::NatState& state)
+      : state_(state), own_pool_(std::in_place, "load", state.get_writer_count()), pool_(*own_pool_) {}
   // Of the groups of records with the state's rules ID, one in execution_interval goes to execute_record.
   LogApplier(nat::NatState& state, RecordFunction execute_record, unsigned execution_interval)
-      : state_(state), execute_record_(execute_record), execution_interval_(execution_interval) {}
+      : state_(state),
+        pool_(state.replay_pool),
+        execute_record_(execute_record),
+        execution_interval_(execution_interval) {}
 
   // `batches` are consecutive and follow the state. Returns false if a record or a policy batch does not fit
   // the state, which is then unusable. Traffic counters are left to fold_counters().
@@ -79,6 +98,8 @@ class LogApplier {
   [[nodiscard]] bool is_ready(const LoggedRecord& logged) const;
 
   nat::NatState& state_;
+  std::optional<ThreadPool> own_pool_;
+  ThreadPool& pool_;
   const RecordFunction execute_record_ = nullptr;
   const unsigned execution_interval_ = 1;
   bool may_execute_ = false;            // The records of the present round.

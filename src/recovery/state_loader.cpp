@@ -256,7 +256,8 @@ class StateLoader {
 
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options,
                       const BatchVisitor& visit_batch, std::uint16_t format_version) {
-  return StateLoader(files, options, visit_batch, format_version).load(state);
+  return options.call_at_priority(
+      [&] { return StateLoader(files, options, visit_batch, format_version).load(state); });
 }
 
 }  // namespace ftnat::recovery

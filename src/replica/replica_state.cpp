@@ -126,7 +126,7 @@ void ReplicaState::reset(LogPosition position) {
 void ReplicaState::adopt_rows(recovery::StatePosition position) {
   const std::lock_guard guard(load_mutex_);
   FTNAT_ASSERT(!has_valid_rows_);
-  slot_layout_id_ = random_();
+  slot_layout_id_ = log_id_.load();  // As in the copy of the fetched snapshot on disk.
   jump_to(position);
   loaded_batch_ = position.position.batch;
   has_valid_rows_ = true;

@@ -47,6 +47,7 @@ DiskWriter::DiskWriter(const config::ReplicationConfig& config, recovery::DiskSt
       audit_cursor_(options.audit_cursor),
       self_(options.self),
       snapshot_interval_ns_(convert_s_to_ns(config.disk_snapshot_interval_s)),
+      fetched_snapshot_(options.max_queued_fetch_bytes),
       log_(store, clock,
            {.sync_interval_ns = config.wait_for_disk ? 0 : convert_ms_to_ns(config.disk_sync_interval_ms),
             .on_sync = config.wait_for_disk ? options.wake_link : [] {},
@@ -84,6 +85,8 @@ bool DiskWriter::run_phase(MonotonicNs now_ns) try {
       return resume_log(now_ns);
     case Phase::kScanning:
       return scan_chunk();
+    case Phase::kCopying:
+      return copy_fetched_chunk();
     case Phase::kWritingBuffer:
       write_buffered_chunk();
       return true;
@@ -118,7 +121,7 @@ bool DiskWriter::start_attempt(MonotonicNs now_ns) {
   } else if (is_snapshot_due(now_ns)) {
     phase_ = Phase::kFlushingAudit;
     if (!has_audit_error_ || !needs_audit_flush()) start_snapshot();
-  } else if (now_ns >= next_file_check_ns_) {
+  } else if (!start_copy() && now_ns >= next_file_check_ns_) {
     // The open log still syncs after its directory was emptied or replaced.
     next_file_check_ns_ = now_ns + kFileCheckIntervalNs;
     store_.forget_missing_files();
@@ -214,10 +217,38 @@ void DiskWriter::start_snapshot() {
   };
   snapshot_log_bytes_ = log_.get_total_bytes();
   phase_ = Phase::kScanning;
+  is_copy_ = false;
+  fetched_snapshot_.cancel_copy();
   store_.begin_snapshot();
   scan_ = source_.start_snapshot({self_, get_base});
   if (!scan_) throw recovery::SnapshotError("the node has no state yet");
   snapshot_log_id_ = scan_->get_log_id();
+}
+
+bool DiskWriter::start_copy() {
+  if (has_audit_error_ || state_.get_status() != group::StateStatus::kLoading) return false;
+  const std::uint64_t log_id = state_.get_identity().log_id;
+  const auto info = fetched_snapshot_.claim_copy(log_id);
+  if (!info) return false;
+  snapshot_info_ = *info;
+  snapshot_log_id_ = log_id;
+  snapshot_log_bytes_ = log_.get_total_bytes();
+  phase_ = Phase::kCopying;
+  is_copy_ = true;
+  store_.begin_snapshot();
+  return true;
+}
+
+bool DiskWriter::copy_fetched_chunk() {
+  check_log_id();
+  if (!fetched_snapshot_.take_chunk(copied_chunk_)) return false;
+  attempt_bytes_ += copied_chunk_.size();
+  store_.append_snapshot_chunk(copied_chunk_);
+  if (load_unaligned<recovery::ChunkHeader>(copied_chunk_.data()).kind == recovery::ChunkKind::kEnd) {
+    fetched_snapshot_.release_claim();
+    phase_ = Phase::kAwaitingCommit;
+  }
+  return true;
 }
 
 bool DiskWriter::scan_chunk() try {
@@ -253,8 +284,13 @@ void DiskWriter::write_buffered_chunk() {
 }
 
 bool DiskWriter::await_commit() {
-  const bool is_committed = std::min(dispatcher_.get_committed_batch(), dispatcher_.get_delivered_batch()) >=
-                            snapshot_info_.position.batch;
+  // A fetched state is ready only if its rows are valid and its cut is in the log. Until then, the group
+  // protocol relies on the earlier state on disk.
+  const bool is_committed = (!is_copy_ || state_.get_status() == group::StateStatus::kReady) &&
+                            std::min(dispatcher_.get_committed_batch(), dispatcher_.get_delivered_batch()) >=
+                                snapshot_info_.position.batch;
+  if (is_committed && is_copy_ && state_.get_loaded_batch() != snapshot_info_.position.batch)
+    throw recovery::SnapshotError("the fetch has continued with an increment");
   check_log_id();  // Second: a commit index that it confirms is of the snapshot's log.
   if (is_committed) phase_ = Phase::kFinishing;
   return is_committed;
@@ -287,7 +323,9 @@ void DiskWriter::publish_snapshot() {
 void DiskWriter::check_log_id() const {
   if (state_.get_identity().log_id != snapshot_log_id_)
     throw recovery::SnapshotError("the state was replaced");
-  if (state_.has_lost_cut(self_, snapshot_info_.position.batch))
+  // A fetched state cannot be undone to before its cut, and is given up instead.
+  if (is_copy_ ? state_.get_status() == group::StateStatus::kMissing
+               : state_.has_lost_cut(self_, snapshot_info_.position.batch))
     throw recovery::SnapshotError("the log lost the snapshot's cut");
 }
 
@@ -318,6 +356,7 @@ void DiskWriter::abandon_attempt() {
   audit_flush_.reset();
   scan_.reset();
   buffered_chunks_.clear();
+  fetched_snapshot_.release_claim();
 }
 
 void DiskWriter::schedule_retry() {

@@ -4,6 +4,7 @@
 //
 //   After an error:  kIdle --> kResumingLog --> kIdle
 //   A snapshot:      kIdle --> kScanning --> kWritingBuffer --> kAwaitingCommit --> kFinishing --> kIdle
+//   During a fetch:  kIdle --> kCopying --> kAwaitingCommit --> kFinishing --> kIdle
 //   A clean stop:    kFlushingAudit --> kScanning --> kWritingBuffer --> kStopped
 //
 // A full disk is no error while the reserve lasts (recovery/space_reserve.h): the log continues, and early
@@ -20,6 +21,7 @@
 #include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
 #include "storage/disk_log_writer.h"
+#include "transfer/fetched_snapshot.h"
 #include "transfer/snapshot_source.h"
 
 namespace ftnat::storage {
@@ -33,6 +35,7 @@ class DiskWriter final : public Task {
     // With wait_for_disk, the DiskLogWriter calls it after each sync.
     std::function<void()> wake_link;
     std::size_t max_queued_log_bytes = DiskLogWriter::kDefaultMaxQueuedBytes;
+    std::size_t max_queued_fetch_bytes = 0;  // See FetchedSnapshot.
   };
 
   DiskWriter(const config::ReplicationConfig& config, recovery::DiskStore& store,
@@ -48,6 +51,7 @@ class DiskWriter final : public Task {
 
   // Any thread calls the remaining functions.
   [[nodiscard]] DiskLogWriter& get_log() { return log_; }
+  [[nodiscard]] transfer::FetchedSnapshot& get_fetched_snapshot() { return fetched_snapshot_; }
   // The batch that the state must reach before a snapshot can cover the gap in the log on disk.
   [[nodiscard]] BatchIndex get_required_batch() const;
   // When the last snapshot was completed, or 0.
@@ -61,6 +65,7 @@ class DiskWriter final : public Task {
     kFlushingAudit,
     kResumingLog,
     kScanning,
+    kCopying,
     kWritingBuffer,
     kAwaitingCommit,
     kFinishing,
@@ -78,6 +83,7 @@ class DiskWriter final : public Task {
   bool flush_audit(MonotonicNs now_ns);
   bool resume_log(MonotonicNs now_ns);
   bool scan_chunk();
+  bool copy_fetched_chunk();
   void write_buffered_chunk();
   bool await_commit();
   bool finish_snapshot(MonotonicNs now_ns);
@@ -92,6 +98,8 @@ class DiskWriter final : public Task {
   void update_reserve(MonotonicNs now_ns);
   void probe_disk();
   void start_snapshot();
+  // Returns false if the node is fetching no snapshot that it can copy.
+  bool start_copy();
   // Throws SnapshotError if the node has left the log of the unfinished snapshot.
   void check_log_id() const;
   // Requests a flush unless one is pending, and returns whether it has completed. If the audit trail cannot
@@ -138,6 +146,8 @@ class DiskWriter final : public Task {
   // to buffered_chunks_ first.
   bool buffers_chunks_ = false;
   std::deque<std::vector<std::uint8_t>> buffered_chunks_;
+  bool is_copy_ = false;  // Of fetched_snapshot_.
+  transfer::FetchedSnapshot::Chunk copied_chunk_;
 
   // Shared with the DiskLogWriter's steps and with other threads.
   mutable std::mutex error_mutex_;
@@ -145,6 +155,7 @@ class DiskWriter final : public Task {
   std::string full_disk_warning_ GUARDED_BY(error_mutex_);
   Relaxed<MonotonicNs> last_snapshot_ns_;
   Relaxed<BatchIndex> discarded_batch_;  // The last one that the paused log may have discarded.
+  transfer::FetchedSnapshot fetched_snapshot_;
   DiskLogWriter log_;
 };
 

@@ -94,6 +94,7 @@ MonotonicNs SnapshotFetcher::step(MonotonicNs now_ns) try {
   log_warning("fetching a snapshot failed: {}", error.what());
   download_.reset();
   loader_.reset();
+  cancel_disk_copy();
   pause_.reset();  // A switchover or a takeover may need the workers now.
   phase_ = Phase::kBackingOff;
   // The log of a newer fetch is filling already.
@@ -110,6 +111,7 @@ bool SnapshotFetcher::continue_in_new_log() {
   if (!requested_job_) return false;
   if (requested_job_->primary != job_.primary || requested_job_->epoch != job_.epoch)
     throw recovery::SnapshotError("the primary has changed");
+  cancel_disk_copy();
   job_ = *requested_job_;
   requested_job_.reset();
   if (phase_ == Phase::kAwaitingReset) phase_ = Phase::kPausing;
@@ -201,6 +203,7 @@ bool SnapshotFetcher::store_chunk(Bytes chunk) {
     }
     bool is_last = false;
     write_rows([&] { is_last = loader_->load_chunk(chunk); });
+    copy_chunk_to_disk(chunk);
     return is_last;
   }
   const auto parsed = recovery::parse_chunk(chunk);
@@ -209,6 +212,24 @@ bool SnapshotFetcher::store_chunk(Bytes chunk) {
   copy_bytes(chunk, &staging_[staged_bytes_]);
   staged_bytes_ += chunk.size();
   return parsed->header.kind == recovery::ChunkKind::kEnd;
+}
+
+void SnapshotFetcher::copy_chunk_to_disk(Bytes chunk) {
+  if (options_.disk_copy == nullptr || loaded_base_) return;
+  const auto header = load_unaligned<recovery::ChunkHeader>(chunk.data());
+  if (header.kind != recovery::ChunkKind::kStart)
+    return options_.disk_copy->add_chunk(chunk.first(header.size_bytes));
+  if (header.version != recovery::kSnapshotFormatVersion) return cancel_disk_copy();
+  // As if this node had scanned it after ReplicaState::adopt_rows().
+  recovery::SnapshotInfo info = loader_->get_info();
+  info.slot_layout_id = job_.log_id;
+  info.max_connections = rows_.layout.max_connections;
+  info.committed_position = info.position;
+  options_.disk_copy->start_copy(job_.log_id, info, chunk.first(header.size_bytes));
+}
+
+void SnapshotFetcher::cancel_disk_copy() {
+  if (options_.disk_copy != nullptr) options_.disk_copy->cancel_copy();
 }
 
 void SnapshotFetcher::finish_download() {
@@ -223,7 +244,9 @@ void SnapshotFetcher::finish_download() {
     if (request_increment()) return;
     write_rows([this] {
       rows_.prefault_tables(rows_.get_policy());
-      if (!rows_.rebuild_derived_state(options_.rebuild_thread_count))
+      const recovery::ReplayOptions& threads = options_.rebuild_threads;
+      if (!threads.call_at_priority(
+              [&] { return rows_.rebuild_derived_state(threads.thread_count, threads.cpus); }))
         throw recovery::SnapshotError("its rows contradict each other");
     });
   }
@@ -249,6 +272,7 @@ bool SnapshotFetcher::request_increment() {
   if (phase_ == Phase::kAwaitingReset) follower_.installer.report_failed_fetch(job_.log_id);
   log_warning("a fetch has outlasted replication.log_buffer_mb, and continues with the changes since");
   loaded_base_ = info_;
+  cancel_disk_copy();
   return true;
 }
 

@@ -10,6 +10,7 @@
 
 #include "recovery/snapshot_loader.h"
 #include "recovery/state_requirements.h"
+#include "transfer/fetched_snapshot.h"
 #include "transfer/log_follower.h"
 #include "transfer/snapshot_download.h"
 
@@ -21,7 +22,8 @@ class SnapshotFetcher final : public Task {
 
   struct Options {
     NodeIndex self = 0;
-    std::size_t rebuild_thread_count = 1;  // For the indexes of a fetched state.
+    recovery::ReplayOptions rebuild_threads;  // For the indexes of a fetched state.
+    FetchedSnapshot* disk_copy = nullptr;     // Gets the chunks of a whole state, unless it is null.
     // A cold replica fetches an increment at once if its state is before get_required_batch().
     std::function<BatchIndex()> get_required_batch;
     // Address space for an increment's duplicate entries, port blocks and policy, beyond that of full tables.
@@ -78,6 +80,9 @@ class SnapshotFetcher final : public Task {
   void start_download(MonotonicNs now_ns);
   // Returns whether `chunk` is the last one.
   bool store_chunk(Bytes chunk);
+  // `chunk` of a whole state has been loaded.
+  void copy_chunk_to_disk(Bytes chunk);
+  void cancel_disk_copy();
   void finish_download();
   // Returns whether the loaded rows need an increment, and then enters the phase that leads to it.
   bool request_increment();

@@ -36,6 +36,23 @@ TEST_F(StateFetchTest, ItContinuesThroughSwitchovers) {
   check_traffic_counts(world_);
 }
 
+TEST_F(StateFetchTest, ItsSnapshotReachesTheDiskWithoutAScanAndLoadsAgain) {
+  start_group({.log_bytes = 1 << 20});
+  start_slow_fetch(50 * kMillisecondNs);
+  const log::SnapshotCapture& disk_capture = get_process(2).get_components().state.captures.snapshots[2];
+  const auto is_scanning_or_synced = [&] {
+    return disk_capture.is_armed() || get_process(2).get_host().get_synced_batch() != 0;
+  };
+  ASSERT_TRUE(world_.run_until(is_scanning_or_synced, 5 * kSecondNs, kMicrosecondNs));
+  EXPECT_FALSE(disk_capture.is_armed());
+
+  world_.scheduler.run_for(1500 * kMillisecondNs);  // An increment follows it.
+  const BatchIndex synced_batch = get_process(2).get_host().get_synced_batch();
+  restart_node(2);
+  EXPECT_GE(get_process(2).get_components().log.get_last_batch(), synced_batch);
+  wait_for_protection(world_);
+}
+
 TEST_F(StateFetchTest, OneThatOutlastsTheLogSaysSoAndEnds) {
   start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 32 << 10});
   start_slow_fetch(1800 * kMillisecondNs);

@@ -1,0 +1,51 @@
+// Passes the chunks of a whole state from its download to the DiskWriter. The node then has a snapshot on
+// disk about when it has rebuilt its indexes, instead of only starting to scan one (journal/catch-up.md).
+//
+// The download never waits for the disk. If that falls too far behind, or anything else intervenes, the copy
+// is cancelled, and the DiskWriter scans the state as after any other gap.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "recovery/snapshot_scanner.h"
+
+namespace ftnat::transfer {
+
+class FetchedSnapshot {
+ public:
+  using Chunk = std::vector<std::uint8_t>;
+
+  explicit FetchedSnapshot(std::size_t max_queued_bytes) : max_queued_bytes_(max_queued_bytes) {}
+
+  // For the SnapshotFetcher. Starts the copy for the log with log_id, and replaces any earlier one. `info`
+  // replaces the SnapshotInfo of start_chunk.
+  void start_copy(std::uint64_t log_id, const recovery::SnapshotInfo& info, Bytes start_chunk);
+  // Does nothing after a cancellation.
+  void add_chunk(Bytes chunk);
+
+  // For either side. Frees the memory.
+  void cancel_copy();
+
+  // For the DiskWriter. Returns the SnapshotInfo of a copy for log_id, once.
+  std::optional<recovery::SnapshotInfo> claim_copy(std::uint64_t log_id);
+  // Exchanges `chunk`, whose memory is used again, for the next one. Returns false if none is waiting. Throws
+  // SnapshotError if the claimed copy has been cancelled.
+  bool take_chunk(Chunk& chunk);
+  // Cancels the claimed copy, but not a later one.
+  void release_claim();
+
+ private:
+  enum class Phase : std::uint8_t { kCancelled, kOffered, kClaimed };
+
+  const std::size_t max_queued_bytes_;
+  std::mutex mutex_;
+  Phase phase_ GUARDED_BY(mutex_) = Phase::kCancelled;
+  std::uint64_t log_id_ GUARDED_BY(mutex_) = 0;
+  recovery::SnapshotInfo info_ GUARDED_BY(mutex_);
+  std::deque<Chunk> queued_chunks_ GUARDED_BY(mutex_);
+  std::size_t queued_bytes_ GUARDED_BY(mutex_) = 0;
+  std::vector<Chunk> spare_chunks_ GUARDED_BY(mutex_);
+};
+
+}  // namespace ftnat::transfer
