@@ -1,0 +1,34 @@
+# Comparing the nodes' rows
+
+## Problem
+
+A replica that stores the logged rows takes them on trust, and even one that executes notices a wrong row only if a record reads it. A flipped bit could stay until that node became the primary.
+
+## How to get a common batch
+
+| Option | Verdict |
+| --- | --- |
+| A running sum of row hashes, updated by each write | Misses memory errors, which bypass the writes, and costs each write two hashes |
+| A fourth snapshot capture, armed at an agreed cut | Exact, but each write checks one more capture and saves pre-images. Replicas must learn the cut before they pass it, which needs a record in the log. Cold replicas pass it by a snapshot |
+| A digest for a range, of the rows that have not changed since a cut | The two nodes leave out different rows, so the sums differ. Exchanging bitmaps first takes two round trips, and a third to find the row |
+| **A 16-bit digest for each row, 0 if it has changed since the cut** | Chosen: one message type, and nothing on the writers' path |
+
+It sends 2 bytes for each slot, about 3 MB/s for the reference load, whose log has 76. A row that changes within the 10 ms between the two readings is left out of that pass, and a new
+seed gives a hidden difference, one in 65,536, another chance. The interval of 25 s has two passes within a minute.
+
+## What could have raised false alarms
+
+- A primary's worker logs a record before it writes the row, so a committed batch may not be in the rows yet. A reading waits for the running bursts, as a snapshot does.
+- A deposed primary's lost tail has batch numbers that later commit with other contents. A reading is void if a tail was lost meanwhile.
+- A snapshot that replaces rows does not touch one that changed and changed back. Its stamp then claims a value for cuts at which it had another. So a node's last snapshot bounds the cut from below.
+- Therefore two cold replicas seldom have a common cut. The second peer only has to share the first one's value of the row.
+- The batches of reserved ports may differ between nodes, and are not hashed.
+
+In the simulator four of eleven seeds compare every 50 ms, and any differing row is a violation. 1,600 such seeds with 17,294 faults and 1,017 truncations, and 500 of the recovery histories, had none.
+
+## Who decides
+
+A node judges only itself, so no message can make another discard its state. It asks one peer, and the other only about a difference, which reads each row twice in an interval instead of three times.
+It discards its state only just after both peers have answered from usable rows. A primary reports an impairment instead, which the group protocol already answers with a handover.
+
+Two replicas with the same bug outvote a correct primary, and a wrong row that a replica has fetched has two votes. The alert fires for the first; nothing finds the second.
