@@ -182,10 +182,8 @@ class StateLoader {
     const auto load_file = [&](Bytes bytes) {
       LogPosition predecessor = end.position;
       const std::vector<log::BatchView> batches = parse_next_batches(bytes, state.layout, end);
-      is_consistent = applier.apply_batches(batches, options_);
-      if (!is_consistent) return;
-      fold_counters(state.counters, batches);
-      if (!visit_batch_) return;
+      is_consistent = apply_and_fold(applier, state, batches);
+      if (!is_consistent || !visit_batch_) return;
       for (const log::BatchView batch : batches)
         visit_batch_(std::exchange(predecessor, batch.get_header().position), batch, state);
     };
@@ -197,6 +195,20 @@ class StateLoader {
         report_damage(error.what());
       }
     }
+    return is_consistent;
+  }
+
+  // Only one thread can fold the counters, so it runs beside the others unless a policy relates the two.
+  bool apply_and_fold(LogApplier& applier, nat::NatState& state, std::span<const log::BatchView> batches) {
+    const auto has_policy = [](log::BatchView batch) {
+      return batch.get_header().kind == log::BatchKind::kPolicy;
+    };
+    const bool is_concurrent = options_.thread_count > 1 && std::ranges::none_of(batches, has_policy);
+    bool is_consistent = true;
+    run_on_threads(is_concurrent ? 2 : 1, options_.cpus, [&](std::size_t thread_index) {
+      if (thread_index == 0) is_consistent = applier.apply_batches(batches, options_);
+      if (thread_index == 1 || (!is_concurrent && is_consistent)) fold_counters(state.counters, batches);
+    });
     return is_consistent;
   }
 
