@@ -83,6 +83,7 @@ class HistoryFaults {
     }
     expect(wait_for_primary(3 * kSecondNs), "P5: service stops");
     version_epoch_ = world_.far_end.fence_epoch;
+    is_loss_accepted_ = false;
     world_.trace("version {} is confirmed", version_);
   }
 
@@ -252,6 +253,9 @@ class HistoryFaults {
       if (find_process(node) == nullptr) continue;
       if (get_version(*find_process(node)) == version_) holder = node;
       known_epoch = std::max(known_epoch, find_process(node)->get_status().position.epoch);
+      // A node whose run record has the epoch of that recovery may complete it without the operator.
+      if (is_loss_accepted_)
+        known_epoch = std::max(known_epoch, find_process(node)->get_status().adopted_epoch);
       // A node that kept running has caught up since it loaded its copy.
       if (find_process(node)->get_status().incarnation == 0 &&
           find_process(node)->get_components().disk_store.is_copy())
@@ -272,6 +276,7 @@ class HistoryFaults {
         scheduler_.run_for(scheduler_.draw_scale(kMillisecondNs, 100 * kMillisecondNs));
         world_.links = {};
         if (!holder) ++version_;  // The operator has accepted the loss.
+        is_loss_accepted_ |= !holder;
         return false;
       }
       if (!wait_for_primary(3 * kSecondNs)) {
@@ -328,6 +333,7 @@ class HistoryFaults {
   RunResult& result_;
   std::uint16_t version_ = 0;
   Epoch version_epoch_ = 0;
+  bool is_loss_accepted_ = false;   // Of the version of version_epoch_, in a recovery that was interrupted.
   bool has_replaced_disk_ = false;  // In this round.
   std::array<std::vector<DiskImage>, kGroupSize> backups_;
 };
