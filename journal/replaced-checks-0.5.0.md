@@ -1,32 +1,34 @@
 # Are the replaced checks of 0.5.0 as strict?
 
-A model that wrote none of the changes read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and compared it with
-[checks-that-can-fail.md](checks-that-can-fail.md), [fleet-report-trust.md](fleet-report-trust.md) and
-[one-way-to-judge-a-path.md](one-way-to-judge-a-path.md). It ran only the two `lose_counts` mutants, once each. Everything else is from reading.
-In the C++ tests it compared the test names and read the hunks that delete an assertion. It did not compare each deleted test of the probers or of the export queue with a successor.
+Two models that wrote none of the changes did this review. The first read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and ran the two `lose_counts` mutants once each.
+The second read the diff from 6b63455a to 3714007b and the earlier changes of the packet checker and of `wait_for_sole_claim`, and ran nothing.
+In the tests, both read the hunks that delete or change a line, and few of the new tests. The first did not compare each deleted test of the probers or of the export queue with a successor.
 
-**Verdict.** The split between `.ci/run` and `.ci/full` keeps nearly every old assertion, and the deductions are gone. `.ci/run` alone is weaker than before, as intended.
-So the replacement is as strict only if `.ci/full` passes, and no run of it is on record. The probe redesign loosened several checks, and they have no equal in either script.
+**Verdict.** [Probes that yield](probes-that-yield.md) have restored the checks and promises that the probe redesign had loosened. The most important new gap is that the bench and
+the promise check accept any RST from the NAT. `.ci/run` alone is weaker than in 0.4.0, as intended, so the checks are as strict only if `.ci/full` passes. The review saw no run of it.
 
-Since then, [probes that yield](probes-that-yield.md) have restored the first seven checks below and the first four promises of the last table, and `.ci/full` runs `measure_routed.py`.
+The second model also read the new code of `src/group`, `record_group.cpp`, `plain_records.cpp` and the vector path's two main files, once each. It found no sequence that gives a wrong answer or loses data.
+It did not read the row comparison, the upgrade code or the fetch.
 
 ## Weaker in both scripts
 
 | Check | Verdict | Why | Repair |
 | --- | --- | --- | --- |
-| `CongestionOfAllLinksMovesNoAddress`, without probe addresses | Passes by its seed | It asserts no move at 15 Mbit/s with seed 1. The journal has a move in 13 of 30 seeds for that case, and 1 of 30 with addresses | Fix the judge, or loop over seeds as an expected failure |
-| `probes_add_to_congestion` | Bound deleted | Its assertion of at most 22% loss went in 4bff0c8c, which raised the probe load. Any loss is now an expected failure | Restore a bound |
-| `FullSizeLoss`: a policer or a queue at up to 94% load causes no impairment, and at most 0.2% loss | No equal | `SendsFewerFullSizeProbesIntoAStandingQueue` checks the probe rate, not the traffic's loss | Test the traffic's loss on a link that has the documented room |
-| A loss of 5% is found | Weaker | It was 1,000 of 1,000 trials in 800 ms, at seven ratios. Now one miss is allowed in 900 ms, and only 5% has repeated trials | |
-| Rare losses are no impairment | Weaker | The tolerated ratio fell from 0.1% to 0.05%, and the simulated time from 10,000 s to 300 s | |
-| `EchoMonitor` and `EchoLossCheckTest`: a router's limit on echo requests hides no fault | Weaker | If the router also drops forwarded probes, the tests now expect an unprotected group, and a link that loses 20% keeps its traffic | A regression of the product |
-| `two_nodes_blame_ip_filter` | Weaker | Its successor needs probe addresses, which no file of 0.4.0 has | A regression of the product |
-| The worst gap after a routed node's crash | In neither script | It moved from `measure_failover.py` to `measure_routed.py`, which `.ci/full` does not run. Nor does it run that file's false alarms and cuts. `docs/testing.md` still says "each machine's crash" | Add a part to `.ci/full` |
+| A frame that the NAT generates, in the bench and in `tests/promise` | Weaker | An empty RST to a subscriber was a violation. Now any with valid checksums passes, uncounted. One that resets a live connection during a takeover is only a lost packet, which the outage excuses. The simulator still checks the refusal | Count a RST for a live connection as a broken connection |
+| `AvoidingThemLeavesTwoFifthsOfAnAddressFree` | Weaker | It now sets `pairing = "preferred"`, so it says nothing of the default | Add the strict case, with its own bound |
+| `tests/promise` | Not the default any more | It sets `automatic_recovery = false`, so the independent checker never sees an automatic recovery. The old cases of `OperationsPowerLoss` do too, but it has a new one with the default | Add a scenario to `tests/promise` |
+| `OverloadDetectorTest` | Weaker for a mild overload | A load of 1.1 had to be shed within 50 ms, and now within 250. The settling time grew from 100 to 500 ms. Four new cases bound other loads | |
+| `ABacklogOfOpeningsDoesNotDelayTheBatches` | Deleted with its mechanism | `LinkPacerTest` checks the new pacer alone, not with a worker's backlog | |
+| `Instructions` | Stricter, with one gap | The bounds fell from 515, 15,230 and 9,070 to 270, 9,050 and 4,790. Replay's is now that of applied rows, so executed replay has none | Count `ReplayMode::kExecute` too |
+| `test_a_restart_waits_for_a_running_move` with `--restart` | Weaker | It no longer waits until the change is in force | |
+| `AnExpiredFrameWithATokenIsLeftToTheFence...` | Narrower | It drives a `TransmitQueue` directly, not through a worker's queue | |
+| `PathMeterTest` | Slightly weaker | A silent path may take 280 ms instead of 250, and a repaired MTU 60 ms instead of 10. One false alarm in 1,000 trials of 10 s passes at a loss of 0.1% | |
+| `RestrictiveRouters`, `SlightCongestionOfAllLinksMovesNoAddress` | Slightly weaker | The first ignores the 12 s in which the probes find the limit. The second no longer requires a report at 15 Mbit/s; its sibling does at 13.5 | |
+| The simulator's log and history checkers | More exemptions | After an automatic recovery they forget an epoch that neither the fence nor a running node has, and skip the traffic counts. They also accept the completion of an operator's interrupted recovery. Two of three seeds execute the records, which is not the default | Apply rows in most seeds |
 | `TheNextProcessCountsTheEventsThatCouldNotBeSaved`, `WithoutATrailACrashKeepsTheFlushedEvents` | No equal | The count of unsaved events is gone. The new test of a full disk has only clean stops | Add a crash on a full disk with `audit = false` |
 | `lone_node_starts_without_bootstrap` | Slightly weaker | It probed both directions, and now only the inbound one | |
 | A link stall of half a timeout causes no takeover | Weaker | Two of three stalls suffice, also on a quiet host | Require three there |
 | Replay's check of a block choice | Weaker | During a group's first `port_block_quarantine`, replay takes the block from the record. It does not check the quarantine of a release on a removed address | |
-| `Instructions` | New, and already rebased | Format 5 raised a connection's count by 7% and replay's by 12%, and the expected counts followed. No slower build is its control | Lower the counts with the next optimization |
 
 ## Weaker in `.ci/run`, as strict in `.ci/full`
 
@@ -40,10 +42,10 @@ Since then, [probes that yield](probes-that-yield.md) have restored the first se
 | The bench's `refusal` and `snapshot_fetch` | Any count, except where a test requires 0 fetches. `refusal` is new, and only `tests/bench/verdict_test.cpp` enforces it |
 | The outage after a pause, a cut or a link fault, with real processes | Any length, if the group is protected again within 60 s; 30 s in `Promises` |
 | Crashes and switchovers | Four of nine may be arbitrarily slow, lossy or refused |
-| 28 regression scripts of `tests/known_bugs` | They run only in `.ci/full`. Before, they ran in no script |
+| 29 regression scripts of `tests/known_bugs` | They run only in `.ci/full`. Before, they ran in no script |
 
-`.ci/full` cannot be expected to pass yet: the README lists `scripts/fault-suite` and `test_congestion_of_all_links_moves_no_address` as known issues, and it runs both with no expected failure.
-A new failure in those parts would look like the known one.
+`.ci/full` cannot be expected to pass yet: the README lists `scripts/fault-suite` as a known issue, and it runs that with no expected failure.
+A new failure in that part would look like the known one.
 
 ## As strict or stricter
 
@@ -56,22 +58,50 @@ A new failure in those parts would look like the known one.
 | The bench's verdict | Stricter | A burst excuses nothing, and unexplained refusals fail. One counted refusal and one failed node together still excuse all answered refusals |
 | `scripts/fault-suite` | Stricter | The six runs are unchanged, and there are three more |
 | `.ci/run`, `scripts/run-tests` | As strict | Every step is still required, and an empty selection still fails |
-| The merged harness of `tests/known_bugs` | As strict | The exit codes are unchanged, an exception still gives 2, and the scripts keep their conditions, except the two above |
+| The merged harness of `tests/known_bugs` | As strict | The exit codes are unchanged, an exception still gives 2, and the scripts keep their conditions, except `lone_node_starts_without_bootstrap` |
 | The other 13 deleted regression scripts of gateways and ARP | Each has a successor | `tests/paths` runs in CI, the gateways' cases with and without probe addresses. Its switch and router are simulated, and it uses one seed. The ARP limit's case now checks the virtual MAC address instead |
 | The agent's withdrawal and its polls during a move | Stricter | Two-sided bounds in simulated time |
 | A removed shard's pool, `[0, 7]` for `[7, 7]` | As strict | The other shard still must not get the address |
 | `UndoTest`'s free list, `ReplayTest`'s order, the clean stop's indexes, the heartbeat's size | As strict or stricter | The free list is checked by allocating every slot, and slot reuse has a new mutant |
-| The simulator | Stricter | Its checkers are unchanged. It has copied and foreign disks, mixed rules, and one more property |
+| The simulator | Stricter | Apart from the exemptions above. It has copied and foreign disks, mixed rules, upgrades and `RecoveryChecker`. A single fault must cause no recovery, and differing rows are a violation |
 | C++ waits of 30 or 60 s, now 120 s | As strict | They only detect a hang |
+| Congestion of all links, a loss of 5%, the traffic's loss at a policer or a queue, a router's limit, no IPv4 between the nodes | Restored | No move in 30 seeds; 1,000 of 1,000 trials in 800 ms; at most 0.2% up to 94% load; a loss of 20% is found; with and without probe addresses. `probes_add_to_congestion` fails above 22% again |
+| The worst gap after a routed node's crash | Restored | `.ci/full` runs `measure_routed.py` |
+| The packet checker's comparison | As strict | The words cover the first 72 bytes, and the fill check every later one at each vector width. A mismatch falls back to the comparison of bytes. The pool's range is still checked for every outbound packet |
+| The memif switch | As strict | It copies each whole frame into the node's memory and out of it, and every copy goes to the same checker |
+| The outage detector, the counter check, the rate search, `.ci/`, the old workloads | Unchanged since 6b63455a | The verdict only gains `finalize`, which must lose no packet |
+| `wait_for_sole_claim` in `TheOwnerKeepsTheAddressesWhenEveryNodeIsWithdrawn` | As strict | It replaced a wait for one announcement in the set-up, and the last assertion is unchanged. The test no longer covers a withdrawal during the claim |
+| The four adjusted mutants | As strict | Each follows moved code and removes the same rule. `reuse_slot_before_removal` runs in both replay modes |
+| The tests of refused layouts and of too small a table | Replaced with their behavior | The settings are now logged, and the table grows. The successors require the connections to survive |
+| `test_a_shard_grows_its_table_and_keeps_its_connections`, `test_default_settings.py` | Stricter | The first allows no outage or loss any more, and the second overrides no key |
+
+## The bench's figures
+
+Every report key keeps its definition, and a fault gains `change`. But these changes of the bench can move a figure by themselves, so a comparison with 0.4.0 measures them too.
+
+| Change | Affects |
+| --- | --- |
+| A ring lane has up to 786,432 buffers instead of 196,608 | Losses and the highest rate above 4.9 Mpps |
+| A generator thread that is late through its own fault keeps packets that it used to count as lost at a full queue. Their latency still runs from their scheduled time | Losses and the highest rate |
+| A pinned run has `busy_poll_us = 0` instead of 200, and another division of the CPUs | Cores and latency |
+| The switch's end of memif is the bench's own server, not DPDK's driver | Every figure on memif |
+| The bench gives UDP the whole quota | No run has the default of 15/16 |
 
 ## Where the manual promises less than 0.4.0's
 
 | Subject | 0.4.0 | Now |
 | --- | --- | --- |
-| A routed link's router that limits echo requests and returns no forwarded probe | Protected, and a lossy link lost its traffic | Never protected, and a link that loses 20% keeps its traffic |
-| A loss of 5% with echo requests alone | Found within a second, if the router answered 900 a second | One to two seconds, which exceeds P5 |
-| A segment without probe addresses, whose switch passes no IPv4 between the nodes | Protected | Not protected |
-| The probes' load on a link | 3.6 Mbit/s, and they paused for a queue | 5.3, or up to 11.7 without probe addresses. There, [a link throttled to 5 Mbit/s](independent-test-of-the-networks.md) delayed a packet for 1,026 ms instead of 762 |
+| A subscriber's UDP ports and connections | The whole quota | 15/16 of it by default |
+| A heavy subscriber's port blocks | Any free block of its address | None of the last sixteenth |
+| A replayed record that the rules would not produce | Never applied | A hot replica executes one group in 127, and checks only the structure of the others. The comparison of rows does not notice a row that is wrong on all nodes |
+| Two or three nodes lose their memory | The group waited, so the operator chose when to give up the lost tail | It recovers by itself. `ftnat recover` then exits with 0 instead of refusing |
+| `max_connections` bounds a node's table | Yes; a node that needed more did not start from its state | It starts again with a larger table than its file names |
+| A restart applies the file | Also `filtering` and added `inside_prefixes` | Those need a reload. After a crash, a node may start with `running.toml` instead |
+| `port_block_size` | One for the group | An address keeps the size that it was added with |
+| An idle worker | Polled for 200 us | Shares a thread and sleeps, which adds latency |
+| A forwarded SYN | Kept its MSS | Its MSS is lowered to fit the MTUs |
+| What a node writes | Its data and run-time directories | Also a run record in `/dev/shm` |
+| A removed inside address | Needed a new group, which freed its memory | Drains, and its memory is never freed |
 | An on-link pool without the switch filter | One source MAC address on a port | The switch must accept further ones, so port security breaks it |
 | A clean stop and start of the group | Resumed by itself, also from copied directories | Two copies need `ftnat recover`. So does every start after a remount that changes inode numbers |
 | A reload applies on all nodes or none | A static mapping in use was not removed | Its connections are ended, and an interrupted reload can end them and leave the mapping |
@@ -82,5 +112,6 @@ A new failure in those parts would look like the known one.
 | An inbound RST after a large download | `tcp_transitory` | `tcp_established` while there is room |
 | A fleet's members | Evened out by default | Only with `rebalance_members = true` |
 
-The last four are deliberate parts of fixes. Two statements may promise more than the product does. `docs/deployment.md` says that congestion of all links moves nothing.
-And the memory table of `docs/architecture.md` is unchanged, although a connection's row grew from 48 to 56 bytes; that was not measured here.
+The last four are deliberate parts of fixes. Two statements may promise more than the product does. `docs/upgrades.md` says that a crash during a rolling restart pauses service
+until one of the two nodes is back, but `docs/recovery.md` needs both after a reboot. And the memory table of `docs/architecture.md` still has 125 bytes for an entry, although a connection's row
+grew from 48 to 56 bytes; that was not measured here.
