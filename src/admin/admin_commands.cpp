@@ -241,6 +241,9 @@ std::shared_ptr<const nat::Policy> AdminCommands::apply_settings(
   check_state_at_greeting(request, epoch);
   if (!version) check_client();  // A version orders the reloads itself.
   ++reload_count_;
+  if (settings.max_connections != policy->get_settings().max_connections &&
+      settings.max_connections != node_.get_config().nat.max_connections)
+    has_replaced_limit_.set(true);
   last_change_ = task.change_settings(settings, version, epoch);
   task.wait_for_change(last_change_);
   return policy;

@@ -130,6 +130,8 @@ class AdminCommands {
   // The nat.max_connections of this node's start, while the group has the other one of that time. Otherwise
   // 0.
   Relaxed<std::uint32_t> pending_limit_;
+  // Whether this node has logged another limit since its start. pending_limit_ is polled, and can miss that.
+  Relaxed<bool> has_replaced_limit_;
   // Last, since their threads use the other members.
   RequestForwarder forwarder_;
   std::jthread peer_limits_thread_;

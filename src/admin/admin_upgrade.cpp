@@ -30,7 +30,7 @@ nlohmann::json AdminCommands::describe_release() const {
           {"newest_level", config.layout.format_level},
           {"minimum_level", node_.get_minimum_level()},
           {"capacity", config.layout.max_connections},
-          {"pending_limit", pending_limit_.get()}};
+          {"pending_limit", has_replaced_limit_.get() ? 0 : pending_limit_.get()}};
 }
 
 nlohmann::json AdminCommands::fetch_release(NodeIndex node) {
