@@ -55,5 +55,23 @@ These five were not measured apart.
 | Of those, link threads | 1.60, 1.51, 1.20 | 0.79, 0.78, 0.60 |
 | Elections without a fault, in 6 s | 0, 0, 0 | 1, 2, 3 |
 
+On A, one or two runs each of 0a62f8f3:
+
+| Workload | Figure | `busy_poll_us = 0` | `busy_poll_us = 200` |
+| --- | --- | --- | --- |
+| `kenmare.toml --duration 8` | Cores of all nodes | 6.5, 6.6 | 19.6 |
+| | Median latency of all packets, and of first packets | 19, 20 us; 145, 199 us | 3 us; 75 us |
+| The same with `--scale 0.02`, which is 0.1 Mpps | Cores of all nodes | 2.5; with 2 workers 2.0 | 14.2 |
+| | Median latency of first packets | 319 us | 73 us |
+| `crashes.toml --scale 0.5`, 7 crashes | Median and worst outage | 5.2, 7.2 ms | 3.9, 4.2 ms |
+| `connection-rate.toml` at 700,000 connections and 3.5M packets a second, 6 s | Cores; p99; first packets refused | 7.7; 5.8 ms; 6,448 (**failed**) | 8.8; 0.56 ms; 0 |
+| `uniform.toml --workers 4` at 16 Mpps, 20 s | Cores; p99; packets lost | 8.1; 8.4 ms; passed | 8.4; 18.9 ms; 208,459, with 2 elections (**failed**) |
+
+**Both CPU targets and the latency target are missed there.** The reference load's 6.5 cores are 3.3 of workers, 1.9-2.0 of link threads, 0.5 of replay, 0.3 of `dispatch` and 0.2 of the disk log.
+At 0.1 Mpps the link threads alone take 1.3-1.4.
+
+The rule for polling does not do what it was meant to. The faster replica's link thread took 0.55 of a core at the reference load, so it slept. Probably a sleeping thread handles
+several messages in one step, which keeps its step rate below the threshold. A lower threshold, or one on messages, is untried. So is the cause of the longer outages and of the refusals.
+
 With the simulator's lossy link forced on the primary 3,600 times, a packet at a replica exceeded its allowed delay 8 times, and 3 times when the slower replica got every batch promptly.
 That difference is within chance, and was not followed up.

@@ -49,3 +49,6 @@ nearly all of it one cache miss and page walk in a table of 64 MB.
 
 The partitions were built first, since they cannot miss a cache. At 13.5 Mpps on Zen 3 they took the three `dispatch` threads from 0.89 to 0.71 cores, which is still 12 ns a count:
 reading the rows in sequence was slower than expected. They also made every reader scan a buffer. A delta needs no such thing, and no counter lags.
+
+Inside the nodes the gain is smaller than in the microbenchmark. On Zen 3 the three `dispatch` threads took 0.73 and 0.77 cores at 16 Mpps, which is 16 ns for each packet and node with all
+their other work. With 16-byte rows they took 0.89 at 13.5 Mpps, which is 22 ns. These are single runs on different hosts.

@@ -42,6 +42,13 @@ are now parsed twice.
 
 Half of the remaining time is in the two stages that prefetch buckets and rows, so wider vectors gain nothing here.
 
+## The rate that holds
+
+40 Mpps is far off. On a Zen 3 VM four workers carried 16 Mpps for 20 s on 8.1 cores of all nodes, with a median latency of 48 us and a p99 of 8.4 ms.
+
+The search's trials of 2 s ignore the p99, and its trial of 20 s needs one of 1 ms. One search passed 2 s at 20.7 Mpps with a p99 of 4.8 ms, and held only 7.9 Mpps: at 11.4 the p99 was 1.08 ms, and at 8.7 and 9.6
+it lost packets with a p99 under 0.3 ms. In the run at 16 Mpps, 27 of 40 half seconds had a packet that took 5 to 19 ms. So short stalls set the rate that holds, and not a packet's cost. Their source was not found.
+
 ## What went wrong
 
 | Guess | Result |
