@@ -87,7 +87,7 @@ std::vector<int> order_by_interrupts(std::vector<int> cpus, std::istream& interr
       total_count += count;
     }
   }
-  std::ranges::stable_partition(cpus, [&](int cpu) { return counts[cpu] * 10 > total_count; });
+  std::stable_partition(cpus.begin(), cpus.end(), [&](int cpu) { return counts[cpu] * 10 > total_count; });
   return cpus;
 }
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/clock.h"
+#include "base/memory.h"
 #include "dpdk/eal.h"
 
 namespace ftnat::dpdk {
