@@ -120,6 +120,8 @@ nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_
     last_line = {{"error", error.what()}, {"is_input_error", true}};
   } catch (const NotPrimaryError& error) {
     last_line = {{"error", error.what()}, {"needs_primary", true}};
+  } catch (const UnavailableError& error) {
+    last_line = {{"error", error.what()}, {"is_unavailable", true}};
   } catch (const std::exception& error) {
     last_line = {{"error", error.what()}};
   }

@@ -9,6 +9,12 @@
 
 namespace ftnat::admin {
 
+// No primary answered a forwarded request, although it was repeated.
+class UnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 constexpr std::size_t kMaxAdminClientCount = 32;
 constexpr std::size_t kMaxAdminRequestBytes = std::size_t{8} << 20;  // A fleet's agent sends a member's file.
 

@@ -112,7 +112,7 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       const Epoch epoch = node_.get_member_status().epoch;
       const MonotonicNs now_ns = clock_.get_monotonic_ns();
       if (std::exchange(refusing_epoch, epoch) != epoch) refusal_deadline_ns = now_ns + kRefusalTimeoutNs;
-      if (now_ns >= std::min(refusal_deadline_ns, deadline_ns)) throw std::runtime_error(error.what());
+      if (now_ns >= std::min(refusal_deadline_ns, deadline_ns)) throw UnavailableError(error.what());
     }
   }
 }

@@ -106,9 +106,10 @@ void run_command(HttpsExchange& exchange, const json& operation, const admin::Ad
                                                [&] { return exchange.is_disconnected(); });
   if (!config_text.empty() && last_line.contains("ok")) last_line["text"] = config_text;
   if (last_line.value("count", json()) == 0) last_line["items"] = json::array();
+  const bool is_unavailable = last_line.contains("needs_primary") || last_line.contains("is_unavailable");
   writer.end_reply(last_line.contains("ok")               ? kOk
                    : last_line.contains("is_input_error") ? kBadRequest
-                   : last_line.contains("needs_primary")  ? kServiceUnavailable
+                   : is_unavailable                       ? kServiceUnavailable
                                                           : kInternalServerError,
                    last_line);
 }

@@ -4,6 +4,7 @@
 #include "api/https_server.h"
 #include "base/files.h"
 #include "base/socket.h"
+#include "peer/shared_key.h"
 #include "tests/base/free_port.h"
 #include "tests/operations/running_group.h"
 
@@ -118,6 +119,17 @@ TEST_F(OperationsApi, ReloadsTheTextThatItReturned) {
   EXPECT_EQ(post_command(replica, "reload_dry_run", request).at("change_count"), 1);
   EXPECT_EQ(post_command(replica, "reload", request).at("is_applied"), true);
   EXPECT_THAT(post_command(replica, "config").at("text").get<std::string>(), HasSubstr("= 1234"));
+}
+
+TEST_F(OperationsApi, Answers503WithoutAPrimary) {
+  write_config();
+  peer::create_shared_key_file(config_.replication.key_file);
+  create_ring();
+  start_node(0);
+  wait_for_api(0);
+  const ApiReply reply = run_curl(0, "/v1/switchover", {"--json", "{}"});
+  EXPECT_EQ(reply.status, 503) << reply.body;
+  EXPECT_THAT(reply.body.dump(), HasSubstr("no primary is known"));
 }
 
 TEST_F(OperationsApi, RefusesInvalidRequestsWithTheirCause) {
