@@ -39,6 +39,8 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   }
   // Whether both peers run and have loaded their states. Any thread may call it.
   [[nodiscard]] bool have_peers_loaded() const { return have_peers_loaded_; }
+  // Whether `peer` last said that it is loading or not admitted, and so no primary. Any thread may call it.
+  [[nodiscard]] bool is_peer_starting(NodeIndex peer) const { return is_peer_starting_[peer]; }
   // For a node that cannot load its state: those that its peers announce, or nothing while one may still be
   // loading. It ends this node's notices to loading peers, so that two such nodes do not wait for each other.
   // Any thread may call it.
@@ -53,8 +55,13 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   static constexpr MonotonicNs kSilenceTimeoutNs = kSecondNs;
 
   void handle_datagram(NodeIndex peer, Bytes payload) override {
-    if (parse_loading_notice(payload)) notice_ns_[peer] = now_ns_;
-    if (!parse_heartbeat(payload)) return;
+    if (parse_loading_notice(payload)) {
+      notice_ns_[peer] = now_ns_;
+      is_peer_starting_[peer] = true;
+    }
+    const std::optional<Heartbeat> heartbeat = parse_heartbeat(payload);
+    if (!heartbeat) return;
+    is_peer_starting_[peer] = !is_admitted(heartbeat->state.admission_state);
     heartbeat_end_ns_[peer] = now_ns_ + kSilenceTimeoutNs;
     summaries_[peer] = parse_state_summary(payload);
   }
@@ -69,6 +76,7 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   std::array<MonotonicNs, kGroupSize> notice_ns_{};
   StateSummaries summaries_;
   std::atomic<bool> have_peers_loaded_{false};
+  std::array<std::atomic<bool>, kGroupSize> is_peer_starting_{};
   std::atomic<bool> has_load_failed_{false};
   std::mutex mutex_;
   std::optional<StateSummaries> peer_states_ GUARDED_BY(mutex_);

@@ -164,6 +164,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                                   },
                               .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)},
                               .sleep_cost_ns = measure_sleep_cost_ns()};
+  environment.is_peer_starting = [this](NodeIndex peer) { return loading_announcer_.is_peer_starting(peer); };
   nat::NatLayout old_layout = config.layout;
   old_layout.unlogged_settings = nat::get_unlogged_settings(config.nat);
   if (has_older_format) environment.disk_load = use_all_cpus(config.nodes[self]);

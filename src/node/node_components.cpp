@@ -140,7 +140,7 @@ void NodeComponents::check_migration_error() try {
 
 bool NodeComponents::can_fetch_state() {
   if (!config.replication.enabled) return false;
-  transfer::SnapshotProbe probe(environment.network, self);
+  transfer::SnapshotProbe probe(environment.network, self, environment.is_peer_starting);
   environment.run_task_until(probe, [&] { return probe.is_finished(); });
   check_requirements(probe.get_requirements());
   return probe.can_fetch_snapshot();

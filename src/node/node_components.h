@@ -54,6 +54,7 @@ struct NodeEnvironment {
   std::function<void(Task&, const std::function<bool()>&)> run_task_until;
   // Waits for the states of the peers that run. See LoadingAnnouncer::poll_peer_states().
   std::function<group::StateSummaries()> wait_for_peer_states = [] { return group::StateSummaries(); };
+  std::function<bool(NodeIndex)> is_peer_starting = [](NodeIndex) { return false; };
   BufferSizes sizes;
   ForwardingLimits limits;
   MonotonicNs sleep_cost_ns = 0;  // See measure_sleep_cost_ns().

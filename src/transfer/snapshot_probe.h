@@ -2,7 +2,8 @@
 // it before it gives up a saved state that it cannot load. It may take several seconds.
 #pragma once
 
-#include <list>
+#include <functional>
+#include <map>
 
 #include "base/task.h"
 #include "recovery/state_requirements.h"
@@ -12,7 +13,8 @@ namespace ftnat::transfer {
 
 class SnapshotProbe final : public Task {
  public:
-  SnapshotProbe(group::PeerNetwork& network, NodeIndex self);
+  // It does not wait for a starting peer, which accepts a connection but refuses it only after seconds.
+  SnapshotProbe(group::PeerNetwork& network, NodeIndex self, std::function<bool(NodeIndex)> is_peer_starting);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
@@ -21,7 +23,8 @@ class SnapshotProbe final : public Task {
   [[nodiscard]] recovery::StateRequirements get_requirements() const { return requirements_; }
 
  private:
-  std::list<SnapshotDownload> downloads_;
+  const std::function<bool(NodeIndex)> is_peer_starting_;
+  std::map<NodeIndex, SnapshotDownload> downloads_;
   bool has_chunk_ = false;
   recovery::StateRequirements requirements_;
 };

@@ -76,7 +76,7 @@ class SnapshotTransferTest : public testing::Test {
     check_replica_catches_up();
   }
   bool run_probe() {
-    transfer::SnapshotProbe probe(network_, 1);
+    transfer::SnapshotProbe probe(network_, 1, [](NodeIndex) { return false; });
     const auto step_probe = [&] {
       probe.step(runner_.now_ns);
       return probe.is_finished();
@@ -321,6 +321,17 @@ TEST_F(SnapshotTransferTest, OnlyAPrimaryAnswersAProbe) {
   EXPECT_TRUE(run_probe());
   primary_.follower.state.demote(std::nullopt);
   EXPECT_FALSE(run_probe());
+}
+
+TEST_F(SnapshotTransferTest, AProbeDoesNotWaitForAStartingPeer) {
+  bool is_starting = false;
+  transfer::SnapshotProbe probe(network_, 1, [&](NodeIndex) { return is_starting; });
+  probe.step(runner_.now_ns);
+  ASSERT_FALSE(probe.is_finished());  // No task of the peer has run.
+  is_starting = true;
+  probe.step(runner_.now_ns);
+  EXPECT_TRUE(probe.is_finished());
+  EXPECT_FALSE(probe.can_fetch_snapshot());
 }
 
 TEST_F(SnapshotTransferTest, TheServerClosesInvalidRequestsAndForwardsThoseOfAnotherKind) {
