@@ -50,7 +50,12 @@ BatchIndex cut_power_after_disk_faults(World& world, RunResult& result) {
   if (primary != nullptr && scheduler.draw_percent(50)) start_reload(world, *primary, result);
   BatchIndex required_batch = 0;
   BatchIndex stored_batch = 0;  // On two disks.
+  bool is_reload_confirmed = false;
   const auto record_synced_batches = [&] {
+    // At once, since the primary may log further policies by itself, which nobody has confirmed.
+    if (primary != nullptr && result.operation_count != operation_count &&
+        !std::exchange(is_reload_confirmed, true))
+      required_batch = std::max(required_batch, primary->get_components().recorder.get_last_policy_batch());
     std::array<BatchIndex, kGroupSize> synced_batches;
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       const node::NodeComponents& components = world.machines[node].process->get_components();
@@ -68,8 +73,6 @@ BatchIndex cut_power_after_disk_faults(World& world, RunResult& result) {
     return false;
   };
   world.run_until(record_synced_batches, scheduler.draw_between(0, kMaxDiskFaultNs));
-  if (primary != nullptr && result.operation_count != operation_count)
-    required_batch = std::max(required_batch, primary->get_components().recorder.get_last_policy_batch());
   crash_all_nodes(world);
   world.sync_delay_ns = 0;
   return required_batch;
