@@ -53,3 +53,9 @@ The simulator also found that two recoveries can use one epoch, if the power fai
 ## Backoff
 
 The count must survive a crash loop, so it is in the history. A heartbeat had no byte left for it, and it shares one with `compared_mask`.
+
+## Time
+
+At the reference load, with 20.7M rows and 40 s of log, the load took 6.8, 7.0 and 13.4 s (the last on a host that withheld CPU time). The decision took 0.3 s, and the replicas' fetch and rebuild
+another 5.7 to 7.0 s, although their disks lacked at most 116 batches. The target of 15 s is missed. The next step is to skip that fetch: a replica whose state is a prefix of the winner's needs only
+those batches. Why packets were still lost or slow 25 s after the crash is not known; at `--scale 0.1` the outage ended after 5.1 s.
