@@ -45,6 +45,7 @@ class GroupOptions:
     run_command: str = f"{DROP_PRIVILEGES} {FTNAT} run"
     output_commit: str = ""  # Empty: the default.
     worker_count: int = 2
+    nat_keys: str = ""  # More lines for [nat].
     xdp_keys: str = ""  # More lines for [datapath.xdp].
     # These two let three nodes and their clients share two cores.
     lease_ms: int = 200
@@ -75,6 +76,7 @@ class GroupOptions:
             external_prefixes = ["{EXTERNAL_PREFIX}"]
             max_connections = 100_000
             filtering = "{self.filtering}"
+            {self.nat_keys}
             [replication]
             lease_ms = {self.lease_ms}
             standby = "{self.standby}"

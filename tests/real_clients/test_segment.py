@@ -63,7 +63,8 @@ def test_hosts_with_mtu_9000_learn_the_smaller_mtu_of_the_nat(network: Network, 
     network.configure("switch", *(f"link set {host}-{link} mtu 9000" for host, link in ports))
     for host, link in [*ports, ("border", "lan"), ("server", "lan")]:
         network.configure(host, f"link set {link} mtu 9000")
-    Group(network, GroupOptions(xdp_keys=xdp_keys))
+    # With a clamped MSS, the hosts would send no packet that is too large.
+    Group(network, GroupOptions(nat_keys="max_tcp_mss = 65535", xdp_keys=xdp_keys))
     assert ("xdpgeneric" in network.run("a", "ip link")) == (xdp_keys == "")
     WebServer(network)
     path = network.log_directory / "file"

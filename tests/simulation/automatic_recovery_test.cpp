@@ -41,7 +41,7 @@ class AutomaticRecoveryTest : public HistoryTest {
   // Node 2 stops, and then runs again with node 0 while node 1 is cut off. Returns its disk of that stop.
   DiskImage run_unseen_by_node_1() {
     stop_processes({2});
-    const DiskImage disk = world_.machines[2].disk;
+    DiskImage disk = world_.machines[2].disk;
     isolate_node(1);
     start_nodes({2});
     EXPECT_TRUE(resumes_service());
