@@ -1,0 +1,22 @@
+# Open results after the speed work, the upgrades and the automatic recovery
+
+## Faults without a diagnosis
+
+| Fault | Evidence |
+| --- | --- |
+| `simulate --seed 21778` at 9dab8247 reports P1: "a packet left ahead of the change that it needs" | The script is `stall_workers`, with no election. The seed and 400 others of that script pass at ed0ccf45, and no known change fixed it |
+| Seeds 10705 and 30990 break P5 on a lossy link | With that fault forced 3,600 times, 8 runs fail with delayed sends to the slower replica, and 3 without |
+| Packets are lost or slow 25 s after a power loss at the reference load | All three runs |
+| Four workers fail the strict search at 0.52M connections a second, while two accept 0.63M in an overload | Workers that share threads may spread too slowly. `busy_poll_us = 200` is the control, and the search has not run with it |
+
+## The default of `busy_poll_us`
+
+It is 0, and on a quiet Zen 3 virtual machine that meets neither the CPU targets nor the latency target ([idle cores](idle-cores.md)). It also refused 6,448 connections at 700,000 a second, where 200 refused none.
+Either the default returns to 200 or the thresholds of `LinkPacer` and the workers' packing need tuning there.
+
+## Checks to repair or review
+
+- The bench and `tests/promise` accept any empty RST to a subscriber. One for a live connection must count as a broken connection.
+- Only their authors have checked three changes: the power-loss checker now requires only a confirmed reload's own batch; `EarlyTrafficCountTest` has twice the log; and
+  the real-client test of path MTU discovery turns the MSS clamp off, since the default now avoids the ICMP error that it asserts.
+- The fix of the reload that was undone within 200 ms of a start has no deterministic test.
