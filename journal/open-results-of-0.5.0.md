@@ -4,10 +4,15 @@
 
 | Fault | Evidence |
 | --- | --- |
-| `simulate --seed 21778` at 9dab8247 reports P1: "a packet left ahead of the change that it needs" | The script is `stall_workers`, with no election. The seed and 400 others of that script pass at ed0ccf45, and no known change fixed it |
 | Seeds 10705 and 30990 break P5 on a lossy link | With that fault forced 3,600 times, 8 runs fail with delayed sends to the slower replica, and 3 without |
 | Packets are lost or slow 25 s after a power loss at the reference load | All three runs |
 | Four workers fail the strict search at 0.52M connections a second, while two accept 0.63M in an overload | Workers that share threads may spread too slowly. `busy_poll_us = 200` is the control, and the search has not run with it |
+
+## Seed 21778 is a false report of P1
+
+At 9dab8247 it reported that a RST "left ahead of the change that it needs". The checker's last version of that row, in the committed batch 390, has `kWasReset`, which only a RST sets, and no longer `kReset`.
+So the RST's change was committed, and another segment undid it in the same step of a worker. `ObservedHost` compares the rows once for each step, and never saw the version in between.
+The checker should take a version from each record. That is not built; the seed passes on later commits only because its schedule has changed.
 
 ## The default of `busy_poll_us`
 
