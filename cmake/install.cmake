@@ -21,7 +21,7 @@ install(FILES packaging/ftnat.toml packaging/alerts.yml packaging/dashboard.json
               packaging/openapi.json
         DESTINATION ${data_directory})
 install(DIRECTORY workloads packaging/routed DESTINATION ${data_directory})
-install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
+install(FILES README.md CHANGELOG.md CONTRIBUTING.md LICENSE TYPE DOC)
 # The tools' pages keep their paths, so that the manual's links to them work.
 file(GLOB_RECURSE pages CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} bench/*.md src/*.md tests/*.md)
 list(FILTER pages EXCLUDE REGEX "/\\.")  # pytest's cache has a README.md.
@@ -29,7 +29,7 @@ foreach(page ${pages})
   cmake_path(GET page PARENT_PATH directory)
   install(FILES ${page} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${directory})
 endforeach()
-install(DIRECTORY docs TYPE DOC)
+install(DIRECTORY docs journal TYPE DOC)
 install(FILES packaging/debian/copyright TYPE DOC)
 
 set(CPACK_GENERATOR DEB)

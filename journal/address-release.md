@@ -2,8 +2,8 @@
 
 ## Problem
 
-A removed shard stopped with its state intact, so neither its trail nor its collectors had the end of its holdings ([the find](removed-shard-exports-no-release.md)). A shard that recovered from a backup kept
-the blocks of an address that had moved for its whole recovery quarantine, by default 8,370 s, and lookups named their former subscribers ([the find](recovered-shard-answers-for-moved-address.md)).
+A removed shard stopped with its state intact, so neither its trail nor its collectors had the end of its holdings ([the find](bugs/removed-shard-exports-no-release.md)). A shard that recovered from a backup kept
+the blocks of an address that had moved for its whole recovery quarantine, by default 8,370 s, and lookups named their former subscribers ([the find](bugs/recovered-shard-answers-for-moved-address.md)).
 A new group gave the previous group's blocks to other subscribers at once.
 
 ## Options for a removal

@@ -11,7 +11,7 @@ It also made the tests run one after another, and CI took 36 minutes.
 | Deduct less | Tried twice ([loosened-checks.md](loosened-checks.md#changes-for-a-contended-host)). Each rule either excused a real fault or failed at random |
 | Repeat a failed test | It hides every bug that depends on timing |
 | Raw worst cases in CI | They fail whenever the hypervisor stalls a CPU for 200 ms |
-| **Split by kind of claim** | Chosen: [docs/testing.md](../docs/testing.md) |
+| **Split by kind of claim** | Chosen: [docs/testing.md](../docs/internals/testing.md) |
 
 ## The medians
 

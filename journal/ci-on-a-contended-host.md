@@ -16,7 +16,7 @@ The failures below are from repeating the bench's system tests on that host, wit
 | The kill of a cold replica lost 55 packets | Inferred: a false alarm had just elected it | It may lose packets if it was the primary, or an election ended in the 200 ms before |
 | First packets were lost while a node restarted, with `disk_waits` | Inferred: the host's one disk stalled for all nodes | The suites of `System.faults` keep their files on a tmpfs. Their disk faults are injected |
 | The generator fell 799 ms behind in a run of one group | Inferred: the hypervisor withheld its CPU | Stalls that cover a lag of at most 1 s within twice that time explain it |
-| Three independent groups lost packets at surviving nodes within the same seconds | Inferred: one long stall of the machine. That is a second fault, and [a known issue](k39-stalled-host-loses-packets.md) | A single wait of 200 ms or more explains the losses around it |
+| Three independent groups lost packets at surviving nodes within the same seconds | Inferred: one long stall of the machine. That is a second fault, and [a known issue](bugs/k39-stalled-host-loses-packets.md) | A single wait of 200 ms or more explains the losses around it |
 
 A *stall* is one wait of about 50 ms or more, of one thread or one of the test's CPUs. The first version summed all waits and all CPUs' steal time, which gave 15 s in each second.
 [An independent reviewer (a model)](loosened-checks.md#changes-for-a-contended-host) showed that several checks could then not fail. No wait excuses a violation, such as a broken connection.

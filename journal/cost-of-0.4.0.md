@@ -107,8 +107,8 @@ Three runs each, alternated, on a quiet host except for the first run of 9639e88
 | Workload | 9639e88 | 5ef77f0 |
 | --- | --- | --- |
 | `crashes.toml`, 30 crashes | All pass; outages of 1.8 to 16.5 ms | All pass; 1.9 to 11.9 ms |
-| `connection-storm.toml`, outage | 21, 23 and 63 ms | 21, 183 and 2,003 ms; the last run fails, also for [misordered packets](restored-copy-is-misordered.md) |
+| `connection-storm.toml`, outage | 21, 23 and 63 ms | 21, 183 and 2,003 ms; the last run fails, also for [misordered packets](bugs/restored-copy-is-misordered.md) |
 | The same, first packets refused | 0, 0 and 0 | 1,757, 201,137 and 175,024 |
 
-So the storm has become worse. [A later entry](k38-crash-in-a-storm.md) examines the candidates: the replicas' rate probes, the log's 4 KiB messages, and the counts on disk. A series of 99a5114 against
+So the storm has become worse. [A later entry](bugs/k38-crash-in-a-storm.md) examines the candidates: the replicas' rate probes, the log's 4 KiB messages, and the counts on disk. A series of 99a5114 against
 ccf33ef, on a contended host, could not tell: all eight runs failed, with outages of 3.5 to 7.0 s and 3.9 to 6.1 s.

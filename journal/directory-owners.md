@@ -44,7 +44,7 @@ Random node IDs would be exact, but a node learns its peers' IDs only from their
 
 ## Reads that hang
 
-[The earlier objection](hanging-disk-blocks-a-start.md) to a timeout was that the peers might resume from a stale disk, and the node then overwrite the newest state. The stale disk there was a copy, which no longer
+[The earlier objection](bugs/hanging-disk-blocks-a-start.md) to a timeout was that the peers might resume from a stale disk, and the node then overwrite the newest state. The stale disk there was a copy, which no longer
 counts. And such a directory is treated as one that cannot be listed: the node writes nothing to it until a restart. The lock of the data directory is taken on a thread too, since opening it
 is the first read of a start.
 

@@ -44,7 +44,7 @@ A vCPU is a hardware thread, and runs at half speed when its sibling is busy. Wo
    worker sets it. A longer run holds less: on D, f00ffe8 passed 51 Mpps for 2 s with a p99 of 60 ms, and held 40 Mpps for 20 s within
    1 ms. [The journal](throughput-targets.md) has the profile and the roofline.
 3. On one machine the replicas' replay also needs the primary's CPUs, and the storm uses nearly all of them. That run exceeded
-   the 1 s of [P5](../docs/guarantees.md#promises). [The journal](replay-cpus.md) has the profile.
+   the 1 s of [P5](../docs/concepts/guarantees.md#promises). [The journal](replay-cpus.md) has the profile.
 4. The most time that one burst spent copying rows. A copy that faults or blocks counts in full. One that is only preempted counts
    as 10 us, so the figure mostly shows that cap, and leaves out the host's scheduling gaps and page faults.
 
@@ -156,12 +156,12 @@ unreplicated nftables SNAT, on the same veth devices and bridges. Machine E, idl
 | | `--busy-poll-us 10000` | 25, 32, 38 | 56, 67, 55 |
 
 The kernel translates on the sender's core, and ftnat on its workers' cores, so ftnat uses more cores for the same senders. Both run
-with the node-facing ports' transmit offloads off, which the kernel does not need. [Deployment](../docs/deployment.md#interfaces) explains both options.
+with the node-facing ports' transmit offloads off, which the kernel does not need. [Deployment](../docs/deploy/install.md#interfaces) explains both options.
 
 ## Separate machines
 
 Three nodes with `--workers 3` and a fourth machine for the generator and the gateway, with two threads each, run `kenmare.toml` for 15 s
-[through the tunnel](../docs/tunnel.md#benchmarking-through-the-tunnel). Machines E; commit 8979bff. The peers and the tunnel share a
+[through the tunnel](../bench/tunnel/README.md). Machines E; commit 8979bff. The peers and the tunnel share a
 virtual network with an MTU of 60,000 and a round trip of 2-3 ms. **That network is the limit in every row**: it runs on the machines' own
 cores, and a plain UDP probe saw it stall for up to 180 ms and lose packets. The three runs are on different machines, and in the third, two of
 them lost their CPUs to the host for much of the time.
@@ -176,7 +176,7 @@ them lost their CPUs to the host for much of the time.
 ### Power loss
 
 The same setup with nodes of 4 vCPUs, at `--workers 2 --scale 0.05 --headers-only` (10,000 new connections a second); commits b0df8e0 and 076d519.
-Twice in each run all three nodes lost power and their unsynced writes, and [`ftnat recover`](../docs/guarantees.md#after-a-recovery) resumed the group.
+Twice in each run all three nodes lost power and their unsynced writes, and [`ftnat recover`](../docs/concepts/guarantees.md#after-a-recovery) resumed the group.
 No port was bound twice. `--set workload.nat.external_address_count=2400` gives the fuller pool.
 
 | `wait_for_disk` | Time of a sync | Pool in use | Broken connections | Packets with a changed translation | First packet's median latency (ms) |
@@ -236,7 +236,7 @@ On 64 machines the worst link lost 3-19% of its shard's packets, in partial outa
 | The rules' cost for a connection's first packet, on every hot node | (3) | About 0.1 us with up to 32,768 prefixes or ranges in each field, 1-7 us with 655,000 in all, 3-14 us at the limit | D, busy | 5cc7d7e |
 | `ftnat lookup` in 100 million records (48 files), written at 1.3 million a second | (4) `100` | 23 (28) ms; 63 (89) ms with the page cache dropped | E, busy | 3de3e4d |
 | `ftnat lookup` in 75,000 files, as for 180 days at 10,000 records a second | (4) `150 --pages` | 1.4 (1.8) s; 6.3 (8.0) s with the page cache dropped | E, busy | 3de3e4d |
-| [Migration](../docs/operations.md#upgrade-to-a-new-format) of 22 million connections and 95 s of log | `ftnat run` | 42 s on four threads, and 3.8 GB | D, busy | d68155d |
+| [Migration](../docs/operate/upgrades.md#upgrade-to-a-new-format) of 22 million connections and 95 s of log | `ftnat run` | 42 s on four threads, and 3.8 GB | D, busy | d68155d |
 | The generator and checker alone: 8 threads, 8M connections | (5) | 43-54 Mpps | D | ce8d489 |
 
 1. `FTNAT_FULL_SCALE=1 pytest-3 -s tests/system/test_operations_under_load.py`, three runs of 45 s.
@@ -250,7 +250,7 @@ On 64 machines the worst link lost 3-19% of its shard's packets, in partial outa
 
 ## Simulator and model
 
-[Guarantees](../docs/guarantees.md#how-they-are-checked) describes these checks. None found a violation.
+[Guarantees](../docs/internals/testing.md#the-promises) describes these checks. None found a violation.
 
 | Command | Coverage | Commit |
 | --- | --- | --- |

@@ -70,14 +70,14 @@ Three alternated runs of `kenmare-failover.toml --duration 13`, each version wit
 ## Connection storm
 
 The storm offers 2M new connections a second for 5 s, and the primary crashes in it. The target, an outage of 100 ms and no refusal, is **missed**,
-and so is the 1 s of [P5](../docs/guarantees.md#promises). Outside the crash's outage, no packet of an established connection was lost.
+and so is the 1 s of [P5](../docs/concepts/guarantees.md#promises). Outside the crash's outage, no packet of an established connection was lost.
 
 | `datapath.steering` | Outage | First packets refused | Also |
 | --- | --- | --- | --- |
 | `"primary"` | 1,153 ms | 22.5M | |
 | `"spread"`, with `--duration 12` | 2,123 ms | 19.6M | The outage began 0.6 s before the crash, 2,727 ms in all. Another had not ended when the run did |
 
-Without `is_strict`, the earlier commit 665ef6e [had outages of 1,693, 35 and 48 ms](../journal/figures-0.2.0.md#against-the-first-release) and dropped at most 0.55M packets as `overload`.
+Without `is_strict`, the earlier commit 665ef6e [had outages of 1,693, 35 and 48 ms](figures-0.2.0.md#against-the-first-release) and dropped at most 0.55M packets as `overload`.
 
 ## On a contended host
 

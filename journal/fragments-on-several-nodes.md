@@ -18,7 +18,7 @@ Only the last was built.
 
 A report arrives after the later fragments, so the order that made [splices](fragment-identity.md) accumulate is now the usual one. Three rules limit that:
 
-- A report has the group time, and is void after 250 ms. A peer's route that no fragment has used for as long is [idle](k114-slow-fragments.md).
+- A report has the group time, and is void after 250 ms. A peer's route that no fragment has used for as long is [idle](bugs/k114-slow-fragments.md).
 - Fragments that replaced others of the same key within 1 s may meet the report of either datagram. They accept only one that completes their checksum.
 - A report that meets another datagram's route deletes it and installs none, since either may be the newer.
 
@@ -26,7 +26,7 @@ A report arrives after the later fragments, so the order that made [splices](fra
 
 Cached fragments leave in buffers from `allocate()`, of which a ring has 128 for each worker. The reports of a 20 ms stall release more than
 that in one step, and so do the answers for packets that the NAT must fragment. Both now wait, translated, in a queue of 4,096 for up to 100 ms.
-Only [their own flow waits](k25-overtaken-fragments.md) meanwhile. Stopping the release of held frames would keep the order, but lets a fragment flood delay new connections.
+Only [their own flow waits](bugs/k25-overtaken-fragments.md) meanwhile. Stopping the release of held frames would keep the order, but lets a fragment flood delay new connections.
 
 ## Results
 

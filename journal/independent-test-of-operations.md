@@ -34,7 +34,7 @@ None gave a wrong translation or lookup. The first undid a confirmed change.
 | A reload of `max_connections` within 200 ms of a group's start was undone. An existing test showed it, and the random runs did not | Each node polled the limit, took the reloaded one for that from before its start, and applied its own again | Fixed: a node that has logged another limit reports none as pending. The test failed or hung in 2 of 2 runs before, and passed 9 of 9 after |
 | A start of the group with a lower `max_connections` interrupted traffic for 5.6 to 6 s | Each node asks its peers for a primary's snapshot. A loading peer does not answer, and a waiting one refuses only after 5 s | With a probe that skips peers that are loading or not admitted, such starts took 0.6 and 1.1 s, with the test's staggering. Skipping only loading peers gained nothing |
 | Without a primary, the API answered 500 instead of the documented 503 | The forwarder ends its repetitions with a plain error | A distinct error, `is_unavailable`, gives 503 |
-| 6 of 156 power losses in which the machines stopped up to 30 ms apart needed `ftnat recover`, against 0 of 59 simultaneous ones | The survivors elect a primary, and only the fence sees that epoch. Syncs took 2 or 5 ms | Open. [The manual](../docs/recovery.md#automatic-recovery) names the case, but unequal power supplies make it common |
+| 6 of 156 power losses in which the machines stopped up to 30 ms apart needed `ftnat recover`, against 0 of 59 simultaneous ones | The survivors elect a primary, and only the fence sees that epoch. Syncs took 2 or 5 ms | Open. [The manual](../docs/internals/state-selection.md#automatic-recovery) names the case, but unequal power supplies make it common |
 
 ## Not tested
 

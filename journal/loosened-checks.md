@@ -27,7 +27,7 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
-| A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Done: it excuses only the lost tail and the killed nodes' last counts |
+| A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](bugs/k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Done: it excuses only the lost tail and the killed nodes' last counts |
 | A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Not restored. The cause is real, and is now a known issue: `WorkerTest.ALateRequestStartsTheIdleTimeLate`. The fix needs the arrival time in every request and hint, which changes the peer protocol. Until then the old check would fail at random |
 | 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Done. It applies only after a double failure, and on a ring only until that queue has passed a packet |
 | Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Done. Only packets that were sent a hold limit before the fault's end |
@@ -75,8 +75,8 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | --- | --- | --- | --- |
 | Every node is faulty if the primary's links lose packets (e2c228a, narrowed by 8edd9e6) | Weaker | Packets were at most 13 ms late. The flag also lets healthy nodes lose packets, once the fault exceeds 200 ms | Done. Another node may lose nothing. Its packets may take one commit timeout more, and only within one outage. Without that, 2 of 2,400 seeds fail by 2.3 ms: the log to one replica stalls while the other commits |
 | The same in a slow cold takeover (7869b18) | Weaker | Those packets would have been lost at the dead primary too (K44, seed 304095). But the flag follows `max_replay_ns`, not the actual takeover, and covers the whole fault | Done. It covers only packets that the router sends to a withdrawn node, and loss only at the losing standby. Half-working links never get it |
-| Two outages for one fault (06cd9b4, b91844c) | Restore | Traffic returns to a node that is still faulty: K46. Every kind of fault now gets the second outage | Done: all late packets must be within one bound of the first ([k46](k46-slow-reactions.md)) |
-| Six election timeouts for four (1c425eb) | Restore | The manual promises an election after 10 ms + 3 T, and 2 T for cuts and stalls, which get the six too. Six was fitted: 1 of 800 seeds failed instead of 7. Probably K46 | Done: [k46](k46-slow-reactions.md) |
+| Two outages for one fault (06cd9b4, b91844c) | Restore | Traffic returns to a node that is still faulty: K46. Every kind of fault now gets the second outage | Done: all late packets must be within one bound of the first ([k46](bugs/k46-slow-reactions.md)) |
+| Six election timeouts for four (1c425eb) | Restore | The manual promises an election after 10 ms + 3 T, and 2 T for cuts and stalls, which get the six too. Six was fitted: 1 of 800 seeds failed instead of 7. Probably K46 | Done: [k46](bugs/k46-slow-reactions.md) |
 | Survivors may be degraded after the takeover (1a13b2e) | Weaker | Requests that waited explain a short time. The check is off for the rest of the crash | Done: it resumes one base delay after the takeover |
 | P1 accepts any later version for concurrent segments (narrowed by 365f960) | Weaker | A safety check. That version need not contain the segment's change, so an early release can pass in a handshake or close. Four of five failures were not traced | Done. The checker reads the rows after each request, and the exception is deleted |
 
@@ -85,8 +85,8 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
 | 10 epochs for 2 on a slow network (1c425eb) | As strict | A grace period that doubles from 10 ms gives about that many in 3 s. The next 3 s may add only one | None |
-| That test needs 10 commits, not 100 (9233224) | Restore | Found in this reading. The commit gives no reason for a tenth of the progress. No known bug covers it | Done: [l6](l6-slow-links.md) |
-| 5 epochs for 1 after full logs (1c425eb) | Restore | The primary is healthy and its links carry the load, yet four elections pass. Nothing derives the five. No known bug covers it, but K26 and K42 show what elections cost | Done until the backlog has drained. One election is still allowed after that: [l6](l6-slow-links.md) |
+| That test needs 10 commits, not 100 (9233224) | Restore | Found in this reading. The commit gives no reason for a tenth of the progress. No known bug covers it | Done: [l6](bugs/l6-slow-links.md) |
+| 5 epochs for 1 after full logs (1c425eb) | Restore | The primary is healthy and its links carry the load, yet four elections pass. Nothing derives the five. No known bug covers it, but K26 and K42 show what elections cost | Done until the backlog has drained. One election is still allowed after that: [l6](bugs/l6-slow-links.md) |
 | `LinkStall` stalls for 0.5 timeouts, not 1.6 (6428254) | As strict | An election after one timeout is the design. A second test requires no loss at 1.6 | None |
 | One more heartbeat in `NoNodeIsProtectedWhileAReplicaIsDown` (0d84a30) | As strict | It read the status exactly at the timeout. The addition is the status's maximum age | None |
 | The full-disk test expects no takeover (a7c523b) | As strict | Stricter: no loss and no refusal for twice the hold limit | None |
@@ -98,15 +98,15 @@ An independent reader (a model) found these weaker.
 | Change | Reason | Action |
 | --- | --- | --- |
 | `FarEnd::has_stale_heartbeat` | A node's packets count as stray from a stale heartbeat until its next one, without a time limit | Done: it ends with that heartbeat's timeout |
-| `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Done [in the system](unsynced-mtu-and-timeouts.md), with tests of its own. The check stays, and excuses nothing: the simulator's reloads only add deny rules, so no emitted packet can depend on one |
+| `simulated_port.cpp` (a39a3b8) | With `wait_for_disk`, a recovery may lose the policy that was in force at an emission | Done [in the system](bugs/unsynced-mtu-and-timeouts.md), with tests of its own. The check stays, and excuses nothing: the simulator's reloads only add deny rules, so no emitted packet can depend on one |
 | `VlanProberTest` | The bound on broadcasts was an average over 30 s | Done: it holds for each second, with no change of the prober |
-| `test_tunnel.py` | The primary and the gateway crashed together. A later crash of the gateway loses held first packets | Done: it has [both cases](bench-held-first-packets.md) |
+| `test_tunnel.py` | The primary and the gateway crashed together. A later crash of the gateway loses held first packets | Done: it has [both cases](bugs/bench-held-first-packets.md) |
 | The recovery from backups in `test_fleet_reports.py` | It runs only once the agents have noticed that etcd is down | Done: it runs with etcd too |
 | `loss_checks.py` | A late frame within 40 ms after a fault counted as a stall of the host, which excuses losses | Done: that margin is back |
 
 ## The bench's threshold for first packets
 
-**Weaker**, by an independent reviewer (a model). The [threshold that first packets raise](latency-after-a-full-disk.md) also applies to steady packets. With a sync of 4 ms, those may
+**Weaker**, by an independent reviewer (a model). The [threshold that first packets raise](bugs/latency-after-a-full-disk.md) also applies to steady packets. With a sync of 4 ms, those may
 take 12 ms with no outage. Done: each bin now has the highest latency of its steady packets, and the old threshold applies to that. First packets, handshakes and closes keep the higher one.
 `OutageAnalysisTest.TheSyncsOfOtherPacketsExcuseNoSlowSteadyPacket` fails without that. With 3 ms added to each sync, three runs of the original case passed.
 

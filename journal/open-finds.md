@@ -9,7 +9,7 @@ The scripts are in `tests/known_bugs`. The README lists all known issues.
 - Promises: G15, F3 (a planned move). Script: `fleet_drain_loses_packets` (a race).
 - Observed on a segment: 4 of 19 drains lost 6-9 first packets, which is that member's share for 20 ms. Control (the agent is stopped and started): 0 in 12. `steering = "primary"`, hot and cold: 0 in 8.
 - Cause (from reading): the agents see the new placement at different times. If the other two reload their peers first, the old member is cut off while it still has traffic, and loses what it holds.
-- The peers now [wait for the old member's withdrawal](k134-crash-during-move.md). 44 drains then lost nothing, 8 of them with a paused agent. But neither did 32 at 99a5114, before that change, so the fix is not proven.
+- The peers now [wait for the old member's withdrawal](bugs/k134-crash-during-move.md). 44 drains then lost nothing, 8 of them with a paused agent. But neither did 32 at 99a5114, before that change, so the fix is not proven.
 
 ## Leads
 

@@ -10,7 +10,7 @@ An independent reader (a model) compared the manual with the promises of 0.3.0, 
 | A subscriber keeps one address | Two while it keeps mappings from before and after certain reloads | A mapping cannot move without breaking its connections. It is a known issue |
 | An entry lasts 1 to 1.125 timeouts; a timeout applies at the next refresh | After a raise, that packet waits for the primary | So it did in 0.3.0, which did not say so |
 | A port is freed at least 1.75 s after its last change | Or after the primary's load of it | A loaded row does not have the time of its last change |
-| Ports are in the lower half until an address is 40% full | Removed | [It described a mechanism that was gone](k123-connection-rate.md) |
+| Ports are in the lower half until an address is 40% full | Removed | [It described a mechanism that was gone](bugs/k123-connection-rate.md) |
 | Fragments pass on different nodes | A fragment that reaches two nodes can lose its datagram | A later fragment leaves only with a right checksum, so that no byte reaches another subscriber |
 | Packets to an inside address are dropped | Unless it is in `exempt_destinations` | The operator has exempted it |
 | A routed node has MED 10, 20 or 30 | Also 25 when impaired, and 40 for its first 100 ms | It attracted traffic that it could not deliver |

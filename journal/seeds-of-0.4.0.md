@@ -5,16 +5,16 @@ A seed takes 0.12 to 0.45 CPU-seconds, by its schedule. This table's runs preced
 | Seeds | Schedule | Failures |
 | --- | --- | --- |
 | 2,400 from 42000000 | 0 | 4, with [stricter checks](loosened-checks.md) than today's |
-| 2,800 from 43000000 | 0 | 2: [k46](k46-slow-reactions.md) |
+| 2,800 from 43000000 | 0 | 2: [k46](bugs/k46-slow-reactions.md) |
 | 8,000 from 44000001 | 1 to 4 | 0 |
 | 4,500 from 45000000 | 0 | 1 |
 
-The last one, 45020640, was the checker's fault. A cold primary's `bulk` thread stalled [inside the lock that sealing needs](core3-stalled-snapshot-cut.md). The primary was replaced about 200 ms after its last batch,
+The last one, 45020640, was the checker's fault. A cold primary's `bulk` thread stalled [inside the lock that sealing needs](bugs/core3-stalled-snapshot-cut.md). The primary was replaced about 200 ms after its last batch,
 within the manual's `worker_stall_timeout_ms`, but the checker allowed a stalled `bulk` thread only a switchover. It now allows the time for which the log was seen to be blocked, up to that timeout, plus one outage.
 A stall outside the lock, or in a hot group, is judged as before, and a loss or a fetch needs a replaced primary. An independent reviewer (a model) gave those bounds. `SingleSeed.AStallAtASnapshotsCutStaysWithinItsBound` runs that seed.
 
-Later runs, over all five schedules, had no failure: 18,000 seeds from 51000000 at 9aa123f, and 24,000 from 52000000 after the fix of [the shared witness](shared-witness-blocks-a-restart.md).
-Nor had 18,000 from 53000000, after the fix of [an interrupted start](stop-at-the-start-of-a-fetch.md).
+Later runs, over all five schedules, had no failure: 18,000 seeds from 51000000 at 9aa123f, and 24,000 from 52000000 after the fix of [the shared witness](bugs/shared-witness-blocks-a-restart.md).
+Nor had 18,000 from 53000000, after the fix of [an interrupted start](bugs/stop-at-the-start-of-a-fetch.md).
 Each was six runs whose first seeds are 100,000 apart. So were 9,000 seeds of schedule 0 from 54000000, with the tighter check, and 2,700 from 55000000 at f250b4aa. None failed.
 
 Seed 1000077000258 failed because of the simulated operator. A node accepted `recover`, and the operation then ended with the demand for `--from`, which is right for two histories.
@@ -27,8 +27,8 @@ Four failed, and so did 77300345 of another run. One is open.
 
 | Seed | Violation | Cause | Result |
 | --- | --- | --- | --- |
-| 70043251 | The log counts 294 packets, and 291 were emitted | [Three counts were added twice](restarted-primary-doubles-counts.md) | Fixed |
-| 77300345 | A packet goes to a node whose `link` thread was stalled | [A heartbeat from before the stall](stale-heartbeat-attracts-traffic.md) | Fixed. `SingleSeed.AStaleHeartbeatAttractsNoPacket`, `LatentStallTest.ANodeWhoseLeaseEndedDuringAPollGetsNoTraffic` |
+| 70043251 | The log counts 294 packets, and 291 were emitted | [Three counts were added twice](bugs/restarted-primary-doubles-counts.md) | Fixed |
+| 77300345 | A packet goes to a node whose `link` thread was stalled | [A heartbeat from before the stall](bugs/stale-heartbeat-attracts-traffic.md) | Fixed. `SingleSeed.AStaleHeartbeatAttractsNoPacket`, `LatentStallTest.ANodeWhoseLeaseEndedDuringAPollGetsNoTraffic` |
 | 70003556, 70019026 | The group does not become protected | The simulated operator left before the last fault | Schedule corrected. `SingleSeed.DisksThatAreLostAfterALongDrainGetTheirRecovery` |
 | 70061210 | A packet takes 115 ms on impaired links, against 77 ms plus a commit timeout of 37 ms | Uneven loss | Open. `MemberTest.ExpectedFailureUnevenLossAtThePrimaryDelaysOneReplicasPackets` |
 

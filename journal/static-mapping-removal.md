@@ -17,4 +17,4 @@ pause, before anything is ended. After a takeover the mapping is open again, and
 **Not changed.** Adding a mapping for an endpoint that has a dynamic port is still refused: the operator has not asked to end those connections.
 
 **Tests.** `MappingRemovalTest`, and `OperationsPoolChange.AStaticMappingIsAddedRightAfterAnEndAndRemovedWhileInUse`, which replaces a test that expected the refusal.
-The tester's script of [K107](k107-reload-after-end.md) expected it too. A copy that adds the mapping instead of removing it, with the same checks, passes.
+The tester's script of [K107](bugs/k107-reload-after-end.md) expected it too. A copy that adds the mapping instead of removing it, with the same checks, passes.

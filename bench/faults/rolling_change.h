@@ -1,5 +1,5 @@
-// The procedures of docs/upgrades.md as faults. Each stop with a `change` restarts one node that still lacks
-// it, so three in a row are a rolling restart.
+// The procedures of docs/operate/upgrades.md as faults. Each stop with a `change` restarts one node that
+// still lacks it, so three in a row are a rolling restart.
 #pragma once
 
 #include <bitset>

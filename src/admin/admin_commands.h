@@ -1,4 +1,4 @@
-// The requests of the admin socket. docs/operations.md lists them.
+// The requests of the admin socket. docs/api.md lists them.
 #pragma once
 
 #include "admin/admin_socket.h"

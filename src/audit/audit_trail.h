@@ -1,4 +1,5 @@
-// Writes a node's port audit trail from the committed log, and keeps it complete. See docs/audit.md.
+// Writes a node's port audit trail from the committed log, and keeps it complete. See
+// docs/internals/audit-trail.md.
 #pragma once
 
 #include <deque>

@@ -25,8 +25,8 @@ struct WallTimeRange {
 // "2027-01-06T07:30:00.250Z".
 std::string format_wall_time(WallTimeMs time_ms);
 
-// Accepts the formats in docs/audit.md. A time without a fraction stands for its whole second, and one
-// without seconds for its whole minute. Throws InputError, which names the cause, if `text` is invalid or
+// Accepts the formats in docs/operate/audit.md. A time without a fraction stands for its whole second, and
+// one without seconds for its whole minute. Throws InputError, which names the cause, if `text` is invalid or
 // ambiguous.
 WallTimeRange parse_wall_time(const std::string& text);
 

@@ -1,5 +1,5 @@
 // Whose a durable directory is. A node writes it to owner.json in state/ and in audit/, and nothing infers
-// it from the other files (docs/disk-format.md).
+// it from the other files (docs/internals/disk-format.md).
 #pragma once
 
 #include <cstdint>

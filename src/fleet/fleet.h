@@ -1,4 +1,4 @@
-// The fleet file, validated. docs/fleet.md describes each key.
+// The fleet file, validated. docs/deploy/fleet.md describes each key.
 //
 // A shard is a set of subscriber prefixes with its own external addresses, served by one group. A member is
 // one of the group's three nodes. A machine has slots; each slot runs at most one member.

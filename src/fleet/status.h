@@ -7,7 +7,8 @@
 
 namespace ftnat::fleet {
 
-// Each member has the name of its JSON key. docs/fleet.md lists the values of each `state`.
+// Each member has the name of its JSON key. docs/operate/fleet-operations.md lists the values of each
+// `state`.
 struct PlacedMemberStatus {
   MemberId id = 0;
   std::string machine;

@@ -1,6 +1,6 @@
 // Writes a node's state to its disk: a full snapshot, its increments, and the rows of the committed log since
-// the last of them (docs/disk-format.md). It knows which batch a restart would reach. The files serve a
-// restart and `ftnat recover`; a takeover never reads them.
+// the last of them (docs/internals/disk-format.md). It knows which batch a restart would reach. The files
+// serve a restart and `ftnat recover`; a takeover never reads them.
 #pragma once
 
 #include <mutex>

@@ -6,7 +6,8 @@ namespace ftnat::recovery {
 
 // Of a full snapshot of `rows`, without the policy. Writers may be running.
 inline std::uint64_t estimate_snapshot_bytes(const nat::NatState& rows) {
-  // The entries of docs/disk-format.md. A subscriber has its row, its reserved ports and two counters.
+  // The entries of docs/internals/disk-format.md. A subscriber has its row, its reserved ports and two
+  // counters.
   constexpr std::uint64_t kConnectionBytes = 61;
   constexpr std::uint64_t kBlockBytes = 13;
   constexpr std::uint64_t kSubscriberBytes = 124;

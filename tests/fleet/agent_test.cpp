@@ -1,4 +1,4 @@
-// The agents' deadlines of docs/fleet.md, with the default settings, in simulated time.
+// The agents' deadlines of docs/internals/fleet-control.md, with the default settings, in simulated time.
 #include <gmock/gmock.h>
 
 #include "fleet/fleet_file.h"

@@ -8,9 +8,9 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 TOOL_PAGES = [page for directory in ("bench", "src", "tests") for page in (ROOT / directory).rglob("*.md")
               if not page.parent.name.startswith(".")]
-MANUAL_PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *TOOL_PAGES])
+MANUAL_PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *TOOL_PAGES])
 # A journal entry names the files and classes of its time, so only its links are checked.
-JOURNAL_PAGES = sorted(ROOT.glob("journal/*.md"))
+JOURNAL_PAGES = sorted(ROOT.glob("journal/**/*.md"))
 
 CODE_BLOCK = re.compile(r"```.*?```", re.DOTALL)
 CODE = re.compile(r"```.*?```|`[^`]+`", re.DOTALL)
@@ -30,6 +30,12 @@ def list_anchors(page: Path) -> set[str]:
 
 def list_links(page: Path) -> list[str]:
     return RELATIVE_LINK.findall(CODE.sub("", page.read_text()))
+
+
+def resolve_links(page: Path) -> set[Path]:
+    """Returns the other files that `page` links."""
+    paths = [link.partition("#")[0] for link in list_links(page)]
+    return {(page.parent / path).resolve() for path in paths if path}
 
 
 def extract_code(page: Path) -> str:
@@ -87,15 +93,23 @@ def test_class_and_test_names_exist(page: Path, source_names: set[str]) -> None:
     assert find_unknown_names(page, source_names) == []
 
 
-def test_readme_links_every_page() -> None:
-    links = list_links(ROOT / "README.md")
-    assert [page.name for page in ROOT.glob("docs/*.md") if format_page_id(page) not in links] == []
+@pytest.mark.parametrize("directory, pattern", [("docs", "**/*.md"), ("journal", "*.md")])
+def test_the_index_links_every_page(directory: str, pattern: str) -> None:
+    index = ROOT / directory / "README.md"
+    linked_pages = {index, *resolve_links(index)}
+    assert [format_page_id(page) for page in index.parent.glob(pattern) if page not in linked_pages] == []
+
+
+@pytest.mark.parametrize("page", MANUAL_PAGES + JOURNAL_PAGES, ids=format_page_id)
+def test_links_lead_to_packaged_files(page: Path) -> None:
+    """cmake/install.cmake installs exactly these beside each other."""
+    packaged_paths = {*MANUAL_PAGES, *JOURNAL_PAGES, ROOT / "LICENSE", ROOT / "journal/bugs"}
+    assert resolve_links(page) - packaged_paths == set()
 
 
 @pytest.mark.parametrize("page", TOOL_PAGES, ids=format_page_id)
 def test_another_page_links_each_tool_page(page: Path) -> None:
-    assert page in {(other_page.parent / link.partition("#")[0]).resolve()
-                    for other_page in MANUAL_PAGES for link in list_links(other_page)}
+    assert any(page in resolve_links(other_page) for other_page in MANUAL_PAGES)
 
 
 def test_each_kind_of_stale_reference_is_found(tmp_path: Path) -> None:

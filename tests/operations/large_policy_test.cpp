@@ -8,7 +8,7 @@ namespace ftnat {
 namespace {
 
 // TSan stops all threads while it resets its shadow memory. After the full file that takes longer than the
-// election timeout (journal/k47-largest-reload-under-sanitizers.md).
+// election timeout (journal/bugs/k47-largest-reload-under-sanitizers.md).
 #ifdef FTNAT_HAS_TSAN
 constexpr std::size_t kLosslessElementCount = 12;
 #else

@@ -272,7 +272,7 @@ TEST_F(OperationsSingleNode, ANodeWithoutReplicationReplacesACorruptStateOnlyWit
   EXPECT_TRUE(wait_until([&] { return !send_datagrams(make_requests(1, 1), Side::kInside, 100).empty(); }));
 }
 
-// The procedure of docs/operations.md.
+// The procedure of docs/operate/recovery.md.
 TEST_F(OperationsSingleNode, ASurvivorRunsAloneAndThenRestoresTheGroup) {
   constexpr NodeIndex kSurvivor = 2;
   std::vector<Datagram> replies;

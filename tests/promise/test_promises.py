@@ -17,7 +17,7 @@ from record import Record, get_complete_time
 from recoveries import import_recoveries
 from traffic import INBOUND_PROBE_ADDRESS
 
-# A stall of the host can break P5's second, so only `.ci/full` checks it here. See docs/testing.md.
+# A stall of the host can break P5's second, so only `.ci/full` checks it here. See docs/internals/testing.md.
 MAX_OUTAGE_MS = 1000 if os.environ.get("FTNAT_QUIET_HOST") == "1" else 30_000
 FAULTS_BY_MODE = {
     ("all", "cold"): "pause_primary_briefly,reload_and_kill_primary,switch_over,isolate_primary,"

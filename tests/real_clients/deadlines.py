@@ -1,6 +1,6 @@
 """Separates the deadlines, which a stall of the host can break, from the timeouts that only detect a hang.
 
-`.ci/full` sets FTNAT_QUIET_HOST=1 and checks the deadlines too. See docs/testing.md.
+`.ci/full` sets FTNAT_QUIET_HOST=1 and checks the deadlines too. See docs/internals/testing.md.
 """
 import os
 

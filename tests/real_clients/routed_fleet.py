@@ -30,7 +30,7 @@ SHARDS = {"near": Shard(1, "100.64.0.0/24", EXTERNAL_PREFIX),
 
 
 class FleetNetwork(RoutedNetwork):
-    """Its inside routers have the settings of docs/fleet.md."""
+    """Its inside routers have the settings of docs/deploy/fleet.md."""
     machine_names = FLEET_NAMES
 
     def _write_bird_configs(self) -> None:

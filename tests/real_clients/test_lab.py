@@ -1,4 +1,4 @@
-"""Types the commands of docs/lab.md into the lab's shell."""
+"""Types the commands of docs/start/lab.md into the lab's shell."""
 import re
 import subprocess
 import sys
@@ -8,7 +8,7 @@ from network import FAR_ADDRESS
 
 
 def test_the_tutorial_works() -> None:
-    tutorial = (Path(__file__).parents[2] / "docs/lab.md").read_text()
+    tutorial = (Path(__file__).parents[2] / "docs/start/lab.md").read_text()
     commands = "".join(re.findall(r"```sh\n(.*?)```", tutorial, re.DOTALL))
     commands += "sleep 600 &\n"  # Like the download, it keeps stdout open unless the lab ends it.
     result = subprocess.run([sys.executable, Path(__file__).with_name("lab.py")], input=commands, text=True,

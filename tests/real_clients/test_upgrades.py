@@ -1,4 +1,4 @@
-"""The procedures of docs/upgrades.md with real clients: behind routers, and on a segment with gateways."""
+"""The procedures of docs/operate/upgrades.md with real clients, behind routers and with gateways."""
 import contextlib
 import json
 import threading

@@ -9,7 +9,7 @@
 
 namespace ftnat::simulation {
 
-// What a recovery may cost (docs/guarantees.md, "After a recovery").
+// What a recovery may cost (docs/concepts/guarantees.md, "After a recovery").
 enum class Loss : std::uint8_t {
   kUnusedBatches,  // Those that no emitted packet depends on.
   kConnections,    // But their ports stay set aside.

@@ -1,6 +1,6 @@
 """Judges a report of `ftnat bench` by what no stall of the host can change, and by raw medians.
 
-`.ci/full` sets FTNAT_QUIET_HOST=1, and every check of the bench then applies. See docs/testing.md.
+`.ci/full` sets FTNAT_QUIET_HOST=1, and every check of the bench then applies. See docs/internals/testing.md.
 """
 
 import os

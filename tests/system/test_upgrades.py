@@ -1,4 +1,4 @@
-"""The procedures of docs/upgrades.md under load, with tests/next_release as the other release."""
+"""The procedures of docs/operate/upgrades.md under load, with tests/next_release as the other release."""
 
 import json
 import subprocess

@@ -1,5 +1,5 @@
 // Steering and the fence for a node that has its own addresses, and BGP sessions with BFD to the routers on
-// each side. A routing daemon has the sessions. docs/routed.md describes that network.
+// each side. A routing daemon has the sessions. docs/deploy/routed.md describes that network.
 //
 // The routers fence: they accept a node's packets only while it announces routes. The daemon would keep
 // announcing those of a paused node, so it gets BFD and BGP packets only while the link thread runs and no

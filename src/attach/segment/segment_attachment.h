@@ -1,6 +1,6 @@
 // Steering and the fence for a group whose nodes share an Ethernet segment on each side. No router decides
 // there: every node makes the router's decision, and the chosen ones claim the group's addresses by
-// gratuitous ARP. The switch filter fences. docs/deployment.md describes that network.
+// gratuitous ARP. The switch filter fences. docs/deploy/segment.md describes that network.
 //
 // A node suspects another only if its heartbeats are late on both segments and on the peer network. So a node
 // that is cut from either kind of network still makes the same decision as the others.

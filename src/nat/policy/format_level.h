@@ -1,4 +1,4 @@
-// Format levels, which let two releases run in one group (docs/upgrades.md).
+// Format levels, which let two releases run in one group (docs/operate/upgrades.md).
 //
 // The replicated policy has the group's level, and no node writes anything above it. A level only adds to the
 // one before. A release supports its own level and the previous one.

@@ -24,7 +24,7 @@ inline bool unlink_row(NatState&, std::uint32_t, const QuarantineRow&, const Qua
 bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, const QuarantineRow& after);
 inline void add_row_prefetches(const NatState&, const QuarantineRow&, const QuarantineRow&, PrefetchList&) {}
 
-// False if it has a value that docs/disk-format.md reserves for a later format level.
+// False if it has a value that docs/internals/disk-format.md reserves for a later format level.
 inline bool is_supported_row(const Connection& row) {
   return row.kind == ConnectionKind::kFlow && !row.has_flag(Connection::kExtended) &&
          row.get_filtering() <= Filtering::kEndpointIndependent && row.spare == 0;

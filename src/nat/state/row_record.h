@@ -1,5 +1,5 @@
-// The stored form of RowChanges: what the log on disk keeps of a state record. docs/disk-format.md defines
-// it. It has values and no inputs, so a reader needs none of the rules that chose them.
+// The stored form of RowChanges: what the log on disk keeps of a state record. docs/internals/disk-format.md
+// defines it. It has values and no inputs, so a reader needs none of the rules that chose them.
 //
 //   RowRecordHeader | the parts that the header names, in the order of its bits | zeros to a whole word
 //

@@ -1,4 +1,4 @@
-// The [datapath.dpdk] configuration, validated. docs/dpdk.md describes each key.
+// The [datapath.dpdk] configuration, validated. docs/deploy/dpdk.md describes each key.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// The wire format between a node and the gateway. docs/tunnel.md describes the protocol.
+// The wire format between a node and the gateway. docs/internals/tunnel-protocol.md describes the protocol.
 //
 // A node sends a NodeReport with each heartbeat and gets a GatewayStatus back. Both are encrypted
 // under the keys of its session (session.h), so nothing from an earlier process of either end is valid.

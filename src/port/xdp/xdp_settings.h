@@ -1,4 +1,4 @@
-// The [datapath.xdp] configuration, validated. docs/deployment.md describes the network that it assumes.
+// The [datapath.xdp] configuration, validated. docs/deploy/segment.md describes each key.
 #pragma once
 
 #include <array>

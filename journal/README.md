@@ -1,0 +1,158 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time, and
+[the manual](../docs/README.md) describes today's. [`bugs/`](bugs) has the notes on single bugs.
+
+## The group and its log
+
+- [Every node forwards](every-node-forwards.md)
+- [The takeover protocol](takeover-protocol.md)
+- [The election timeout](election-timeout.md)
+- [One owner for the permission to emit](emit-permission.md)
+- [A late link thread is not a failed machine](lease-repetition.md)
+- [Steering by heartbeats](steering.md)
+- [A fence for each node: tokens](token-fence.md)
+- [One log of batches over many streams](ordered-log.md)
+- [The tasks that follow and write the log](log-tasks.md)
+- [Who sends the log, and over what](log-transport.md)
+- [The peer network: encryption and dead connections](peer-network.md)
+- [Links that pass heartbeats but not the log](half-working-links.md)
+- [The link thread under backlog](link-batching.md)
+- [Operator commands across elections](commands-across-elections.md)
+- [What the packet, commit and takeover threads may wait for](non-blocking-service.md)
+- [Reloads of millions of rule elements](large-policies.md)
+- [Traffic counters: folded from the log, or updated in place](traffic-counters.md)
+- [A takeover between sites](sites.md)
+
+## Replay and snapshots
+
+- [Keeping a hot replica close](hot-standby.md)
+- [A cold standby that keeps its indexes](cold-standby.md)
+- [Hot replicas apply the logged rows](applied-rows.md)
+- [Replay on CPUs that a primary also uses](replay-cpus.md)
+- [Records carry their slot, and an update is ordered by its row](logged-slots.md)
+- [Comparing the nodes' rows](row-digests.md)
+- [Snapshots that do not stop the workers](snapshots.md)
+- [Snapshot transfer and the disk writers as tasks](transfer-tasks.md)
+- [The time until a restarted node is protected](catch-up.md)
+
+## Disks, recovery and upgrades
+
+- [A log on disk that needs no rules](disk-log-of-rows.md)
+- [What the durable batch promises](disk-writers.md)
+- [Power loss on all three nodes](power-loss.md)
+- [Reserved ports](port-reservations.md)
+- [Invisible reservations](invisible-reservations.md)
+- [How the other layers learn of a recovery](recovery-flag.md)
+- [A clean restart while one node is down](restart-with-one-peer.md)
+- [Whose a directory is, and whether it is a copy](directory-owners.md)
+- [Recovering without an operator](automatic-recovery.md)
+- [Opening the data of format version 1](migration.md)
+- [Format 5: one migration for everything that follows](format-5.md)
+- [Upgrades, a larger table and a new key without a stop](upgrades-in-service.md)
+
+## NAT rules
+
+- [The TCP tracker's handshake, and its record budget](tcp-tracker.md)
+- [TCP tracking with the subscriber as the authority](tcp-subscriber-authority.md)
+- [Stray RSTs ended idle connections](stray-resets.md)
+- [Firewall rules did not match hairpins by inside addresses](hairpin-rules.md)
+- [Which datagram a fragment belongs to](fragment-identity.md)
+- [Fragments of one datagram on several nodes](fragments-on-several-nodes.md)
+- [Unanswered inbound packets filled the table](inbound-limit.md)
+- [Port blocks and the pool's locks](port-pool.md)
+- [Pools and classes](pools-and-classes.md)
+- [A static mapping in use could not be removed](static-mapping-removal.md)
+- [Pacing the expiries](expiry-pacing.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [The rate targets that are still short](throughput-targets.md)
+- [The parser, the rewriter, the firewall classifier and the fragment cache](packet-path.md)
+- [The packet rate when every node can forward](packet-rate.md)
+- [Table layout and prefetching](prefetching.md)
+- [The vector path](vector-path.md)
+- [The cost of a connection](connection-cost.md)
+- [Record groups: a cheaper connection on the primary](record-groups.md)
+- [What shares the subscriber's cache line](subscriber-line.md)
+- [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
+- [Idle cores: packing workers, and when to sleep](idle-cores.md)
+- [Overload control](overload-control.md)
+- [Whoever causes the load is dropped first](overload-fairness.md)
+- [The largest loads](largest-loads.md)
+
+## Networks
+
+- [The UDP tunnel and its gateway](tunnel.md)
+- [AF_XDP against kernel NAT on veth](xdp-versus-kernel.md)
+- [Fencing on Linux interfaces](xdp-fence.md)
+- [AF_XDP on NICs](af-xdp-on-nics.md)
+- [The DPDK port](dpdk-port.md)
+- [Attaching behind routers](routed-attachment.md)
+- [The kernel's table and the fence](kernel-table-and-fence.md)
+- [The survivors outrank a silent node](survivor-med.md)
+- [One way to judge a path](one-way-to-judge-a-path.md)
+- [Probes that yield](probes-that-yield.md)
+
+## The audit trail
+
+- [The audit trail](audit-trail.md)
+- [Branches in the audit trail](audit-branches.md)
+- [The time of an audit record](audit-clocks.md)
+- [Audit files of several groups, and copying a long trail](audit-groups.md)
+- [Export to several collectors](event-export.md)
+- [The export reads the trail](export-from-the-trail.md)
+
+## The fleet
+
+- [The fleet's control plane](fleet-control.md)
+- [The fleet's address ledger](address-ledger.md)
+- [An address leaves a group only with logged releases](address-release.md)
+- [A fleet's identity, full disks and restarts](fleet-identity-and-disks.md)
+- [When a fleet's status trusts a report](fleet-report-trust.md)
+- [Routed shards in a fleet](routed-fleet.md)
+- [The fleet's load scripts on new seeds](fleet-load-runs.md)
+- [The fleet on separate machines](fleet-on-separate-machines.md)
+
+## Test design
+
+- [The simulator and the Spin model](simulator.md)
+- [Simulating a group whose nodes all forward](simulating-forwarders.md)
+- [Mutants as patches](mutants.md)
+- [An independent check of the promises](promise-check.md)
+- [Conditions that the fixes of 0.4.0 added to promises](promises-and-their-conditions.md)
+- [Checking a group whose nodes all forward](checking-all-forwarders.md)
+- [The traffic generator and checker](traffic-generator.md)
+- [Injecting faults into real processes without root](fault-injection.md)
+- [The bench's verdict](bench-verdict.md)
+- [Searching for the highest rate](max-rate-search.md)
+- [The conformance suite on the fast path](burst-conformance.md)
+- [Checks that can fail, on a host that stalls](checks-that-can-fail.md)
+- [The time of CI](ci-time.md)
+- [Tests that failed at random](flaky-tests.md)
+- [ASan and UBSan in CI](sanitizers.md)
+- [Two programs, and a typed status](two-programs.md)
+- [Distinct types for epochs, batch indexes and times](distinct-types.md)
+- [Two failures on a contended host](contended-host.md)
+- [CI fails on a contended host](ci-on-a-contended-host.md)
+- [The fleet's system tests failed on a contended host](fleet-tests-on-a-contended-host.md)
+- [The tests with real clients on a contended host](real-clients-on-a-contended-host.md)
+- [C++ tests that failed on a contended host](unit-tests-on-a-contended-host.md)
+
+## Results and reviews
+
+- [Figures up to 0.2.0](figures-0.2.0.md)
+- [Runs on the way to 0.3.0](figures-0.3.0.md)
+- [New simulator seeds with the restored checks](seeds-of-0.4.0.md)
+- [Verdicts on the loosened checks](loosened-checks.md)
+- [A second reading of the checkers and the protocol](second-reading.md)
+- [Open bugs found during the work on 0.4.0](open-finds.md)
+- [Are the replaced checks of 0.5.0 as strict?](replaced-checks-0.5.0.md)
+- [The reproductions of earlier bugs](reproductions-of-0.5.0.md)
+- [Open results after the speed work, the upgrades and the automatic recovery](open-results-of-0.5.0.md)
+- [An independent test of exports, data directories and the upgrade](independent-test-of-exports-and-disks.md)
+- [An independent test of recovery, upgrades and planned changes](independent-test-of-operations.md)
+- [An independent test of resets, rules, floods, reloads and outages](independent-test-of-packets-and-reloads.md)
+- [Independent test of pools, classes and the data path](independent-test-of-pools-and-the-data-path.md)
+- [An independent test of the real networks](independent-test-of-the-networks.md)
