@@ -113,6 +113,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [When a fleet's status trusts a report](fleet-report-trust.md)
 - [Routed shards in a fleet](routed-fleet.md)
 - [The fleet's load scripts on new seeds](fleet-load-runs.md)
+- [A fleet in three sites](fleet-in-three-sites.md)
 - [The fleet on separate machines](fleet-on-separate-machines.md)
 
 ## Test design

@@ -168,6 +168,8 @@ Report merge_fleet_reports(const std::vector<Report>& parts, const std::vector<s
   report["fleet_format_version"] = kFleetReportFormatVersion;
   report["unprotected_intervals"] = intervals;
   for (const auto& [name, shard] : shards.items()) {
+    if (name == shards.begin().key() || shard.at("start_wall_time_ms") < report["start_wall_time_ms"])
+      report["start_wall_time_ms"] = shard.at("start_wall_time_ms");
     add_outages(report, name, shard);
     check_service(report, shard,
                   {.max_outage_ms = max_outage_ms, .has_external_faults = true, .subject = "shard " + name});

@@ -50,6 +50,11 @@ TEST(FleetReport, FailsOnAMissingRepeatedOrLateReport) {
               ElementsAre(testing::HasSubstr("2000 ms apart")));
 }
 
+TEST(FleetReport, StartsWithItsEarliestShard) {
+  const std::vector<Report> parts = {make_part("s0", 1, {}, 1200), make_part("s1", 2, {}, 1100)};
+  EXPECT_EQ(merge_fleet_reports(parts, {"s0", "s1"}, {}).at("start_wall_time_ms"), 1100);
+}
+
 TEST(FleetReport, FailsIfAShardLosesPacketsOutsideItsOutages) {
   EXPECT_THAT(
       get_failures({make_part("s0", 1), make_part("s1", 2, {.valid_packets = 1000, .lost_packets = 1})}),
