@@ -25,6 +25,14 @@ MonotonicNs find_isolation_start(const FaultRecord& crash, const std::vector<Fau
   return start_ns;
 }
 
+// Whether the fault's nodes still have counts that they cannot send when the counters are read.
+bool is_lasting_cut(const FaultRecord& record) {
+  using enum FaultAction;
+  const FaultAction action = record.fault.action;
+  return !record.healed_at && (action == kPause || action == kPartition || action == kPartitionOneWay ||
+                               action == kPartitionInbound || action == kBlockedTcp);
+}
+
 std::uint64_t count_crash_losses(const Measurement& measurement, const FaultRecord& crash,
                                  MonotonicNs window_ns) {
   // Behind a gateway the survivors' counts are among them, so only the tunnel's own delay is added.
@@ -34,7 +42,9 @@ std::uint64_t count_crash_losses(const Measurement& measurement, const FaultReco
     return std::min<std::size_t>(std::max<MonotonicNs>(time_ns - measurement.start_ns, 0) / kMillisecondNs,
                                  emitted_counts.size());
   };
-  const std::size_t end = get_index(crash.started_at + kCrashWindowNs +
+  // A node that is cut off emits until its read lease ends.
+  const MonotonicNs emission_ns = is_lasting_cut(crash) ? ForwardingLimits().read_lease_ns : kCrashWindowNs;
+  const std::size_t end = get_index(crash.started_at + emission_ns +
                                     (measurement.identifies_nodes ? kMaxPollDelayNs : kMaxTunnelDelayNs));
   const MonotonicNs start_ns = find_isolation_start(crash, measurement.faults) - window_ns;
   std::uint64_t loss_count = 0;
@@ -62,9 +72,10 @@ CounterAllowance compute_counter_allowance(const Measurement& measurement, const
   if (measurement.identifies_nodes && !is_counted_first) allowance.extra_count = 2 * totals.fenced_packets;
   for (const FaultRecord& record : measurement.faults) {
     const Fault& fault = record.fault;
-    const bool loses_memory =
-        is_restart(fault) && fault.action != FaultAction::kStop && record.node_mask.any();
-    if (!loses_memory || (is_counted_first && !is_multiple_failure(fault))) continue;
+    const bool loses_counts =
+        (is_restart(fault) && fault.action != FaultAction::kStop) || is_lasting_cut(record);
+    if (!loses_counts || record.node_mask.none() || (is_counted_first && !is_multiple_failure(fault)))
+      continue;
     const std::uint64_t loss_count = count_crash_losses(
         measurement, record, measurement.is_pinned ? kMaxCountLossNs : kMaxUnpinnedCountLossNs);
     allowance.missing_count += loss_count;

@@ -19,9 +19,9 @@ struct CounterAllowance {
   std::uint64_t unpinned_count = 0;  // The part of missing_count that only a wait for a CPU explains.
 };
 
-// Only a crash loses counts. A node that a fault had cut off from its peers has, for them, crashed at that
-// time. A count needs an emission, unless is_counted_first (output_commit = "all"), but the fence or a
-// tunnel may drop what a node has emitted.
+// Only a crash loses counts, or a cut from the peers that never heals. A node that was cut off before its
+// crash has, for them, crashed at that time. A count needs an emission, unless is_counted_first
+// (output_commit = "all"), but the fence or a tunnel may drop what a node has emitted.
 CounterAllowance compute_counter_allowance(const Measurement& measurement, const RunResult& totals,
                                            const std::vector<RefusalWindow>& refusals, bool is_counted_first);
 

@@ -285,6 +285,7 @@ void Endpoints::process_events(MonotonicNs now_ns) {
   prefetch_due_connections(ordered_retry_timers_, now_ns);
   subscribers_.maintain(to_wrapping_ms(now_ns));
   for (const Delivery& delivery : deliveries) handle_delivery(delivery, now_ns);
+  for (const PacketRecord& record : checker_.take_reset_segments()) handle_reset(record, now_ns);
   for (const PacketRecord& record : checker_.take_losses(now_ns)) handle_loss(record, now_ns);
   run_timers(now_ns);
 }
@@ -433,6 +434,19 @@ void Endpoints::establish(Connection& connection, MonotonicNs now_ns) {
   slot.is_burst = false;
   slot.last_emitted_sequences = {};
   slots_.add_recent(slot);
+}
+
+// A host ends its connection at the RST, so no later probe can make up for it.
+void Endpoints::handle_reset(const PacketRecord& record, MonotonicNs now_ns) {
+  constexpr const char* kReason = "the NAT answered a segment with a RST";
+  Connection* connection = find_connection(record);
+  if (connection == nullptr || get_remaining_ms(*connection, now_ns) <= 0) return;
+  if (connection->step == Step::kEstablished) return end_broken(*connection, kReason);
+  report_broken(*connection, kReason);
+  // Its loss has been handled, and a timer refers to it.
+  if (record.was_lost) return;
+  if (!is_closing(connection->step)) end_life(*connection);
+  transients_.remove_connection(*connection);
 }
 
 void Endpoints::handle_loss(const PacketRecord& record, MonotonicNs now_ns) {

@@ -93,6 +93,7 @@ class Endpoints {
   void record_first_emission(Connection& connection, MonotonicNs now_ns);
   void advance_step(Connection& connection, const PacketRecord& record, MonotonicNs now_ns);
   void establish(Connection& connection, MonotonicNs now_ns);
+  void handle_reset(const PacketRecord& record, MonotonicNs now_ns);
   void handle_loss(const PacketRecord& record, MonotonicNs now_ns);
   void abandon_opening(Connection& connection, MonotonicNs now_ns);
   void end_timed_out(Connection& slot, MonotonicNs time_ns);

@@ -168,7 +168,7 @@ std::optional<Ipv4Address> parse_host_unreachable(Bytes frame) {
   return is_valid ? std::optional(Ipv4Address{read_32(ip + 16)}) : std::nullopt;
 }
 
-std::optional<Ipv4Address> parse_empty_reset(Bytes frame) {
+std::optional<PacketSpec> parse_empty_reset(Bytes frame) {
   constexpr std::size_t kSegmentBytes = 20;
   constexpr std::uint16_t kDataOffsetAndRst = 0x5004;
   constexpr std::uint16_t kAckFlag = 0x10;
@@ -181,7 +181,12 @@ std::optional<Ipv4Address> parse_empty_reset(Bytes frame) {
                         (read_16(frame.data() + kTransportOffset + 12) & ~kAckFlag) == kDataOffsetAndRst &&
                         has_valid_checksum(frame.subspan(kIpOffset, kIpHeaderBytes)) &&
                         has_valid_checksum(frame.subspan(kTransportOffset, kSegmentBytes), pseudo_header_sum);
-  return is_valid ? std::optional(Ipv4Address{read_32(ip + 16)}) : std::nullopt;
+  if (!is_valid) return std::nullopt;
+  const std::uint8_t* tcp = frame.data() + kTransportOffset;
+  return PacketSpec{
+      .tuple = {read_32(ip + 16), read_32(ip + 12), static_cast<std::uint16_t>(read_16(tcp + 2)),
+                static_cast<std::uint16_t>(read_16(tcp))},
+      .acknowledgment = read_32(tcp + 4)};
 }
 
 std::uint64_t compute_receive_hash(const PacketSpec& spec, bool hashes_fragment_ports) {

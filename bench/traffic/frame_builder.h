@@ -34,6 +34,7 @@ struct Tuple {
   std::uint16_t destination_port = 0;
 
   [[nodiscard]] Endpoint get_source() const { return {{source_address}, source_port}; }
+  bool operator==(const Tuple&) const = default;
 };
 
 enum class PacketForm : std::uint8_t {
@@ -77,8 +78,9 @@ Endpoint read_source(const std::uint8_t* frame, PacketForm form, std::uint16_t f
 std::uint16_t read_identification(const std::uint8_t* frame);
 // If `frame` is a valid ICMP host unreachable that quotes a packet from its own destination: that address.
 std::optional<Ipv4Address> parse_host_unreachable(Bytes frame);
-// If `frame` is a RST without options or payload, and with valid checksums: its destination address.
-std::optional<Ipv4Address> parse_empty_reset(Bytes frame);
+// If `frame` is a RST without options or payload, and with valid checksums: the tuple and the acknowledgment
+// of the segment that it answers.
+std::optional<PacketSpec> parse_empty_reset(Bytes frame);
 
 // What a NIC's receive hashing would compute: of the addresses and ports, or the addresses alone for
 // fragments and ICMP. It is not symmetric. The low half selects the queue, and the high half the node.

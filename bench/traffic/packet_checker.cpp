@@ -330,19 +330,22 @@ void PacketChecker::check_forwarded_frames() {
   }
 }
 
+[[gnu::noinline]] void PacketChecker::forward_frame(std::size_t owner, Bytes frame, Side side,
+                                                    NodeIndex node) {
+  Inbox& inbox = scenario_.inboxes[owner];
+  const std::lock_guard lock(inbox.mutex);
+  inbox.frames.push_back({{frame.begin(), frame.end()}, side, node});
+  inbox.has_frames = true;
+}
+
 void PacketChecker::check_frame(MutableBytes frame, Side side, NodeIndex node, MonotonicNs now_ns) {
   const std::uint64_t tag = frame.size() < kEthernetHeaderBytes ? kNoTag : read_tag(frame.data());
   const std::size_t owner = tag >> kSequenceBits;
-  if (owner != thread_index_ && owner < scenario_.inboxes.size()) {
-    Inbox& inbox = scenario_.inboxes[owner];
-    const std::lock_guard lock(inbox.mutex);
-    inbox.frames.push_back({{frame.begin(), frame.end()}, side, node});
-    inbox.has_frames = true;
-    return;
-  }
+  if (owner != thread_index_ && owner < scenario_.inboxes.size())
+    return forward_frame(owner, frame, side, node);
   const std::uint64_t sequence = next_sequence_ - ((next_sequence_ - tag) & kSequenceMask);
   PacketRecord* found = owner == thread_index_ ? find_record(sequence) : nullptr;
-  if (found == nullptr) return check_untagged_frame(frame, side, now_ns);
+  if (found == nullptr) return check_untagged_frame(frame, side, node, now_ns);
 
   PacketRecord& record = *found;
   const auto describe = [&] { return to_string(record.spec); };
@@ -409,15 +412,37 @@ void PacketChecker::count_emission(const PacketRecord& record) {
   totals_.unemitted_count -= count_valid_subscribers(record);
 }
 
+// The newest come first, since the NAT nearly always answers at once.
+const PacketRecord* PacketChecker::find_unemitted_segment(const PacketSpec& segment) const {
+  const auto find_in_ring = [&](const LargeArray<PacketRecord>& ring,
+                                std::uint64_t end) -> const PacketRecord* {
+    for (std::uint64_t age = 1; age <= std::min<std::uint64_t>(end, ring.size()); ++age) {
+      const PacketRecord& record = ring[(end - age) & (ring.size() - 1)];
+      if (!record.is_emitted && record.spec.form == PacketForm::kTcp && record.spec.tuple == segment.tuple &&
+          record.spec.acknowledgment == segment.acknowledgment)
+        return &record;
+    }
+    return nullptr;
+  };
+  const PacketRecord* record = find_in_ring(records_, next_sequence_);
+  return record != nullptr ? record : find_in_ring(overdue_records_, overdue_count_);
+}
+
 // In a workload the NAT itself sends only the answers to a refused connection, and to a subscriber's segment
-// without a connection. If that segment should have passed, it counts as lost.
-void PacketChecker::check_untagged_frame(Bytes frame, Side side, MonotonicNs now_ns) {
+// without a connection.
+void PacketChecker::check_untagged_frame(Bytes frame, Side side, NodeIndex node, MonotonicNs now_ns) {
+  const std::uint32_t first_subscriber = scenario_.options.addresses.first_subscriber.value;
   const auto is_subscriber = [&](std::optional<Ipv4Address> destination) {
     return destination && side == Side::kInside &&
-           destination->value - scenario_.options.addresses.first_subscriber.value <
-               scenario_.workload.subscriber_count;
+           destination->value - first_subscriber < scenario_.workload.subscriber_count;
   };
-  if (is_subscriber(parse_empty_reset(frame))) return;
+  if (const auto segment = parse_empty_reset(frame);
+      segment && is_subscriber(segment->tuple.get_source().address)) {
+    const std::size_t owner = (segment->tuple.source_address - first_subscriber) % scenario_.inboxes.size();
+    if (owner != thread_index_) return forward_frame(owner, frame, side, node);
+    if (const PacketRecord* record = find_unemitted_segment(*segment))
+      return reset_segments_.push_back(*record);
+  }
   if (frame.size() >= kIcmpErrorFrameBytes && is_subscriber(parse_host_unreachable(frame))) {
     last_unreachable_ns_ = now_ns;
     if (recorder_ != nullptr && now_ns >= period_start_ns_) recorder_->record_unreachable(now_ns);

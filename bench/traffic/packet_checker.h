@@ -73,6 +73,8 @@ class PacketChecker {
   }
   // The packets that were found lost since the last call.
   std::vector<PacketRecord> take_losses(MonotonicNs now_ns);
+  // The segments that the NAT has answered with a RST since the last call. Each is later found lost too.
+  std::vector<PacketRecord> take_reset_segments() { return std::exchange(reset_segments_, {}); }
 
   // Packets scheduled from start_ns to end_ns are recorded in `recorder`, until it is replaced.
   void set_period(PeriodRecorder* recorder, MonotonicNs start_ns, MonotonicNs end_ns);
@@ -129,7 +131,10 @@ class PacketChecker {
   // Returns whether a later packet of the flow has been emitted, at `distance` modulo 2^16 sequences.
   bool report_if_overtaken(const Delivery& delivery, std::uint16_t distance);
   void count_emission(const PacketRecord& record);
-  void check_untagged_frame(Bytes frame, Side side, MonotonicNs now_ns);
+  void forward_frame(std::size_t owner, Bytes frame, Side side, NodeIndex node);
+  void check_untagged_frame(Bytes frame, Side side, NodeIndex node, MonotonicNs now_ns);
+  // By its tuple and its acknowledgment. Null if no such segment is remembered.
+  [[nodiscard]] const PacketRecord* find_unemitted_segment(const PacketSpec& segment) const;
   // Returns whether the frame is a translation of the packet, and reports it as corrupt if not.
   bool verify_frame(PacketRecord& record, std::uint64_t sequence, MutableBytes frame, Side side);
   [[nodiscard]] bool match_fragment_identification(const PacketRecord& record, std::uint64_t sequence) const;
@@ -154,6 +159,7 @@ class PacketChecker {
   std::vector<port::OfferedFrame> offered_;
   std::vector<Delivery> deliveries_;
   std::vector<PacketRecord> losses_;
+  std::vector<PacketRecord> reset_segments_;
   bool has_refused_packets_ = false;
   MonotonicNs optional_delay_ns_ = 0;
   MonotonicNs last_disruption_ns_ = 0;

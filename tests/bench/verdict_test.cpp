@@ -199,12 +199,14 @@ TEST(Verdict, AStrictRunMayLoseOnlyWhatWasSteeredToAFailedNode) {
 
 // Each node emits 100 counts in each millisecond, node 0 until 500 ms, and the faults hit node 0.
 std::uint64_t get_allowed_missing_count(const std::vector<std::pair<Fault, std::int64_t>>& faults,
-                                        bool is_counted_first = false) {
+                                        bool is_counted_first = false, bool heals = true) {
   Measurement measurement{.identifies_nodes = true};
   for (int time_ms = 0; time_ms < 1000; ++time_ms)
     measurement.period.emitted_counts.push_back({time_ms < 500 ? 100U : 0U, 100, 100});
-  for (const auto& [fault, start_ms] : faults)
+  for (const auto& [fault, start_ms] : faults) {
     measurement.faults.push_back({.fault = fault, .started_at = convert_ms_to_ns(start_ms), .node_mask = 1});
+    if (heals) measurement.faults.back().healed_at = kSecondNs;
+  }
   return compute_counter_allowance(measurement, {}, {}, is_counted_first).missing_count;
 }
 
@@ -217,6 +219,15 @@ TEST(CounterCheck, OnlyACrashLosesCountsAndOnlyTwoMillisecondsOfItsNode) {
             2500 + 200);
   for (const FaultAction action : {kSwitchover, kStop, kPartition, kPause, kForceElection})
     EXPECT_EQ(get_allowed_missing_count({{{.action = action}, 497}}), 0);
+}
+
+TEST(CounterCheck, ACutThatNeverHealsKeepsTheCountsOfItsNode) {
+  const auto get_count = [](FaultAction action, bool is_counted_first) {
+    return get_allowed_missing_count({{{.action = action}, 400}}, is_counted_first, /*heals=*/false);
+  };
+  EXPECT_EQ(get_count(FaultAction::kPartitionOneWay, false), 10'000 + 200);
+  EXPECT_EQ(get_count(FaultAction::kPartitionOneWay, true), 0);
+  EXPECT_EQ(get_count(FaultAction::kSlowLink, false), 0);
 }
 
 TEST(CounterCheck, ReportsWhatOnlyAnUnpinnedNodeMayLose) {

@@ -101,6 +101,13 @@ def parse_frame(frame):
                   get_serial(frame), flags, sequence, acknowledgment, ttl)
 
 
+def parse_reset(frame):
+    """The protocol, the source, the destination and the acknowledgment of the segment that a RST answers."""
+    remote_address, inside_address, remote_port, inside_port, sequence = struct.unpack_from(
+        "!IIHHI", frame, 26)
+    return TCP, (inside_address, inside_port), (remote_address, remote_port), sequence
+
+
 def has_valid_checksums(frame):
     protocol, _, source_address, destination_address = IP_HEADER.unpack_from(frame, 14)[6:]
     part = get_fragment_field(frame)

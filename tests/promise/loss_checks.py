@@ -113,6 +113,15 @@ def check_live_connections(record):
                 yield f"dropped {transit} despite {binding}"
 
 
+def check_resets(record):
+    """No failure excuses a RST to a live connection, except a recovery that may have lost its state."""
+    for transit, binding in find_lost_packets(record) if record.reset_times_s else []:
+        reset_s = record.reset_times_s.get(transit.sent.serial, math.inf)
+        if (reset_s + CLOCK_TOLERANCE_S < binding.expiry_s
+                and record.get_generation(reset_s) == binding.transit.generation):
+            yield f"answered {transit} with a RST despite {binding}"
+
+
 class LossJudge:
     """Decides whether a failure explains that a frame was not emitted."""
 

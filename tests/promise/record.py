@@ -8,7 +8,7 @@ from functools import cached_property
 import settings
 from frames import (ACK, EMITTED, FIN, FIRST_FRAGMENT, FRAGMENTATION_NEEDED, INSIDE, LAST_FRAGMENT, TCP,
                     Packet, get_datagram_key, get_fragment_field, get_serial, has_valid_checksums,
-                    parse_frame, split_entries)
+                    parse_frame, parse_reset, split_entries)
 
 CLOCK_TOLERANCE_S = 0.005  # The group clock counts whole milliseconds, and a takeover rounds it up.
 PROMPT_S = 0.04  # Well below the NAT's hold limit.
@@ -93,6 +93,7 @@ class Record:
         self.emissions = []  # The transits in the order of their emitted frames.
         self.invalid_frames = []
         self.refusal_times_s = []
+        self.reset_times_s = {}  # By serial number: when the NAT answered that segment with a RST.
         entries, _ = split_entries((directory / "frames.bin").read_bytes())
         for time_s, epoch, is_pinned, queue_index, node, side, kind, frame in entries:
             is_last_fragment = get_fragment_field(frame) == LAST_FRAGMENT
@@ -105,8 +106,7 @@ class Record:
             elif packet or is_last_fragment:
                 self._add_emission(frame, packet, side, epoch, time_s)
             elif frame[23] == TCP:  # The NAT's RST. The segment that it answers counts as not emitted.
-                if side != INSIDE or not has_valid_checksums(frame):
-                    self.invalid_frames.append(frame)
+                self._add_reset(frame, side, time_s)
             elif side != INSIDE or frame[30:34] != frame[54:58]:  # Not to the source that it quotes.
                 self.invalid_frames.append(frame)
             elif frame[35] != FRAGMENTATION_NEEDED:
@@ -124,6 +124,15 @@ class Record:
             transit.datagram_key = get_datagram_key(frame)
         if packet:
             self.emissions.append(transit)
+
+    def _add_reset(self, frame, side, time_s):
+        key = parse_reset(frame)
+        transit = next((item for item in reversed(self.transits.values())
+                        if (*item.outbound_key, item.sent.acknowledgment) == key and not item.emitted), None)
+        if side != INSIDE or not has_valid_checksums(frame) or not transit:
+            self.invalid_frames.append(frame)
+        else:
+            self.reset_times_s[transit.sent.serial] = time_s
 
     def get_generation(self, time_s):
         return sum(time_s >= recovery["request_s"] for recovery in self.lossy_recoveries)

@@ -211,6 +211,15 @@ def drop_packet_behind_backlog(record, overflow_count=0):
     record.run["hold_queue_overflows"] = [{"start_s": 10, "end_s": 11, "count": overflow_count}]
 
 
+def reset_live_connection(record):
+    transit = next(item for item in record.emissions
+                   if item.side == INSIDE and item.sent.protocol == TCP and item.sent.flags == ACK)
+    lost = dataclasses.replace(transit, sent=transit.sent._replace(serial=0), emitted=None, size_bytes=60,
+                               sent_s=transit.received_s + 0.001, received_s=math.inf)
+    record.transits = {transit.sent.serial: transit, 0: lost}
+    record.emissions, record.reset_times_s = [transit], {0: lost.sent_s + 0.001}
+
+
 def drop_packet_after_lost_tail(record, has_inbound_packet=True):
     """A TCP connection has a packet in a lost tail, passes after the recovery, and then loses a packet."""
     first = select_packets(record)[0]
@@ -287,6 +296,7 @@ CORRUPTIONS = [
     ("live_connections", drop_inbound_packets),
     ("live_connections", drop_packet_behind_backlog),
     ("live_connections", drop_packet_after_lost_tail),
+    ("resets", reset_live_connection),
     ("losses", drop_reply),
     ("losses", lambda record: drop_reply(record, failed_nodes=["a"])),
     ("losses", lambda record: drop_reply(record, stopped_nodes=["b"])),

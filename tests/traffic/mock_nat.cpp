@@ -114,8 +114,30 @@ void MockNat::poll_queue(std::size_t queue_index) {
   for (const Frame& frame : burst) process(queue, frame);
 }
 
+void MockNat::send_reset(port::PortQueue& queue, const Frame& segment) {
+  std::optional<Frame> reset = queue.allocate();
+  if (!reset) return;
+  reset->length = kTransportOffset + 20;
+  reset->side = Side::kInside;
+  std::copy_n(segment.data, reset->length, reset->data);
+  std::uint8_t* ip = reset->data + kIpOffset;
+  std::swap_ranges(reset->data, reset->data + 6, reset->data + 6);
+  std::swap_ranges(ip + 12, ip + 16, ip + 16);
+  std::swap_ranges(ip + 20, ip + 22, ip + 22);
+  std::copy_n(ip + 28, 4, ip + 24);
+  set_field(ip + 2, 2, 40);
+  ip[33] = 0x04;
+  refresh_checksums(ip);
+  transmit_frames(queue, {&*reset, 1});
+}
+
 void MockNat::process(port::PortQueue& queue, Frame frame) {
-  const bool is_dropped = defect_ == Defect::kDropsAll || should_inject_defect(Defect::kDropsSome);
+  const std::uint8_t* ip = frame.data + kIpOffset;
+  const bool is_reset = frame.side == Side::kInside && ip[9] == kTcp && is_well_formed(frame) &&
+                        ip[33] == 0x10 && should_inject_defect(Defect::kResetsSome);
+  if (is_reset) send_reset(queue, frame);
+  const bool is_dropped =
+      is_reset || defect_ == Defect::kDropsAll || should_inject_defect(Defect::kDropsSome);
   if (!is_dropped && (get_field(frame.data + kIpOffset + 6, 2) & 0x3FFF) != 0)
     return process_fragment(queue, frame);
   const bool passes =

@@ -16,6 +16,7 @@ enum class Defect : std::uint8_t {
   kNone,
   kForgetsEntries,  // Once.
   kBlocksSomeInbound,
+  kResetsSome,  // Answers an outbound data segment with a RST, and keeps its entry.
   kChangesPort,
   kPassesDenied,
   kPassesUnsolicited,
@@ -60,6 +61,7 @@ class MockNat {
   void poll_queue(std::size_t queue_index);
   void process(port::PortQueue& queue, Frame frame);
   void process_fragment(port::PortQueue& queue, const Frame& frame);
+  void send_reset(port::PortQueue& queue, const Frame& segment);
   void emit(port::PortQueue& queue, Frame frame);
   // Rewrites `frame` and sets its side. Returns false to drop it.
   bool translate(Frame& frame);

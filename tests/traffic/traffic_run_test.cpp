@@ -179,6 +179,18 @@ TEST_F(TrafficRunTest, ForgottenEntriesBreakEveryOldConnection) {
   EXPECT_EQ(get_count(Violation::kBrokenConnections), 1000U);
 }
 
+TEST_F(TrafficRunTest, ConnectionThatGetsAResetIsBrokenAlthoughItsProbesWouldPass) {
+  workload.mix = {.tcp = 1, .udp = 0, .dns = 0, .icmp_echo = 0};
+  start();
+  nat->set_defect(Defect::kResetsSome);
+  start_period();
+  period = run->finish_period();
+  nat->set_defect(Defect::kNone);
+  totals = run->finish_run({});
+  EXPECT_THAT(totals.violation_examples, testing::Contains(testing::HasSubstr("with a RST")));
+  EXPECT_EQ(get_count(Violation::kCorruptPackets), 0U);
+}
+
 TEST_F(TrafficRunTest, ConnectionThatIsNeverAnsweredIsBroken) {
   workload.live_connections = 20;
   workload.connections_per_second = 2000;
