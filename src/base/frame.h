@@ -4,7 +4,12 @@
 
 namespace ftnat {
 
-// An Ethernet frame in a buffer that a traffic port owns. The packet path rewrites it in place.
+// NAT64 lengthens an ICMP error by 20 bytes for each of its two IP headers, and 8 for a Fragment header.
+constexpr std::size_t kFrameHeadroomBytes = 48;
+
+// An Ethernet frame in a buffer that a traffic port owns. The packet path rewrites it in place. It may move
+// `data` forward, or back by up to kFrameHeadroomBytes from where the port set it, but adds nothing at the
+// end.
 struct Frame {
   std::uint8_t* data = nullptr;
   std::uint32_t handle = 0;  // Identifies the buffer to its port.

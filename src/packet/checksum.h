@@ -31,6 +31,12 @@ inline void fill_checksum(MutableBytes bytes, std::size_t checksum_offset) {
 // What a change adds to the sum of the covered words. Deltas add up.
 using ChecksumDelta = std::uint64_t;
 
+// What the addresses of the IPv4 header at `ip` add to a transport checksum.
+inline ChecksumDelta sum_ipv4_addresses(const std::uint8_t* ip) {
+  return std::uint64_t{load_unaligned<std::uint32_t>(ip + kIpSourceOffset)} +
+         load_unaligned<std::uint32_t>(ip + kIpDestinationOffset);
+}
+
 // Overwrites a 16-bit or 32-bit field at an even header offset with `value` (host byte order).
 inline ChecksumDelta replace_be16(std::uint8_t* field, std::uint16_t value) {
   const ChecksumDelta removed = load_unaligned<std::uint16_t>(field) ^ 0xFFFFU;

@@ -15,6 +15,7 @@ namespace ftnat::packet {
   REASON(kNotIp, "not_ip")                                           \
   REASON(kUnsupportedProtocol, "unsupported_protocol")               \
   REASON(kUnsupportedIcmp, "unsupported_icmp")                       \
+  REASON(kUntranslatable, "untranslatable")                          \
   REASON(kIcmpBadChecksum, "icmp_bad_checksum")                      \
   REASON(kIcmpNoState, "icmp_no_state")                              \
   REASON(kTtlExpired, "ttl_expired")                                 \

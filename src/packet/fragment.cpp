@@ -22,6 +22,12 @@ ChecksumDelta erase_uncopied_options(MutableBytes options) {
 }  // namespace
 
 FragmentRange get_fragment_range(const Frame& frame, const Packet& packet) {
+  if (is_ipv6(frame, packet)) {
+    const std::uint16_t field = get_header_chain(frame, packet).fragment_field;
+    const std::uint16_t begin = field & kIpv6FragmentBytesMask;
+    return {begin, static_cast<std::uint16_t>(begin + packet.get_transport_length()),
+            !(field & kIpv6MoreFragments)};
+  }
   const std::uint16_t field = load_be16(frame.data + packet.ip_offset + kIpFragmentOffset);
   const std::uint16_t begin = (field & kIpFragmentUnitsMask) * kFragmentUnitBytes;
   return {begin, static_cast<std::uint16_t>(begin + packet.get_transport_length()),
@@ -49,8 +55,9 @@ std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& pack
   sum += __builtin_bswap16(payload.size());  // The pseudo-header's length is the sum of the fragments'.
   if (packet.kind != PacketKind::kLaterFragment) {
     if (protocol == Protocol::kUdp && load_be16(&payload[kUdpChecksumOffset]) == 0) return std::nullopt;
-    const Bytes addresses(frame.data + packet.ip_offset + kIpSourceOffset, 2 * sizeof(Ipv4Address));
-    sum += (compute_checksum(addresses) ^ 0xFFFFU) + __builtin_bswap16(static_cast<std::uint8_t>(protocol));
+    const std::uint8_t* ip = frame.data + packet.ip_offset;
+    sum += (is_ipv6(frame, packet) ? sum_ipv6_addresses(ip) : sum_ipv4_addresses(ip)) +
+           __builtin_bswap16(static_cast<std::uint8_t>(protocol));
   }
   return fold_sum(sum);
 }
@@ -67,19 +74,27 @@ bool has_valid_tcp_checksums(const Frame& frame, const Packet& packet) {
     return sum;
   };
   const std::uint8_t* ip = frame.data + packet.ip_offset;
+  if (is_ipv6(frame, packet)) [[unlikely]]
+    return sum_fragment(frame, packet) == 0xFFFF;
   const std::uint16_t length = packet.get_transport_length();
-  const std::uint64_t pseudo_header_sum =
-      std::uint64_t{load_unaligned<std::uint32_t>(ip + kIpSourceOffset)} +
-      load_unaligned<std::uint32_t>(ip + kIpSourceOffset + sizeof(Ipv4Address)) + __builtin_bswap16(length) +
-      __builtin_bswap16(static_cast<std::uint8_t>(Protocol::kTcp));
+  const std::uint64_t pseudo_header_sum = sum_ipv4_addresses(ip) + __builtin_bswap16(length) +
+                                          __builtin_bswap16(static_cast<std::uint8_t>(Protocol::kTcp));
   return fold_sum(sum_header(ip, packet.transport_offset - packet.ip_offset)) == 0xFFFF &&
          fold_sum(sum_header(frame.data + packet.transport_offset, length) + pseudo_header_sum) == 0xFFFF;
 }
 
 DatagramLabel read_datagram_label(const std::uint8_t* ip) {
-  const bool is_udp = static_cast<Protocol>(ip[kIpProtocolOffset]) == Protocol::kUdp;
+  const auto read_fingerprint = [](const std::uint8_t* transport, Protocol protocol) {
+    return load_be16(transport + (protocol == Protocol::kUdp ? kUdpLengthOffset : kTcpSequenceOffset + 2));
+  };
+  if (is_ipv6_header_start(ip[0])) {
+    Ipv6HeaderChain chain;
+    parse_header_chain({ip, kIpv6HeaderBytes + load_be16(ip + kIpv6PayloadLengthOffset)}, chain);
+    return {static_cast<std::uint16_t>(chain.identification),
+            read_fingerprint(ip + chain.length, chain.protocol)};
+  }
   return {load_be16(ip + kIpIdentificationOffset),
-          load_be16(ip + get_ip_header_length(ip) + (is_udp ? kUdpLengthOffset : kTcpSequenceOffset + 2))};
+          read_fingerprint(ip + get_ip_header_length(ip), static_cast<Protocol>(ip[kIpProtocolOffset]))};
 }
 
 std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t payload_offset,
@@ -96,6 +111,12 @@ std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t
               fragment.data + packet.transport_offset);
 
   std::uint8_t* ip = fragment.data + packet.ip_offset;
+  if (is_ipv6(frame, packet)) {
+    std::uint8_t* field = ip + header_length - kFragmentHeaderBytes + kFragmentFieldOffset;
+    store_be16(field, (load_be16(field) + payload_offset) | (is_last ? 0 : kIpv6MoreFragments));
+    store_be16(ip + kIpv6PayloadLengthOffset, header_length - kIpv6HeaderBytes + payload_length);
+    return payload_offset + payload_length;
+  }
   const std::uint16_t field = (load_be16(ip + kIpFragmentOffset) + payload_offset / kFragmentUnitBytes) |
                               (is_last ? 0 : kIpMoreFragments);
   ChecksumDelta delta = replace_be16(ip + kIpFragmentOffset, field) +

@@ -1,7 +1,7 @@
-// IPv4 fragmentation (RFC 791, section 3.2).
+// Fragmentation of IPv4 (RFC 791, section 3.2) and IPv6 (RFC 8200, section 4.5).
 #pragma once
 
-#include "packet/parse.h"
+#include "packet/ipv6_parse.h"
 
 namespace ftnat::packet {
 
@@ -12,13 +12,23 @@ struct FragmentRange {
   bool is_last = false;
 };
 
+inline bool is_fragmented(const Frame& frame, const Packet& packet) {
+  return is_ipv6(frame, packet)
+             ? packet.kind == PacketKind::kFirstFragment || packet.kind == PacketKind::kLaterFragment
+             : is_ip_fragment(frame.data + packet.ip_offset);
+}
+
 FragmentRange get_fragment_range(const Frame& frame, const Packet& packet);
 
-// What all fragments of a datagram have in common. The identification is the key's local port.
+// What all fragments of a datagram have in common. The identification is the key's local port, and
+// the upper half of an IPv6 identification its remote port.
 inline FlowKey get_datagram_key(const Frame& frame, const Packet& packet) {
   FlowKey key = packet.flow.key;
-  key.local_port = load_be16(frame.data + packet.ip_offset + kIpIdentificationOffset);
-  key.remote_port = 0;
+  const std::uint32_t identification =
+      is_ipv6(frame, packet) ? get_header_chain(frame, packet).identification
+                             : load_be16(frame.data + packet.ip_offset + kIpIdentificationOffset);
+  key.local_port = identification;
+  key.remote_port = identification >> 16;
   return key;
 }
 
@@ -36,12 +46,14 @@ struct DatagramLabel {
   std::uint16_t fingerprint = 0;
 };
 
-// `ip` is the header of a whole datagram or a first fragment, followed by at least 8 bytes.
+// `ip` is the header of a whole datagram or a first fragment, followed by at least 8 bytes. Of an IPv6
+// identification, the label has the lower half.
 DatagramLabel read_datagram_label(const std::uint8_t* ip);
 
 // Writes the fragment of `frame` that starts payload_offset bytes into its IP payload into `fragment`, whose
 // length is its capacity, and sets its length and side. `frame` may itself be a fragment. Returns the offset
-// of the next fragment. `mtu` and the capacity must leave room for the headers and 8 bytes.
+// of the next fragment. `mtu` and the capacity must leave room for the headers and 8 bytes. An IPv6
+// `frame` must have a Fragment header.
 std::size_t build_fragment(const Frame& frame, const Packet& packet, std::size_t payload_offset,
                            std::size_t mtu, Frame& fragment);
 

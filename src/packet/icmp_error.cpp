@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
+#include "packet/ipv6_parse.h"
 #include "packet/rewrite.h"
 
 namespace ftnat::packet {
 namespace {
-
-constexpr std::size_t kMinQuotedPayloadBytes = 8;  // RFC 792.
-constexpr std::size_t kMaxErrorBytes = 576;        // RFC 1812, section 4.3.2.3.
 
 MutableBytes get_icmp_bytes(const Frame& frame, const Packet& packet) {
   return {frame.data + packet.transport_offset, packet.get_transport_length()};
@@ -77,22 +75,23 @@ void replace_quoted_identification(const Frame& frame, const Packet& packet, std
 bool may_cause_icmp_error(const Frame& frame, const Packet& packet) {
   const bool is_link_multicast = frame.data[0] & 1;
   return packet.kind != PacketKind::kIcmpError && packet.kind != PacketKind::kLaterFragment &&
-         !is_link_multicast && is_unicast(packet.flow.key.local_address) &&
-         is_unicast(packet.flow.key.remote_address);
+         !is_link_multicast && is_unicast(packet.flow.key.remote_address) &&
+         (is_ipv6(frame, packet) ? is_routable_unicast(get_ipv6_source(frame, packet))
+                                 : is_unicast(packet.flow.key.local_address));
+}
+
+MutableBytes start_link_reply(const Frame& frame, const Packet& packet, std::size_t ip_length, Frame& reply) {
+  reply.length = packet.ip_offset + ip_length;
+  reply.side = frame.side;
+  std::copy_n(frame.data, packet.ip_offset, reply.data);
+  std::swap_ranges(reply.data, reply.data + kMacAddressBytes, reply.data + kMacAddressBytes);
+  return {reply.data + packet.ip_offset, ip_length};
 }
 
 MutableBytes start_reply(const Frame& frame, const Packet& packet, Protocol protocol,
                          std::size_t payload_bytes, Ipv4Address source, Frame& reply) {
-  constexpr std::uint8_t kDiffservMask = 0xFC;
-  constexpr std::uint8_t kInitialTtl = 64;
   const std::uint8_t* received_ip = frame.data + packet.ip_offset;
-  const MutableBytes ip(reply.data + packet.ip_offset, kIpHeaderBytes + payload_bytes);
-  reply.length = packet.ip_offset + ip.size();
-  reply.side = frame.side;
-
-  std::copy_n(frame.data, packet.ip_offset, reply.data);
-  std::swap_ranges(reply.data, reply.data + kMacAddressBytes, reply.data + kMacAddressBytes);
-
+  const MutableBytes ip = start_link_reply(frame, packet, kIpHeaderBytes + payload_bytes, reply);
   std::fill_n(ip.data(), kIpHeaderBytes, 0);
   ip[0] = 0x45;
   ip[1] = received_ip[1] & kDiffservMask;  // RFC 5508 section 7.7.

@@ -11,6 +11,12 @@
 
 namespace ftnat::packet {
 
+constexpr std::size_t kMinQuotedPayloadBytes = 8;  // RFC 792.
+constexpr std::size_t kMaxErrorBytes = 576;        // RFC 1812, section 4.3.2.3.
+// These two are for replies.
+constexpr std::uint8_t kDiffservMask = 0xFC;
+constexpr std::uint8_t kInitialTtl = 64;
+
 // Verifies a kIcmpError packet (RFC 5508 REQ-3) and sets `key` to the key of its connection for packets that
 // arrive on frame.side.
 DropReason parse_icmp_error(const Frame& frame, const Packet& packet, FlowKey& key);
@@ -35,6 +41,10 @@ constexpr IcmpMessage make_fragmentation_needed(std::uint16_t mtu) { return {kIc
 
 // RFC 1812, section 4.3.2.7: false for an error, a later fragment, and anything but unicast.
 bool may_cause_icmp_error(const Frame& frame, const Packet& packet);
+
+// Writes the link header of a frame to the sender of `frame` into `reply`, and sets its length and egress
+// side. Returns its IP packet, which is not initialized.
+MutableBytes start_link_reply(const Frame& frame, const Packet& packet, std::size_t ip_length, Frame& reply);
 
 // Writes the link and IP headers of a packet from `source` to the sender of `frame` into `reply`, and sets
 // its length and egress side. Returns its payload, which is not initialized.

@@ -82,12 +82,12 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
   store_unaligned(bytes + sizeof addresses, rest);
 }
 
-// Fills `packet.flow`. kTcpHeaderBytes are readable at `header`, even if transport_length is less. The UDP
-// length field may be at most udp_length_limit.
-[[gnu::always_inline]] inline DropReason parse_tcp_or_udp(const std::uint8_t* ip, const std::uint8_t* header,
-                                                          int transport_length, int udp_length_limit,
-                                                          Side side, Packet& packet) {
-  const int tcp_mask = (ip[kIpProtocolOffset] & 1) - 1;  // TCP is even and UDP odd.
+// Fills `packet.flow.tcp`. kTcpHeaderBytes are readable at `header`, even if transport_length is less. The
+// UDP length field may be at most udp_length_limit.
+[[gnu::always_inline]] inline DropReason parse_segment(std::uint8_t protocol, const std::uint8_t* header,
+                                                       int transport_length, int udp_length_limit,
+                                                       Packet& packet) {
+  const int tcp_mask = (protocol & 1) - 1;  // TCP is even and UDP odd.
   const int tcp_header_length = (header[kTcpDataOffsetOffset] >> 4) * 4;
   if (!has_valid_transport_length(tcp_mask != 0, tcp_header_length, load_be16(header + kUdpLengthOffset),
                                   transport_length, udp_length_limit)) [[unlikely]] {
@@ -97,7 +97,6 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
       std::rotl(load_be64(header + kTcpSequenceOffset), 32) & std::int64_t{tcp_mask};
   const std::uint32_t length_and_flags =
       ((transport_length - tcp_header_length) | header[kTcpFlagsOffset] << 16) & tcp_mask;
-  store_key(packet.flow.key, ip, load_be32(header), side);
   auto* segment = reinterpret_cast<std::uint8_t*>(&packet.flow.tcp);
   store_unaligned(segment + offsetof(TcpSegment, sequence), numbers);
   store_unaligned(segment + offsetof(TcpSegment, payload_length), length_and_flags);
@@ -105,6 +104,15 @@ inline void store_key(FlowKey& key, const std::uint8_t* ip, std::uint32_t ports,
     packet.flow.tcp.window_scale = find_window_scale({header + kTcpHeaderBytes, header + tcp_header_length});
   }
   return DropReason::kNone;
+}
+
+// The same for all of `packet.flow`.
+[[gnu::always_inline]] inline DropReason parse_tcp_or_udp(const std::uint8_t* ip, const std::uint8_t* header,
+                                                          int transport_length, int udp_length_limit,
+                                                          Side side, Packet& packet) {
+  const std::uint8_t protocol = ip[kIpProtocolOffset];
+  store_key(packet.flow.key, ip, load_be32(header), side);
+  return parse_segment(protocol, header, transport_length, udp_length_limit, packet);
 }
 
 }  // namespace parse_detail

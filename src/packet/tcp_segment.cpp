@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "packet/checksum.h"
-#include "packet/icmp_error.h"
+#include "packet/icmpv6_error.h"
 
 namespace ftnat::packet {
 
@@ -29,9 +29,13 @@ bool may_cause_reset(const Frame& frame, const Packet& packet) {
 }
 
 void build_reset(const Frame& frame, const Packet& packet, Frame& reply) {
-  const MutableBytes tcp =
-      start_reply(frame, packet, Protocol::kTcp, kTcpHeaderBytes,
-                  {load_be32(frame.data + packet.ip_offset + kIpDestinationOffset)}, reply);
+  constexpr auto kProtocol = static_cast<std::uint8_t>(Protocol::kTcp);
+  const std::uint8_t* ip = frame.data + packet.ip_offset;
+  const MutableBytes tcp = is_ipv6(frame, packet)
+                               ? start_ipv6_reply(frame, packet, kProtocol, kTcpHeaderBytes,
+                                                  load_ipv6_address(ip + kIpv6DestinationOffset), reply)
+                               : start_reply(frame, packet, Protocol::kTcp, kTcpHeaderBytes,
+                                             {load_be32(ip + kIpDestinationOffset)}, reply);
   const TcpSegment& segment = packet.flow.tcp;
   std::ranges::fill(tcp, 0);
   store_be32(tcp.data(), std::rotl(load_be32(frame.data + packet.transport_offset), 16));  // The ports.
@@ -45,12 +49,10 @@ void build_reset(const Frame& frame, const Packet& packet, Frame& reply) {
     store_be32(&tcp[kTcpAcknowledgmentOffset], segment.sequence + segment.payload_length + control_count);
     tcp[kTcpFlagsOffset] = kTcpRst | kTcpAck;
   }
-  const std::uint8_t* addresses = reply.data + packet.ip_offset + kIpSourceOffset;
   fill_checksum(tcp, kTcpChecksumOffset);
   adjust_checksum(&tcp[kTcpChecksumOffset],  // The pseudo-header.
-                  std::uint64_t{load_unaligned<std::uint32_t>(addresses)} +
-                      load_unaligned<std::uint32_t>(addresses + sizeof(Ipv4Address)) +
-                      __builtin_bswap16(static_cast<std::uint8_t>(Protocol::kTcp) + kTcpHeaderBytes));
+                  (is_ipv6(frame, packet) ? sum_ipv6_addresses(ip) : sum_ipv4_addresses(ip)) +
+                      __builtin_bswap16(kProtocol + kTcpHeaderBytes));
 }
 
 }  // namespace ftnat::packet
