@@ -24,6 +24,30 @@ Behind BGP routers a crash cost about 290 ms, against 4 ms on a segment: the rou
 - A follower goes on following a node that it suspects, since that node's routes at MED 5 stay too.
 - The 750 ms count from the last heartbeat in which the peer was not withdrawn, so a clean stop changes no other node's MED. The prototype had 500 ms, which left the routers only 70 ms after the fence of a paused node.
 
+## Where the milliseconds go
+
+Route events after a SIGSTOP, with 5 ms of suspicion, on four shared vCPUs:
+
+| Step | One prefix | 1,000 prefixes, before the changes below |
+| --- | --- | --- |
+| A survivor has written its first route | 7.5-8.1 ms, and up to 11 while the host was busy | The same |
+| It has written its last | 0.2 ms later | 80 ms later |
+| A router has applied the last | 0.6-0.9 ms after the first route | After 130-150 ms |
+
+So with one prefix nearly all of the gap is deliberate waiting, and only a shorter suspicion helps. It is now 4 ms: a silence of about 6.3 ms, against the longest stall of 5.2 ms in ten quiet minutes.
+Asking the third node would not allow less, since both survivors see a stalled node as they see a crashed one.
+
+With 1,000 prefixes each survivor made 3,000 netlink calls, under the lock that the routers of the test need too. These changes were not timed apart:
+
+| Waste | Change |
+| --- | --- |
+| A send and two receive calls for each route | `RouteWriter` sends 64 routes in a call, and the kernel answers only failures |
+| Deleting the routes at MED 10, and adding them again 750 ms later | They stay, since the daemon announces only the lowest metric |
+| The repair pass over 1,024 routes after each change | Only once a second, and never before a survivor's routes |
+| Each route woke both `KernelRoutes` threads, which took 21 ms of CPU time each | A socket filter drops the notifications of the node's own writer |
+
+What remains is a BIRD router's 50-58 ms of CPU time: it rewrites each prefix in the kernel once for each survivor.
+
 ## Misses
 
 - **One of three runs had a median of 10.5 ms.** The floor is about 9: an election timeout of 2.5 ms, 5 ms of suspicion, 0.5 ms of BGP and the flows' interval of 1 ms. A shorter suspicion would meet the target with room, but the longest gap in ten quiet minutes was 6.2 ms.

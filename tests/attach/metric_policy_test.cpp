@@ -77,9 +77,9 @@ class MetricPolicyTest : public testing::Test {
 
 TEST_F(MetricPolicyTest, TheSurvivorsOutrankACrashedNodeUntilItsRoutesHaveLapsed) {
   nodes_[2].is_running = false;
-  EXPECT_EQ(run_group(kElectionTimeoutMs + 4), (Metrics{10, 10, 10}));
+  EXPECT_EQ(run_group(kElectionTimeoutMs + 3), (Metrics{10, 10, 10}));
   EXPECT_EQ(run_group(1), (Metrics{5, 5, 10}));
-  for (int step = 0; step < 744; ++step) ASSERT_EQ(run_group(1), (Metrics{5, 5, 10})) << step;
+  for (int step = 0; step < 745; ++step) ASSERT_EQ(run_group(1), (Metrics{5, 5, 10})) << step;
   run_group(1);
   for (int step = 0; step < 2000; ++step) ASSERT_EQ(run_group(1), (Metrics{10, 10, 10})) << step;
   EXPECT_EQ(max_lone_survivor_ms_, 0);
@@ -88,7 +88,7 @@ TEST_F(MetricPolicyTest, TheSurvivorsOutrankACrashedNodeUntilItsRoutesHaveLapsed
 TEST_F(MetricPolicyTest, ShortSuspicionsChangeNoMetric) {
   for (int round = 0; round < 100; ++round) {
     nodes_[2].is_running = false;
-    ASSERT_EQ(run_group(kElectionTimeoutMs + 4), (Metrics{10, 10, 10}));
+    ASSERT_EQ(run_group(kElectionTimeoutMs + 3), (Metrics{10, 10, 10}));
     nodes_[2].is_running = true;
     run_group(1);
   }
@@ -110,7 +110,7 @@ TEST_F(MetricPolicyTest, AResumedNodeGetsItsTrafficBackOnceItIsBetterThanDegrade
   nodes_[2].health = Health::kRecovering;
   EXPECT_EQ(run_group(2), (Metrics{10, 10, 10}));
   nodes_[0].is_running = false;
-  EXPECT_EQ(run_group(8), (Metrics{10, 5, 5}));
+  EXPECT_EQ(run_group(7), (Metrics{10, 5, 5}));
 }
 
 TEST_F(MetricPolicyTest, AResumedNodeThatCrashesIsOutrankedWithoutAGap) {
@@ -133,15 +133,15 @@ TEST_F(MetricPolicyTest, AnIsolatedNodeOutranksNobody) {
 TEST_F(MetricPolicyTest, TheThirdNodeFollowsACutBetweenTheOthers) {
   set_cut(0, 1, true);
   nodes_[1].health = Health::kDegraded;  // It is cut from the primary.
-  EXPECT_EQ(run_group(9), (Metrics{5, 5, 5}));
+  EXPECT_EQ(run_group(8), (Metrics{5, 5, 5}));
   EXPECT_EQ(run_group(100), (Metrics{5, 20, 5}));
-  EXPECT_EQ(run_group(650), (Metrics{10, 20, 10}));
+  EXPECT_EQ(run_group(651), (Metrics{10, 20, 10}));
   EXPECT_EQ(max_lone_survivor_ms_, 1);
 }
 
 TEST_F(MetricPolicyTest, AFollowerKeepsFollowingANodeThatItSuspects) {
   nodes_[0].is_cut[1] = true;
-  ASSERT_EQ(run_group(9), (Metrics{5, 10, 5}));
+  ASSERT_EQ(run_group(8), (Metrics{5, 10, 5}));
   nodes_[0].is_running = false;
   for (int step = 0; step < 700; ++step) ASSERT_EQ(run_group(1)[2], 5) << step;
 }

@@ -1,5 +1,6 @@
 #include "attach/routed/kernel_routes.h"
 
+#include <linux/filter.h>
 #include <netlink/msg.h>
 #include <netlink/route/neighbour.h>
 
@@ -61,6 +62,18 @@ KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table
       update_step_(fmt::format("reading the routes of {} in table {}", interface.name, table)) {
   set_destinations(destinations);
   publish_snapshot({}, 0);
+}
+
+void KernelRoutes::ignore_route_writer(std::uint32_t port_id) {
+  // A classic BPF load is big-endian, and netlink has the host's byte order.
+  std::array<sock_filter, 4> instructions = {
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(nlmsghdr, nlmsg_pid)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(port_id), 0, 1), BPF_STMT(BPF_RET | BPF_K, 0),
+       BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  check_system_call(setsockopt(nl_socket_get_fd(route_events_.get()), SOL_SOCKET, SO_ATTACH_FILTER, &program,
+                               sizeof program),
+                    "filtering netlink events");
 }
 
 MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {

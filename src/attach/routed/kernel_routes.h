@@ -18,6 +18,8 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   // `destinations` are the addresses to which the side may have to deliver packets.
   KernelRoutes(const port::Interface& interface, std::uint32_t table, const AddressSet& destinations);
 
+  // The route changes of that netlink socket no longer wake the task. They must not affect the next hops.
+  void ignore_route_writer(std::uint32_t port_id);
   // The next step counts the routed addresses again.
   void set_destinations(const AddressSet& destinations) {
     next_destinations_.set(std::make_shared<const std::vector<Ipv4Prefix>>(destinations.get_prefixes()));

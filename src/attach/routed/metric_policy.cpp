@@ -20,7 +20,7 @@ constexpr MonotonicNs kSilentRouteLifetimeNs = ForwardingLimits().read_lease_ns 
 constexpr MonotonicNs kPrefixUpdateNs = 200 * kMicrosecondNs;
 constexpr std::int64_t kMaxSmallPoolPrefixCount = 1024;  // Up to this many, the durations suffice.
 // Shorter suspicions are routine with the adaptive election timeout, and each would cost two BGP UPDATEs.
-constexpr MonotonicNs kMinSuspicionNs = 5 * kMillisecondNs;
+constexpr MonotonicNs kMinSuspicionNs = 4 * kMillisecondNs;
 constexpr MonotonicNs kMaxSuspicionStepNs = 3 * kMillisecondNs;  // Longer than any heartbeat interval.
 
 }  // namespace

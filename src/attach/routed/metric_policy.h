@@ -7,7 +7,7 @@
 //
 //      0 ms  c crashes. All three have kPreferred.
 //      3 ms  a and b suspect c.
-//      8 ms  a outranks c, and b does too or follows. Both have kSurvivor, and get c's flows.
+//      7 ms  a outranks c, and b does too or follows. Both have kSurvivor, and get c's flows.
 //    300 ms  The routers remove c's routes.
 //    753 ms  a and b return to kPreferred, so that they can outrank the next silent node.
 #pragma once

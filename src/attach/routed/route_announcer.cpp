@@ -4,7 +4,6 @@
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <netlink/route/link.h>
-#include <netlink/route/route.h>
 #include <sys/ioctl.h>
 
 #include "base/errors.h"
@@ -43,9 +42,9 @@ RouteAnnouncer::RouteAnnouncer(const std::array<port::Interface, 2>& interfaces,
                                const port::XdpSettings& settings)
     : inside_table_(settings.segments[to_index(Side::kInside)].route_table),
       outside_table_(settings.segments[to_index(Side::kOutside)].route_table),
-      realm_(settings.group_id),
       device_(open_file("/dev/net/tun", O_RDWR)),
       device_index_(create_tun_device(device_)),
+      writer_(device_index_, settings.group_id),
       zebra_guard_(interfaces) {}
 
 void RouteAnnouncer::set_metric(RouteMetric metric) {
@@ -72,31 +71,50 @@ void RouteAnnouncer::set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes)
 
 MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
   progress_count_.add();
-  zebra_guard_.check_zebra(transition_.get().is_drain, now_ns);
-  if (!has_change_.exchange(false) && now_ns < next_repair_ns_) return now_ns + kAnnouncerStepIntervalNs;
-  next_repair_ns_ = now_ns + kRouteRepairIntervalNs;
-  update_prefixes(now_ns);
-  std::set<Route> routes;
+  const bool has_change = has_change_.exchange(false);
   const RouteMetric metric = metric_.get();
-  if (metric != RouteMetric::kNoRoutes) {
-    routes.insert({inside_table_, {}, metric});
-    for (const auto& [prefix, expiry_ns] : prefix_expiries_ns_)
-      routes.insert({outside_table_, prefix, metric});
-    for (const Ipv4Prefix& prefix : early_prefixes_) routes.insert({outside_table_, prefix, metric});
-  }
+  // The silent node's traffic is lost until the routers have these routes, so nothing else precedes them.
+  const bool is_urgent = has_change && metric == RouteMetric::kSurvivor;
+  if (!is_urgent) zebra_guard_.check_zebra(transition_.get().is_drain, now_ns);
+  const bool should_repair = !is_urgent && now_ns >= next_repair_ns_;
+  if (!has_change && !should_repair) return now_ns + kAnnouncerStepIntervalNs;
+  if (should_repair) next_repair_ns_ = now_ns + kRouteRepairIntervalNs;
+  update_prefixes(now_ns);
   is_failing_.set(!update_step_.run([&] {
     set_link_up(socket_.get(), device_index_);
-    for (const Route& route : routes) {
-      if (!installed_routes_.contains(route)) change_route(route, true);
-    }
-    for (const Route& route : std::set(installed_routes_)) {
-      if (!routes.contains(route)) change_route(route, false);
-    }
+    replace_routes(metric);
     const bool is_drain = metric == RouteMetric::kDraining || metric == RouteMetric::kNoRoutes;
     if (is_drain != transition_.get().is_drain) transition_.set({now_ns, is_drain});
-    repair_routes();
+    if (should_repair) repair_routes();
   }));
   return now_ns + kAnnouncerStepIntervalNs;
+}
+
+std::vector<AnnouncedRoute> RouteAnnouncer::list_routes(RouteMetric metric) const {
+  if (metric == RouteMetric::kNoRoutes) return {};
+  std::vector<Route> routes = {{inside_table_, {}, metric}};
+  for (const auto& [prefix, expiry_ns] : prefix_expiries_ns_)
+    routes.push_back({outside_table_, prefix, metric});
+  for (const Ipv4Prefix& prefix : early_prefixes_) routes.push_back({outside_table_, prefix, metric});
+  std::ranges::sort(routes);
+  return routes;
+}
+
+// A survivor keeps its routes at kPreferred, which the daemon ignores while better ones exist. That halves
+// the changes at the start of the outranking, and at its end.
+void RouteAnnouncer::replace_routes(RouteMetric metric) {
+  const std::vector<Route> routes = list_routes(metric);
+  std::vector<Route> changed_routes;
+  std::ranges::copy_if(routes, std::back_inserter(changed_routes), [&](const Route& route) {
+    return is_failing() || !installed_routes_.contains(route);
+  });
+  write_routes(changed_routes, true);
+  changed_routes.clear();
+  std::ranges::copy_if(installed_routes_, std::back_inserter(changed_routes), [&](Route route) {
+    if (metric == RouteMetric::kSurvivor && route.metric == RouteMetric::kPreferred) route.metric = metric;
+    return !std::ranges::binary_search(routes, route);
+  });
+  write_routes(changed_routes, false);
 }
 
 // A prefix that overlapping ones replace stays for a while. Otherwise a node that misses the change would get
@@ -127,39 +145,27 @@ void RouteAnnouncer::update_prefixes(MonotonicNs now_ns) {
 // Restores the routes that another program has removed. It tests some of them, and all if one is missing.
 void RouteAnnouncer::repair_routes() {
   constexpr std::size_t kMaxTestedCount = 1024;
-  auto route =
-      next_repaired_route_ ? installed_routes_.lower_bound(*next_repaired_route_) : installed_routes_.end();
-  bool was_missing = false;
-  for (std::size_t count = 0; count < installed_routes_.size() && (was_missing || count < kMaxTestedCount);
-       ++count) {
+  std::vector<Route> routes;
+  auto route = installed_routes_.upper_bound(last_repaired_route_);
+  while (routes.size() < std::min(kMaxTestedCount, installed_routes_.size())) {
     if (route == installed_routes_.end()) route = installed_routes_.begin();
-    next_repaired_route_ = *route;
-    was_missing |= change_route(*route++, true);
+    routes.push_back(last_repaired_route_ = *route++);
   }
+  if (write_routes(routes, true) != 0)
+    write_routes(std::vector(installed_routes_.begin(), installed_routes_.end()), true);
 }
 
-bool RouteAnnouncer::change_route(const Route& route, bool is_added) {
-  progress_count_.add();
-  const port::NetlinkPointer<rtnl_route> message(rtnl_route_alloc());
-  rtnl_route_set_table(message.get(), route.table);
-  rtnl_route_set_dst(message.get(), port::build_netlink_address(route.prefix).get());
-  // With the scope of a link, the kernel would resolve the gateways of other routes through this one.
-  rtnl_route_set_scope(message.get(), RT_SCOPE_UNIVERSE);
-  rtnl_route_set_priority(message.get(), static_cast<std::uint32_t>(route.metric));
-  rtnl_nexthop* hop = rtnl_route_nh_alloc();
-  rtnl_route_nh_set_ifindex(hop, device_index_);
-  rtnl_route_nh_set_realms(hop, realm_);
-  rtnl_route_add_nexthop(message.get(), hop);
-  if (is_added) {
-    const int result = rtnl_route_add(socket_.get(), message.get(), 0);
-    if (result != -NLE_EXIST) port::check_netlink_call(result, "adding " + to_string(route.prefix));
-    installed_routes_.insert(route);
-    return result == 0;
+std::size_t RouteAnnouncer::write_routes(std::span<const Route> routes, bool is_added) {
+  std::size_t changed_count = 0;
+  while (!routes.empty()) {
+    const std::span batch = routes.first(std::min(routes.size(), RouteWriter::kMaxBatchSize));
+    progress_count_.add();
+    if (is_added) installed_routes_.insert(batch.begin(), batch.end());
+    changed_count += writer_.write_batch(batch, is_added);
+    for (const Route& route : batch.first(is_added ? 0 : batch.size())) installed_routes_.erase(route);
+    routes = routes.subspan(batch.size());
   }
-  const int result = rtnl_route_delete(socket_.get(), message.get(), 0);
-  if (result != -NLE_OBJ_NOTFOUND) port::check_netlink_call(result, "removing " + to_string(route.prefix));
-  installed_routes_.erase(route);
-  return result == 0;
+  return changed_count;
 }
 
 }  // namespace ftnat::attach

@@ -8,7 +8,7 @@
 #include <map>
 #include <set>
 
-#include "attach/routed/metric_policy.h"
+#include "attach/routed/route_writer.h"
 #include "attach/routed/zebra_guard.h"
 #include "base/address_set.h"
 #include "base/background_loop.h"
@@ -43,31 +43,30 @@ class RouteAnnouncer final : public Task {
   // The last one that has been written completely.
   [[nodiscard]] RouteTransition get_transition() const { return transition_.get(); }
   [[nodiscard]] ZebraGuard& get_zebra_guard() { return zebra_guard_; }
+  [[nodiscard]] std::uint32_t get_netlink_port_id() const { return writer_.get_port_id(); }
   [[nodiscard]] bool is_failing() const { return is_failing_.get(); }
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
-  struct Route {
-    std::uint32_t table;
-    Ipv4Prefix prefix;
-    RouteMetric metric;
-    auto operator<=>(const Route&) const = default;
-  };
+  using Route = AnnouncedRoute;
 
   void update_prefixes(MonotonicNs now_ns);
+  // Sorted.
+  [[nodiscard]] std::vector<Route> list_routes(RouteMetric metric) const;
+  void replace_routes(RouteMetric metric);
   void repair_routes();
-  // Returns whether the kernel's table has changed.
-  bool change_route(const Route& route, bool is_added);
+  // Returns how many have changed the kernel's tables.
+  std::size_t write_routes(std::span<const Route> routes, bool is_added);
 
   const std::uint32_t inside_table_;
   const std::uint32_t outside_table_;
-  const std::uint32_t realm_;
   const FileDescriptor device_;
   const port::NetlinkPointer<nl_sock> socket_ = port::open_netlink_socket();
   const int device_index_;
+  RouteWriter writer_;
   ZebraGuard zebra_guard_;
   RetriedStep update_step_{"writing the announced routes"};
-  std::set<Route> installed_routes_;
+  std::set<Route> installed_routes_;  // After a failed step, the kernel may lack some of them.
   Relaxed<RouteMetric> metric_;
   SharedValue<RouteTransition> transition_;
   SharedValue<std::vector<Ipv4Prefix>> outside_prefixes_;
@@ -79,7 +78,7 @@ class RouteAnnouncer final : public Task {
   MonotonicNs early_expiry_ns_ = 0;
   std::atomic<bool> has_change_{false};  // Sequentially consistent: the task sees the metric that set it.
   MonotonicNs next_repair_ns_ = 0;
-  std::optional<Route> next_repaired_route_;
+  Route last_repaired_route_;
   Relaxed<std::int64_t> prefix_count_;
   Relaxed<bool> is_failing_;
   Counter progress_count_;

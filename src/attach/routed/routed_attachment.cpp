@@ -31,7 +31,9 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
                RouterProber(devices.get_interfaces()[1], [this] { return list_routers(1); })},
       announcer_(devices.get_interfaces(), settings),
       sessions_{SessionMonitor(devices, devices.get_interfaces()[0], routes_[0], announcer_),
-                SessionMonitor(devices, devices.get_interfaces()[1], routes_[1], announcer_)} {}
+                SessionMonitor(devices, devices.get_interfaces()[1], routes_[1], announcer_)} {
+  for (KernelRoutes& routes : routes_) routes.ignore_route_writer(announcer_.get_netlink_port_id());
+}
 
 std::vector<RouterAddresses> RoutedAttachment::list_routers(std::size_t side) {
   RouterMacs macs = sessions_[side].get_active_routers();
