@@ -43,7 +43,8 @@ class NetworkLink {
 
   // Steers each element to a node. Sets frame.data and frame.handle to a buffer for its queue_index there, or
   // frame.data to null if that queue is full or no node has sent a heartbeat. A buffer starts filled with
-  // kBufferFillByte and keeps what is written to it.
+  // kBufferFillByte and keeps what is written to it. On a ring, the sender may move frame.data back by up to
+  // 40 bytes.
   virtual void acquire(std::span<OfferedFrame> frames) = 0;
   // Sends the elements that have a buffer. It follows each acquire(), with no other call between them.
   virtual void send(std::span<const OfferedFrame> frames) = 0;

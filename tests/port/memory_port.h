@@ -73,7 +73,9 @@ class MemoryQueue final : public port::PortQueue {
  private:
   Frame create_frame(std::vector<std::uint8_t> bytes, Side side) {
     std::vector<std::uint8_t>& buffer = buffers_[++last_handle_] = std::move(bytes);
-    return {buffer.data(), last_handle_, static_cast<std::uint16_t>(buffer.size()), side};
+    const auto length = static_cast<std::uint16_t>(buffer.size());
+    buffer.insert(buffer.begin(), kFrameHeadroomBytes, 0xEE);
+    return {buffer.data() + kFrameHeadroomBytes, last_handle_, length, side};
   }
 
   std::mutex mutex_;

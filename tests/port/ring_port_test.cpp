@@ -96,6 +96,30 @@ TEST_F(RingPortTest, FramesCompleteInAnyOrderOverManyLaps) {
   }
 }
 
+TEST_F(RingPortTest, EitherEndMayMoveTheStartOfAFrame) {
+  const auto port = create_port();
+  PortQueue& queue = port.queues->get_queue(0);
+  std::uint32_t value = 0;
+  const auto move_and_write = [&](Frame& frame, int offset) {
+    frame.data += offset;
+    std::memset(frame.data, 0xFF, kRingFrameBytes - offset);
+    std::memcpy(frame.data, &++value, sizeof value);
+  };
+  for (const int offset : {0, -20, -28, -48, 20, 1000}) {
+    OfferedFrame offered{{.length = 60}};
+    link.acquire({&offered, 1});
+    move_and_write(offered.frame, offset);
+    link.send({&offered, 1});
+    std::array frames = {receive_frames(port).at(0), queue.allocate().value()};
+    EXPECT_EQ(load_unaligned<std::uint32_t>(frames[0].data), value);
+    frames[0].data -= offset;
+    move_and_write(frames[0], offset == 0 ? -20 : 0);
+    move_and_write(frames[1], offset);
+    queue.transmit(frames, queue.take_fence_token(get_monotonic_ns()));
+    EXPECT_THAT(collect_emitted(), ElementsAre(Pair(value - 1, 0), Pair(value, 0))) << offset;
+  }
+}
+
 TEST_F(RingPortTest, OwnBuffersAreFreeAgainOnceTheNetworkHasReadThem) {
   const auto port = create_port();
   PortQueue& queue = port.queues->get_queue(1);
@@ -118,9 +142,11 @@ TEST_F(RingPortTest, TheNextProcessReclaimsOnlyTheBuffersThatACrashLeftUnpublish
     std::vector<Frame> frames;
     while (const std::optional<Frame> frame = queue.allocate()) frames.push_back(*frame);
     transmit_frames(queue, std::span(frames).first(1));
-    frames.back().data =
-        static_cast<std::uint8_t*>(mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
-    transmit_frames(queue, std::span(frames).subspan(1));
+    // The last element of the span is on an inaccessible page.
+    auto* pages = static_cast<Frame*>(mmap(nullptr, 8192, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    mprotect(pages, 4096, PROT_READ | PROT_WRITE);
+    Frame* first = std::copy_backward(frames.begin() + 1, frames.end() - 1, pages + 4096 / sizeof(Frame));
+    transmit_frames(queue, {first, frames.size() - 1});
     _exit(1);
   }
   int status = -1;

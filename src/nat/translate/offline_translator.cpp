@@ -50,8 +50,9 @@ TranslationResult OfflineTranslator::translate(Bytes bytes, Side side) {
 }
 
 Frame OfflineTranslator::create_frame(std::uint16_t length) {
-  buffers_.push_back(std::make_unique_for_overwrite<std::uint8_t[]>(length));
-  return {buffers_.back().get(), static_cast<std::uint32_t>(buffers_.size() - 1), length};
+  buffers_.push_back(std::make_unique_for_overwrite<std::uint8_t[]>(kFrameHeadroomBytes + length));
+  return {buffers_.back().get() + kFrameHeadroomBytes, static_cast<std::uint32_t>(buffers_.size() - 1),
+          length};
 }
 
 void OfflineTranslator::emit(Frame frame) {

@@ -13,7 +13,7 @@
 namespace ftnat::port {
 namespace {
 
-constexpr std::array<char, 16> kFormat = {"ftnat ring 2"};
+constexpr std::array<char, 16> kFormat = {"ftnat ring 3"};
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 constexpr std::size_t kWordBytes = sizeof(SharedWord<std::uint32_t>);
 
@@ -51,7 +51,7 @@ RingFile::RingFile(const std::filesystem::path& path, const RingLayout& layout) 
   map_file();
   run_on_threads(layout_.lane_count, [this](std::size_t lane) {
     prefault_lane(lane);
-    std::memset(get_buffers(lane), kBufferFillByte, layout_.buffer_count * kNetworkBufferBytes);
+    std::memset(get_lane(lane), kBufferFillByte, layout_.buffer_count * kNetworkBufferBytes);
   });
   get_header().layout = layout_;
   get_header().format = kFormat;
@@ -116,15 +116,15 @@ bool RingFile::try_lock_lane(std::size_t lane) const {
 
 // Both calls are advice: without them the first access maps a small page.
 void RingFile::prefault_lane(std::size_t lane) const {
-  madvise(get_buffers(lane), lane_bytes_, MADV_POPULATE_WRITE);
-  madvise(get_buffers(lane), lane_bytes_, MADV_COLLAPSE);
-  madvise(get_buffers(lane), lane_bytes_, MADV_POPULATE_WRITE);  // Collapsing may unmap the pages.
+  madvise(get_lane(lane), lane_bytes_, MADV_POPULATE_WRITE);
+  madvise(get_lane(lane), lane_bytes_, MADV_COLLAPSE);
+  madvise(get_lane(lane), lane_bytes_, MADV_POPULATE_WRITE);  // Collapsing may unmap the pages.
 }
 
 RingChannel RingFile::get_channel(std::size_t lane, std::size_t queue, std::size_t link) const {
   auto* words = reinterpret_cast<std::uint8_t*>(&get_sleep_flag(lane, queue));
   std::uint8_t* rings =
-      get_buffers(lane) + buffer_bytes_ + 2 * ring_bytes_ * (queue * layout_.link_count + link);
+      get_lane(lane) + buffer_bytes_ + 2 * ring_bytes_ * (queue * layout_.link_count + link);
   return {reinterpret_cast<std::atomic<std::uint32_t>*>(words + (1 + link) * kWordBytes),
           reinterpret_cast<std::atomic<RingDescriptor>*>(rings),
           reinterpret_cast<RingDescriptor*>(rings + ring_bytes_)};
@@ -136,7 +136,7 @@ std::atomic<std::uint32_t>& RingFile::get_sleep_flag(std::size_t lane, std::size
   return *reinterpret_cast<std::atomic<std::uint32_t>*>(data_ + sizeof(RingHeader) + word_index * kWordBytes);
 }
 
-std::uint8_t* RingFile::get_buffers(std::size_t lane) const {
+std::uint8_t* RingFile::get_lane(std::size_t lane) const {
   return data_ + control_bytes_ + lane * lane_bytes_;
 }
 

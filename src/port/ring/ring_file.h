@@ -22,7 +22,25 @@ namespace ftnat::port {
 constexpr std::uint32_t kMaxRingLaneCount = 8;
 constexpr std::uint32_t kMaxRingLinkCount = 64;
 constexpr std::uint32_t kMaxRingQueueCount = 64;
-constexpr std::uint32_t kMaxRingBufferCount = 1U << 22;
+constexpr std::uint32_t kMaxRingBufferCount = 1U << 20;
+
+// A buffer's first cache line has 16 bytes of metadata and then the headroom. A *buffer pointer* is behind
+// it.
+constexpr std::size_t kRingPrefixBytes = kCacheLineBytes;
+constexpr std::size_t kRingFrameBytes = kNetworkBufferBytes - kRingPrefixBytes;
+struct RingBufferMetadata {
+  // These three are for a node's own buffers. is_in_use is 1 from just before its publication until the
+  // network end has read the frame. The others locate its descriptor meanwhile.
+  std::uint32_t completion_position;
+  std::uint8_t completion_link;
+  std::atomic<std::uint8_t> is_in_use;
+  std::int16_t frame_offset;  // For RingDescriptor::kStatedOffset.
+};
+static_assert(sizeof(RingBufferMetadata) + kFrameHeadroomBytes <= kRingPrefixBytes);
+
+inline RingBufferMetadata& get_metadata(std::uint8_t* buffer) {
+  return *reinterpret_cast<RingBufferMetadata*>(buffer - kRingPrefixBytes);
+}
 
 struct RingLayout {
   std::uint32_t queue_count = 1;  // The nodes' worker_count.
@@ -50,7 +68,26 @@ struct RingDescriptor {
     return static_cast<std::uint32_t>(time_ns.get_value() >> 20) & kStampMask;
   }
 
-  std::uint64_t handle : 23;  // The buffer's index in its lane.
+  // An offset code says where a frame starts: 0 at its buffer pointer, 1 where NAT64 puts an IPv6 frame, and
+  // kStatedOffset at the metadata's offset. The first two alternate at random, so they take no branch.
+  static constexpr std::ptrdiff_t kIpv6Offset = -20;
+  static constexpr std::uint64_t kStatedOffset = 2;
+
+  static std::uint64_t encode_offset(std::uint8_t* buffer, const std::uint8_t* data) {
+    const std::ptrdiff_t offset = data - buffer;
+    if (offset * (offset - kIpv6Offset) == 0) [[likely]]
+      return offset != 0 ? 1 : 0;
+    get_metadata(buffer).frame_offset = static_cast<std::int16_t>(offset);
+    return kStatedOffset;
+  }
+  [[nodiscard]] std::uint8_t* find_frame(std::uint8_t* buffer) const {
+    if (offset_code >= kStatedOffset) [[unlikely]]
+      return buffer + get_metadata(buffer).frame_offset;
+    return buffer + static_cast<std::ptrdiff_t>(offset_code) * kIpv6Offset;
+  }
+
+  std::uint64_t handle : 21;  // The buffer's index in its lane.
+  std::uint64_t offset_code : 2;
   std::uint64_t length : 11;
   std::uint64_t side : 1;
   std::uint64_t flag : 1;            // Receive: the parity of the ring's lap. Completion: emitted, not freed.
@@ -129,12 +166,15 @@ class RingFile {
   [[nodiscard]] RingChannel get_channel(std::size_t lane, std::size_t queue, std::size_t link) const;
   // A futex: 1 while the queue's worker is blocked or about to block.
   [[nodiscard]] std::atomic<std::uint32_t>& get_sleep_flag(std::size_t lane, std::size_t queue) const;
-  // Buffer 0 of `lane`. The links' buffers come first, then node_buffer_count for each queue.
-  [[nodiscard]] std::uint8_t* get_buffers(std::size_t lane) const;
+  // The pointer of buffer 0 of `lane`. The links' buffers come first, then node_buffer_count for each queue.
+  [[nodiscard]] std::uint8_t* get_buffers(std::size_t lane) const {
+    return get_lane(lane) + kRingPrefixBytes;
+  }
 
  private:
   void set_layout(const RingLayout& layout);
   void map_file();
+  [[nodiscard]] std::uint8_t* get_lane(std::size_t lane) const;
   [[nodiscard]] std::size_t get_file_bytes() const {
     return control_bytes_ + layout_.lane_count * lane_bytes_;
   }
@@ -152,12 +192,6 @@ class RingFile {
 // Ends the wait of the worker that owns sleep_flag, if it is waiting.
 inline void wake_worker(std::atomic<std::uint32_t>& sleep_flag) {
   if (sleep_flag.load() != 0 && sleep_flag.exchange(0) != 0) syscall(SYS_futex, &sleep_flag, FUTEX_WAKE, 1);
-}
-
-// The last byte of a node's buffer: 1 from just before its publication until the network end has read the
-// frame.
-inline std::atomic_ref<std::uint8_t> get_in_use_flag(std::uint8_t* buffer) {
-  return std::atomic_ref(buffer[kNetworkBufferBytes - 1]);
 }
 
 }  // namespace ftnat::port

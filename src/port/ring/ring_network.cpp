@@ -83,12 +83,14 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
       if (frame.data == nullptr) continue;
       Lane& lane = *node_lanes_[offered.node];
       Channel& channel = lane.channels[offered.queue_index];
-      const RingDescriptor descriptor{frame.handle,
-                                      frame.length,
-                                      static_cast<std::uint64_t>(frame.side),
-                                      (channel.sent_count & capacity_) != 0,
-                                      lane.generation,
-                                      lane.free_buffers.size() < low_buffer_count_};
+      const RingDescriptor descriptor{
+          frame.handle,
+          RingDescriptor::encode_offset(lane.buffers + frame.handle * kNetworkBufferBytes, frame.data),
+          frame.length,
+          static_cast<std::uint64_t>(frame.side),
+          (channel.sent_count & capacity_) != 0,
+          lane.generation,
+          lane.free_buffers.size() < low_buffer_count_};
       // Release: the frame's bytes.
       channel.shared.receive_ring[channel.sent_count++ & (capacity_ - 1)].store(descriptor,
                                                                                 std::memory_order_release);
@@ -210,12 +212,12 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
     for (; count != 0; --count, ++channel.completion_count) {
       const RingDescriptor descriptor = get_completion(channel);
       const auto handle = static_cast<std::uint32_t>(descriptor.handle);
-      std::uint8_t* data = lane.buffers + handle * kNetworkBufferBytes;
+      std::uint8_t* buffer = lane.buffers + handle * kNetworkBufferBytes;
       if (handle < layout_.buffer_count) {
         --channel.lent_count;
         lane.free_buffers.push_back(handle);
       } else {
-        received_node_buffers_.push_back(data);
+        received_node_buffers_.push_back(buffer);
       }
       if (descriptor.flag == 0) continue;
       // The fence (P6).
@@ -226,15 +228,16 @@ class alignas(2 * kCacheLineBytes) RingLink final : public NetworkLink {
       }
       const auto length =
           static_cast<std::uint16_t>(std::min<std::size_t>(descriptor.length, kNetworkBufferBytes));
-      received_.push_back({{data, handle, length, static_cast<Side>(descriptor.side)},
-                           static_cast<NodeIndex>(descriptor.sender_state)});
+      received_.push_back(
+          {{descriptor.find_frame(buffer), handle, length, static_cast<Side>(descriptor.side)},
+           static_cast<NodeIndex>(descriptor.sender_state)});
     }
   }
 
   void recycle_received_frames() {
     // Release: this thread has finished reading the frame.
-    for (std::uint8_t* data : received_node_buffers_)
-      get_in_use_flag(data).store(0, std::memory_order_release);
+    for (std::uint8_t* buffer : received_node_buffers_)
+      get_metadata(buffer).is_in_use.store(0, std::memory_order_release);
     received_node_buffers_.clear();
     received_.clear();
   }

@@ -21,10 +21,6 @@ constexpr unsigned kLinkShift = 24;
 constexpr std::uint32_t kBufferIndexMask = (1U << kLinkShift) - 1;
 // Longer than a store stays invisible to other cores. See wait_for_frames.
 constexpr MonotonicNs kSleepAnnouncementNs = 3 * kMicrosecondNs;
-// In a node's buffer that is in use: the position of its descriptor in a completion ring, and that ring's
-// link.
-constexpr std::size_t kCompletionPositionOffset = kNetworkBufferBytes - 2 * sizeof(std::uint32_t);
-constexpr std::size_t kCompletionLinkOffset = kCompletionPositionOffset + sizeof(std::uint32_t);
 
 class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
  public:
@@ -78,11 +74,10 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
       if (++next_own_buffer_ == layout_.node_buffer_count) next_own_buffer_ = 0;
       std::uint8_t* data = buffers_ + (first_own_buffer_ + index) * kNetworkBufferBytes;
       // Acquire: the network end has finished reading the previous frame.
-      if (is_allocated_[index] || get_in_use_flag(data).load(std::memory_order_acquire) != 0) continue;
+      if (is_allocated_[index] || get_metadata(data).is_in_use.load(std::memory_order_acquire) != 0) continue;
       is_allocated_[index] = true;
       const std::uint32_t link = index % layout_.link_count;
-      return Frame{data, link << kLinkShift | (first_own_buffer_ + index),
-                   kNetworkBufferBytes - kCacheLineBytes};
+      return Frame{data, link << kLinkShift | (first_own_buffer_ + index), kRingFrameBytes};
     }
     return std::nullopt;
   }
@@ -135,10 +130,10 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   // The lane's previous process may have ended between marking a buffer and publishing it.
   void reclaim_unpublished_buffers() const {
     for (std::uint32_t index = 0; index < layout_.node_buffer_count; ++index) {
-      std::uint8_t* data = buffers_ + (first_own_buffer_ + index) * kNetworkBufferBytes;
-      const auto position = load_unaligned<std::uint32_t>(data + kCompletionPositionOffset);
-      const Channel& channel = channels_[data[kCompletionLinkOffset] % layout_.link_count];
-      if (position - channel.completion_count < capacity_) get_in_use_flag(data).store(0);
+      RingBufferMetadata& metadata =
+          get_metadata(buffers_ + (first_own_buffer_ + index) * kNetworkBufferBytes);
+      const Channel& channel = channels_[metadata.completion_link % layout_.link_count];
+      if (metadata.completion_position - channel.completion_count < capacity_) metadata.is_in_use.store(0);
     }
   }
 
@@ -192,7 +187,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
       const RingDescriptor descriptor =
           ring[(first + count) & (capacity - 1)].load(std::memory_order_acquire);
       if (!is_current(descriptor, first + count, capacity, generation)) break;
-      frames[count] = {buffers + descriptor.handle * kNetworkBufferBytes,
+      frames[count] = {descriptor.find_frame(buffers + descriptor.handle * kNetworkBufferBytes),
                        static_cast<std::uint32_t>(link << kLinkShift | descriptor.handle),
                        static_cast<std::uint16_t>(descriptor.length), static_cast<Side>(descriptor.side)};
     }
@@ -214,6 +209,7 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   void complete_frames(std::span<const Frame> frames, bool is_emitted, FenceToken token) {
     const std::uint32_t index_mask = capacity_ - 1;
     const std::uint32_t link_buffer_count = layout_.buffer_count;
+    std::uint8_t* const buffers = buffers_;
     std::uint64_t link_mask = 0;
     // Each iteration takes a run of frames of one link.
     for (auto frame = frames.begin(); frame != frames.end();) {
@@ -225,18 +221,18 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
       link_mask |= std::uint64_t{1} << link;
       for (; frame != frames.end() && frame->handle >> kLinkShift == link; ++frame) {
         const std::uint32_t index = frame->handle & kBufferIndexMask;
+        std::uint8_t* const buffer = buffers + index * kNetworkBufferBytes;
         if (index >= link_buffer_count) {
           is_allocated_[index - first_own_buffer_] = false;
-          std::memcpy(frame->data + kCompletionPositionOffset, &count, sizeof count);
-          frame->data[kCompletionLinkOffset] = link;
+          RingBufferMetadata& metadata = get_metadata(buffer);
+          metadata.completion_position = count;
+          metadata.completion_link = link;
           // Release: the position and the link, for the lane's next process.
-          get_in_use_flag(frame->data).store(1, std::memory_order_release);
+          metadata.is_in_use.store(1, std::memory_order_release);
         }
-        ring[count++ & index_mask] = {index,
-                                      frame->length,
-                                      static_cast<std::uint64_t>(frame->side),
-                                      is_emitted,
-                                      static_cast<std::uint64_t>(token),
+        ring[count++ & index_mask] = {index,         RingDescriptor::encode_offset(buffer, frame->data),
+                                      frame->length, static_cast<std::uint64_t>(frame->side),
+                                      is_emitted,    static_cast<std::uint64_t>(token),
                                       self_};
       }
       channel.completion_count = count;
