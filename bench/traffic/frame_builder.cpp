@@ -2,50 +2,21 @@
 
 #include <fmt/format.h>
 
-#include "bench/traffic/frame_words.h"
+#include "bench/traffic/frame_bytes.h"
 
 namespace ftnat::bench {
 namespace {
 
 constexpr std::size_t kSourceMacOffset = 6;
-constexpr std::size_t kIpHeaderBytes = 20;
 constexpr std::size_t kQuoteOffset = 42;
 constexpr std::size_t kQuotedTransportOffset = 62;
-constexpr std::uint8_t kIcmp = 1;
-constexpr std::uint16_t kMoreFragments = 0x2000;
-
-std::uint16_t read_16(const std::uint8_t* data) {
-  return __builtin_bswap16(load_unaligned<std::uint16_t>(data));
-}
-std::uint32_t read_32(const std::uint8_t* data) {
-  return __builtin_bswap32(load_unaligned<std::uint32_t>(data));
-}
-
-// The writers return their argument, which is its contribution to a one's complement sum.
-std::uint64_t write_16(std::uint8_t* data, std::uint16_t value) {
-  const std::uint16_t swapped = __builtin_bswap16(value);
-  std::memcpy(data, &swapped, sizeof swapped);
-  return value;
-}
-
-std::uint64_t write_32(std::uint8_t* data, std::uint32_t value) {
-  const std::uint32_t swapped = __builtin_bswap32(value);
-  std::memcpy(data, &swapped, sizeof swapped);
-  return value;
-}
 
 void write_words(std::uint8_t* data, const FrameWords& words) {
 #pragma GCC unroll 8
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    const std::uint64_t swapped = __builtin_bswap64(words[index]);
-    std::memcpy(data + index * sizeof swapped, &swapped, sizeof swapped);
-  }
+  for (std::size_t index = 0; index < words.size(); ++index) write_64(data + 8 * index, words[index]);
 }
 
-bool has_valid_checksum(Bytes bytes, std::uint64_t sum = 0) {
-  for (std::size_t index = 0; index < bytes.size(); ++index) sum += bytes[index] << (index % 2 == 0 ? 8 : 0);
-  return finish_checksum(sum) == 0;
-}
+bool has_valid_checksum(Bytes bytes, std::uint64_t sum = 0) { return compute_checksum(bytes, sum) == 0; }
 
 // Returns the sum of a payload of payload_bytes, which is at least kTagBytes.
 std::uint64_t write_payload(std::uint8_t* data, std::uint32_t payload_bytes, std::uint64_t tag) {
