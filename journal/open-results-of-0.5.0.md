@@ -24,4 +24,3 @@ Either the default returns to 200 or the thresholds of `LinkPacer` and the worke
 - The bench and `tests/promise` accept any empty RST to a subscriber. One for a live connection must count as a broken connection.
 - Only their authors have checked three changes: the power-loss checker now requires only a confirmed reload's own batch; `EarlyTrafficCountTest` has twice the log; and
   the real-client test of path MTU discovery turns the MSS clamp off, since the default now avoids the ICMP error that it asserts.
-- The fix of the reload that was undone within 200 ms of a start has no deterministic test.

@@ -25,6 +25,9 @@ class AdminCommands {
 
   // Once the node has joined its group.
   void start_polling_peers();
+  // One step of the thread that start_polling_peers() starts for nat.max_connections. Returns false once the
+  // limit of this node's start no longer waits.
+  bool poll_pending_limit();
   // An AdminHandler.
   nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
   metrics::NodeStatus get_status();
@@ -130,6 +133,7 @@ class AdminCommands {
   // The nat.max_connections of this node's start, while the group has the other one of that time. Otherwise
   // 0.
   Relaxed<std::uint32_t> pending_limit_;
+  std::uint32_t first_limit_ = 0;  // The first that poll_pending_limit() has seen in force.
   // Whether this node has logged another limit since its start. pending_limit_ is polled, and can miss that.
   Relaxed<bool> has_replaced_limit_;
   // Last, since their threads use the other members.

@@ -116,27 +116,30 @@ void AdminCommands::apply_pending_limit(nat::NatSettings settings) {
 }
 
 // It ends once the limit has changed, so that it undoes no reload.
+bool AdminCommands::poll_pending_limit() {
+  const std::uint32_t configured_limit = node_.get_config().nat.max_connections;
+  const group::MemberStatus status = node_.get_member_status();
+  const auto policy =
+      status.is_serving || status.role == group::Role::kReplica ? find_policy(node_) : nullptr;
+  const std::uint32_t limit = policy ? policy->get_settings().max_connections : 0;
+  if (limit == 0) return true;
+  if (first_limit_ == 0) first_limit_ = limit;
+  const bool is_pending = limit != configured_limit && limit == first_limit_;
+  pending_limit_.set(is_pending ? configured_limit : 0);
+  try {
+    if (is_pending && status.is_serving) apply_pending_limit(policy->get_settings());
+  } catch (const std::exception& error) {
+    log_debug("nat.max_connections is not applied yet: {}", error.what());
+  }
+  return is_pending;
+}
+
 void AdminCommands::watch_pending_limit(const std::stop_token& stop_token) {
   configure_thread("pending-limit", {});
   Event stop_event;
   const std::stop_callback on_stop(stop_token, [&] { stop_event.signal(); });
-  const std::uint32_t configured_limit = node_.get_config().nat.max_connections;
-  std::uint32_t first_limit = 0;
-  do {
-    const group::MemberStatus status = node_.get_member_status();
-    const auto policy =
-        status.is_serving || status.role == group::Role::kReplica ? find_policy(node_) : nullptr;
-    const std::uint32_t limit = policy ? policy->get_settings().max_connections : 0;
-    if (limit == 0) continue;
-    if (first_limit == 0) first_limit = limit;
-    if (limit == configured_limit || limit != first_limit) break;
-    pending_limit_.set(configured_limit);
-    try {
-      if (status.is_serving) apply_pending_limit(policy->get_settings());
-    } catch (const std::exception& error) {
-      log_debug("nat.max_connections is not applied yet: {}", error.what());
-    }
-  } while (!stop_event.wait_for(kPendingLimitInterval));
+  while (poll_pending_limit() && !stop_event.wait_for(kPendingLimitInterval)) {
+  }
   pending_limit_.set(0);
 }
 
