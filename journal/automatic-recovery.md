@@ -43,6 +43,9 @@ that would need an operator where 0.4.0 needed none, so that setting keeps the o
 An operator who has rolled back a volume can empty it before the command. The nodes cannot know, so they assume that one may be: with only two intact states they use the quarantine for unknown ports.
 Until a reboot, the run record's synced batch exposes a rollback outright.
 
+After a reboot such a volume passes for intact, but not the check of the nonce: the record is gone, and a run that was never admitted writes no nonce. So it needs both peers, and either one's memory refuses it.
+In a recovery of three it is merely the oldest state, since each durable batch is on a second disk. `RebootedRollbackTest` and `ARolledBackVolumeGainsNoNonceByARebootAndACleanRestart` show both.
+
 ## What still needs the operator
 
 A power loss between an election and its first sync leaves an epoch that only the fence knows. Two volumes that were rolled back look the same, and the manual promises that the fence stops those.

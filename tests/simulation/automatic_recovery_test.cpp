@@ -143,6 +143,52 @@ TEST_F(AutomaticRecoveryTest, TwoNodesRecoverAgainAndAgainWhileTheThirdStaysStop
   wait_for_protection(world_);
 }
 
+// A reboot erases the run record, and a start and a stop from the rolled-back volume must not renew its
+// nonce.
+TEST_F(AutomaticRecoveryTest, ARolledBackVolumeGainsNoNonceByARebootAndACleanRestart) {
+  const DiskImage disk = run_unseen_by_node_1();
+  cut_power({2});
+  world_.machines[2].disk = disk;
+  isolate_node(0);
+  for (int count = 0; count < 2; ++count) {
+    start_nodes({2});
+    EXPECT_FALSE(resumes_service());
+    stop_processes({2});
+  }
+  start_nodes({2});
+  world_.links = {};
+  wait_for_protection(world_);
+  EXPECT_EQ(count_recoveries(), 0);
+}
+
+// The parameters are the node whose volume is rolled back, and whether that has a clean stop.
+class RebootedRollbackTest : public AutomaticRecoveryTest,
+                             public testing::WithParamInterface<std::tuple<NodeIndex, bool>> {};
+
+// The volume passes for intact. Each durable batch is on a second disk, whose state is then the newest.
+TEST_P(RebootedRollbackTest, APowerLossLosesNoDurableBatch) {
+  const auto [node, is_clean] = GetParam();
+  end_processes({node}, is_clean);
+  const DiskImage disk = world_.machines[node].disk;
+  run_rounds(4);
+  start_nodes({node});
+  wait_for_protection(world_);
+  get_process((node + 1) % kGroupSize).stall_disk(10 * kSecondNs);
+  run_rounds(8);
+  const BatchIndex durable_batch = get_process(node).get_components().host.get_synced_batch();
+  ASSERT_LT(get_process((node + 1) % kGroupSize).get_components().host.get_synced_batch(), durable_batch);
+  run_rounds(2);
+  cut_power({0, 1, 2});
+  world_.machines[node].disk = disk;
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  EXPECT_EQ(count_recoveries(), 1);
+  EXPECT_GE(get_history(node).recoveries[0].origin.batch, durable_batch);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, RebootedRollbackTest,
+                         testing::Combine(testing::Values(0, 1, 2), testing::Bool()));
+
 // The parameter is whether the rule holds.
 class RecoveryRuleTest : public AutomaticRecoveryTest, public testing::WithParamInterface<bool> {
  protected:
