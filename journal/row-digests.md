@@ -31,4 +31,17 @@ In the simulator four of eleven seeds compare every 50 ms, and any differing row
 A node judges only itself, so no message can make another discard its state. It asks one peer, and the other only about a difference, which reads each row twice in an interval instead of three times.
 It discards its state only just after both peers have answered from usable rows. A primary reports an impairment instead, which the group protocol already answers with a handover.
 
-Two replicas with the same bug outvote a correct primary, and a wrong row that a replica has fetched has two votes. The alert fires for the first; nothing finds the second.
+Two replicas with the same bug outvote a correct primary, and the alert fires.
+
+## A copy is no second vote
+
+At first, a replica that had fetched a wrong row from the primary gave it two votes, and the third node discarded the only right copy. That cannot be told from a wrong row of the third node
+that is older than the fetch, so the right result for both is a tie. A test had asserted the repair in the second case.
+
+| Option | Verdict |
+| --- | --- |
+| A fetched node abstains until it has compared itself with the third node | It forgets that in a clean restart, and its source may have been a copy too |
+| Each node remembers which load of each peer it has matched | It needs passes against both peers, and two cold replicas have no common cut |
+| **A node can be outvoted only if it has matched either peer since both last loaded their rows** | Chosen: one batch index in the answer, and one in the checker |
+
+The price is that an error within two passes after any node's restart is only reported. A cold standby's increments copy rows too, but counting them would prevent every repair.

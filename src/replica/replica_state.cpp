@@ -11,6 +11,7 @@ ReplicaState::ReplicaState(const log::BatchLog& log, recovery::StatePosition sta
       position_(start),
       position_batch_(start.position.batch),
       loaded_batch_(start.position.batch),
+      copy_batch_(start.position.batch),
       undo_limit_(start.position.batch),
       log_id_(log_id),
       slot_layout_id_(random_()) {}
@@ -71,6 +72,11 @@ void ReplicaState::retreat_to(LogPosition end) {
   mark_lost_tail();
 }
 
+void ReplicaState::begin_snapshot_update(bool is_full) {
+  if (is_full) copy_batch_ = log_.get_last_batch();
+  ++snapshot_update_count_;
+}
+
 void ReplicaState::jump_to(recovery::StatePosition position) {
   undo_limit_ = position.position.batch;  // First: whoever sees the position sees this too.
   advance_to(position);
@@ -129,6 +135,7 @@ void ReplicaState::adopt_rows(recovery::StatePosition position) {
   slot_layout_id_ = log_id_.load();  // As in the copy of the fetched snapshot on disk.
   jump_to(position);
   loaded_batch_ = position.position.batch;
+  copy_batch_ = log_.get_last_batch();
   has_valid_rows_ = true;
 }
 

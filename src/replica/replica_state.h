@@ -65,6 +65,9 @@ class ReplicaState {
   [[nodiscard]] BatchIndex get_applied_batch() const;
   // The batch at which the rows were last loaded whole. Until it is released, none of them may be readable.
   [[nodiscard]] BatchIndex get_loaded_batch() const { return loaded_batch_; }
+  // The end of the log when the rows were last replaced by a copy, from the disk or from a peer. 0 if they
+  // have only followed the log.
+  [[nodiscard]] BatchIndex get_copy_batch() const { return copy_batch_; }
   // The earliest batch to which the undo log can return the rows: that of the last snapshot that replaced
   // any.
   [[nodiscard]] BatchIndex get_undo_limit() const { return undo_limit_; }
@@ -102,7 +105,7 @@ class ReplicaState {
   [[nodiscard]] recovery::StatePosition get_position() const { return position_; }
   void advance_to(recovery::StatePosition position);
   // A cold replica's rows are about to get the slots of a snapshot.
-  void begin_snapshot_update() { ++snapshot_update_count_; }
+  void begin_snapshot_update(bool is_full);
   // A snapshot, which saves no pre-images, has moved the rows to `position`.
   void jump_to(recovery::StatePosition position);
   // The log now ends at `end`, before the rows' position.
@@ -134,6 +137,7 @@ class ReplicaState {
   recovery::StatePosition position_ GUARDED_BY(step_mutex_);
   std::atomic<BatchIndex> position_batch_;  // Of position_, for other threads.
   std::atomic<BatchIndex> loaded_batch_;
+  std::atomic<BatchIndex> copy_batch_;
   std::atomic<BatchIndex> undo_limit_;  // Written under step_mutex_.
   // By capture index: the lowest end of the log at a demotion or truncation since watch_cut().
   std::array<std::atomic<BatchIndex>, kGroupSize> kept_batches_{};

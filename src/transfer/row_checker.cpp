@@ -30,7 +30,8 @@ RowChecker::RowChecker(nat::NatState& rows, LogFollower& follower, PrimaryCuts& 
       servers_{DigestServer({rows, follower, primary}), DigestServer({rows, follower, primary})},
       reader_(rows, follower, primary),
       first_peer_((options_.self + 1) % kGroupSize),
-      range_{.sender = options_.self} {
+      range_{.sender = options_.self},
+      range_log_id_(follower.state.get_identity().log_id) {
   outvoted_log_id_.set(~follower.state.get_identity().log_id);
 }
 
@@ -69,9 +70,15 @@ NodeIndex RowChecker::get_second_peer() const {
 }
 
 bool RowChecker::start_range(MonotonicNs now_ns) {
-  range_log_id_ = follower_.state.get_identity().log_id;
+  const std::uint64_t log_id = follower_.state.get_identity().log_id;
   range_.max_cut = reader_.find_cut();
-  if (range_.max_cut == 0) return false;
+  if (range_.max_cut == 0 || log_id != follower_.state.get_identity().log_id) return false;
+  if (std::exchange(range_log_id_, log_id) != log_id) {
+    matched_batch_ = follower_.state.get_loaded_batch();
+    pass_start_batch_.reset();
+  }
+  if (range_.table_index == 0 && range_.first_slot == 0)
+    pass_start_batch_ = follower_.dispatcher.get_committed_batch();
   const std::uint32_t end_slot = std::max(range_.first_slot, get_end_slot(range_.table_index));
   range_.slot_count = std::min(end_slot - range_.first_slot, DigestRequest::kMaxSlotCount);
   range_.seed = options_.random();
@@ -132,6 +139,8 @@ MonotonicNs RowChecker::judge_first_answer(bool is_usable, MonotonicNs now_ns) {
       differences_.push_back({index, peer_digests[index]});
   }
   if (differences_.empty() && !is_outvoted()) return finish_range();
+  pass_start_batch_.reset();
+  first_copy_batch_ = peer_digests_.get_header().copy_batch;
   if (!is_outvoted()) differing_row_count_.add(differences_.size());
   range_.max_cut = reader_.find_cut();
   exchange_ = Exchange{get_second_peer(), range_};
@@ -155,12 +164,22 @@ MonotonicNs RowChecker::judge_second_answer(bool is_usable, MonotonicNs now_ns) 
                   differences_.size());
       return finish_range();
     }
+    if (!are_peers_independent()) {
+      log_warning("{} differs from both other nodes', but one of those may have copied it from the other",
+                  describe_row(*outvoting));
+      return finish_range();
+    }
     log_error("{} differs from both other nodes'", describe_row(*outvoting));
     outvoted_log_id_.set(range_log_id_);
   }
   // Both peers have usable rows, so the group can do without this node's.
   if (is_usable) discard_state();
   return now_ns + options_.pass_interval_ns / kRetriesPerPass;
+}
+
+bool RowChecker::are_peers_independent() const {
+  const BatchIndex copy_batch = std::max(first_copy_batch_, peer_digests_.get_header().copy_batch);
+  return copy_batch == 0 || copy_batch < matched_batch_;
 }
 
 void RowChecker::discard_state() {
@@ -178,7 +197,10 @@ MonotonicNs RowChecker::finish_range() {
   if (range_.first_slot >= get_end_slot(range_.table_index)) {
     range_.first_slot = peer_end_slot_ = 0;
     range_.table_index = (range_.table_index + 1) % nat::kCounterTable;
-    if (range_.table_index == 0) pass_count_.add();
+    if (range_.table_index == 0) {
+      matched_batch_ = pass_start_batch_.value_or(matched_batch_);
+      pass_count_.add();
+    }
   }
   return range_start_ns_ +
          MonotonicNs{static_cast<std::int64_t>(std::min(share, 1.0) *

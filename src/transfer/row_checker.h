@@ -5,6 +5,9 @@
 // (row_digests.h). Only if a row differs does it ask the other peer. The node is *outvoted* if those two
 // agree on that row. It then discards its state, a primary after it has handed over. A node judges only
 // itself.
+//
+// A copy repeats its source's errors. So the peers count as two only if this node's rows have matched a
+// peer's since either peer last loaded its own: in a whole pass without a difference, or by a fetch.
 #pragma once
 
 #include "group/peer_network.h"
@@ -58,6 +61,7 @@ class RowChecker final : public Task {
   bool start_range(MonotonicNs now_ns);
   // Returns whether both readings are complete. Throws std::runtime_error if the channel fails.
   bool advance_exchange(Exchange& exchange, MonotonicNs now_ns);
+  [[nodiscard]] bool are_peers_independent() const;
   void discard_state();
   [[nodiscard]] std::uint32_t get_end_slot(std::uint32_t table_index) const;
   [[nodiscard]] NodeIndex get_second_peer() const;
@@ -81,6 +85,11 @@ class RowChecker final : public Task {
   RowDigests own_digests_;
   RowDigests peer_digests_;
   std::vector<Difference> differences_;  // From the first peer.
+  BatchIndex first_copy_batch_ = 0;      // The first peer's.
+  // Each row has matched a peer's since this batch was committed.
+  BatchIndex matched_batch_ = 0;
+  std::optional<BatchIndex>
+      pass_start_batch_;  // Empty if this pass has found a difference, or spans a fetch.
 
   Relaxed<std::uint64_t> outvoted_log_id_;
   Counter pass_count_;

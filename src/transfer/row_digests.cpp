@@ -92,6 +92,7 @@ bool RowDigestReader::try_read(const DigestRequest& request, RowDigests& result)
                              start.version.policy->get_data().slot_numbering_id},
                 .cut = start.cut,
                 .min_cut = follower_.state.get_undo_limit(),
+                .copy_batch = follower_.state.get_copy_batch(),
                 .end_slot = end_slot};
     }
   };

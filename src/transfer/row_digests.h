@@ -52,6 +52,7 @@ class RowDigests {
     BatchIndex cut = 0;  // 0: the node has no usable rows now.
     // The last snapshot that replaced rows. It does not say which of them changed since an earlier cut.
     BatchIndex min_cut = 0;
+    BatchIndex copy_batch = 0;   // See ReplicaState::get_copy_batch().
     std::uint32_t end_slot = 0;  // Of the node's table.
     std::uint32_t reserved = 0;
   };
@@ -75,7 +76,7 @@ class RowDigests {
 
   std::vector<Digest> words_ = std::vector<Digest>(kHeaderWordCount);
 };
-static_assert(sizeof(RowDigests::Header) == 48);
+static_assert(sizeof(RowDigests::Header) == 56);
 
 // Takes one reading at a time from a running node, primary or replica.
 class RowDigestReader {

@@ -86,7 +86,7 @@ bool SnapshotInstaller::update_state(std::uint64_t log_id) {
   // A running snapshot may still need the counters of its cut. Nothing is folded from here until the rows
   // advance, so the update is the counters' only writer.
   dispatcher_.fold_applied_batches();
-  state_.begin_snapshot_update();
+  state_.begin_snapshot_update(/*is_full=*/info.base_batch == 0);
   const std::size_t change_count = diff_.count_changes();
   const bool is_consistent = diff_.apply([&]() -> const recovery::ReplayOptions& {
     replay_.report_update_step(change_count);

@@ -19,6 +19,11 @@ class RowCheckTest : public MemberTest {
   }
   node::NodeComponents& get_components(NodeIndex node) { return get_process(node).get_components(); }
   std::uint64_t count_fetches(NodeIndex node) { return world_.fetch_counts[node] - fetch_counts_[node]; }
+  void wait_for_whole_pass(NodeIndex node) {
+    const transfer::RowChecker& checker = get_components(node).row_checker;
+    const std::uint64_t end_count = checker.get_pass_count() + 2;
+    ASSERT_TRUE(world_.run_until([&] { return checker.get_pass_count() >= end_count; }, 10 * kSecondNs));
+  }
 
   // Of a subscriber without traffic, so that no record and no increment replaces it.
   void corrupt_idle_row(NodeIndex node, std::uint64_t value) {
@@ -26,7 +31,8 @@ class RowCheckTest : public MemberTest {
     nat::SubscriberDetailTable& table = get_components(node).state.subscriber_details;
     auto [row, batch] = table.load(table.get_slot_count() - 1);
     row.rate_arrivals_us[0] = value;
-    table.restore(table.get_slot_count() - 1, row, batch);
+    // A full snapshot leaves out a row of batch 0.
+    table.restore(table.get_slot_count() - 1, row, std::max<BatchIndex>(batch, 1));
   }
   std::uint64_t read_idle_row(NodeIndex node) {
     const nat::SubscriberDetailTable& table = get_components(node).state.subscriber_details;
@@ -81,20 +87,48 @@ TEST_F(RowCheckTest, AConnectionThatOnlyOneNodeHasBeyondTheOthersSlotsIsFound) {
   expect_repair_of(1, kSecondNs);
 }
 
-TEST_F(RowCheckTest, TwoNodesThatDifferOnlyCountItUntilTheThirdReturns) {
+TEST_F(RowCheckTest, TwoNodesThatDifferOnlyCountItUntilTheThirdAnswers) {
   start_checked_group();
-  get_process(2).crash();
+  world_.change_links(2, true, true, [](Link& link) { link.is_bulk_stalled = true; });
   corrupt_idle_row(1, 1);
   world_.scheduler.run_for(10 * kSecondNs);
   for (const NodeIndex node : {0, 1}) {
     EXPECT_GT(get_components(node).row_checker.get_differing_row_count(), 0U);
     EXPECT_EQ(count_fetches(node), 0U);
   }
+  world_.links = {};
+  expect_repair_of(1, 10 * kSecondNs);
+}
+
+// The parameter says whether the standbys are cold.
+class CopiedRowTest : public RowCheckTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(CopiedRowTest, ARowThatWasFetchedFromThePrimaryDoesNotOutvoteTheThirdNode) {
+  start_checked_group({.max_replay_ns = GetParam() ? 16 * kMillisecondNs : 0});
+  get_process(2).crash();
+  corrupt_idle_row(0, 1);
   world_.start_process(2);
-  ASSERT_TRUE(world_.run_until([&] { return count_fetches(1) != 0; }, 10 * kSecondNs, kMillisecondNs));
   wait_for_protection(world_);
+  ASSERT_EQ(read_idle_row(2), 1U);
+  const std::uint64_t differing_row_count = get_components(1).row_checker.get_differing_row_count();
+  world_.scheduler.run_for(10 * kSecondNs);
+  EXPECT_GT(get_components(1).row_checker.get_differing_row_count(), differing_row_count);
+  EXPECT_EQ(count_fetches(1), 0U);
   EXPECT_EQ(read_idle_row(1), 0U);
 }
+
+TEST_P(CopiedRowTest, AFetchedStateCountsAfterAPassWithoutADifference) {
+  start_checked_group({.max_replay_ns = GetParam() ? 16 * kMillisecondNs : 0});
+  get_process(2).crash();
+  world_.start_process(2);
+  wait_for_protection(world_);
+  wait_for_whole_pass(1);
+  fetch_counts_ = world_.fetch_counts;
+  corrupt_idle_row(1, 1);
+  expect_repair_of(1, kSecondNs);
+}
+
+INSTANTIATE_TEST_SUITE_P(Standbys, CopiedRowTest, testing::Bool());
 
 TEST_F(RowCheckTest, ThreeNodesThatDifferOnlyCountIt) {
   start_checked_group();
