@@ -19,6 +19,19 @@ constexpr MonotonicNs kTokenLifetimeNs = ForwardingLimits().read_lease_ns;
 // A FenceToken, by Side: each side may have another switch.
 using SideTokens = std::array<std::uint32_t, 2>;
 
+// These two leave a store of eight bytes and one of four, from which insert_vlan_tag() loads without a stall.
+void write_source_mac(const Frame& frame, const std::uint8_t* mac) {
+  std::memcpy(frame.data + sizeof(MacAddress), mac, 2);
+  std::memcpy(frame.data + sizeof(MacAddress) + 2, mac + 2, 4);
+}
+void write_destination_mac(const Frame& frame, const MacAddress& mac) {
+  static_assert(std::endian::native == std::endian::little);
+  const std::uint64_t word = load_unaligned<std::uint32_t>(mac.data()) |
+                             std::uint64_t{load_unaligned<std::uint16_t>(mac.data() + 4)} << 32 |
+                             std::uint64_t{load_unaligned<std::uint16_t>(frame.data + sizeof mac)} << 48;
+  std::memcpy(frame.data, &word, sizeof word);
+}
+
 }  // namespace
 
 EthernetQueue::EthernetQueue(std::unique_ptr<DeviceQueue> device, const NextHopResolvers& resolvers)
@@ -59,13 +72,10 @@ FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
   const auto destination =
       load_unaligned<std::uint32_t>(frame.data + payload_offset + offsetof(iphdr, daddr));
   path.flow_hash = flow_hash_(source, destination);
-  const auto address =
-      caches_[to_index(frame.side)].routes->find_next_hop({ntohl(destination)}, path.flow_hash);
-  if (!address) return false;
-  path.hop.address = *address;
   path.hop.tags[0] = outer_tag;
   path.hop.tags[1] = inner_tag;
-  return true;
+  return caches_[to_index(frame.side)].routes->find_next_hop({ntohl(destination)}, path.flow_hash,
+                                                             path.hop.address);
 }
 
 // It compares the fields one by one: a wider load would wait for the stores of find_path().
@@ -77,7 +87,7 @@ FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
       entry.hop.tags[0] != hop.tags[0] || entry.hop.tags[1] != hop.tags[1]) [[unlikely]]
     entry = {hop, cache.resolver->resolve_neighbour(hop), cache.version};
   if (!entry.mac) return false;
-  std::memcpy(frame.data, entry.mac->data(), sizeof(MacAddress));
+  write_destination_mac(frame, *entry.mac);
   return true;
 }
 
@@ -90,8 +100,7 @@ std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken to
   for (const Frame& frame : frames.first(get_monotonic_ns() < expiry_ns ? frames.size() : 0)) {
     Path path{};
     const bool has_path = find_path(frame, path);
-    if (has_path)
-      std::memcpy(frame.data + sizeof(MacAddress), &sources[to_index(frame.side)], sizeof(MacAddress));
+    if (has_path) write_source_mac(frame, get_object_bytes(sources[to_index(frame.side)]).data());
     if (has_path && set_destination(frame, path.hop)) {
       if (!device_->enqueue(frame, path.flow_hash, expiry_ns)) break;
     } else if (has_path && waiting_frames_.size() < kMaxWaitingFrameCount) {

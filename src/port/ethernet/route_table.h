@@ -19,11 +19,17 @@ class RouteTable {
   // flow_hash selects one of several gateways by its high bits.
   [[nodiscard]] std::optional<Ipv4Address> find_next_hop(Ipv4Address destination,
                                                          std::uint32_t flow_hash) const {
+    Ipv4Address hop;
+    return find_next_hop(destination, flow_hash, hop) ? std::optional(hop) : std::nullopt;
+  }
+  // For the packet path, where GCC passes a std::optional through the stack, and stalls on its load.
+  [[nodiscard]] bool find_next_hop(Ipv4Address destination, std::uint32_t flow_hash, Ipv4Address& hop) const {
     const std::vector<Ipv4Address>& gateways =
         gateways_[std::ranges::upper_bound(range_starts_, destination) - range_starts_.begin() - 1];
-    if (gateways.empty()) return std::nullopt;
+    if (gateways.empty()) return false;
     const Ipv4Address gateway = gateways[flow_hash * std::uint64_t{gateways.size()} >> 32];
-    return gateway == Ipv4Address{} ? destination : gateway;
+    hop = gateway == Ipv4Address{} ? destination : gateway;
+    return true;
   }
 
  private:
