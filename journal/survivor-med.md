@@ -46,7 +46,8 @@ With 1,000 prefixes each survivor made 3,000 netlink calls, under the lock that 
 | The repair pass over 1,024 routes after each change | Only once a second, and never before a survivor's routes |
 | Each route woke both `KernelRoutes` threads, which took 21 ms of CPU time each | A socket filter drops the notifications of the node's own writer |
 
-What remains is a BIRD router's 50-58 ms of CPU time: it rewrites each prefix in the kernel once for each survivor.
+What remains is a BIRD router's 50-58 ms of CPU time: it rewrites each prefix in the kernel once for each survivor. A prefix has moved after its first rewrite, so the survivors now write from opposite ends.
+Each then has half of the prefixes alone until the other's updates arrive. On four busy vCPUs the median gap was 154 ms before all of these changes (4 crashes), and 88 ms after (6 crashes).
 
 ## Misses
 

@@ -85,6 +85,22 @@ TEST_F(MetricPolicyTest, TheSurvivorsOutrankACrashedNodeUntilItsRoutesHaveLapsed
   EXPECT_EQ(max_lone_survivor_ms_, 0);
 }
 
+TEST_F(MetricPolicyTest, TheSurvivorsWriteTheirPrefixesInOppositeOrders) {
+  for (NodeIndex silent = 0; silent < kGroupSize; ++silent) {
+    for (const bool has_follower : {false, true}) {
+      Node& first = nodes_[(silent + 1) % kGroupSize];
+      Node& second = nodes_[(silent + 2) % kGroupSize];
+      first.is_cut[silent] = true;
+      second.is_cut[silent] = !has_follower;
+      ASSERT_EQ(std::ranges::count(run_group(20), 5), 2);
+      EXPECT_NE(first.decision.is_order_reversed, second.decision.is_order_reversed)
+          << silent << has_follower;
+      first.is_cut[silent] = second.is_cut[silent] = false;
+      run_group(1000);
+    }
+  }
+}
+
 TEST_F(MetricPolicyTest, ShortSuspicionsChangeNoMetric) {
   for (int round = 0; round < 100; ++round) {
     nodes_[2].is_running = false;

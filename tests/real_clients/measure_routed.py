@@ -19,6 +19,7 @@ from network import EXTERNAL_PREFIX, NODE_NAMES, get_peer_address, wait_until
 from routed_network import RoutedNetwork
 
 CONNECTION_COUNT = 8
+OTHER_NETWORKS = ("198.19", "203.1")  # One below EXTERNAL_PREFIX, and one above.
 CRASH_COUNT = int(os.environ.get("CRASH_COUNT", 20))
 QUIET_DURATION_S = int(os.environ.get("QUIET_DURATION_S", 600))
 SETTLE_TIME_S = 1  # A node that has rejoined is `recovering` at first.
@@ -54,16 +55,18 @@ def record_routes(network: RoutedNetwork, host: str) -> Iterator[list[tuple[floa
                          [("routed_network", 1), ("routed_network", 1000), ("frr_network", 1)],
                          ids=["bird", "prefixes", "frr"])
 def test_crashes(request: pytest.FixtureRequest, fixture: str, prefix_count: int) -> None:
-    """The primary and a replica crash in turn. The flows use the prefix that a node writes last."""
+    """The primary and a replica crash in turn. The survivors write the prefixes from opposite ends, so the
+    flows use the middle one, which moves last."""
     network = request.getfixturevalue(fixture)
     group = Group(network, DEFAULT_OPTIONS)
     flows = Flows(network, CONNECTION_COUNT)
-    prefixes = [f"198.19.{index // 128}.{index % 128 * 2}/32" for index in range(prefix_count - 1)]
+    prefixes = [f"{OTHER_NETWORKS[index % 2]}.{index // 256}.{index % 256 // 2 * 2}/32"
+                for index in range(prefix_count - 1)]
     group.reload_pool('", "'.join([*prefixes, EXTERNAL_PREFIX]))
     gaps_ms: list[float] = []
     while len(gaps_ms) < CRASH_COUNT:
-        wait_until(lambda: network.run("border", "ip route show root 198.19.0.0/16").count("nexthop")
-                   == 2 * len(prefixes), "routes to the pool")
+        wait_until(lambda: sum(network.run("border", f"ip route show root {other}.0.0/16").count("nexthop")
+                               for other in OTHER_NETWORKS) == 2 * len(prefixes), "routes to the pool")
         time.sleep(SETTLE_TIME_S)
         name = choose_node(group, len(gaps_ms) % 2 == 0)
         if name not in set().union(*flows.trace_paths()):

@@ -38,10 +38,12 @@ MetricDecision MetricPolicy::choose_metric(const SteeringHeartbeat& heartbeat, b
   // After a slow election the survivors are kRecovering, and kDegraded would rank them below the silent peer.
   const bool can_attract_traffic = metric == RouteMetric::kPreferred ||
                                    (metric == RouteMetric::kDegraded && health == Health::kRecovering);
-  const bool follows_peer =
-      std::ranges::any_of(peers_, [&](const Peer& peer) { return now_ns < peer.follow_end_ns; });
-  if (can_attract_traffic && (silent_peer_ || follows_peer)) return {RouteMetric::kSurvivor, silent_peer_};
-  return {metric};
+  const auto* followed_peer =
+      std::ranges::find_if(peers_, [&](const Peer& peer) { return now_ns < peer.follow_end_ns; });
+  if (!can_attract_traffic || (!silent_peer_ && followed_peer == peers_.end())) return {metric};
+  const auto other_survivor = static_cast<NodeIndex>(silent_peer_ ? kGroupSize - self_ - *silent_peer_
+                                                                  : followed_peer - peers_.begin());
+  return {RouteMetric::kSurvivor, silent_peer_, self_ > other_survivor};
 }
 
 // What a suspected peer last announced stays in force, like its routes.

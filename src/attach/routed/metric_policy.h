@@ -32,6 +32,9 @@ enum class RouteMetric : std::uint32_t {
 struct MetricDecision {
   RouteMetric metric = RouteMetric::kNoRoutes;
   std::optional<NodeIndex> outranked_node;  // See PathQuality.
+  // The two survivors write their prefixes from opposite ends, so that a router has moved all of them once it
+  // has applied half of the updates.
+  bool is_order_reversed = false;
 };
 
 class MetricPolicy {

@@ -47,9 +47,10 @@ RouteAnnouncer::RouteAnnouncer(const std::array<port::Interface, 2>& interfaces,
       writer_(device_index_, settings.group_id),
       zebra_guard_(interfaces) {}
 
-void RouteAnnouncer::set_metric(RouteMetric metric) {
-  if (metric == metric_.get()) return;
-  metric_.set(metric);
+void RouteAnnouncer::set_metric(const MetricDecision& decision) {
+  if (decision.metric == metric_.get()) return;
+  is_order_reversed_.set(decision.is_order_reversed);
+  metric_.set(decision.metric);
   has_change_ = true;
   wake();
 }
@@ -108,6 +109,10 @@ void RouteAnnouncer::replace_routes(RouteMetric metric) {
   std::ranges::copy_if(routes, std::back_inserter(changed_routes), [&](const Route& route) {
     return is_failing() || !installed_routes_.contains(route);
   });
+  if (is_order_reversed_.get()) std::ranges::reverse(changed_routes);
+  // The default route moves all outbound traffic.
+  std::ranges::stable_partition(changed_routes,
+                                [&](const Route& route) { return route.table == inside_table_; });
   write_routes(changed_routes, true);
   changed_routes.clear();
   std::ranges::copy_if(installed_routes_, std::back_inserter(changed_routes), [&](Route route) {

@@ -34,7 +34,7 @@ class RouteAnnouncer final : public Task {
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
-  void set_metric(RouteMetric metric);
+  void set_metric(const MetricDecision& decision);
   void set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes);
   // Announces those that the outside prefixes do not cover too, for at most ten seconds.
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes);
@@ -68,6 +68,7 @@ class RouteAnnouncer final : public Task {
   RetriedStep update_step_{"writing the announced routes"};
   std::set<Route> installed_routes_;  // After a failed step, the kernel may lack some of them.
   Relaxed<RouteMetric> metric_;
+  Relaxed<bool> is_order_reversed_;
   SharedValue<RouteTransition> transition_;
   SharedValue<std::vector<Ipv4Prefix>> outside_prefixes_;
   std::atomic<bool> has_outside_prefixes_{false};  // Sequentially consistent: it follows outside_prefixes_.

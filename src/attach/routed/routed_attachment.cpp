@@ -57,7 +57,7 @@ void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monoto
       heartbeat, quality_.is_degraded(),
       announcer_.has_outside_prefixes() ? std::optional(announcer_.get_prefix_count()) : std::nullopt,
       now_ns);
-  announcer_.set_metric(decision.metric);
+  announcer_.set_metric(decision);
   quality_.is_announcing_routes = decision.metric != RouteMetric::kNoRoutes;
   quality_.outranked_node = decision.outranked_node;
   update_node_need(heartbeat, now_ns);
