@@ -32,7 +32,8 @@ The trains are 0.4.0's idea. They now exist once, below all three ports, on inje
 | A surviving gateway whose link then fails | Gave up its claim until the dead one was absent | Keeps it until it hears the other |
 
 With real processes on four shared vCPUs, `probes_add_to_congestion` lost 19.2 and 19.3% against its restored bound of 22%. The fixed rate had passed all 133 cases of `measure_link_faults.py` on a
-quiet 32-core machine, so its earlier failures on shared vCPUs did not recur. The trains have run 25 of those cases, and passed them.
+quiet 32-core machine, so its earlier failures on shared vCPUs did not recur. The trains passed all 133 in one run on four busy vCPUs, in at most 777 ms.
+Against the fixed rate's run, a low MTU is found about 90 ms sooner. A throttle with a long queue takes about 120 ms longer, probably because a delay needs three answers and the probes have yielded by then.
 
 ## What failed
 
