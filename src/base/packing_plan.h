@@ -28,6 +28,10 @@ constexpr std::size_t find_task_end(PackingPlan plan, std::size_t thread, std::s
   return std::min<std::size_t>(thread + 1 + std::countr_zero(plan >> thread >> 1), task_count);
 }
 
+constexpr std::size_t count_threads(PackingPlan plan, std::size_t task_count) {
+  return plan == kUnpackedPlan ? task_count : std::popcount(plan);
+}
+
 // `plan` with a thread for each task from first_task up to end_task.
 constexpr PackingPlan spread_tasks(PackingPlan plan, std::size_t first_task, std::size_t end_task) {
   return plan | (~PackingPlan{0} >> (kMaxPackedTaskCount - (end_task - first_task))) << first_task;

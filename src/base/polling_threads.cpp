@@ -17,6 +17,8 @@ constexpr MonotonicNs kMaxRoundIntervalNs = 250 * kMicrosecondNs;
 // A thread that has had no pause for this long spreads its tasks.
 constexpr MonotonicNs kMaxBusyNs = kMillisecondNs;
 constexpr MonotonicNs kPlanIntervalNs = 10 * kMillisecondNs;
+// Fewer threads must suffice in this many windows in a row. The window in which a load begins understates it.
+constexpr int kMinShrinkWindowCount = 3;
 // A thread that spins offers its CPU this often, to the workers of another node on the same machine.
 constexpr MonotonicNs kYieldIntervalNs = 50 * kMicrosecondNs;
 
@@ -79,7 +81,10 @@ void PollingThreads::run_own_task(Slot& slot, Pacing& pacing) const {
   MonotonicNs now_ns = get_monotonic_ns();
   const MonotonicNs next_step_ns = run_step(slot, now_ns);
   const StepOutcome outcome = slot.task->get_step_outcome();
-  if (outcome == StepOutcome::kIdle) {
+  // Polling for as long as a sleep costs at most doubles that cost, and spares dense input every wake-up.
+  if (outcome >= StepOutcome::kWorked && options_.may_pack)
+    pacing.poll_end_ns = now_ns + options_.sleep_cost_ns;
+  if (outcome == StepOutcome::kIdle && now_ns >= pacing.poll_end_ns) {
     // The step may have consumed the interrupt_wait() of a new plan or of the stop.
     if (next_step_ns > now_ns && plan_ == kUnpackedPlan && !is_stopping_)
       slot.task->wait_for_work(next_step_ns - now_ns);
@@ -142,7 +147,12 @@ void PollingThreads::update_plan() {
   }
   is_load_light_ = total_share < kMaxLightShare * (is_load_light_ ? 1 : 2);
   const PackingPlan plan = plan_;
-  replace_plan(plan, choose_plan(plan, std::span(loads).first(slots_.size())));
+  const PackingPlan new_plan = choose_plan(plan, std::span(loads).first(slots_.size()));
+  const bool is_shrinking = count_threads(new_plan, slots_.size()) < count_threads(plan, slots_.size());
+  shrink_window_count_ = is_shrinking ? shrink_window_count_ + 1 : 0;
+  if (is_shrinking && shrink_window_count_ < kMinShrinkWindowCount) return;
+  shrink_window_count_ = 0;
+  replace_plan(plan, new_plan);
 }
 
 void PollingThreads::replace_plan(PackingPlan old_plan, PackingPlan new_plan) {

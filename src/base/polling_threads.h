@@ -48,6 +48,7 @@ class PollingThreads {
   struct Pacing {
     MonotonicNs pause_ns = 0;  // When it last had time for a pause.
     MonotonicNs next_yield_ns = 0;
+    MonotonicNs poll_end_ns = 0;  // In kUnpackedPlan, it does not block before this time.
   };
   struct Totals {
     MonotonicNs busy_ns = 0;
@@ -69,7 +70,8 @@ class PollingThreads {
   // Thread 0's: the start of the window that the next plan is chosen from, and each slot's totals then.
   MonotonicNs window_start_ns_ = 0;
   std::vector<Totals> window_totals_;
-  bool is_load_light_ = false;  // In the last window. Also thread 0's.
+  bool is_load_light_ = false;   // In the last window. Also thread 0's.
+  int shrink_window_count_ = 0;  // The latest windows in which fewer threads sufficed. Also thread 0's.
   // Sequentially consistent: a thread that is woken for a change of these two sees it.
   alignas(kCacheLineBytes) std::atomic<PackingPlan> plan_{kUnpackedPlan};
   std::atomic<bool> is_stopping_{false};

@@ -1,9 +1,12 @@
-// Adapts the link task to its load (journal/link-batching.md).
+// Adapts the link task to its load (journal/link-batching.md, journal/idle-cores.md).
 //
 // Group commit: a batch costs the three nodes at least 40 us of CPU time, whatever its size. So the least
 // time between two batches grows with the log's rate. A record that follows a silence is sealed at once.
 //
-// Polling: the task sleeps between its messages, unless those sleeps would cost much of a core anyway.
+// Polling: a sleep costs CPU time, and delays the next message by about as much. The task polls if its sleeps
+// would cost much of a core anyway. While the log is busy, it also polls if they would cost a smaller share,
+// which holds for the primary and the replica that commits, and once that log stops, which precedes a
+// takeover.
 #pragma once
 
 #include <algorithm>
@@ -20,17 +23,14 @@ class LinkPacer {
 
   // For each step of the link task. log_bytes is BatchLog::get_appended_bytes().
   void record_step(MonotonicNs now_ns, bool has_worked, std::uint64_t log_bytes) {
-    work_step_count_ += has_worked ? 1 : 0;
-    const MonotonicNs window_ns = now_ns - window_start_ns_;
-    if (window_ns < kWindowNs) return;
-    window_start_ns_ = now_ns;
-    const std::uint64_t megabytes_per_second =
-        (log_bytes - std::exchange(window_start_bytes_, log_bytes)) / convert_to_whole_us(window_ns);
-    seal_interval_ns_ =
-        std::clamp(megabytes_per_second * kIntervalNsPerMegabyte, kMinSealIntervalNs, kMaxSealIntervalNs);
-    const MonotonicNs total_sleep_cost_ns = std::exchange(work_step_count_, 0) * sleep_cost_ns_;
-    should_poll_ =
-        100 * total_sleep_cost_ns > (should_poll_ ? kMinPollingPercent : kMaxSleepingPercent) * window_ns;
+    if (has_worked) {
+      ++work_step_count_;
+      last_work_ns_ = now_ns;
+    } else if (is_log_busy_ && now_ns - last_work_ns_ > kMaxBusySilenceNs) {
+      takeover_end_ns_ = now_ns + kTakeoverNs;
+    }
+    if (now_ns - window_start_ns_ >= kWindowNs) end_window(now_ns, log_bytes);
+    should_poll_ = is_loaded_ || now_ns < takeover_end_ns_;
   }
 
   [[nodiscard]] MonotonicNs get_seal_interval_ns() const { return seal_interval_ns_; }
@@ -40,16 +40,42 @@ class LinkPacer {
   static constexpr MonotonicNs kMinSealIntervalNs = 50 * kMicrosecondNs;
   static constexpr MonotonicNs kMaxSealIntervalNs = 250 * kMicrosecondNs;
   static constexpr MonotonicNs kIntervalNsPerMegabyte = 500;  // For each MB/s.
+  // A link thread that polls has time to spare for more batches.
+  static constexpr MonotonicNs kPollingDiscountNs = 25 * kMicrosecondNs;
   static constexpr MonotonicNs kWindowNs = 8 * kMillisecondNs;
-  // The share of a core that a sleep before each step with work would cost. The gap is hysteresis.
+  // The share of a core that a sleep before each step with work may cost. Polling ends at 3/4 of it.
   static constexpr int kMaxSleepingPercent = 45;
-  static constexpr int kMinPollingPercent = 33;
+  static constexpr int kMaxBusySleepingPercent = 16;
+  // In MB/s. The log is no longer busy at half of it.
+  static constexpr std::uint64_t kMinBusyLogRate = 8;
+  // The slower replica gets a message at least every millisecond.
+  static constexpr MonotonicNs kMaxBusySilenceNs = 1250 * kMicrosecondNs;
+  static constexpr MonotonicNs kTakeoverNs = 2 * kWindowNs;
+
+  void end_window(MonotonicNs now_ns, std::uint64_t log_bytes) {
+    const MonotonicNs window_ns = now_ns - std::exchange(window_start_ns_, now_ns);
+    const std::uint64_t megabytes_per_second =
+        (log_bytes - std::exchange(window_start_bytes_, log_bytes)) / convert_to_whole_us(window_ns);
+    is_log_busy_ = megabytes_per_second >= (is_log_busy_ ? kMinBusyLogRate / 2 : kMinBusyLogRate);
+    const MonotonicNs max_cost_ns =
+        window_ns * (is_log_busy_ ? kMaxBusySleepingPercent : kMaxSleepingPercent) / 100;
+    is_loaded_ = std::exchange(work_step_count_, 0) * sleep_cost_ns_ >
+                 (is_loaded_ ? max_cost_ns * 3 / 4 : max_cost_ns);
+    const MonotonicNs interval_ns = megabytes_per_second * kIntervalNsPerMegabyte;
+    seal_interval_ns_ = is_loaded_ && is_log_busy_
+                            ? std::clamp<MonotonicNs>(interval_ns - kPollingDiscountNs, 0, kMaxSealIntervalNs)
+                            : std::clamp(interval_ns, kMinSealIntervalNs, kMaxSealIntervalNs);
+  }
 
   const MonotonicNs sleep_cost_ns_;
   MonotonicNs window_start_ns_ = 0;
   std::uint64_t window_start_bytes_ = 0;
   std::uint64_t work_step_count_ = 0;
+  MonotonicNs last_work_ns_ = 0;
+  MonotonicNs takeover_end_ns_ = 0;
   MonotonicNs seal_interval_ns_ = kMinSealIntervalNs;
+  bool is_log_busy_ = false;
+  bool is_loaded_ = false;
   bool should_poll_ = false;
 };
 
