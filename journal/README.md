@@ -89,6 +89,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Fencing on Linux interfaces](xdp-fence.md)
 - [AF_XDP on NICs](af-xdp-on-nics.md)
 - [The DPDK port](dpdk-port.md)
+- [NAT64's packets: one rewrite at release](nat64-packets.md)
+- [NAT64 behind routers: IPv6 routes in the IPv4 sessions](nat64-routed.md)
 - [Attaching behind routers](routed-attachment.md)
 - [The kernel's table and the fence](kernel-table-and-fence.md)
 - [The survivors outrank a silent node](survivor-med.md)

@@ -19,6 +19,8 @@ class Attachment : public port::Steering {
   virtual void set_early_prefixes(const std::vector<Ipv4Prefix>& /*prefixes*/) {}
   // Those to which the inside needs routes. Any thread may call it.
   virtual void set_inside_addresses(const AddressSet& /*addresses*/) {}
+  // See TrafficPort::set_nat64. Any thread may call it.
+  virtual void set_nat64(const Ipv6Prefix& /*prefix*/, const std::vector<Ipv6Prefix>& /*inside_prefixes*/) {}
   // See TrafficPort::set_mtus. Any thread may call it.
   virtual void set_mtus(port::SideMtus mtus) = 0;
 };

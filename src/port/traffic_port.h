@@ -10,6 +10,7 @@
 
 #include "base/address_set.h"
 #include "base/forwarding.h"
+#include "base/ipv6_address.h"
 #include "port/port_queue.h"
 
 namespace ftnat::port {
@@ -51,6 +52,9 @@ struct TrafficPort {
   std::function<void(const AddressSet& pool)> set_pool = [](const AddressSet&) {};
   // Likewise, with the subscribers.
   std::function<void(const AddressSet& addresses)> set_inside_addresses = [](const AddressSet&) {};
+  // Likewise, with the keys of [nat64]. inside_prefixes is empty while NAT64 is off.
+  std::function<void(const Ipv6Prefix& prefix, const std::vector<Ipv6Prefix>& inside_prefixes)> set_nat64 =
+      [](const Ipv6Prefix&, const std::vector<Ipv6Prefix>&) {};
   // The same thread, or a gateway's first, calls it with the policy's MTUs: the size of the largest probes.
   std::function<void(SideMtus mtus)> set_mtus = [](SideMtus) {};
   // The pool thread calls it for each new policy. A routed node announces nothing before the first call.

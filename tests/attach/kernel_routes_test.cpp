@@ -99,6 +99,36 @@ TEST_P(KernelRoutesTest, FollowsNexthopObjects) {
   EXPECT_EQ(find_next_hop(UINT32_MAX), kFirstRouter);
 }
 
+TEST_P(KernelRoutesTest, FollowsIpv6RoutesAndNamesTheirRoutersInIpv4) {
+  run_shell(R"(sysctl --quiet net.ipv6.conf.outside.disable_ipv6=0 net.ipv6.conf.lo.disable_ipv6=0
+               for host in 2 3; do ip neighbour add fe80::$host dev outside lladdr 02:00:00:00:00:0$host; done)");
+  routes_ = std::make_unique<KernelRoutes>(port::read_interface("outside"), 101, AddressSet(), true);
+  routes_->set_ipv6_destinations({parse_ipv6_prefix("2001:db8:100::/48").value()});
+  const auto find_gateway = [&](const char* destination, std::uint32_t flow_hash = 0) {
+    const auto hop =
+        routes_->get_ipv6_routes()->routes.find_next_hop(parse_ipv6_address(destination).value(), flow_hash);
+    return hop ? to_string(*hop) : "none";
+  };
+  configure_kernel("route add 2001:db8:100::/40 via fe80::2 dev outside table 101 metric 20");
+  EXPECT_TRUE(routes_->has_routes());
+  EXPECT_THAT(routes_->list_gateways(), testing::ElementsAre(kFirstRouter));
+  EXPECT_EQ(routes_->get_routed_address_count(), 1 << 16);
+  configure_kernel(R"(nexthop add id 1 via fe80::3 dev outside
+                      route add 2001:db8:100:1::/64 nhid 1 table 101
+                      route add blackhole 2001:db8:100:1::7 table 101
+                      route add 2001:db8:100::/40 table 101 metric 10 nexthop via fe80::2 dev outside nexthop via fe80::3 dev outside)");
+  EXPECT_EQ(find_gateway("2001:db8:100::1", 0), "fe80::2");
+  EXPECT_EQ(find_gateway("2001:db8:1ff:ffff:ffff:ffff:ffff:ffff", UINT32_MAX), "fe80::3");
+  EXPECT_EQ(find_gateway("2001:db8:200::"), "none");
+  EXPECT_EQ(find_gateway("2001:db8:100:1::7"), "none");
+  EXPECT_EQ(find_gateway("2001:db8:100:1::8"), "fe80::3");
+  EXPECT_THAT(routes_->list_gateways(), testing::ElementsAre(kFirstRouter, kSecondRouter));
+  configure_kernel(R"(nexthop delete id 1
+                      route delete 2001:db8:100::/40 table 101 metric 10
+                      route delete 2001:db8:100::/40 table 101 metric 20)");
+  EXPECT_FALSE(routes_->has_routes());
+}
+
 TEST_P(KernelRoutesTest, ARouteEndsWithItsNexthopObject) {
   configure_kernel(R"(route add default via 198.51.100.2 table 102
                       nexthop add id 7 via 198.51.100.3 dev outside

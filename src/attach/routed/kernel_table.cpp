@@ -17,22 +17,25 @@ using MessageVisitor = std::function<void(nlmsghdr*)>;
 using RouteAttributes = std::array<nlattr*, RTA_MAX + 1>;
 
 // What a route or a nexthop object does with a packet. With neither member set, a lookup skips it.
+template <class Prefix>
 struct RouteTarget {
-  std::vector<Ipv4Address> gateways;
+  std::vector<port::AddressOf<Prefix>> gateways;
   bool is_discard = false;
 };
 
+template <class Prefix>
 struct DumpedRoute {
-  Ipv4Prefix prefix;
-  RouteTarget target;
+  Prefix prefix;
+  RouteTarget<Prefix> target;
   std::uint32_t nexthop_id = 0;  // If not 0, that object is the target.
 };
 
 std::uint32_t read_word(const nlattr* attribute) { return attribute == nullptr ? 0 : nla_get_u32(attribute); }
 
-Ipv4Address read_address(const nlattr* attribute) {
-  if (attribute == nullptr || nla_len(attribute) != sizeof(Ipv4Address)) return {};
-  return {ntohl(nla_get_u32(attribute))};
+template <class Prefix>
+port::AddressOf<Prefix> read_address(const nlattr* attribute) {
+  if (attribute == nullptr) return {};
+  return port::convert_address_bytes<port::AddressOf<Prefix>>(nla_data(attribute), nla_len(attribute));
 }
 
 const rtmsg& get_route_header(nlmsghdr* message) { return *static_cast<const rtmsg*>(nlmsg_data(message)); }
@@ -48,9 +51,10 @@ bool is_discard_type(std::uint8_t type) {
   return type == RTN_BLACKHOLE || type == RTN_UNREACHABLE || type == RTN_PROHIBIT || type == RTN_THROW;
 }
 
-void add_gateway(RouteTarget& target, const nlattr* gateway, unsigned hop_flags) {
-  const Ipv4Address address = read_address(gateway);
-  if (address != Ipv4Address{} && (hop_flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0)
+template <class Prefix>
+void add_gateway(RouteTarget<Prefix>& target, const nlattr* gateway, unsigned hop_flags) {
+  const auto address = read_address<Prefix>(gateway);
+  if (address != port::AddressOf<Prefix>{} && (hop_flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0)
     target.gateways.push_back(address);
 }
 
@@ -73,11 +77,12 @@ void dump_objects(int message_type, auto request, MessageVisitor visit_message) 
     port::check_netlink_call(result, "reading a netlink dump");
 }
 
-DumpedRoute parse_route(nlmsghdr* message, int interface_index) {
+template <class Prefix>
+DumpedRoute<Prefix> parse_route(nlmsghdr* message, int interface_index) {
   const rtmsg& header = get_route_header(message);
   const RouteAttributes attributes = parse_route_attributes(message);
-  DumpedRoute route{{read_address(attributes[RTA_DST]), header.rtm_dst_len}};
-  if (header.rtm_tos != 0) return route;  // It applies only to some packets.
+  DumpedRoute<Prefix> route{{read_address<Prefix>(attributes[RTA_DST]), header.rtm_dst_len}};
+  if (header.rtm_tos != 0 || header.rtm_src_len != 0) return route;  // It applies only to some packets.
   route.target.is_discard = is_discard_type(header.rtm_type);
   if (header.rtm_type != RTN_UNICAST) return route;
   if (const nlattr* hops = attributes[RTA_MULTIPATH]) {
@@ -100,39 +105,44 @@ DumpedRoute parse_route(nlmsghdr* message, int interface_index) {
 }
 
 // In the order of the kernel's lookup: for each prefix, the lowest metric comes first.
-std::vector<DumpedRoute> dump_routes(std::uint32_t table, int interface_index) {
+template <class Prefix>
+std::vector<DumpedRoute<Prefix>> dump_routes(std::uint32_t table, int interface_index) {
+  constexpr std::uint8_t kFamily = std::is_same_v<Prefix, Ipv4Prefix> ? AF_INET : AF_INET6;
   struct Request {
     rtmsg header;
     rtattr attribute;
     std::uint32_t table;
   };
-  std::vector<DumpedRoute> routes;
-  dump_objects(RTM_GETROUTE, Request{{.rtm_family = AF_INET}, {RTA_LENGTH(sizeof table), RTA_TABLE}, table},
+  std::vector<DumpedRoute<Prefix>> routes;
+  dump_objects(RTM_GETROUTE, Request{{.rtm_family = kFamily}, {RTA_LENGTH(sizeof table), RTA_TABLE}, table},
                [&](nlmsghdr* message) {
-                 DumpedRoute route = parse_route(message, interface_index);
+                 DumpedRoute<Prefix> route = parse_route<Prefix>(message, interface_index);
                  if (route.target.is_discard || !route.target.gateways.empty() || route.nexthop_id != 0)
                    routes.push_back(std::move(route));
                });
   return routes;
 }
 
-using NexthopObjects = std::map<std::uint32_t, RouteTarget>;  // By ID.
+template <class Prefix>
+using NexthopObjects = std::map<std::uint32_t, RouteTarget<Prefix>>;  // By ID.
 
-const RouteTarget& find_nexthop_object(const NexthopObjects& objects, std::uint32_t id) {
+template <class Prefix>
+const RouteTarget<Prefix>& find_nexthop_object(const NexthopObjects<Prefix>& objects, std::uint32_t id) {
   const auto entry = objects.find(id);
   if (entry == objects.end())
     throw std::runtime_error(fmt::format("nexthop object {} was deleted during the dump", id));
   return entry->second;
 }
 
-NexthopObjects dump_nexthop_objects(int interface_index) {
-  NexthopObjects objects;
+template <class Prefix>
+NexthopObjects<Prefix> dump_nexthop_objects(int interface_index) {
+  NexthopObjects<Prefix> objects;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> memberships;  // The IDs of a group and a member.
   dump_objects(RTM_GETNEXTHOP, nhmsg{}, [&](nlmsghdr* message) {
     std::array<nlattr*, NHA_MAX + 1> attributes{};
     nlmsg_parse(message, sizeof(nhmsg), attributes.data(), NHA_MAX, nullptr);
     const std::uint32_t id = read_word(attributes[NHA_ID]);
-    RouteTarget& target = objects[id];
+    RouteTarget<Prefix>& target = objects[id];
     target.is_discard = attributes[NHA_BLACKHOLE] != nullptr;
     if (const nlattr* group = attributes[NHA_GROUP]) {
       for (const nexthop_grp& member :
@@ -144,8 +154,8 @@ NexthopObjects dump_nexthop_objects(int interface_index) {
   });
   // The kernel allows no nested groups, and a blackhole only as a group's single member.
   for (const auto& [group_id, member_id] : memberships) {
-    const RouteTarget& member = find_nexthop_object(objects, member_id);
-    RouteTarget& group = objects[group_id];
+    const RouteTarget<Prefix>& member = find_nexthop_object(objects, member_id);
+    RouteTarget<Prefix>& group = objects[group_id];
     group.is_discard = member.is_discard;
     group.gateways.insert(group.gateways.end(), member.gateways.begin(), member.gateways.end());
   }
@@ -154,19 +164,24 @@ NexthopObjects dump_nexthop_objects(int interface_index) {
 
 }  // namespace
 
-port::Routes read_kernel_table(std::uint32_t table, int interface_index) {
-  const std::vector<DumpedRoute> dumped_routes = dump_routes(table, interface_index);
-  const bool needs_objects =
-      std::ranges::any_of(dumped_routes, [](const DumpedRoute& route) { return route.nexthop_id != 0; });
-  const NexthopObjects objects = needs_objects ? dump_nexthop_objects(interface_index) : NexthopObjects{};
-  port::Routes routes;
-  for (const DumpedRoute& route : dumped_routes) {
-    const RouteTarget& target =
+template <class Prefix>
+port::BasicRoutes<Prefix> read_kernel_table(std::uint32_t table, int interface_index) {
+  const std::vector<DumpedRoute<Prefix>> dumped_routes = dump_routes<Prefix>(table, interface_index);
+  const bool needs_objects = std::ranges::any_of(
+      dumped_routes, [](const DumpedRoute<Prefix>& route) { return route.nexthop_id != 0; });
+  const auto objects =
+      needs_objects ? dump_nexthop_objects<Prefix>(interface_index) : NexthopObjects<Prefix>{};
+  port::BasicRoutes<Prefix> routes;
+  for (const DumpedRoute<Prefix>& route : dumped_routes) {
+    const RouteTarget<Prefix>& target =
         route.nexthop_id == 0 ? route.target : find_nexthop_object(objects, route.nexthop_id);
     if (target.is_discard || !target.gateways.empty()) routes.emplace(route.prefix, target.gateways);
   }
   return routes;
 }
+
+template port::BasicRoutes<Ipv4Prefix> read_kernel_table<Ipv4Prefix>(std::uint32_t, int);
+template port::BasicRoutes<Ipv6Prefix> read_kernel_table<Ipv6Prefix>(std::uint32_t, int);
 
 // The kernel reports no route that it removes with an address, a link or a nexthop object, so all of their
 // events count. The announcer's routes have no gateway, and change in thousands.

@@ -63,6 +63,12 @@ void RouteAnnouncer::set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixe
   wake();
 }
 
+void RouteAnnouncer::set_nat64_prefix(const std::optional<Ipv6Prefix>& prefix) {
+  nat64_prefix_.set(prefix);
+  has_change_ = true;
+  wake();
+}
+
 void RouteAnnouncer::set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   requested_early_prefixes_.set(prefixes);
   has_early_request_ = true;
@@ -93,7 +99,9 @@ MonotonicNs RouteAnnouncer::step(MonotonicNs now_ns) {
 
 std::vector<AnnouncedRoute> RouteAnnouncer::list_routes(RouteMetric metric) const {
   if (metric == RouteMetric::kNoRoutes) return {};
-  std::vector<Route> routes = {{inside_table_, {}, metric}};
+  std::vector<Route> routes = {{inside_table_, Ipv4Prefix{}, metric}};
+  if (const std::optional<Ipv6Prefix> prefix = nat64_prefix_.get())
+    routes.push_back({inside_table_, *prefix, metric});
   for (const auto& [prefix, expiry_ns] : prefix_expiries_ns_)
     routes.push_back({outside_table_, prefix, metric});
   for (const Ipv4Prefix& prefix : early_prefixes_) routes.push_back({outside_table_, prefix, metric});

@@ -1,5 +1,5 @@
-// Writes the routes that the routing daemon announces: a default route in the inside's table, and the pool in
-// the outside's. Their metric is the node's preference.
+// Writes the routes that the routing daemon announces: a default route and any NAT64 prefix in the inside's
+// table, and the pool in the outside's. Their metric is the node's preference.
 //
 // No packet follows these routes. They point at a TUN device, so that the kernel removes them with the device
 // when the process ends, however it ends.
@@ -36,6 +36,7 @@ class RouteAnnouncer final : public Task {
 
   void set_metric(const MetricDecision& decision);
   void set_outside_prefixes(const std::vector<Ipv4Prefix>& prefixes);
+  void set_nat64_prefix(const std::optional<Ipv6Prefix>& prefix);
   // Announces those that the outside prefixes do not cover too, for at most ten seconds.
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes);
   [[nodiscard]] bool has_outside_prefixes() const { return has_outside_prefixes_; }
@@ -71,6 +72,7 @@ class RouteAnnouncer final : public Task {
   Relaxed<bool> is_order_reversed_;
   SharedValue<RouteTransition> transition_;
   SharedValue<std::vector<Ipv4Prefix>> outside_prefixes_;
+  SharedValue<std::optional<Ipv6Prefix>> nat64_prefix_;
   std::atomic<bool> has_outside_prefixes_{false};  // Sequentially consistent: it follows outside_prefixes_.
   std::map<Ipv4Prefix, MonotonicNs> prefix_expiries_ns_;  // Of the announced ones.
   SharedValue<std::vector<Ipv4Prefix>> requested_early_prefixes_;

@@ -14,13 +14,15 @@ RouteWriter::RouteWriter(int device_index, std::uint32_t realm) : device_index_(
 void RouteWriter::append_request(const AnnouncedRoute& route, bool is_added, std::uint32_t sequence) {
   const port::NetlinkPointer<rtnl_route> object(rtnl_route_alloc());
   rtnl_route_set_table(object.get(), route.table);
-  rtnl_route_set_dst(object.get(), port::build_netlink_address(route.prefix).get());
+  rtnl_route_set_dst(
+      object.get(),
+      std::visit([](const auto& prefix) { return port::build_netlink_address(prefix); }, route.prefix).get());
   // With the scope of a link, the kernel would resolve the gateways of other routes through this one.
   rtnl_route_set_scope(object.get(), RT_SCOPE_UNIVERSE);
   rtnl_route_set_priority(object.get(), static_cast<std::uint32_t>(route.metric));
   rtnl_nexthop* hop = rtnl_route_nh_alloc();
   rtnl_route_nh_set_ifindex(hop, device_index_);
-  rtnl_route_nh_set_realms(hop, realm_);
+  if (std::holds_alternative<Ipv4Prefix>(route.prefix)) rtnl_route_nh_set_realms(hop, realm_);
   rtnl_route_add_nexthop(object.get(), hop);
   nl_msg* message = nullptr;
   port::check_netlink_call(
@@ -52,9 +54,10 @@ std::size_t RouteWriter::write_batch(std::span<const AnnouncedRoute> routes, boo
     const std::uint32_t index = answer.header.nlmsg_seq - first_sequence;
     if (answer.header.nlmsg_type != NLMSG_ERROR || index >= routes.size()) continue;
     if (answer.body.error != (is_added ? -EEXIST : -ESRCH)) {
-      throw std::system_error(
-          -answer.body.error, std::generic_category(),
-          fmt::format("{} {}", is_added ? "adding" : "removing", to_string(routes[index].prefix)));
+      throw std::system_error(-answer.body.error, std::generic_category(),
+                              fmt::format("{} {}", is_added ? "adding" : "removing",
+                                          std::visit([](const auto& prefix) { return to_string(prefix); },
+                                                     routes[index].prefix)));
     }
     --changed_count;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "attach/routed/metric_policy.h"
@@ -11,7 +12,7 @@ namespace ftnat::attach {
 
 struct AnnouncedRoute {
   std::uint32_t table = 0;
-  Ipv4Prefix prefix;
+  std::variant<Ipv4Prefix, Ipv6Prefix> prefix;
   RouteMetric metric = RouteMetric::kNoRoutes;
   auto operator<=>(const AnnouncedRoute&) const = default;
 };
@@ -20,6 +21,7 @@ class RouteWriter {
  public:
   static constexpr std::size_t kMaxBatchSize = 64;  // The socket's buffer has room for an error for each.
 
+  // IPv6 routes have no realm.
   RouteWriter(int device_index, std::uint32_t realm);
 
   // Writes at most kMaxBatchSize routes, in order, and returns how many have changed the kernel's tables.

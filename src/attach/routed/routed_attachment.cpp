@@ -24,7 +24,8 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
     : devices_(devices),
       self_(self),
       get_oldest_token_ns_(std::move(get_oldest_token_ns)),
-      routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses),
+      routes_{KernelRoutes(devices.get_interfaces()[0], settings.segments[0].route_table, inside_addresses,
+                           devices.receives_ipv6()),
               KernelRoutes(devices.get_interfaces()[1], settings.segments[1].route_table,
                            AddressSet({Ipv4Prefix{}}))},
       probers_{RouterProber(devices.get_interfaces()[0], [this] { return list_routers(0); }),
@@ -37,14 +38,18 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
 
 std::vector<RouterAddresses> RoutedAttachment::list_routers(std::size_t side) {
   RouterMacs macs = sessions_[side].get_active_routers();
-  for (const Ipv4Address address : routes_[side].list_gateways()) {
-    if (const std::optional<port::MacAddress> mac = routes_[side].resolve_neighbour({address}))
-      macs[address] = *mac;
-  }
+  for (const auto& [address, mac] : routes_[side].get_gateway_macs()) macs[address] = mac;
   std::vector<RouterAddresses> routers;
   routers.reserve(macs.size());
   for (const auto& [address, mac] : macs) routers.push_back({address, mac});
   return routers;
+}
+
+void RoutedAttachment::set_nat64(const Ipv6Prefix& prefix, const std::vector<Ipv6Prefix>& inside_prefixes) {
+  needs_ipv6_.set(!inside_prefixes.empty());
+  routes_[0].set_ipv6_destinations(inside_prefixes);
+  announcer_.set_nat64_prefix(needs_ipv6_.get() && devices_.receives_ipv6() ? std::optional(prefix)
+                                                                            : std::nullopt);
 }
 
 void RoutedAttachment::set_mtus(port::SideMtus mtus) {
@@ -90,6 +95,11 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
     if (peer_routed_address_count != 0) missing_routes_deadline_ns_ = now_ns + kRouteConvergenceNs;
   } else if (now_ns >= missing_routes_deadline_ns_) {
     quality_.impairment = "its route tables lack destinations that another node has routes to";
+  }
+  if (needs_ipv6_.get() && !routes_[0].has_ipv6_routes()) {
+    quality_.impairment = devices_.receives_ipv6()
+                              ? "inside.route_table has no IPv6 route to a reachable router"
+                              : "it was started without [nat64], and needs a restart";
   }
   // The node can still forward on its last routes, and a large table may keep every node's thread busy at
   // once.

@@ -4,6 +4,7 @@
 // The routers fence: they accept a node's packets only while it announces routes. The daemon would keep
 // announcing those of a paused node, so it gets BFD and BGP packets only while the link thread runs and no
 // worker holds an old fence token. The sessions end one BFD detection time later.
+// IPv6 routes share those sessions, since the kernel gets no other IPv6 than ICMPv6 (port/xdp/steering.h).
 #pragma once
 
 #include "attach/attachment.h"
@@ -35,6 +36,7 @@ class RoutedAttachment final : public Attachment {
     announcer_.set_early_prefixes(prefixes);
   }
   void set_inside_addresses(const AddressSet& addresses) override { routes_[0].set_destinations(addresses); }
+  void set_nat64(const Ipv6Prefix& prefix, const std::vector<Ipv6Prefix>& inside_prefixes) override;
   void set_mtus(port::SideMtus mtus) override;
 
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
@@ -70,6 +72,7 @@ class RoutedAttachment final : public Attachment {
   std::array<port::StallTimer, 2> routes_stalls_;
   std::array<port::StallTimer, 2> prober_stalls_;
   std::array<port::StallTimer, 2> session_stalls_;
+  Relaxed<bool> needs_ipv6_;  // The policy has NAT64.
   port::SilenceTimer peer_outage_;
   port::PathJudge judge_{describe_link};
   PathQuality quality_;

@@ -72,7 +72,7 @@ void ZebraGuard::send_probe() {
   rtnl_route_set_table(route.get(), RT_TABLE_DEFAULT);
   rtnl_route_set_type(route.get(), RTN_THROW);
   rtnl_route_set_scope(route.get(), RT_SCOPE_UNIVERSE);
-  rtnl_route_set_dst(route.get(), port::build_netlink_address({{}, 32}).get());
+  rtnl_route_set_dst(route.get(), port::build_netlink_address(Ipv4Prefix{{}, 32}).get());
   if (const int result = rtnl_route_add(socket_.get(), route.get(), 0); result != -NLE_EXIST)
     port::check_netlink_call(result, "adding a throw route");
   if (const int result = rtnl_route_delete(socket_.get(), route.get(), 0); result != -NLE_OBJ_NOTFOUND)

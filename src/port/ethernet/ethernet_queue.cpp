@@ -1,7 +1,9 @@
 #include "port/ethernet/ethernet_queue.h"
 
 #include <arpa/inet.h>
+#include <net/ethernet.h>
 #include <netinet/ip.h>
+#include <netinet/ip6.h>
 
 #include <algorithm>
 #include <utility>
@@ -18,6 +20,10 @@ constexpr MonotonicNs kTokenLifetimeNs = ForwardingLimits().read_lease_ns;
 
 // A FenceToken, by Side: each side may have another switch.
 using SideTokens = std::array<std::uint32_t, 2>;
+
+bool has_ipv6_type(const Frame& frame, std::size_t payload_offset) {
+  return load_unaligned<std::uint16_t>(frame.data + payload_offset - 2) == htons(ETHERTYPE_IPV6);
+}
 
 // These two leave a store of eight bytes and one of four, from which insert_vlan_tag() loads without a stall.
 void write_source_mac(const Frame& frame, const std::uint8_t* mac) {
@@ -67,7 +73,9 @@ FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
 
 [[gnu::always_inline]] inline bool EthernetQueue::find_path(const Frame& frame, Path& path) const {
   const auto [outer_tag, inner_tag, payload_offset] = find_ethernet_layout({frame.data, frame.length});
-  if (payload_offset == 0 || frame.length < payload_offset + sizeof(iphdr)) return false;
+  if (payload_offset == 0 || frame.length < payload_offset + sizeof(iphdr) ||
+      has_ipv6_type(frame, payload_offset))
+    return false;
   const auto source = load_unaligned<std::uint32_t>(frame.data + payload_offset + offsetof(iphdr, saddr));
   const auto destination =
       load_unaligned<std::uint32_t>(frame.data + payload_offset + offsetof(iphdr, daddr));
@@ -76,6 +84,21 @@ FenceToken EthernetQueue::take_fence_token(MonotonicNs now_ns) {
   path.hop.tags[1] = inner_tag;
   return caches_[to_index(frame.side)].routes->find_next_hop({ntohl(destination)}, path.flow_hash,
                                                              path.hop.address);
+}
+
+const MacAddress* EthernetQueue::find_ipv6_gateway(const Frame& frame, std::uint32_t& flow_hash) const {
+  const ResolvedRoutes<Ipv6Prefix>* resolved = caches_[to_index(frame.side)].ipv6_routes.get();
+  const std::size_t offset = find_ethernet_layout({frame.data, frame.length}).payload_offset;
+  if (resolved == nullptr || offset == 0 || frame.length < offset + sizeof(ip6_hdr) ||
+      !has_ipv6_type(frame, offset))
+    return nullptr;
+  const Ipv6Address source = load_ipv6_address(frame.data + offset + offsetof(ip6_hdr, ip6_src));
+  const Ipv6Address destination = load_ipv6_address(frame.data + offset + offsetof(ip6_hdr, ip6_dst));
+  flow_hash = flow_hash_(source.high ^ source.low, destination.high ^ destination.low);
+  Ipv6Address gateway;
+  if (!resolved->routes.find_next_hop(destination, flow_hash, gateway)) return nullptr;
+  const auto entry = resolved->gateway_macs.find(gateway);
+  return entry == resolved->gateway_macs.end() ? nullptr : &entry->second;
 }
 
 // It compares the fields one by one: a wider load would wait for the stores of find_path().
@@ -105,6 +128,10 @@ std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken to
       if (!device_->enqueue(frame, path.flow_hash, expiry_ns)) break;
     } else if (has_path && waiting_frames_.size() < kMaxWaitingFrameCount) {
       waiting_frames_.push_back({frame, path, get_monotonic_ns() + kWaitTimeoutNs, latest_token_ns_});
+    } else if (std::uint32_t flow_hash = 0; const MacAddress* mac = find_ipv6_gateway(frame, flow_hash)) {
+      write_source_mac(frame, get_object_bytes(sources[to_index(frame.side)]).data());
+      write_destination_mac(frame, *mac);
+      if (!device_->enqueue(frame, flow_hash, expiry_ns)) break;
     } else {
       drop_frame(frame);
     }
@@ -132,6 +159,7 @@ void EthernetQueue::retry_waiting_frames() {
     const std::uint64_t version = cache.resolver->get_version();
     if (std::exchange(cache.version, version) == version) continue;
     cache.routes = cache.resolver->get_routes();
+    cache.ipv6_routes = cache.resolver->get_ipv6_routes();
     has_new_version = true;
   }
   if (waiting_frames_.empty()) return;

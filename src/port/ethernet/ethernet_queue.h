@@ -52,6 +52,7 @@ class EthernetQueue final : public PortQueue {
     NextHopResolver* resolver = nullptr;
     std::uint64_t version = 0;
     std::shared_ptr<const RouteTable> routes;
+    std::shared_ptr<const ResolvedRoutes<Ipv6Prefix>> ipv6_routes;
     std::array<CacheEntry, 4096> entries;
   };
   struct Path {
@@ -65,8 +66,10 @@ class EthernetQueue final : public PortQueue {
     MonotonicNs token_ns;
   };
 
-  // Returns false if the frame has no route.
+  // Returns false if the frame has no IPv4 route.
   bool find_path(const Frame& frame, Path& path) const;
+  // The MAC address of an IPv6 frame's gateway, or null. Sets flow_hash.
+  const MacAddress* find_ipv6_gateway(const Frame& frame, std::uint32_t& flow_hash) const;
   // Returns false if `hop` is unresolved.
   bool set_destination(const Frame& frame, const NextHop& hop);
   void drop_frame(const Frame& frame);

@@ -14,6 +14,12 @@ struct NextHop {
   auto operator<=>(const NextHop&) const = default;
 };
 
+template <class Prefix>
+struct ResolvedRoutes {
+  BasicRouteTable<Prefix> routes;
+  std::map<AddressOf<Prefix>, MacAddress> gateway_macs;  // Of those that have answered.
+};
+
 // For one interface. Every worker calls it.
 class NextHopResolver {
  public:
@@ -22,7 +28,11 @@ class NextHopResolver {
   [[nodiscard]] virtual std::shared_ptr<const RouteTable> get_routes() const = 0;
   // Empty until the neighbour has answered. The first call for a neighbour may start to resolve it.
   virtual std::optional<MacAddress> resolve_neighbour(const NextHop& hop) = 0;
-  // The results of those two may be cached while this is unchanged. It is never 0.
+  // Null without NAT64. No frame waits for one of these gateways.
+  [[nodiscard]] virtual std::shared_ptr<const ResolvedRoutes<Ipv6Prefix>> get_ipv6_routes() const {
+    return {};
+  }
+  // The results of those three may be cached while this is unchanged. It is never 0.
   [[nodiscard]] virtual std::uint64_t get_version() const = 0;
   [[nodiscard]] virtual SourceMac& get_source_mac() = 0;
 };

@@ -1,20 +1,35 @@
 #include "port/ethernet/route_table.h"
 
 namespace ftnat::port {
+namespace {
 
-RouteTable::RouteTable(const Routes& routes) {
-  std::map<std::uint64_t, std::vector<Ipv4Address>> ranges = {{0, {}}};
+// These two return the address after `prefix`, which wraps to zero.
+Ipv4Address get_prefix_end(const Ipv4Prefix& prefix) {
+  return {static_cast<std::uint32_t>(prefix.address.value + prefix.get_address_count())};
+}
+Ipv6Address get_prefix_end(const Ipv6Prefix& prefix) {
+  const Ipv6Address mask = mask_address({UINT64_MAX, UINT64_MAX}, prefix.length);
+  const std::uint64_t low = (prefix.address.low | ~mask.low) + 1;
+  return {(prefix.address.high | ~mask.high) + (low == 0 ? 1 : 0), low};
+}
+
+}  // namespace
+
+template <class Prefix>
+BasicRouteTable<Prefix>::BasicRouteTable(const BasicRoutes<Prefix>& routes) {
+  std::map<Address, std::vector<Address>> ranges = {{Address{}, {}}};
   // A prefix precedes those that it contains, so each one splits a single range.
   for (const auto& [prefix, gateways] : routes) {
-    const std::uint64_t start = prefix.address.value;
-    ranges.emplace(start + prefix.get_address_count(), std::prev(ranges.upper_bound(start))->second);
-    ranges[start] = gateways;
+    ranges.emplace(get_prefix_end(prefix), std::prev(ranges.upper_bound(prefix.address))->second);
+    ranges[prefix.address] = gateways;
   }
-  ranges.erase(std::uint64_t{1} << 32);
   for (auto& [start, gateways] : ranges) {
-    range_starts_.push_back({static_cast<std::uint32_t>(start)});
+    range_starts_.push_back(start);
     gateways_.push_back(std::move(gateways));
   }
 }
+
+template class BasicRouteTable<Ipv4Prefix>;
+template class BasicRouteTable<Ipv6Prefix>;
 
 }  // namespace ftnat::port

@@ -5,37 +5,47 @@
 #include <map>
 #include <vector>
 
-#include "base/address.h"
+#include "base/ipv6_address.h"
 
 namespace ftnat::port {
 
-// The gateways of each prefix. 0.0.0.0 means that the destination is on-link.
-using Routes = std::map<Ipv4Prefix, std::vector<Ipv4Address>>;
+// Prefix is Ipv4Prefix or Ipv6Prefix.
+template <class Prefix>
+using AddressOf = decltype(Prefix::address);
 
-class RouteTable {
+// The gateways of each prefix. The zero address means that the destination is on-link.
+template <class Prefix>
+using BasicRoutes = std::map<Prefix, std::vector<AddressOf<Prefix>>>;
+
+template <class Prefix>
+class BasicRouteTable {
  public:
-  explicit RouteTable(const Routes& routes);
+  using Address = AddressOf<Prefix>;
+
+  explicit BasicRouteTable(const BasicRoutes<Prefix>& routes);
 
   // flow_hash selects one of several gateways by its high bits.
-  [[nodiscard]] std::optional<Ipv4Address> find_next_hop(Ipv4Address destination,
-                                                         std::uint32_t flow_hash) const {
-    Ipv4Address hop;
+  [[nodiscard]] std::optional<Address> find_next_hop(Address destination, std::uint32_t flow_hash) const {
+    Address hop;
     return find_next_hop(destination, flow_hash, hop) ? std::optional(hop) : std::nullopt;
   }
   // For the packet path, where GCC passes a std::optional through the stack, and stalls on its load.
-  [[nodiscard]] bool find_next_hop(Ipv4Address destination, std::uint32_t flow_hash, Ipv4Address& hop) const {
-    const std::vector<Ipv4Address>& gateways =
+  [[nodiscard]] bool find_next_hop(Address destination, std::uint32_t flow_hash, Address& hop) const {
+    const std::vector<Address>& gateways =
         gateways_[std::ranges::upper_bound(range_starts_, destination) - range_starts_.begin() - 1];
     if (gateways.empty()) return false;
-    const Ipv4Address gateway = gateways[flow_hash * std::uint64_t{gateways.size()} >> 32];
-    hop = gateway == Ipv4Address{} ? destination : gateway;
+    const Address gateway = gateways[flow_hash * std::uint64_t{gateways.size()} >> 32];
+    hop = gateway == Address{} ? destination : gateway;
     return true;
   }
 
  private:
-  // By range of destinations. The ranges are in ascending order, and the first starts at 0.0.0.0.
-  std::vector<Ipv4Address> range_starts_;
-  std::vector<std::vector<Ipv4Address>> gateways_;
+  // By range of destinations. The ranges are in ascending order, and the first starts at zero.
+  std::vector<Address> range_starts_;
+  std::vector<std::vector<Address>> gateways_;
 };
+
+using Routes = BasicRoutes<Ipv4Prefix>;
+using RouteTable = BasicRouteTable<Ipv4Prefix>;
 
 }  // namespace ftnat::port

@@ -6,11 +6,12 @@
 #include <netlink/cache.h>
 #include <netlink/netlink.h>
 
+#include <array>
 #include <memory>
 #include <stdexcept>
 
-#include "base/address.h"
 #include "base/errors.h"
+#include "base/ipv6_address.h"
 
 namespace ftnat::port {
 
@@ -43,16 +44,34 @@ void consume_cache(nl_cache* cache, const auto& visit_object) {
     visit_object(reinterpret_cast<Object*>(object));
 }
 
-// 0.0.0.0 unless `address` is an IPv4 address.
-inline Ipv4Address convert_netlink_address(const nl_addr* address) {
-  if (address == nullptr || nl_addr_get_len(address) != sizeof(Ipv4Address)) return {};
-  return {ntohl(
-      load_unaligned<std::uint32_t>(static_cast<const std::uint8_t*>(nl_addr_get_binary_addr(address))))};
+// These two return the zero address unless the input is an Address, which is Ipv4Address or Ipv6Address.
+template <class Address>
+Address convert_address_bytes(const void* data, std::size_t size_bytes) {
+  if (size_bytes != sizeof(Address)) return {};
+  const auto* bytes = static_cast<const std::uint8_t*>(data);
+  if constexpr (std::is_same_v<Address, Ipv4Address>) {
+    return {ntohl(load_unaligned<std::uint32_t>(bytes))};
+  } else {
+    return load_ipv6_address(bytes);
+  }
+}
+template <class Address = Ipv4Address>
+Address convert_netlink_address(const nl_addr* address) {
+  if (address == nullptr) return {};
+  return convert_address_bytes<Address>(nl_addr_get_binary_addr(address), nl_addr_get_len(address));
 }
 
 inline NetlinkPointer<nl_addr> build_netlink_address(const Ipv4Prefix& prefix) {
   const std::uint32_t bytes = htonl(prefix.address.value);
   NetlinkPointer<nl_addr> address(nl_addr_build(AF_INET, &bytes, sizeof bytes));
+  nl_addr_set_prefixlen(address.get(), prefix.length);
+  return address;
+}
+
+inline NetlinkPointer<nl_addr> build_netlink_address(const Ipv6Prefix& prefix) {
+  std::array<std::uint8_t, sizeof prefix.address> bytes{};
+  store_ipv6_address(bytes.data(), prefix.address);
+  NetlinkPointer<nl_addr> address(nl_addr_build(AF_INET6, bytes.data(), bytes.size()));
   nl_addr_set_prefixlen(address.get(), prefix.length);
   return address;
 }

@@ -35,6 +35,7 @@ struct SteeringConstants {
   __be32 host_addresses[2][kMaxHostAddressCount];  // Interface::addresses, then zeros.
   __u8 macs[2][6];
   __u8 virtual_mac_group_id;  // On a segment, the group_id of the outside's virtual MACs. Otherwise 0.
+  __u8 receives_ipv6;         // Beside host addresses, the inside has IPv6 for the NAT: see is_nat64_frame().
 };
 
 // outer_word is the four bytes after a frame's source address, in host byte order. A side without a tag of
@@ -48,7 +49,7 @@ static inline int find_frame_side(__u32 outer_word, __u32 inside_tag, __u32 outs
 enum FrameKind {
   kForeignFrame,  // For another MAC address, or too short. It is dropped.
   kKernelFrame,   // ARP, probes, multicast (such as LACP), other VLANs, and beside host addresses all but
-                  // IPv4.
+                  // IPv4 and NAT64.
   kHostFrame,     // IPv4 for one of host_addresses, such as BGP and BFD. It is for the kernel too.
   kNatFrame,
 };
@@ -61,6 +62,24 @@ struct FrameVerdict {
 
 static inline __attribute__((always_inline)) __u32 load_frame_word(const __u8* bytes) {
   return (__u32)bytes[0] << 24 | (__u32)bytes[1] << 16 | (__u32)bytes[2] << 8 | bytes[3];
+}
+
+// `type` is the EtherType of a unicast frame. Of its IPv6, the kernel keeps only ICMPv6 that cannot have been
+// routed: neighbour discovery has the hop limit 255. So a reload may change the NAT64 prefix, and no BGP
+// session runs over IPv6, where it would outlast the node's lease.
+static inline __attribute__((always_inline)) int is_nat64_frame(const __u8* type, const __u8* end) {
+  enum {
+    kIpv6 = 0x86DD,
+    kNextHeaderOffset = 8,
+    kHopLimitOffset = 9,
+    kDestinationOffset = 26,
+    kHeaderEnd = 42
+  };
+  enum { kIcmpv6 = 58, kFirstNeighbourDiscoveryType = 133, kLinkLocal = 0xFE80 };
+  if ((type[0] << 8 | type[1]) != kIpv6 || type + kHeaderEnd + 1 > end) return 0;
+  if (type[kNextHeaderOffset] != kIcmpv6) return 1;
+  return (type[kDestinationOffset] << 8 | type[kDestinationOffset + 1]) != kLinkLocal &&
+         (type[kHopLimitOffset] != 255 || type[kHeaderEnd] < kFirstNeighbourDiscoveryType);
 }
 
 // `side` is a constant in each call, as the BPF verifier needs.
@@ -80,7 +99,10 @@ static inline __attribute__((always_inline)) struct FrameVerdict classify_side_f
   verdict.kind = kKernelFrame;
   const __u8* type = frame + (constants->side_tags[side] != 0 ? 16 : 12);
   if (constants->host_addresses[side][0] != 0) {
-    if ((type[0] << 8 | type[1]) != kIpv4 || type + kIpEnd > end) return verdict;
+    if ((type[0] << 8 | type[1]) != kIpv4 || type + kIpEnd > end) {
+      if (side == 0 && constants->receives_ipv6 && is_nat64_frame(type, end)) verdict.kind = kNatFrame;
+      return verdict;
+    }
     const __be32 destination = __builtin_bswap32(load_frame_word(type + kDestinationOffset));
     for (int index = 0; index < kMaxHostAddressCount; ++index) {
       if (destination != constants->host_addresses[side][index]) continue;

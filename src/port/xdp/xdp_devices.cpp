@@ -25,8 +25,9 @@ bool has_device(const auto& devices, const Device& device) {
 }
 
 SteeringConstants make_steering_constants(const Device& device, const std::array<Interface, 2>& interfaces,
-                                          std::uint8_t virtual_mac_group_id) {
-  SteeringConstants constants{.virtual_mac_group_id = virtual_mac_group_id};
+                                          std::uint8_t virtual_mac_group_id, bool receives_ipv6) {
+  SteeringConstants constants{.virtual_mac_group_id = virtual_mac_group_id,
+                              .receives_ipv6 = static_cast<__u8>(receives_ipv6)};
   for (std::size_t side = 0; side < interfaces.size(); ++side) {
     const Interface& interface = interfaces[side];
     constants.side_tags[side] = has_device(interface.devices, device) ? interface.vlan_tag : +kAbsentSideTag;
@@ -63,20 +64,20 @@ FileDescriptor attach_program(const BpfProgram& program, const Device& device) {
 }  // namespace
 
 XdpDevice::XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces,
-                     std::uint8_t virtual_mac_group_id, bool has_multi_buffer)
+                     std::uint8_t virtual_mac_group_id, bool has_multi_buffer, bool receives_ipv6)
     : Device(device),
-      constants(make_steering_constants(device, interfaces, virtual_mac_group_id)),
+      constants(make_steering_constants(device, interfaces, virtual_mac_group_id, receives_ipv6)),
       program(Bytes(steering_start, steering_end), get_object_bytes(constants),
               has_multi_buffer ? BPF_F_XDP_HAS_FRAGS : 0),
       link(attach_program(program, device)) {}
 
 XdpDevices::XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id,
-                       bool has_multi_buffer)
+                       bool has_multi_buffer, bool receives_ipv6)
     : interfaces_(interfaces) {
   for (const Interface& interface : interfaces) {
     for (const Device& device : interface.devices) {
       if (!has_device(devices_, device)) {
-        devices_.emplace_back(device, interfaces, virtual_mac_group_id, has_multi_buffer);
+        devices_.emplace_back(device, interfaces, virtual_mac_group_id, has_multi_buffer, receives_ipv6);
       } else if (interfaces[0].vlan_tag == interfaces[1].vlan_tag) {
         throw InputError(fmt::format("interfaces {} and {} share {}, and need different VLANs",
                                      interfaces[0].name, interfaces[1].name, device.name));

@@ -12,7 +12,7 @@ namespace ftnat::port {
 
 struct XdpDevice : Device {
   XdpDevice(const Device& device, const std::array<Interface, 2>& interfaces,
-            std::uint8_t virtual_mac_group_id, bool has_multi_buffer);
+            std::uint8_t virtual_mac_group_id, bool has_multi_buffer, bool receives_ipv6);
 
   SteeringConstants constants;
   BpfProgram program;
@@ -22,12 +22,13 @@ struct XdpDevice : Device {
 // Any thread may call it.
 class XdpDevices {
  public:
-  // `interfaces` is indexed by Side. See SteeringConstants and SocketSettings for the other two.
+  // `interfaces` is indexed by Side. See SteeringConstants and SocketSettings for the others.
   explicit XdpDevices(const std::array<Interface, 2>& interfaces, std::uint8_t virtual_mac_group_id = 0,
-                      bool has_multi_buffer = false);
+                      bool has_multi_buffer = false, bool receives_ipv6 = false);
 
   [[nodiscard]] const std::array<Interface, 2>& get_interfaces() const { return interfaces_; }
   [[nodiscard]] const std::vector<XdpDevice>& get_devices() const { return devices_; }
+  [[nodiscard]] bool receives_ipv6() const { return devices_.front().constants.receives_ipv6 != 0; }
   // The index of the device on which a flow leaves: on a bond, one of the active members.
   [[nodiscard]] std::size_t select_device(Side side, std::uint32_t flow_hash) const;
 

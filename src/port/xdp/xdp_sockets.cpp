@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "packet/checksum.h"
 #include "packet/flow.h"
+#include "packet/ipv6_wire.h"
 
 namespace ftnat::port {
 namespace {
@@ -37,6 +38,18 @@ std::uint32_t choose_receive_ring_size(std::size_t socket_count) {
   return std::clamp<std::uint32_t>(std::bit_floor(16384 / socket_count), 256, 4096);
 }
 
+// An extension header may be a Fragment header, and the NAT forwards a fragment of any length.
+void shorten_truncated_ipv6(std::uint8_t* ip, std::uint16_t length) {
+  const std::uint16_t payload_length = length - packet::kIpv6HeaderBytes;
+  const std::uint8_t next_header = ip[packet::kIpv6NextHeaderOffset];
+  if (packet::load_be16(ip + packet::kIpv6PayloadLengthOffset) <= payload_length ||
+      (next_header != IPPROTO_TCP && next_header != IPPROTO_UDP && next_header != IPPROTO_ICMPV6))
+    return;
+  packet::store_be16(ip + packet::kIpv6PayloadLengthOffset, payload_length);
+  if (next_header == IPPROTO_UDP)
+    packet::store_be16(ip + packet::kIpv6HeaderBytes + packet::kUdpLengthOffset, payload_length);
+}
+
 // A frame that exceeds a buffer is truncated. If its packet must not be fragmented and
 // still exceeds every MTU of the NAT, this makes its lengths consistent. The NAT then answers "fragmentation
 // needed" (RFC 1191) instead of dropping it as malformed.
@@ -45,6 +58,7 @@ void shorten_truncated_packet(const Frame& frame) {
   if (!parsed || parsed->payload.size() <= kMaxXdpMtu) return;
   const std::uint16_t length = parsed->payload.size();
   std::uint8_t* ip = frame.data + frame.length - length;
+  if (parsed->header.ether_type == packet::kEtherTypeIpv6) return shorten_truncated_ipv6(ip, length);
   if (packet::load_be16(ip + packet::kIpLengthOffset) <= length ||
       packet::load_be16(ip + packet::kIpFragmentOffset) != packet::kIpDontFragment)
     return;
