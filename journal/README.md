@@ -105,6 +105,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Audit files of several groups, and copying a long trail](audit-groups.md)
 - [Export to several collectors](event-export.md)
 - [The export reads the trail](export-from-the-trail.md)
+- [Drops by subscriber, explanations and captures](diagnostics.md)
 
 ## The fleet
 

@@ -2,9 +2,13 @@
 
 #include "admin/admin_lookup.h"
 #include "admin/admin_queries.h"
+#include "admin/capture_requests.h"
 #include "admin/connection_listing.h"
+#include "admin/drop_reports.h"
 #include "admin/early_announcement.h"
+#include "admin/explain_request.h"
 #include "admin/row_removal.h"
+#include "admin/usage_listings.h"
 #include "audit/wall_time.h"
 #include "base/address_set.h"
 #include "base/errors.h"
@@ -64,6 +68,10 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
     return forwarder_.send_request(peer, request, {});
   }
   if (command == "lookup") return look_up_holdings(node_.get_config(), node_.get_index(), request);
+  if (command == "capture") return capture_on_all_nodes(node_, forwarder_, request, write_line);
+  if (request.value("should_forward", false) &&
+      (command == "explain" || command == "subscribers" || command == "pool"))
+    return forwarder_.run_request(request, /*is_read_only=*/command != "explain", write_line);
   const bool is_read_only = command == "subscriber" || command == "config" ||
                             (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&
@@ -83,6 +91,11 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "counters") return list_counters(write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "config") return show_config(write_line);
+  if (command == "subscribers") return list_subscribers(node_, request, write_line);
+  if (command == "pool") return list_pool_addresses(node_, forwarder_, request, write_line);
+  if (command == "explain") return explain_connection(node_, request);
+  if (command == kNodeDropsCommand) return list_node_drops(node_, request);
+  if (command == kNodeCaptureCommand) return capture_on_node(node_, forwarder_, request, write_line);
   if (command == "reload") return reload_config(request, /*is_dry_run=*/false);
   if (command == "reload_dry_run") return reload_config(request, /*is_dry_run=*/true);
   if (command == "check_settings") return reload_check_.answer_request(request);
@@ -187,13 +200,14 @@ nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
 }
 
 nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
-  const std::optional<Ipv4Address> address = parse_address(request.value("address", ""));
-  if (!address) throw InputError(R"("address" is not an IPv4 address)");
+  const std::string address = request.value("address", "");
   QueryResult<nlohmann::json> result;
   node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
-    result = describe_subscriber(state, policy, *address, node_.get_group_time());
+    result =
+        describe_subscriber(state, policy, nat::parse_subscriber_id(policy, address), node_.get_group_time());
     return result.batch;
   });
+  result.value.update(collect_drops(node_, forwarder_, address));
   return result.value;
 }
 

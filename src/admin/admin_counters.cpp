@@ -1,7 +1,8 @@
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include "admin/admin_commands.h"
 #include "nat/records.h"
+#include "nat/subscriber_id.h"
 
 namespace ftnat::admin {
 namespace {
@@ -10,21 +11,23 @@ namespace {
 constexpr std::uint32_t kScanSubscriberCount = 16384;
 
 struct SubscriberCounters {
-  Ipv4Address address;
+  std::string address;
   nat::CounterRow outbound;
   nat::CounterRow inbound;
 };
 
 // Those of the subscribers from first_index that have passed a packet.
-std::vector<SubscriberCounters> read_counters(const nat::NatState& state, const nat::AddressRanges& numbering,
+std::vector<SubscriberCounters> read_counters(const nat::NatState& state, const nat::Policy& policy,
                                               std::uint32_t first_index) {
   std::vector<SubscriberCounters> rows;
-  const std::uint32_t end_index = std::min(first_index + kScanSubscriberCount, numbering.get_count());
+  const std::uint32_t end_index =
+      std::min(first_index + kScanSubscriberCount, policy.get_numbering().get_count());
   for (std::uint32_t index = first_index; index < end_index; ++index) {
     const nat::CounterRow outbound = state.counters.load(nat::get_traffic_counter(index, Side::kInside));
     const nat::CounterRow inbound = state.counters.load(nat::get_traffic_counter(index, Side::kOutside));
     if (outbound.packet_count + inbound.packet_count == 0) continue;
-    rows.push_back({numbering.get_address(index), outbound, inbound});
+    rows.push_back(
+        {nat::format_subscriber_id(policy, nat::get_subscriber_id(state, policy, index)), outbound, inbound});
   }
   return rows;
 }
@@ -38,17 +41,21 @@ nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
   if (status.role != group::Role::kReplica || !status.peers[status.primary].is_reachable)
     node_.wait_for_read_barrier();
   std::uint64_t count = 0;
+  fmt::memory_buffer line;
   for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
     std::vector<SubscriberCounters> rows;
     node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
-      rows = read_counters(state, policy.get_numbering(), index);
+      rows = read_counters(state, policy, index);
       end_index = policy.get_numbering().get_count();
     });
     for (const auto& [address, outbound, inbound] : rows) {
-      write_line(fmt::format(
-          R"({{"address":"{}","outbound":{{"packets":{},"bytes":{}}},"inbound":{{"packets":{},"bytes":{}}}}})",
-          to_string(address), outbound.packet_count, outbound.byte_count, inbound.packet_count,
-          inbound.byte_count));
+      line.clear();
+      fmt::format_to(
+          fmt::appender(line),
+          FMT_COMPILE(
+              R"({{"address":"{}","outbound":{{"packets":{},"bytes":{}}},"inbound":{{"packets":{},"bytes":{}}}}})"),
+          address, outbound.packet_count, outbound.byte_count, inbound.packet_count, inbound.byte_count);
+      write_line({line.data(), line.size()});
     }
     count += rows.size();
   }

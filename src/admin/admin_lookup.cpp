@@ -5,6 +5,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "admin/request_members.h"
 #include "audit/audit_file.h"
 #include "audit/lookup_request.h"
 #include "base/errors.h"
@@ -19,13 +20,7 @@ audit::LookupQuery parse_lookup_members(const nlohmann::json& members) {
                                .subscriber = members.value("subscriber", ""),
                                .time = members.value("at", "")};
   if (members.contains("until")) request.end_time = members["until"];
-  const std::string protocol_name = members.value("protocol", "");
-  for (const packet::Protocol protocol :
-       {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
-    if (packet::get_name(protocol) == protocol_name) request.protocol = protocol;
-  }
-  if (!protocol_name.empty() && request.protocol == packet::Protocol::kNone)
-    throw InputError(R"(expected "tcp", "udp" or "icmp" as "protocol")");
+  request.protocol = parse_protocol_member(members);
   return audit::parse_lookup_query(request);
 }
 

@@ -39,20 +39,6 @@ nlohmann::json describe_block(const nat::PortPool& pool, const nat::Policy& poli
 
 }  // namespace
 
-EndpointFilter EndpointFilter::parse(std::string_view text) {
-  const std::size_t colon = text.find(':');
-  const std::string_view prefix_text = text.substr(0, colon);
-  const auto prefix = prefix_text.empty() ? Ipv4Prefix() : parse_prefix(prefix_text);
-  const auto port =
-      colon == std::string_view::npos ? std::nullopt : parse_decimal(text.substr(colon + 1), UINT16_MAX);
-  if (!prefix || (colon != std::string_view::npos && !port)) {
-    throw InputError(fmt::format(
-        "invalid filter \"{}\": expected an address or a prefix with no host bits set, \":PORT\", or both",
-        text));
-  }
-  return {*prefix, port};
-}
-
 ConnectionFilter ConnectionFilter::parse(const nlohmann::json& request) {
   return {EndpointFilter::parse(request.value("inside", "")),
           EndpointFilter::parse(request.value("external", "")),
@@ -90,12 +76,13 @@ std::string format_connection(const nat::Connection& connection, GroupTimeMs now
 }
 
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
-                                                Ipv4Address address, GroupTimeMs now) {
-  const std::optional<std::uint32_t> index = policy.get_numbering().find_index(address);
-  if (!index) throw InputError(fmt::format("{} is not in nat.inside_prefixes", to_string(address)));
+                                                nat::SubscriberId id, GroupTimeMs now) {
+  const std::string address = nat::format_subscriber_id(policy, id);
+  const std::optional<std::uint32_t> index = nat::find_subscriber_index(state, policy, id);
+  if (!index) throw InputError(fmt::format("{} is not in nat.inside_prefixes", address));
   const nat::SubscriberUsage& usage = state.subscribers.get_derived(*index);
   const nat::ClassPolicy& subscriber_class = policy.find_class(*index);
-  QueryResult<nlohmann::json> result{{{"address", to_string(address)},
+  QueryResult<nlohmann::json> result{{{"address", address},
                                       {"is_draining", subscriber_class.is_removed()},
                                       {"connections", usage.connection_count.get()},
                                       {"max_connections", subscriber_class.quota.max_connections},

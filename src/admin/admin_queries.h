@@ -4,22 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/endpoint_filter.h"
 #include "metrics/node_status.h"
-#include "nat/state/state.h"
+#include "nat/subscriber_id.h"
 
 namespace ftnat::admin {
-
-// "192.0.2.1", "192.0.2.0/24", either followed by ":80", or ":80" alone.
-struct EndpointFilter {
-  Ipv4Prefix prefix;
-  std::optional<std::uint16_t> port;
-
-  // Throws InputError. An empty text matches everything.
-  static EndpointFilter parse(std::string_view text);
-  [[nodiscard]] bool matches(Endpoint endpoint) const {
-    return prefix.contains(endpoint.address) && port.value_or(endpoint.port) == endpoint.port;
-  }
-};
 
 struct ConnectionFilter {
   EndpointFilter inside;
@@ -49,9 +38,9 @@ QueryResult<std::vector<nat::Connection>> find_connections(const nat::NatState& 
 // A JSON object.
 std::string format_connection(const nat::Connection& connection, GroupTimeMs now);
 
-// Throws InputError if `address` is not a subscriber's.
+// Throws InputError if `id` is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
-                                                Ipv4Address address, GroupTimeMs now);
+                                                nat::SubscriberId id, GroupTimeMs now);
 metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now);
 // By rule index, for the rules that have matched.
 metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy);

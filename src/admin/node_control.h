@@ -84,6 +84,7 @@ class NodeControl {
   // `operation`. Throws NotPrimaryError if this node must first start again, to load its disk.
   virtual group::MemberStatus recover(std::optional<NodeIndex> source) = 0;
 
+  [[nodiscard]] virtual datapath::Diagnostics& get_diagnostics() = 0;
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
 
   // See primary/upgrade.h. One thread at a time may save.

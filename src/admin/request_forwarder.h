@@ -58,6 +58,7 @@ class RequestForwarder {
                               PendingTerminations* terminations = nullptr,
                               const std::stop_token& stop_token = {},
                               const std::function<void()>& check_request = check_client);
+  [[nodiscard]] bool is_stopping() const { return is_stopping_.get(); }
 
  private:
   // The channel may be silent for the whole time of a request, while `peer` answers heartbeats. Once the

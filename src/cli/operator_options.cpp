@@ -83,6 +83,15 @@ nlohmann::json send_group_request(const std::vector<NodeReply>& nodes, nlohmann:
                                    handle_line);
 }
 
+nlohmann::json request_listing(const OperatorOptions& options, const nlohmann::json& request) {
+  nlohmann::json items = nlohmann::json::array();
+  nlohmann::json reply = send_group_request(query_nodes(options), request, [&](std::string_view line) {
+    items.push_back(admin::parse_admin_line(line));
+  });
+  reply["items"] = std::move(items);
+  return reply;
+}
+
 void print_json(const nlohmann::json& value) { fmt::print("{}\n", value.dump(2)); }
 
 std::string format_cell(const nlohmann::json& value) {

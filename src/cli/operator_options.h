@@ -42,6 +42,8 @@ const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes);
 // Sends `request` to the newest of `nodes`, which forwards it to the primary if necessary.
 nlohmann::json send_group_request(const std::vector<NodeReply>& nodes, nlohmann::json request,
                                   const admin::AdminLineSink& handle_line = {});
+// The same for a listing. Its lines become the array "items" of the result, as in the HTTPS API.
+nlohmann::json request_listing(const OperatorOptions& options, const nlohmann::json& request);
 
 void print_json(const nlohmann::json& value);
 std::string format_cell(const nlohmann::json& value);

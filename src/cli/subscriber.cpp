@@ -1,18 +1,16 @@
 #include <fmt/format.h>
 
-#include "base/errors.h"
+#include "cli/drop_output.h"
 #include "cli/operator_options.h"
 
 namespace ftnat::cli {
 namespace {
 
 void show_subscriber(const OperatorOptions& options, const std::string& address) {
-  if (!parse_address(address))
-    throw InputError(fmt::format("expected an IPv4 address, found \"{}\"", address));
   nlohmann::json reply =
       send_group_request(query_nodes(options), {{"command", "subscriber"}, {"address", address}});
   if (options.is_json) return print_json(reply);
-  fmt::print("Subscriber   {}\n", address);
+  fmt::print("Subscriber   {}\n", format_cell(reply["address"]));
   if (reply.contains("class")) {
     fmt::print("Class        {}, in pool {}\n", format_cell(reply["class"]), format_cell(reply["pool"]));
   } else {
@@ -34,14 +32,17 @@ void show_subscriber(const OperatorOptions& options, const std::string& address)
     fmt::print("Spare block  {}:{}-{}\n", format_cell(block["external_address"]),
                format_cell(block["first_port"]), format_cell(block["last_port"]));
   }
-  if (reply["blocks"].empty()) return;
-  fmt::print("\n");
-  print_table(reply["blocks"],
-              {"external_address", "first_port", "last_port", "used_ports", "released_in_s"});
+  if (!reply["blocks"].empty()) {
+    fmt::print("\n");
+    print_table(reply["blocks"],
+                {"external_address", "first_port", "last_port", "used_ports", "released_in_s"});
+  }
+  print_drops(reply);
 }
 
 const CommandRegistration kSubscriberCommand([](CLI::App& app) {
-  CLI::App* command = app.add_subcommand("subscriber", "Show a subscriber's counters, port blocks and quota");
+  CLI::App* command =
+      app.add_subcommand("subscriber", "Show a subscriber's counters, port blocks, quota and drops");
   const auto options = std::make_shared<OperatorOptions>();
   const CLI::Option* address = command->add_option("ADDRESS", "The subscriber's inside address")->required();
   add_admin_options(*command, *options);

@@ -118,9 +118,13 @@ class RuleAnalyzer {
 
   // What follows the rule's key in its warning. Empty if it has none.
   [[nodiscard]] std::string describe_fault(std::uint32_t index) const {
-    constexpr std::string_view kPoolAdvice = "name the subscriber's inside address and port instead";
+    constexpr std::string_view kPoolAdvice = R"(set direction = "inbound")";
     const nat::FirewallRule& rule = rules_[index];
     const RuleRanges& ranges = ranges_[index];
+    // It matches by the external endpoint too, which the comparisons below leave out.
+    if (rule.direction == nat::RuleDirection::kInbound && !rule.destinations.empty() &&
+        pool_.overlaps(ranges.destinations) && !ranges.destinations.contains(inside_))
+      return "";
     const bool has_pool_destinations = pool_.contains(ranges.destinations);
     const std::vector<PacketClass> classes = list_classes(index);
     if (!classes.empty()) {
@@ -133,15 +137,18 @@ class RuleAnalyzer {
           kPoolAdvice);
     }
     if (rule.direction != nat::RuleDirection::kOutbound && has_pool_destinations)
-      return fmt::format("can never match: its destinations are pool addresses; {}", kPoolAdvice);
+      return fmt::format("can never match: its destinations are pool addresses; for inbound connections, {}",
+                         kPoolAdvice);
     if (rule.direction != nat::RuleDirection::kInbound && pool_.contains(ranges.sources))
-      return fmt::format("can never match: its sources are pool addresses; {}", kPoolAdvice);
+      return "can never match: its sources are pool addresses; name the subscriber's inside address and port "
+             "instead";
     if (rule.direction == nat::RuleDirection::kOutbound)
       return "can never match: it is outbound, and none of its sources is in nat.inside_prefixes";
     if (inside_.overlaps(ranges.destinations))
       return "can never match: no ICMP connection opens from the outside";
     return rule.direction == nat::RuleDirection::kInbound
-               ? "can never match: it is inbound, and none of its destinations is in nat.inside_prefixes"
+               ? "can never match: it is inbound, and none of its destinations is in nat.inside_prefixes or "
+                 "a pool"
                : "can never match: none of its sources and destinations is in nat.inside_prefixes";
   }
 

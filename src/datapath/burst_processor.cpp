@@ -207,7 +207,7 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
                               : held_frames_.add_refusal(item.hash, frame);
   output_.discard(frame);
   if (held == nullptr) {
-    output_.count_drop(packet::DropReason::kOverload);
+    output_.record_drop(frame, packet::DropReason::kOverload);
     return true;
   }
   held->packet = item.packet;
@@ -287,7 +287,7 @@ HeldFrame* BurstProcessor::hold_frame(Frame frame, const packet::Packet& packet,
   if (awaits_barrier && verdict.drop_reason == packet::DropReason::kOverload &&
       packet.kind == packet::PacketKind::kFlow) {
     HeldFrame* const held = held_frames_.add_refusal(flow_hash, frame);
-    if (held == nullptr) output_.count_drop(packet::DropReason::kOverload);
+    if (held == nullptr) output_.record_drop(frame, packet::DropReason::kOverload);
     output_.discard(frame);
     return held;
   }
@@ -334,7 +334,7 @@ void BurstProcessor::judge_barrier_waits() {
     HeldFrame& held = *barrier_waits_.front().held;
     if (is_confirmed(barrier_waits_.front())) {
       barrier_waits_.pop_front();
-      output_.count_drop(packet::DropReason::kOverload);
+      output_.record_drop(held.frame, packet::DropReason::kOverload);
       held_frames_.remove_frame(held);
       continue;
     }
@@ -368,7 +368,7 @@ bool BurstProcessor::confirm_verdict(HeldFrame& held) {
 }
 
 void BurstProcessor::drop_held_frame(const HeldFrame& held, packet::DropReason reason) {
-  output_.count_drop(reason);
+  output_.record_drop(held.frame, reason);
   if (!held.is_copy()) output_.discard(held.frame);
 }
 

@@ -74,7 +74,8 @@ struct Answer {
     kInboundLeg,
     kIdentification,
     kQuotedIdentification,
-    kCounts
+    kCounts,
+    kRule
   };
   // The leg of a packet that arrived on `side`, and is no hairpin.
   static Part get_leg_part(Side side) {
@@ -84,8 +85,8 @@ struct Answer {
   RequestSequence sequence = 0;
   Ipv4Address address;
   std::uint32_t subscriber = 0;
-  std::uint16_t value =
-      0;  // A leg's port, an identification, or with kCounts whether the primary is overloaded.
+  // A leg's port, an identification, a firewall rule, or with kCounts whether the primary is overloaded.
+  std::uint16_t value = 0;
   packet::DropReason drop_reason = packet::DropReason::kNone;
   Part part : 7;
   bool is_last : 1;

@@ -2,9 +2,13 @@
 
 namespace ftnat::datapath {
 
-OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters, RequestClient& client,
-                         bool waits_for_counts)
-    : port_(port), counters_(counters), client_(client), waits_for_counts_(waits_for_counts) {
+OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters, WorkerObserver& observer,
+                         RequestClient& client, bool waits_for_counts)
+    : port_(port),
+      counters_(counters),
+      observer_(observer),
+      client_(client),
+      waits_for_counts_(waits_for_counts) {
   translated_.frames.reserve(port.get_buffer_count());
   counts_.reserve(port.get_buffer_count());
   discarded_.reserve(port.get_buffer_count());
@@ -38,7 +42,7 @@ void OutputQueue::hold_until_counted(MonotonicNs now_ns) {
     for (std::size_t index = 0; index < translated_.frames.size(); ++index) {
       const Frame frame = translated_.frames[index];
       if (has_lost_counts) {
-        drop(frame, packet::DropReason::kLogFull);
+        drop_translated(frame, packet::DropReason::kLogFull);
       } else {
         counted_frames_.push_back({frame, translated_.find_arrival_ns(index), first_sequence, sequence});
       }
@@ -55,7 +59,7 @@ void OutputQueue::hold_until_counted(MonotonicNs now_ns) {
 void OutputQueue::expire_frames(MonotonicNs min_arrival_ns) {
   for (; !counted_frames_.empty() && counted_frames_.front().arrival_ns < min_arrival_ns;
        counted_frames_.pop_front())
-    drop(counted_frames_.front().frame, packet::DropReason::kHoldTimeout);
+    drop_translated(counted_frames_.front().frame, packet::DropReason::kHoldTimeout);
   if (!has_ready_frames() || ready_.oldest_arrival_ns >= min_arrival_ns) return;
   expire_group(
       ready_, [&](Frame /*frame*/, MonotonicNs arrival_ns) { return arrival_ns < min_arrival_ns; },
@@ -67,9 +71,15 @@ void OutputQueue::expire_frames_if(const FramePredicate& is_expired, packet::Dro
   expire_group(answered_, is_expired, reason);
   std::erase_if(counted_frames_, [&](const CountedFrame& counted) {
     if (!is_expired(counted.frame, counted.arrival_ns)) return false;
-    drop(counted.frame, reason);
+    drop_translated(counted.frame, reason);
     return true;
   });
+}
+
+void OutputQueue::drop_translated(Frame frame, packet::DropReason reason) {
+  count_drop(reason);
+  observer_.record_drop(frame, /*is_received=*/false, reason, nat::kNoRule);
+  discard(frame);
 }
 
 void OutputQueue::expire_group(FrameGroup& group, const FramePredicate& is_expired,
@@ -85,7 +95,7 @@ void OutputQueue::expire_group(FrameGroup& group, const FramePredicate& is_expir
       group.record_arrival(arrival_ns);
       group.frames.push_back(old_group.frames[index]);
     } else {
-      drop(old_group.frames[index], reason);
+      drop_translated(old_group.frames[index], reason);
     }
     for (; count != counts_.end() && count->frame_count == index + 1; ++count) {
       if (is_kept)

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "base/threads.h"
+#include "datapath/diagnostics.h"
 #include "datapath/packet_group.h"
 #include "datapath/request_client.h"
 #include "nat/translate/translator.h"
@@ -22,7 +23,8 @@ struct PacketCounters {
 
 class OutputQueue final : public nat::FrameSink {
  public:
-  OutputQueue(port::PortQueue& port, PacketCounters& counters, RequestClient& client, bool waits_for_counts);
+  OutputQueue(port::PortQueue& port, PacketCounters& counters, WorkerObserver& observer,
+              RequestClient& client, bool waits_for_counts);
 
   [[gnu::always_inline]] void emit(Frame frame) override { translated_.frames.push_back(frame); }
   [[gnu::always_inline]] void count_traffic(std::uint32_t subscriber, Side side,
@@ -33,9 +35,15 @@ class OutputQueue final : public nat::FrameSink {
   // emit() and count_traffic() for translated frames of one PacketGroup, whose `side` is still that of their
   // arrival.
   void emit_frames(std::span<const Frame> frames, const Translation* translations);
-  void drop(Frame frame, packet::DropReason reason) override {
-    count_drop(reason);
+  void drop(Frame frame, packet::DropReason reason) override { drop_by_rule(frame, reason, nat::kNoRule); }
+  void drop_by_rule(Frame frame, packet::DropReason reason, std::uint16_t rule) override {
+    record_drop(frame, reason, rule);
     discard(frame);
+  }
+  // drop(), but the caller keeps the buffer.
+  void record_drop(Frame frame, packet::DropReason reason, std::uint16_t rule = nat::kNoRule) {
+    count_drop(reason);
+    observer_.record_drop(frame, /*is_received=*/true, reason, rule);
   }
   void discard(Frame frame) override { discarded_.push_back(frame); }
   void count_drop(packet::DropReason reason) override {
@@ -63,6 +71,7 @@ class OutputQueue final : public nat::FrameSink {
 
   [[nodiscard]] bool has_translated_frames() const { return !translated_.frames.empty(); }
   [[nodiscard]] bool has_ready_frames() const { return !ready_.frames.empty(); }
+  [[nodiscard]] std::span<const Frame> get_ready_frames() const { return ready_.frames; }
   [[nodiscard]] bool has_frames() const {
     return !translated_.frames.empty() || !counted_frames_.empty() || !answered_.frames.empty();
   }
@@ -113,12 +122,14 @@ class OutputQueue final : public nat::FrameSink {
     RequestSequence sequence;
   };
 
+  void drop_translated(Frame frame, packet::DropReason reason);
   void expire_group(FrameGroup& group, const FramePredicate& is_expired, packet::DropReason reason);
   void submit_counts(std::size_t frame_count, MonotonicNs now_ns);
   void hold_until_counted(MonotonicNs now_ns);
 
   port::PortQueue& port_;
   PacketCounters& counters_;
+  WorkerObserver& observer_;
   RequestClient& client_;
   const bool waits_for_counts_;
   FrameGroup translated_;

@@ -103,6 +103,7 @@ void RequestClient::handle_answers(Bytes answers) {
   if (answer.part == Answer::Part::kInboundLeg) route.inbound = leg;
   if (answer.part == Answer::Part::kIdentification) route.identification = answer.value;
   if (answer.part == Answer::Part::kQuotedIdentification) route.quoted_identification = answer.value;
+  if (answer.part == Answer::Part::kRule) route.rule = answer.value;
   if (!answer.is_last) return false;
   const bool has_known_reason = static_cast<std::size_t>(answer.drop_reason) < packet::kDropReasonCount;
   route.drop_reason = has_known_reason ? answer.drop_reason : packet::DropReason::kMalformed;

@@ -292,7 +292,11 @@ void RequestServer::add_answer(RequestSequence sequence, const nat::Route& route
   if (route.identification) add_part(Answer::Part::kIdentification, {{{}, *route.identification}});
   if (route.quoted_identification)
     add_part(Answer::Part::kQuotedIdentification, {{{}, *route.quoted_identification}});
-  if (!route.outbound && !route.inbound) add_part(Answer::Part::kNone, {});
+  if (route.rule != nat::kNoRule) {
+    add_part(Answer::Part::kRule, {{{}, route.rule}});
+  } else if (!route.outbound && !route.inbound) {
+    add_part(Answer::Part::kNone, {});
+  }
   answers_.back().is_last = true;
 }
 

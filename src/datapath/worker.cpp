@@ -19,9 +19,10 @@ constexpr std::size_t kBacklogBurstSize = 16;
 }  // namespace
 
 Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback,
-               nat::FragmentCache& fragments, ResetTimes& reset_times, std::uint64_t node_id,
-               std::size_t index)
+               nat::FragmentCache& fragments, ResetTimes& reset_times, Diagnostics& diagnostics,
+               std::uint64_t node_id, std::size_t index)
     : index_(index),
+      state_(environment.state),
       gate_(environment.state.worker_gate),
       replay_pool_(environment.state.replay_pool),
       permission_(environment.permission),
@@ -33,11 +34,12 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       busy_poll_ns_(convert_us_to_ns(environment.config.datapath.busy_poll_us)),
       hold_limit_ns_(environment.limits.get_usable_hold_ns()),
       read_lease_ns_(environment.limits.read_lease_ns),
+      observer_(diagnostics, environment.state, clock_, index),
       held_frames_(port_.get_buffer_count() / 2),
       server_(environment, fragments.get_identifications(), reset_times, index),
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
               held_frames_, server_.get_backlog(), outbox_.get_unpublished(), waits_for_counts_),
-      output_(port_, counters_, client_, waits_for_counts_),
+      output_(port_, counters_, observer_, client_, waits_for_counts_),
       shedder_(port_, environment.state, held_frames_, output_, permission_, environment.random),
       processor_(environment.state, permission_, fragments, reset_times.emitted, held_frames_, client_,
                  output_, outbox_.get_unpublished(), environment.random()) {}
@@ -46,6 +48,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
 MonotonicNs Worker::step(MonotonicNs now_ns) {
   if (pause_detector_.measure_stall_ns(now_ns) < kMaxPauseNs) step_count_.add();
   if (wait_reason_ >= WaitReason::kFrames) is_asleep_ = false;
+  if (observer_.begin_step(now_ns)) run_queries();
   if (client_.has_request_before(now_ns - kMaxHoldWaitNs)) overflow_end_ns_ = now_ns + kMaxHoldWaitNs;
   const bool has_messages = read_inbox(now_ns);
   if (has_messages) link_feedback_.report_work();  // The link task may have more for the emptied inbox.
@@ -159,6 +162,9 @@ bool Worker::run_burst(MonotonicNs now_ns) {
   if (now_ns < lease_end_ns &&
       (has_frames() || processor_.has_fragment_work() || processor_.has_segment_work()) &&
       processor_.begin_burst(now_ns, lease_end_ns)) {
+    observer_.set_policy(&state_.get_policy());
+    if (observer_.is_capturing())
+      observer_.capture_frames(std::span(frames_).first(unjudged_count_), /*is_received=*/true);
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
       const auto [frames, max_opening_count] =
@@ -171,9 +177,28 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     has_worked |= processor_.verify_segments();
     has_worked |= processor_.release_fragments();
     processor_.renew_verdicts();
+    observer_.set_policy(nullptr);
   }
   client_.send_requests(now_ns);
   return (server_.is_active() && server_.run_step(now_ns)) || has_worked;
+}
+
+[[gnu::noinline]] void Worker::run_queries() {
+  for (Diagnostics::StateQuery& query : observer_.take_queries()) {
+    const auto run_query = [&] { query(permission_.get_writable_epoch() != 0 ? &state_ : nullptr); };
+    if (!gate_.run_burst(index_, run_query)) query(nullptr);
+  }
+}
+
+[[gnu::noinline]] void Worker::capture_ready_frames(MonotonicNs now_ns) {
+  const auto capture_frames = [this](const nat::Policy* policy) {
+    observer_.set_policy(policy);
+    observer_.capture_frames(output_.get_ready_frames(), /*is_received=*/false);
+    observer_.set_policy(nullptr);
+  };
+  if (!gate_.run_burst(
+          index_, [&] { capture_frames(permission_.has_lease(now_ns) ? &state_.get_policy() : nullptr); }))
+    capture_frames(nullptr);
 }
 
 void Worker::notify_link_task() {
@@ -191,8 +216,10 @@ void Worker::flush_output(MonotonicNs now_ns) {
   const MonotonicNs check_ns = clock_.get_monotonic_ns();
   output_.expire_frames(check_ns - hold_limit_ns_);
   if (output_.has_ready_frames() && permission_.has_lease(check_ns) &&
-      processor_.has_valid_verdicts(check_ns))
+      processor_.has_valid_verdicts(check_ns)) {
+    if (observer_.is_capturing()) capture_ready_frames(check_ns);
     output_.transmit_frames(token, check_ns);
+  }
 }
 
 Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {

@@ -28,7 +28,7 @@ class Worker final : public PolledTask {
  public:
   // node_id is that of the Holder.
   Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback, nat::FragmentCache& fragments,
-         ResetTimes& reset_times, std::uint64_t node_id, std::size_t index);
+         ResetTimes& reset_times, Diagnostics& diagnostics, std::uint64_t node_id, std::size_t index);
 
   // Never blocks.
   MonotonicNs step(MonotonicNs now_ns) override;
@@ -76,11 +76,14 @@ class Worker final : public PolledTask {
   [[nodiscard]] std::size_t count_waiting_frames() const;
   [[nodiscard]] bool has_frames() const;
   [[nodiscard]] bool has_fragment_work(MonotonicNs now_ns) const;
+  void run_queries();
+  void capture_ready_frames(MonotonicNs now_ns);
   void notify_link_task();
   void flush_output(MonotonicNs now_ns);
   Wait choose_wait(MonotonicNs now_ns);
 
   const std::size_t index_;
+  nat::NatState& state_;
   log::WorkerGate& gate_;
   ThreadPool& replay_pool_;
   const EmitPermission& permission_;
@@ -92,6 +95,7 @@ class Worker final : public PolledTask {
   const MonotonicNs hold_limit_ns_;
   const MonotonicNs read_lease_ns_;
   PacketCounters counters_;
+  WorkerObserver observer_;
   Mailbox inbox_;
   Mailbox outbox_;
   HoldQueue held_frames_;

@@ -5,10 +5,12 @@ namespace ftnat::datapath {
 WorkerPool::WorkerPool(const WorkerEnvironment& environment, std::size_t fragment_shard_count)
     : node_id_(environment.random()),
       link_feedback_(environment.network),
-      fragments_(environment.random(), environment.self, fragment_shard_count) {
+      fragments_(environment.random(), environment.self, fragment_shard_count),
+      diagnostics_(environment.state.layout.max_connections, environment.config.datapath.worker_count,
+                   node_id_) {
   for (std::size_t index = 0; index < environment.config.datapath.worker_count; ++index) {
-    workers_.push_back(
-        std::make_unique<Worker>(environment, link_feedback_, fragments_, reset_times_, node_id_, index));
+    workers_.push_back(std::make_unique<Worker>(environment, link_feedback_, fragments_, reset_times_,
+                                                diagnostics_, node_id_, index));
     stall_detectors_.emplace_back(workers_.back()->get_step_counter());
   }
 }

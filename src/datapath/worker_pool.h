@@ -30,6 +30,7 @@ class WorkerPool {
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
   [[nodiscard]] Worker& get_worker(std::size_t index) { return *workers_.at(index); }
   [[nodiscard]] LinkFeedback& get_link_feedback() { return link_feedback_; }
+  [[nodiscard]] Diagnostics& get_diagnostics() { return diagnostics_; }
   [[nodiscard]] std::uint64_t get_node_id() const { return node_id_; }
   [[nodiscard]] PacketStatistics get_statistics() const;
 
@@ -44,6 +45,7 @@ class WorkerPool {
   LinkFeedback link_feedback_;
   nat::FragmentCache fragments_;
   ResetTimes reset_times_;
+  Diagnostics diagnostics_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<StallDetector> stall_detectors_;
   Delays delays_;

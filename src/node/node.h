@@ -60,6 +60,9 @@ class Node final : public admin::NodeControl {
   }
   void switch_over(std::optional<NodeIndex> target) override;
   group::MemberStatus recover(std::optional<NodeIndex> source) override;
+  [[nodiscard]] datapath::Diagnostics& get_diagnostics() override {
+    return components_.workers.get_diagnostics();
+  }
   [[nodiscard]] primary::OperatorTask& get_operator_task() override { return components_.operator_task; }
   void save_minimum_level(nat::FormatLevel level) override { components_.save_minimum_level(level); }
   [[nodiscard]] nat::FormatLevel get_minimum_level() const override {

@@ -26,8 +26,6 @@ std::vector<std::string> list_warnings(std::vector<nat::FirewallRule> rules) {
 
 TEST(RuleWarnings, NameARuleThatNoFirstPacketHas) {
   const std::pair<nat::FirewallRule, const char*> cases[] = {
-      {{.direction = kInbound, .destinations = {kPoolPrefix}},
-       "never match: its destinations are pool addresses"},
       {{.sources = {kRemotePrefix}, .destinations = {kPoolPrefix}}, "never match: its destinations are pool"},
       {{.destinations = {kPoolPrefix}}, "matches only hairpins"},
       {{.direction = kOutbound, .sources = {kPoolPrefix}}, "never match: its sources are pool addresses"},
@@ -52,6 +50,7 @@ TEST(RuleWarnings, OmitRulesThatCanMatch) {
            {.sources = {kInsidePrefix}, .destinations = {kPoolPrefix}},
            {.direction = kOutbound, .destinations = {kPoolPrefix}},
            {.direction = kInbound, .sources = {kPoolPrefix}},
+           {.direction = kInbound, .destinations = {kPoolPrefix}},
            {.direction = kInbound, .destinations = {kPoolPrefix, {{0x64400000}, 10}}}})
     EXPECT_THAT(list_warnings({rule}), IsEmpty());
 }

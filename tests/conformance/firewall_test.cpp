@@ -39,6 +39,26 @@ TEST_P(Stateful, InboundRulesSeeTheInsideDestinationAndAdmitNothingByThemselves)
   EXPECT_EQ(send(make_reply(deliver(make_udp(kSubscriberA, kOtherServer)))), "pass");
 }
 
+TEST_P(Stateful, AnInboundRuleThatNamesAPoolAddressMatchesTheExternalEndpoint) {
+  constexpr Ipv4Address kSecondExternal = {kFirstExternal.value + 1};
+  constexpr auto kInbound = nat::RuleDirection::kInbound;
+  settings.static_mappings = {{packet::Protocol::kUdp, kSubscriberA, {kFirstExternal, 80}},
+                              {packet::Protocol::kUdp, {kSubscriberA.address, 80}, {kFirstExternal, 81}},
+                              {packet::Protocol::kUdp, kSubscriberB, {kSecondExternal, 82}}};
+  settings.firewall_rules = {
+      // These three name no pool address for inbound packets alone, so they see only the inside endpoint.
+      {.direction = kInbound, .destination_ports = {{82, 82}}},
+      {.direction = kInbound, .destinations = {Ipv4Prefix()}, .destination_ports = {{82, 82}}},
+      {.destinations = {{kSecondExternal, 32}}},
+      {.is_allowed = true, .sources = {{kOtherServer.address, 32}}},
+      {.direction = kInbound, .destinations = {{kFirstExternal, 32}}, .destination_ports = {{80, 80}}}};
+  EXPECT_EQ(send(make_udp(kServer, {kFirstExternal, 80})), "firewall_denied");
+  EXPECT_EQ(send(make_udp(kOtherServer, {kFirstExternal, 80})), "pass");
+  EXPECT_EQ(send(make_udp(kServer, {kFirstExternal, 81})), "pass");
+  EXPECT_EQ(send(make_udp(kServer, {kSecondExternal, 82})), "pass");
+  EXPECT_EQ(send(make_reply(deliver(make_udp(kSubscriberA, kServer)))), "pass");
+}
+
 constexpr Endpoint kForwardedPort = {kFirstExternal, 80};
 constexpr Endpoint kSubscriberC = {{0x64400003}, 40000};
 constexpr std::array kDirections = {nat::RuleDirection::kBoth, nat::RuleDirection::kOutbound,

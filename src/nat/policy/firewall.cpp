@@ -199,11 +199,35 @@ void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Bound
   }
 }
 
-std::optional<std::uint32_t> Firewall::find_rule(Side side, packet::Protocol protocol, Endpoint source,
-                                                 Endpoint destination) const {
+template <class Predicate>
+std::optional<std::uint32_t> Firewall::find_accepted_rule(Side side, packet::Protocol protocol,
+                                                          Endpoint source, Endpoint destination,
+                                                          Predicate is_accepted) const {
   const Values values = {source.address.value, destination.address.value, source.port, destination.port,
                          get_class_value(side, protocol)};
-  return has_partial_ranges_ ? find_first_match<true>(values) : find_first_match<false>(values);
+  return has_partial_ranges_ ? find_first_match<true>(values, is_accepted)
+                             : find_first_match<false>(values, is_accepted);
+}
+
+std::optional<std::uint32_t> Firewall::find_rule(Side side, packet::Protocol protocol, Endpoint source,
+                                                 Endpoint destination) const {
+  return find_accepted_rule(side, protocol, source, destination, [](std::uint32_t) { return true; });
+}
+
+std::optional<std::uint32_t> Firewall::find_inbound_rule(std::span<const FirewallRule> rules,
+                                                         packet::Protocol protocol, Endpoint source,
+                                                         Endpoint external, Endpoint inside) const {
+  const std::uint32_t inside_rule = find_rule(Side::kOutside, protocol, source, inside).value_or(UINT32_MAX);
+  const auto ends_search = [&](std::uint32_t index) {
+    const FirewallRule& rule = rules[index];
+    const auto has_inside_address = [&](const Ipv4Prefix& prefix) { return prefix.contains(inside.address); };
+    return index >= inside_rule || (rule.direction == RuleDirection::kInbound && !rule.destinations.empty() &&
+                                    std::ranges::none_of(rule.destinations, has_inside_address));
+  };
+  const std::uint32_t rule = std::min(
+      inside_rule,
+      find_accepted_rule(Side::kOutside, protocol, source, external, ends_search).value_or(UINT32_MAX));
+  return rule == UINT32_MAX ? std::nullopt : std::optional(rule);
 }
 
 std::uint64_t Firewall::set_matching_bits(std::span<const Range> ranges, std::uint32_t value,
@@ -224,8 +248,8 @@ std::uint64_t Firewall::set_matching_bits(std::span<const Range> ranges, std::ui
   return summary;
 }
 
-template <bool kHasPartialRanges>
-std::optional<std::uint32_t> Firewall::find_first_match(const Values& values) const {
+template <bool kHasPartialRanges, class Predicate>
+std::optional<std::uint32_t> Firewall::find_first_match(const Values& values, Predicate is_accepted) const {
   // For each dimension, a bit for each rule with a partial range that has the value.
   std::array<std::array<std::uint64_t, kHasPartialRanges ? kMaxFirewallRuleCount / 64 : 0>, kDimensionCount>
       partial_words;
@@ -252,9 +276,12 @@ std::optional<std::uint32_t> Firewall::find_first_match(const Values& values) co
     };
 #pragma GCC unroll 8
     for (std::size_t word = 0; word < kChunkWordCount; ++word) {
-      const std::uint64_t matches =
+      std::uint64_t matches =
           get_word(0, word) & get_word(1, word) & get_word(2, word) & get_word(3, word) & get_word(4, word);
-      if (matches != 0) return chunk * kChunkRuleCount + word * 64 + std::countr_zero(matches);
+      for (; matches != 0; matches &= matches - 1) {
+        const std::uint32_t rule = chunk * kChunkRuleCount + word * 64 + std::countr_zero(matches);
+        if (is_accepted(rule)) return rule;
+      }
     }
   }
   return std::nullopt;

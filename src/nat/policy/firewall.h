@@ -31,6 +31,12 @@ class Firewall {
   // never matches ICMP.
   [[nodiscard]] std::optional<std::uint32_t> find_rule(Side side, packet::Protocol protocol, Endpoint source,
                                                        Endpoint destination) const;
+  // The same for an inbound packet to `external`, which is translated to `inside`. `rules` are the
+  // constructor's. A rule also matches by `external` if it is for inbound packets only, and its destinations
+  // have that address but not the inside one.
+  [[nodiscard]] std::optional<std::uint32_t> find_inbound_rule(std::span<const FirewallRule> rules,
+                                                               packet::Protocol protocol, Endpoint source,
+                                                               Endpoint external, Endpoint inside) const;
 
  private:
   static constexpr std::size_t kChunkWordCount = 8;
@@ -91,8 +97,14 @@ class Firewall {
   // Sets the bit of each rule with a range that has `value`, and returns the summary of those bits.
   static std::uint64_t set_matching_bits(std::span<const Range> ranges, std::uint32_t value,
                                          std::span<std::uint64_t> words);
-  template <bool kHasPartialRanges>
-  [[nodiscard]] std::optional<std::uint32_t> find_first_match(const Values& values) const;
+  // The first rule that matches, and for which is_accepted(rule) is true.
+  template <class Predicate>
+  [[nodiscard]] std::optional<std::uint32_t> find_accepted_rule(Side side, packet::Protocol protocol,
+                                                                Endpoint source, Endpoint destination,
+                                                                Predicate is_accepted) const;
+  template <bool kHasPartialRanges, class Predicate>
+  [[nodiscard]] std::optional<std::uint32_t> find_first_match(const Values& values,
+                                                              Predicate is_accepted) const;
 
   bool has_partial_ranges_ = false;
   std::size_t chunk_count_;

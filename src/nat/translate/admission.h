@@ -27,10 +27,14 @@ inline void set_first_key(const Policy& policy, Connection& connection, const pa
 inline std::uint32_t find_firewall_rule(const Policy& policy, const Connection& connection, Side opener,
                                         Endpoint remote) {
   if (policy.get_settings().firewall_rules.empty()) return kNoIndex;
-  Endpoint source = connection.get_local_endpoint(Side::kInside);
-  Endpoint destination = remote;
-  if (opener == Side::kOutside) std::swap(source, destination);
-  return policy.get_firewall().find_rule(opener, connection.protocol, source, destination).value_or(kNoIndex);
+  const Firewall& firewall = policy.get_firewall();
+  const Endpoint inside = connection.get_local_endpoint(Side::kInside);
+  if (opener == Side::kInside)
+    return firewall.find_rule(opener, connection.protocol, inside, remote).value_or(kNoIndex);
+  return firewall
+      .find_inbound_rule(policy.get_settings().firewall_rules, connection.protocol, remote,
+                         connection.get_local_endpoint(Side::kOutside), inside)
+      .value_or(kNoIndex);
 }
 
 inline bool is_allowed_by_rule(const Policy& policy, std::uint32_t rule) {

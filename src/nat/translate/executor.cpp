@@ -49,6 +49,7 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
     record.subscriber = located.subscriber;
     return process_locked(record, may_create, hairpin_peer);
   }
+  if (planned_legs_ != nullptr) return plan_leg(record, hairpin_peer);
   if (!input.is_hint && version.row.is_steady(input, now, policy.get_timeouts(version.row))) {
     if (version.row.needs_shorter_deadline(input, now, policy.get_timeouts(version.row))) {
       record.input.is_hint = true;
@@ -95,6 +96,7 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
 
 Decision Executor::process_locked(StateRecord& record, bool may_create,
                                   std::optional<Endpoint> hairpin_peer) {
+  if (planned_legs_ != nullptr) return plan_leg(record, hairpin_peer);
   Decision decision;
   bool needs_reservation = false;
   // No mapping is refused while a reservation can give way.
@@ -123,12 +125,37 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
   return decision;
 }
 
+[[gnu::noinline]] Decision Executor::plan_leg(StateRecord& record, std::optional<Endpoint> hairpin_peer) {
+  const Side side = record.input.key.side;
+  PlannedLeg& leg = planned_legs_->emplace_back(
+      PlannedLeg{record.subscriber, state_.find_connection(record.input.key).version.row});
+  leg.is_open = leg.connection.is_live(record.time_ms);
+  if (leg.is_open) return get_passing_decision(leg.connection, side, 0);
+  Transaction transaction(state_, writer_, record, durable_batch_);
+  transaction.plan(CreationMode::kDryRun, hairpin_peer);
+  const PortTransaction& ports = transaction.get_ports();
+  leg.connection = transaction.get_connection();
+  leg.rule = transaction.get_rule();
+  leg.full_address = ports.get_full_address();
+  leg.reclaims_block =
+      leg.full_address != kNoIndex && may_reclaim_blocks(state_, leg.full_address, record.time_ms);
+  leg.drop_reason = leg.reclaims_block ? packet::DropReason::kNone : transaction.get_drop_reason();
+  leg.has_new_port = ports.has_bound_port();
+  leg.takes_block = record.has_pool_access;
+  if (leg.reclaims_block)
+    leg.connection.set_local_endpoint(Side::kOutside, {get_policy().get_address(leg.full_address), 0});
+  Decision decision = get_passing_decision(leg.connection, side, 0);
+  decision.drop_reason = leg.drop_reason;
+  return decision;
+}
+
 Decision Executor::decide(Transaction& transaction, const StateRecord& record, bool is_change) {
   const BatchIndex batch = is_change ? append_and_apply(transaction) : transaction.get_dependency();
   if (transaction.is_insertion()) created_count_.add();
   if (transaction.get_rule() != kNoIndex) add_traffic_entry(transaction.get_rule(), 0);
   Decision decision = get_passing_decision(transaction.get_connection(), record.input.key.side, batch);
   decision.drop_reason = transaction.get_drop_reason();
+  if (!is_allowed_by_rule(get_policy(), transaction.get_rule())) decision.rule = transaction.get_rule();
   if (decision.drop_reason != packet::DropReason::kNone) report_refusal(transaction, record);
   if (transaction.is_insertion() && record.waits_for_disk) {
     decision.drop_reason = packet::DropReason::kDiskWait;
@@ -138,7 +165,7 @@ Decision Executor::decide(Transaction& transaction, const StateRecord& record, b
 }
 
 BatchIndex Executor::execute(StateRecord record) {
-  if (!stream_.has_space(kMaxStateRecordBytes)) return 0;
+  if (planned_legs_ != nullptr || !stream_.has_space(kMaxStateRecordBytes)) return 0;
   std::optional<Transaction> transaction(std::in_place, state_, writer_, record);
   const BatchIndex batch = transaction->plan(CreationMode::kRefused) ? append_and_apply(*transaction) : 0;
   const bool needs_reservation = transaction->get_ports().needs_reservation();

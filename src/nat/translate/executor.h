@@ -17,10 +17,27 @@ inline bool is_outbound_opening(const packet::FlowInput& input) {
          (input.key.protocol != packet::Protocol::kTcp || TcpTracker::is_opening_segment(input.tcp));
 }
 
+// What a dry run of Executor::process() has found.
+struct PlannedLeg {
+  std::uint32_t subscriber = 0;
+  Connection connection{};  // As far as it was planned.
+  packet::DropReason drop_reason = packet::DropReason::kNone;
+  std::uint32_t rule = kNoIndex;          // The firewall rule that matched, whatever its action.
+  std::uint32_t full_address = kNoIndex;  // The index of the address that had no block.
+  bool is_open = false;                   // The connection is live already, so no rule applies.
+  bool has_new_port = false;
+  bool takes_block = false;
+  bool reclaims_block =
+      false;  // It passes if a spare block of full_address gives way. No port is chosen yet.
+};
+
 class Executor {
  public:
-  Executor(NatState& state, log::Stream& stream, std::size_t writer)
-      : state_(state), stream_(stream), writer_(writer) {}
+  // With planned_legs it is a dry run: process() appends its plan there, and neither it nor execute() changes
+  // anything.
+  Executor(NatState& state, log::Stream& stream, std::size_t writer,
+           std::vector<PlannedLeg>* planned_legs = nullptr)
+      : state_(state), stream_(stream), writer_(writer), planned_legs_(planned_legs) {}
   [[nodiscard]] std::size_t get_writer() const { return writer_; }
 
   [[nodiscard]] NatState& get_state() const { return state_; }
@@ -70,6 +87,7 @@ class Executor {
     if (traffic_record_.is_full()) flush_traffic();
   }
   Decision process_locked(StateRecord& record, bool may_create, std::optional<Endpoint> hairpin_peer);
+  Decision plan_leg(StateRecord& record, std::optional<Endpoint> hairpin_peer);
   Decision decide(Transaction& transaction, const StateRecord& record, bool is_change);
   BatchIndex append_and_apply(Transaction& transaction);
   void report_refusal(Transaction& transaction, const StateRecord& record);
@@ -77,6 +95,7 @@ class Executor {
   NatState& state_;
   log::Stream& stream_;
   std::size_t writer_;
+  std::vector<PlannedLeg>* planned_legs_;
   GroupTimeMs next_notice_ms_ = 0;
   BatchIndex durable_batch_ = kMaxBatchIndex;
   Counter created_count_;

@@ -23,6 +23,7 @@ struct Route {
   // Replaces the IP identification in the quote of an ICMP error.
   std::optional<std::uint16_t> quoted_identification;
   packet::DropReason drop_reason = packet::DropReason::kNone;
+  std::uint16_t rule = kNoRule;  // The firewall rule of drop_reason.
   BatchIndex required_batch = 0;
 };
 

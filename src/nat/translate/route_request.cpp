@@ -83,6 +83,7 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
       leg = {decision.translated, decision.subscriber};
     } else {
       route.drop_reason = is_icmp_error ? packet::DropReason::kIcmpNoState : decision.drop_reason;
+      route.rule = decision.rule;
     }
   };
   if (key.side == Side::kInside) {

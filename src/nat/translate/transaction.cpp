@@ -289,6 +289,10 @@ packet::DropReason Transaction::plan_slot() {
     const bool is_free = state_.connections.load(changes_.slot).row.protocol == packet::Protocol::kNone;
     return is_free ? packet::DropReason::kNone : packet::DropReason::kTableFull;
   }
+  if (mode_ == CreationMode::kDryRun) {
+    return state_.slots.get_used_count() < policy_.get_max_connections() ? packet::DropReason::kNone
+                                                                         : packet::DropReason::kTableFull;
+  }
   changes_.slot = state_.slots.allocate(writer_, policy_.get_max_connections(), open_batch_);
   if (changes_.slot == kNoSlot) return packet::DropReason::kTableFull;
   connection_guard_.adopt(changes_.slot);

@@ -16,6 +16,7 @@ enum class CreationMode : std::uint8_t {
   kRefused,  // Overload: a packet that would open a connection is dropped.
   kReplay,   // The table had room. The record shows the slot, where a block was taken, and a wait for the
              // disks.
+  kDryRun,   // As kAllowed, but it takes no slot, and the caller does not apply the plan.
 };
 
 class Transaction {

@@ -235,10 +235,11 @@ packet::DropReason Translator::rewrite_frame(Frame frame, const packet::Packet& 
 
 void Translator::forward_frame(Frame frame, const packet::Packet& packet, const Route& route,
                                GroupTimeMs now_ms) {
+  const Frame received = frame;
   frame.side = route.get_egress();
   if (const packet::DropReason reason = rewrite_frame(frame, packet, route);
       reason != packet::DropReason::kNone)
-    return sink_.drop(frame, reason);
+    return sink_.drop_by_rule(received, reason, route.rule);
   if (packet.ip_length > get_mtu(frame.side)) {
     add_copy({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}, frame.handle}, route,
              now_ms);

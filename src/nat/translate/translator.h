@@ -22,7 +22,11 @@ class FrameSink {
   virtual void emit(Frame frame) = 0;
   // The packet that the last emit() completed counts for `subscriber`. It arrived on `side`.
   virtual void count_traffic(std::uint32_t subscriber, Side side, std::uint16_t ip_length) = 0;
+  // `frame` is as it arrived.
   virtual void drop(Frame frame, packet::DropReason reason) = 0;
+  virtual void drop_by_rule(Frame frame, packet::DropReason reason, std::uint16_t /*rule*/) {
+    drop(frame, reason);
+  }
   // The packet lives on in the fragment cache or in its fragments.
   virtual void discard(Frame frame) = 0;
   // A packet that had been discarded is lost.

@@ -1,0 +1,148 @@
+#include "admin/explain_request.h"
+
+#include "admin/request_members.h"
+#include "nat/translate/explanation.h"
+
+namespace ftnat::admin {
+namespace {
+
+constexpr std::chrono::milliseconds kQueryTimeout(500);
+
+// "192.0.2.1" has the port 0.
+Endpoint parse_endpoint_member(const nlohmann::json& request, const std::string& name, bool needs_port) {
+  const std::string text = request.value(name, "");
+  if (const auto endpoint = parse_endpoint(text)) return *endpoint;
+  if (const auto address = parse_address(text); address && !needs_port) return {*address, 0};
+  throw InputError(fmt::format("{}: expected {}, found \"{:.100}\"", name,
+                               needs_port ? "ADDRESS:PORT" : "ADDRESS or ADDRESS:PORT", text));
+}
+
+nat::FirstPacket parse_first_packet(const nlohmann::json& request) {
+  constexpr std::uint16_t kMaxIpLength = 65'000;
+  const packet::Protocol protocol = parse_protocol_member(request);
+  if (protocol == packet::Protocol::kNone) throw InputError(R"(the member "protocol" is missing)");
+  if (request.contains("inside") == request.contains("external"))
+    throw InputError(R"(expected either "inside" or "external")");
+  const bool is_outbound = request.contains("inside");
+  const bool has_ports = protocol != packet::Protocol::kIcmp;
+  return {packet::make_flow_key(
+              parse_endpoint_member(request, is_outbound ? "inside" : "external", has_ports && !is_outbound),
+              parse_endpoint_member(request, "remote", has_ports && is_outbound), protocol,
+              is_outbound ? Side::kInside : Side::kOutside),
+          static_cast<std::uint16_t>(
+              parse_integer_member(request, "size", 0, packet::kMinCommonBytes, kMaxIpLength))};
+}
+
+// Without a source port, it tries ephemeral ones until one has no mapping, as a new socket would have none.
+nat::Explanation explain_with_free_port(nat::Explainer& explainer, nat::NatState& state,
+                                        nat::FirstPacket& first_packet, GroupTimeMs now_ms) {
+  constexpr std::uint16_t kFirstPort = 49'152;
+  constexpr std::uint16_t kPortStep = 1021;
+  constexpr int kAttemptCount = 16;
+  packet::FlowKey& key = first_packet.key;
+  std::uint16_t& port = key.side == Side::kInside ? key.local_port : key.remote_port;
+  if (port != 0) return explainer.explain_packet(state, first_packet, now_ms);
+  for (int attempt = 0;; ++attempt) {
+    port = kFirstPort + attempt * kPortStep;
+    nat::Explanation explanation = explainer.explain_packet(state, first_packet, now_ms);
+    if (explanation.legs.empty() || attempt + 1 == kAttemptCount) return explanation;
+    const nat::PlannedLeg& leg = explanation.legs.front();
+    const bool shares_mapping = key.side == Side::kInside && leg.drop_reason == packet::DropReason::kNone &&
+                                leg.connection.get_links().binds_port && !leg.has_new_port &&
+                                !leg.reclaims_block;
+    if (!leg.is_open && !shares_mapping) return explanation;
+  }
+}
+
+std::string_view get_mapping_kind(const nat::PlannedLeg& leg) {
+  if (leg.connection.has_flag(nat::Connection::kExempt)) return "exempt";
+  if (leg.connection.has_flag(nat::Connection::kStatic)) return "static";
+  if (leg.takes_block || leg.reclaims_block) return "new_block";
+  return leg.has_new_port ? "new_port" : "existing";
+}
+
+nlohmann::json describe_leg(const nat::NatState& state, const nat::PlannedLeg& leg, packet::Protocol protocol,
+                            GroupTimeMs now_ms) {
+  const nat::Policy& policy = state.get_policy();
+  const nat::ClassPolicy& subscriber_class = policy.find_class(leg.subscriber);
+  const nat::SubscriberUsage& usage = state.subscribers.get_derived(leg.subscriber);
+  const nat::Quota& quota = subscriber_class.get_quota(protocol);
+  nlohmann::json description = {
+      {"subscriber",
+       nat::format_subscriber_id(policy, nat::get_subscriber_id(state, policy, leg.subscriber))},
+      {"is_open", leg.is_open},
+      {"connections", usage.connection_count.get()},
+      {"max_connections", subscriber_class.quota.max_connections},
+      {"ports", usage.port_count.get()},
+      {"max_ports", subscriber_class.quota.max_ports},
+      {"protocol_use",
+       {{"connections", usage.verified_count.get(protocol)},
+        {"max_connections", quota.max_connections},
+        {"ports", usage.port_count.get(protocol)},
+        {"max_ports", quota.max_ports}}}};
+  if (!subscriber_class.is_removed()) {
+    description["class"] = policy.get_class_name(subscriber_class.index);
+    description["pool"] = policy.get_pool_name(subscriber_class.pool);
+  }
+  if (leg.rule != nat::kNoIndex) {
+    const nat::FirewallRule& rule = policy.get_settings().firewall_rules[leg.rule];
+    description["rule"] = rule.name.empty() ? std::to_string(leg.rule) : rule.name;
+    description["action"] = rule.is_allowed ? "allow" : rule.notifies_sender ? "reject" : "deny";
+  }
+  if (leg.drop_reason != packet::DropReason::kNone) {
+    if (leg.full_address != nat::kNoIndex)
+      description["full_address"] = to_string(policy.get_address(leg.full_address));
+    return description;
+  }
+  description["inside"] = to_string(leg.connection.get_local_endpoint(Side::kInside));
+  const Endpoint external = leg.connection.get_local_endpoint(Side::kOutside);
+  description["external"] = leg.reclaims_block ? to_string(external.address) : to_string(external);
+  description["mapping"] = get_mapping_kind(leg);
+  description["expires_in_s"] = static_cast<double>(leg.connection.get_remaining_ms(now_ms)) / 1000;
+  return description;
+}
+
+nlohmann::json describe_explanation(const nat::NatState& state, const packet::FlowKey& key,
+                                    const nat::Explanation& explanation, GroupTimeMs now_ms) {
+  const nat::NatSettings& settings = state.get_policy().get_settings();
+  const packet::DropReason reason = explanation.route.drop_reason;
+  nlohmann::json reply = {{"protocol", packet::get_name(key.protocol)},
+                          {key.side == Side::kInside ? "inside" : "external",
+                           to_string(Endpoint{key.local_address, key.local_port})},
+                          {"remote", to_string(Endpoint{key.remote_address, key.remote_port})},
+                          {"is_allowed", reason == packet::DropReason::kNone},
+                          {"inside_mtu", settings.inside_mtu},
+                          {"outside_mtu", settings.outside_mtu},
+                          {"legs", nlohmann::json::array()}};
+  if (reason != packet::DropReason::kNone) reply["reason"] = packet::get_name(reason);
+  for (const nat::PlannedLeg& leg : explanation.legs) {
+    nlohmann::json description = describe_leg(state, leg, key.protocol, now_ms);
+    description["direction"] = reply["legs"].empty() && key.side == Side::kInside ? "outbound" : "inbound";
+    reply["legs"].push_back(description);
+  }
+  return reply;
+}
+
+}  // namespace
+
+nlohmann::json explain_connection(NodeControl& node, const nlohmann::json& request) {
+  nat::FirstPacket first_packet = parse_first_packet(request);
+  node.wait_for_read_barrier();
+  // Shared, since a stalled worker runs the query after this call has given up.
+  const auto explainer = std::make_shared<nat::Explainer>();
+  const auto reply = std::make_shared<nlohmann::json>();
+  datapath::Diagnostics::StateQuery query([=, now_ms = node.get_group_time()](nat::NatState* state) mutable {
+    if (state == nullptr) return;
+    const nat::Explanation explanation = explain_with_free_port(*explainer, *state, first_packet, now_ms);
+    *reply = describe_explanation(*state, first_packet.key, explanation, now_ms);
+  });
+  std::future<void> result = query.get_future();
+  node.get_diagnostics().post_query(std::move(query));
+  if (result.wait_for(kQueryTimeout) != std::future_status::ready)
+    throw NotPrimaryError("no worker of this node answers");
+  result.get();
+  if (reply->is_null()) throw NotPrimaryError("this node is not the serving primary");
+  return *reply;
+}
+
+}  // namespace ftnat::admin

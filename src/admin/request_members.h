@@ -1,0 +1,32 @@
+// Reads the members that several admin requests share. Each function throws InputError.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "packet/flow.h"
+
+namespace ftnat::admin {
+
+// Protocol::kNone if "protocol" is absent or empty.
+inline packet::Protocol parse_protocol_member(const nlohmann::json& request) {
+  const std::string name = request.value("protocol", "");
+  for (const auto protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
+    if (packet::get_name(protocol) == name) return protocol;
+  }
+  if (!name.empty()) throw InputError(R"(expected "tcp", "udp" or "icmp" as "protocol")");
+  return packet::Protocol::kNone;
+}
+
+inline std::uint64_t parse_integer_member(const nlohmann::json& request, const std::string& name,
+                                          std::uint64_t default_value, std::uint64_t minimum,
+                                          std::uint64_t maximum) {
+  if (!request.contains(name)) return default_value;
+  const nlohmann::json& value = request[name];
+  if (value.is_number_unsigned() && value >= minimum && value <= maximum) return value;
+  throw InputError(fmt::format("{}: expected {} to {}, found {:.100}", name, minimum, maximum, value.dump()));
+}
+
+}  // namespace ftnat::admin

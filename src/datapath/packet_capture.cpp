@@ -1,0 +1,110 @@
+#include "datapath/packet_capture.h"
+
+#include "packet/icmp_error.h"
+
+namespace ftnat::datapath {
+namespace {
+
+// `frame.side` is the side on which the frame arrived, or would have.
+std::optional<packet::FlowKey> read_flow_key(const Frame& frame) {
+  packet::Packet packet;
+  const packet::DropReason reason = packet::parse_packet(frame, packet);
+  if (reason == packet::DropReason::kNone) {
+    packet::FlowKey quoted_key;
+    const bool has_quote = packet.kind == packet::PacketKind::kIcmpError &&
+                           packet::parse_icmp_error(frame, packet, quoted_key) == packet::DropReason::kNone;
+    return has_quote ? quoted_key : packet.flow.key;
+  }
+  std::uint16_t ip_offset = 0;
+  if (packet::parse_detail::find_ip_header(frame, ip_offset) != packet::DropReason::kNone)
+    return std::nullopt;
+  const std::uint8_t* ip = frame.data + ip_offset;
+  packet::FlowKey key;
+  packet::parse_detail::store_key(key, ip, 0, frame.side);
+  return key;
+}
+
+}  // namespace
+
+ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* policy, Frame frame,
+                            bool is_received) {
+  ObservedFrame observed{frame.side, is_received};
+  if (!is_received) frame.side = get_opposite(frame.side);
+  observed.key = read_flow_key(frame);
+  if (!observed.key) return observed;
+  const packet::FlowKey& key = *observed.key;
+  if (observed.side == Side::kInside)
+    observed.subscriber = nat::SubscriberId::from_address(key.local_address);
+  if (policy == nullptr) return observed;
+  if (observed.side == Side::kOutside) {
+    observed.subscriber =
+        nat::find_endpoint_holder(state, *policy, key.protocol, {key.local_address, key.local_port});
+  } else if (policy->is_external(key.remote_address)) {
+    observed.hairpin_peer =
+        nat::find_endpoint_holder(state, *policy, key.protocol, {key.remote_address, key.remote_port});
+  }
+  return observed;
+}
+
+bool CaptureFilter::matches(const ObservedFrame& frame) const {
+  const auto is_selected = [this](std::optional<nat::SubscriberId> id) {
+    return id && *id >= subscribers->first && *id <= subscribers->second;
+  };
+  if (subscribers && !is_selected(frame.subscriber) && !is_selected(frame.hairpin_peer)) return false;
+  if (!frame.key) return !external && !remote && protocol == packet::Protocol::kNone;
+  const packet::FlowKey& key = *frame.key;
+  return (!external ||
+          (frame.side == Side::kOutside && external->matches({key.local_address, key.local_port}))) &&
+         (!remote || remote->matches({key.remote_address, key.remote_port})) &&
+         (protocol == packet::Protocol::kNone || protocol == key.protocol);
+}
+
+void PacketCapture::Ring::write_bytes(std::uint64_t offset, Bytes source) {
+  const std::size_t first_count = std::min(source.size(), kRingBytes - offset % kRingBytes);
+  std::ranges::copy(source.first(first_count), &bytes[offset % kRingBytes]);
+  std::ranges::copy(source.subspan(first_count), bytes.begin());
+}
+
+void PacketCapture::Ring::read_bytes(std::uint64_t offset, MutableBytes destination) const {
+  const std::size_t first_count = std::min(destination.size(), kRingBytes - offset % kRingBytes);
+  std::copy_n(bytes.begin(), destination.size() - first_count,
+              std::copy_n(&bytes[offset % kRingBytes], first_count, destination.begin()));
+}
+
+void PacketCapture::add_packet(std::size_t worker_index, CapturedPacket packet, Frame frame) {
+  Ring& ring = rings_[worker_index];
+  packet.length = frame.length;
+  packet.captured_length = std::min(frame.length, filter_.snap_length);
+  const std::uint64_t offset = ring.write_offset.load(std::memory_order_relaxed);
+  const std::uint64_t end_offset = offset + sizeof packet + packet.captured_length;
+  if (end_offset - ring.read_offset.load(std::memory_order_acquire) > kRingBytes)
+    return ring.missed_count.add();
+  ring.write_bytes(offset, get_object_bytes(packet));
+  ring.write_bytes(offset + sizeof packet, {frame.data, packet.captured_length});
+  ring.write_offset.store(end_offset, std::memory_order_release);
+}
+
+void PacketCapture::take_packets(const std::function<void(const CapturedPacket&, Bytes)>& visit) {
+  std::vector<std::uint8_t> bytes;
+  for (Ring& ring : rings_) {
+    const std::uint64_t end_offset = ring.write_offset.load(std::memory_order_acquire);
+    for (std::uint64_t offset = ring.read_offset.load(std::memory_order_relaxed); offset < end_offset;) {
+      std::array<std::uint8_t, sizeof(CapturedPacket)> header;
+      ring.read_bytes(offset, header);
+      const auto packet = std::bit_cast<CapturedPacket>(header);
+      bytes.resize(packet.captured_length);
+      ring.read_bytes(offset + sizeof packet, bytes);
+      offset += sizeof packet + bytes.size();
+      ring.read_offset.store(offset, std::memory_order_release);
+      visit(packet, bytes);
+    }
+  }
+}
+
+std::uint64_t PacketCapture::count_missed_packets() const {
+  std::uint64_t count = 0;
+  for (const Ring& ring : rings_) count += ring.missed_count.get();
+  return count;
+}
+
+}  // namespace ftnat::datapath

@@ -1,0 +1,89 @@
+// `ftnat explain` predicts what a packet gets, and changes nothing.
+#include "nat/translate/explanation.h"
+
+#include <random>
+
+#include "tests/conformance/fixture.h"
+
+namespace ftnat::test {
+namespace {
+
+class Explanations : public Conformance {};
+FTNAT_INSTANTIATE_PATHS(Explanations);
+
+TEST_P(Explanations, MatchTheFateOfEachNewConnectionAndChangeNothing) {
+  constexpr Endpoint kForward = {kFirstExternal, 80};
+  constexpr Endpoint kDeniedForward = {kFirstExternal, 81};
+  layout.max_connections = 150;
+  settings.external_prefixes = {{kFirstExternal, 31}};
+  settings.port_block_size = 8064;  // Eight for each address.
+  settings.max_ports_per_subscriber = 12;
+  settings.static_mappings = {{packet::Protocol::kTcp, {kSubscriberB.address, 80}, kForward},
+                              {packet::Protocol::kTcp, {kSubscriberB.address, 81}, kDeniedForward}};
+  settings.firewall_rules = {{.destination_ports = {{25, 25}}},
+                             {.direction = nat::RuleDirection::kInbound, .destination_ports = {{81, 81}}}};
+  start_nat();
+  const std::array<Endpoint, 6> destinations = {kServer,  kOtherServer,   Endpoint{kServer.address, 25},
+                                                kForward, kDeniedForward, Endpoint{{0xE0000001}, 9}};
+  std::mt19937 random(1);
+  nat::Explainer explainer;
+  std::set<std::string> verdicts;
+  for (std::uint16_t step = 0; step < 1500; ++step) {
+    const packet::Protocol protocol = step % 3 == 0 ? packet::Protocol::kUdp : packet::Protocol::kTcp;
+    const bool is_outbound = step % 11 != 0;
+    const Endpoint subscriber{
+        {kSubscriberA.address.value + static_cast<std::uint32_t>(random() % (2 + step / 20))},
+        static_cast<std::uint16_t>(2000 + random() % 30)};
+    const Endpoint source = is_outbound ? subscriber : Endpoint{kServer.address, step};
+    const Endpoint destination = destinations[is_outbound ? random() % destinations.size() : 3 + step % 2];
+    const packet::FlowKey key = is_outbound
+                                    ? packet::make_flow_key(source, destination, protocol, Side::kInside)
+                                    : packet::make_flow_key(destination, source, protocol, Side::kOutside);
+    if (get_state().find_connection(key).slot != nat::kNoSlot) continue;
+    const auto describe_state = [&] {
+      return std::tuple(get_state().compute_digest(), get_state().slots.get_used_count());
+    };
+    const auto state_before = describe_state();
+    const nat::Route route = explainer.explain_packet(get_state(), {key}, get_time()).route;
+    ASSERT_EQ(describe_state(), state_before);
+
+    std::string verdict = send(make_request(protocol, source, destination));
+    verdict = verdict.substr(0, verdict.find('+'));
+    // The first leg of a hairpin takes the last entry, which the plan for the second one still counts as
+    // free.
+    if (verdict == "table_full" && route.outbound && std::get<1>(state_before) + 1 == layout.max_connections)
+      continue;
+    verdicts.insert(verdict);
+    ASSERT_EQ(route.drop_reason == packet::DropReason::kNone ? "pass" : packet::get_name(route.drop_reason),
+              verdict)
+        << step;
+    if (verdict != "pass") continue;
+    if (route.outbound && route.outbound->translated.port != 0) {
+      EXPECT_EQ(received.source, route.outbound->translated);
+    }
+    EXPECT_EQ(received.destination, route.inbound ? route.inbound->translated : destination);
+  }
+  for (const char* expected : {"pass", "firewall_denied", "port_quota", "pool_exhausted", "table_full",
+                               "unsolicited", "invalid_destination"})
+    EXPECT_TRUE(verdicts.contains(expected)) << expected;
+}
+
+TEST_P(Explanations, NameAPacketThatIsTooBigInEitherDirection) {
+  constexpr Endpoint kForward = {kFirstExternal, 80};
+  settings.inside_mtu = 1400;
+  settings.static_mappings = {{packet::Protocol::kUdp, kSubscriberA, kForward}};
+  start_nat();
+  nat::Explainer explainer;
+  const auto get_reason = [&](Endpoint local, Side side, std::uint16_t ip_length) {
+    const nat::FirstPacket packet{packet::make_flow_key(local, kServer, packet::Protocol::kUdp, side),
+                                  ip_length};
+    return packet::get_name(explainer.explain_packet(get_state(), packet, get_time()).route.drop_reason);
+  };
+  EXPECT_EQ(get_reason(kSubscriberA, Side::kInside, 1500), "none");
+  EXPECT_EQ(get_reason(kSubscriberA, Side::kInside, 1501), "too_big");
+  EXPECT_EQ(get_reason(kForward, Side::kOutside, 1400), "none");
+  EXPECT_EQ(get_reason(kForward, Side::kOutside, 1401), "too_big");
+}
+
+}  // namespace
+}  // namespace ftnat::test
