@@ -11,8 +11,8 @@
 ## Seed 21778 is a false report of P1
 
 At 9dab8247 it reported that a RST "left ahead of the change that it needs". The checker's last version of that row, in the committed batch 390, has `kWasReset`, which only a RST sets, and no longer `kReset`.
-So the RST's change was committed, and another segment undid it in the same step of a worker. `ObservedHost` compares the rows once for each step, and never saw the version in between.
-The checker should take a version from each record. That is not built; the seed passes on later commits only because its schedule has changed.
+So the RST's change was committed, and another segment undid it in the same step of a worker. `ObservedHost` compared the rows once for each step, and never saw the version in between.
+The checker now also compares them before each record (`tests/simulation/observed_records.cpp`). Seeds 9000010001034 and 9000010001077 gave false reports of P3 before that, and pass with the same schedule.
 
 ## The default of `busy_poll_us`
 

@@ -15,20 +15,22 @@ Flow get_flow(const nat::Connection& row) {
 
 }  // namespace
 
-void ConnectionChecker::record_change(LogPosition position, const nat::Connection& old_row,
-                                      const nat::Connection& row) {
-  if (is_used(old_row) && (get_flow(old_row) != get_flow(row) || old_row.local_ports != row.local_ports)) {
-    std::vector<Version>& versions = versions_[get_flow(old_row)];
-    // The flow may have been opened again, in a slot that was compared first.
-    const bool is_reopened = !versions.empty() && versions.back().written_ns == scheduler_.get_time_ns();
-    versions.insert(versions.end() - (is_reopened ? 1 : 0), {position, {}, scheduler_.get_time_ns()});
+void ConnectionChecker::record_changes(std::span<const ConnectionChange> changes) {
+  const MonotonicNs now_ns = scheduler_.get_time_ns();
+  // The removals come first, since a flow may have been opened again in another slot.
+  for (const auto& [position, old_row, row] : changes) {
+    if (!is_used(old_row) || (get_flow(old_row) == get_flow(row) && old_row.local_ports == row.local_ports))
+      continue;
+    versions_[get_flow(old_row)].push_back({position, {}});
     uncommitted_removals_.emplace(position, get_flow(old_row));
   }
-  if (old_row.has_flag(nat::Connection::kWaitsForDisk) || row.has_flag(nat::Connection::kWaitsForDisk)) {
-    for (const Side side : {Side::kInside, Side::kOutside})
-      disk_wait_times_ns_[row.get_local_endpoint(side)] = scheduler_.get_time_ns();
+  for (const auto& [position, old_row, row] : changes) {
+    if (old_row.has_flag(nat::Connection::kWaitsForDisk) || row.has_flag(nat::Connection::kWaitsForDisk)) {
+      for (const Side side : {Side::kInside, Side::kOutside})
+        disk_wait_times_ns_[row.get_local_endpoint(side)] = now_ns;
+    }
+    if (is_used(row)) versions_[get_flow(row)].push_back({position, row});
   }
-  if (is_used(row)) versions_[get_flow(row)].push_back({position, row, scheduler_.get_time_ns()});
 }
 
 void ConnectionChecker::forget_epoch(Epoch epoch) {

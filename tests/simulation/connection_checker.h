@@ -21,13 +21,20 @@ struct ConnectionUse {
   GroupTimeMs earliest_ms = 0;  // Not after the group clock at the arrival.
 };
 
+// A slot of the primary has changed from old_row to `row` in the batch at `position`.
+struct ConnectionChange {
+  LogPosition position;
+  nat::Connection old_row;
+  nat::Connection row;
+};
+
 class ConnectionChecker {
  public:
   ConnectionChecker(const Scheduler& scheduler, const LogChecker& log_checker, const ForwardingLimits& limits)
       : scheduler_(scheduler), log_checker_(log_checker), limits_(limits) {}
 
-  // A slot of the primary has changed from old_row to `row` in the batch at `position`.
-  void record_change(LogPosition position, const nat::Connection& old_row, const nat::Connection& row);
+  // Each slot has changed at most once since the last call.
+  void record_changes(std::span<const ConnectionChange> changes);
   // A new group may use an epoch again.
   void forget_epoch(Epoch epoch);
   // Checks that no node can still emit a packet of a connection whose removal has been committed.
@@ -43,8 +50,7 @@ class ConnectionChecker {
  private:
   struct Version {
     LogPosition position;
-    nat::Connection row;  // Unused after a removal.
-    MonotonicNs written_ns = 0;
+    nat::Connection row;                  // Unused after a removal.
     MonotonicNs confirmed_ns = kNeverNs;  // Of a termination.
   };
 

@@ -54,6 +54,11 @@ void ObservedHost::observe_state() {
         fmt::format("P2: the log of node {} does not continue its state at batch {}", node, batch));
 }
 
+void ObservedHost::prepare_for_record() {
+  report_changed_connections();
+  appended_bytes_ = 0;  // The record may be in its stream already.
+}
+
 void ObservedHost::report_changed_connections() {
   node::NodeComponents& components = process_.get_components();
   if (!components.follower.state.is_writing() || reported_epoch_ != epoch_) return;
@@ -62,12 +67,14 @@ void ObservedHost::report_changed_connections() {
     appended_bytes += components.sequencer.get_stream(writer).get_appended_bytes();
   if (std::exchange(appended_bytes_, appended_bytes) == appended_bytes) return;
   connections_.resize(std::max<std::size_t>(connections_.size(), components.state.get_connection_end_slot()));
+  std::vector<ConnectionChange> changes;
   for (std::uint32_t slot = 1; slot < connections_.size(); ++slot) {
     if (components.state.connections.get_batch(slot) <= committed_batch_) continue;
     const auto [row, batch] = components.state.connections.load(slot);
     if (row != connections_[slot])
-      world_.connection_checker.record_change({epoch_, batch}, std::exchange(connections_[slot], row), row);
+      changes.push_back({{epoch_, batch}, std::exchange(connections_[slot], row), row});
   }
+  world_.connection_checker.record_changes(changes);
 }
 
 MonotonicNs ObservedHost::find_staleness_start_ns() const {

@@ -18,8 +18,8 @@ class ObservedHost final : public group::StateHost {
   void check_replayed_state();
   // Called before any other thread can change the state.
   void observe_state();
-  // Tells the checker of the rows that this primary has written since the last call.
-  void report_changed_connections();
+  // Called before a record changes the rows.
+  void prepare_for_record();
   // The node has emitted by its lease at time_ns, in simulated time, or could have.
   void check_lease(MonotonicNs time_ns);
 
@@ -81,6 +81,8 @@ class ObservedHost final : public group::StateHost {
   void handle_connection_reset(NodeIndex peer) override { host_.handle_connection_reset(peer); }
 
  private:
+  // Tells the checker of the rows that this primary has written since the last call.
+  void report_changed_connections();
   // Makes a call that may append to the log, and reports what it appended.
   bool observe_appends(const std::function<bool()>& call);
   void report_batch(LogPosition parent, LogPosition position);

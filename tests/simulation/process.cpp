@@ -44,7 +44,7 @@ Process::Process(World& world, NodeIndex self, bool bootstrap)
       runner_(
           world.scheduler, clock_, [this] { handle_thread_switch(); }, [this] { reach_fault_point(); },
           [this] {
-            if (world_.settings.are_hosts_observed) host_->report_changed_connections();
+            if (world_.settings.are_hosts_observed) host_->prepare_for_record();
           }),
       disk_(world.machines[self].disk, [this](bool is_sync) { begin_disk_write(is_sync); }),
       audit_([this](LogPosition position) {

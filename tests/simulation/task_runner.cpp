@@ -156,8 +156,8 @@ void TaskRunner::handle_yield() {
   active_runner->sleep_for(kPollingStepNs);
 }
 
-void TaskRunner::handle_request_end() {
-  if (active_runner != nullptr && !active_runner->has_exited_) active_runner->after_request_();
+void TaskRunner::handle_record() {
+  if (active_runner != nullptr && !active_runner->has_exited_) active_runner->before_record_();
 }
 
 void TaskRunner::schedule_thread(Thread& thread, MonotonicNs delay_ns) {

@@ -18,12 +18,12 @@ class TaskRunner {
   // after_run() is called whenever a thread gives up the CPU, and at_lock() before it locks a mutex and after
   // it unlocks one.
   TaskRunner(Scheduler& scheduler, const SimulatedClock& clock, std::function<void()> after_run,
-             std::function<void()> at_lock, std::function<void()> after_request)
+             std::function<void()> at_lock, std::function<void()> before_record)
       : scheduler_(scheduler),
         clock_(clock),
         after_run_(std::move(after_run)),
         at_lock_(std::move(at_lock)),
-        after_request_(std::move(after_request)) {}
+        before_record_(std::move(before_record)) {}
 
   // Steps `task` as node::start_task_thread() does.
   void start_task(std::string name, Task& task);
@@ -59,8 +59,8 @@ class TaskRunner {
   static void acquire_lock(const void* lock, const std::function<int()>& try_lock);
   static void handle_unlock(const void* lock);
   static void handle_yield();
-  // Follows nat::decide_route(), since one step can change a row several times.
-  static void handle_request_end();
+  // Precedes the changes of each record. See observed_records.cpp.
+  static void handle_record();
 
  private:
   struct Thread {
@@ -87,7 +87,7 @@ class TaskRunner {
   const SimulatedClock& clock_;
   std::function<void()> after_run_;
   std::function<void()> at_lock_;
-  std::function<void()> after_request_;
+  std::function<void()> before_record_;
   std::list<Thread> threads_;
   Thread* current_thread_ = nullptr;
   std::size_t lock_waiter_count_ = 0;
