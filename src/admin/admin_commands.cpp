@@ -7,6 +7,7 @@
 #include "admin/drop_reports.h"
 #include "admin/early_announcement.h"
 #include "admin/explain_request.h"
+#include "admin/mapping_requests.h"
 #include "admin/row_removal.h"
 #include "admin/usage_listings.h"
 #include "audit/wall_time.h"
@@ -72,7 +73,8 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
   if (request.value("should_forward", false) &&
       (command == "explain" || command == "subscribers" || command == "pool"))
     return forwarder_.run_request(request, /*is_read_only=*/command != "explain", write_line);
-  const bool is_read_only = command == "subscriber" || command == "config" ||
+  if (command == "add_mapping" || command == "remove_mapping") return request_mapping_change(request);
+  const bool is_read_only = command == "subscriber" || command == "config" || command == "mappings" ||
                             (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&
       (is_read_only || command == "connections" || command == "switchover" ||
@@ -96,6 +98,9 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "explain") return explain_connection(node_, request);
   if (command == kNodeDropsCommand) return list_node_drops(node_, request);
   if (command == kNodeCaptureCommand) return capture_on_node(node_, forwarder_, request, write_line);
+  if (command == "mappings") return list_mappings(*read_committed_policy(node_), request, write_line);
+  if (command == "add_mapping") return add_mapping(request);
+  if (command == "remove_mapping") return remove_mapping(request);
   if (command == "reload") return reload_config(request, /*is_dry_run=*/false);
   if (command == "reload_dry_run") return reload_config(request, /*is_dry_run=*/true);
   if (command == "check_settings") return reload_check_.answer_request(request);

@@ -61,6 +61,13 @@ class AdminCommands {
   std::shared_ptr<const nat::Policy> apply_settings(const nlohmann::json& request,
                                                     const nat::NatSettings& settings, bool needs_version,
                                                     std::optional<nat::SettingsVersion> version = {});
+  // Has the primary run one of the next two.
+  nlohmann::json request_mapping_change(const nlohmann::json& request);
+  nlohmann::json add_mapping(const nlohmann::json& request);
+  // The reply has "mapping" only if there was one.
+  nlohmann::json remove_mapping(const nlohmann::json& request);
+  // Returns once the change is visible and durable. Several can wait for that together.
+  void change_port_forwards(const nlohmann::json& request, primary::PortForwardEdit edit);
   nlohmann::json show_config(const AdminLineSink& write_line);
   // In these four, the request's "text" stands for the file's contents.
   nlohmann::json reload_config(const nlohmann::json& request, bool is_dry_run);

@@ -154,9 +154,10 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
     }
   }
   std::set<std::uint32_t> static_blocks;
-  for (const nat::StaticMapping& mapping : policy.get_settings().static_mappings)
-    static_blocks.insert(policy.find_block(mapping.external));
-  static_blocks.erase(nat::kNoIndex);
+  for (const nat::StaticMapping& mapping : policy.get_static_mappings()) {
+    if (mapping.is_static_address()) continue;
+    for (auto [block, end] = policy.find_blocks(mapping); block < end; ++block) static_blocks.insert(block);
+  }
   for (const std::uint32_t block : static_blocks) {
     if (const std::uint32_t index = policy.get_blocks().get_address_index(block);
         policy.get_pool(index) != nat::kNoPool)

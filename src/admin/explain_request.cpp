@@ -24,7 +24,7 @@ nat::FirstPacket parse_first_packet(const nlohmann::json& request) {
   if (request.contains("inside") == request.contains("external"))
     throw InputError(R"(expected either "inside" or "external")");
   const bool is_outbound = request.contains("inside");
-  const bool has_ports = protocol != packet::Protocol::kIcmp;
+  const bool has_ports = protocol == packet::Protocol::kTcp || protocol == packet::Protocol::kUdp;
   return {packet::make_flow_key(
               parse_endpoint_member(request, is_outbound ? "inside" : "external", has_ports && !is_outbound),
               parse_endpoint_member(request, "remote", has_ports && is_outbound), protocol,
@@ -41,7 +41,10 @@ nat::Explanation explain_with_free_port(nat::Explainer& explainer, nat::NatState
   constexpr int kAttemptCount = 16;
   packet::FlowKey& key = first_packet.key;
   std::uint16_t& port = key.side == Side::kInside ? key.local_port : key.remote_port;
-  if (port != 0) return explainer.explain_packet(state, first_packet, now_ms);
+  if (!packet::has_valid_protocol(key))
+    throw InputError(fmt::format("{} has no ports", packet::get_name(key.protocol)));
+  if (port != 0 || !packet::is_translated_protocol(key.protocol))
+    return explainer.explain_packet(state, first_packet, now_ms);
   for (int attempt = 0;; ++attempt) {
     port = kFirstPort + attempt * kPortStep;
     nat::Explanation explanation = explainer.explain_packet(state, first_packet, now_ms);

@@ -167,8 +167,10 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
       const std::string message =
           fmt::format("node {} failed while it ran the command, which may or may not have taken effect: {}",
                       name, error.what());
-      // The next primary applies or confirms the settings.
-      if (should_announce || request.value("command", "") == "reload_settings")
+      // The next primary applies or confirms the change.
+      if (const std::string command = request.value("command", "");
+          should_announce || command == "reload_settings" || command == "add_mapping" ||
+          command == "remove_mapping")
         throw InterruptedError(message);
       throw std::runtime_error(message);
     }

@@ -13,10 +13,8 @@ namespace ftnat::admin {
 // Protocol::kNone if "protocol" is absent or empty.
 inline packet::Protocol parse_protocol_member(const nlohmann::json& request) {
   const std::string name = request.value("protocol", "");
-  for (const auto protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
-    if (packet::get_name(protocol) == name) return protocol;
-  }
-  if (!name.empty()) throw InputError(R"(expected "tcp", "udp" or "icmp" as "protocol")");
+  if (const auto protocol = packet::parse_protocol(name)) return *protocol;
+  if (!name.empty()) throw InputError(R"(expected "tcp", "udp", "icmp", "gre" or "esp" as "protocol")");
   return packet::Protocol::kNone;
 }
 

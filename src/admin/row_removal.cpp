@@ -59,8 +59,13 @@ void wait_for_row_removal(const NodeControl& node, std::vector<packet::FlowKey> 
 void wait_for_static_endpoints(const NodeControl& node, const nat::NatSettings& current,
                                const nat::NatSettings& next) try {
   InsideEndpoints endpoints;
-  for (const nat::StaticMapping& mapping : nat::subtract_mappings(next, current))
-    endpoints.emplace(mapping.protocol, mapping.inside);
+  for (const nat::StaticMapping& mapping :
+       nat::subtract_mappings(next.static_mappings, current.static_mappings)) {
+    // The reload itself ends the connections of a static address.
+    for (unsigned offset = 0; offset <= mapping.extra_port_count && !mapping.is_static_address(); ++offset)
+      endpoints.emplace(mapping.protocol,
+                        mapping.select_port(Side::kInside, mapping.inside.port + offset).inside);
+  }
   if (!endpoints.empty()) wait_for_row_removal(node, find_ended_keys(node, endpoints));
 } catch (const std::runtime_error& error) {
   log_debug("the search for ended connections stopped: {}", error.what());

@@ -17,8 +17,6 @@ constexpr std::string_view kLabelName = "group.json";
 constexpr std::string_view kArchivePrefix = "before-";
 constexpr std::size_t kMaxLabelBytes = std::size_t{1} << 30;
 
-using StoredPort = std::tuple<std::uint32_t, std::uint16_t, packet::Protocol>;
-
 // A corrupt digit leaves valid JSON, which would name another group or port.
 std::uint64_t compute_label_checksum(const nlohmann::json& label) {
   const std::string text = label.at("id").dump() + label.at("static_ports").dump();
@@ -31,8 +29,10 @@ AuditGroup describe_audit_group(Bytes hash_key, std::span<const nat::StaticMappi
   std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), hash_key.data(), hash_key.size(), nullptr, 0);
   AuditGroup group{.id = load_unaligned<GroupId>(hash.data())};
-  for (const nat::StaticMapping& mapping : static_mappings)
-    group.static_ports.insert({mapping.external, mapping.protocol});
+  for (const nat::StaticMapping& mapping : static_mappings) {
+    if (!mapping.is_static_address())
+      group.static_ports.insert({mapping.external, mapping.protocol, mapping.extra_port_count});
+  }
   return group;
 }
 
@@ -41,18 +41,22 @@ std::optional<AuditGroup> read_group_label(const std::filesystem::path& director
   const auto label = nlohmann::json::parse(read_input_file(directory / kLabelName, kMaxLabelBytes));
   if (label.at("checksum") != compute_label_checksum(label)) return std::nullopt;
   AuditGroup group{.id = label.at("id")};
-  for (const auto& [address, port, protocol] : label.at("static_ports").get<std::vector<StoredPort>>())
-    group.static_ports.insert({{{address}, port}, protocol});
+  for (const nlohmann::json& ports : label.at("static_ports")) {
+    group.static_ports.insert({{{ports.at(0)}, ports.at(1)},
+                               ports.at(2),
+                               ports.size() > 3 ? ports[3].get<std::uint16_t>() : std::uint16_t{0}});
+  }
   return group;
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
 
 void write_group_label(const std::filesystem::path& directory, const AuditGroup& group) {
-  std::vector<StoredPort> ports;
-  ports.reserve(group.static_ports.size());
-  for (const auto& [endpoint, protocol] : group.static_ports)
-    ports.emplace_back(endpoint.address.value, endpoint.port, protocol);
+  nlohmann::json ports = nlohmann::json::array();
+  for (const auto& [first, protocol, extra_port_count] : group.static_ports) {
+    ports.push_back({first.address.value, first.port, protocol});
+    if (extra_port_count != 0) ports.back().push_back(extra_port_count);
+  }
   nlohmann::json label{{"id", group.id}, {"static_ports", ports}};
   label["checksum"] = compute_label_checksum(label);
   replace_file(directory / kLabelName, label.dump(), 0640);

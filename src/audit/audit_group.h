@@ -15,11 +15,21 @@ namespace ftnat::audit {
 
 using GroupId = std::uint64_t;
 
+// The external ports of a static mapping.
+struct StaticPorts {
+  Endpoint first;
+  packet::Protocol protocol = packet::Protocol::kNone;
+  std::uint16_t extra_port_count = 0;
+
+  [[nodiscard]] std::uint16_t get_last_port() const { return first.port + extra_port_count; }
+  auto operator<=>(const StaticPorts&) const = default;
+};
+
 struct AuditGroup {
   GroupId id = 0;
   // The external ports that are known to have had a static mapping. Its allocation may lie in a gap, and it
-  // takes precedence over the block around it.
-  std::set<std::pair<Endpoint, packet::Protocol>> static_ports;
+  // takes precedence over the block around it. A static address counts as a block.
+  std::set<StaticPorts> static_ports;
   bool operator==(const AuditGroup&) const = default;
 };
 

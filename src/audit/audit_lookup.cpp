@@ -288,8 +288,8 @@ std::set<std::uint16_t> select_representative_ports(const std::vector<GroupTrail
       add_range(event.first_port, event.last_port);
   });
   for (const GroupTrail& trail : trails) {
-    for (const auto& [endpoint, protocol] : trail.group.static_ports) {
-      if (endpoint.address == query.external.address) add_range(endpoint.port, endpoint.port);
+    for (const StaticPorts& range : trail.group.static_ports) {
+      if (range.first.address == query.external.address) add_range(range.first.port, range.get_last_port());
     }
   }
   return ports;

@@ -44,8 +44,10 @@ PortHistory::PortHistory(const std::vector<AuditFile>& files, AuditHistory histo
     (holding.is_reserved() ? reserved_holdings_ : holdings_).push_back(holding);
   for (const AuditRecord& entry : records_) static_protocols_.insert(entry.event.protocol);
   static_protocols_.erase(packet::Protocol::kNone);
-  for (const auto& [endpoint, protocol] : group.static_ports) {
-    if (endpoint == query.external && is_queried(protocol)) static_protocols_.insert(protocol);
+  for (const StaticPorts& range : group.static_ports) {
+    if (range.first.address == query.external.address && range.first.port <= query.external.port &&
+        query.external.port <= range.get_last_port() && is_queried(range.protocol))
+      static_protocols_.insert(range.protocol);
   }
 }
 

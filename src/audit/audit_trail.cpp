@@ -107,8 +107,12 @@ void AuditTrail::append(const log::BatchHeader& header, std::span<const nat::Nat
 // The caller holds mutex_.
 void AuditTrail::add_static_ports(std::span<const nat::NatEvent> events) {
   AuditGroup group = *group_;
-  for (const nat::NatEvent& event : events)
-    group.static_ports.insert({{event.external_address, event.first_port}, event.protocol});
+  for (const nat::NatEvent& event : events) {
+    if (event.protocol == packet::Protocol::kNone) continue;
+    group.static_ports.insert({{event.external_address, event.first_port},
+                               event.protocol,
+                               static_cast<std::uint16_t>(event.last_port - event.first_port)});
+  }
   group_ = std::make_shared<AuditGroup>(std::move(group));
 }
 

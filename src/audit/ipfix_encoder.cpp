@@ -23,6 +23,7 @@ enum TemplateId : std::uint16_t {
   kNoPort,
   kSubscriberQuota,
   kTableQuota,
+  kMappingRange,
   kInternal
 };
 
@@ -62,17 +63,17 @@ struct Element {
 // In the order of Record's fields.
 const std::vector<Element> kElements = {
     {"observationTimeMilliseconds", 8, {}},
-    {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota}},
-    {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort}},
+    {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota, kMappingRange}},
+    {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kMappingRange}},
     {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota}},
     {"maxSessionEntries", 4, {kTableQuota}},
     {"maxEntriesPerUser", 4, {kSubscriberQuota}},
     {"natPoolId", 4, {kNoAddress}},
-    {"portRangeStart", 2, {kBlock}},
-    {"portRangeEnd", 2, {kBlock}},
+    {"portRangeStart", 2, {kBlock, kMappingRange}},
+    {"portRangeEnd", 2, {kBlock, kMappingRange}},
     {"postNAPTSourceTransportPort", 2, {kMapping}},
     {"natEvent", 1, {}},
-    {"protocolIdentifier", 1, {kMapping, kNoPort}},
+    {"protocolIdentifier", 1, {kMapping, kNoPort, kMappingRange}},
 };
 
 struct EventType {
@@ -83,11 +84,13 @@ struct EventType {
 
 EventType get_event_type(const nat::NatEvent& event) {
   const bool is_block = event.protocol == packet::Protocol::kNone;
+  const bool is_mapping = !is_block && event.first_port == event.last_port;
+  const TemplateId range_template = is_block ? kBlock : kMappingRange;
   switch (event.kind) {
     case nat::NatEventKind::kPortsAllocated:
-      return is_block ? EventType{kBlock, kBlockAllocation} : EventType{kMapping, kBibCreate};
+      return is_mapping ? EventType{kMapping, kBibCreate} : EventType{range_template, kBlockAllocation};
     case nat::NatEventKind::kPortsReleased:
-      return is_block ? EventType{kBlock, kBlockDeallocation} : EventType{kMapping, kBibDelete};
+      return is_mapping ? EventType{kMapping, kBibDelete} : EventType{range_template, kBlockDeallocation};
     case nat::NatEventKind::kPoolExhausted:
       return {kNoAddress, kAddressesExhausted};
     case nat::NatEventKind::kAddressExhausted:

@@ -65,7 +65,7 @@ const CommandRegistration kExplainCommand([](CLI::App& app) {
   const auto options = std::make_shared<ExplainArguments>();
   command->add_option("PROTOCOL", options->protocol, "Of the connection")
       ->required()
-      ->transform(CLI::IsMember({"tcp", "udp", "icmp"}, CLI::ignore_case));
+      ->transform(CLI::IsMember({"tcp", "udp", "icmp", "gre", "esp"}, CLI::ignore_case));
   command->add_option("INSIDE", options->local, "The subscriber's ADDRESS[:PORT]")->required();
   command->add_option("REMOTE", options->remote, "The remote host's ADDRESS:PORT")->required();
   command->add_flag("--inbound", options->is_inbound,

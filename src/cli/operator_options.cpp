@@ -25,12 +25,10 @@ void add_admin_options(CLI::App& command, OperatorOptions& options) {
 
 void add_protocol_option(CLI::App& command, packet::Protocol& protocol) {
   const auto set_protocol = [&protocol](const std::string& name) {
-    protocol = name == "tcp"   ? packet::Protocol::kTcp
-               : name == "udp" ? packet::Protocol::kUdp
-                               : packet::Protocol::kIcmp;
+    protocol = packet::parse_protocol(name).value();
   };
   command.add_option_function<std::string>("--protocol", set_protocol, "Only this protocol")
-      ->transform(CLI::IsMember({"tcp", "udp", "icmp"}, CLI::ignore_case));
+      ->transform(CLI::IsMember({"tcp", "udp", "icmp", "gre", "esp"}, CLI::ignore_case));
 }
 
 std::vector<config::NodeConfig> select_nodes(const OperatorOptions& options) {

@@ -1,7 +1,5 @@
 #include "config/log_size.h"
 
-#include <set>
-
 #include "group/peer_network.h"
 #include "log/sequencer.h"
 
@@ -38,15 +36,18 @@ std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::Po
     // Removed addresses keep their ranges, and each end of a prefix can split one.
     const bool has_same_pool = previous->settings.external_prefixes == settings.external_prefixes;
     range_count = previous->address_ranges.size() + (has_same_pool ? 0 : 2 * range_count);
-    std::set<std::tuple<packet::Protocol, Endpoint, Endpoint>> kept_mappings;
-    for (const auto& [protocol, inside, external] : settings.static_mappings)
-      kept_mappings.emplace(protocol, inside, external);
-    std::ranges::copy_if(
-        previous->settings.static_mappings, std::back_inserter(data.removed_mappings),
-        [&](const nat::StaticMapping& mapping) {
-          return !kept_mappings.contains({mapping.protocol, mapping.inside, mapping.external});
-        });
-    data.quarantined_blocks.resize(previous->quarantined_blocks.size() + data.removed_mappings.size());
+    data.port_forwards = previous->port_forwards;
+    data.removed_mappings =
+        nat::subtract_mappings(previous->settings.static_mappings, settings.static_mappings);
+    std::uint32_t min_block_size = nat::kDynamicPortCount;
+    for (const nat::BlockRange& range : previous->block_ranges)
+      min_block_size = std::min(min_block_size, range.block_size);
+    std::size_t block_count = previous->quarantined_blocks.size();
+    for (const nat::StaticMapping& mapping : data.removed_mappings)
+      block_count += 1 + (mapping.is_static_address()
+                              ? 0
+                              : (mapping.extra_port_count + min_block_size - 1) / min_block_size);
+    data.quarantined_blocks.resize(block_count);
   }
   data.address_ranges.resize(range_count);
   data.block_ranges.resize(

@@ -42,8 +42,37 @@ void bind_static_mapping(TomlTable& table, nat::StaticMapping& mapping) {
   table.require_keys({"protocol", "inside", "external"});
   table.bind_enum("protocol", mapping.protocol,
                   {{"tcp", packet::Protocol::kTcp}, {"udp", packet::Protocol::kUdp}});
-  table.bind("inside", mapping.inside, make_endpoint_type());
-  table.bind("external", mapping.external, make_endpoint_type());
+  const auto type = make_text_type<nat::EndpointRange>(
+      R"(an IPv4 address and a port from 1 to 65535, such as "192.0.2.1:80", or a range such as "192.0.2.1:80-89")",
+      nat::parse_endpoint_range, [](const nat::EndpointRange& range) {
+        return nat::format_mapping_side({.inside = range.first, .extra_port_count = range.extra_port_count},
+                                        Side::kInside);
+      });
+  nat::EndpointRange inside{mapping.inside, mapping.extra_port_count};
+  nat::EndpointRange external{mapping.external, mapping.extra_port_count};
+  table.bind("inside", inside, type);
+  table.bind("external", external, type);
+  if (table.has_key("inside") && table.has_key("external") &&
+      inside.extra_port_count != external.extra_port_count) {
+    table.reject("external", fmt::format("expected as many ports as inside, which has {}, found {}",
+                                         inside.extra_port_count + 1, external.extra_port_count + 1));
+  }
+  mapping = {mapping.protocol, inside.first, external.first, inside.extra_port_count};
+}
+
+void bind_static_address(TomlTable& table, nat::StaticMapping& mapping) {
+  table.require_keys({"inside", "external"});
+  table.bind("inside", mapping.inside.address, make_address_type());
+  table.bind("external", mapping.external.address, make_address_type());
+  mapping = nat::make_static_address(mapping.inside.address, mapping.external.address);
+}
+
+void bind_static_mappings(TomlTable& table, std::vector<nat::StaticMapping>& mappings) {
+  auto [ranges, addresses] = split_static_mappings(mappings);
+  table.bind_tables("static_mapping", ranges, bind_static_mapping);
+  table.bind_tables("static_address", addresses, bind_static_address);
+  mappings = std::move(ranges);
+  mappings.insert(mappings.end(), addresses.begin(), addresses.end());
 }
 
 // An absent list matches everything. An empty one reads as "nothing", so it is neither accepted nor written.
@@ -76,14 +105,18 @@ void bind_firewall_rule(TomlTable& table, nat::FirewallRule& rule) {
                   {{"any", packet::Protocol::kNone},
                    {"tcp", packet::Protocol::kTcp},
                    {"udp", packet::Protocol::kUdp},
-                   {"icmp", packet::Protocol::kIcmp}});
+                   {"icmp", packet::Protocol::kIcmp},
+                   {"gre", packet::Protocol::kGre},
+                   {"esp", packet::Protocol::kEsp}});
   bind_rule_list(table, "sources", rule.sources, make_prefix_type());
   bind_rule_list(table, "destinations", rule.destinations, make_prefix_type());
   bind_rule_list(table, "source_ports", rule.source_ports, make_port_range_type());
   bind_rule_list(table, "destination_ports", rule.destination_ports, make_port_range_type());
-  if (rule.protocol == packet::Protocol::kIcmp &&
+  if (rule.protocol != packet::Protocol::kNone && rule.protocol != packet::Protocol::kTcp &&
+      rule.protocol != packet::Protocol::kUdp &&
       !(rule.source_ports.empty() && rule.destination_ports.empty())) {
-    table.reject("protocol", R"(a rule with ports needs "tcp", "udp" or "any", found "icmp")");
+    table.reject("protocol", fmt::format(R"(a rule with ports needs "tcp", "udp" or "any", found "{}")",
+                                         packet::get_name(rule.protocol)));
   }
 }
 
@@ -132,22 +165,37 @@ void check_prefixes(const TomlTable& root, const nat::NatSettings& settings) {
   }
 }
 
-void check_static_endpoints(const TomlTable& root, const std::vector<nat::StaticMapping>& mappings,
-                            const std::string& key, Endpoint nat::StaticMapping::*member,
-                            const std::vector<Ipv4Prefix>& prefixes) {
-  const nat::AddressNumbering addresses(prefixes);
-  std::map<std::pair<packet::Protocol, Endpoint>, std::size_t> first_indexes;
-  for (std::size_t index = 0; index < mappings.size(); ++index) {
-    const Endpoint endpoint = mappings[index].*member;
-    const std::string key_path = fmt::format("nat.static_mapping[{}].{}", index, key);
-    if (!addresses.find_index(endpoint.address)) {
-      root.reject(key_path, fmt::format("expected an address in nat.{}_prefixes, found {}", key,
-                                        to_string(endpoint.address)));
+void check_static_mappings(const TomlTable& root, const nat::NatSettings& settings) {
+  const std::vector<nat::StaticMapping>& mappings = settings.static_mappings;
+  check_count(root, "nat.static_mapping", mappings.size(), 0, nat::kMaxStaticMappingCount, "mappings");
+  check_count(root, "nat.static_mapping", nat::count_mapped_ports(mappings), 0, nat::kMaxStaticPortCount,
+              "ports in all mappings together");
+  const std::size_t range_count = split_static_mappings(mappings).ranges.size();
+  const auto get_path = [&](std::size_t index) {
+    return index < range_count ? fmt::format("nat.static_mapping[{}]", index)
+                               : fmt::format("nat.static_address[{}]", index - range_count);
+  };
+  const auto get_key = [](Side side) { return side == Side::kInside ? "inside" : "external"; };
+  const auto reject = [&](std::size_t index, Side side, const std::string& problem) {
+    root.reject(fmt::format("{}.{}", get_path(index), get_key(side)), problem);
+  };
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    const nat::AddressNumbering addresses(side == Side::kInside ? settings.inside_prefixes
+                                                                : settings.external_prefixes);
+    for (std::size_t index = 0; index < mappings.size(); ++index) {
+      const Ipv4Address address = mappings[index].get_endpoint(side).address;
+      if (addresses.find_index(address)) continue;
+      reject(
+          index, side,
+          fmt::format("expected an address in nat.{}_prefixes, found {}", get_key(side), to_string(address)));
     }
-    const auto [entry, is_new] = first_indexes.emplace(std::pair(mappings[index].protocol, endpoint), index);
-    if (is_new) continue;
-    root.reject(key_path, fmt::format("nat.static_mapping[{}] already uses {} for this protocol",
-                                      entry->second, to_string(endpoint)));
+  }
+  if (const auto overlap = nat::StaticMappingIndex(mappings).find_overlap()) {
+    const auto [side, first_index, second_index] = *overlap;
+    reject(second_index, side,
+           fmt::format("{} already uses {}{}", get_path(first_index),
+                       nat::format_mapping_side(mappings[first_index], side),
+                       second_index < range_count ? " for this protocol" : ""));
   }
 }
 
@@ -201,7 +249,7 @@ void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& se
   }
   bind_timeouts(table.bind_table("timeouts"), settings.timeouts);
   bind_pools_and_classes(table, settings);
-  table.bind_tables("static_mapping", settings.static_mappings, bind_static_mapping);
+  bind_static_mappings(table, settings.static_mappings);
   root.bind_table("firewall").bind_tables("rule", settings.firewall_rules, bind_firewall_rule);
 }
 
@@ -213,11 +261,7 @@ std::vector<std::string> validate_nat(const TomlTable& root, nat::NatSettings& s
   check_count(root, "firewall.rule", nat::count_rule_elements(settings.firewall_rules), 0,
               nat::kMaxFirewallElementCount, "prefixes and port ranges in all rules together");
   check_rule_names(root, settings.firewall_rules);
-  const std::vector<nat::StaticMapping>& mappings = settings.static_mappings;
-  check_count(root, "nat.static_mapping", mappings.size(), 0, nat::kMaxStaticMappingCount, "mappings");
-  check_static_endpoints(root, mappings, "inside", &nat::StaticMapping::inside, settings.inside_prefixes);
-  check_static_endpoints(root, mappings, "external", &nat::StaticMapping::external,
-                         settings.external_prefixes);
+  check_static_mappings(root, settings);
   std::ranges::sort(settings.inside_prefixes);
   return validate_pools_and_classes(root, settings);
 }
@@ -227,7 +271,14 @@ std::string format_firewall_rule(nat::FirewallRule rule) {
 }
 
 std::string format_static_mapping(nat::StaticMapping mapping) {
-  return format_on_one_line(mapping, bind_static_mapping);
+  return format_on_one_line(mapping, mapping.is_static_address() ? bind_static_address : bind_static_mapping);
+}
+
+StaticMappingLists split_static_mappings(const std::vector<nat::StaticMapping>& mappings) {
+  StaticMappingLists lists;
+  for (const nat::StaticMapping& mapping : mappings)
+    (mapping.is_static_address() ? lists.addresses : lists.ranges).push_back(mapping);
+  return lists;
 }
 
 std::string compute_settings_digest(const nat::NatSettings& settings) {

@@ -20,6 +20,12 @@ std::vector<std::string> validate_nat(const TomlTable& root, nat::NatSettings& s
 std::string format_firewall_rule(nat::FirewallRule rule);
 std::string format_static_mapping(nat::StaticMapping mapping);
 
+struct StaticMappingLists {
+  std::vector<nat::StaticMapping> ranges;     // [[nat.static_mapping]]
+  std::vector<nat::StaticMapping> addresses;  // [[nat.static_address]]
+};
+StaticMappingLists split_static_mappings(const std::vector<nat::StaticMapping>& mappings);
+
 // Equal for equal settings.
 std::string compute_settings_digest(const nat::NatSettings& settings);
 

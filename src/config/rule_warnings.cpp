@@ -112,7 +112,9 @@ class RuleAnalyzer {
       : rules_(settings.firewall_rules),
         firewall_(rules_),
         inside_(settings.inside_prefixes),
-        pool_(settings.external_prefixes) {
+        pool_(settings.external_prefixes),
+        has_static_address_(
+            std::ranges::any_of(settings.static_mappings, &nat::StaticMapping::is_static_address)) {
     for (const nat::FirewallRule& rule : rules_) ranges_.emplace_back(rule, inside_);
   }
 
@@ -145,7 +147,9 @@ class RuleAnalyzer {
     if (rule.direction == nat::RuleDirection::kOutbound)
       return "can never match: it is outbound, and none of its sources is in nat.inside_prefixes";
     if (inside_.overlaps(ranges.destinations))
-      return "can never match: no ICMP connection opens from the outside";
+      return rule.protocol == packet::Protocol::kIcmp
+                 ? "can never match: no ICMP connection opens from the outside"
+                 : "can never match: no GRE or ESP connection opens from the outside";
     return rule.direction == nat::RuleDirection::kInbound
                ? "can never match: it is inbound, and none of its destinations is in nat.inside_prefixes or "
                  "a pool"
@@ -161,9 +165,12 @@ class RuleAnalyzer {
     for (const Side side : {Side::kInside, Side::kOutside}) {
       if (!inside_.overlaps(side == Side::kInside ? ranges_[index].sources : ranges_[index].destinations))
         continue;
-      for (const auto protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
-        if (nat::matches_class(rules_[index], side, protocol) &&
-            (side == Side::kInside || protocol != packet::Protocol::kIcmp))
+      for (const packet::Protocol protocol : packet::kNamedProtocols) {
+        // Inbound, only a static address takes a protocol without ports.
+        const bool can_open = protocol == packet::Protocol::kTcp || protocol == packet::Protocol::kUdp ||
+                              has_static_address_ ||
+                              (side == Side::kInside && protocol == packet::Protocol::kIcmp);
+        if (can_open && nat::matches_class(rules_[index], side, protocol))
           classes.emplace_back(side, protocol);
       }
     }
@@ -205,6 +212,7 @@ class RuleAnalyzer {
   const nat::Firewall firewall_;
   const ValueRanges inside_;
   const ValueRanges pool_;
+  const bool has_static_address_;
 };
 
 }  // namespace

@@ -117,8 +117,12 @@ std::vector<SettingChange> find_setting_changes(const nat::NatSettings& before,
   for (const auto& [key, prefixes] : old_lists) new_lists.try_emplace(key);
   for (auto list = new_lists.rbegin(); list != new_lists.rend(); ++list)  // NOLINT(modernize-loop-convert)
     add_list_changes(list->first, old_lists[list->first], list->second, format_prefix, changes);
-  add_list_changes("nat.static_mapping", before.static_mappings, after.static_mappings, format_static_mapping,
+  const StaticMappingLists old_mappings = split_static_mappings(before.static_mappings);
+  const StaticMappingLists new_mappings = split_static_mappings(after.static_mappings);
+  add_list_changes("nat.static_mapping", old_mappings.ranges, new_mappings.ranges, format_static_mapping,
                    changes);
+  add_list_changes("nat.static_address", old_mappings.addresses, new_mappings.addresses,
+                   format_static_mapping, changes);
   add_list_changes("firewall.rule", before.firewall_rules, after.firewall_rules, format_firewall_rule,
                    changes);
   std::stable_partition(changes.begin(), changes.end(),

@@ -56,13 +56,4 @@ TomlType<Ipv4Prefix> make_prefix_type() {
                                     parse_prefix, [](const Ipv4Prefix& prefix) { return to_string(prefix); });
 }
 
-TomlType<Endpoint> make_endpoint_type() {
-  return make_text_type<Endpoint>(R"(an IPv4 address and a port from 1 to 65535, such as "192.0.2.1:80")",
-                                  [](std::string_view text) {
-                                    const auto endpoint = parse_endpoint(text);
-                                    return endpoint && endpoint->port != 0 ? endpoint : std::nullopt;
-                                  },
-                                  [](const Endpoint& endpoint) { return to_string(endpoint); });
-}
-
 }  // namespace ftnat::config

@@ -32,7 +32,6 @@ TomlType<double> make_number_type(double minimum, double maximum);
 TomlType<std::uint32_t> make_seconds_type(double minimum_s, double maximum_s);
 TomlType<Ipv4Address> make_address_type();
 TomlType<Ipv4Prefix> make_prefix_type();
-TomlType<Endpoint> make_endpoint_type();  // The port is not 0.
 
 // Also accepts a float with an integral value, such as 5e6.
 template <class Integer>

@@ -11,7 +11,7 @@ bool is_connection_terminated(const nat::NatState& state, Frame frame, BatchInde
   const Side egress = std::exchange(frame.side, get_opposite(frame.side));
   packet::Packet packet;
   if (packet::parse_packet(frame, packet) != packet::DropReason::kNone ||
-      packet.kind > packet::PacketKind::kFirstFragment)
+      packet.kind > packet::PacketKind::kPortless)
     return false;
   packet::FlowKey key = packet.flow.key;
   key.side = egress;

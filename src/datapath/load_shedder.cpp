@@ -29,7 +29,8 @@ void prefetch_connections(const nat::NatState& state, std::span<const packet::Fl
 
 bool always_needs_primary(const nat::Policy& policy, const packet::Packet& packet) {
   return packet.flow.key.side == Side::kInside &&
-         (packet.kind != packet::PacketKind::kFlow || packet.ip_length > policy.get_settings().outside_mtu ||
+         ((packet.kind != packet::PacketKind::kFlow && packet.kind != packet::PacketKind::kPortless) ||
+          packet.ip_length > policy.get_settings().outside_mtu ||
           policy.is_external(packet.flow.key.remote_address));
 }
 

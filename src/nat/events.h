@@ -10,7 +10,7 @@
 namespace ftnat::nat {
 
 enum class NatEventKind : std::uint8_t {
-  kPortsAllocated = 1,  // A port block at its first mapping, or the single port of a static mapping.
+  kPortsAllocated = 1,  // A port block at its first mapping, or the ports of a static mapping.
   kPortsReleased = 2,   // For a block: at the end of its quarantine.
   kPoolExhausted = 3,   // This and the next four are rate-limited at their source.
   kAddressExhausted = 4,

@@ -97,10 +97,8 @@ void extract_static_mapping_events(log::BatchView batch, std::vector<NatEvent>& 
   const auto policy = decode_policy_differences(batch.get_body());
   if (!policy) return;
   const auto add_events = [&](const std::vector<StaticMapping>& mappings, NatEventKind kind) {
-    for (const auto& [protocol, inside, external] : mappings) {
-      events.push_back({batch.get_header().wall_time_ms, inside.address, external.address, external.port,
-                        external.port, kind, protocol});
-    }
+    for (const StaticMapping& mapping : mappings)
+      events.push_back(make_mapping_event(mapping, kind, batch.get_header().wall_time_ms));
   };
   add_events(policy->removed_mappings, NatEventKind::kPortsReleased);
   add_events(policy->added_mappings, NatEventKind::kPortsAllocated);
@@ -154,8 +152,7 @@ std::size_t encode_expiry_record(GroupTimeMs time_ms, const PlainRemoval& remova
       header.has_key()
           ? view.get_key(state.get_numbering())
           : state.connections.load(part.slot).row.get_key(static_cast<Side>(header.parts.has_outside_key));
-  if (!has_tcp_segment(record.type, record.input))
-    return packet::is_translated_protocol(record.input.key.protocol);
+  if (!has_tcp_segment(record.type, record.input)) return packet::has_valid_protocol(record.input.key);
   if (trailer.row_record_bytes + get_segment_bytes(trailer) + sizeof trailer > bytes.size()) return false;
   const auto [sequence, last_word, acknowledgment] =
       load_unaligned<SegmentWords>(&bytes[trailer.row_record_bytes]);

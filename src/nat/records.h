@@ -148,6 +148,17 @@ struct NoticeRecord {
 };
 static_assert(sizeof(NoticeRecord) == 2 * log::kLogWordBytes);
 
+// That of a static address has the form of a port block's.
+inline NatEvent make_mapping_event(const StaticMapping& mapping, NatEventKind kind, WallTimeMs wall_time_ms) {
+  return {wall_time_ms,
+          mapping.inside.address,
+          mapping.external.address,
+          mapping.external.port,
+          mapping.get_last_port(Side::kOutside),
+          kind,
+          mapping.protocol};
+}
+
 class RecordIndex;
 
 // Appends the audit events of `batch` to `events`. A batch on disk has them all, except the notices.

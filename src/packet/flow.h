@@ -8,13 +8,34 @@
 
 namespace ftnat::packet {
 
-enum class Protocol : std::uint8_t { kNone = 0, kIcmp = 1, kTcp = 6, kUdp = 17 };
+// Any IP protocol number.
+enum class Protocol : std::uint8_t { kNone = 0, kIcmp = 1, kTcp = 6, kUdp = 17, kGre = 47, kEsp = 50 };
+inline constexpr std::array kNamedProtocols = {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp,
+                                               Protocol::kGre, Protocol::kEsp};
 
-constexpr std::string_view get_name(Protocol protocol) {
-  if (protocol == Protocol::kNone) return "any";
-  return protocol == Protocol::kTcp ? "tcp" : protocol == Protocol::kUdp ? "udp" : "icmp";
+// "any" for kNone, and the number of a protocol that has no name.
+inline std::string_view get_name(Protocol protocol) {
+  static const auto kNames = [] {
+    std::array<std::string, UINT8_MAX + 1> names;
+    for (std::size_t number = 0; number < names.size(); ++number) names[number] = std::to_string(number);
+    const std::array<const char*, kNamedProtocols.size()> words = {"tcp", "udp", "icmp", "gre", "esp"};
+    for (std::size_t index = 0; index < words.size(); ++index)
+      names[static_cast<std::size_t>(kNamedProtocols[index])] = words[index];
+    names[0] = "any";
+    return names;
+  }();
+  return kNames[static_cast<std::size_t>(protocol)];
 }
 
+// One of kNamedProtocols.
+inline std::optional<Protocol> parse_protocol(std::string_view name) {
+  for (const Protocol protocol : kNamedProtocols) {
+    if (get_name(protocol) == name) return protocol;
+  }
+  return std::nullopt;
+}
+
+// Whether its ports, or its query identifiers, are translated. Both ports are 0 in any other protocol's key.
 constexpr bool is_translated_protocol(Protocol protocol) {
   return protocol == Protocol::kTcp || protocol == Protocol::kUdp || protocol == Protocol::kIcmp;
 }
@@ -27,7 +48,7 @@ constexpr std::uint8_t kNoWindowScale = 0xFF;
 
 // One direction of a connection, as its packets arrive. "Local" is the subscriber's end: the source of an
 // outbound packet (an inside endpoint) or the destination of an inbound one (an external endpoint). The
-// identifier of an ICMP query is its local port, and its remote port is 0.
+// identifier of an ICMP query is the port of the end that sends the request, and the other port is 0.
 struct FlowKey {
   Ipv4Address local_address;
   Ipv4Address remote_address;
@@ -39,6 +60,11 @@ struct FlowKey {
   bool operator==(const FlowKey&) const = default;
 };
 static_assert(sizeof(FlowKey) == 16);
+
+constexpr bool has_valid_protocol(const FlowKey& key) {
+  return is_translated_protocol(key.protocol) ||
+         (key.protocol != Protocol::kNone && key.local_port == 0 && key.remote_port == 0);
+}
 
 // Builds the key in registers, as the two words that a hash reads: those loads would wait for stores of
 // single fields.

@@ -50,6 +50,7 @@ static std::uint64_t sum_payload(Bytes bytes) {
 std::optional<std::uint16_t> sum_fragment(const Frame& frame, const Packet& packet) {
   const Bytes payload(frame.data + packet.transport_offset, packet.get_transport_length());
   const Protocol protocol = packet.flow.key.protocol;
+  if (!is_translated_protocol(protocol)) return std::nullopt;
   std::uint64_t sum = sum_payload(payload);
   if (protocol == Protocol::kIcmp) return sum;
   sum += __builtin_bswap16(payload.size());  // The pseudo-header's length is the sum of the fragments'.

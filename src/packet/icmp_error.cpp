@@ -33,12 +33,13 @@ DropReason parse_icmp_error(const Frame& frame, const Packet& packet, FlowKey& k
   parse_detail::store_key(key, quote.data(), load_be32(transport), get_opposite(frame.side));
   key.side = frame.side;
   if (key.protocol == Protocol::kTcp || key.protocol == Protocol::kUdp) return DropReason::kNone;
-  const IcmpRole expected_role = is_outbound ? IcmpRole::kReply : IcmpRole::kRequest;
-  if (key.protocol != Protocol::kIcmp || get_icmp_role(transport[0]) != expected_role) {
-    return DropReason::kIcmpNoState;
-  }
-  key.local_port = load_be16(transport + kIcmpIdentifierOffset);
-  key.remote_port = 0;
+  key.local_port = key.remote_port = 0;
+  if (key.protocol != Protocol::kIcmp)
+    return key.protocol == Protocol::kNone ? DropReason::kIcmpNoState : DropReason::kNone;
+  const IcmpRole role = get_icmp_role(transport[0]);
+  if (role != IcmpRole::kRequest && role != IcmpRole::kReply) return DropReason::kIcmpNoState;
+  const bool is_local_query = (role == IcmpRole::kReply) == is_outbound;
+  (is_local_query ? key.local_port : key.remote_port) = load_be16(transport + kIcmpIdentifierOffset);
   return DropReason::kNone;
 }
 
@@ -49,15 +50,8 @@ void rewrite_icmp_error(const Frame& frame, const Packet& packet, Side side, End
   const MutableBytes icmp = get_icmp_bytes(frame, packet);
   std::uint8_t* quoted_ip = &icmp[kIcmpHeaderBytes];
   const MutableBytes transport = icmp.subspan(kIcmpHeaderBytes + get_ip_header_length(quoted_ip));
-  const TransportLayout& layout = get_transport_layout(static_cast<Protocol>(quoted_ip[kIpProtocolOffset]));
-  const PacketEnd end = get_local_end(get_opposite(side));
-  const ChecksumDelta address_delta = replace_address(quoted_ip, end, translated.address);
-  const ChecksumDelta port_delta = replace_port(transport.data(), layout, end, translated.port);
-  // A short quote ends before the TCP checksum.
-  if (transport.size() >= layout.checksum_offset + 2U) {
-    adjust_transport_checksum(transport.data(), layout, address_delta, port_delta);
-  }
-  adjust_checksum(quoted_ip + kIpChecksumOffset, address_delta);
+  adjust_checksum(quoted_ip + kIpChecksumOffset,
+                  replace_any_endpoint(quoted_ip, transport, get_local_end(get_opposite(side)), translated));
   fill_checksum(icmp, kIcmpChecksumOffset);
 }
 

@@ -23,7 +23,8 @@ DropReason parse_icmp(Bytes icmp, Packet& packet) {
   } else if ((role == IcmpRole::kRequest) == (packet.flow.key.side == Side::kInside)) {
     packet.flow.key.local_port = load_be16(&icmp[kIcmpIdentifierOffset]);
   } else {
-    packet.kind = PacketKind::kReverseQuery;
+    packet.flow.key.remote_port = load_be16(&icmp[kIcmpIdentifierOffset]);
+    if (packet.kind == PacketKind::kFlow) packet.kind = PacketKind::kPortless;
   }
   return DropReason::kNone;
 }
@@ -32,9 +33,7 @@ DropReason parse_transport(const Frame& frame, Packet& packet) {
   const std::uint8_t* ip = frame.data + packet.ip_offset;
   const Bytes transport(frame.data + packet.transport_offset, packet.get_transport_length());
   const auto protocol = static_cast<Protocol>(ip[kIpProtocolOffset]);
-  if (protocol != Protocol::kTcp && protocol != Protocol::kUdp && protocol != Protocol::kIcmp) {
-    return DropReason::kUnsupportedProtocol;
-  }
+  if (protocol == Protocol::kNone) return DropReason::kUnsupportedProtocol;
   store_key(packet.flow.key, ip, 0, frame.side);
   packet.flow.tcp = {};
 
@@ -52,7 +51,12 @@ DropReason parse_transport(const Frame& frame, Packet& packet) {
     return transport.empty() || overlaps_header || is_oversized ? DropReason::kMalformed : DropReason::kNone;
   }
   if (protocol == Protocol::kIcmp) return parse_icmp(transport, packet);
+  if (!is_translated_protocol(protocol) && packet.kind == PacketKind::kFlow) {
+    packet.kind = PacketKind::kPortless;
+    return DropReason::kNone;
+  }
   if (transport.size() < kUdpHeaderBytes) return DropReason::kMalformed;
+  if (!is_translated_protocol(protocol)) return DropReason::kNone;
   // A short UDP packet may end less than kTcpHeaderBytes before the end of the frame.
   std::array<std::uint8_t, kTcpHeaderBytes> padded_header{};
   const bool is_short = transport.size() < padded_header.size();
@@ -105,3 +109,13 @@ std::uint8_t find_window_scale(Bytes tcp_options) {
 }
 
 }  // namespace ftnat::packet::parse_detail
+
+namespace ftnat::packet {
+
+bool is_reverse_query(const Frame& frame, const Packet& packet) {
+  return packet.flow.key.protocol == Protocol::kIcmp &&
+         (get_icmp_role(frame.data[packet.transport_offset]) == IcmpRole::kRequest) !=
+             (packet.flow.key.side == Side::kInside);
+}
+
+}  // namespace ftnat::packet

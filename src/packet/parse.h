@@ -14,10 +14,12 @@ namespace ftnat::packet {
 
 enum class PacketKind : std::uint8_t {
   kFlow,           // Unfragmented TCP, UDP, outbound ICMP request or inbound ICMP reply.
-  kFirstFragment,  // The first fragment of such a packet. `flow` is complete.
-  kLaterFragment,  // This and the following kinds have addresses, protocol and side in `flow.key`, no ports.
+  kFirstFragment,  // The first fragment of such a packet, or of a kPortless one. `flow` is complete.
+  // Unfragmented, with the local port 0: an inbound ICMP request, an outbound ICMP reply, or another
+  // protocol.
+  kPortless,
+  kLaterFragment,  // This and the next kind have addresses, protocol and side in `flow.key`, no ports.
   kIcmpError,      // Unfragmented, with an ICMP header. The quoted packet is not checked yet.
-  kReverseQuery,   // An inbound ICMP request or an outbound ICMP reply, or its first fragment.
 };
 
 struct alignas(8) Packet {
@@ -30,6 +32,9 @@ struct alignas(8) Packet {
 
   [[nodiscard]] std::size_t get_transport_length() const { return ip_offset + ip_length - transport_offset; }
 };
+
+// Whether `packet`, which has a complete `flow`, is an inbound ICMP request or an outbound ICMP reply.
+bool is_reverse_query(const Frame& frame, const Packet& packet);
 
 // A *common* frame is unfragmented TCP or UDP without IP options, and has this many bytes from its IP header
 // on.

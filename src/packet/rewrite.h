@@ -81,6 +81,11 @@ inline ChecksumDelta replace_endpoint(std::uint8_t* ip, std::uint8_t* transport,
   return address_delta;
 }
 
+// The same for any protocol, and for a quoted header, of which `transport` may have only 8 bytes. An end
+// without a port keeps all but its address.
+ChecksumDelta replace_any_endpoint(std::uint8_t* ip, MutableBytes transport, PacketEnd end,
+                                   Endpoint endpoint);
+
 // Replaces the local endpoint of a kFlow or kFirstFragment packet and decrements its TTL, which must be
 // positive. Changes the frame's bytes only: the caller sets frame.side to the egress side.
 [[gnu::always_inline]] inline void rewrite_local_endpoint(Frame& frame, const Packet& packet,

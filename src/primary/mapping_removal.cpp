@@ -13,18 +13,17 @@ constexpr MonotonicNs kRemovalTimeoutNs = 20 * kSecondNs;
 
 }  // namespace
 
-MappingRemoval::MappingRemoval(LogWriter& writer, nat::NatState& rows, const nat::Policy& policy)
+MappingRemoval::MappingRemoval(LogWriter& writer, nat::NatState& rows, const nat::Policy& policy,
+                               const std::vector<nat::StaticMapping>& displacing_mappings)
     : OperatorChange(writer),
       rows_(rows),
       mappings_(policy.get_data().removed_mappings),
       end_slot_(rows.get_connection_end_slot()) {
-  nat::ClosedMappings::Additions additions;
-  for (const nat::StaticMapping& mapping : policy.get_data().added_mappings) {
-    additions.inside_endpoints.emplace_back(mapping.protocol, mapping.inside);
-    if (const std::uint32_t block = policy.find_block(mapping.external); block != nat::kNoIndex)
-      additions.blocks.push_back(block);
-  }
-  rows_.closed_mappings.close_mappings(mappings_, std::move(additions));
+  nat::ClosedMappings::Lists lists{mappings_, policy.get_data().added_mappings, displacing_mappings};
+  for (const nat::StaticMapping& mapping : lists.added)
+    lists.added_blocks.push_back(policy.find_blocks(mapping));
+  rows_.closed_mappings.close_mappings(std::move(lists));
+  mappings_.insert(mappings_.end(), displacing_mappings.begin(), displacing_mappings.end());
 }
 
 std::optional<MonotonicNs> MappingRemoval::step(MonotonicNs now_ns) {
@@ -42,7 +41,7 @@ std::optional<MonotonicNs> MappingRemoval::step(MonotonicNs now_ns) {
   if (now_ns - *progress_ns_ >= kRemovalTimeoutNs) {
     throw std::runtime_error(
         "the connections of the removed static mappings are being ended, but their table entries were not "
-        "freed in time; nothing else was applied, so see `ftnat status` and reload again");
+        "freed in time; nothing else was applied, so see `ftnat status` and repeat the command");
   }
   return has_advanced ? now_ns : now_ns + kRemovalPollIntervalNs;
 }

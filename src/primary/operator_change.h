@@ -5,6 +5,10 @@
 
 namespace ftnat::primary {
 
+// Changes a copy of the policy's port forwards. It runs as a writer of the state, and may throw InputError.
+using PortForwardEdit =
+    std::function<void(const nat::NatState&, GroupTimeMs, std::vector<nat::StaticMapping>&)>;
+
 class OperatorChange {
  public:
   // Throws std::runtime_error if this node is not the primary.

@@ -38,6 +38,17 @@ std::future<void> OperatorTask::change_settings(nat::NatSettings settings,
       epoch);
 }
 
+std::future<void> OperatorTask::change_port_forwards(PortForwardEdit edit, bool ends_connections,
+                                                     std::optional<Epoch> epoch) {
+  return submit_request(
+      [this, edit = std::move(edit), ends_connections] {
+        auto change = std::make_unique<SettingsChange>(writer_, rows_, std::nullopt);
+        change->edit_port_forwards(edit, ends_connections);
+        return change;
+      },
+      epoch);
+}
+
 std::future<void> OperatorTask::raise_format_level(nat::FormatLevel level) {
   return submit_request([this, level] {
     auto change = std::make_unique<SettingsChange>(writer_, rows_, std::nullopt);

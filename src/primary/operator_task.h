@@ -43,6 +43,9 @@ class OperatorTask final : public Task {
   std::future<void> change_settings(nat::NatSettings settings,
                                     std::optional<nat::SettingsVersion> version = {},
                                     std::optional<Epoch> epoch = {});
+  // The same for the port forwards. See SettingsChange::edit_port_forwards().
+  std::future<void> change_port_forwards(PortForwardEdit edit, bool ends_connections = false,
+                                         std::optional<Epoch> epoch = {});
   // The last step of finalize_upgrade().
   std::future<void> raise_format_level(nat::FormatLevel level);
   // Ends the live connections with these outbound keys.

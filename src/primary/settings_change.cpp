@@ -39,6 +39,15 @@ SettingsChange::SettingsChange(LogWriter& writer, nat::NatState& rows,
 
 SettingsChange::~SettingsChange() { rows_.rule_stage.remove_rules(rules_); }
 
+void SettingsChange::edit_port_forwards(const PortForwardEdit& edit, bool ends_connections) {
+  ends_connections_ = ends_connections;
+  std::vector<nat::StaticMapping>& forwards =
+      port_forwards_.emplace(previous_policy_->get_data().port_forwards);
+  if (!writer_.run_operator_inputs(
+          epoch_, [&](nat::Executor& /*executor*/, GroupTimeMs now) { edit(rows_, now, forwards); }))
+    throw NotPrimaryError(kEpochEndedMessage);
+}
+
 std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
   switch (phase_) {
     case Phase::kLogRules:
@@ -106,8 +115,8 @@ void SettingsChange::derive_policy_batch() {
   const auto compiled =
       rules_.buffer ? compiler.wait_for_result(compiler.compile_rules(rows_.layout, rules_)) : nullptr;
   if (!writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
-  policy_batch_.policy =
-      nat::derive_policy(rows_, settings_, {}, {}, compiled.get(), version_, writer_.get_group_time());
+  policy_batch_.policy = nat::derive_policy(rows_, settings_, {}, {}, compiled.get(), version_,
+                                            writer_.get_group_time(), port_forwards_);
   if (format_level_ > policy_batch_.policy->get_data().format_level) {
     policy_batch_.policy = policy_batch_.policy->copy_with(
         rows_.layout, [this](nat::PolicyData& data) { data.format_level = format_level_; });
@@ -131,12 +140,18 @@ bool SettingsChange::release_conflicting_blocks(MonotonicNs now_ns) {
 bool SettingsChange::start_mapping_removal() {
   if (mapping_removal_) return false;
   const nat::Policy& policy = *policy_batch_.policy;
-  const std::vector<nat::StaticMapping>& mappings = policy.get_data().removed_mappings;
+  std::vector<nat::StaticMapping> displacing_mappings = policy.get_data().added_mappings;
+  std::erase_if(displacing_mappings, [this](const nat::StaticMapping& mapping) {
+    return !ends_connections_ && !mapping.is_static_address();
+  });
   writer_.run_operator_inputs(epoch_, [&](nat::Executor& /*executor*/, GroupTimeMs /*now*/) {
-    if (std::ranges::none_of(mappings, std::bind_front(nat::has_inside_endpoint_rows, std::cref(rows_))))
+    const auto has_rows = std::bind_front(nat::has_inside_endpoint_rows, std::cref(rows_));
+    if (std::ranges::none_of(policy.get_data().removed_mappings, has_rows) &&
+        std::ranges::none_of(displacing_mappings, has_rows))
       return;
-    nat::check_added_mappings(rows_, policy);  // A refused reload must end no connection.
-    mapping_removal_.emplace(writer_, rows_, policy);
+    nat::check_added_mappings(rows_, policy,
+                              displacing_mappings);  // A refused change must end no connection.
+    mapping_removal_.emplace(writer_, rows_, policy, displacing_mappings);
   });
   return mapping_removal_.has_value();
 }

@@ -18,8 +18,11 @@ class SettingsChange final : public OperatorChange {
                  std::optional<nat::SettingsVersion> version = {});
   ~SettingsChange() override;
 
-  // Before the first step. See primary/upgrade.h.
+  // These two precede the first step. See primary/upgrade.h.
   void raise_format_level(nat::FormatLevel level) { format_level_ = level; }
+  // With ends_connections, an added forward displaces the dynamic mappings of its inside endpoints. An added
+  // static address always does.
+  void edit_port_forwards(const PortForwardEdit& edit, bool ends_connections);
 
   // Throws InputError if the settings conflict with the state.
   std::optional<MonotonicNs> step(MonotonicNs now_ns) override;
@@ -42,7 +45,7 @@ class SettingsChange final : public OperatorChange {
   void derive_policy_batch();
   // Returns false, and must be repeated, if the operator's stream is full.
   bool release_conflicting_blocks(MonotonicNs now_ns);
-  // The workers are paused. Returns false if no removed static mapping has rows.
+  // The workers are paused. Returns false if no removed or displacing static mapping has rows.
   bool start_mapping_removal();
   // Returns whether the policy batch is in the log.
   bool poll_policy_batch(MonotonicNs now_ns);
@@ -54,12 +57,14 @@ class SettingsChange final : public OperatorChange {
   nat::NatSettings settings_;
   const std::optional<nat::SettingsVersion> version_;
   nat::FormatLevel format_level_ = 0;
+  std::optional<std::vector<nat::StaticMapping>> port_forwards_;
+  bool ends_connections_ = false;
   Phase phase_ = Phase::kDerivePolicy;
   std::optional<MonotonicNs> wait_start_ns_;
   nat::StagedRules rules_;  // Empty unless the firewall rules change.
   std::size_t logged_rule_bytes_ = 0;
   LogWriter::PolicyBatch policy_batch_;
-  std::optional<MappingRemoval> mapping_removal_;  // Refers to policy_batch_.
+  std::optional<MappingRemoval> mapping_removal_;
   std::optional<log::WorkerPause> pause_;
 };
 

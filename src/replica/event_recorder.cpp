@@ -69,7 +69,7 @@ void EventRecorder::identify_group(const nat::NatState& rows, bool is_from_disk)
   if (audit_sink_ == nullptr || audit_sink_->has_group()) return;
   if (const auto policy = rows.share_policy()) {
     audit_sink_->set_group(
-        audit::describe_audit_group(policy->get_data().hash_key, policy->get_settings().static_mappings),
+        audit::describe_audit_group(policy->get_data().hash_key, policy->get_static_mappings()),
         is_from_disk);
   }
 }
@@ -79,9 +79,8 @@ void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, const log::Hist
   if (event_exporter_ == nullptr || !policy) return;
   if (!is_recovery && !event_exporter_->lacks_recovered_allocations(history.recovery_time_ms)) return;
   std::vector<nat::NatEvent> events;
-  for (const auto& [protocol, inside, external] : policy->get_settings().static_mappings)
-    events.push_back({0, inside.address, external.address, external.port, external.port,
-                      nat::NatEventKind::kPortsAllocated, protocol});
+  for (const nat::StaticMapping& mapping : policy->get_static_mappings())
+    events.push_back(nat::make_mapping_event(mapping, nat::NatEventKind::kPortsAllocated, 0));
   const nat::PortPool& pool = rows_.pool;
   for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
     if (!pool.is_allocated(block)) continue;

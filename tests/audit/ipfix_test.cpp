@@ -48,6 +48,7 @@ class IpfixTest : public testing::Test {
 TEST_F(IpfixTest, EveryEventKindDecodes) {
   std::vector<nat::NatEvent> events(
       100, make_event(nat::NatEventKind::kPortsAllocated, 80, packet::Protocol::kUdp));
+  for (nat::NatEvent& event : std::span(events).subspan(1)) event.last_port = 80;
   for (int kind = 1; kind <= 7; ++kind)
     events.push_back(make_event(static_cast<nat::NatEventKind>(kind), 1024));
   events.push_back(make_event(nat::NatEventKind::kAddressExhausted, 0, packet::Protocol::kTcp));
@@ -67,6 +68,7 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
   for (const std::string& expected : std::vector<std::string>{
            start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 16",
            start + "portRangeStart : 1024 portRangeEnd : 65535 natEvent : 17",
+           start + "portRangeStart : 80 portRangeEnd : 65535 natEvent : 16 protocolIdentifier : 17",
            start + "postNAPTSourceTransportPort : 80 natEvent : 8 protocolIdentifier : 17",
            "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12 protocolIdentifier : 6",
            "natQuotaExceededEvent : 1 maxSessionEntries : 900 natEvent : 13",

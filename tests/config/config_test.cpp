@@ -60,6 +60,12 @@ TEST(Config, NamesLineKeyAndAllowedValues) {
       {mapping + "inside = '10.0.0.1:80'", ":7: nat.static_mapping[0].inside: expected an address in"},
       {mapping + "inside = '100.64.0.1:1'\n" + mapping + "inside = '100.64.0.1:2'",
        ":10: nat.static_mapping[1].external: nat.static_mapping[0] already uses 203.0.113.1:80"},
+      {mapping + "inside = '100.64.0.1:1-2'",
+       ":6: nat.static_mapping[0].external: expected as many ports as inside, which has 2, found 1"},
+      {mapping + "inside = '100.64.0.1:2-1'", ":7: nat.static_mapping[0].inside: expected an IPv4 address"},
+      {mapping +
+           "inside = '100.64.0.1:1'\n[[nat.static_address]]\ninside = '100.64.0.2'\nexternal = '203.0.113.1'",
+       ":10: nat.static_address[0].external: nat.static_mapping[0] already uses 203.0.113.1:80"},
       {"[[node]]\nname = 'a'\naddress = '127.0.0.1:1'", ":4: node: expected 3 [[node]] tables"},
       {"[[node]]\nname = '../a'", ":5: node[0].name: expected a name"},
   };

@@ -142,7 +142,7 @@ TEST_P(Stateful, AClosedStaticMappingOpensNoConnection) {
   const PacketSpec reply = make_reply(deliver(request));
   end_connection(packet::make_flow_key(kSubscriberB, kServer, packet::Protocol::kUdp, Side::kInside));
   takeover = Takeover::kNone;  // The set is local to one primary.
-  get_state().closed_mappings.close_mappings({settings.static_mappings[0]});
+  get_state().closed_mappings.close_mappings({.removed = {settings.static_mappings[0]}});
   for (const PacketSpec& spec :
        {request, reply, make_udp(kOtherServer, kForwardedPort), make_udp(kSubscriberB, kOtherServer)})
     EXPECT_EQ(send(spec), "mapping_removed");

@@ -85,6 +85,7 @@ std::vector<TestMode> list_modes(const std::vector<Takeover>& takeovers) {
 
 PacketSpec make_request(packet::Protocol protocol, Endpoint source, Endpoint destination) {
   if (protocol == packet::Protocol::kIcmp) destination.port = 0;
+  if (!packet::is_translated_protocol(protocol)) source.port = destination.port = 0;
   return {.protocol = protocol,
           .source = source,
           .destination = destination,

@@ -165,8 +165,8 @@ class RecordGroupTest : public testing::TestWithParam<int> {
       if ((step == 3000 || (step > 5000 && step % 50 == 48)) && GetParam() % 2 == 0)
         nat->start_recovery_quarantine(GetParam() % 4 == 0);
       if (step % 200 == 20) {
-        nat->get_state().closed_mappings.close_mappings({},
-                                                        {{{packet::Protocol::kTcp, {{kFirstInside}, 1001}}}});
+        nat->get_state().closed_mappings.close_mappings(
+            {.added = {{packet::Protocol::kTcp, {{kFirstInside}, 1001}}}});
       }
       if (step % 200 == 40) nat->get_state().closed_mappings.reopen_mappings();
       nat->seal_batch();

@@ -144,7 +144,7 @@ TEST_F(OperationsApi, RefusesInvalidRequestsWithTheirCause) {
        "unknown member"},
       {"connections", {"--json", R"({"end": true, "inside": ""})"}, 400, R"("end" needs)"},
       {"connections", {"--json", R"({"limit": -1})"}, 400, "0 or more"},
-      {"connections", {"--json", R"({"protocol": "TCP"})"}, 400, R"(["tcp","udp","icmp"])"},
+      {"connections", {"--json", R"({"protocol": "TCP"})"}, 400, R"(["tcp","udp","icmp","gre","esp"])"},
       {"connections", {"--json", R"({"inside": [[1]]})"}, 400, "without nested values"},
       {"connections", {"--json", "{"}, 400, "not JSON"},
       {"subscriber", {"--json", "{}"}, 400, R"("address" is missing)"},

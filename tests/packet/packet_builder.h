@@ -81,7 +81,21 @@ inline bool is_icmp_reply(const PacketSpec& spec) {
   return spec.icmp_type == 0 || spec.icmp_type == 14 || spec.icmp_type == 18;
 }
 
+constexpr packet::Protocol kUdpLite{136};
+
+// The payload is all that a protocol without ports has. That of UDP-Lite includes its header.
+inline ByteVector build_portless_transport(const PacketSpec& spec) {
+  ByteVector bytes = spec.payload;
+  if (spec.protocol != kUdpLite) return bytes;
+  write_be16(bytes, 6, 0);
+  write_be16(bytes, 6,
+             ~sum_words(bytes, std::uint64_t{spec.source.address.value} + spec.destination.address.value +
+                                   static_cast<std::uint8_t>(kUdpLite) + bytes.size()));
+  return bytes;
+}
+
 inline ByteVector build_transport(const PacketSpec& spec) {
+  if (!packet::is_translated_protocol(spec.protocol)) return build_portless_transport(spec);
   ByteVector bytes;
   std::size_t checksum_offset = 2;
   if (spec.protocol == packet::Protocol::kIcmp) {
@@ -148,7 +162,7 @@ inline PacketSpec read_translation(PacketSpec spec, Bytes frame) {
   spec.destination.address = {read_be(ip, 16, 4)};
   if (spec.protocol == packet::Protocol::kIcmp) {
     (is_icmp_reply(spec) ? spec.destination : spec.source).port = read_be(transport, 4, 2);
-  } else {
+  } else if (packet::is_translated_protocol(spec.protocol)) {
     spec.source.port = read_be(transport, 0, 2);
     spec.destination.port = read_be(transport, 2, 2);
   }

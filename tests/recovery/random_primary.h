@@ -35,7 +35,7 @@ class RandomPrimary {
     for (std::uint32_t count = draw(60); count > 0; --count) run_input();
     std::shared_ptr<nat::Policy> policy;
     if (may_log_policy && log.get_last_batch() > 10 && draw(10) == 0) {
-      policy = nat::derive_policy(state, draw_settings(), {});
+      policy = draw_policy();
       FTNAT_ASSERT(nat::release_conflicting_spare_blocks(executors_[0], *policy, now_));
     }
     for (nat::Executor& executor : executors_) executor.flush_traffic();
@@ -64,6 +64,7 @@ class RandomPrimary {
   static constexpr std::uint32_t kFirstInside = 0x64400000;
   static constexpr std::uint32_t kFirstExternal = 0xC6120001;
   static constexpr std::uint32_t kFirstRemote = 0xC6130000;
+  static constexpr Ipv4Address kStaticAddress{0xC6120100};
 
   std::uint32_t draw(std::size_t count) { return random_() % count; }
   [[nodiscard]] log::BatchHeader get_header() const {
@@ -93,6 +94,33 @@ class RandomPrimary {
     }
     if (draw(3) != 0) add_pool_and_classes(settings);
     return settings;
+  }
+
+  // With a static address and a range of forwarded ports, sometimes. Half of the time it keeps those in
+  // force, since their rows would refuse most changes.
+  std::shared_ptr<nat::Policy> draw_policy() {
+    nat::NatSettings settings = draw_settings();
+    const std::vector<nat::StaticMapping>& old_mappings = state.get_policy().get_settings().static_mappings;
+    const bool keeps_mappings = draw(2) == 0;
+    const auto is_inside = [&](Ipv4Address address) {
+      return AddressSet(settings.inside_prefixes).contains(AddressSet({{address, 32}}));
+    };
+    std::vector<Ipv4Prefix> default_prefixes = list_default_prefixes(settings);
+    default_prefixes.push_back({kStaticAddress, 31});
+    settings.excluded_addresses = {default_prefixes.back()};
+    set_external_prefixes(settings, std::move(default_prefixes));
+    Ipv4Address inside = draw_inside_address();
+    if (keeps_mappings && !old_mappings.empty() && old_mappings.back().is_static_address())
+      inside = old_mappings.back().inside.address;
+    if (is_inside(inside) &&
+        (settings.static_mappings.empty() || settings.static_mappings[0].inside.address != inside))
+      settings.static_mappings.push_back(nat::make_static_address(inside, kStaticAddress));
+    std::vector<nat::StaticMapping> forwards = state.get_policy().get_data().port_forwards;
+    if (!keeps_mappings || forwards.empty())
+      forwards = {
+          {packet::Protocol::kTcp, {draw_inside_address(), 4}, {{kStaticAddress.value + 1}, 1020}, 70}};
+    if (forwards[0].inside.address == inside || !is_inside(forwards[0].inside.address)) forwards.clear();
+    return nat::derive_policy(state, settings, {}, {}, nullptr, {}, 0, forwards);
   }
 
   nat::Filtering draw_filtering() { return static_cast<nat::Filtering>(draw(3)); }
@@ -163,15 +191,13 @@ class RandomPrimary {
     } else if (choice < 8) {
       executor.reserve_ports(draw(state.get_numbering().get_count()), now_);
     } else if (choice < 10) {
-      for (const nat::StaticMapping& mapping : state.get_policy().get_settings().static_mappings) {
-        send_packet(executor,
-                    {mapping.external.address,
-                     {kFirstRemote},
-                     mapping.external.port,
-                     80,
-                     mapping.protocol,
-                     Side::kOutside},
-                    {});
+      for (const nat::StaticMapping& mapping : state.get_policy().get_static_mappings()) {
+        const packet::FlowKey key = mapping.is_static_address()
+                                        ? packet::make_flow_key(mapping.external, {{kFirstRemote + draw(8)}},
+                                                                packet::Protocol::kEsp, Side::kOutside)
+                                        : packet::make_flow_key(mapping.external, {{kFirstRemote}, 80},
+                                                                mapping.protocol, Side::kOutside);
+        send_packet(executor, key, {.sequence = 1000, .flags = packet::kTcpSyn});
       }
     } else if (connection.protocol == packet::Protocol::kNone || choice < 20) {
       send_packet(executor, draw_new_key(), {.sequence = 1000, .flags = packet::kTcpSyn});
@@ -183,7 +209,7 @@ class RandomPrimary {
     } else {
       for (int count = 0; count < 4; ++count) {
         packet::FlowKey key = connection.get_key(static_cast<Side>(draw(2)));
-        key.remote_port += draw(8) == 0 ? 1 : 0;
+        key.remote_port += draw(8) == 0 && packet::is_translated_protocol(key.protocol) ? 1 : 0;
         send_packet(executor, key, draw_segment());
       }
     }

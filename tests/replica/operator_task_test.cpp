@@ -296,7 +296,7 @@ TEST_F(MappingRemovalTest, AnAddedMappingsBlockGetsNoOwnerMeanwhile) {
 
 TEST_F(MappingRemovalTest, TheMappingReopensIfItsRowsAreNotRemovedInTime) {
   node_.is_sweeping = false;
-  EXPECT_TRUE(node_.run_request(change_mappings({})).ends_with("reload again"));
+  EXPECT_TRUE(node_.run_request(change_mappings({})).ends_with("repeat the command"));
   EXPECT_EQ(node_.get_settings().static_mappings.size(), 2);
   EXPECT_EQ(send_inbound_packet(500, 80).drop_reason, packet::DropReason::kNone);
 }

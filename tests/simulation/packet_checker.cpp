@@ -90,6 +90,7 @@ std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_c
   const auto add_use = [&](Side side, const Flow& flow, Endpoint external) {
     parsed.flow.key.side = side;
     uses.push_back({flow, external, parsed.flow, record.outcome.arrival_ns, record.earliest_ms});
+    if (is_current && check_static_mapping(id, flow, external)) return;
     if (is_current) check_bindings(flow, external, time);
     if (is_current && side == Side::kInside) check_flow(flow, external, time);
   };
@@ -104,6 +105,21 @@ std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_c
       port < kFirstDeniedPort + denied_port_count_)
     throw Violation(fmt::format("P2: packet {} passes a rule that a confirmed reload added", id));
   return uses;
+}
+
+bool PacketChecker::check_static_mapping(PacketId id, const Flow& flow, Endpoint external) {
+  const auto entry = expected_mappings_.find(flow.inside.address);
+  if (entry == expected_mappings_.end()) return false;
+  const nat::StaticMapping mapping = get_optional_mapping(flow.inside.address);
+  if (!mapping.contains(Side::kInside, flow.protocol, flow.inside)) return false;
+  const bool is_static = mapping.select_port(Side::kInside, flow.inside.port).external == external;
+  static_use_count_ += is_static ? 1 : 0;
+  if (!is_static && (external.address != kExternalPrefix.address || external.port < kFirstPoolPort))
+    throw Violation(fmt::format("P3: {} uses the static port {} of another endpoint", to_string(flow.inside),
+                                to_string(external)));
+  if (const auto [is_in_force, first_id] = entry->second; id >= first_id && is_in_force == !is_static)
+    throw Violation(fmt::format("P2: packet {} ignores a confirmed change of a static mapping", id));
+  return true;
 }
 
 void PacketChecker::check_bindings(const Flow& flow, Endpoint external, TimeRange time) {

@@ -60,6 +60,11 @@ class PacketChecker {
   bool confirm_reload(std::uint16_t denied_port_count);
   // The operator ends `flow`, so nothing more is required of it.
   void close_flow(const Flow& flow) { flows_[flow].is_closed = true; }
+  // Whether later packets must use get_optional_mapping(), or must not. Nothing: either is right.
+  void expect_mapping(Ipv4Address inside_address, std::optional<bool> is_in_force) {
+    expected_mappings_[inside_address] = {is_in_force, get_next_packet_id()};
+  }
+  [[nodiscard]] std::uint64_t get_static_use_count() const { return static_use_count_; }
   void handle_recovery(Loss loss);
 
   [[nodiscard]] std::uint16_t get_denied_port_count() const { return denied_port_count_; }
@@ -95,6 +100,8 @@ class PacketChecker {
   // Checks that `frame` is the packet with one translation, which it returns.
   test::PacketSpec check_frame(PacketId id, Frame frame);
   void resolve_packet(PacketId id);
+  // Returns whether the flow's inside endpoint may have a static mapping, whose changes end its connections.
+  bool check_static_mapping(PacketId id, const Flow& flow, Endpoint external);
   void check_flow(const Flow& key, Endpoint external, TimeRange time);
   void check_bindings(const Flow& flow, Endpoint external, TimeRange time);
   // Those of the port and of its block, each with what `flow` binds it to.
@@ -107,6 +114,8 @@ class PacketChecker {
   // By protocol and external port. The protocol kNone has port blocks, bound to inside addresses.
   std::map<std::pair<packet::Protocol, std::uint16_t>, Binding> bindings_;
   std::map<std::uint16_t, Datagram> datagrams_;  // By their original identification.
+  std::map<Ipv4Address, std::pair<std::optional<bool>, PacketId>> expected_mappings_;
+  std::uint64_t static_use_count_ = 0;
   bool filters_ports_ = true;
   bool has_clock_regressed_ = false;  // By a recovery, and no packet has left since.
   std::uint16_t reload_count_ = 0;

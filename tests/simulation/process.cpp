@@ -152,6 +152,12 @@ void Process::change_settings(nat::NatSettings settings, std::function<void(Refu
       std::move(on_end));
 }
 
+void Process::change_port_forwards(primary::PortForwardEdit edit, std::function<void(Refusal)> on_end) {
+  start_operation(
+      [this, edit = std::move(edit)] { return components_->operator_task.change_port_forwards(edit, true); },
+      std::move(on_end));
+}
+
 void Process::terminate_connection(packet::FlowKey key, std::function<void(Refusal)> on_end) {
   start_operation([this, key] { return components_->operator_task.terminate_connections({key}); },
                   std::move(on_end));

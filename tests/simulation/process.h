@@ -34,6 +34,8 @@ class Process : public std::enable_shared_from_this<Process> {
   void stop_cleanly();
   // Starts a reload. on_end() gets the error, or nothing once the settings are in effect.
   void change_settings(nat::NatSettings settings, std::function<void(Refusal)> on_end);
+  // The same for `ftnat mapping`, with --end-connections.
+  void change_port_forwards(primary::PortForwardEdit edit, std::function<void(Refusal)> on_end);
   // The same for `ftnat connections --end`.
   void terminate_connection(packet::FlowKey key, std::function<void(Refusal)> on_end);
 

@@ -303,7 +303,9 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,
         run_power_losses};
-    if (seed >= kFirstUpgradeSeed) {
+    if (seed >= kFirstMappingSeed) {
+      run_mapping_faults(world, result);
+    } else if (seed >= kFirstUpgradeSeed) {
       run_upgrade_faults(world, result);
     } else if (seed >= kFirstStartSeed) {
       run_start_faults(world, result);

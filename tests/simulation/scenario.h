@@ -21,6 +21,7 @@ constexpr std::uint64_t kFirstHistorySeed = 1'000'000'000'000;
 constexpr std::uint64_t kFirstRecoverySeed = 5'000'000'000'000;
 constexpr std::uint64_t kFirstStartSeed = 9'000'000'000'000;
 constexpr std::uint64_t kFirstUpgradeSeed = 10'000'000'000'000;  // run_upgrade_faults()
+constexpr std::uint64_t kFirstMappingSeed = 45'000'000'000'000;  // run_mapping_faults()
 
 struct SeedSequence {
   std::uint64_t first_seed = 0;
@@ -42,7 +43,8 @@ struct RunResult {
   std::uint64_t fault_count = 0;
   std::uint64_t recovery_count = 0;  // Of the operator's.
   std::uint64_t automatic_recovery_count = 0;
-  std::uint64_t operation_count = 0;  // Reloads and terminations that succeeded.
+  std::uint64_t operation_count = 0;   // Reloads and terminations that succeeded.
+  std::uint64_t static_use_count = 0;  // Packets that used a static mapping.
   std::uint64_t truncation_count = 0;
   MonotonicNs simulated_ns = 0;
   std::uint64_t last_random_word = 0;  // Differs if two runs differ in any event.
@@ -85,6 +87,9 @@ void run_start_faults(World& world, RunResult& result);
 
 // Upgrades, rollbacks and changes of the table, while `ftnat upgrade finalize` races with crashes.
 void run_upgrade_faults(World& world, RunResult& result);
+
+// Port forwards and a static address come and go among crashes, elections, cuts and power losses.
+void run_mapping_faults(World& world, RunResult& result);
 
 // The faults of a link whose heartbeats still pass.
 enum class LinkFault : std::uint8_t { kLoss, kSmallMtu, kThrottle };

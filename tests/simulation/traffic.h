@@ -2,6 +2,7 @@
 // them hairpins or in fragments, run TCP connections, and react only to the frames that reach them.
 #pragma once
 
+#include "nat/policy/settings.h"
 #include "tests/packet/packet_builder.h"
 #include "tests/simulation/scheduler.h"
 
@@ -9,6 +10,18 @@ namespace ftnat::simulation {
 
 constexpr Ipv4Prefix kInsidePrefix{{0x64400000}, 29};
 constexpr Ipv4Prefix kExternalPrefix{{0xC6120001}, 32};
+// Only run_mapping_faults() uses these. The last subscriber may have the static address, and each other one a
+// forward of its UDP ports 5001 and 5002.
+constexpr Ipv4Address kStaticAddress{0xC6120002};
+inline nat::StaticMapping get_optional_mapping(Ipv4Address inside_address) {
+  const std::uint32_t subscriber = inside_address.value - kInsidePrefix.address.value;
+  if (subscriber + 1 == kInsidePrefix.get_address_count())
+    return nat::make_static_address(inside_address, kStaticAddress);
+  return {packet::Protocol::kUdp,
+          {inside_address, 5001},
+          {kExternalPrefix.address, static_cast<std::uint16_t>(500 + 2 * subscriber)},
+          1};
+}
 // Reload n denies the n UDP ports of the server from this one on.
 constexpr std::uint16_t kFirstDeniedPort = 100;
 
@@ -36,7 +49,9 @@ struct Packet {
   DatagramPart part = DatagramPart::kWhole;
   Endpoint peer_inside;  // Of a hairpin's receiver, as the sender knows it.
 
-  [[nodiscard]] bool is_hairpin() const { return flow.remote.address == kExternalPrefix.address; }
+  [[nodiscard]] bool is_hairpin() const {
+    return flow.remote.address == kExternalPrefix.address || flow.remote.address == kStaticAddress;
+  }
   [[nodiscard]] std::uint64_t count_legs() const { return is_hairpin() ? 2 : 1; }
   // The frame of this part of `datagram`.
   [[nodiscard]] test::ByteVector build_frame(const test::PacketSpec& datagram) const;

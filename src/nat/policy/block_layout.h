@@ -27,6 +27,12 @@ struct BlockRange {
   bool operator==(const BlockRange&) const = default;
 };
 
+// The blocks from `first` to before `end`.
+struct BlockSpan {
+  std::uint32_t first = 0;
+  std::uint32_t end = 0;
+};
+
 // The last range has no end, so every look-up has a result. With one block size, none takes a search.
 class BlockLayout {
  public:

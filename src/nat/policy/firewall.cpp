@@ -37,8 +37,12 @@ void visit_ranges(std::span<const FirewallRule> rules, std::size_t dimension_ind
       for (const PortRange& range : ranges) visit(range.first, range.last, rule_index);
     } else {
       for (const Side side : {Side::kInside, Side::kOutside}) {
-        for (const packet::Protocol protocol :
-             {packet::Protocol::kIcmp, packet::Protocol::kTcp, packet::Protocol::kUdp}) {
+        if (rule.protocol == packet::Protocol::kNone && matches_class(rule, side, packet::Protocol::kIcmp)) {
+          visit(get_class_value(side, packet::Protocol{0}),
+                get_class_value(side, packet::Protocol{UINT8_MAX}), rule_index);
+          continue;
+        }
+        for (const packet::Protocol protocol : packet::kNamedProtocols) {
           const std::uint32_t value = get_class_value(side, protocol);
           if (matches_class(rule, side, protocol)) visit(value, value, rule_index);
         }
@@ -106,7 +110,7 @@ bool matches_class(const FirewallRule& rule, Side side, packet::Protocol protoco
   const bool has_ports = !rule.source_ports.empty() || !rule.destination_ports.empty();
   return rule.direction != excluded &&
          (rule.protocol == packet::Protocol::kNone || rule.protocol == protocol) &&
-         !(has_ports && protocol == packet::Protocol::kIcmp);
+         (!has_ports || protocol == packet::Protocol::kTcp || protocol == packet::Protocol::kUdp);
 }
 
 template <class Element>

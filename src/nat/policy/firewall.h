@@ -28,7 +28,7 @@ class Firewall {
   explicit Firewall(std::span<const FirewallRule> rules);
 
   // The index of the first rule that matches a packet that arrived on `side`. A rule with a port range
-  // never matches ICMP.
+  // matches only TCP and UDP.
   [[nodiscard]] std::optional<std::uint32_t> find_rule(Side side, packet::Protocol protocol, Endpoint source,
                                                        Endpoint destination) const;
   // The same for an inbound packet to `external`, which is translated to `inside`. `rules` are the

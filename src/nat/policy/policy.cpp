@@ -12,9 +12,9 @@
 namespace ftnat::nat {
 namespace {
 
-std::uint64_t pack_static_key(Side side, packet::Protocol protocol, Endpoint endpoint) {
-  return std::uint64_t{endpoint.address.value} << 32 | std::uint64_t{endpoint.port} << 16 |
-         static_cast<std::uint64_t>(protocol) << 8 | to_index(side);
+std::uint64_t pack_static_key(const StaticMapping& mapping) {
+  return std::uint64_t{mapping.external.address.value} << 32 | std::uint64_t{mapping.external.port} << 16 |
+         static_cast<std::uint64_t>(mapping.protocol);
 }
 
 // The result is sorted and disjoint.
@@ -102,7 +102,8 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
       firewall_(previous != nullptr &&
                         previous->get_settings().firewall_rules == data_.settings.firewall_rules
                     ? previous->firewall_
-                    : std::make_shared<Firewall>(data_.settings.firewall_rules)) {
+                    : std::make_shared<Firewall>(data_.settings.firewall_rules)),
+      static_mappings_(list_static_mappings(data_.settings, data_.port_forwards)) {
   check_format_level("the policy", data_.format_level, layout.format_level);
   timeouts_.fill(build_timeout_table(data_.settings.timeouts));
   for (std::size_t number = 0; number < data_.settings.classes.size(); ++number) {
@@ -120,9 +121,8 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
   }
   if (!addresses_.finish_ranges()) throw InputError("nat.external_prefixes: an address is listed twice");
   assign_pools();
-  for (const StaticMapping& mapping : data_.settings.static_mappings) {
-    static_mappings_[pack_static_key(Side::kInside, mapping.protocol, mapping.inside)] = &mapping;
-    static_mappings_[pack_static_key(Side::kOutside, mapping.protocol, mapping.external)] = &mapping;
+  if (static_mappings_.find_overlap()) throw InputError("two static mappings have a port in common");
+  for (const StaticMapping& mapping : get_static_mappings()) {
     if (const auto index = find_address_index(mapping.external.address)) {
       static_address_indexes_.emplace(mapping.inside.address.value, *index);
     }
@@ -133,6 +133,12 @@ void Policy::assign_pools() {
   std::vector<Ipv4Prefix> excluded_prefixes = data_.settings.excluded_addresses;
   for (const AddressPool& pool : data_.settings.pools)
     std::ranges::copy(pool.excluded_addresses, std::back_inserter(excluded_prefixes));
+  for (const StaticMapping& mapping : get_static_mappings()) {
+    if (mapping.is_static_address()) excluded_prefixes.push_back({mapping.external.address, 32});
+  }
+  for (const QuarantinedBlock& block : data_.quarantined_blocks) {
+    if (block.first_port.port == 0) excluded_prefixes.push_back({block.first_port.address, 32});
+  }
   const AddressNumbering excluded(remove_nested_prefixes(std::move(excluded_prefixes)));
   const PoolMap pools(data_.settings);
   address_pools_.resize(get_address_count(), kNoPool);
@@ -170,26 +176,26 @@ void Policy::set_batch(BatchIndex batch, const Policy* previous) {
 
 void Policy::inherit_mapping_batches(const Policy& previous) {
   default_mapping_batch_ = previous.default_mapping_batch_;
-  if (data_.settings.static_mappings == previous.data_.settings.static_mappings) {
+  if (get_static_mappings() == previous.get_static_mappings()) {
     mapping_batches_ = previous.mapping_batches_;
     return;
   }
   MappingBatches batches;
-  for (const StaticMapping& mapping : data_.settings.static_mappings) {
+  for (const StaticMapping& mapping : get_static_mappings()) {
     const StaticMapping* earlier =
-        previous.find_static_mapping(Side::kOutside, mapping.protocol, mapping.external);
+        previous.static_mappings_.find_mapping(Side::kOutside, mapping.protocol, mapping.external);
     const BatchIndex batch = earlier != nullptr && *earlier == mapping
                                  ? previous.get_mapping_batch(mapping.protocol, mapping.external)
                                  : batch_;
-    if (batch != default_mapping_batch_)
-      batches[pack_static_key(Side::kOutside, mapping.protocol, mapping.external)] = batch;
+    if (batch != default_mapping_batch_) batches[pack_static_key(mapping)] = batch;
   }
   mapping_batches_ = std::make_shared<const MappingBatches>(std::move(batches));
 }
 
 BatchIndex Policy::get_mapping_batch(packet::Protocol protocol, Endpoint external) const {
-  if (!mapping_batches_) return default_mapping_batch_;
-  const auto entry = mapping_batches_->find(pack_static_key(Side::kOutside, protocol, external));
+  const StaticMapping* mapping = static_mappings_.find_mapping(Side::kOutside, protocol, external);
+  if (!mapping_batches_ || mapping == nullptr) return default_mapping_batch_;
+  const auto entry = mapping_batches_->find(pack_static_key(*mapping));
   return entry == mapping_batches_->end() ? default_mapping_batch_ : entry->second;
 }
 
@@ -209,11 +215,15 @@ Ipv4Address Policy::get_first_external_address() const {
   return prefixes.empty() ? Ipv4Address{} : prefixes.front().address;
 }
 
-const StaticMapping* Policy::find_static_mapping(Side side, packet::Protocol protocol,
-                                                 Endpoint endpoint) const {
-  if (static_mappings_.empty()) return nullptr;
-  const auto iterator = static_mappings_.find(pack_static_key(side, protocol, endpoint));
-  return iterator == static_mappings_.end() ? nullptr : iterator->second;
+BlockSpan Policy::find_blocks(const StaticMapping& mapping) const {
+  const auto index = find_address_index(mapping.external.address);
+  const std::uint16_t last_port = mapping.get_last_port(Side::kOutside);
+  if (!index || last_port < kFirstDynamicPort) return {};
+  // The highest ports of an address may be in no block.
+  const std::uint32_t end = blocks_.get_first_block(*index) + blocks_.get_blocks_per_address(*index);
+  const auto first_port = std::max<std::uint16_t>(mapping.external.port, kFirstDynamicPort);
+  return {std::min(blocks_.find_port_block(*index, first_port), end),
+          std::min(blocks_.find_port_block(*index, last_port), end - 1) + 1};
 }
 
 std::optional<std::uint32_t> Policy::find_static_address_index(Ipv4Address inside_address) const {

@@ -15,6 +15,7 @@
 #include "nat/policy/block_layout.h"
 #include "nat/policy/class_map.h"
 #include "nat/policy/firewall.h"
+#include "nat/policy/static_mappings.h"
 #include "nat/state/connection.h"
 #include "nat/state/expiry_schedule.h"
 
@@ -46,7 +47,7 @@ struct RecoveryQuarantine {
 static_assert(sizeof(RecoveryQuarantine) == 8, "an encoded policy has its bytes");
 
 // The port block of a removed static mapping. It has no owner, and gets none while a policy lists it (RFC
-// 6888 REQ-8). The primary logs a policy without it after end_tick.
+// 6888 REQ-8). The primary logs a policy without it after end_tick. Port 0 stands for the whole address.
 struct QuarantinedBlock {
   Endpoint first_port;
   Tick end_tick = kNoTick;
@@ -82,7 +83,8 @@ struct PolicyData {
   std::vector<PoolRange> subscriber_ranges;
   std::vector<BlockRange> block_ranges;
   std::vector<QuarantinedBlock> quarantined_blocks;
-  std::vector<std::string> class_names;  // By index, from 1. See class_map.h.
+  std::vector<std::string> class_names;      // By index, from 1. See class_map.h.
+  std::vector<StaticMapping> port_forwards;  // See port_forwards.h.
 };
 
 // Throws InputError if there are too many subscribers, or if one that is not retired has an external address.
@@ -213,7 +215,8 @@ class Policy {
   [[nodiscard]] Pairing get_pairing(PoolIndex pool) const {
     return pool == 0 ? data_.settings.pairing : data_.settings.pools[pool - 1].pairing;
   }
-  // The pool that takes port blocks from the address. kNoPool if it is excluded or removed, or no index.
+  // The pool that takes port blocks from the address. kNoPool if it is excluded, removed or a static
+  // address, or no index.
   [[nodiscard]] PoolIndex get_pool(std::uint32_t address_index) const {
     if (address_index < default_address_count_) [[likely]]
       return 0;  // Saves a cache miss.
@@ -227,9 +230,22 @@ class Policy {
   // removed address, or is a dynamic one on an address that is no longer usable.
   [[nodiscard]] bool is_draining_mapping(const Connection& connection, Ipv4Address external) const;
 
-  // The static mapping whose endpoint on `side` is `endpoint`, or null.
-  [[nodiscard]] const StaticMapping* find_static_mapping(Side side, packet::Protocol protocol,
-                                                         Endpoint endpoint) const;
+  // Those of the settings, and then the port forwards.
+  [[nodiscard]] const std::vector<StaticMapping>& get_static_mappings() const {
+    return static_mappings_.get_mappings();
+  }
+  [[nodiscard]] const StaticMappingIndex& get_static_index() const { return static_mappings_; }
+  // The one port of a static mapping that is `endpoint` on `side`.
+  [[nodiscard]] std::optional<StaticMapping> find_static_mapping(Side side, packet::Protocol protocol,
+                                                                 Endpoint endpoint) const {
+    const StaticMapping* mapping = static_mappings_.find_mapping(side, protocol, endpoint);
+    return mapping == nullptr ? std::nullopt : std::optional(mapping->select_port(side, endpoint.port));
+  }
+  [[nodiscard]] bool is_static_address(Side side, Ipv4Address address) const {
+    return static_mappings_.find_mapping(side, packet::Protocol::kNone, {address}) != nullptr;
+  }
+  // The blocks that have an external port of `mapping`.
+  [[nodiscard]] BlockSpan find_blocks(const StaticMapping& mapping) const;
   // A batch that is not before the one that added the static mapping of `external`.
   [[nodiscard]] BatchIndex get_mapping_batch(packet::Protocol protocol, Endpoint external) const;
   // The index of the external address of a static mapping of inside_address, with which it should be paired.
@@ -240,7 +256,7 @@ class Policy {
 
  private:
   using MappingBatches =
-      std::unordered_map<std::uint64_t, BatchIndex>;  // By the key of the external endpoint.
+      std::unordered_map<std::uint64_t, BatchIndex>;  // By the key of the first external endpoint.
 
   void assign_pools();
   void inherit_mapping_batches(const Policy& previous);
@@ -257,7 +273,7 @@ class Policy {
   std::shared_ptr<const Firewall> firewall_;
   std::vector<AddressState> address_states_;
   AddressRanges addresses_;
-  std::unordered_map<std::uint64_t, const StaticMapping*> static_mappings_;
+  StaticMappingIndex static_mappings_;
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
   std::vector<ReplacedLimits> replaced_limits_;  // All of those after last_unknown_batch_, in log order.
   BatchIndex last_unknown_batch_ = 0;

@@ -1,6 +1,7 @@
 #include "nat/policy/policy_change.h"
 
 #include "nat/policy/numbering.h"
+#include "nat/policy/port_forwards.h"
 #include "nat/policy/static_quarantine.h"
 #include "nat/policy/subscriber_drain.h"
 #include "nat/pool/recovery_quarantine.h"
@@ -29,23 +30,11 @@ NatSettings fit_connection_limit(NatSettings settings, const NatState& state, co
 
 }  // namespace
 
-std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other) {
-  const auto get_fields = [](const StaticMapping& mapping) {
-    return std::tuple(mapping.protocol, mapping.inside, mapping.external);
-  };
-  auto sorted = other.static_mappings;
-  std::ranges::sort(sorted, {}, get_fields);
-  auto difference = settings.static_mappings;
-  std::erase_if(difference, [&](const StaticMapping& mapping) {
-    return std::ranges::binary_search(sorted, get_fields(mapping), {}, get_fields);
-  });
-  return difference;
-}
-
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key, std::optional<RecoveryQuarantine> recovery,
                                       const Policy* compiled_rules, std::optional<SettingsVersion> version,
-                                      GroupTimeMs now) {
+                                      GroupTimeMs now,
+                                      std::optional<std::vector<StaticMapping>> port_forwards) {
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
@@ -54,7 +43,12 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
   const auto are_subscribers_drained = [&](std::uint32_t first, std::uint32_t count) {
     return find_undrained_subscriber(state, first, first + count) == first + count;
   };
-  const std::vector<StaticMapping> removed_mappings = subtract_mappings(previous_settings, settings);
+  if (!port_forwards)
+    port_forwards = previous ? previous->get_data().port_forwards : std::vector<StaticMapping>();
+  port_forwards = fit_port_forwards(settings, *std::move(port_forwards));
+  const std::vector<StaticMapping> mappings = list_static_mappings(settings, *port_forwards);
+  const auto previous_mappings = previous ? previous->get_static_mappings() : std::vector<StaticMapping>();
+  const std::vector<StaticMapping> removed_mappings = subtract_mappings(previous_mappings, mappings);
   return std::make_shared<Policy>(
       state.layout,
       PolicyData{
@@ -63,7 +57,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .address_ranges = addresses.ranges,
           .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
           .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
-          .added_mappings = subtract_mappings(settings, previous_settings),
+          .added_mappings = subtract_mappings(mappings, previous_mappings),
           .removed_mappings = removed_mappings,
           .version = version.value_or(previous ? previous->get_data().version : SettingsVersion()),
           .history = previous ? previous->get_data().history : log::History(),
@@ -74,7 +68,8 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
           .quarantined_blocks =
               previous ? list_quarantined_blocks(state, *previous, removed_mappings, settings.timeouts, now)
                        : std::vector<QuarantinedBlock>(),
-          .class_names = number_classes(previous.get(), settings, [&] { return find_used_classes(state); })},
+          .class_names = number_classes(previous.get(), settings, [&] { return find_used_classes(state); }),
+          .port_forwards = *std::move(port_forwards)},
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 

@@ -8,16 +8,14 @@ namespace ftnat::nat {
 
 // The policy that follows the state's current one; hash_key is used only if there is none. Addresses and
 // subscribers that `settings` no longer has start to drain, and those that have drained are retired. Without
-// `recovery` or `version` it keeps the current one. compiled_rules, if not null, has the rules of `settings`.
-// The quarantines of removed static mappings begin and end by `now`. Throws InputError.
+// `recovery`, `version` or port_forwards it keeps the current one. compiled_rules, if not null, has the rules
+// of `settings`. The quarantines of removed static mappings begin and end by `now`. Throws InputError.
 std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& settings,
                                       const HashKey& hash_key,
                                       std::optional<RecoveryQuarantine> recovery = {},
                                       const Policy* compiled_rules = nullptr,
-                                      std::optional<SettingsVersion> version = {}, GroupTimeMs now = 0);
-
-// The static mappings of `settings` that `other` lacks.
-std::vector<StaticMapping> subtract_mappings(const NatSettings& settings, const NatSettings& other);
+                                      std::optional<SettingsVersion> version = {}, GroupTimeMs now = 0,
+                                      std::optional<std::vector<StaticMapping>> port_forwards = {});
 
 // False if deriving `policy` again would lower its limit to the capacity.
 bool has_logged_limit(const Policy& policy);

@@ -186,8 +186,17 @@ void serialize(Archive& archive, SettingsVersion& version) {
 
 template <class Archive>
 void serialize(Archive& archive, StaticMapping& mapping) {
-  archive(mapping.protocol, mapping.inside.address.value, mapping.inside.port, mapping.external.address.value,
+  constexpr unsigned kHasExtraPorts = 0x80;
+  std::uint8_t first_byte =
+      static_cast<unsigned>(mapping.protocol) | (mapping.extra_port_count != 0 ? kHasExtraPorts : 0);
+  archive(first_byte, mapping.inside.address.value, mapping.inside.port, mapping.external.address.value,
           mapping.external.port);
+  if ((first_byte & kHasExtraPorts) != 0) archive(mapping.extra_port_count);
+  if constexpr (Archive::is_loading::value) {
+    mapping.protocol = static_cast<packet::Protocol>(first_byte & ~kHasExtraPorts);
+    require(std::max(mapping.inside.port, mapping.external.port) + mapping.extra_port_count <= UINT16_MAX &&
+            (!mapping.is_static_address() || mapping.extra_port_count == UINT16_MAX));
+  }
 }
 
 template <class Archive>
@@ -230,7 +239,7 @@ template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
          version, history, format_level, slot_numbering_id, subscriber_ranges, block_ranges,
-         quarantined_blocks, class_names] = data;
+         quarantined_blocks, class_names, port_forwards] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -252,7 +261,8 @@ enum class Section : std::uint8_t {
   kProtocolQuotas = 13,
   kPools = 14,
   kClasses = 15,
-  kMaxTcpMss = 16
+  kMaxTcpMss = 16,
+  kPortForwards = 17,
 };
 
 // Calls visit(section, member) for each section, in the order of the tags.
@@ -274,6 +284,7 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kPools, data.settings.pools);
   visit(Section::kClasses, data.settings.classes);
   visit(Section::kMaxTcpMss, data.settings.max_tcp_mss);
+  visit(Section::kPortForwards, data.port_forwards);
 }
 
 template <class Archive, class Member>

@@ -19,38 +19,71 @@ bool keeps_subscriber_indexes(const Policy& ranges_of, const Policy& previous, c
   return after.get_count() >= before.get_count();
 }
 
+// The first inside endpoint of `mapping` that has a translated connection and is none of `ignored`. For a
+// static address, any connection counts.
+std::optional<Endpoint> find_used_endpoint(const NatState& state, const StaticMapping& mapping,
+                                           const StaticMappingIndex& ignored) {
+  const auto policy = state.share_policy();
+  const auto subscriber = policy ? policy->get_numbering().find_index(mapping.inside.address) : std::nullopt;
+  if (!subscriber) return std::nullopt;
+  SubscriberUsage& usage = state.subscribers.get_derived(*subscriber);
+  const std::lock_guard guard(usage.lock);
+  if (usage.connection_count.get() == state.subscriber_details.get_derived(*subscriber).exempt_count)
+    return std::nullopt;
+  if (mapping.is_static_address()) return mapping.inside;
+  for (unsigned port = mapping.inside.port; port <= mapping.get_last_port(Side::kInside); ++port) {
+    const Endpoint inside{mapping.inside.address, static_cast<std::uint16_t>(port)};
+    if (state.mappings.find(MappingKey::for_mapping(*subscriber, mapping.protocol, inside)) &&
+        ignored.find_mapping(Side::kInside, mapping.protocol, inside) == nullptr)
+      return inside;
+  }
+  return std::nullopt;
+}
+
+// Names `mapping` as its user knows it.
+std::string_view get_origin(const Policy& policy, const StaticMapping& mapping) {
+  if (std::ranges::count(policy.get_data().port_forwards, mapping) != 0) return "port forward";
+  return mapping.is_static_address() ? "nat.static_address" : "nat.static_mapping";
+}
+
+void check_added_blocks(const NatState& state, const Policy& policy, const StaticMapping& mapping) {
+  for (auto [block, end] = policy.find_blocks(mapping); block < end; ++block) {
+    const std::uint32_t owner = state.pool.get_owner(block);
+    if (owner == kNoIndex) continue;
+    const Endpoint external{mapping.external.address,
+                            std::max(mapping.external.port, policy.get_blocks().get_first_port(block))};
+    throw InputError(fmt::format(
+        "{}: {} is in a port block that subscriber {} holds; {}", get_origin(policy, mapping),
+        to_string(external), to_string(policy.get_numbering().get_address(owner)),
+        mapping.is_static_address() ? "add the address to excluded_addresses, and wait until it has drained"
+                                    : "choose another port"));
+  }
+}
+
 }  // namespace
 
 bool has_inside_endpoint_rows(const NatState& state, const StaticMapping& mapping) {
-  const auto policy = state.share_policy();
-  const auto subscriber = policy ? policy->get_numbering().find_index(mapping.inside.address) : std::nullopt;
-  if (!subscriber) return false;
-  Connection connection{.protocol = mapping.protocol, .subscriber = *subscriber};
-  connection.set_local_endpoint(Side::kInside, mapping.inside);
-  const std::lock_guard guard(state.subscribers.get_derived(connection.subscriber).lock);
-  return state.mappings.find(get_mapping_key(connection)).has_value();
+  return find_used_endpoint(state, mapping, {}).has_value();
 }
 
-void check_added_mappings(const NatState& state, const Policy& policy) {
+void check_added_mappings(const NatState& state, const Policy& policy,
+                          std::vector<StaticMapping> displacing_mappings) {
   const auto previous = state.share_policy();
-  for (const StaticMapping& mapping : policy.get_data().added_mappings) {
+  if (!previous) return;
+  const std::vector<StaticMapping>& mappings = policy.get_data().added_mappings;
+  for (const StaticMapping& mapping : subtract_mappings(mappings, std::move(displacing_mappings))) {
     // The rows of an endpoint that has another static mapping end with that one.
-    const bool is_static =
-        previous && previous->find_static_mapping(Side::kInside, mapping.protocol, mapping.inside) != nullptr;
-    if (!is_static && has_inside_endpoint_rows(state, mapping)) {
-      throw InputError(
-          fmt::format("nat.static_mapping: {} still has connections; end them, under a deny rule if it keeps "
-                      "sending, then reload again",
-                      to_string(mapping.inside)));
-    }
-    const std::uint32_t block = policy.find_block(mapping.external);
-    if (block != kNoIndex && state.pool.get_owner(block) != kNoIndex) {
-      throw InputError(fmt::format(
-          "nat.static_mapping: {} is in a port block that subscriber {} holds; choose another port",
-          to_string(mapping.external),
-          to_string(policy.get_numbering().get_address(state.pool.get_owner(block)))));
-    }
+    const auto inside = find_used_endpoint(state, mapping, previous->get_static_index());
+    if (!inside) continue;
+    const std::string_view origin = get_origin(policy, mapping);
+    throw InputError(
+        fmt::format("{}: {} still has connections; {}", origin,
+                    mapping.is_static_address() ? to_string(inside->address) : to_string(*inside),
+                    origin.starts_with("nat.")
+                        ? "end them, under a deny rule if it keeps sending, then reload again"
+                        : "to end them, add --end-connections, or \"end_connections\" in the API"));
   }
+  for (const StaticMapping& mapping : mappings) check_added_blocks(state, policy, mapping);
 }
 
 void check_policy_conflicts(const NatState& state, const Policy& policy) {
@@ -71,8 +104,8 @@ void check_policy_conflicts(const NatState& state, const Policy& policy) {
   }
   for (const StaticMapping& mapping : policy.get_data().removed_mappings) {
     if (has_inside_endpoint_rows(state, mapping))
-      throw InputError(
-          fmt::format("nat.static_mapping: {} still has connections", to_string(mapping.inside)));
+      throw InputError(fmt::format("{}: {} still has connections", get_origin(*previous, mapping),
+                                   format_mapping_side(mapping, Side::kInside)));
   }
   check_added_mappings(state, policy);
 }

@@ -18,9 +18,10 @@ constexpr std::uint32_t kMaxConnectionCount = 1U << 30;
 constexpr std::uint32_t kMaxConnectionsPerSubscriber = 500'000;
 constexpr std::uint32_t kMaxFirewallRuleCount = 1U << 15;
 constexpr std::uint32_t kMaxFirewallElementCount = 1U << 22;  // Prefixes and port ranges, in all rules.
-constexpr std::uint32_t kMaxStaticMappingCount = 1U << 16;
-constexpr std::uint32_t kMaxPoolCount = 256;   // With the default one.
-constexpr std::uint32_t kMaxClassCount = 256;  // Likewise.
+constexpr std::uint32_t kMaxStaticMappingCount = 1U << 16;    // With static addresses and port forwards.
+constexpr std::uint32_t kMaxStaticPortCount = 1U << 20;       // In all of their port ranges.
+constexpr std::uint32_t kMaxPoolCount = 256;                  // With the default one.
+constexpr std::uint32_t kMaxClassCount = 256;                 // Likewise.
 // Of the pool and the class that the keys of [nat] define.
 constexpr std::string_view kDefaultName = "default";
 constexpr std::uint32_t kFirstDynamicPort = 1024;
@@ -50,7 +51,10 @@ struct Quota {
 
 // By to_quota_index(). In the settings, 0 is a key's default.
 using ProtocolQuotas = std::array<Quota, 3>;
-constexpr unsigned to_quota_index(packet::Protocol protocol) { return static_cast<unsigned>(protocol) % 3; }
+// A protocol without ports counts as UDP.
+constexpr unsigned to_quota_index(packet::Protocol protocol) {
+  return 2 - 2 * unsigned{protocol == packet::Protocol::kTcp} - unsigned{protocol == packet::Protocol::kIcmp};
+}
 static_assert(to_quota_index(packet::Protocol::kTcp) == 0 && to_quota_index(packet::Protocol::kIcmp) == 1 &&
               to_quota_index(packet::Protocol::kUdp) == 2);
 
@@ -78,13 +82,37 @@ struct SubscriberClass {
   bool operator==(const SubscriberClass&) const = default;
 };
 
-// TCP or UDP. The external address is in external_prefixes and the inside address in inside_prefixes.
+// Consecutive TCP or UDP ports, or with Protocol::kNone a static address: every port of every protocol. The
+// external address is in external_prefixes and the inside address in inside_prefixes.
 struct StaticMapping {
   packet::Protocol protocol = packet::Protocol::kTcp;
-  Endpoint inside;
+  Endpoint inside;  // These two have the first port.
   Endpoint external;
-  bool operator==(const StaticMapping&) const = default;
+  std::uint16_t extra_port_count = 0;  // The ports after the first.
+
+  auto operator<=>(const StaticMapping&) const = default;
+  [[nodiscard]] bool is_static_address() const { return protocol == packet::Protocol::kNone; }
+  [[nodiscard]] Endpoint get_endpoint(Side side) const { return side == Side::kInside ? inside : external; }
+  [[nodiscard]] std::uint16_t get_last_port(Side side) const {
+    return get_endpoint(side).port + extra_port_count;
+  }
+  [[nodiscard]] bool contains(Side side, packet::Protocol packet_protocol, Endpoint endpoint) const {
+    const Endpoint first = get_endpoint(side);
+    return (is_static_address() || protocol == packet_protocol) && endpoint.address == first.address &&
+           endpoint.port >= first.port && endpoint.port <= get_last_port(side);
+  }
+  // The mapping of its one port that is `port` on `side`.
+  [[nodiscard]] StaticMapping select_port(Side side, std::uint16_t port) const {
+    StaticMapping selected{protocol, inside, external};
+    selected.inside.port += port - get_endpoint(side).port;
+    selected.external.port += port - get_endpoint(side).port;
+    return selected;
+  }
 };
+
+constexpr StaticMapping make_static_address(Ipv4Address inside, Ipv4Address external) {
+  return {packet::Protocol::kNone, {inside, 0}, {external, 0}, UINT16_MAX};
+}
 
 struct PortRange {
   std::uint16_t first = 0;
@@ -157,12 +185,21 @@ struct NatSettings {
   Timeouts timeouts;
   std::vector<AddressPool> pools;
   std::vector<SubscriberClass> classes;
-  std::vector<StaticMapping> static_mappings;  // No inside or external endpoint twice for one protocol.
-  std::vector<FirewallRule> firewall_rules;    // The first match decides. No match allows.
+  // No inside or external endpoint twice for one protocol. The static addresses are last.
+  std::vector<StaticMapping> static_mappings;
+  std::vector<FirewallRule> firewall_rules;  // The first match decides. No match allows.
   // The limit of the table. It exceeds no node's capacity. 0: unchanged, or before format version 5 unknown.
   std::uint32_t max_connections = 0;
   bool operator==(const NatSettings&) const = default;
 };
+
+// Those of the file, and then the port forwards.
+inline std::vector<StaticMapping> list_static_mappings(const NatSettings& settings,
+                                                       const std::vector<StaticMapping>& port_forwards) {
+  std::vector<StaticMapping> mappings = settings.static_mappings;
+  mappings.insert(mappings.end(), port_forwards.begin(), port_forwards.end());
+  return mappings;
+}
 
 // Whether the filtering of any class admits packets that belong to no connection.
 inline bool has_permissions(const NatSettings& settings) {

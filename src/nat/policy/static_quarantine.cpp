@@ -14,10 +14,17 @@ std::vector<QuarantinedBlock> list_quarantined_blocks(const NatState& state, con
   // that.
   const Tick new_end_tick = get_tick_after(now + kMaxRowStalenessMs + timeouts.port_block_quarantine_ms);
   for (const StaticMapping& mapping : removed_mappings) {
-    const std::uint32_t block = previous.find_block(mapping.external);
-    if (block == kNoIndex || timeouts.port_block_quarantine_ms == 0) continue;
-    Tick& end_tick = end_ticks[{mapping.external.address, previous.get_blocks().get_first_port(block)}];
-    end_tick = std::max(end_tick, new_end_tick);
+    if (timeouts.port_block_quarantine_ms == 0) break;
+    const auto extend_quarantine = [&](std::uint16_t first_port) {
+      Tick& end_tick = end_ticks[{mapping.external.address, first_port}];
+      end_tick = std::max(end_tick, new_end_tick);
+    };
+    if (mapping.is_static_address()) {
+      extend_quarantine(0);
+      continue;
+    }
+    for (auto [block, end] = previous.find_blocks(mapping); block < end; ++block)
+      extend_quarantine(previous.get_blocks().get_first_port(block));
   }
   // Another shard already uses the ports of these.
   const AddressSet foreign_addresses = state.foreign_addresses.get_addresses()->find_conflicts(previous);

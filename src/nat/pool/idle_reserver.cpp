@@ -116,10 +116,15 @@ bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) con
 bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, GroupTimeMs now) {
   const NatState& state = executor.get_state();
   const PortPool& pool = state.pool;
+  const auto has_space = [&stream = executor.get_stream()] {
+    return stream.has_space(stream.get_capacity_bytes() / 2);
+  };
   for (const StaticMapping& mapping : policy.get_data().added_mappings) {
-    if (!executor.get_stream().has_space(executor.get_stream().get_capacity_bytes() / 2)) return false;
-    const std::uint32_t block = policy.find_block(mapping.external);
-    release_if_spare(executor, block, now);
+    for (auto [block, end] = policy.find_blocks(mapping); block < end; ++block) {
+      if (!has_space()) return false;
+      release_if_spare(executor, block, now);
+    }
+    if (!has_space()) return false;
     const auto subscriber = state.get_numbering().find_index(mapping.inside.address);
     if (!subscriber) continue;
     for (const ReservedPorts& set : state.load_reservations(*subscriber).row.sets) {

@@ -123,15 +123,18 @@ void PortPool::vacate_generation(const Policy& policy) {
 }
 
 void PortPool::reserve_static_blocks(const Policy& policy, bool is_reserved) {
-  const auto reserve_block = [&](Endpoint external) {
-    const std::uint32_t block = policy.find_block(external);
+  const auto reserve_block = [&](std::uint32_t block) {
     if (block == kNoIndex || blocks.get_derived(block).is_reserved == is_reserved) return;
     blocks.get_derived(block).is_reserved = is_reserved;
     addresses.get_derived(get_address_index(block)).static_block_count += is_reserved ? 1 : -1;
     flip_used_bit(block);
   };
-  for (const StaticMapping& mapping : policy.get_settings().static_mappings) reserve_block(mapping.external);
-  for (const QuarantinedBlock& block : policy.get_data().quarantined_blocks) reserve_block(block.first_port);
+  for (const StaticMapping& mapping : policy.get_static_mappings()) {
+    if (mapping.is_static_address()) continue;  // It is in no pool.
+    for (auto [block, end] = policy.find_blocks(mapping); block < end; ++block) reserve_block(block);
+  }
+  for (const QuarantinedBlock& block : policy.get_data().quarantined_blocks)
+    reserve_block(policy.find_block(block.first_port));
 }
 
 void PortPool::prefault(const Policy& policy) const {

@@ -44,11 +44,10 @@ inline bool has_valid_mapping(const NatState& state, const Connection& connectio
   const Endpoint inside = connection.get_local_endpoint(Side::kInside);
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   if (connection.has_flag(Connection::kExempt)) return external == inside;
-  const StaticMapping* mapping =
-      state.get_policy().find_static_mapping(Side::kInside, connection.protocol, inside);
-  if (mapping != nullptr || connection.has_flag(Connection::kStatic)) {
-    return mapping != nullptr && connection.has_flag(Connection::kStatic) && mapping->external == external;
-  }
+  const auto mapping = state.get_policy().find_static_mapping(Side::kInside, connection.protocol, inside);
+  if (mapping || connection.has_flag(Connection::kStatic))
+    return mapping && connection.has_flag(Connection::kStatic) && mapping->external == external;
+  if (!packet::is_translated_protocol(connection.protocol)) return false;
   if (const auto existing = state.mappings.find(get_mapping_key(connection))) return *existing == external;
   const std::uint32_t block = state.get_policy().find_block(external);
   return block != kNoIndex &&
@@ -60,7 +59,7 @@ inline bool has_valid_mapping(const NatState& state, const Connection& connectio
 // subscriber is about to own taken_block too.
 inline bool can_link_connection(const NatState& state, const Connection& connection,
                                 std::uint32_t taken_block = kNoIndex) {
-  return packet::is_translated_protocol(connection.protocol) &&
+  return connection.protocol != packet::Protocol::kNone &&
          state.subscribers.get_derived(connection.subscriber).connection_count.get() <
              kMaxConnectionsPerSubscriber &&
          has_valid_mapping(state, connection, taken_block);

@@ -168,12 +168,17 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
                             {is_host_id(address) ? address : Ipv4Address{}, port});
 }
 
+void NatState::count_exempt_connection(const Connection& connection, int change) {
+  exempt_count_.fetch_add(change, std::memory_order_relaxed);
+  subscriber_details.get_derived(connection.subscriber).exempt_count += change;
+}
+
 [[gnu::flatten]] void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   const ConnectionLinks links = connection.get_links();
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   usage.connection_count.add();
-  if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_add(1, std::memory_order_relaxed);
+  if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, 1);
   if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
     pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
   update_flag_state({}, connection);
@@ -192,7 +197,7 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   usage.connection_count.subtract();
-  if (connection.has_flag(Connection::kExempt)) exempt_count_.fetch_sub(1, std::memory_order_relaxed);
+  if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, -1);
   if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
     pool.unlink_port(usage, policy_->find_block(external), connection.protocol, external.port);
 }

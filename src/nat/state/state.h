@@ -166,6 +166,7 @@ class NatState {
  private:
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key, Filtering filtering) const;
+  void count_exempt_connection(const Connection& connection, int change);
 
   std::size_t writer_count_;
   std::shared_ptr<const Policy> policy_;

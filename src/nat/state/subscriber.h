@@ -92,12 +92,14 @@ struct SubscriberUsage {
   }
 };
 
-struct SubscriberNotices {
-  std::uint32_t next_tick;  // Rate-limits the events about its quota, under its lock; decides nothing.
+// What few connections need. Under the subscriber's lock.
+struct SubscriberDetailUsage {
+  std::uint32_t next_tick;     // Rate-limits the events about its quota; decides nothing.
+  std::uint32_t exempt_count;  // Its connections with Connection::kExempt.
 };
 
 using SubscriberTable = log::RowTable<SubscriberRow, SubscriberUsage>;
-using SubscriberDetailTable = log::RowTable<SubscriberDetailRow, SubscriberNotices>;
+using SubscriberDetailTable = log::RowTable<SubscriberDetailRow, SubscriberDetailUsage>;
 
 // The tables of logged state, in the order that a snapshot scans them: those that need the most pre-images
 // first.

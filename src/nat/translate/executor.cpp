@@ -76,8 +76,8 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
     if (policy.is_inside(key.remote_address))
       return {.drop_reason = packet::DropReason::kInsideSourceFromOutside};
     const Endpoint external{key.local_address, key.local_port};
-    const StaticMapping* mapping = policy.find_static_mapping(Side::kOutside, key.protocol, external);
-    if (mapping == nullptr) {
+    const auto mapping = policy.find_static_mapping(Side::kOutside, key.protocol, external);
+    if (!mapping) {
       if (!policy.is_external(external.address))
         return {.drop_reason = packet::DropReason::kInvalidDestination};
       const std::uint32_t block =

@@ -7,7 +7,7 @@ namespace {
 Endpoint predict_external_source(const NatState& state, const packet::FlowKey& key) {
   const Policy& policy = state.get_policy();
   const Endpoint inside{key.local_address, key.local_port};
-  if (const StaticMapping* mapping = policy.find_static_mapping(Side::kInside, key.protocol, inside))
+  if (const auto mapping = policy.find_static_mapping(Side::kInside, key.protocol, inside))
     return mapping->external;
   const auto subscriber = state.get_numbering().find_index(inside.address);
   if (!subscriber) return {};
@@ -24,7 +24,7 @@ Endpoint predict_external_source(const NatState& state, const packet::FlowKey& k
 std::optional<Endpoint> find_hairpin_peer(const NatState& state, const packet::FlowKey& outbound_key) {
   const Policy& policy = state.get_policy();
   const Endpoint destination{outbound_key.remote_address, outbound_key.remote_port};
-  if (const auto* mapping = policy.find_static_mapping(Side::kOutside, outbound_key.protocol, destination))
+  if (const auto mapping = policy.find_static_mapping(Side::kOutside, outbound_key.protocol, destination))
     return mapping->inside;
   const packet::FlowKey inbound_key = packet::make_flow_key(
       destination, predict_external_source(state, outbound_key), outbound_key.protocol, Side::kOutside);

@@ -55,7 +55,8 @@ namespace ftnat::nat {
   const Endpoint inside{key.local_address, key.local_port};
   if (!is_valid_destination(policy, key.remote_address) || policy.is_external(key.remote_address) ||
       policy.is_exempt(key.remote_address) || state_.own_addresses.contains(key.remote_address) ||
-      policy.find_static_mapping(Side::kInside, key.protocol, inside) != nullptr || !has_space()) [[unlikely]]
+      policy.find_static_mapping(Side::kInside, key.protocol, inside) ||
+      !packet::is_translated_protocol(key.protocol) || !has_space()) [[unlikely]]
     return false;
   lock_subscriber(prepared.subscriber);
   Opening& opening = openings_[opening_count_];

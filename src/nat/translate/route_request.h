@@ -28,8 +28,7 @@ struct RouteRequest {
   }
   // For a request from a peer.
   [[nodiscard]] bool is_valid() const {
-    return packet::is_translated_protocol(input.key.protocol) && to_index(input.key.side) <= 1 &&
-           input.key.reserved == 0;
+    return packet::has_valid_protocol(input.key) && to_index(input.key.side) <= 1 && input.key.reserved == 0;
   }
 
   packet::FlowInput input;

@@ -45,8 +45,10 @@ void StandaloneNat::seal_batch() {
   FTNAT_ASSERT(sequencer_.seal_batch(header_, log_));
 }
 
-void StandaloneNat::reload(const NatSettings& settings) {
-  const auto policy = derive_policy(state_, settings, {}, {}, nullptr, {}, header_.group_time_ms);
+void StandaloneNat::reload(const NatSettings& settings,
+                           std::optional<std::vector<StaticMapping>> port_forwards) {
+  const auto policy =
+      derive_policy(state_, settings, {}, {}, nullptr, {}, header_.group_time_ms, std::move(port_forwards));
   while (!release_conflicting_spare_blocks(executor_, *policy, header_.group_time_ms)) seal_batch();
   seal_batch();
   install_policy(policy);

@@ -20,7 +20,7 @@ class StandaloneNat {
   // packet.
   void advance_time(GroupTimeMs now);
   // Throws InputError and changes nothing if `settings` conflicts with the state.
-  void reload(const NatSettings& settings);
+  void reload(const NatSettings& settings, std::optional<std::vector<StaticMapping>> port_forwards = {});
   // Starts a recovery quarantine at the time of the last advance_time().
   void start_recovery_quarantine(bool has_unknown_ports = false);
   // Appends all records so far to the log, which retains the newest kLogBytes.

@@ -206,7 +206,7 @@ packet::DropReason Transaction::admit_inbound() {
   Connection& after = changes_.connection;
   const packet::FlowKey& key = record_.input.key;
   const Ipv4Address inside_address = state_.get_numbering().get_address(record_.subscriber);
-  if (const auto* mapping =
+  if (const auto mapping =
           policy_.find_static_mapping(Side::kOutside, key.protocol, get_local_endpoint(key))) {
     if (mapping->inside.address != inside_address) return packet::DropReason::kUnsolicited;
     after.flags |= Connection::kStatic;
@@ -303,12 +303,13 @@ packet::DropReason Transaction::plan_slot() {
 packet::DropReason Transaction::plan_mapping() {
   Connection& after = changes_.connection;
   const packet::FlowKey& key = record_.input.key;
-  if (const auto* mapping =
+  if (const auto mapping =
           policy_.find_static_mapping(Side::kInside, key.protocol, get_local_endpoint(key))) {
     after.flags |= Connection::kStatic;
     after.set_local_endpoint(Side::kOutside, mapping->external);
-    return is_mapping_closed() ? packet::DropReason::kMappingRemoved : packet::DropReason::kNone;
+    return packet::DropReason::kNone;
   }
+  if (!packet::is_translated_protocol(key.protocol)) return packet::DropReason::kUnsupportedProtocol;
   if (const auto external = state_.mappings.find(get_mapping_key(after))) {  // RFC 4787 REQ-1.
     after.set_local_endpoint(Side::kOutside, *external);
     return packet::DropReason::kNone;

@@ -39,6 +39,12 @@ bool is_forged_hairpin(const Policy& policy, const packet::FlowKey& key) {
   return key.side == Side::kOutside && policy.is_external(key.remote_address);
 }
 
+// A connection without a local port needs an external address of its own, whether or not it is translated.
+bool has_static_address(const Policy& policy, const packet::FlowKey& key) {
+  return policy.is_static_address(key.side, key.local_address) ||
+         (policy.is_exempt(key.remote_address) && policy.is_static_address(Side::kInside, key.local_address));
+}
+
 packet::DropReason get_first_reason(packet::DropReason first, packet::DropReason second) {
   return first != packet::DropReason::kNone ? first : second;
 }
@@ -50,8 +56,10 @@ packet::ChecksumDelta rewrite_leg(const Frame& frame, const packet::Packet& pack
   switch (packet.kind) {
     case packet::PacketKind::kFlow:
     case packet::PacketKind::kFirstFragment:
-      return packet::replace_endpoint(ip, frame.data + packet.transport_offset, packet.flow.key.protocol,
-                                      packet::get_local_end(side), translated);
+    case packet::PacketKind::kPortless:
+      return packet::replace_any_endpoint(
+          ip, {frame.data + packet.transport_offset, packet.get_transport_length()},
+          packet::get_local_end(side), translated);
     case packet::PacketKind::kIcmpError:
       packet::rewrite_icmp_error(frame, packet, side, translated);
       return 0;
@@ -91,10 +99,13 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
     request.label = packet::read_quoted_label(frame, packet);
     return is_forged_hairpin(policy, request.input.key) ? packet::DropReason::kIcmpNoState : reason;
   }
+  if (!packet::is_translated_protocol(key.protocol) && !has_static_address(policy, key))
+    return packet::DropReason::kUnsupportedProtocol;
   if (is_forged_hairpin(policy, key)) return packet::DropReason::kExternalSourceFromOutside;
   if (packet.kind == packet::PacketKind::kLaterFragment) return check_addresses(policy, key);
-  // No subscriber is behind an external address alone, so no query comes in and no reply goes out.
-  if (packet.kind == packet::PacketKind::kReverseQuery) {
+  // No subscriber is behind a shared address alone, so no query comes in and no reply goes out.
+  const bool is_reverse_query = packet::is_reverse_query(frame, packet);
+  if (is_reverse_query && !has_static_address(policy, key)) {
     return get_first_reason(check_addresses(policy, key), key.side == Side::kInside
                                                               ? packet::DropReason::kIcmpNoState
                                                               : packet::DropReason::kUnsolicited);
@@ -109,7 +120,9 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
     request.flags |= RouteRequest::kLeavesAsFragments;
     request.label = packet::read_datagram_label(frame.data + packet.ip_offset);
   }
-  const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp;
+  const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp &&
+                                !is_reverse_query &&
+                                !policy.is_static_address(Side::kOutside, key.remote_address);
   const packet::DropReason reason =
       is_query_to_pool ? packet::DropReason::kUnsolicited : check_ttl_and_mtu(frame, packet, egress);
   if (reason == packet::DropReason::kNone) return reason;

@@ -160,11 +160,9 @@ std::vector<nat::NatEvent> convert_batch_events(const version1::Batch& batch) {
                         kind});
     }
     if (batch.policy == nullptr) continue;
-    for (const auto& [protocol, inside, external] :
-         convert_list(is_release ? batch.policy->removed_mappings : batch.policy->added_mappings)) {
-      events.push_back(
-          {time_ms, inside.address, external.address, external.port, external.port, kind, protocol});
-    }
+    for (const nat::StaticMapping& mapping :
+         convert_list(is_release ? batch.policy->removed_mappings : batch.policy->added_mappings))
+      events.push_back(nat::make_mapping_event(mapping, kind, time_ms));
   }
   return events;
 }

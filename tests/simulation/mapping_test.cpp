@@ -1,0 +1,25 @@
+#include <gtest/gtest.h>
+
+#include "tests/simulation/scenario.h"
+
+namespace ftnat::simulation {
+namespace {
+
+TEST(MappingTest, ConfirmedForwardsAndStaticAddressesSurviveEveryFault) {
+  RunResult total;
+  for (std::uint64_t seed = kFirstMappingSeed; seed < kFirstMappingSeed + 6; ++seed) {
+    const RunResult result = run_seed(seed);
+    EXPECT_EQ(result.violation, "") << "seed " << seed;
+    total.operation_count += result.operation_count;
+    total.static_use_count += result.static_use_count;
+    total.truncation_count += result.truncation_count;
+    total.recovery_count += result.recovery_count;
+  }
+  EXPECT_GE(total.operation_count, 10U);
+  EXPECT_GE(total.static_use_count, 100U);
+  EXPECT_GE(total.truncation_count, 1U);
+  EXPECT_GE(total.recovery_count, 1U);
+}
+
+}  // namespace
+}  // namespace ftnat::simulation
