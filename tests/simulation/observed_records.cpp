@@ -2,6 +2,7 @@
 // of these four functions runs for each record, after the row's previous change and before its own. See
 // --wrap in CMakeLists.txt.
 #include "nat/records.h"
+#include "nat/state/row_changes.h"
 #include "tests/simulation/task_runner.h"
 
 namespace ftnat::simulation {
