@@ -101,6 +101,13 @@ TEST_F(MetricPolicyTest, TheSurvivorsWriteTheirPrefixesInOppositeOrders) {
   }
 }
 
+TEST_F(MetricPolicyTest, ARaisedTimeoutShortensTheSuspicionByAtMost1Ms) {
+  for (Node& node : nodes_) node.heartbeat.timeout_ns = 15 * kMillisecondNs;
+  nodes_[2].is_running = false;
+  EXPECT_EQ(run_group(kElectionTimeoutMs + 2), (Metrics{10, 10, 10}));
+  EXPECT_EQ(run_group(1), (Metrics{5, 5, 10}));
+}
+
 TEST_F(MetricPolicyTest, ShortSuspicionsChangeNoMetric) {
   for (int round = 0; round < 100; ++round) {
     nodes_[2].is_running = false;

@@ -18,10 +18,15 @@ constexpr MonotonicNs kSilentRouteLifetimeNs = ForwardingLimits().read_lease_ns 
 // Those three durations grow by this for each announced prefix, which the kernel, the daemon and the routers
 // rewrite.
 constexpr MonotonicNs kPrefixUpdateNs = 200 * kMicrosecondNs;
-constexpr std::int64_t kMaxSmallPoolPrefixCount = 1024;  // Up to this many, the durations suffice.
-// Shorter suspicions are routine with the adaptive election timeout, and each would cost two BGP UPDATEs.
-constexpr MonotonicNs kMinSuspicionNs = 4 * kMillisecondNs;
+constexpr std::int64_t kMaxSmallPoolPrefixCount = 1024;          // Up to this many, the durations suffice.
 constexpr MonotonicNs kMaxSuspicionStepNs = 3 * kMillisecondNs;  // Longer than any heartbeat interval.
+
+// Shorter suspicions are routine with the adaptive election timeout, and each would cost two BGP UPDATEs. A
+// timeout that a recent restart has raised already covers a part of this wait: with an election timeout of 2
+// to 3.3 ms, a peer is outranked after a silence of 6 to 6.3 ms.
+MonotonicNs get_min_suspicion_ns(const SteeringHeartbeat& heartbeat) {
+  return std::clamp(5500 * kMicrosecondNs - heartbeat.timeout_ns, 3 * kMillisecondNs, 4 * kMillisecondNs);
+}
 
 }  // namespace
 
@@ -72,7 +77,7 @@ void MetricPolicy::update_silent_peer(const SteeringHeartbeat& heartbeat, Monoto
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     const Peer& peer = peers_[node];
     // A node that suspects both peers is probably the isolated one.
-    if (now_ns < peer.route_expiry_ns && peer.suspicion.get_silence_ns() >= kMinSuspicionNs &&
+    if (now_ns < peer.route_expiry_ns && peer.suspicion.get_silence_ns() >= get_min_suspicion_ns(heartbeat) &&
         !heartbeat.nodes[kGroupSize - self_ - node].is_suspected) {
       silent_peer_ = node;
       outrank_end_ns_ = peer.route_expiry_ns;
