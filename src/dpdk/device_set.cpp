@@ -33,17 +33,33 @@ std::size_t count_ring_buffers(const port::DpdkSettings& settings, const std::st
   return std::size_t{1} << std::min(read_device_number(device, "rsize", kDefaultMemifShift), kMaxMemifShift);
 }
 
+// With a pool for each queue, a buffer returns to the ring that it came from. So the peer's thread on a
+// virtual device finds it in its own cache. But control frames among the traffic need rings that never lack a
+// buffer, and so with TAP interfaces a worker's queues share one. Queue q has pool q modulo the result.
+std::uint32_t count_pools(const port::DpdkSettings& settings, std::uint32_t worker_count) {
+  return settings.control == port::DpdkControl::kTap ? worker_count
+                                                     : count_traffic_queues(settings, worker_count);
+}
+
+// The numbers below `end` that leave `remainder` when divided by `divisor`.
+std::size_t count_congruent(std::size_t end, std::size_t remainder, std::size_t divisor) {
+  return (end - remainder - 1) / divisor + 1;
+}
+
 PoolShape plan_pool(const port::DpdkSettings& settings, std::uint32_t worker_count,
-                    std::uint32_t worker_index) {
+                    std::uint32_t pool_index) {
   // Some NICs count their buffers in units of 1,024 bytes.
   constexpr std::size_t kFrameAlignmentBytes = 1024;
   constexpr std::size_t kMaxFrameBytes = 32'768;
+  const std::size_t pool_count = count_pools(settings, worker_count);
   const std::size_t queue_count =
-      (count_queues(settings, worker_count) - worker_index - 1) / worker_count + 1;
+      count_congruent(count_queues(settings, worker_count), pool_index, pool_count);
+  const std::size_t worker_pool_count = count_congruent(pool_count, pool_index % worker_count, worker_count);
   const bool is_tap = settings.control == port::DpdkControl::kTap;
   PoolShape shape{
-      .buffer_count = settings.buffer_count + (is_tap ? Receiver::kMaxDeferredCount : 0),
-      .thread_count = 1 + settings.list_devices().size(),
+      .buffer_count =
+          (settings.buffer_count - 1) / worker_pool_count + 1 + (is_tap ? Receiver::kMaxDeferredCount : 0),
+      .thread_count = 1 + (is_tap || pool_index == 0 ? settings.list_devices().size() : 0),
       .frame_bytes = settings.mtu + port::kMaxEthernetHeaderBytes + port::kVlanTagBytes + RTE_ETHER_CRC_LEN};
   for (const std::string& device : settings.list_devices()) {
     // Each queue has two rings, and a driver's burst outside of each.
@@ -96,19 +112,21 @@ void install_dpdk_port() { port::open_dpdk_devices = open_device_set; }
 std::size_t estimate_port_bytes(const port::DpdkSettings& settings, std::uint32_t worker_count) {
   std::size_t size_bytes =
       estimate_driver_bytes(settings.list_devices().size() * count_queues(settings, worker_count));
-  for (std::uint32_t worker = 0; worker < worker_count; ++worker)
-    size_bytes += plan_pool(settings, worker_count, worker).estimate_bytes(settings.uses_huge_pages);
+  for (std::uint32_t index = 0; index < count_pools(settings, worker_count); ++index)
+    size_bytes += plan_pool(settings, worker_count, index).estimate_bytes(settings.uses_huge_pages);
   return size_bytes;
 }
 
 DeviceSet::DeviceSet(const port::DpdkSettings& settings, std::uint32_t worker_count)
-    : settings_(settings), traffic_queue_count_(count_traffic_queues(settings, worker_count)) {
-  for (std::uint32_t worker = 0; worker < worker_count; ++worker)
-    pools_.push_back(create_pool(plan_pool(settings, worker_count, worker)));
+    : settings_(settings),
+      worker_count_(worker_count),
+      traffic_queue_count_(count_traffic_queues(settings, worker_count)) {
+  for (std::uint32_t index = 0; index < count_pools(settings, worker_count); ++index)
+    pools_.push_back(create_pool(plan_pool(settings, worker_count, index)));
   DeviceShape shape{
       .traffic_queue_count = traffic_queue_count_, .ring_size = settings.ring_size, .mtu = settings.mtu};
   for (std::uint32_t queue = 0; queue < count_queues(settings, worker_count); ++queue)
-    shape.pools.push_back(pools_[queue % worker_count]);
+    shape.pools.push_back(pools_[queue % pools_.size()]);
   for (const std::string& device : settings.list_devices()) {
     devices_.emplace_back(device, shape);
     if (port::is_memif_client(device)) wait_for_memif_peer(devices_.back());
@@ -136,9 +154,9 @@ std::vector<ReceiveRing> DeviceSet::list_receive_rings(std::size_t worker_index,
   std::vector<ReceiveRing> rings;
   for (std::size_t index = 0; index < devices_.size(); ++index) {
     const auto device_index = static_cast<std::uint8_t>(index);
-    for (std::size_t queue = worker_index; queue < traffic_queue_count_; queue += pools_.size())
+    for (std::size_t queue = worker_index; queue < traffic_queue_count_; queue += worker_count_)
       rings.push_back(
-          {devices_[index].get_queue(queue), device_index, static_cast<std::uint8_t>(queue / pools_.size())});
+          {devices_[index].get_queue(queue), device_index, static_cast<std::uint8_t>(queue / worker_count_)});
     if (inputs[index].has_control_frames_in_traffic && worker_index == get_control_worker())
       rings.push_back({devices_[index].get_queue(traffic_queue_count_), device_index, 0});
   }
@@ -163,16 +181,18 @@ port::DpdkQueues DeviceSet::create_queues(std::span<const SteeringConstants> con
 
   port::DpdkQueues queues;
   std::vector<std::shared_ptr<Receiver>> receivers;
-  for (std::size_t worker = 0; worker < pools_.size(); ++worker) {
+  for (std::size_t worker = 0; worker < worker_count_; ++worker) {
     receivers.push_back(std::make_shared<Receiver>(list_receive_rings(worker, *inputs), inputs));
-    WorkerQueueOptions options{.receiver = receivers.back(),
-                               .pool = pools_[worker],
+    WorkerQueueOptions options{.worker_index = worker,
+                               .receiver = receivers.back(),
                                .buffer_count = settings_.buffer_count,
                                .vlan_tags = {constants.front().side_tags[0], constants.back().side_tags[1]},
                                .erases_late_frames = erases_late_frames};
+    for (std::size_t index = worker; index < pools_.size(); index += worker_count_)
+      options.pools.push_back(pools_[index]);
     for (const EthernetDevice& device : devices_) {
       std::vector<QueueAddress>& rings = options.transmit_rings.emplace_back();
-      for (std::size_t queue = worker; queue < traffic_queue_count_; queue += pools_.size())
+      for (std::size_t queue = worker; queue < traffic_queue_count_; queue += worker_count_)
         rings.push_back(device.get_queue(queue));
       if (worker == 0) options.counted_devices.push_back(&device);
     }
@@ -180,8 +200,8 @@ port::DpdkQueues DeviceSet::create_queues(std::span<const SteeringConstants> con
   }
   for (std::size_t index = 0; has_control && index < devices_.size(); ++index) {
     queues.controls.push_back(std::make_unique<DeviceControlQueue>(
-        devices_[index], index, devices_[index].get_queue(traffic_queue_count_), pools_[get_control_worker()],
-        inputs, receivers));
+        devices_[index], index, devices_[index].get_queue(traffic_queue_count_),
+        pools_[traffic_queue_count_ % pools_.size()], inputs, receivers));
   }
   return queues;
 }

@@ -1,5 +1,4 @@
-// The implementation of port::DpdkDevices. Traffic queue q of each device belongs to worker q % worker_count,
-// and each worker has one pool for all of its queues.
+// The implementation of port::DpdkDevices. Traffic queue q of each device belongs to worker q % worker_count.
 #pragma once
 
 #include <deque>
@@ -33,11 +32,12 @@ class DeviceSet final : public port::DpdkDevices {
                                              const SteeringConstants& constants) const;
   [[nodiscard]] std::vector<ReceiveRing> list_receive_rings(std::size_t worker_index,
                                                             const std::deque<DeviceInput>& inputs) const;
-  [[nodiscard]] std::size_t get_control_worker() const { return traffic_queue_count_ % pools_.size(); }
+  [[nodiscard]] std::size_t get_control_worker() const { return traffic_queue_count_ % worker_count_; }
 
   const port::DpdkSettings settings_;
+  const std::uint32_t worker_count_;
   const std::uint16_t traffic_queue_count_;  // Also the control queue's index.
-  std::vector<rte_mempool*> pools_;          // By worker.
+  std::vector<rte_mempool*> pools_;          // Pool p belongs to worker p % worker_count_.
   std::deque<EthernetDevice> devices_;
 };
 

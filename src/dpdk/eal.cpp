@@ -15,7 +15,7 @@ namespace ftnat::dpdk {
 namespace {
 
 constexpr std::size_t kMebibyte = std::size_t{1} << 20;
-constexpr std::size_t kPoolCacheSize = 256;
+constexpr std::size_t kPoolCacheSize = 128;
 
 std::size_t round_up_to_mib(std::size_t size_bytes) { return (size_bytes + kMebibyte - 1) / kMebibyte; }
 
@@ -137,7 +137,8 @@ void register_new_thread() { static thread_local const ThreadRegistration regist
 
 std::size_t PoolShape::estimate_bytes(bool uses_huge_pages) const {
   constexpr std::size_t kSmallPageBytes = 4096;
-  constexpr std::size_t kCacheTableBytes = 2 * kMebibyte;  // A cache for each possible thread.
+  constexpr std::size_t kCacheTableBytes =
+      (RTE_MAX_LCORE + 1) * sizeof(rte_mempool_cache);  // A cache for each possible thread.
   std::size_t object_bytes =
       rte_mempool_calc_obj_size(sizeof(rte_mbuf) + RTE_PKTMBUF_HEADROOM + frame_bytes, 0, nullptr);
   // No buffer crosses a page boundary that it could avoid.

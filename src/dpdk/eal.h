@@ -34,9 +34,15 @@ inline void register_thread() {
     register_new_thread();
 }
 
+// Gives the calling thread a worker's caches instead, until its next call. Workers move between threads, and
+// a thread's own caches would keep their buffers. Registered threads get the lowest IDs.
+inline void use_worker_caches(std::size_t worker_index) {
+  RTE_PER_LCORE(_lcore_id) = RTE_MAX_LCORE - 1 - worker_index;
+}
+
 struct PoolShape {
   std::size_t buffer_count = 0;  // That can be in use at once, apart from the threads' caches.
-  std::size_t thread_count = 1;  // That allocate or free buffers.
+  std::size_t thread_count = 1;  // That allocate or free buffers. A worker counts as one.
   std::size_t frame_bytes = 0;
 
   [[nodiscard]] std::size_t estimate_bytes(bool uses_huge_pages) const;

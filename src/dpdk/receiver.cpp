@@ -16,7 +16,8 @@ Receiver::Receiver(std::vector<ReceiveRing> rings, std::shared_ptr<std::deque<De
   for (std::size_t index = 0; index < inputs_->size(); ++index)
     control_frames_.emplace_back(kControlBufferBytes);
   busy_rings_.reserve(rings_.size());
-  polled_frames_.reserve(2 * rings_.size() * kRingBurstSize + kMaxPolledCount);
+  polled_bursts_.reserve(2 * rings_.size() + kMaxPolledCount / kRingBurstSize);
+  polled_frames_.resize(2 * rings_.size() * kRingBurstSize + kMaxPolledCount);
 }
 
 Receiver::~Receiver() {
@@ -43,6 +44,23 @@ std::uint64_t Receiver::poll_for_stalled_worker(std::uint64_t last_poll_count) {
   return last_poll_count;
 }
 
+[[gnu::always_inline]] inline void Receiver::accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring,
+                                                          const DeviceInput& input,
+                                                          boost::circular_buffer<ReceivedFrame>& frames,
+                                                          std::size_t max_count) {
+  auto* data = rte_pktmbuf_mtod(mbuf, std::uint8_t*);
+  const FrameVerdict verdict = classify_frame(&input.constants, data, data + mbuf->data_len);
+  if (verdict.kind == kNatFrame && mbuf->nb_segs == 1 && frames.size() < max_count) [[likely]]
+    return frames.push_back(
+        {mbuf, data, mbuf->data_len, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
+  if (verdict.kind == kNatFrame) {
+    dropped_count_.add();
+  } else if (verdict.kind != kForeignFrame && mbuf->nb_segs == 1 && input.has_control_thread) {
+    pass_control_frame(ring.device_index, {data, mbuf->data_len}, verdict.kind == kHostFrame);
+  }
+  rte_pktmbuf_free(mbuf);
+}
+
 // Leaves the rings that may have more in busy_rings_.
 void Receiver::read_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count) {
   busy_rings_.clear();
@@ -56,40 +74,28 @@ void Receiver::read_rings(boost::circular_buffer<ReceivedFrame>& frames, std::si
     std::erase_if(busy_rings_,
                   [&](const ReceiveRing* ring) { return !read_ring(*ring, frames.size(), max_count); });
   }
-  for (const auto& [mbuf, ring] : polled_frames_) accept_frame(mbuf, *ring, frames, max_count);
-  polled_frames_.clear();
+  std::size_t index = 0;
+  for (const auto& [ring, end_index] : polled_bursts_) {
+    const DeviceInput& input = (*inputs_)[ring->device_index];
+    for (; index < end_index; ++index) accept_frame(polled_frames_[index], *ring, input, frames, max_count);
+  }
+  polled_bursts_.clear();
+  polled_count_ = 0;
 }
 
 // Returns whether the ring may have more. A vector driver returns at most 32 frames, or none if asked for
 // few.
 bool Receiver::read_ring(const ReceiveRing& ring, std::size_t frame_count, std::size_t max_count) {
-  if (frame_count + polled_frames_.size() + kRingBurstSize > max_count &&
+  if (frame_count + polled_count_ + kRingBurstSize > max_count &&
       !(*inputs_)[ring.device_index].has_control_frames_in_traffic)
     return false;
-  std::array<rte_mbuf*, kRingBurstSize> mbufs;
+  const std::span mbufs = std::span(polled_frames_).subspan(polled_count_, kRingBurstSize);
   const std::size_t count =
       rte_eth_rx_burst(ring.address.port_id, ring.address.queue_id, mbufs.data(), mbufs.size());
-  for (rte_mbuf* mbuf : std::span(mbufs).first(count)) {
-    prefetch_for_write(rte_pktmbuf_mtod(mbuf, void*));
-    polled_frames_.emplace_back(mbuf, &ring);
-  }
+  if (count == 0) return false;
+  for (rte_mbuf* mbuf : mbufs.first(count)) prefetch_for_write(rte_pktmbuf_mtod(mbuf, void*));
+  polled_bursts_.emplace_back(&ring, polled_count_ += count);
   return count >= kRingBurstSize / 2;
-}
-
-inline void Receiver::accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring,
-                                   boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count) {
-  const DeviceInput& input = (*inputs_)[ring.device_index];
-  auto* data = rte_pktmbuf_mtod(mbuf, std::uint8_t*);
-  const FrameVerdict verdict = classify_frame(&input.constants, data, data + mbuf->data_len);
-  if (verdict.kind == kNatFrame && mbuf->nb_segs == 1 && frames.size() < max_count) [[likely]]
-    return frames.push_back(
-        {mbuf, data, mbuf->data_len, verdict.side == 0 ? Side::kInside : Side::kOutside, ring.path_index});
-  if (verdict.kind == kNatFrame) {
-    dropped_count_.add();
-  } else if (verdict.kind != kForeignFrame && mbuf->nb_segs == 1 && input.has_control_thread) {
-    pass_control_frame(ring.device_index, {data, mbuf->data_len}, verdict.kind == kHostFrame);
-  }
-  rte_pktmbuf_free(mbuf);
 }
 
 // A flood of ARP or multicast leaves half of the buffer to BFD and BGP.

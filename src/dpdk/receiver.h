@@ -68,8 +68,8 @@ class Receiver {
 
   void read_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count);
   bool read_ring(const ReceiveRing& ring, std::size_t frame_count, std::size_t max_count);
-  void accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring, boost::circular_buffer<ReceivedFrame>& frames,
-                    std::size_t max_count);
+  void accept_frame(rte_mbuf* mbuf, const ReceiveRing& ring, const DeviceInput& input,
+                    boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count);
   void pass_control_frame(std::size_t device_index, Bytes frame, bool is_for_host);
 
   const std::vector<ReceiveRing> rings_;
@@ -79,7 +79,10 @@ class Receiver {
   boost::circular_buffer<ReceivedFrame> deferred_ GUARDED_BY(lock_){kMaxDeferredCount};
   std::vector<const ReceiveRing*> busy_rings_ GUARDED_BY(lock_);
   // Of all rings, so that the cache misses of their headers overlap.
-  std::vector<std::pair<rte_mbuf*, const ReceiveRing*>> polled_frames_ GUARDED_BY(lock_);
+  std::vector<rte_mbuf*> polled_frames_ GUARDED_BY(lock_);  // The first polled_count_ are valid.
+  std::size_t polled_count_ GUARDED_BY(lock_) = 0;
+  // Each burst's ring, and its end in polled_frames_.
+  std::vector<std::pair<const ReceiveRing*, std::size_t>> polled_bursts_ GUARDED_BY(lock_);
   std::vector<std::uint8_t> record_ GUARDED_BY(lock_);
   std::size_t first_ring_index_ GUARDED_BY(lock_) = 0;  // Rotates, so that no ring starves.
   Counter poll_count_;

@@ -36,20 +36,20 @@ WorkerQueue::~WorkerQueue() {
   for (rte_mbuf* mbuf : slots_) rte_pktmbuf_free(mbuf);
 }
 
-std::uint32_t WorkerQueue::lend_buffer(rte_mbuf* mbuf, std::uint32_t path_index) {
+inline std::uint32_t WorkerQueue::lend_buffer(rte_mbuf* mbuf, std::uint32_t path_index) {
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   slots_[slot] = mbuf;
   return path_index << kPathShift | slot;
 }
 
-rte_mbuf* WorkerQueue::take_buffer(const Frame& frame) {
+inline rte_mbuf* WorkerQueue::take_buffer(const Frame& frame) {
   free_slots_.push_back(frame.handle & kSlotMask);
   return std::exchange(slots_[frame.handle & kSlotMask], nullptr);
 }
 
 std::size_t WorkerQueue::receive(std::span<Frame> frames) {
-  register_thread();
+  use_worker_caches(options_.worker_index);
   flush();
   const std::size_t unused_count = count_unused_buffers();
   // Frames that have waited are no longer in the cache.
@@ -82,12 +82,14 @@ bool WorkerQueue::enqueue(Frame frame, std::uint32_t /*flow_hash*/, MonotonicNs 
   mbuf->data_off = frame.data - static_cast<std::uint8_t*>(mbuf->buf_addr);
   mbuf->pkt_len = mbuf->data_len = frame.length;
   mbuf->ol_flags = 0;
+  prefetch_for_write(&mbuf->cacheline1);  // The driver reads it when it frees the buffer.
   queue.push_frame(mbuf, expiry_ns);
   ++waiting_count_;
   return true;
 }
 
 void WorkerQueue::flush() {
+  use_worker_caches(options_.worker_index);
   MonotonicNs now_ns = 0;
   for (const std::unique_ptr<TransmitQueue>& queue : transmit_queues_) {
     if (queue->is_idle()) continue;
@@ -98,11 +100,16 @@ void WorkerQueue::flush() {
 }
 
 void WorkerQueue::release(std::span<const Frame> frames) {
+  use_worker_caches(options_.worker_index);
   for (const Frame& frame : frames) rte_pktmbuf_free(take_buffer(frame));
 }
 
 std::optional<Frame> WorkerQueue::allocate() {
-  rte_mbuf* mbuf = count_unused_buffers() > backlog_.size() ? rte_pktmbuf_alloc(options_.pool) : nullptr;
+  use_worker_caches(options_.worker_index);
+  if (count_unused_buffers() <= backlog_.size()) return std::nullopt;
+  rte_mbuf* mbuf = nullptr;
+  for (std::size_t attempt = 0; mbuf == nullptr && attempt < options_.pools.size(); ++attempt)
+    mbuf = rte_pktmbuf_alloc(options_.pools[next_pool_index_++ % options_.pools.size()]);
   if (mbuf == nullptr) return std::nullopt;
   return Frame{rte_pktmbuf_mtod(mbuf, std::uint8_t*), lend_buffer(mbuf, 0), rte_pktmbuf_tailroom(mbuf)};
 }

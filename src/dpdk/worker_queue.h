@@ -11,8 +11,9 @@
 namespace ftnat::dpdk {
 
 struct WorkerQueueOptions {
+  std::size_t worker_index = 0;
   std::shared_ptr<Receiver> receiver;
-  rte_mempool* pool = nullptr;
+  std::vector<rte_mempool*> pools;
   std::size_t buffer_count = 0;  // The most frames in the backlog, at the worker and waiting to leave.
   std::array<std::uint32_t, 2> vlan_tags{};  // By Side, as Interface::vlan_tag.
   // By device, and then by path. The last device has the outside.
@@ -55,6 +56,7 @@ class alignas(2 * kCacheLineBytes) WorkerQueue final : public port::DeviceQueue 
   std::vector<std::uint32_t> free_slots_;
   std::vector<std::unique_ptr<TransmitQueue>> transmit_queues_;  // By device, and then by path.
   std::size_t waiting_count_ = 0;                                // In all of transmit_queues_.
+  std::size_t next_pool_index_ = 0;
   std::uint32_t sleep_us_ = 0;
   PollWaker waker_;
 };

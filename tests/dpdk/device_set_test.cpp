@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 #include <rte_eth_ring.h>
 
+#include <latch>
+#include <semaphore>
 #include <thread>
 
 #include "base/clock.h"
@@ -295,6 +297,29 @@ TEST_F(DeviceSetTest, NoFrameLeavesAfterItsExpiry) {
 }
 
 // A node that must load its disk starts again in the same process.
+TEST_F(DeviceSetTest, AWorkerThatMovesBetweenThreadsKeepsAllOfItsBuffers) {
+  start_device(port::DpdkControl::kHeartbeat);
+  const auto count_buffers = [&] {
+    receive_frames(1);
+    std::vector<Frame> frames;
+    while (const std::optional<Frame> frame = queues.workers[1]->allocate()) frames.push_back(*frame);
+    queues.workers[1]->release(frames);
+    return frames.size();
+  };
+  std::binary_semaphore step_end(0);
+  std::latch test_end(1);  // A thread that ends would return the buffers in its caches.
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 16; ++index) {
+    threads.emplace_back([&] {
+      EXPECT_EQ(count_buffers(), kBufferCount) << index;
+      step_end.release();
+      test_end.wait();
+    });
+    step_end.acquire();
+  }
+  test_end.count_down();
+}
+
 TEST_F(DeviceSetTest, TheNextIncarnationHasAllBuffersAgain) {
   start_device(port::DpdkControl::kNone);
   for (int incarnation = 0; incarnation < 4; ++incarnation) {
