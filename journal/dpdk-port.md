@@ -101,3 +101,41 @@ The two were not alternated on one machine.
 These were not timed one by one. With a backlog of 100 ms on small pages, the port is still two thirds of a worker's time, and the memif driver alone 27%.
 
 A frame with an expired token was dropped if it did not fit into the ring at the first flush after a pause, although the node had counted it. It now waits while the ring accepts anything within 20 ms.
+
+## On 32 cores
+
+[Performance](../docs/performance.md#dpdk) has the runs. `crashes.toml` no longer has outages of seconds, which supports the guess that DPDK's driver in the switch caused them. Its median of 10.5 ms is still a miss.
+An election takes 3 ms and the loss lasts 1.5, so the rest is delay. The runs at 4bff0c8c, whose nodes never slept, had 2-4 ms.
+
+Single runs of `carrier.toml` at 15 Mpps, with 0.25M connections a second and 3M live ones:
+
+| Variant | Mpps | Gbps |
+| --- | --- | --- |
+| The ring | 14.9, with no loss | 136 |
+| memif, a pool for each worker | 10.7 | 100 |
+| A pool for each queue (chosen) | 12.0 | 112 |
+| That, and the generator polls every 30 us | 10.8 | 100 |
+| That, and `rep movsb` without prefetches for the switch's copy to the node | 11.0 | 102 |
+
+The differences between the memif runs may be noise: the host withheld 6 to 20 s of CPU time from them. With one queue for each worker, as on a NIC, both kinds of pool are the same.
+
+| Thread | Cost of a delivered packet | Where |
+| --- | --- | --- |
+| Worker | 670 ns, against about 190 on the ring | memif driver 28%, `WorkerQueue` 15%, `Receiver` 7%, `EthernetQueue::transmit` 4%, `parse_frames` 7% |
+| Generator | 1,250 ns | The two copies 35%, the memif server 14% |
+
+These are profiles of an overload, in which every frame waits for tens of milliseconds and leaves the caches. The copies then move each byte through memory about four times, or 56 GB/s. No memif run held 15 Mpps,
+so the cost with warm caches is unknown.
+
+These changes were in all of the memif runs, and were not timed apart:
+
+- Two store-forwarding stalls left `EthernetQueue::transmit`. One had 38% of that function.
+- The receiver reads bursts into one array, and looks up the device once for each burst.
+- A pool's cache belongs to the worker, not to the thread. Since workers [move between threads](idle-cores.md), each thread that had run one kept up to 384 of its buffers.
+
+Untested guesses, for the next attempt:
+
+- **Too many rings.** A worker has a ring for each generator thread, where a NIC gives it one. At the reference load a visit finds about one frame, and DPDK's driver cannot overlap the cache misses of two rings.
+  That would explain 15 cores against the ring's 6.5.
+- **Too few generator threads.** The bench plans 0.8 Mpps for each, which is all that one delivered here, so a delay drains slowly. `--workers 8` or `--generator-threads 9` would tell.
+- **Sleeping nodes.** A standby's 16 workers each poll every 500 us, on the CPUs of the primary's workers. `--set datapath.busy_poll_us=200` would tell.

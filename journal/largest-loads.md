@@ -50,4 +50,4 @@ That is a guess: a search with `--set datapath.busy_poll_us=200` would test it.
 Nothing was refused as `overload`. But 221,000 first packets were dropped as `disk_wait` and 122,000 as `hold_timeout`. Three nodes shared one disk, and their service threads two CPUs, one of which takes the disk's interrupts.
 Which of the two was the limit is unknown. `TMPDIR=/dev/shm` would tell.
 
-`crashes.toml --port dpdk` takes about three minutes. Both attempts were stopped before their reports.
+[The DPDK port](dpdk-port.md#on-32-cores) has later runs on memif.

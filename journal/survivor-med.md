@@ -34,7 +34,7 @@ Route events after a SIGSTOP, with 5 ms of suspicion, on four shared vCPUs:
 | It has written its last | 0.2 ms later | 80 ms later |
 | A router has applied the last | 0.6-0.9 ms after the first route | After 130-150 ms |
 
-So with one prefix nearly all of the gap is deliberate waiting, and only a shorter suspicion helps. It is now 4 ms: a silence of about 6.3 ms, against the longest stall of 5.2 ms in ten quiet minutes.
+So with one prefix nearly all of the gap is deliberate waiting, and only a shorter suspicion helps. It is now 4 ms: a silence of about 6 ms, against the longest stall of 5.2 ms in ten quiet minutes.
 Asking the third node would not allow less, since both survivors see a stalled node as they see a crashed one.
 
 With 1,000 prefixes each survivor made 3,000 netlink calls, under the lock that the routers of the test need too. These changes were not timed apart:
@@ -51,9 +51,9 @@ Each then has half of the prefixes alone until the other's updates arrive. On fo
 
 ## Misses
 
-- **One of three runs had a median of 10.5 ms.** The floor is about 9: an election timeout of 2.5 ms, 5 ms of suspicion, 0.5 ms of BGP and the flows' interval of 1 ms. A shorter suspicion would meet the target with room, but the longest gap in ten quiet minutes was 6.2 ms.
-- **FRR takes 62 ms.** `zebra work-queue 0` removed zebra's hold time: 74-114 ms before and 62-65 ms after, in four crashes each on a busy host. The rest is probably a hold time of bgpd's queue, for which we found no setting.
-  One of 30 crashes took 512 ms, and its logs were not kept.
-- **1,000 prefixes take about 225 ms.** A longer prefix outranks any MED, so no aggregate can stand for them, and each is rewritten. After a pause on four busy CPUs, a survivor took 80 ms to add its routes, and a router had applied the last
-  after 130-150 ms, with 50-67 ms of CPU time. The outbound direction has one route, which is written first; that probably explains the run with a median of 11.4 ms. All namespaces of the test share the kernel's routing lock, which separate machines do not.
-  Batched netlink messages would shorten the survivor's part, and have not been tried.
+- **BIRD's median is still about 10 ms.** With 5 ms of suspicion, three runs had 9.6 to 10.5. With 4 ms, two had 10.4 and 10.5, but they shared the machine with four other groups, and idle nodes now sleep.
+  In the same run a pause took 9.0 ms, as it did before, so the adaptive election timeout was probably 1 ms higher. The wait now shrinks to 3 ms as that timeout rises.
+- **That run changed MEDs without a fault,** four times in 75 s, after stalls of up to 9.8 ms that the old wait would not have covered either. Ten quiet minutes have not run with the shorter wait.
+- **FRR takes 62 ms.** `zebra work-queue 0` removed zebra's hold time: 74-114 ms before and 62-65 ms after, in four crashes each on a busy host. The rest is `process_queue->spec.hold = 50`, a constant in bgpd.
+  A node could start that timer early with a dummy route at each suspicion, which would gain 4 ms; that was not built. Of 40 crashes, three took 101, 188 and 512 ms, for unknown reasons.
+- **1,000 prefixes take 54 ms,** down from 225. A longer prefix outranks any MED, so no aggregate can stand for them, and a router rewrites each. All namespaces of the test share the kernel's routing lock, which separate machines do not.
