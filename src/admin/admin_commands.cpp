@@ -208,8 +208,7 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   const std::string address = request.value("address", "");
   QueryResult<nlohmann::json> result;
   node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
-    result =
-        describe_subscriber(state, policy, nat::parse_subscriber_id(policy, address), node_.get_group_time());
+    result = describe_subscriber(state, policy, address, node_.get_group_time());
     return result.batch;
   });
   result.value.update(collect_drops(node_, forwarder_, address));

@@ -2,7 +2,6 @@
 
 #include "admin/admin_commands.h"
 #include "nat/records.h"
-#include "nat/subscriber_id.h"
 
 namespace ftnat::admin {
 namespace {
@@ -23,11 +22,10 @@ std::vector<SubscriberCounters> read_counters(const nat::NatState& state, const 
   const std::uint32_t end_index =
       std::min(first_index + kScanSubscriberCount, policy.get_numbering().get_count());
   for (std::uint32_t index = first_index; index < end_index; ++index) {
-    const nat::CounterRow outbound = state.counters.load(nat::get_traffic_counter(index, Side::kInside));
-    const nat::CounterRow inbound = state.counters.load(nat::get_traffic_counter(index, Side::kOutside));
+    const nat::CounterRow outbound = state.load_traffic(policy, index, Side::kInside);
+    const nat::CounterRow inbound = state.load_traffic(policy, index, Side::kOutside);
     if (outbound.packet_count + inbound.packet_count == 0) continue;
-    rows.push_back(
-        {nat::format_subscriber_id(policy, nat::get_subscriber_id(state, policy, index)), outbound, inbound});
+    rows.push_back({state.format_subscriber(policy, index), outbound, inbound});
   }
   return rows;
 }

@@ -37,52 +37,113 @@ nlohmann::json describe_block(const nat::PortPool& pool, const nat::Policy& poli
   return description;
 }
 
-}  // namespace
-
-ConnectionFilter ConnectionFilter::parse(const nlohmann::json& request) {
-  return {EndpointFilter::parse(request.value("inside", "")),
-          EndpointFilter::parse(request.value("external", "")),
-          EndpointFilter::parse(request.value("remote", "")), request.value("protocol", "")};
+// ADDRESS or PREFIX/LENGTH, either of them also as [...]:PORT.
+std::optional<InsideFilter> parse_ipv6_filter(std::string_view text) {
+  InsideFilter filter;
+  if (const std::size_t end = text.find("]:"); text.starts_with('[') && end != std::string_view::npos) {
+    filter.ipv4.port = parse_decimal(text.substr(end + 2), UINT16_MAX);
+    if (!filter.ipv4.port) return std::nullopt;
+    text = text.substr(1, end - 1);
+  }
+  filter.ipv6_prefix = parse_ipv6_prefix(text);
+  return filter.ipv6_prefix ? std::optional(filter) : std::nullopt;
 }
 
-bool ConnectionFilter::matches(const nat::Connection& connection) const {
-  return inside.matches(connection.get_local_endpoint(Side::kInside)) &&
+std::uint32_t find_named_subscriber(const nat::NatState& state, const nat::Policy& policy,
+                                    std::string_view text) {
+  if (const auto address = parse_address(text)) {
+    if (const auto index = policy.get_numbering().find_index(*address)) return *index;
+    throw InputError(fmt::format("{} is not in nat.inside_prefixes", text));
+  }
+  const std::optional<Ipv6Prefix> prefix = parse_ipv6_prefix(text);
+  if (!prefix)
+    throw InputError(
+        fmt::format("expected an IPv4 address, or an IPv6 address or prefix, found \"{:.100}\"", text));
+  const auto index = state.find_ipv6_subscriber(policy, prefix->address);
+  if (const auto own = index ? state.find_prefix(policy, *index) : std::nullopt) {
+    if (own->length <= prefix->length) return *index;
+    throw InputError(fmt::format("{} has several subscribers, such as {}", text, to_string(*own)));
+  }
+  throw InputError(policy.get_settings().nat64.is_inside(prefix->address)
+                       ? fmt::format("{} has no state: it has opened no connection recently", text)
+                       : fmt::format("{} is not in nat64.inside_prefixes", text));
+}
+
+}  // namespace
+
+InsideFilter InsideFilter::parse(std::string_view text) {
+  if (const auto filter = parse_ipv6_filter(text)) return *filter;
+  return {.ipv4 = EndpointFilter::parse(text), .has_ipv4_prefix = !text.empty() && !text.starts_with(':')};
+}
+
+ConnectionFilter ConnectionFilter::parse(const nlohmann::json& request) {
+  const std::string external = request.value("external", "");
+  const std::string remote = request.value("remote", "");
+  if (parse_ipv6_filter(external) || parse_ipv6_filter(remote))
+    throw InputError("only the inside filter may be IPv6; name a remote host by its IPv4 address");
+  return {InsideFilter::parse(request.value("inside", "")), EndpointFilter::parse(external),
+          EndpointFilter::parse(remote), request.value("protocol", "")};
+}
+
+std::optional<ListedConnection> resolve_connection(const nat::NatState& state, const nat::Policy& policy,
+                                                   const nat::ConnectionTable::Version& version) {
+  const nat::Connection& row = version.row;
+  if (row.protocol == packet::Protocol::kNone) return std::nullopt;
+  const std::optional<Ipv6Address> host =
+      row.has_flag(nat::Connection::kExtended)
+          ? state.bindings.load_host(row.get_local_endpoint(Side::kInside).address, version.batch)
+          : Ipv6Address();
+  if (!host) return std::nullopt;
+  return ListedConnection{row, *host,
+                          policy.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
+                                                     state.find_class(policy, row.subscriber))};
+}
+
+bool ConnectionFilter::matches(const ListedConnection& connection) const {
+  const Endpoint endpoint = connection.get_local_endpoint(Side::kInside);
+  return (connection.has_flag(nat::Connection::kExtended) ? inside.matches(connection.host, endpoint.port)
+                                                          : inside.matches(endpoint)) &&
          external.matches(connection.get_local_endpoint(Side::kOutside)) &&
          remote.matches({connection.remote_address, connection.remote_port}) &&
          (protocol.empty() || protocol == packet::get_name(connection.protocol));
 }
 
-QueryResult<std::vector<nat::Connection>> find_connections(const nat::NatState& state,
-                                                           const ConnectionFilter& filter, GroupTimeMs now,
-                                                           std::uint32_t first_slot,
-                                                           std::uint32_t slot_count) {
-  QueryResult<std::vector<nat::Connection>> result;
+QueryResult<std::vector<ListedConnection>> find_connections(const nat::NatState& state,
+                                                            const nat::Policy& policy,
+                                                            const ConnectionFilter& filter, GroupTimeMs now,
+                                                            std::uint32_t first_slot,
+                                                            std::uint32_t slot_count) {
+  QueryResult<std::vector<ListedConnection>> result;
   const std::uint32_t end_slot = std::min(first_slot + slot_count, state.get_connection_end_slot());
   for (std::uint32_t slot = first_slot; slot < end_slot; ++slot) {
-    const auto [connection, batch] = state.connections.load(slot);
-    result.batch = std::max(result.batch, batch);
-    if (connection.is_live(now) && filter.matches(connection)) result.value.push_back(connection);
+    const auto version = state.connections.load(slot);
+    result.batch = std::max(result.batch, version.batch);
+    if (!version.row.is_live(now)) continue;
+    const auto connection = resolve_connection(state, policy, version);
+    if (connection && filter.matches(*connection)) result.value.push_back(*connection);
   }
   return result;
 }
 
-std::string format_connection(const nat::Connection& connection, GroupTimeMs now) {
+std::string format_connection(const ListedConnection& connection, GroupTimeMs now) {
+  const Endpoint inside = connection.get_local_endpoint(Side::kInside);
   return fmt::format(
       R"({{"protocol":"{}","inside":"{}","external":"{}","remote":"{}","state":"{}","expires_in_s":{}}})",
-      packet::get_name(connection.protocol), to_string(connection.get_local_endpoint(Side::kInside)),
+      packet::get_name(connection.protocol),
+      connection.has_flag(nat::Connection::kExtended)
+          ? fmt::format("[{}]:{}", to_string(connection.host), inside.port)
+          : to_string(inside),
       to_string(connection.get_local_endpoint(Side::kOutside)),
       to_string(Endpoint{connection.remote_address, connection.remote_port}), get_state_name(connection),
       get_seconds_until(GroupTimeMs{connection.deadline_ms}, now));
 }
 
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
-                                                nat::SubscriberId id, GroupTimeMs now) {
-  const std::string address = nat::format_subscriber_id(policy, id);
-  const std::optional<std::uint32_t> index = nat::find_subscriber_index(state, policy, id);
-  if (!index) throw InputError(fmt::format("{} is not in nat.inside_prefixes", address));
-  const nat::SubscriberUsage& usage = state.subscribers.get_derived(*index);
-  const nat::ClassPolicy& subscriber_class = policy.find_class(*index);
-  QueryResult<nlohmann::json> result{{{"address", address},
+                                                std::string_view address, GroupTimeMs now) {
+  const std::uint32_t index = find_named_subscriber(state, policy, address);
+  const nat::SubscriberUsage& usage = state.subscribers.get_derived(index);
+  const nat::ClassPolicy& subscriber_class = state.find_class(policy, index);
+  QueryResult<nlohmann::json> result{{{"address", state.format_subscriber(policy, index)},
                                       {"is_draining", subscriber_class.is_removed()},
                                       {"connections", usage.connection_count.get()},
                                       {"max_connections", subscriber_class.quota.max_connections},
@@ -90,6 +151,10 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
                                       {"max_ports", subscriber_class.quota.max_ports},
                                       {"blocks", nlohmann::json::array()},
                                       {"spare_blocks", nlohmann::json::array()}}};
+  if (const std::uint32_t slot = policy.find_prefix_slot(index); slot != nat::kNoSlot) {
+    result.value["hosts"] = state.bindings.prefixes.get_derived(slot).host_count.get();
+    result.value["max_hosts"] = policy.get_settings().nat64.max_hosts_per_subscriber;
+  }
   if (!subscriber_class.is_removed()) {
     result.value["class"] = policy.get_class_name(subscriber_class.index);
     result.value["pool"] = policy.get_pool_name(subscriber_class.pool);
@@ -103,7 +168,7 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
         {"max_ports", quota.max_ports}};
   }
   for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
-    const nat::CounterRow counter = state.counters.load(nat::get_traffic_counter(*index, side));
+    const nat::CounterRow counter = state.load_traffic(policy, index, side);
     result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
   }
   // The subscriber's BlockTree needs its lock, so this scans the pool. A later policy may reuse a retired
@@ -112,12 +177,12 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
   const std::uint32_t block_count = policy.get_blocks().get_block_count();
   for (std::uint32_t block = 0; block < block_count && usage.root_block.get() != nat::kNoIndex; ++block) {
     const nat::BlockRow row = pool.blocks.load(block).row;
-    if (row.owner == *index + 1 &&
+    if (row.owner == index + 1 &&
         policy.get_address_state(policy.get_blocks().get_address_index(block)) != nat::AddressState::kRetired)
       result.value[pool.is_spare(block) ? "spare_blocks" : "blocks"].push_back(
           describe_block(pool, policy, block, row, now));
   }
-  result.batch = std::max(policy.get_batch(), state.subscribers.get_batch(*index));
+  result.batch = std::max(policy.get_batch(), state.subscribers.get_batch(index));
   return result;
 }
 

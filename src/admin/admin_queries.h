@@ -10,15 +10,39 @@
 
 namespace ftnat::admin {
 
+// An EndpointFilter, or an IPv6 address or prefix, also as "[2001:db8::1]:80".
+struct InsideFilter {
+  EndpointFilter ipv4;  // Its port applies to both families.
+  std::optional<Ipv6Prefix> ipv6_prefix;
+  bool has_ipv4_prefix = false;
+
+  // Throws InputError. An empty text matches everything.
+  static InsideFilter parse(std::string_view text);
+  [[nodiscard]] bool matches(Endpoint endpoint) const { return !ipv6_prefix && ipv4.matches(endpoint); }
+  [[nodiscard]] bool matches(Ipv6Address host, std::uint16_t port) const {
+    return (ipv6_prefix ? ipv6_prefix->contains(host) : !has_ipv4_prefix) && ipv4.port.value_or(port) == port;
+  }
+};
+
+// A row, with what it means under the other rows of its time.
+struct ListedConnection : nat::Connection {
+  Ipv6Address host;  // With kExtended.
+  bool has_draining_mapping = false;
+};
+
+// Empty if the row is unused, or has been removed meanwhile.
+std::optional<ListedConnection> resolve_connection(const nat::NatState& state, const nat::Policy& policy,
+                                                   const nat::ConnectionTable::Version& version);
+
 struct ConnectionFilter {
-  EndpointFilter inside;
+  InsideFilter inside;
   EndpointFilter external;
   EndpointFilter remote;
   std::string protocol;  // Empty: any.
 
   // From the request's members of these names.
   static ConnectionFilter parse(const nlohmann::json& request);
-  [[nodiscard]] bool matches(const nat::Connection& connection) const;
+  [[nodiscard]] bool matches(const ListedConnection& connection) const;
 };
 
 template <class Value>
@@ -31,16 +55,17 @@ struct QueryResult {
 constexpr std::uint32_t kScanSlotCount = 16384;
 
 // The live connections that match, in slot_count slots from first_slot.
-QueryResult<std::vector<nat::Connection>> find_connections(const nat::NatState& state,
-                                                           const ConnectionFilter& filter, GroupTimeMs now,
-                                                           std::uint32_t first_slot,
-                                                           std::uint32_t slot_count);
+QueryResult<std::vector<ListedConnection>> find_connections(const nat::NatState& state,
+                                                            const nat::Policy& policy,
+                                                            const ConnectionFilter& filter, GroupTimeMs now,
+                                                            std::uint32_t first_slot,
+                                                            std::uint32_t slot_count);
 // A JSON object.
-std::string format_connection(const nat::Connection& connection, GroupTimeMs now);
+std::string format_connection(const ListedConnection& connection, GroupTimeMs now);
 
-// Throws InputError if `id` is not a subscriber's.
+// `address` is an IPv4 one, or an IPv6 address or prefix. Throws InputError if it is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
-                                                nat::SubscriberId id, GroupTimeMs now);
+                                                std::string_view address, GroupTimeMs now);
 metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now);
 // By rule index, for the rules that have matched.
 metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy);

@@ -14,10 +14,6 @@ constexpr int kMaxScanCount = 8;
 // A termination takes a read lease to become visible, so it collects this many connections first.
 constexpr std::size_t kConnectionsPerTermination = 500'000;
 
-bool is_on_draining_address(const nat::Policy& policy, const nat::Connection& connection) {
-  return policy.is_draining_mapping(connection, connection.get_local_endpoint(Side::kOutside).address);
-}
-
 // Expired rows are not listed, but a packet would revive them with their mappings. Appends the keys of those
 // on a draining address, in kScanSlotCount slots from first_slot.
 void append_expired_keys(const nat::NatState& state, const nat::Policy& policy,
@@ -25,27 +21,26 @@ void append_expired_keys(const nat::NatState& state, const nat::Policy& policy,
                          std::vector<packet::FlowKey>& keys) {
   const std::uint32_t end_slot = std::min(first_slot + kScanSlotCount, state.get_connection_end_slot());
   for (std::uint32_t slot = first_slot; slot < end_slot; ++slot) {
-    const nat::Connection row = state.connections.load(slot).row;
-    if (row.protocol != packet::Protocol::kNone && !row.is_live(now_ms) &&
-        !row.has_flag(nat::Connection::kTerminated) && filter.matches(row) &&
-        is_on_draining_address(policy, row))
-      keys.push_back(row.get_key(Side::kInside));
+    const auto version = state.connections.load(slot);
+    if (version.row.is_live(now_ms) || version.row.has_flag(nat::Connection::kTerminated)) continue;
+    const auto row = resolve_connection(state, policy, version);
+    if (row && row->has_draining_mapping && filter.matches(*row)) keys.push_back(row->get_key(Side::kInside));
   }
 }
 
-void write_connections(const std::vector<nat::Connection>& connections, GroupTimeMs now_ms,
+void write_connections(const std::vector<ListedConnection>& connections, GroupTimeMs now_ms,
                        const AdminLineSink& write_line) {
-  for (const nat::Connection& connection : connections) write_line(format_connection(connection, now_ms));
+  for (const ListedConnection& connection : connections) write_line(format_connection(connection, now_ms));
 }
 
-std::vector<nat::Connection> find_ended_connections(const NodeControl& node,
-                                                    const std::vector<nat::Connection>& connections) {
-  std::vector<nat::Connection> ended;
+std::vector<ListedConnection> find_ended_connections(const NodeControl& node,
+                                                     const std::vector<ListedConnection>& connections) {
+  std::vector<ListedConnection> ended;
   node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
     const GroupTimeMs now_ms = node.get_group_time();
     BatchIndex batch = 0;
     ended.clear();
-    for (const nat::Connection& connection : connections) {
+    for (const ListedConnection& connection : connections) {
       const auto [slot, version] = state.find_connection(connection.get_key(Side::kInside));
       if (slot == nat::kNoSlot || !version.row.is_live(now_ms)) ended.push_back(connection);
       batch = std::max({batch, version.batch, state.subscribers.get_batch(connection.subscriber)});
@@ -55,11 +50,11 @@ std::vector<nat::Connection> find_ended_connections(const NodeControl& node,
   return ended;
 }
 
-void announce_connections(const std::vector<nat::Connection>& connections, GroupTimeMs now_ms,
+void announce_connections(const std::vector<ListedConnection>& connections, GroupTimeMs now_ms,
                           const AdminLineSink& write_line) {
   constexpr std::size_t kAnnouncementBytes = std::size_t{64} << 10;
   std::string text;
-  for (const nat::Connection& connection : connections) {
+  for (const ListedConnection& connection : connections) {
     const auto key =
         std::bit_cast<std::array<char, sizeof(packet::FlowKey)>>(connection.get_key(Side::kInside));
     text.append(key.data(), key.size()).append(format_connection(connection, now_ms)).push_back('\n');
@@ -70,11 +65,11 @@ void announce_connections(const std::vector<nat::Connection>& connections, Group
 }
 
 // Returns whether the termination is durable.
-bool end_connections(NodeControl& node, const std::vector<nat::Connection>& connections,
+bool end_connections(NodeControl& node, const std::vector<ListedConnection>& connections,
                      const std::vector<packet::FlowKey>& expired_keys, const AdminLineSink& write_line) {
   std::vector<packet::FlowKey> keys = expired_keys;
   keys.reserve(keys.size() + connections.size());
-  for (const nat::Connection& connection : connections) keys.push_back(connection.get_key(Side::kInside));
+  for (const ListedConnection& connection : connections) keys.push_back(connection.get_key(Side::kInside));
   primary::OperatorTask& task = node.get_operator_task();
   try {
     task.wait_for_change(task.terminate_connections(std::move(keys)));
@@ -98,7 +93,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   const bool should_end = request.value("end", false);
   std::uint64_t count = 0;
   std::optional<replica::SlotVersion> first_version;
-  std::vector<nat::Connection> connections;
+  std::vector<ListedConnection> connections;
   std::shared_future<void> confirmation;
   bool is_durable = true;
   std::vector<packet::FlowKey> expired_keys;
@@ -106,22 +101,20 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   bool needs_another_scan = false;
   int scan_count = 1;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit;) {
-    QueryResult<std::vector<nat::Connection>> found;
+    QueryResult<std::vector<ListedConnection>> found;
     GroupTimeMs now_ms = 0;
-    std::shared_ptr<const nat::Policy> policy;
     const auto version =
-        node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
+        node.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
           now_ms = node.get_group_time();
-          found = find_connections(state, filter, now_ms, slot, kScanSlotCount);
+          found = find_connections(state, policy, filter, now_ms, slot, kScanSlotCount);
           end_slot = state.get_connection_end_slot();
-          policy = state.share_policy();
-          if (should_end) append_expired_keys(state, *policy, filter, now_ms, slot, expired_keys);
+          if (should_end) append_expired_keys(state, policy, filter, now_ms, slot, expired_keys);
           return found.batch;
         });
     if (std::exchange(first_version, version).value_or(version) != version)
       throw std::runtime_error("the node fetched a snapshot during the listing, which is incomplete");
-    std::erase_if(found.value, [&](const nat::Connection& connection) {
-      return scan_count > 1 && !is_on_draining_address(*policy, connection);
+    std::erase_if(found.value, [&](const ListedConnection& connection) {
+      return scan_count > 1 && !connection.has_draining_mapping;
     });
     found.value.resize(std::min<std::uint64_t>(found.value.size(), limit - count));
     count += found.value.size();
@@ -137,8 +130,8 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
       is_durable = end_connections(node, connections, expired_keys, write_line);
     needs_another_scan |= !expired_keys.empty();
     std::ranges::copy(std::exchange(expired_keys, {}), std::back_inserter(draining_keys));
-    for (const nat::Connection& connection : connections) {
-      if (!should_end || !is_on_draining_address(*policy, connection)) continue;
+    for (const ListedConnection& connection : connections) {
+      if (!should_end || !connection.has_draining_mapping) continue;
       draining_keys.push_back(connection.get_key(Side::kInside));
       needs_another_scan = true;
     }

@@ -67,22 +67,20 @@ std::string_view get_mapping_kind(const nat::PlannedLeg& leg) {
 nlohmann::json describe_leg(const nat::NatState& state, const nat::PlannedLeg& leg, packet::Protocol protocol,
                             GroupTimeMs now_ms) {
   const nat::Policy& policy = state.get_policy();
-  const nat::ClassPolicy& subscriber_class = policy.find_class(leg.subscriber);
+  const nat::ClassPolicy& subscriber_class = state.find_class(leg.subscriber);
   const nat::SubscriberUsage& usage = state.subscribers.get_derived(leg.subscriber);
   const nat::Quota& quota = subscriber_class.get_quota(protocol);
-  nlohmann::json description = {
-      {"subscriber",
-       nat::format_subscriber_id(policy, nat::get_subscriber_id(state, policy, leg.subscriber))},
-      {"is_open", leg.is_open},
-      {"connections", usage.connection_count.get()},
-      {"max_connections", subscriber_class.quota.max_connections},
-      {"ports", usage.port_count.get()},
-      {"max_ports", subscriber_class.quota.max_ports},
-      {"protocol_use",
-       {{"connections", usage.verified_count.get(protocol)},
-        {"max_connections", quota.max_connections},
-        {"ports", usage.port_count.get(protocol)},
-        {"max_ports", quota.max_ports}}}};
+  nlohmann::json description = {{"subscriber", state.format_subscriber(policy, leg.subscriber)},
+                                {"is_open", leg.is_open},
+                                {"connections", usage.connection_count.get()},
+                                {"max_connections", subscriber_class.quota.max_connections},
+                                {"ports", usage.port_count.get()},
+                                {"max_ports", subscriber_class.quota.max_ports},
+                                {"protocol_use",
+                                 {{"connections", usage.verified_count.get(protocol)},
+                                  {"max_connections", quota.max_connections},
+                                  {"ports", usage.port_count.get(protocol)},
+                                  {"max_ports", quota.max_ports}}}};
   if (!subscriber_class.is_removed()) {
     description["class"] = policy.get_class_name(subscriber_class.index);
     description["pool"] = policy.get_pool_name(subscriber_class.pool);

@@ -68,7 +68,8 @@ nlohmann::json list_mappings(const nat::Policy& policy, const nlohmann::json& re
     const nat::StaticMapping& mapping = mappings[index];
     const bool has_protocol = filter.protocol.empty() || mapping.is_static_address() ||
                               filter.protocol == packet::get_name(mapping.protocol);
-    if (!has_protocol || !matches_mapping_side(filter.inside, mapping, Side::kInside) ||
+    if (!has_protocol || filter.inside.ipv6_prefix ||
+        !matches_mapping_side(filter.inside.ipv4, mapping, Side::kInside) ||
         !matches_mapping_side(filter.external, mapping, Side::kOutside))
       continue;
     const bool is_port_forward = index >= policy.get_settings().static_mappings.size();

@@ -81,11 +81,12 @@ void ReloadCheck::check_group_keys(const config::Config& next) const {
 
 nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, const std::string& text) const {
   const auto policy = find_policy(node_);
-  const auto [subscriber_count, block_count, large_group_count, has_permissions] =
+  const auto [subscriber_count, block_count, large_group_count, has_permissions, prefix_count, host_count] =
       nat::measure_table_demand(policy.get(), next.nat);
   return {{"command", "check_settings"},
           {"file_checksum", compute_file_checksum(text)},
-          {"table_demand", {subscriber_count, block_count, large_group_count, has_permissions}},
+          {"table_demand",
+           {subscriber_count, block_count, large_group_count, has_permissions, prefix_count, host_count}},
           {"settings_digest", config::compute_settings_digest(next.nat)},
           {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
           {"max_connections", next.nat.max_connections},
@@ -106,7 +107,7 @@ std::map<Side, std::uint32_t> ReloadCheck::find_raised_mtus(const nlohmann::json
 void ReloadCheck::check_limits(const config::NodeLimits& limits, const nlohmann::json& request) const {
   const nlohmann::json& demand = request.at("table_demand");
   config::check_memory(limits, node_.get_config().layout,
-                       {demand.at(0), demand.at(1), demand.at(2), demand.at(3)});
+                       {demand.at(0), demand.at(1), demand.at(2), demand.at(3), demand.at(4), demand.at(5)});
   const auto policy = find_policy(node_);
   if (const std::uint32_t limit = request.at("max_connections");
       limit > limits.connection_capacity && limit > (policy ? policy->get_settings().max_connections : 0)) {

@@ -76,11 +76,12 @@ std::optional<std::uint32_t> parse_pool_address(const nat::Policy& policy, const
 
 enum class SubscriberKey : std::uint8_t { kConnections, kPorts, kBytes, kPackets, kByteRate, kPacketRate };
 
-std::uint64_t read_subscriber_key(const nat::NatState& state, std::uint32_t index, SubscriberKey key) {
+std::uint64_t read_subscriber_key(const nat::NatState& state, const nat::Policy& policy, std::uint32_t index,
+                                  SubscriberKey key) {
   if (key == SubscriberKey::kConnections) return state.subscribers.get_derived(index).connection_count.get();
   if (key == SubscriberKey::kPorts) return state.subscribers.get_derived(index).port_count.get();
-  const nat::CounterRow outbound = state.counters.load(nat::get_traffic_counter(index, Side::kInside));
-  const nat::CounterRow inbound = state.counters.load(nat::get_traffic_counter(index, Side::kOutside));
+  const nat::CounterRow outbound = state.load_traffic(policy, index, Side::kInside);
+  const nat::CounterRow inbound = state.load_traffic(policy, index, Side::kOutside);
   return key == SubscriberKey::kBytes || key == SubscriberKey::kByteRate
              ? outbound.byte_count + inbound.byte_count
              : outbound.packet_count + inbound.packet_count;
@@ -89,12 +90,13 @@ std::uint64_t read_subscriber_key(const nat::NatState& state, std::uint32_t inde
 nlohmann::json describe_subscriber_use(const nat::NatState& state, const nat::Policy& policy,
                                        std::uint32_t index) {
   nlohmann::json row = {
-      {"address", nat::format_subscriber_id(policy, nat::get_subscriber_id(state, policy, index))},
-      {"connections", read_subscriber_key(state, index, SubscriberKey::kConnections)},
-      {"ports", read_subscriber_key(state, index, SubscriberKey::kPorts)},
-      {"bytes", read_subscriber_key(state, index, SubscriberKey::kBytes)},
-      {"packets", read_subscriber_key(state, index, SubscriberKey::kPackets)}};
-  if (const nat::ClassPolicy& subscriber_class = policy.find_class(index); !subscriber_class.is_removed())
+      {"address", state.format_subscriber(policy, index)},
+      {"connections", read_subscriber_key(state, policy, index, SubscriberKey::kConnections)},
+      {"ports", read_subscriber_key(state, policy, index, SubscriberKey::kPorts)},
+      {"bytes", read_subscriber_key(state, policy, index, SubscriberKey::kBytes)},
+      {"packets", read_subscriber_key(state, policy, index, SubscriberKey::kPackets)}};
+  if (const nat::ClassPolicy& subscriber_class = state.find_class(policy, index);
+      !subscriber_class.is_removed())
     row["class"] = policy.get_class_name(subscriber_class.index);
   if (const std::uint32_t paired = state.subscribers.load(index).row.get_paired_index();
       paired < policy.get_address_count())
@@ -180,22 +182,22 @@ nlohmann::json list_subscribers(NodeControl& node, const nlohmann::json& request
   if (is_rate) {
     earlier_values.reserve(count_subscribers(*first_policy));
     scan_state(node, count_subscribers, kStepCount,
-               [&](const nat::NatState& state, const nat::Policy& /*policy*/, std::uint32_t index) {
-                 earlier_values.push_back(read_subscriber_key(state, index, key));
+               [&](const nat::NatState& state, const nat::Policy& policy, std::uint32_t index) {
+                 earlier_values.push_back(read_subscriber_key(state, policy, index, key));
                });
     std::this_thread::sleep_until(start_time + kRateInterval);
   }
   const std::chrono::duration<double> interval = std::chrono::steady_clock::now() - start_time;
-  scan_state(
-      node, count_subscribers, kStepCount,
-      [&](const nat::NatState& state, const nat::Policy& policy, std::uint32_t index) {
-        if (address_index && (index >= is_holder.size() || !is_holder[index])) return;
-        std::uint64_t value = read_subscriber_key(state, index, key);
-        if (index < earlier_values.size()) value -= std::min(value, earlier_values[index]);
-        if ((value != 0 || address_index) &&
-            (class_name.empty() || policy.get_class_name(policy.find_class(index).index) == class_name))
-          top.add_entry(value, index);
-      });
+  scan_state(node, count_subscribers, kStepCount,
+             [&](const nat::NatState& state, const nat::Policy& policy, std::uint32_t index) {
+               if (address_index && (index >= is_holder.size() || !is_holder[index])) return;
+               std::uint64_t value = read_subscriber_key(state, policy, index, key);
+               if (index < earlier_values.size()) value -= std::min(value, earlier_values[index]);
+               if ((value != 0 || address_index) &&
+                   (class_name.empty() ||
+                    policy.get_class_name(state.find_class(policy, index).index) == class_name))
+                 top.add_entry(value, index);
+             });
 
   const auto entries = top.take_entries();
   nlohmann::json rows = nlohmann::json::array();

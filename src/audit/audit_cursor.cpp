@@ -23,8 +23,9 @@ std::vector<BatchEvents> decode_batches(Bytes bytes, LogPosition last_position) 
   while (bytes.size() >= sizeof(log::BatchHeader) + sizeof(std::uint64_t)) {
     const log::BatchHeader header = consume_elements<log::BatchHeader>(bytes, 1)[0];
     const std::uint64_t event_count = consume_elements<std::uint64_t>(bytes, 1)[0];
-    if (event_count > bytes.size() / sizeof(nat::NatEvent) || header.position > last_position) break;
-    batches.push_back({header, consume_elements<nat::NatEvent>(bytes, event_count)});
+    if (event_count > bytes.size() / sizeof(nat::PackedEvent) || header.position > last_position) break;
+    batches.push_back({header, std::vector<nat::NatEvent>(event_count)});
+    for (nat::NatEvent& event : batches.back().events) event = consume_event(bytes);
   }
   return batches;
 }
@@ -89,7 +90,7 @@ std::optional<LogPosition> AuditCursor::adopt_held_batches(Bytes bytes) {
   return get_trail_position(range_.last, range_.branch_id);
 }
 
-// BranchRange | for each held batch: BatchHeader | event count | NatEvent...
+// BranchRange | for each held batch: BatchHeader | event count | PackedEvent...
 std::vector<std::uint8_t> AuditCursor::encode_state(std::span<const BatchEvents> later_batches) const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::uint8_t> bytes;
@@ -97,7 +98,7 @@ std::vector<std::uint8_t> AuditCursor::encode_state(std::span<const BatchEvents>
   const auto append_batch = [&bytes](const BatchEvents& batch) {
     append_elements(std::vector{batch.header}, bytes);
     append_elements(std::vector<std::uint64_t>{batch.events.size()}, bytes);
-    append_elements(batch.events, bytes);
+    for (const nat::NatEvent& event : batch.events) append_event(event, bytes);
   };
   std::ranges::for_each(held_batches_, append_batch);
   std::ranges::for_each(later_batches, append_batch);

@@ -17,7 +17,7 @@ namespace ftnat::audit {
 namespace {
 
 constexpr std::size_t kPageRecordCount = 2048;
-constexpr std::size_t kPageBytes = kAuditBlockHeaderBytes + kPageRecordCount * sizeof(AuditRecord);
+constexpr std::size_t kPageBytes = kAuditBlockHeaderBytes + kPageRecordCount * kAuditRecordBytes;
 // A long trail has tens of thousands of files, and an SSD serves many requests at once.
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr std::size_t kMinFilesPerThread = 64;
@@ -90,7 +90,7 @@ void add_block(const AuditBlock& block, AddressFilter addresses, AuditFile& file
     const nat::NatEvent& event = record.event;
     if (event.external_address < addresses.first || event.external_address > addresses.last) return false;
     file.has_filtered_address = true;
-    return (!addresses.subscriber || event.inside_address == *addresses.subscriber) &&
+    return (!addresses.subscriber || addresses.subscriber->overlaps(event.get_subscriber())) &&
            (!addresses.port || (event.first_port <= *addresses.port && *addresses.port <= event.last_port));
   });
 }

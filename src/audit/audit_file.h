@@ -41,7 +41,7 @@ struct AddressFilter {
   Ipv4Address first;
   Ipv4Address last;
   std::optional<std::uint16_t> port;
-  std::optional<Ipv4Address> subscriber;
+  std::optional<nat::SubscriberName> subscriber;
 };
 constexpr AddressFilter kAllAddresses{{0}, {UINT32_MAX}};
 constexpr AddressFilter kNoAddresses{{1}, {0}};

@@ -19,11 +19,17 @@ struct BlockHeader {
   std::uint32_t span_count = 0;
   std::uint32_t page_count = 0;
   std::uint32_t record_count = 0;
-  // Readers accept every revision of their version. Revision 1 adds AuditSpan::kFollowsRecovery, and
-  // revision 2 the records of spare blocks.
-  std::uint32_t revision = 2;
+  // Readers accept every revision of their version. Revision 1 adds AuditSpan::kFollowsRecovery,
+  // revision 2 the records of spare blocks, and revision 3 those of IPv6 subscribers.
+  std::uint32_t revision = 3;
 };
 static_assert(sizeof(BlockHeader) == kAuditBlockHeaderBytes);
+
+struct StoredAuditRecord {
+  BatchIndex batch;
+  nat::PackedEvent event;
+};
+static_assert(sizeof(StoredAuditRecord) == kAuditRecordBytes);
 
 std::uint64_t compute_checksum(Bytes block) {
   const Bytes covered = block.subspan(sizeof BlockHeader::checksum);
@@ -64,7 +70,11 @@ void encode_audit_block(const AuditBlock& block, std::vector<std::uint8_t>& outp
   append_elements(std::vector{header}, output);
   append_elements(block.spans, output);
   append_elements(block.page_addresses, output);
-  append_elements(block.records, output);
+  std::vector<StoredAuditRecord> records;
+  records.reserve(block.records.size());
+  for (const AuditRecord& record : block.records)
+    records.push_back({record.batch, nat::pack_event(record.event)});
+  append_elements(records, output);
   const std::uint64_t checksum = compute_checksum(Bytes(output).subspan(offset));
   std::memcpy(&output[offset], &checksum, sizeof checksum);
 }
@@ -74,7 +84,7 @@ std::optional<std::size_t> get_audit_block_size(Bytes header_bytes) {
   const auto header = load_unaligned<BlockHeader>(header_bytes.data());
   if (header.magic != kMagic) return std::nullopt;
   return sizeof header + header.span_count * sizeof(AuditSpan) + header.page_count * sizeof(Ipv4Address) +
-         header.record_count * sizeof(AuditRecord);
+         header.record_count * kAuditRecordBytes;
 }
 
 bool is_audit_index(Bytes header) { return load_unaligned<BlockHeader>(header.data()).is_index != 0; }
@@ -91,8 +101,10 @@ std::optional<AuditBlock> decode_audit_block(Bytes bytes) {
   Bytes rest = bytes.subspan(sizeof header);
   AuditBlock block{.spans = consume_elements<AuditSpan>(rest, header.span_count),
                    .page_addresses = consume_elements<Ipv4Address>(rest, header.page_count),
-                   .records = consume_elements<AuditRecord>(rest, header.record_count),
                    .is_index = header.is_index != 0};
+  block.records.reserve(header.record_count);
+  for (const StoredAuditRecord& record : consume_elements<StoredAuditRecord>(rest, header.record_count))
+    block.records.push_back({record.batch, nat::unpack_event(record.event)});
   if (header.revision == 0) std::ranges::for_each(block.spans, infer_recovery_flag);
   const bool is_valid = std::ranges::all_of(block.spans, is_valid_span) &&
                         std::ranges::all_of(block.records, is_valid_record) &&

@@ -8,7 +8,9 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/clock_error.h"
@@ -62,7 +64,7 @@ struct AuditRecord {
   BatchIndex batch = 0;  // The branch is that of the file's spans.
   nat::NatEvent event;
 };
-static_assert(sizeof(AuditRecord) == 32);
+constexpr std::size_t kAuditRecordBytes = sizeof(BatchIndex) + sizeof(nat::PackedEvent);  // In a file.
 
 struct AuditBlock {
   std::vector<AuditSpan> spans;
@@ -84,6 +86,17 @@ std::vector<Element> consume_elements(Bytes& input, std::size_t count) {
   std::copy_n(input.data(), count * sizeof(Element), reinterpret_cast<std::uint8_t*>(elements.data()));
   input = input.subspan(count * sizeof(Element));
   return elements;
+}
+
+inline void append_event(const nat::NatEvent& event, std::vector<std::uint8_t>& output) {
+  const nat::PackedEvent packed = nat::pack_event(event);
+  std::ranges::copy(get_object_bytes(packed), std::back_inserter(output));
+}
+
+// `input` has at least one nat::PackedEvent.
+inline nat::NatEvent consume_event(Bytes& input) {
+  return nat::unpack_event(
+      load_unaligned<nat::PackedEvent>(std::exchange(input, input.subspan(sizeof(nat::PackedEvent))).data()));
 }
 
 // Appends the block to `output`.

@@ -65,7 +65,7 @@ std::vector<Holding> build_holdings(std::span<const AuditRecord> records, const 
                          get_port_key(holdings.back().allocation) == get_port_key(event);
     const bool lacks_allocation = event.kind == nat::NatEventKind::kPortsReleased &&
                                   (!is_held || holdings.back().is_reserved() ||
-                                   holdings.back().allocation.inside_address != event.inside_address);
+                                   holdings.back().allocation.get_subscriber() != event.get_subscriber());
     const Holding next =
         lacks_allocation
             ? infer_holding(record, gaps)

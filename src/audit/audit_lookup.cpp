@@ -131,7 +131,7 @@ LookupResult combine_answers(const std::vector<Answer>& answers, const LookupQue
         !other.extent.overlaps({best.last_service_ms, time.last_ms}))
       continue;
     for (const Holding& holding : other.result.holdings) {
-      if (!get_subscribers(result.holdings).contains(holding.allocation.inside_address))
+      if (!get_subscribers(result.holdings).contains(holding.allocation.get_subscriber()))
         result.holdings.insert(result.holdings.begin(), holding);
     }
   }
@@ -284,7 +284,8 @@ std::set<std::uint16_t> select_representative_ports(const std::vector<GroupTrail
   };
   visit_events(trails, [&](const nat::NatEvent& event) {
     const bool is_static = event.protocol != packet::Protocol::kNone;
-    if (query.scope == LookupScope::kAddress || is_static || event.inside_address == query.subscriber)
+    if (query.scope == LookupScope::kAddress || is_static ||
+        query.subscriber.overlaps(event.get_subscriber()))
       add_range(event.first_port, event.last_port);
   });
   for (const GroupTrail& trail : trails) {
@@ -310,7 +311,7 @@ void add_to_listing(const LookupResult& port_result, const LookupQuery& query, L
   std::ranges::copy_if(port_result.holdings, std::back_inserter(listing.holdings),
                        [&](const Holding& holding) {
                          return query.scope != LookupScope::kSubscriber ||
-                                holding.allocation.inside_address == query.subscriber;
+                                query.subscriber.overlaps(holding.allocation.get_subscriber());
                        });
   for (const std::string& warning : port_result.warnings) {
     if (std::ranges::count(listing.warnings, warning) == 0) listing.warnings.push_back(warning);

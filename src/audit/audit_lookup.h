@@ -19,7 +19,7 @@ struct LookupQuery {
   packet::Protocol protocol = packet::Protocol::kNone;  // kNone: any.
   WallTimeRange time;
   LookupScope scope = LookupScope::kHolder;
-  Ipv4Address subscriber;
+  nat::SubscriberName subscriber;  // An IPv6 prefix stands for every subscriber that it overlaps.
 
   [[nodiscard]] bool is_listing() const { return scope != LookupScope::kHolder; }
 };

@@ -17,15 +17,16 @@ bool is_block(const Holding& holding) { return holding.allocation.protocol == pa
 
 }  // namespace
 
-std::set<Ipv4Address> get_subscribers(const std::vector<Holding>& holdings) {
-  std::set<Ipv4Address> subscribers;
-  for (const Holding& holding : holdings) subscribers.insert(holding.allocation.inside_address);
+std::set<nat::SubscriberName> get_subscribers(const std::vector<Holding>& holdings) {
+  std::set<nat::SubscriberName> subscribers;
+  for (const Holding& holding : holdings) subscribers.insert(holding.allocation.get_subscriber());
   return subscribers;
 }
 
 std::string format_subscribers(const std::vector<Holding>& holdings) {
   std::vector<std::string> names;
-  for (const Ipv4Address subscriber : get_subscribers(holdings)) names.push_back(to_string(subscriber));
+  for (const nat::SubscriberName subscriber : get_subscribers(holdings))
+    names.push_back(format_subscriber_name(subscriber));
   return names.empty() ? "no subscriber" : fmt::format("{}", fmt::join(names, " or "));
 }
 
@@ -201,7 +202,7 @@ void PortHistory::check_conflicts(LookupResult& result) const {
 // Unlike a block's, a static mapping's holding ends before the quarantine in which its last packets leave.
 void PortHistory::check_removed_mappings(LookupResult& result) const {
   for (const Holding& holding : holdings_) {
-    const Ipv4Address subscriber = holding.allocation.inside_address;
+    const nat::SubscriberName subscriber = holding.allocation.get_subscriber();
     if (is_block(holding) || holding.end_ms == INT64_MAX ||
         get_subscribers(result.holdings).contains(subscriber))
       continue;
@@ -209,7 +210,7 @@ void PortHistory::check_removed_mappings(LookupResult& result) const {
     if (!query_.time.overlaps({end.first_ms, end.last_ms + kRemovalDelayMs})) continue;
     result.warnings.push_back(
         fmt::format("the static mapping of {} was removed at {}, and its last packets may have left later",
-                    to_string(subscriber), format_wall_time(holding.end_ms)));
+                    format_subscriber_name(subscriber), format_wall_time(holding.end_ms)));
   }
 }
 
@@ -251,7 +252,7 @@ void PortHistory::check_reservations(const WallTimeRange& tail, LookupResult& re
   for (Holding holding : reserved_holdings_) {
     const WallTimeRange period{timeline_.get_bounds(holding.start, holding.start_ms).first_ms,
                                timeline_.get_bounds(holding.end, holding.end_ms).last_ms};
-    const Ipv4Address subscriber = holding.allocation.inside_address;
+    const nat::SubscriberName subscriber = holding.allocation.get_subscriber();
     if (!period.overlaps(tail) || !period.overlaps(query_.time) ||
         get_subscribers(result.holdings).contains(subscriber))
       continue;
@@ -259,7 +260,7 @@ void PortHistory::check_reservations(const WallTimeRange& tail, LookupResult& re
     result.holdings.push_back(holding);
     result.warnings.push_back(
         fmt::format("{} had reserved the port, and a recovery may have lost the record of its use",
-                    to_string(subscriber)));
+                    format_subscriber_name(subscriber)));
   }
 }
 
@@ -289,7 +290,7 @@ void PortHistory::check_clock_errors(LookupResult& result) const {
 // Either the clock before a step or the clock after it was wrong. Repeats the query under each assumption.
 void PortHistory::check_clock_steps(LookupResult& result) const {
   const std::vector<ClockSegment>& segments = timeline_.get_segments();
-  const std::set<Ipv4Address> recorded_subscribers = get_subscribers(result.holdings);
+  const std::set<nat::SubscriberName> recorded_subscribers = get_subscribers(result.holdings);
   for (std::size_t index = 1; index < segments.size(); ++index) {
     const WallTimeMs step_ms = segments[index].step_ms;
     const WallTimeMs time_ms = segments[index - 1].end_ms;

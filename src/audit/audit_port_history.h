@@ -7,7 +7,7 @@
 
 namespace ftnat::audit {
 
-std::set<Ipv4Address> get_subscribers(const std::vector<Holding>& holdings);
+std::set<nat::SubscriberName> get_subscribers(const std::vector<Holding>& holdings);
 // "A or B", or "no subscriber".
 std::string format_subscribers(const std::vector<Holding>& holdings);
 

@@ -54,7 +54,7 @@ bool AuditReserve::has_room_for(std::span<const AuditBlock* const> blocks) {
   const std::scoped_lock lock(mutex_);
   std::size_t end_offset = find_end_offset();
   for (const AuditBlock* block : blocks)
-    end_offset += kAuditBlockHeaderBytes + sizeof(AuditSpan) + block->records.size() * sizeof(AuditRecord);
+    end_offset += kAuditBlockHeaderBytes + sizeof(AuditSpan) + block->records.size() * kAuditRecordBytes;
   return end_offset <= std::filesystem::file_size(path_) / 4 * 3;
 }
 

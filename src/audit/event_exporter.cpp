@@ -219,7 +219,7 @@ void EventExporter::remove_former_spool_if_unneeded(const GroupFiles& current) {
 }
 
 bool EventExporter::is_file_needed(const AuditFile& file) const {
-  return spool_bytes_ <= options_.capacity * sizeof(AuditRecord) &&
+  return spool_bytes_ <= options_.capacity * kAuditRecordBytes &&
          (has_unexported_histories_ ||
           !select_unsettled(list_file_batches(file) - unrelated_batches_).is_empty());
 }

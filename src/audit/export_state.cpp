@@ -10,7 +10,13 @@
 namespace ftnat::audit {
 namespace {
 
-static_assert(sizeof(BatchRange) == 24 && sizeof(PositionedEvent) == 48);
+struct StoredExportEvent {
+  LogPosition position;
+  nat::PackedEvent event;
+  std::uint32_t limit;
+  std::uint32_t reserved;
+};
+static_assert(sizeof(BatchRange) == 24 && sizeof(StoredExportEvent) == 48);
 
 constexpr std::array kVersion1ReserveSuffixes{".reserve0", ".reserve1"};
 constexpr const char* kVersion1CountsSuffix = ".unsaved";
@@ -46,12 +52,17 @@ BatchSet decode_batch_set(const nlohmann::json& value) {
 }
 
 nlohmann::json encode_export_batches(const ExportBatches& batches) {
-  return {{"queued", encode_array(batches.batches.list_ranges())}, {"events", encode_array(batches.events)}};
+  std::vector<StoredExportEvent> events;
+  events.reserve(batches.events.size());
+  for (const auto& [position, event] : batches.events)
+    events.push_back({position, nat::pack_event(event), event.limit});
+  return {{"queued", encode_array(batches.batches.list_ranges())}, {"events", encode_array(events)}};
 }
 
 ExportBatches decode_export_batches(const nlohmann::json& value) {
-  ExportBatches result{decode_batch_set(value.at("queued")),
-                       decode_array<PositionedEvent>(value.at("events"))};
+  ExportBatches result{decode_batch_set(value.at("queued"))};
+  for (const StoredExportEvent& stored : decode_array<StoredExportEvent>(value.at("events")))
+    result.events.push_back({stored.position, {nat::unpack_event(stored.event), stored.limit}});
   const auto has_valid_kind = [](const PositionedEvent& entry) {
     return entry.event.kind >= nat::NatEventKind::kPortsAllocated &&
            entry.event.kind <= nat::NatEventKind::kTableFull;

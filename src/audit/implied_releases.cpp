@@ -193,7 +193,7 @@ std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>
     const bool is_changed = kept_port != kept.end();
     const AuditRecord& record = is_changed ? kept_port->second.last : port.first;
     const bool is_held = ended.successor && is_allocation(record) == is_changed;
-    if (!is_held || record.event.inside_address != port.last.event.inside_address)
+    if (!is_held || record.event.get_subscriber() != port.last.event.get_subscriber())
       add_release(port.last.event);
   }
   sort_by_time(releases);

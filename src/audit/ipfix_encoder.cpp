@@ -24,6 +24,9 @@ enum TemplateId : std::uint16_t {
   kSubscriberQuota,
   kTableQuota,
   kMappingRange,
+  kIpv6Block,
+  kIpv6NoPort,
+  kIpv6SubscriberQuota,
   kInternal
 };
 
@@ -51,8 +54,10 @@ struct Record {
   std::uint16_t external_port;
   std::uint8_t nat_event;
   std::uint8_t protocol;
+  std::array<std::uint8_t, 16> prefix;
+  std::uint8_t prefix_length;
 };
-static_assert(sizeof(Record) == 40);
+static_assert(offsetof(Record, prefix_length) == 56);
 
 struct Element {
   const char* name;
@@ -64,16 +69,18 @@ struct Element {
 const std::vector<Element> kElements = {
     {"observationTimeMilliseconds", 8, {}},
     {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota, kMappingRange}},
-    {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kMappingRange}},
-    {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota}},
+    {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kMappingRange, kIpv6Block, kIpv6NoPort}},
+    {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota, kIpv6SubscriberQuota}},
     {"maxSessionEntries", 4, {kTableQuota}},
-    {"maxEntriesPerUser", 4, {kSubscriberQuota}},
+    {"maxEntriesPerUser", 4, {kSubscriberQuota, kIpv6SubscriberQuota}},
     {"natPoolId", 4, {kNoAddress}},
-    {"portRangeStart", 2, {kBlock, kMappingRange}},
-    {"portRangeEnd", 2, {kBlock, kMappingRange}},
+    {"portRangeStart", 2, {kBlock, kMappingRange, kIpv6Block}},
+    {"portRangeEnd", 2, {kBlock, kMappingRange, kIpv6Block}},
     {"postNAPTSourceTransportPort", 2, {kMapping}},
     {"natEvent", 1, {}},
-    {"protocolIdentifier", 1, {kMapping, kNoPort, kMappingRange}},
+    {"protocolIdentifier", 1, {kMapping, kNoPort, kMappingRange, kIpv6NoPort}},
+    {"sourceIPv6Address", 16, {kIpv6Block, kIpv6NoPort, kIpv6SubscriberQuota}},
+    {"sourceIPv6PrefixLength", 1, {kIpv6Block, kIpv6NoPort, kIpv6SubscriberQuota}},
 };
 
 struct EventType {
@@ -85,7 +92,8 @@ struct EventType {
 EventType get_event_type(const nat::NatEvent& event) {
   const bool is_block = event.protocol == packet::Protocol::kNone;
   const bool is_mapping = !is_block && event.first_port == event.last_port;
-  const TemplateId range_template = is_block ? kBlock : kMappingRange;
+  const bool is_ipv6 = event.get_subscriber().is_ipv6();
+  const TemplateId range_template = is_ipv6 ? kIpv6Block : is_block ? kBlock : kMappingRange;
   switch (event.kind) {
     case nat::NatEventKind::kPortsAllocated:
       return is_mapping ? EventType{kMapping, kBibCreate} : EventType{range_template, kBlockAllocation};
@@ -94,10 +102,10 @@ EventType get_event_type(const nat::NatEvent& event) {
     case nat::NatEventKind::kPoolExhausted:
       return {kNoAddress, kAddressesExhausted};
     case nat::NatEventKind::kAddressExhausted:
-      return {kNoPort, kPortsExhausted};
+      return {is_ipv6 ? kIpv6NoPort : kNoPort, kPortsExhausted};
     case nat::NatEventKind::kPortQuotaExceeded:
     case nat::NatEventKind::kConnectionQuotaExceeded:
-      return {kSubscriberQuota, kQuotaExceeded, kMaxEntriesPerUser};
+      return {is_ipv6 ? kIpv6SubscriberQuota : kSubscriberQuota, kQuotaExceeded, kMaxEntriesPerUser};
     default:
       break;
   }
@@ -170,7 +178,9 @@ void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const Me
                   .last_port = event.last_port,
                   .external_port = event.first_port,
                   .nat_event = type.nat_event,
-                  .protocol = static_cast<std::uint8_t>(event.protocol)};
+                  .protocol = static_cast<std::uint8_t>(event.protocol),
+                  .prefix_length = event.prefix_length};
+    store_ipv6_address(record.prefix.data(), {event.prefix_bits, 0});
     fBuf_t* buffer = session_->buffer.get();
     session_->check_result(fBufSetExportTemplate(buffer, type.template_id, &session_->error));
     session_->check_result(

@@ -23,7 +23,7 @@ LookupQuery parse_lookup_query(const LookupRequest& request) {
     if (query.time.last_ms < query.time.first_ms) throw InputError("--until is before --at");
     query.scope = LookupScope::kPort;
   }
-  if (const auto subscriber = parse_address(request.subscriber)) {
+  if (const auto subscriber = nat::parse_subscriber_name(request.subscriber)) {
     query.subscriber = *subscriber;
     query.scope = LookupScope::kSubscriber;
   } else if (const auto address = parse_address(request.endpoint)) {
@@ -56,7 +56,7 @@ nlohmann::json describe_holding(const Holding& holding) {
     return time_ms == INT64_MIN || time_ms == INT64_MAX ? nlohmann::json()
                                                         : nlohmann::json(format_wall_time(time_ms));
   };
-  return {{"subscriber", to_string(event.inside_address)},
+  return {{"subscriber", format_subscriber_name(event.get_subscriber())},
           {"external_address", to_string(event.external_address)},
           {"first_port", event.first_port},
           {"last_port", event.last_port},

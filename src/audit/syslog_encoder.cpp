@@ -51,7 +51,7 @@ std::string format_syslog_message(const ExportedEvent& event, std::string_view h
   std::string message =
       fmt::format("<{}>1 {} {} ftnat - {} - subscriber={}", has_ports ? kLocal0Informational : kLocal0Warning,
                   format_wall_time(event.wall_time_ms), host_name, get_message_id(event),
-                  to_string(event.inside_address));
+                  format_subscriber_name(event.get_subscriber()));
   if (event.external_address.value != 0) message += " external_address=" + to_string(event.external_address);
   if (has_ports) message += fmt::format(" first_port={} last_port={}", event.first_port, event.last_port);
   if (event.protocol != packet::Protocol::kNone)

@@ -19,7 +19,7 @@ struct ConnectionsArguments {
   bool is_all = false;
 };
 
-constexpr std::string_view kRowFormat = "{:9}{:22}{:22}{:22}{:12}{}\n";
+constexpr std::string_view kRowFormat = "{:9}{:21} {:22}{:22}{:12}{}\n";
 
 void print_connection(std::string_view line) {
   const nlohmann::json row = admin::parse_admin_line(line);
@@ -65,7 +65,8 @@ const CommandRegistration kConnectionsCommand([](CLI::App& app) {
   command->add_flag("--all", options->is_all, "Allow --end without an address filter");
   add_admin_options(*command, options->common);
   command->footer(
-      "A FILTER is ADDRESS, PREFIX/LENGTH, either with :PORT, or :PORT. --json prints one object a line.");
+      "A FILTER is ADDRESS, PREFIX/LENGTH, either with :PORT, or :PORT. With a port, IPv6 is in "
+      "brackets.\n--json prints one object a line.");
   command->callback([options] { list_connections(*options); });
 });
 

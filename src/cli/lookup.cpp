@@ -319,7 +319,9 @@ const CommandRegistration kLookupCommand([](CLI::App& app) {
   const auto options = std::make_shared<LookupArguments>();
   CLI::Option* external =
       command->add_option("EXTERNAL", options->endpoint, "ADDRESS:PORT, or ADDRESS for all of its ports");
-  command->add_option("--subscriber", options->subscriber, "List the ports of this inside address")
+  command
+      ->add_option("--subscriber", options->subscriber,
+                   "List the ports of this inside address, or IPv6 prefix")
       ->excludes(external);
   command
       ->add_option("--at", options->time,

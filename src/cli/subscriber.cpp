@@ -11,6 +11,8 @@ void show_subscriber(const OperatorOptions& options, const std::string& address)
       send_group_request(query_nodes(options), {{"command", "subscriber"}, {"address", address}});
   if (options.is_json) return print_json(reply);
   fmt::print("Subscriber   {}\n", format_cell(reply["address"]));
+  if (reply.contains("hosts"))
+    fmt::print("Hosts        {} of {}\n", format_cell(reply["hosts"]), format_cell(reply["max_hosts"]));
   if (reply.contains("class")) {
     fmt::print("Class        {}, in pool {}\n", format_cell(reply["class"]), format_cell(reply["pool"]));
   } else {

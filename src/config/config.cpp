@@ -43,7 +43,7 @@ void bind_nodes(TomlTable& root, Config& config) {
 
 void bind_config(TomlTable& root, Config& config) {
   bind_group_keys(root, config);
-  root.bind_table("nat").require_keys({"inside_prefixes"});
+  if (!config.nat.nat64.is_enabled()) root.bind_table("nat").require_keys({"inside_prefixes"});
   if (config.nat.pools.empty()) root.bind_table("nat").require_keys({"external_prefixes"});
   bind_nodes(root, config);
   config.layout.own_addresses = collect_own_addresses(config, config.nodes);

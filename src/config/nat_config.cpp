@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "config/group_keys.h"
+#include "config/nat64_config.h"
 #include "config/pool_config.h"
 #include "nat/policy/policy.h"
 
@@ -145,7 +146,8 @@ void check_prefixes(const TomlTable& root, const nat::NatSettings& settings) {
     for (const Ipv4Prefix& prefix : prefixes) address_count += prefix.get_address_count();
     check_count(root, key_path, address_count, 1, max_address_count, "addresses" + scope);
   };
-  check_size("nat.inside_prefixes", settings.inside_prefixes, nat::kMaxSubscriberCount, "");
+  if (!settings.nat64.is_enabled() || !settings.inside_prefixes.empty())
+    check_size("nat.inside_prefixes", settings.inside_prefixes, nat::kMaxSubscriberCount, "");
   check_size(settings.pools.empty() ? "nat.external_prefixes" : "nat.pool", settings.external_prefixes,
              nat::kMaxExternalAddressCount, settings.pools.empty() ? "" : " in all pools together");
   std::vector<std::pair<Ipv4Prefix, std::string>> located_prefixes;
@@ -250,11 +252,13 @@ void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& se
   bind_timeouts(table.bind_table("timeouts"), settings.timeouts);
   bind_pools_and_classes(table, settings);
   bind_static_mappings(table, settings.static_mappings);
+  bind_nat64_keys(root, settings.nat64);
   root.bind_table("firewall").bind_tables("rule", settings.firewall_rules, bind_firewall_rule);
 }
 
 std::vector<std::string> validate_nat(const TomlTable& root, nat::NatSettings& settings) {
   check_prefixes(root, settings);
+  validate_nat64(root, settings);
   check_count(root, "nat.exempt_destinations", settings.exempt_destinations.size(), 0, kMaxPrefixCount,
               "prefixes");
   check_count(root, "firewall.rule", settings.firewall_rules.size(), 0, nat::kMaxFirewallRuleCount, "rules");

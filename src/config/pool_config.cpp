@@ -3,6 +3,7 @@
 #include <map>
 
 #include "config/group_keys.h"
+#include "config/nat64_config.h"
 #include "config/nat_config.h"
 #include "nat/policy/class_map.h"
 
@@ -111,7 +112,7 @@ std::vector<std::string> find_size_warnings(const TomlTable& root, const nat::Na
   std::vector<std::string> warnings;
   const std::vector<std::uint64_t> counts = count_class_subscribers(settings);
   for (std::size_t index = 0; index < settings.classes.size(); ++index) {
-    if (counts[index + 1] != 0) continue;
+    if (counts[index + 1] != 0 || !settings.classes[index].ipv6_subscribers.empty()) continue;
     warnings.push_back(root.locate_problem(
         fmt::format("nat.class[{}].subscribers", index),
         "the class has no subscriber: each address is outside nat.inside_prefixes, or in a longer prefix"));
@@ -156,7 +157,7 @@ void bind_pool(TomlTable& table, nat::AddressPool& pool) {
 void bind_class(TomlTable& table, nat::SubscriberClass& subscriber_class) {
   table.require_keys({"name", "subscribers"});
   table.bind("name", subscriber_class.name, make_name_type());
-  table.bind_list("subscribers", subscriber_class.subscribers, make_prefix_type());
+  bind_class_subscribers(table, subscriber_class);
   table.bind("pool", subscriber_class.pool, make_name_type());
   bind_class_keys(table, subscriber_class);
   bind_idle_timeouts(table.bind_table("timeouts"), subscriber_class.timeouts);

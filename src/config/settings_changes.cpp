@@ -27,13 +27,18 @@ Values list_values(const nat::NatSettings& settings) {
   nat::NatSettings copy = settings;
   copy.inside_prefixes = copy.external_prefixes = copy.excluded_addresses = copy.exempt_destinations = {};
   for (nat::AddressPool& pool : copy.pools) pool.prefixes = pool.excluded_addresses = {};
-  for (nat::SubscriberClass& subscriber_class : copy.classes) subscriber_class.subscribers = {};
+  for (nat::SubscriberClass& subscriber_class : copy.classes) {
+    subscriber_class.subscribers = {};
+    subscriber_class.ipv6_subscribers = {};
+  }
+  if (copy.nat64.is_enabled()) copy.nat64.inside_prefixes.resize(1);
   copy.static_mappings = {};
   copy.firewall_rules = {};
   const toml::table root = toml::parse(
       format_config({.layout = {.max_connections = settings.max_connections}, .nat = std::move(copy)}));
   Values values;
   collect_values(*root["nat"].as_table(), "nat", values);
+  if (const toml::table* nat64 = root["nat64"].as_table()) collect_values(*nat64, "nat64", values);
   for (const char* key : {"pool", "class"}) {
     for (std::size_t index = 0; const toml::table* element = root["nat"][key][index].as_table(); ++index)
       collect_values(*element, fmt::format("nat.{}[{}]", key, (*element)["name"].ref<std::string>()), values);
@@ -64,6 +69,15 @@ PrefixLists list_prefixes(const nat::NatSettings& settings) {
   }
   for (const nat::SubscriberClass& subscriber_class : settings.classes)
     lists[fmt::format("nat.class[{}].subscribers", subscriber_class.name)] = subscriber_class.subscribers;
+  return lists;
+}
+
+std::map<std::string, std::vector<Ipv6Prefix>> list_ipv6_prefixes(const nat::NatSettings& settings) {
+  std::map<std::string, std::vector<Ipv6Prefix>> lists = {
+      {"nat64.inside_prefixes", settings.nat64.inside_prefixes}};
+  for (const nat::SubscriberClass& subscriber_class : settings.classes)
+    lists[fmt::format("nat.class[{}].subscribers", subscriber_class.name)] =
+        subscriber_class.ipv6_subscribers;
   return lists;
 }
 
@@ -105,18 +119,22 @@ void add_list_changes(std::string_view key, const std::vector<Element>& before,
   }
 }
 
+template <class Lists>
+void add_prefix_changes(Lists old_lists, Lists new_lists, std::vector<SettingChange>& changes) {
+  const auto format_prefix = [](const auto& prefix) { return to_string(prefix); };
+  for (const auto& [key, prefixes] : old_lists) new_lists.try_emplace(key);
+  for (auto list = new_lists.rbegin(); list != new_lists.rend(); ++list)  // NOLINT(modernize-loop-convert)
+    add_list_changes(list->first, old_lists[list->first], list->second, format_prefix, changes);
+}
+
 }  // namespace
 
 std::vector<SettingChange> find_setting_changes(const nat::NatSettings& before,
                                                 const nat::NatSettings& after) {
-  const auto format_prefix = [](const Ipv4Prefix& prefix) { return to_string(prefix); };
   std::vector<SettingChange> changes;
   add_value_changes(before, after, changes);
-  PrefixLists old_lists = list_prefixes(before);
-  PrefixLists new_lists = list_prefixes(after);
-  for (const auto& [key, prefixes] : old_lists) new_lists.try_emplace(key);
-  for (auto list = new_lists.rbegin(); list != new_lists.rend(); ++list)  // NOLINT(modernize-loop-convert)
-    add_list_changes(list->first, old_lists[list->first], list->second, format_prefix, changes);
+  add_prefix_changes(list_prefixes(before), list_prefixes(after), changes);
+  add_prefix_changes(list_ipv6_prefixes(before), list_ipv6_prefixes(after), changes);
   const StaticMappingLists old_mappings = split_static_mappings(before.static_mappings);
   const StaticMappingLists new_mappings = split_static_mappings(after.static_mappings);
   add_list_changes("nat.static_mapping", old_mappings.ranges, new_mappings.ranges, format_static_mapping,

@@ -1,22 +1,12 @@
 #include "datapath/burst_processor.h"
 
+#include "datapath/emitted_frame.h"
+#include "nat/translate/ipv6_route.h"
 #include "packet/rewrite.h"
 #include "packet/tcp_segment.h"
 
 namespace ftnat::datapath {
 namespace {
-
-// `frame` is translated. An ICMP error or a later fragment has no connection of its own.
-bool is_connection_terminated(const nat::NatState& state, Frame frame, BatchIndex readable_batch) {
-  const Side egress = std::exchange(frame.side, get_opposite(frame.side));
-  packet::Packet packet;
-  if (packet::parse_packet(frame, packet) != packet::DropReason::kNone ||
-      packet.kind > packet::PacketKind::kPortless)
-    return false;
-  packet::FlowKey key = packet.flow.key;
-  key.side = egress;
-  return nat::find_connection_status(state, key, readable_batch) == nat::ConnectionStatus::kTerminated;
-}
 
 // Its drop causes no ICMP error and concerns no other fragment, so it needs no buffer.
 bool is_refused_copy(const HeldFrame& held) {
@@ -31,13 +21,13 @@ using VerdictKind = nat::LocalVerdict::Kind;
 BurstProcessor::BurstProcessor(const nat::NatState& state, const EmitPermission& permission,
                                nat::FragmentCache& fragments, ResetTimeTable& emitted_resets,
                                HoldQueue& held_frames, RequestClient& client, OutputQueue& output,
-                               MessageQueue& outbox, std::uint64_t seed)
+                               MessageQueue& outbox, std::uint64_t seed, nat::Translator::Partition partition)
     : state_(state),
       permission_(permission),
       held_frames_(held_frames),
       client_(client),
       output_(output),
-      translator_(state, fragments, output, seed),
+      translator_(state, fragments, output, seed, partition),
       exchange_(fragments, outbox),
       emitted_resets_(emitted_resets),
       verifier_(state, emitted_resets, client) {}
@@ -76,19 +66,23 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
 }
 
 nat::LocalVerdict BurstProcessor::judge_packet(const packet::Packet& packet, const nat::RouteRequest& request,
-                                               BatchIndex readable_batch,
+                                               Ipv6Address host, BatchIndex readable_batch,
                                                std::uint32_t predicted_slot) const {
   const nat::LocalVerdict verdict =
-      nat::judge_locally(state_, request, now_ms_, readable_batch, predicted_slot);
+      request.has_flag(nat::RouteRequest::kHasHost)
+          ? nat::judge_ipv6_locally(state_, request, host, now_ms_, readable_batch, predicted_slot)
+          : nat::judge_locally(state_, request, now_ms_, readable_batch, predicted_slot);
   if (replaced_limits_.empty() || verdict.kind != VerdictKind::kDecided ||
       verdict.drop_reason != packet::DropReason::kNone)
     return verdict;
   const nat::Connection connection = state_.find_connection(request.input.key, predicted_slot).version.row;
   const std::size_t side_index = to_index(request.input.key.side);
   const std::uint16_t mtu = policy_->get_egress_mtus()[side_index];
+  const std::size_t length =
+      packet.ip_length + (connection.has_flag(nat::Connection::kExtended) ? kFrameHeadroomBytes : 0);
   for (const nat::ReplacedLimits& limits : replaced_limits_) {
     const std::uint16_t replaced_mtu = limits.egress_mtus[side_index];
-    if ((replaced_mtu != mtu && packet.ip_length > std::min(replaced_mtu, mtu)) ||
+    if ((replaced_mtu != mtu && length > std::min(replaced_mtu, mtu)) ||
         !connection.is_steady(request.input, now_ms_, limits.get_timeouts(connection.class_index)))
       return {.subscriber = verdict.subscriber};
   }
@@ -162,7 +156,12 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
     item.parse_error = packet::parse_packet(frame, item.packet);
     item.hash = group.hashes[position];
     item.slot = group.slots[position];
-    if (!request_item(frame, item)) judge_item(frame, item);
+    if (request_item(frame, item)) continue;
+    if (item.parse_error == packet::DropReason::kIpv6) {
+      judge_ipv6_frame(frame);
+    } else {
+      judge_item(frame, item);
+    }
   }
 }
 
@@ -179,7 +178,7 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
     const nat::Connection connection = state_.connections.load(item.slot).row;
     const bool is_ending = (input.tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0;
     const bool may_be_steady = !is_ending && (input.tcp.flags & packet::kTcpSyn) == 0;
-    if (!connection.has_key(input.key) ||
+    if (!connection.has_key(input.key) || connection.has_flag(nat::Connection::kExtended) ||
         (may_be_steady && connection.is_steady(input, now_ms_, get_timeouts(connection))) ||
         nat::is_refused_by_row(connection, input, now_ms_) ||
         (is_ending && nat::is_unreliable_ending(frame, packet)))
@@ -232,20 +231,21 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
     remaining_opening_count_ -= may_create ? 1 : 0;
   }
   nat::RouteRequest request{.flags = may_create ? nat::RouteRequest::kMayCreate : 0};
-  const packet::DropReason reason = translator_.prepare_request(frame, packet, request);
+  Ipv6Address host;
+  const packet::DropReason reason = translator_.prepare_request(frame, packet, request, host);
   const bool is_later_fragment = packet.kind == packet::PacketKind::kLaterFragment;
   if (state_.connections.get_batch(item.slot) > readable_batch_)
     readable_batch_ = permission_.get_readable_batch();
   nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
                                   ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
-                                  : judge_packet(packet, request, readable_batch_, item.slot);
+                                  : judge_packet(packet, request, host, readable_batch_, item.slot);
   if (verdict.needs_hint && hint_limiter_.try_acquire(item.hash, now_ms_))
-    client_.add_hint(packet.flow, item.slot);
+    client_.add_hint(request.input, item.slot);
   const bool is_fragment = is_later_fragment || packet.kind == packet::PacketKind::kFirstFragment;
   const std::uint64_t flow_hash = is_fragment ? match_datagram_flow(frame, item) : item.hash;
   if (verdict.kind == VerdictKind::kDecided && !held_frames_.has_flow(flow_hash)) {
     if (verdict.drop_reason == packet::DropReason::kNone && !is_later_fragment)
-      verifier_.add_packet(packet.flow, item.slot);
+      verifier_.add_packet(request.input, item.slot);
     nat::Route route;
     verdict.fill_route(frame.side, route);
     if (release_frame(frame, packet, route)) return;
@@ -260,6 +260,7 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
   held->lease_end_ns = lease_end_ns_;
   held->predicted_slot = item.slot;
   held->request = request;
+  held->host = host;
   held->route = {};
   verdict.fill_route(frame.side, held->route);
   // A steady segment may undo a RST before it, and a refused one may pass after the requests before it. So it
@@ -339,7 +340,8 @@ void BurstProcessor::judge_barrier_waits() {
       continue;
     }
     held.expand();
-    const nat::LocalVerdict verdict = judge_packet(held.packet, held.request, readable_batch_);
+    resolve_host(held);
+    const nat::LocalVerdict verdict = judge_packet(held.packet, held.request, held.host, readable_batch_);
     barrier_waits_.pop_front();
     verdict.fill_route(held.frame.side, held.route);
     if (verdict.kind == VerdictKind::kNeedsPrimary) {
@@ -352,11 +354,13 @@ void BurstProcessor::judge_barrier_waits() {
 }
 
 bool BurstProcessor::confirm_verdict(HeldFrame& held) {
-  const nat::LocalVerdict verdict = judge_packet(held.packet, held.request, permission_.get_readable_batch());
+  resolve_host(held);
+  const nat::LocalVerdict verdict =
+      judge_packet(held.packet, held.request, held.host, permission_.get_readable_batch());
   // A replica has its answers before it has replayed their batches.
   const bool follows_reset =
       held.packet.flow.key.protocol == packet::Protocol::kTcp &&
-      emitted_resets_.has_reset_after(state_.find_connection(held.packet.flow.key).slot, held.arrival_ns);
+      emitted_resets_.has_reset_after(state_.find_connection(held.request.input.key).slot, held.arrival_ns);
   if (verdict.kind == VerdictKind::kNeedsPrimary || follows_reset ||
       (verdict.kind == VerdictKind::kRefusedUnlessStale && held.arrival_ns > barrier_ns_)) {
     held_frames_.revoke_releasable([this](HeldFrame& revoked) { client_.add_request(revoked); });
@@ -398,6 +402,7 @@ std::size_t BurstProcessor::count_free_copies() const {
 bool BurstProcessor::may_add_copies(const HeldFrame& held) const {
   return held.route.drop_reason == packet::DropReason::kNone &&
          (held.packet.kind == packet::PacketKind::kFirstFragment ||
+          (held.route.leads_to_host() && held.packet.ip_length > packet::kMaxFragmentableIpv4Bytes) ||
           held.packet.ip_length > std::ranges::min(egress_mtus_));
 }
 
@@ -407,9 +412,9 @@ void BurstProcessor::begin_release(const HeldFrame& held) {
     output_.record_arrival(held.arrival_ns);
 }
 
-[[gnu::noinline]] void BurstProcessor::record_emitted_reset(const HeldFrame& held) {
-  const packet::FlowInput& input = held.packet.flow;
-  emitted_resets_.record_reset(state_.find_connection(input.key, held.predicted_slot).slot, input, now_ns_);
+[[gnu::noinline]] void BurstProcessor::record_emitted_reset(const packet::FlowInput& input,
+                                                            std::uint32_t predicted_slot) {
+  emitted_resets_.record_reset(state_.find_connection(input.key, predicted_slot).slot, input, now_ns_);
 }
 
 [[gnu::flatten]] std::size_t BurstProcessor::release_plain_frames(std::size_t max_count,
@@ -421,7 +426,8 @@ void BurstProcessor::begin_release(const HeldFrame& held) {
         !is_plain_packet(held->packet, held->frame.side))
       break;
     begin_release(*held);
-    if ((held->packet.flow.tcp.flags & packet::kTcpRst) != 0) record_emitted_reset(*held);
+    if ((held->packet.flow.tcp.flags & packet::kTcpRst) != 0)
+      record_emitted_reset(held->packet.flow, held->predicted_slot);
     emit_plain_packet(held->frame, held->packet, held->leg);
     held_frames_.pop_releasable();
   }
@@ -465,11 +471,13 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
     } else {
       if (held.is_provisional && held.route.drop_reason == packet::DropReason::kNone) {
         begin_segments();
-        verifier_.add_packet(held.packet.flow, nat::kNoSlot);
+        verifier_.add_packet(held.request.input, nat::kNoSlot);
       }
       begin_release(held);
-      if (held.request.is_effective_reset() && held.route.drop_reason == packet::DropReason::kNone)
-        record_emitted_reset(held);
+      if (held.request.is_effective_reset() && held.route.drop_reason == packet::DropReason::kNone) {
+        resolve_host(held);
+        record_emitted_reset(held.request.input, held.predicted_slot);
+      }
       if (!release_frame(held.frame, held.packet, held.route)) {
         wait_for_copies(held_frames_.take_releasable());
         continue;
@@ -483,7 +491,8 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
 // The Translator's state is not logged, so it takes this node's clock, which never steps back.
 bool BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
   if (is_plain_packet(packet, frame.side) && route.drop_reason == packet::DropReason::kNone &&
-      !route.identification && route.outbound.has_value() != route.inbound.has_value()) {
+      !route.identification && route.outbound.has_value() != route.inbound.has_value() &&
+      !route.leads_to_host() && !packet::is_ipv6(frame, packet)) {
     emit_plain_packet(frame, packet, route.outbound ? *route.outbound : *route.inbound);
     return true;
   }

@@ -21,12 +21,21 @@ namespace ftnat::datapath {
 
 constexpr std::size_t kMaxBurstSize = 256;
 
+// Orders the held frames of an IPv6 host's flow. Unlike a hash of its ID, it is the same before the binding.
+inline std::uint64_t compute_order_hash(const nat::NatState& state, packet::FlowKey key,
+                                        std::uint64_t host_hash) {
+  key.local_address = {static_cast<std::uint32_t>(host_hash)};
+  key.reserved = 0;
+  return state.flow_index.compute_hash(key);
+}
+
 class BurstProcessor {
  public:
-  // `seed` is that of the Translator.
+  // `seed` and `partition` are those of the Translator.
   BurstProcessor(const nat::NatState& state, const EmitPermission& permission, nat::FragmentCache& fragments,
                  ResetTimeTable& emitted_resets, HoldQueue& held_frames, RequestClient& client,
-                 OutputQueue& output, MessageQueue& outbox, std::uint64_t seed);
+                 OutputQueue& output, MessageQueue& outbox, std::uint64_t seed,
+                 nat::Translator::Partition partition);
 
   // Precedes the next five in each burst of the WorkerGate. The node has a lease from now_ns, which is after
   // the frames' arrival, until lease_end_ns. Returns false if the policy is not in force yet, so that no
@@ -102,9 +111,12 @@ class BurstProcessor {
   // For request_item(), in an overload. Returns false unless this node is the primary.
   bool refuse_opening(const Frame& frame, const Item& item);
   void judge_item(Frame frame, const Item& item);
+  void judge_ipv6_frame(const Frame& frame);
+  // Renews the host ID in the request of a frame that is not plain.
+  void resolve_host(HeldFrame& held) const;
   // nat::judge_locally(), except that a packet needs the primary if it would depend on an unreleased policy.
   [[nodiscard]] nat::LocalVerdict judge_packet(const packet::Packet& packet, const nat::RouteRequest& request,
-                                               BatchIndex readable_batch,
+                                               Ipv6Address host, BatchIndex readable_batch,
                                                std::uint32_t predicted_slot = nat::kNoSlot) const;
   [[nodiscard]] const nat::TimeoutTable& get_timeouts(const nat::Connection& connection) const {
     return (*timeouts_)[connection.class_index];
@@ -122,7 +134,7 @@ class BurstProcessor {
   void drop_held_frame(const HeldFrame& held, packet::DropReason reason);
   // Precedes the output of `held`.
   void begin_release(const HeldFrame& held);
-  void record_emitted_reset(const HeldFrame& held);
+  void record_emitted_reset(const packet::FlowInput& input, std::uint32_t predicted_slot);
   // Releases the next frames while they are plain and need only a rewrite, up to max_count. Returns the
   // count.
   std::size_t release_plain_frames(std::size_t max_count, MonotonicNs min_arrival_ns);

@@ -66,6 +66,7 @@ class alignas(kCacheLineBytes) HeldFrame {
 
   // The rest are not for a plain frame.
   alignas(kCacheLineBytes) nat::RouteRequest request;
+  Ipv6Address host;  // With RouteRequest::kHasHost.
   nat::Route route;  // Complete once the frame is decided.
   // Of the latest frame up to this one in its flow that needed the primary when it arrived.
   std::optional<MonotonicNs> request_arrival_ns;

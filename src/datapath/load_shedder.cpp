@@ -3,6 +3,9 @@
 #include <bitset>
 #include <numeric>
 
+#include "nat/translate/frame_parser.h"
+#include "nat/translate/ipv6_route.h"
+
 namespace ftnat::datapath {
 namespace {
 
@@ -25,6 +28,14 @@ void prefetch_connections(const nat::NatState& state, std::span<const packet::Fl
   for (const packet::FlowKey& key : keys) prefetch_for_read(index.locate(index.compute_hash(key)));
   for (const packet::FlowKey& key : keys)
     prefetch_for_read(state.connections.locate(index.predict_slot(index.compute_hash(key))));
+}
+
+// The key of the valid packet's connection. Any other load of an IPv6 host is that of its packet's key.
+packet::FlowKey find_connection_key(const nat::NatState& state, const Frame& frame,
+                                    const packet::Packet& packet) {
+  return packet::is_ipv6(frame, packet)
+             ? nat::resolve_host(state, packet.flow.key, packet::get_ipv6_source(frame, packet))
+             : packet.flow.key;
 }
 
 bool always_needs_primary(const nat::Policy& policy, const packet::Packet& packet) {
@@ -143,11 +154,14 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held)
   std::bitset<kMaxBurstSize> needs_primary;
   for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
     packet::Packet packet;
+    const Frame& frame = frames[next_sample_index_];
     const bool is_valid =
-        packet::parse_packet(frames[next_sample_index_], packet) == packet::DropReason::kNone &&
-        (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address));
+        nat::parse_frame(policy, frame, packet) == packet::DropReason::kNone &&
+        (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address) ||
+         (packet::is_ipv6(frame, packet) &&
+          policy.get_settings().nat64.is_inside(packet::get_ipv6_source(frame, packet))));
     needs_primary[count] = always_needs_primary(policy, packet);
-    keys_[count] = packet.flow.key;
+    keys_[count] = is_valid ? find_connection_key(state_, frame, packet) : packet.flow.key;
     segments_[count] = packet.flow.tcp;
     samples_[count] = is_valid ? LoadSample{packet.flow.key, classify_unconnected(packet), 0, kSlowWeight}
                                : LoadSample{.weight = 1};
@@ -160,8 +174,9 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held)
     LoadSample& sample = samples[index];
     is_held[index] = sample.load_class != LoadClass::kInvalid;
     if (sample.load_class != LoadClass::kOpening) continue;
-    const auto [slot, version] = state_.find_connection(sample.key);
+    const auto [slot, version] = state_.find_connection(keys_[index]);
     if (slot == nat::kNoSlot) continue;
+    sample.key = keys_[index];
     const bool is_steady =
         !needs_primary[index] &&
         version.row.is_steady({sample.key, segments_[index]}, now_ms_, policy.get_timeouts(version.row));
@@ -207,13 +222,16 @@ std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSo
   if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)
     return frames.size();
   std::array<LoadClass, kMaxBurstSize> classes;
+  std::array<packet::FlowKey, kMaxBurstSize> packet_keys;
   std::bitset<kMaxBurstSize> needs_primary;
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   for (std::size_t index = 0; index < frames.size(); ++index) {
     packet::Packet packet;
-    const bool is_valid = packet::parse_packet(frames[index], packet) == packet::DropReason::kNone;
+    const bool is_valid =
+        nat::parse_frame(state_.get_policy(), frames[index], packet) == packet::DropReason::kNone;
     classes[index] = is_valid ? classify_unconnected(packet) : LoadClass::kInvalid;
-    keys_[index] = packet.flow.key;
+    packet_keys[index] = packet.flow.key;
+    keys_[index] = is_valid ? find_connection_key(state_, frames[index], packet) : packet.flow.key;
     if (dropped_packets != ConnectionPackets::kHeld) continue;
     segments_[index] = packet.flow.tcp;
     needs_primary[index] = always_needs_primary(state_.get_policy(), packet);
@@ -222,7 +240,9 @@ std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSo
   for (const LoadClass load_class : kClasses) {
     if (get_share(load_class) == 0) continue;
     std::array<bool, kMaxBurstSize> is_heavy{};
-    sources.mark_heavy_keys(std::span(keys_).first(frames.size()), load_class, is_heavy);
+    sources.mark_heavy_keys(
+        std::span(load_class == LoadClass::kConnection ? keys_ : packet_keys).first(frames.size()),
+        load_class, is_heavy);
     // Only a look-up tells a packet of a connection from an opening one.
     const LoadClass parsed_class = load_class == LoadClass::kOther ? load_class : LoadClass::kOpening;
     for (std::size_t index = 0; index < frames.size(); ++index)

@@ -58,6 +58,14 @@ struct Request {
     return MonotonicNs{static_cast<std::int64_t>(std::uint64_t{predicted_slot} << 32 | sequence)};
   }
 
+  // A request with RouteRequest::kHasHost is two elements, of which the first has only its host.
+  static Request from_host(Ipv6Address host) {
+    return {{.input = {std::bit_cast<packet::FlowKey>(host)}, .flags = kIsHost}};
+  }
+  [[nodiscard]] bool is_host() const { return route_request.has_flag(kIsHost); }
+  [[nodiscard]] Ipv6Address get_host() const { return std::bit_cast<Ipv6Address>(route_request.input.key); }
+  static constexpr std::uint32_t kIsHost = 1U << 31;
+
   nat::RouteRequest route_request;
   RequestSequence sequence = 0;
   // Where the holder found the connection. Slots are the same on every node, so it saves the primary a
@@ -75,7 +83,9 @@ struct Answer {
     kIdentification,
     kQuotedIdentification,
     kCounts,
-    kRule
+    kRule,
+    kHostHigh,  // These two have half of Route::host in `address` and `subscriber`.
+    kHostLow
   };
   // The leg of a packet that arrived on `side`, and is no hairpin.
   static Part get_leg_part(Side side) {

@@ -31,6 +31,11 @@ void RequestClient::send_excess_counts(MonotonicNs now_ns) {
   }
 }
 
+void RequestClient::queue_host(Ipv6Address host) {
+  if (unsent_count_ + 2 > kMaxRequestsPerMessage) send_packets();
+  append_request() = Request::from_host(host);
+}
+
 void RequestClient::send_packets() {
   if (unsent_count_ == 0) return;
   send_message(MessageKind::kPackets, 0,
@@ -104,6 +109,9 @@ void RequestClient::handle_answers(Bytes answers) {
   if (answer.part == Answer::Part::kIdentification) route.identification = answer.value;
   if (answer.part == Answer::Part::kQuotedIdentification) route.quoted_identification = answer.value;
   if (answer.part == Answer::Part::kRule) route.rule = answer.value;
+  const std::uint64_t host_bits = std::uint64_t{answer.address.value} << 32 | answer.subscriber;
+  if (answer.part == Answer::Part::kHostHigh) route.host.high = host_bits;
+  if (answer.part == Answer::Part::kHostLow) route.host.low = host_bits;
   if (!answer.is_last) return false;
   const bool has_known_reason = static_cast<std::size_t>(answer.drop_reason) < packet::kDropReasonCount;
   route.drop_reason = has_known_reason ? answer.drop_reason : packet::DropReason::kMalformed;

@@ -97,6 +97,7 @@ class RequestClient {
   [[gnu::always_inline]] void queue_request(const HeldFrame& held, const packet::FlowInput& input,
                                             RequestSequence sequence) {
     const bool is_plain = held.is_plain;
+    if (!is_plain && held.request.has_flag(nat::RouteRequest::kHasHost)) queue_host(held.host);
     Request& request = append_request();
     if (is_plain) {
       request.route_request.input = input;
@@ -108,6 +109,8 @@ class RequestClient {
     request.sequence = sequence;
     request.predicted_slot = held.predicted_slot;
   }
+  // Leaves room for its request in the same message.
+  void queue_host(Ipv6Address host);
   void handle_counts_answer(const Answer& answer);
   // Returns whether `answer` is the last part.
   static bool add_answer_part(const Answer& answer, HeldFrame& held);

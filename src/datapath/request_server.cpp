@@ -3,11 +3,12 @@
 #include "base/copy_bytes.h"
 #include "config/log_size.h"
 #include "datapath/request_client.h"
+#include "nat/translate/ipv6_route.h"
 
 namespace ftnat::datapath {
 namespace {
 
-constexpr std::size_t kMaxAnswerPartCount = 3;
+constexpr std::size_t kMaxAnswerPartCount = 5;
 constexpr std::size_t kMaxAnswersPerRecord =
     (log::kMaxRecordBytes - sizeof(AnswerRecordHeader)) / sizeof(Answer);
 // A message of hairpins that each open two connections, with their answers and the counts of the rules.
@@ -21,6 +22,8 @@ constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20;  // About what th
 constexpr std::size_t kMaxStepBytes = kMaxRequestsPerMessage * sizeof(Request) * 5 / 4;
 
 bool is_hint(const Request& request) { return request.route_request.has_flag(nat::RouteRequest::kIsHint); }
+
+bool has_host(const Request& request) { return request.route_request.has_flag(nat::RouteRequest::kHasHost); }
 
 bool is_outbound(const Request& request) { return request.route_request.input.key.side == Side::kInside; }
 
@@ -128,6 +131,8 @@ bool RequestServer::run_disk_waits(GroupTimeMs now_ms) {
     const DiskWait wait = disk_waits_.extract(disk_waits_.begin()).mapped();
     --disk_wait_counts_.at(wait.holder.node);
     requests_ = {wait.request};
+    hosts_ = {wait.host};
+    if (has_host(wait.request)) requests_[0].route_request.input.key.local_address = {0};
     run_requests(wait.holder, wait.arrival_ns, now_ms);
   }
   return request_count > 0;
@@ -159,8 +164,14 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
              reinterpret_cast<std::uint8_t*>(requests_.data()));
   const std::uint32_t refused_flags = refuses_connections_ ? nat::RouteRequest::kMayCreate : 0;
   auto kept_end = requests_.begin();
+  hosts_.clear();
   for (Request& request : requests_) {
     nat::RouteRequest& route_request = request.route_request;
+    if (route_request.has_flag(Request::kIsHost | nat::RouteRequest::kHasHost)) [[unlikely]] {
+      if (request.is_host()) hosts_.push_back(request.get_host());
+      if (request.is_host() || hosts_.empty() || !is_outbound(request)) continue;
+      route_request.input.key.local_address = {static_cast<std::uint32_t>(hosts_.size() - 1)};
+    }
     if (!route_request.is_valid() || (!is_hint(request) && !accept_sequence(request.sequence, last_sequence)))
       continue;
     route_request.flags &= ~refused_flags;
@@ -179,6 +190,15 @@ void RequestServer::prefetch_requests(std::span<const Request> requests) {
     prefetcher_.add_input(request.route_request.input, request.predicted_slot);
   executor_.get_stream().prefetch();
   prefetcher_.prefetch_inputs();
+}
+
+Ipv6Address RequestServer::get_host(const Request& request) const {
+  return has_host(request) ? hosts_[request.route_request.input.key.local_address.value] : Ipv6Address();
+}
+
+packet::FlowKey RequestServer::get_key(const Request& request) const {
+  const packet::FlowKey& key = request.route_request.input.key;
+  return has_host(request) ? nat::resolve_host(executor_.get_state(), key, get_host(request)) : key;
 }
 
 bool RequestServer::may_follow_reset(const Request& request) const {
@@ -212,7 +232,7 @@ bool RequestServer::may_expire(const Request& request) const {
   if (input.key.protocol != packet::Protocol::kTcp ||
       (input.tcp.flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) != 0)
     return true;
-  const auto [slot, version] = executor_.get_state().find_connection(input.key);
+  const auto [slot, version] = executor_.get_state().find_connection(get_key(request));
   return slot == nat::kNoSlot || !version.row.tcp.is_reset();
 }
 
@@ -256,17 +276,18 @@ BatchIndex RequestServer::run_request(const Holder& holder, const Request& reque
                                       GroupTimeMs now_ms) {
   if (request.route_request.has_flag(nat::RouteRequest::kMayUndoReset) && !may_follow_reset(request))
     return 0;
-  const nat::Route route =
-      nat::decide_route(executor_, identifications_, request.route_request, now_ms, predicted_slot);
+  const nat::Route route = nat::decide_any_route(executor_, identifications_, request.route_request,
+                                                 get_host(request), now_ms, predicted_slot);
   if (is_hint(request)) return 0;
   const packet::FlowInput& input = request.route_request.input;
   if (request.route_request.is_effective_reset() && route.drop_reason == packet::DropReason::kNone)
-    reset_times_.judged.record_reset(executor_.get_state().find_connection(input.key, predicted_slot).slot,
-                                     input, step_group_time_ns_);
+    reset_times_.judged.record_reset(
+        executor_.get_state().find_connection(get_key(request), predicted_slot).slot, input,
+        step_group_time_ns_);
   if (route.drop_reason == packet::DropReason::kDiskWait &&
       disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
     ++disk_wait_counts_.at(holder.node);
-    disk_waits_.emplace(route.required_batch, DiskWait{holder, request, arrival_ns});
+    disk_waits_.emplace(route.required_batch, DiskWait{holder, request, get_host(request), arrival_ns});
     return 0;
   }
   add_answer(request.sequence, route);
@@ -292,6 +313,11 @@ void RequestServer::add_answer(RequestSequence sequence, const nat::Route& route
   if (route.identification) add_part(Answer::Part::kIdentification, {{{}, *route.identification}});
   if (route.quoted_identification)
     add_part(Answer::Part::kQuotedIdentification, {{{}, *route.quoted_identification}});
+  if (route.leads_to_host()) {
+    for (const auto& [part, bits] :
+         {std::pair(Answer::Part::kHostHigh, route.host.high), {Answer::Part::kHostLow, route.host.low}})
+      add_part(part, {{{static_cast<std::uint32_t>(bits >> 32)}}, static_cast<std::uint32_t>(bits)});
+  }
   if (route.rule != nat::kNoRule) {
     add_part(Answer::Part::kRule, {{{}, route.rule}});
   } else if (!route.outbound && !route.inbound) {

@@ -55,6 +55,7 @@ class RequestServer {
   struct DiskWait {
     Holder holder;
     Request request;
+    Ipv6Address host;
     MonotonicNs arrival_ns;
   };
   // The first run_step() that found backlog_'s messages up to end_offset, which counts the popped bytes too.
@@ -74,6 +75,9 @@ class RequestServer {
                    GroupTimeMs now_ms);
   // For the first nat::kPrefetchGroupSize of them.
   void prefetch_requests(std::span<const Request> requests);
+  // These two are for an element of requests_.
+  [[nodiscard]] Ipv6Address get_host(const Request& request) const;
+  [[nodiscard]] packet::FlowKey get_key(const Request& request) const;
   // For a report of the SegmentVerifier.
   [[nodiscard]] bool may_follow_reset(const Request& request) const;
   void record_backlog_arrival();
@@ -128,6 +132,8 @@ class RequestServer {
   MessageQueue own_answers_;
   RingQueue<BatchIndex> own_answer_batches_;
   std::vector<Request> requests_;
+  // A request with RouteRequest::kHasHost has the index of its element as its key's local address.
+  std::vector<Ipv6Address> hosts_;
   std::vector<Answer> answers_;
 };
 

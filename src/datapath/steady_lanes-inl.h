@@ -204,6 +204,7 @@ inline LaneVerdicts judge_lanes(const GroupContext& context, PacketGroup& group,
       packet::needs_only_rewrite(load_lanes(&fields.ttl_to_checksum[first]) >> 24,
                                  load_lanes(&fields.ip_length[first]), mtu) &
       nat::Connection::match_key(connection, input.key) &
+      ((connection.flags & nat::Connection::kExtended) == 0) &
       nat::Connection::passes_without_hint(connection, input, context.now_ms,
                                            gather_lanes(first_timeouts.hint_margins_ms.data(), margin_index),
                                            gather_lanes(first_timeouts.max_margins_ms.data(), margin_index)) &

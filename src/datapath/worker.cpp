@@ -16,6 +16,12 @@ constexpr MonotonicNs kMaxHoldWaitNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kMaxPauseNs = 250 * kMillisecondNs;
 constexpr std::size_t kBacklogBurstSize = 16;
 
+// The nodes may have different numbers of workers.
+nat::Translator::Partition get_partition(const WorkerEnvironment& environment, std::size_t worker_index) {
+  return {static_cast<std::uint32_t>(worker_index * kGroupSize + environment.self),
+          static_cast<std::uint32_t>(environment.config.datapath.worker_count * kGroupSize)};
+}
+
 }  // namespace
 
 Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback,
@@ -42,7 +48,8 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       output_(port_, counters_, observer_, client_, waits_for_counts_),
       shedder_(port_, environment.state, held_frames_, output_, permission_, environment.random),
       processor_(environment.state, permission_, fragments, reset_times.emitted, held_frames_, client_,
-                 output_, outbox_.get_unpublished(), environment.random()) {}
+                 output_, outbox_.get_unpublished(), environment.random(),
+                 get_partition(environment, index)) {}
 
 // The port is called outside of the gate, so that a port that blocks keeps no pause waiting.
 MonotonicNs Worker::step(MonotonicNs now_ns) {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/address.h"
+#include "base/ipv6_address.h"
 #include "packet/drop_reason.h"
 #include "packet/flow.h"
 
@@ -41,6 +41,7 @@ constexpr std::optional<NatEventKind> get_limit_event(packet::DropReason reason)
   switch (reason) {
     case packet::DropReason::kPortQuota:
       return NatEventKind::kPortQuotaExceeded;
+    case packet::DropReason::kHostQuota:
     case packet::DropReason::kConnectionQuota:
     case packet::DropReason::kConnectionRate:
       return NatEventKind::kConnectionQuotaExceeded;
@@ -48,6 +49,7 @@ constexpr std::optional<NatEventKind> get_limit_event(packet::DropReason reason)
       return NatEventKind::kAddressExhausted;
     case packet::DropReason::kPoolExhausted:
       return NatEventKind::kPoolExhausted;
+    case packet::DropReason::kNat64TableFull:
     case packet::DropReason::kTableFull:
       return NatEventKind::kTableFull;
     default:
@@ -55,7 +57,47 @@ constexpr std::optional<NatEventKind> get_limit_event(packet::DropReason reason)
   }
 }
 
+// A subscriber as the audit trail names it: an IPv4 address, or an IPv6 prefix of length 1 to 64.
+class SubscriberName {
+ public:
+  SubscriberName() = default;
+  // NOLINTBEGIN(google-explicit-constructor)
+  constexpr SubscriberName(Ipv4Address address) : bits_(address.value) {}
+  constexpr SubscriberName(const Ipv6Prefix& prefix)
+      : bits_(prefix.address.high), prefix_length_(prefix.length) {}
+  // NOLINTEND(google-explicit-constructor)
+
+  [[nodiscard]] bool is_ipv6() const { return prefix_length_ != 0; }
+  // Each is zero for the other family.
+  [[nodiscard]] Ipv4Address get_address() const {
+    return {is_ipv6() ? 0 : static_cast<std::uint32_t>(bits_)};
+  }
+  [[nodiscard]] Ipv6Prefix get_prefix() const { return {{is_ipv6() ? bits_ : 0, 0}, prefix_length_}; }
+  [[nodiscard]] bool overlaps(const SubscriberName& other) const {
+    return is_ipv6() && other.is_ipv6() ? get_prefix().overlaps(other.get_prefix()) : *this == other;
+  }
+  auto operator<=>(const SubscriberName&) const = default;
+
+ private:
+  std::uint64_t bits_ = 0;
+  std::uint8_t prefix_length_ = 0;
+};
+
+// An IPv6 address stands for its /64.
+std::optional<SubscriberName> parse_subscriber_name(std::string_view text);
+std::string format_subscriber_name(const SubscriberName& name);
+
 struct NatEvent {
+  [[nodiscard]] SubscriberName get_subscriber() const {
+    if (prefix_length == 0) return inside_address;
+    return Ipv6Prefix{{prefix_bits, 0}, prefix_length};
+  }
+  void set_subscriber(const SubscriberName& name) {
+    inside_address = name.get_address();
+    prefix_length = name.get_prefix().length;
+    prefix_bits = name.get_prefix().address.high;
+  }
+
   WallTimeMs wall_time_ms = 0;  // When the batch was sealed: before any packet that depends on it left.
   Ipv4Address inside_address;
   Ipv4Address external_address;
@@ -64,8 +106,27 @@ struct NatEvent {
   NatEventKind kind = NatEventKind::kPortsAllocated;
   // kNone: every protocol. Set only for a static mapping, kAddressExhausted and a protocol's own quota.
   packet::Protocol protocol = packet::Protocol::kNone;
-  std::uint16_t reserved = 0;
+  // These two are of an IPv6 subscriber, whose inside_address is 0.
+  std::uint8_t prefix_length = 0;
+  std::uint64_t prefix_bits = 0;
 };
-static_assert(sizeof(NatEvent) == 24);
+
+// A NatEvent as files store it. Bit 7 of `kind` marks an IPv6 subscriber. Its prefix is then inside_bits,
+// middle_bits and the top 16 bits of `time`, and 64 minus its length is bits 4 to 6 of `kind` followed by the
+// top three of `protocol`.
+struct PackedEvent {
+  std::uint64_t time;
+  std::uint32_t inside_bits;
+  Ipv4Address external_address;
+  std::uint16_t first_port;
+  std::uint16_t last_port;
+  std::uint8_t kind;
+  std::uint8_t protocol;
+  std::uint16_t middle_bits;
+};
+static_assert(sizeof(PackedEvent) == 24);
+
+PackedEvent pack_event(const NatEvent& event);
+NatEvent unpack_event(const PackedEvent& packed);
 
 }  // namespace ftnat::nat

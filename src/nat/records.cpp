@@ -132,6 +132,11 @@ std::size_t encode_expiry_record(GroupTimeMs time_ms, const PlainRemoval& remova
                       output);
 }
 
+Bytes finish_state_record(RecordType type, GroupTimeMs time_ms, std::size_t row_record_bytes,
+                          StateRecordBuffer& buffer) {
+  return {buffer.data(), append_input(type, {}, time_ms, false, row_record_bytes, buffer.data())};
+}
+
 [[gnu::flatten]] bool decode_state_record(RowRecordView view, const NatState& state, StateRecord& record) {
   const RowRecordHeader& header = view.get_header();
   const Bytes bytes = view.get_bytes();
@@ -184,13 +189,14 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
   struct PoolRecord {
     PoolAccess access;
     NatEventKind kind;
+    Ipv6Prefix prefix;
   };
   std::vector<PoolRecord> pool_records;
   index.visit_side_records(batch, [&](std::uint8_t type, Bytes bytes) {
     if (is_state_record(type)) {
       const auto kind = get_block_event(static_cast<RecordType>(type));
       if (const auto view = RowRecordView::parse(bytes); view && kind)
-        pool_records.push_back({view->get_pool_access(), *kind});
+        pool_records.push_back({view->get_pool_access(), *kind, view->get_ipv6_identity().get_prefix()});
     } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
       NoticeRecord notice;
       std::memcpy(&notice, bytes.data(), std::min(bytes.size(), sizeof notice));
@@ -198,7 +204,9 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
                         .inside_address = notice.inside_address,
                         .external_address = notice.external_address,
                         .kind = notice.kind,
-                        .protocol = notice.protocol});
+                        .protocol = notice.protocol,
+                        .prefix_length = static_cast<std::uint8_t>(notice.prefix_length),
+                        .prefix_bits = notice.prefix_bits});
     }
   });
   // Streams are not ordered inside a batch, and a spare block can change hands several times in one.
@@ -208,9 +216,10 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
     return static_cast<std::int32_t>(left.address_sequence - right.address_sequence) < 0;
   };
   std::ranges::sort(pool_records, is_earlier, &PoolRecord::access);
-  for (const auto& [pool, kind] : pool_records) {
+  for (const auto& [pool, kind, prefix] : pool_records) {
     events.push_back({header.wall_time_ms, pool.inside_address, pool.external_address, pool.first_port,
                       pool.last_port, kind});
+    if (prefix.length != 0) events.back().set_subscriber(prefix);
   }
 }
 

@@ -27,6 +27,8 @@ enum class RecordType : std::uint8_t {
   kReservation = 9,          // Reserves ports for the subscriber.
   kSpareRelease = 10,        // Returns the spare block in the PoolAccess.
   kQuarantineEnd = 11,       // Ends an obsolete or the present quarantine of the block in the PoolAccess.
+  kPrefixBinding = 12,       // These two have no input. See nat/state/binding_record.h.
+  kHostBinding = 13,
   // Unordered.
   kTraffic = 6,  // A TrafficHeader and its entries.
   kNotice = 7,   // A NoticeRecord.
@@ -40,7 +42,7 @@ constexpr bool is_state_record(std::uint8_t type) {
     return type >= static_cast<std::uint8_t>(first) && type <= static_cast<std::uint8_t>(last);
   };
   return is_between(RecordType::kPacket, RecordType::kReportedReservation) ||
-         is_between(RecordType::kReservation, RecordType::kQuarantineEnd);
+         is_between(RecordType::kReservation, RecordType::kHostBinding);
 }
 
 // Whether a state record of this type has a packet's or a connection's key.
@@ -76,6 +78,9 @@ std::size_t encode_update_record(const packet::FlowInput& input, GroupTimeMs tim
 std::size_t encode_opening_record(const packet::FlowInput& input, GroupTimeMs time_ms,
                                   const PlainInsertion& insertion, std::uint8_t* output);
 std::size_t encode_expiry_record(GroupTimeMs time_ms, const PlainRemoval& removal, std::uint8_t* output);
+// For a record without an input, whose row record is at the front of `buffer`.
+Bytes finish_state_record(RecordType type, GroupTimeMs time_ms, std::size_t row_record_bytes,
+                          StateRecordBuffer& buffer);
 // Fills a new `record`. Returns false if `view`, whose subscriber and slot are in range, has no valid input.
 bool decode_state_record(RowRecordView view, const NatState& state, StateRecord& record);
 
@@ -136,7 +141,8 @@ constexpr std::uint32_t get_traffic_counter(std::uint32_t subscriber, Side side)
   return kMaxFirewallRuleCount + 2 * subscriber + to_index(side);
 }
 
-// A limit refused a connection. Only kAddressExhausted has the second word. `protocol` is as in NatEvent.
+// A limit refused a connection. Only kAddressExhausted has the second word, and only an IPv6 subscriber all
+// three. `protocol` is as in NatEvent.
 struct NoticeRecord {
   RecordType type = RecordType::kNotice;
   std::uint8_t word_count = 1;
@@ -144,9 +150,10 @@ struct NoticeRecord {
   packet::Protocol protocol = packet::Protocol::kNone;
   Ipv4Address inside_address;
   Ipv4Address external_address;
-  std::uint32_t reserved = 0;
+  std::uint32_t prefix_length = 0;
+  std::uint64_t prefix_bits = 0;
 };
-static_assert(sizeof(NoticeRecord) == 2 * log::kLogWordBytes);
+static_assert(sizeof(NoticeRecord) == 3 * log::kLogWordBytes);
 
 // That of a static address has the form of a port block's.
 inline NatEvent make_mapping_event(const StaticMapping& mapping, NatEventKind kind, WallTimeMs wall_time_ms) {

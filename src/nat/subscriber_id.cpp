@@ -6,14 +6,21 @@
 
 namespace ftnat::nat {
 
-SubscriberId parse_subscriber_id(const Policy& /*policy*/, std::string_view text) {
+SubscriberId parse_subscriber_id(const Policy& policy, std::string_view text) {
+  if (const auto prefix = parse_ipv6_prefix(text)) return SubscriberId::from_host(policy, prefix->address);
   const std::optional<Ipv4Address> address = parse_address(text);
-  if (!address) throw InputError(fmt::format("expected an IPv4 address, found \"{:.100}\"", text));
+  if (!address)
+    throw InputError(
+        fmt::format("expected an IPv4 address, or an IPv6 address or prefix, found \"{:.100}\"", text));
   return SubscriberId::from_address(*address);
 }
 
-std::pair<SubscriberId, SubscriberId> parse_subscriber_range(const Policy& /*policy*/,
-                                                             std::string_view text) {
+std::pair<SubscriberId, SubscriberId> parse_subscriber_range(const Policy& policy, std::string_view text) {
+  if (const auto prefix = parse_ipv6_prefix(text)) {
+    const std::uint64_t host_mask = prefix->length < 64 ? UINT64_MAX >> prefix->length : 0;
+    const SubscriberId first = SubscriberId::from_host(policy, prefix->address);
+    return {std::max(first, SubscriberId{std::uint64_t{UINT32_MAX} + 1}), {prefix->address.high | host_mask}};
+  }
   const std::optional<Ipv4Prefix> prefix = parse_prefix(text);
   if (!prefix)
     throw InputError(
@@ -21,17 +28,10 @@ std::pair<SubscriberId, SubscriberId> parse_subscriber_range(const Policy& /*pol
   return {{prefix->address.value}, {prefix->address.value + prefix->get_address_count() - 1}};
 }
 
-std::string format_subscriber_id(const Policy& /*policy*/, SubscriberId id) {
-  return to_string(id.get_address());
-}
-
-SubscriberId get_subscriber_id(const NatState& /*state*/, const Policy& policy, std::uint32_t index) {
+SubscriberId get_subscriber_id(const NatState& state, const Policy& policy, std::uint32_t index) {
+  if (const auto prefix = state.find_prefix(policy, index))
+    return SubscriberId::from_host(policy, prefix->address);
   return SubscriberId::from_address(policy.get_numbering().get_address(index));
-}
-
-std::optional<std::uint32_t> find_subscriber_index(const NatState& /*state*/, const Policy& policy,
-                                                   SubscriberId id) {
-  return policy.get_numbering().find_index(id.get_address());
 }
 
 std::optional<SubscriberId> find_endpoint_holder(const NatState& state, const Policy& policy,

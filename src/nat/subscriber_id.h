@@ -7,6 +7,10 @@ namespace ftnat::nat {
 
 struct SubscriberId {
   static SubscriberId from_address(Ipv4Address address) { return {address.value}; }
+  // The first 64 bits of the subscriber's prefix, whose first 32 are never all zero.
+  static SubscriberId from_host(const Policy& policy, Ipv6Address host) {
+    return {policy.get_settings().nat64.get_subscriber_prefix(host).address.high};
+  }
   [[nodiscard]] Ipv4Address get_address() const { return {static_cast<std::uint32_t>(value)}; }
   auto operator<=>(const SubscriberId&) const = default;
 
@@ -17,12 +21,9 @@ struct SubscriberId {
 SubscriberId parse_subscriber_id(const Policy& policy, std::string_view text);
 // The first and the last of an address or a prefix. Throws InputError likewise.
 std::pair<SubscriberId, SubscriberId> parse_subscriber_range(const Policy& policy, std::string_view text);
-std::string format_subscriber_id(const Policy& policy, SubscriberId id);
 
 // The rest take no lock.
 SubscriberId get_subscriber_id(const NatState& state, const Policy& policy, std::uint32_t index);
-std::optional<std::uint32_t> find_subscriber_index(const NatState& state, const Policy& policy,
-                                                   SubscriberId id);
 // The subscriber whose port block or static mapping has `external`, or whose own address that is.
 std::optional<SubscriberId> find_endpoint_holder(const NatState& state, const Policy& policy,
                                                  packet::Protocol protocol, Endpoint external);

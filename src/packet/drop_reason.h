@@ -50,7 +50,9 @@ namespace ftnat::packet {
   REASON(kReceiveOverflow, "receive_overflow")                       \
   REASON(kInboundLimit, "inbound_limit")                             \
   REASON(kMappingRemoved, "mapping_removed")                         \
-  REASON(kFirewallRejected, "firewall_rejected")
+  REASON(kFirewallRejected, "firewall_rejected")                     \
+  REASON(kHostQuota, "host_quota")                                   \
+  REASON(kNat64TableFull, "nat64_table_full")
 
 enum class DropReason : std::uint8_t {
 #define FTNAT_ENUMERATOR(enumerator, name) enumerator,

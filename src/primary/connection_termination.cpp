@@ -14,7 +14,7 @@ std::optional<MonotonicNs> ConnectionTermination::step(MonotonicNs now_ns) {
     for (; next_index_ < end_index && executor.get_stream().has_space(nat::kMaxStateRecordBytes);
          ++next_index_) {
       const packet::FlowKey& key = keys_[next_index_];
-      const auto subscriber = executor.get_state().get_numbering().find_index(key.local_address);
+      const auto subscriber = executor.get_state().find_subscriber(key.local_address);
       if (!subscriber) continue;
       const BatchIndex batch = executor.execute(
           {.type = nat::RecordType::kTermination, .subscriber = *subscriber, .input = {key}, .time_ms = now});

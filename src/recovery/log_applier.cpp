@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "nat/policy/policy_conflicts.h"
+#include "nat/state/binding_record.h"
 #include "recovery/migration/version4_rows.h"
 #include "recovery/plain_records.h"
 #include "recovery/record_prefetcher.h"
@@ -305,7 +306,7 @@ bool LogApplier::is_ready(const LoggedRecord& logged) const {
   const nat::RowRecordHeader& header = record.get_header();
   if (record.is_ordered_by_row()) return true;
   if (state_.subscribers.load(header.subscriber).row.sequence != header.subscriber_sequence) return false;
-  if (!header.parts.has_pool_access) return true;
+  if (!header.parts.has_pool_access) return header.has_slot || nat::is_binding_slot_ready(state_, record);
   const nat::PoolAccess access = record.get_pool_access();
   // An unknown address, or a sequence number that has passed, fails when the record runs.
   const auto address_index = state_.get_policy().find_address_index(access.external_address);

@@ -1,5 +1,6 @@
 #include "recovery/replayer.h"
 
+#include "nat/state/binding_record.h"
 #include "nat/translate/connection_update.h"
 #include "nat/translate/transaction.h"
 
@@ -15,6 +16,8 @@ bool has_logged_result(const LoggedRecord& logged, Bytes result) {
 }
 
 bool replay_record(nat::NatState& state, const LoggedRecord& logged, std::size_t writer) {
+  if (nat::is_binding_record(logged.view))
+    return nat::load_binding_record(state, logged.view, logged.batch, writer);
   nat::StateRecord record;
   if (!nat::decode_state_record(logged.view, state, record)) return false;
   const auto check_update = [&](Bytes result, BatchIndex /*dependency*/,

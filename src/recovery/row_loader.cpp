@@ -1,5 +1,6 @@
 #include "recovery/row_loader.h"
 
+#include "nat/state/binding_record.h"
 #include "nat/state/row_changes.h"
 #include "nat/state/row_links.h"
 #include "recovery/migration/version4_rows.h"
@@ -50,6 +51,7 @@ bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& cha
 
 bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size_t writer) {
   const nat::RowRecordView record = logged.view;
+  if (nat::is_binding_record(record)) return nat::load_binding_record(state, record, logged.batch, writer);
   const nat::PortPool& pool = state.pool;
   std::unique_lock subscriber_guard(state.subscribers.get_derived(record.get_header().subscriber).lock,
                                     std::defer_lock);

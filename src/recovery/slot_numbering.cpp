@@ -55,7 +55,8 @@ void renumber_slots(nat::NatState& state, LogPosition position, const ReplayOpti
     const std::uint32_t begin = index == 0 ? 0 : offsets[index - 1].load(std::memory_order_relaxed);
     const std::uint32_t end = offsets[index].load(std::memory_order_relaxed);
     std::ranges::sort(&rows[begin], &rows[end], {}, [](const nat::Connection& row) {
-      return std::tuple(row.local_ports[0], row.remote_address.value, row.remote_port, row.protocol);
+      return std::tuple(row.local_ports[0], row.remote_address.value, row.remote_port, row.protocol,
+                        row.local_addresses[0].value);
     });
     for (std::uint32_t offset = begin; offset < end; ++offset)
       state.connections.restore(offset + 1, rows[offset], position.batch);

@@ -35,7 +35,7 @@ class SnapshotDiff {
   bool apply(const StepCallback& start_step);
 
  private:
-  static constexpr std::size_t kTableCount = nat::kLinkOrder.size() + 1;
+  static constexpr std::size_t kTableCount = nat::kTableCount;
   struct Change {
     std::uint32_t slot;
     const std::uint8_t* row;  // In the snapshot, or all zeros.

@@ -82,7 +82,7 @@ void SnapshotScanner::write_rows() {
   if (capture_.has_overflowed())
     throw SnapshotError("the state changes faster than the snapshot is consumed");
   if (!is_drained) return;
-  if (table_index_ > nat::kCounterTable) {
+  if (table_index_ == nat::kTableCount) {
     next_kind_ = ChunkKind::kEnd;
     return;
   }
@@ -92,6 +92,9 @@ void SnapshotScanner::write_rows() {
     slot_ = 0;
     ++table_index_;
   });
+  // Without NAT64, its tables cost no chunks.
+  if (table_index_ == nat::kPrefixTable && state_.bindings.hosts.get_slot_count() == 0)
+    table_index_ = nat::kTableCount;
   capture_.set_scan_position(log::make_row_address(table_index_, slot_));
 }
 

@@ -39,8 +39,10 @@ audit::QuotaLimits EventRecorder::get_quota_limits() const {
   if (!policy) return {};
   const auto find_quota = [policy](const nat::NatEvent& event) -> std::optional<nat::Quota> {
     const auto subscriber = policy->get_numbering().find_index(event.inside_address);
-    if (!subscriber) return std::nullopt;
-    const nat::ClassPolicy& subscriber_class = policy->find_class(*subscriber);
+    if (!subscriber && event.prefix_length == 0) return std::nullopt;
+    const nat::ClassPolicy& subscriber_class =
+        subscriber ? policy->find_class(*subscriber)
+                   : policy->get_class_map().find_ipv6_class({event.prefix_bits, 0});
     return event.protocol == packet::Protocol::kNone ? subscriber_class.quota
                                                      : subscriber_class.get_quota(event.protocol);
   };
@@ -85,9 +87,9 @@ void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, const log::Hist
   for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
     if (!pool.is_allocated(block)) continue;
     const std::uint16_t first_port = pool.get_first_port(block);
-    events.push_back({0, policy->get_numbering().get_address(pool.get_owner(block)),
-                      policy->get_address(pool.get_address_index(block)), first_port,
-                      pool.get_last_port(block)});
+    events.push_back(
+        {0, {}, policy->get_address(pool.get_address_index(block)), first_port, pool.get_last_port(block)});
+    events.back().set_subscriber(rows_.get_subscriber_name(*policy, pool.get_owner(block)));
   }
   const std::scoped_lock lock(recovery_mutex_);
   recovery_epoch_.set(epoch);

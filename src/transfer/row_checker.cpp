@@ -14,8 +14,9 @@ constexpr std::int64_t kRetriesPerPass = 100;
 
 std::string_view get_table_name(std::uint32_t table_index) {
   constexpr std::array kNames = {"subscribers", "subscribers' details", "addresses",
-                                 "connections", "port blocks",          "quarantined ports"};
-  static_assert(kNames.size() == nat::kCounterTable);
+                                 "connections", "port blocks",          "quarantined ports",
+                                 "counters",    "IPv6 prefixes",        "IPv6 hosts"};
+  static_assert(kNames.size() == nat::kTableCount);
   return kNames[table_index];
 }
 
@@ -196,7 +197,10 @@ MonotonicNs RowChecker::finish_range() {
   range_.first_slot += range_.slot_count;
   if (range_.first_slot >= get_end_slot(range_.table_index)) {
     range_.first_slot = peer_end_slot_ = 0;
-    range_.table_index = (range_.table_index + 1) % nat::kCounterTable;
+    // A group that has never had NAT64 has no rows after the counters.
+    if (++range_.table_index == nat::kCounterTable)
+      range_.table_index = get_end_slot(nat::kHostTable) == 0 ? 0 : nat::kPrefixTable;
+    range_.table_index %= nat::kTableCount;
     if (range_.table_index == 0) {
       matched_batch_ = pass_start_batch_.value_or(matched_batch_);
       pass_count_.add();

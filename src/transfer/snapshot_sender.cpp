@@ -84,7 +84,8 @@ std::optional<Bytes> SnapshotSender::poll_cursor_chunk(Transfer& transfer) {
   if (!transfer.audit_cursor) return std::nullopt;
   Bytes payload = Bytes(*transfer.audit_cursor).subspan(transfer.sent_cursor_bytes);
   if (payload.empty()) return Bytes();
-  payload = payload.first(std::min(payload.size(), source_.get_chunk_entry_count() * sizeof(nat::NatEvent)));
+  payload =
+      payload.first(std::min(payload.size(), source_.get_chunk_entry_count() * sizeof(nat::PackedEvent)));
   transfer.sent_cursor_bytes += payload.size();
   transfer.cursor_chunk.resize(sizeof(recovery::ChunkHeader));
   transfer.cursor_chunk.insert(transfer.cursor_chunk.end(), payload.begin(), payload.end());

@@ -107,8 +107,9 @@ TEST_F(AuditFork, AtTheStartOfALongStopOnlyAContinuingHolderIsCertain) {
     EXPECT_EQ(get_holder(result), block == 2 ? kNoSubscriber : 1);
     EXPECT_EQ(result.warnings.empty(), block == 0) << block;
   }
-  const LookupQuery listing{
-      .time = {stop_ms + 1100, stop_ms + 1100}, .scope = LookupScope::kSubscriber, .subscriber = {2}};
+  const LookupQuery listing{.time = {stop_ms + 1100, stop_ms + 1100},
+                            .scope = LookupScope::kSubscriber,
+                            .subscriber = Ipv4Address{2}};
   EXPECT_THAT(look_up_port(make_options("a").directory, listing).warnings,
               testing::ElementsAre(testing::HasSubstr("the group was stopped")));
 }

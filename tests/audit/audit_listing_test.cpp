@@ -22,7 +22,7 @@ class AuditListing : public AuditTest {
           .time = {batches[first].header.wall_time_ms + 1, batches[last].header.wall_time_ms + 500},
           .scope =
               std::array{LookupScope::kPort, LookupScope::kAddress, LookupScope::kSubscriber}[sample % 3],
-          .subscriber = {static_cast<std::uint32_t>(1 + random_() % 5)}};
+          .subscriber = Ipv4Address{static_cast<std::uint32_t>(1 + random_() % 5)}};
       const audit::LookupResult result = audit::look_up_port(make_options("a").directory, query);
       if (!result.warnings.empty()) continue;
       ++certain_count;
@@ -43,10 +43,10 @@ class AuditListing : public AuditTest {
       for (std::uint32_t block = 0; block < kBlockCount; ++block) {
         const Endpoint endpoint = get_block_endpoint(block);
         const std::uint32_t holder = batch.holders[block];
-        const bool is_match = query.scope == LookupScope::kSubscriber ? holder == query.subscriber.value
-                              : query.scope == LookupScope::kAddress
-                                  ? endpoint.address == query.external.address
-                                  : endpoint == query.external;
+        const bool is_match =
+            query.scope == LookupScope::kSubscriber ? holder == query.subscriber.get_address().value
+            : query.scope == LookupScope::kAddress  ? endpoint.address == query.external.address
+                                                    : endpoint == query.external;
         if (is_match && holder != kNoSubscriber) holders.insert({endpoint, holder});
       }
     }
@@ -79,7 +79,7 @@ TEST_F(AuditListing, ASubscriberWhoseOnlyRecordIsInAGapIsUncertain) {
   record_batches("a", 6, 9);
   const WallTimeMs time_ms = log_[8].header.wall_time_ms;
   const audit::LookupQuery query{
-      .time = {time_ms, time_ms}, .scope = LookupScope::kSubscriber, .subscriber = {4}};
+      .time = {time_ms, time_ms}, .scope = LookupScope::kSubscriber, .subscriber = Ipv4Address{4}};
   EXPECT_THAT(audit::look_up_port(make_options("a").directory, query).warnings,
               testing::ElementsAre(testing::HasSubstr("has a gap")));
 }

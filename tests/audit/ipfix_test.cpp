@@ -78,6 +78,27 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
   }
 }
 
+TEST_F(IpfixTest, Ipv6SubscriberIsItsPrefix) {
+  std::vector<nat::NatEvent> events(40, make_event(nat::NatEventKind::kPortsAllocated, 1024));
+  events.push_back(make_event(nat::NatEventKind::kPortQuotaExceeded, 0));
+  events.push_back(make_event(nat::NatEventKind::kAddressExhausted, 0, packet::Protocol::kTcp));
+  for (nat::NatEvent& event : events) event.set_subscriber(parse_ipv6_prefix("2001:db8:1:200::/56").value());
+  {
+    EventExporter exporter(config_);
+    exporter.set_primary(true);
+    exporter.append({1, 1}, events, {.max_ports_per_subscriber = 80});
+    ASSERT_TRUE(
+        wait_until([&] { return exporter.get_ipfix_statistics()->sent_event_count == events.size(); }));
+  }
+  const std::string text = decode_connection();
+  for (const std::string fields :
+       {"portRangeEnd : 65535 natEvent : 16", "maxEntriesPerUser : 80 natEvent : 13",
+        "natEvent : 12 protocolIdentifier : 6"})
+    EXPECT_THAT(text,
+                HasSubstr(fields + " sourceIPv6Address : 2001:0db8:0001:0200:: sourceIPv6PrefixLength : 56"));
+  EXPECT_THAT(text, testing::Not(HasSubstr("sourceIPv4Address")));
+}
+
 TEST_F(IpfixTest, NewPrimarySendsItsWindowAgainAfterLostConnection) {
   {
     EventExporter exporter(config_);

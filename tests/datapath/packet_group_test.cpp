@@ -154,7 +154,8 @@ class PacketGroupTest : public testing::TestWithParam<std::size_t> {
         packet.transport_offset - packet.ip_offset == 20 && frame.length - packet.ip_offset >= 40;
     const bool is_steady = is_common && packet.ttl > 1 &&
                            packet.ip_length <= kEgressMtus[to_index(frame.side)] && batch <= kReadableBatch &&
-                           row.has_key(input.key) && !state_.get_policy().is_external(row.remote_address) &&
+                           row.has_key(input.key) && !row.has_flag(nat::Connection::kExtended) &&
+                           !state_.get_policy().is_external(row.remote_address) &&
                            row.is_steady_without_hint(input, now_ms_, timeouts_[row.class_index]);
     if (!is_steady || stages_.instruction_set == "none") {
       EXPECT_FALSE(is_found_steady);

@@ -63,7 +63,7 @@ std::vector<std::uint8_t> get_event_bytes(log::BatchView batch) {
   nat::extract_events(batch, events);
   std::vector<std::uint8_t> bytes;
   for (const nat::NatEvent& event : events)
-    std::ranges::copy(get_object_bytes(event), std::back_inserter(bytes));
+    std::ranges::copy(get_object_bytes(nat::pack_event(event)), std::back_inserter(bytes));
   return bytes;
 }
 
@@ -283,12 +283,9 @@ TEST_F(RowLoaderTest, RefusesTheValuesOfALaterFormatLevel) {
                           .connection = row};
   nat::StateRecordBuffer buffer;
   const Bytes record = nat::encode_state_record({}, changes, 64, buffer);
-  for (const std::uint8_t bit : {0x10, 0x40}) {  // has_host_id and has_tagged_parts.
-    EXPECT_TRUE(nat::RowRecordView::parse(record));
-    buffer[7] ^= bit;
-    EXPECT_FALSE(nat::RowRecordView::parse(record));
-    buffer[7] ^= bit;
-  }
+  EXPECT_TRUE(nat::RowRecordView::parse(record));
+  buffer[7] ^= 0x40;  // has_tagged_parts.
+  EXPECT_FALSE(nat::RowRecordView::parse(record));
   changes.connection.kind = static_cast<nat::ConnectionKind>(1);
   EXPECT_FALSE(load_changes(changes));
 }

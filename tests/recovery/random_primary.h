@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/errors.h"
+#include "nat/translate/ipv6_route.h"
 #include "tests/recovery/concurrent_nat.h"
 
 namespace ftnat {
@@ -13,6 +14,8 @@ namespace ftnat {
 class RandomPrimary {
  public:
   static constexpr std::size_t kStreamCount = 4;
+  // From this seed on, there are also IPv6 subscribers, in tables so small that their slots are reused.
+  static constexpr std::uint64_t kFirstIpv6Seed = 1'000'000;
 
   // Its unlogged_settings are the defaults of every policy.
   static nat::NatLayout create_layout(std::uint32_t port_block_size, nat::Filtering filtering) {
@@ -22,7 +25,7 @@ class RandomPrimary {
 
   // The log starts with the barrier of the first policy.
   RandomPrimary(const nat::NatLayout& layout, std::uint64_t seed)
-      : state(layout, kStreamCount), random_(seed) {
+      : state(layout, kStreamCount), random_(seed), has_ipv6_(seed >= kFirstIpv6Seed) {
     for (std::size_t index = 0; index < kStreamCount; ++index)
       executors_.emplace_back(state, sequencer_.get_stream(index), index);
     sequencer_.open_batch(1);
@@ -65,6 +68,7 @@ class RandomPrimary {
   static constexpr std::uint32_t kFirstExternal = 0xC6120001;
   static constexpr std::uint32_t kFirstRemote = 0xC6130000;
   static constexpr Ipv4Address kStaticAddress{0xC6120100};
+  static constexpr std::uint64_t kFirstHostBits = 0x2001'0DB8'0001'0000;
 
   std::uint32_t draw(std::size_t count) { return random_() % count; }
   [[nodiscard]] log::BatchHeader get_header() const {
@@ -93,6 +97,7 @@ class RandomPrimary {
       if (is_first || draw(8) != 0) settings.inside_prefixes.push_back({{kFirstInside + offset}, 30});
     }
     if (draw(3) != 0) add_pool_and_classes(settings);
+    if (has_ipv6_) add_nat64(settings);
     return settings;
   }
 
@@ -121,6 +126,17 @@ class RandomPrimary {
           {packet::Protocol::kTcp, {draw_inside_address(), 4}, {{kStaticAddress.value + 1}, 1020}, 70}};
     if (forwards[0].inside.address == inside || !is_inside(forwards[0].inside.address)) forwards.clear();
     return nat::derive_policy(state, settings, {}, {}, nullptr, {}, 0, forwards);
+  }
+
+  void add_nat64(nat::NatSettings& settings) {
+    settings.nat64 = {
+        .prefix = {{kFirstHostBits - 1, 0}, 96},
+        .inside_prefixes = {{{kFirstHostBits, 0}, static_cast<std::uint8_t>(draw(6) == 0 ? 60 : 59)}},
+        .subscriber_prefix_length = static_cast<std::uint8_t>(draw(6) == 0 ? 63 : 64),
+        .max_subscribers = 4 + draw(8),
+        .max_hosts = 12 + draw(20)};
+    for (nat::SubscriberClass& keys : settings.classes)
+      keys.ipv6_subscribers = {{{kFirstHostBits + 8 * draw(4), 0}, 61}};
   }
 
   nat::Filtering draw_filtering() { return static_cast<nat::Filtering>(draw(3)); }
@@ -199,6 +215,13 @@ class RandomPrimary {
                                                                 mapping.protocol, Side::kOutside);
         send_packet(executor, key, {.sequence = 1000, .flags = packet::kTcpSyn});
       }
+    } else if (has_ipv6_ && (connection.protocol == packet::Protocol::kNone || choice < 20) && draw(2) == 0) {
+      nat::RouteRequest request{
+          {draw_new_key()}, {}, nat::RouteRequest::kMayCreate | nat::RouteRequest::kHasHost};
+      if (request.input.key.protocol == packet::Protocol::kTcp)
+        request.input.tcp = {.sequence = 1000, .flags = packet::kTcpSyn};
+      const Ipv6Address host{kFirstHostBits + draw_inside_address().value % 32, draw(4)};
+      nat::decide_any_route(executor, identifications_, request, host, now_);
     } else if (connection.protocol == packet::Protocol::kNone || choice < 20) {
       send_packet(executor, draw_new_key(), {.sequence = 1000, .flags = packet::kTcpSyn});
     } else if (choice < 23) {
@@ -225,6 +248,8 @@ class RandomPrimary {
   }
 
   std::mt19937_64 random_;
+  bool has_ipv6_;
+  nat::IdentificationTable identifications_{1, 0, 1024};
   GroupTimeMs now_ = 0;
   log::Sequencer sequencer_{kStreamCount, log::Stream::kMaxCapacityBytes};
   std::deque<nat::Executor> executors_;

@@ -92,6 +92,8 @@ TEST_P(UndoTest, EveryRowExpiresAndEverySlotIsFoundAfterAnUndoOrAReplay) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UndoTest, testing::Range<std::uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Ipv6Seeds, UndoTest,
+                         testing::Range(RandomPrimary::kFirstIpv6Seed, RandomPrimary::kFirstIpv6Seed + 6));
 
 }  // namespace
 }  // namespace ftnat::recovery

@@ -76,8 +76,9 @@ class HistoryFaults {
     for (int attempt = 0; !outcome || *outcome; ++attempt) {
       expect(attempt < 5 && wait_for_primary(3 * kSecondNs), "P5: no reload succeeds");
       outcome.reset();
-      world_.find_primary()->change_settings(create_nat_settings(version_, world_.settings.filtering),
-                                             [&](const Process::Refusal& refusal) { outcome = refusal; });
+      world_.find_primary()->change_settings(
+          create_nat_settings(version_, world_.settings.filtering, world_.settings.has_ipv6),
+          [&](const Process::Refusal& refusal) { outcome = refusal; });
       expect(world_.run_until([&] { return outcome.has_value(); }, 60 * kSecondNs),
              "P5: a reload does not end");
     }

@@ -11,10 +11,12 @@ int main(int argc, char** argv) {
   std::uint64_t seed_step = 1;
   std::string mutation;
   int trace_level = 0;
+  bool has_ipv6 = false;
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--step", seed_step, "The distance between seeds; 5 keeps to one schedule");
   app.add_option("--mutation", mutation, "A safety rule to switch off");
+  app.add_flag("--ipv6", has_ipv6, "Make half of the subscribers IPv6 prefixes");
   app.add_flag("--trace", trace_level, "Print each fault and each change of status; twice, also each packet");
   CLI11_PARSE(app, argc, argv);
 
@@ -22,8 +24,8 @@ int main(int argc, char** argv) {
   std::uint64_t failure_count = 0;
   for (std::uint64_t index = 0; index < seed_count; ++index) {
     const std::uint64_t seed = first_seed + index * seed_step;
-    const RunResult result =
-        ftnat::simulation::run_seed(seed, mutation, static_cast<ftnat::simulation::TraceLevel>(trace_level));
+    const RunResult result = ftnat::simulation::run_seed(
+        seed, mutation, static_cast<ftnat::simulation::TraceLevel>(trace_level), has_ipv6);
     total.emitted_count += result.emitted_count;
     total.epoch_count += result.epoch_count;
     total.fault_count += result.fault_count;

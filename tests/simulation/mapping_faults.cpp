@@ -61,7 +61,7 @@ class MappingFaults {
           },
           on_end);
     }
-    nat::NatSettings settings = create_nat_settings(0, world_.settings.filtering);
+    nat::NatSettings settings = create_nat_settings(0, world_.settings.filtering, world_.settings.has_ipv6);
     settings.external_prefixes.push_back({kStaticAddress, 32});
     settings.excluded_addresses = {{kStaticAddress, 32}};
     if (is_added) settings.static_mappings = {mapping};

@@ -70,7 +70,8 @@ void ObservedHost::report_changed_connections() {
   std::vector<ConnectionChange> changes;
   for (std::uint32_t slot = 1; slot < connections_.size(); ++slot) {
     if (components.state.connections.get_batch(slot) <= committed_batch_) continue;
-    const auto [row, batch] = components.state.connections.load(slot);
+    const auto [stored_row, batch] = components.state.connections.load(slot);
+    const nat::Connection row = replace_host_id(components.state, stored_row);
     if (row != connections_[slot])
       changes.push_back({{epoch_, batch}, std::exchange(connections_[slot], row), row});
   }

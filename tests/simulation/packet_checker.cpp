@@ -52,13 +52,16 @@ void PacketChecker::record_refusal(PacketId id, bool is_current, GroupTimeMs pri
 
 test::PacketSpec PacketChecker::check_frame(PacketId id, Frame frame) {
   const Packet& packet = packets_.at(id).packet;
-  const Bytes bytes(frame.data, frame.length);
+  const Bytes emitted_bytes(frame.data, frame.length);
+  const test::ByteVector bytes = convert_to_aliases(emitted_bytes);
   const std::size_t ip_offset = packet.spec.get_ip_offset();
   const Side egress = packet.is_hairpin() ? Side::kInside : get_opposite(packet.side);
 
   test::PacketSpec expected = test::read_translation(packet.spec, bytes);
   if (packet.side == Side::kOutside) expected.source = packet.spec.source;
   if (egress == Side::kOutside) expected.destination = packet.spec.destination;
+  const bool is_from_host = is_alias(packet.spec.source.address);
+  if (is_from_host) expected.identification = test::read_be(bytes, ip_offset + 4, 2);
   if (packet.part != DatagramPart::kWhole) {
     if (packet.side == Side::kInside) expected.identification = test::read_be(bytes, ip_offset + 4, 2);
     const Datagram emitted{{expected.source.address, expected.destination.address, expected.identification}};
@@ -67,9 +70,14 @@ test::PacketSpec PacketChecker::check_frame(PacketId id, Frame frame) {
       throw Violation(fmt::format("P4: fragment {} is translated unlike the rest of its datagram", id));
     if (packet.part == DatagramPart::kFirstFragment) datagram.first_fragment = id;
   }
-  const test::ByteVector expected_frame = packet.build_frame(expected);
+  test::ByteVector expected_frame = packet.build_frame(expected);
+  if (is_from_host || is_alias(expected.destination.address)) {  // NAT64 removes the padding.
+    const bool is_ipv6 = is_alias(expected.destination.address);
+    expected_frame.resize(ip_offset + (is_ipv6 ? 40 : 0) +
+                          test::read_be(expected_frame, ip_offset + (is_ipv6 ? 4 : 2), 2));
+  }
   if (frame.side != egress ||
-      !std::ranges::equal(bytes.subspan(ip_offset), Bytes(expected_frame).subspan(ip_offset)))
+      !std::ranges::equal(emitted_bytes.subspan(ip_offset - 2), Bytes(expected_frame).subspan(ip_offset - 2)))
     throw Violation(fmt::format("P4: packet {} is emitted with more changes than its translation", id));
   return expected;
 }
@@ -84,7 +92,8 @@ std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_c
   if (packet.part == DatagramPart::kLaterFragment) return {};
 
   packet::Packet parsed{};
-  packet::parse_packet(frame, parsed);
+  test::ByteVector bytes = convert_to_aliases({frame.data, frame.length});
+  packet::parse_packet({bytes.data(), 0, static_cast<std::uint16_t>(bytes.size()), frame.side}, parsed);
   const TimeRange time{record.earliest_ms, log_checker_.get_committed_batch().time.latest_ms};
   std::vector<ConnectionUse> uses;
   const auto add_use = [&](Side side, const Flow& flow, Endpoint external) {
@@ -141,7 +150,7 @@ std::array<std::pair<PacketChecker::Binding*, Endpoint>, 2> PacketChecker::get_b
                                                                                         Endpoint external) {
   const std::uint16_t block = (external.port - kFirstPoolPort) / kPortBlockSize;
   return {{{&bindings_[{flow.protocol, external.port}], flow.inside},
-           {&bindings_[{packet::Protocol::kNone, block}], {flow.inside.address}}}};
+           {&bindings_[{packet::Protocol::kNone, block}], {get_subscriber_alias(flow.inside.address)}}}};
 }
 
 // Only outbound packets are certain to refresh a flow.

@@ -12,7 +12,7 @@ constexpr MonotonicNs kMaxPreemptionNs = 16 * kMicrosecondNs;
 config::Config create_config(const WorldSettings& settings) {
   return {
       .layout = {.max_connections = 512},
-      .nat = create_nat_settings(0, settings.filtering),
+      .nat = create_nat_settings(0, settings.filtering, settings.has_ipv6),
       .replication = {.enabled = settings.is_replicated,
                       .output_commit = settings.holds_all_packets ? config::OutputCommit::kAll
                                                                   : config::OutputCommit::kDependency,
@@ -159,8 +159,11 @@ void Process::change_port_forwards(primary::PortForwardEdit edit, std::function<
 }
 
 void Process::terminate_connection(packet::FlowKey key, std::function<void(Refusal)> on_end) {
-  start_operation([this, key] { return components_->operator_task.terminate_connections({key}); },
-                  std::move(on_end));
+  start_operation(
+      [this, key] {
+        return components_->operator_task.terminate_connections({replace_alias(components_->state, key)});
+      },
+      std::move(on_end));
 }
 
 void Process::start_operation(std::function<std::future<void>()> submit,

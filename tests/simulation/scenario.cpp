@@ -71,7 +71,8 @@ void check_counters(World& world, Process& process) {
       },
       kSecondNs);
   std::uint64_t count = 0;
-  for (std::uint32_t subscriber = 0; subscriber < kInsidePrefix.get_address_count(); ++subscriber) {
+  for (std::uint32_t subscriber = 0; subscriber < components.state.subscribers.get_slot_count();
+       ++subscriber) {
     for (const Side side : {Side::kInside, Side::kOutside})
       count += components.state.counters.load(nat::get_traffic_counter(subscriber, side)).packet_count;
   }
@@ -169,7 +170,8 @@ void force_election(World& world, NodeIndex primary) {
 void start_reload(World& world, Process& process, RunResult& result) {
   if (!world.operated_process.expired()) return;
   const std::uint16_t denied_port_count = world.packet_checker.begin_reload();
-  const nat::NatSettings settings = create_nat_settings(denied_port_count, world.settings.filtering);
+  const nat::NatSettings settings =
+      create_nat_settings(denied_port_count, world.settings.filtering, world.settings.has_ipv6);
   process.change_settings(
       settings, begin_operation(world, process, result, "reload", [&world, denied_port_count, settings] {
         if (!world.packet_checker.confirm_reload(denied_port_count)) return;
@@ -283,7 +285,7 @@ void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
   }
 }
 
-RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel trace_level) {
+RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel trace_level, bool has_ipv6) {
   const bool is_traced = trace_level != TraceLevel::kNone;
   spdlog::set_level(is_traced ? spdlog::level::debug : spdlog::level::off);
   if (is_traced) spdlog::set_pattern("                 log: %v");
@@ -298,6 +300,7 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     settings.recovers_automatically = seed % 101 < 80;
     settings.has_run_records = seed % 103 % 4 != 0;
     settings.is_traced = is_traced;
+    settings.has_ipv6 = has_ipv6;
     settings.are_packets_traced = trace_level >= TraceLevel::kPackets;
     world.start(settings);
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {

@@ -55,7 +55,7 @@ enum class TraceLevel : std::uint8_t { kNone, kFaults, kPackets };
 
 // `mutation` names the one rule that is switched off (see tests/mutants), or is empty.
 RunResult run_seed(std::uint64_t seed, std::string_view mutation = {},
-                   TraceLevel trace_level = TraceLevel::kNone);
+                   TraceLevel trace_level = TraceLevel::kNone, bool has_ipv6 = false);
 
 // Starts the three nodes, one of them with the bootstrap flag, and waits until the group is protected.
 void bootstrap_group(World& world);

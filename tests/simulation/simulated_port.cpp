@@ -17,9 +17,11 @@ void SimulatedQueue::add_frame(test::ByteVector frame) {
 
 Frame SimulatedQueue::lend_buffer(test::ByteVector bytes, Side side) {
   const std::uint32_t handle = next_handle_++;
+  const auto length = static_cast<std::uint16_t>(bytes.size());
+  bytes.insert(bytes.begin(), kFrameHeadroomBytes, 0);
   Buffer& buffer = buffers_[handle] = {.bytes = std::move(bytes),
                                        .epoch = process_.get_components().log.get_position().epoch};
-  return {buffer.bytes.data(), handle, static_cast<std::uint16_t>(buffer.bytes.size()), side};
+  return {&buffer.bytes[kFrameHeadroomBytes], handle, length, side};
 }
 
 void SimulatedQueue::free_buffer(std::uint32_t handle) {
@@ -49,13 +51,14 @@ std::optional<Frame> SimulatedQueue::allocate() {
   return lend_buffer(test::ByteVector(kBufferBytes), Side::kInside);
 }
 
-std::optional<PacketId> SimulatedQueue::find_packet_id(const Buffer& buffer) {
-  const auto protocol = static_cast<packet::Protocol>(buffer.bytes[kProtocolOffset]);
+std::optional<PacketId> SimulatedQueue::find_packet_id(Frame frame) {
+  const test::ByteVector bytes = convert_to_aliases({frame.data, frame.length});
+  const auto protocol = static_cast<packet::Protocol>(bytes[kProtocolOffset]);
   if (protocol != packet::Protocol::kTcp && protocol != packet::Protocol::kUdp) return std::nullopt;
   // Only a node's own RST has no window. The refusal of the segment that it answers is checked instead.
-  if (protocol == packet::Protocol::kTcp && test::read_be(buffer.bytes, kTcpWindowOffset, 2) == 0)
+  if (protocol == packet::Protocol::kTcp && test::read_be(bytes, kTcpWindowOffset, 2) == 0)
     return std::nullopt;
-  return PacketChecker::read_packet_id(buffer.bytes);
+  return PacketChecker::read_packet_id(bytes);
 }
 
 bool SimulatedQueue::is_current(const Buffer& buffer, PacketId id) const {
@@ -87,7 +90,7 @@ std::size_t SimulatedQueue::transmit(std::span<const Frame> frames, port::FenceT
       world_.scheduler.get_time_ns() - checked_ns >= world_.settings.limits.read_lease_ns)
     throw Violation("P6: a frame leaves a read lease after its worker checked the lease");
   for (const Frame frame : frames) {
-    if (const auto id = find_packet_id(buffers_.at(frame.handle)); id && is_sent) {
+    if (const auto id = find_packet_id(frame); id && is_sent) {
       process_.count_transmission(world_.packet_checker.get_packet(*id).count_legs());
       if (!is_fenced) emit_frame(frame, *id, checked_ns);
     }
@@ -138,7 +141,7 @@ void SimulatedQueue::release(std::span<const Frame> frames) {
       !process_.has_exited() && std::exchange(loss_count_, count_losses()) == count_losses();
   for (const Frame frame : frames) {
     const Buffer& buffer = buffers_.at(frame.handle);
-    if (const auto id = find_packet_id(buffer)) {
+    if (const auto id = find_packet_id(frame)) {
       world_.trace_packet(*id, are_refused ? "is refused" : "is lost");
       if (are_refused)
         world_.packet_checker.record_refusal(*id, is_current(buffer, *id),

@@ -35,7 +35,7 @@ class SimulatedQueue final : public port::PortQueue {
 
   // A frame that the worker owns.
   struct Buffer {
-    test::ByteVector bytes;
+    test::ByteVector bytes;            // The frame follows kFrameHeadroomBytes.
     MonotonicNs judged_ns = kNeverNs;  // Not before the start of its hold limit.
     Epoch epoch = 0;                   // Of the node's log at its receipt.
     // The policy at its receipt, if the node had a lease. That or a later one judges it.
@@ -45,7 +45,7 @@ class SimulatedQueue final : public port::PortQueue {
   Frame lend_buffer(test::ByteVector bytes, Side side);
   void free_buffer(std::uint32_t handle);
   // Empty for an ICMP error, and for an allocated buffer that is still empty.
-  static std::optional<PacketId> find_packet_id(const Buffer& buffer);
+  static std::optional<PacketId> find_packet_id(Frame frame);
   // Whether no recovery separates the frame from the committed log.
   [[nodiscard]] bool is_current(const Buffer& buffer, PacketId id) const;
   // The worker last read its clock at checked_ns.

@@ -27,6 +27,13 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
   EXPECT_GT(epoch_count, kSeedCount * 3 / 2);
 }
 
+TEST_P(SimulationTest, KeepsEveryPromiseWithIpv6Subscribers) {
+  for (std::uint64_t index = 0; index < 15; ++index) {
+    const RunResult result = run_seed(get_seed(index), {}, TraceLevel::kNone, /*has_ipv6=*/true);
+    EXPECT_EQ(result.violation, "") << "seed " << get_seed(index) << " with --ipv6";
+  }
+}
+
 TEST_P(SimulationTest, ReplaysASeedExactly) {
   RunResult previous;
   for (std::uint64_t index = 0; index < 10; ++index) {

@@ -6,6 +6,7 @@ namespace {
 constexpr Ipv4Address kServerAddress{0xC6130001};
 constexpr MonotonicNs kTcpAbandonNs = 300 * kMillisecondNs;
 constexpr std::size_t kPayloadBytes = 8;
+constexpr std::size_t kPaddingBytes = 18;
 constexpr std::size_t kFirstFragmentBytes = 16;
 // No subscriber sends to it, so only a mapping's filter can admit its packets.
 constexpr std::uint16_t kUnsolicitedPort = 82;
@@ -21,11 +22,19 @@ Packet address_packet(const Flow& flow, Side side, Endpoint external) {
 std::string to_string(const Flow& flow) { return to_string(flow.inside) + " to " + to_string(flow.remote); }
 
 test::ByteVector Packet::build_frame(const test::PacketSpec& datagram) const {
+  const std::size_t begin = part == DatagramPart::kLaterFragment ? kFirstFragmentBytes : 0;
+  const std::size_t end = part == DatagramPart::kFirstFragment ? kFirstFragmentBytes : SIZE_MAX;
+  if (is_alias(datagram.source.address) || is_alias(datagram.destination.address)) {
+    test::Ipv6Spec ipv6 = make_ipv6_spec(datagram, convert_to_ipv6(datagram.source.address),
+                                         convert_to_ipv6(datagram.destination.address));
+    if (part != DatagramPart::kWhole) ipv6.fragment_identification = datagram.identification;
+    if (part == DatagramPart::kWhole && flow.inside.port % 4 != 0) ipv6.fields.padding_bytes = kPaddingBytes;
+    return test::build_fragment_frame(ipv6, begin, end);
+  }
   // A UDP frame takes the vector path only with Ethernet's padding, which most flows get.
   if (part == DatagramPart::kWhole && flow.inside.port % 4 != 0)
-    return test::build_frame(datagram.with(&test::PacketSpec::padding_bytes, std::size_t{18}));
-  return test::build_fragment_frame(datagram, part == DatagramPart::kLaterFragment ? kFirstFragmentBytes : 0,
-                                    part == DatagramPart::kFirstFragment ? kFirstFragmentBytes : SIZE_MAX);
+    return test::build_frame(datagram.with(&test::PacketSpec::padding_bytes, kPaddingBytes));
+  return test::build_fragment_frame(datagram, begin, end);
 }
 
 std::vector<Packet> Traffic::create_packets(std::uint16_t denied_port_count) {
@@ -71,6 +80,11 @@ std::vector<Packet> Traffic::split_datagram(Packet packet) {
 Endpoint Traffic::draw_inside_endpoint() {
   const std::uint64_t first_subscriber = scheduler_.get_time_ns() / (300 * kMillisecondNs);
   const std::uint32_t subscriber = (first_subscriber + scheduler_.draw_below(4)) % 8;
+  if (has_ipv6_ && subscriber % 2 == 1) {
+    // Two hosts at a time, with the same ports.
+    const auto host = static_cast<std::uint8_t>(first_subscriber / 2 + scheduler_.draw_below(2));
+    return {make_alias(subscriber, host), static_cast<std::uint16_t>(5000 + scheduler_.draw_below(2))};
+  }
   return {{kInsidePrefix.address.value + subscriber},
           static_cast<std::uint16_t>(5000 + scheduler_.draw_below(3))};
 }

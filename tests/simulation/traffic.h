@@ -3,7 +3,7 @@
 #pragma once
 
 #include "nat/policy/settings.h"
-#include "tests/packet/packet_builder.h"
+#include "tests/simulation/ipv6_hosts.h"
 #include "tests/simulation/scheduler.h"
 
 namespace ftnat::simulation {
@@ -53,7 +53,7 @@ struct Packet {
     return flow.remote.address == kExternalPrefix.address || flow.remote.address == kStaticAddress;
   }
   [[nodiscard]] std::uint64_t count_legs() const { return is_hairpin() ? 2 : 1; }
-  // The frame of this part of `datagram`.
+  // The frame of this part of `datagram`. It is IPv6 if either address is an alias.
   [[nodiscard]] test::ByteVector build_frame(const test::PacketSpec& datagram) const;
 };
 
@@ -63,6 +63,8 @@ class Traffic {
   Traffic(Scheduler& scheduler, std::function<void(Packet)> send_reply)
       : scheduler_(scheduler), send_reply_(std::move(send_reply)) {}
 
+  // Half of the subscribers become IPv6 prefixes, whose hosts keep changing their addresses.
+  void enable_ipv6() { has_ipv6_ = true; }
   // One packet, or the fragments of one. A few go to the first denied_port_count denied ports.
   std::vector<Packet> create_packets(std::uint16_t denied_port_count);
   // A UDP flow that is likely to be open.
@@ -101,6 +103,7 @@ class Traffic {
   std::array<Flow, 2>
       hairpin_flows_;  // Through which the two hosts of a hairpin know their external endpoints.
   std::uint16_t next_identification_ = 0;
+  bool has_ipv6_ = false;
   std::uint16_t next_remote_port_ = 1024;  // Most TCP connections have their own.
 };
 

@@ -24,6 +24,7 @@ void add_pools_and_classes(nat::NatSettings& settings, std::uint16_t version) {
     nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
     keys.name = prefix == kInsidePrefix ? "all" : fmt::format("pair-{}", version % 5);
     keys.subscribers = {prefix};
+    if (prefix == kInsidePrefix && settings.nat64.is_enabled()) keys.ipv6_subscribers = {kIpv6InsidePrefix};
     if (has_named_pool) keys.pool = "used";
     // The traffic has one remote address.
     if (keys.filtering != nat::Filtering::kAddressAndPortDependent)
@@ -34,7 +35,8 @@ void add_pools_and_classes(nat::NatSettings& settings, std::uint16_t version) {
 
 }  // namespace
 
-nat::NatSettings create_nat_settings(std::uint16_t denied_port_count, nat::Filtering filtering) {
+nat::NatSettings create_nat_settings(std::uint16_t denied_port_count, nat::Filtering filtering,
+                                     bool has_ipv6) {
   nat::NatSettings settings{.inside_prefixes = {kInsidePrefix},
                             .external_prefixes = {kExternalPrefix},
                             .port_block_size = kPortBlockSize,
@@ -47,6 +49,13 @@ nat::NatSettings create_nat_settings(std::uint16_t denied_port_count, nat::Filte
                                          .icmp_ms = kFlowTimeoutMs,
                                          .port_block_quarantine_ms = 10}};
   settings.max_connections = 512;
+  // The tables are so small that their slots are reused. A reload changes their sizes.
+  if (has_ipv6) {
+    settings.nat64 = {.prefix = kNat64Prefix,
+                      .inside_prefixes = {kIpv6InsidePrefix},
+                      .max_subscribers = 3U + denied_port_count % 2,
+                      .max_hosts = 8U + denied_port_count % 3 * 4};
+  }
   if (denied_port_count > 0) {
     const auto last_port = static_cast<std::uint16_t>(kFirstDeniedPort + denied_port_count - 1);
     settings.firewall_rules = {{.destination_ports = {{kFirstDeniedPort, last_port}}}};
@@ -57,6 +66,7 @@ nat::NatSettings create_nat_settings(std::uint16_t denied_port_count, nat::Filte
 
 void World::start(const WorldSettings& world_settings) {
   settings = world_settings;
+  if (settings.has_ipv6) traffic.enable_ipv6();
   far_end.configure_router(settings.steering, settings.limits);
   packet_checker.set_filters_ports(settings.filtering == nat::Filtering::kAddressAndPortDependent);
   count_checker.set_counts_first(settings.holds_all_packets);

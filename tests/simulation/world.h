@@ -28,7 +28,8 @@ constexpr MonotonicNs kWorkerStallTimeoutNs = 300 * kMillisecondNs;
 
 // See kFirstDeniedPort for denied_port_count.
 nat::NatSettings create_nat_settings(std::uint16_t denied_port_count,
-                                     nat::Filtering filtering = nat::Filtering::kAddressAndPortDependent);
+                                     nat::Filtering filtering = nat::Filtering::kAddressAndPortDependent,
+                                     bool has_ipv6 = false);
 
 // What stays the same throughout a run.
 struct WorldSettings {
@@ -46,6 +47,7 @@ struct WorldSettings {
   bool executes_records = false;  // replay = "execute"
   std::uint32_t row_check_interval_ms = 0;
   bool has_drift = false;
+  bool has_ipv6 = false;         // See Traffic::enable_ipv6().
   bool is_fence_visible = true;  // False: a node reads the fence's epoch only at its start.
   bool waits_for_disk = false;
   bool holds_all_packets = false;  // output_commit = "all"

@@ -23,7 +23,7 @@ void AddressRanges::add_range(const PoolRange& range) {
     ranges.back().count += range.count;
   };
   append_to(by_index_);
-  if (range.state != AddressState::kRetired) append_to(by_address_);
+  if (range.state < AddressState::kRetired) append_to(by_address_);
   count_ += range.count;
 }
 

@@ -10,7 +10,8 @@
 namespace ftnat::nat {
 
 // An external or inside address that a reload removed drains until no row refers to it. Then it is retired.
-enum class AddressState : std::uint8_t { kActive, kDraining, kRetired };
+// A range of kPrefixIds is for IPv6 subscribers (nat/state/bindings.h), and never changes its state.
+enum class AddressState : std::uint8_t { kActive, kDraining, kRetired, kPrefixIds };
 
 // Consecutive addresses with consecutive indexes, which continue those of the range before it.
 struct PoolRange {
@@ -30,7 +31,7 @@ AddressSet collect_addresses(std::vector<PoolRange> ranges, AddressState first_s
 // earlier store.
 class AddressRanges {
  public:
-  // finish_ranges() follows the last call. find_index() does not find the addresses of a retired range.
+  // finish_ranges() follows the last call. find_index() finds only active and draining addresses.
   void add_range(const PoolRange& range);
   // Returns false if two ranges overlap that are not retired.
   bool finish_ranges();

@@ -68,6 +68,15 @@ std::vector<ClassInterval> list_class_intervals(const NatSettings& settings) {
   return intervals;
 }
 
+std::vector<ClassPrefix> list_ipv6_class_prefixes(const NatSettings& settings) {
+  std::vector<ClassPrefix> entries;
+  for (std::uint32_t index = 0; index < settings.classes.size(); ++index) {
+    for (const Ipv6Prefix& prefix : settings.classes[index].ipv6_subscribers)
+      entries.push_back({prefix, index + 1});
+  }
+  return entries;
+}
+
 ClassMap::ClassMap(const NatSettings& settings, std::span<const std::string> class_names,
                    std::span<const PoolRange> subscriber_ranges)
     : has_permissions_(nat::has_permissions(settings)), classes_{compile_class(settings, 0, 0)} {
@@ -82,19 +91,43 @@ ClassMap::ClassMap(const NatSettings& settings, std::span<const std::string> cla
   const auto removed_number = static_cast<std::uint32_t>(classes_.size());
   classes_.push_back(compile_class(settings, 0, kNoPool));
   classes_.back().filtering = Filtering::kAddressAndPortDependent;
+  classes_.push_back(classes_.back());
+  classes_.back().is_by_prefix = true;
+  add_ipv6_prefixes(settings);
 
   const std::vector<ClassInterval> intervals = list_class_intervals(settings);
   std::uint32_t first_subscriber = 0;
   for (const PoolRange& range : subscriber_ranges) {
     auto next = std::ranges::upper_bound(intervals, range.first.value, {}, &ClassInterval::first_address);
     const bool is_active = range.state == AddressState::kActive;
-    append_range({first_subscriber, is_active ? std::prev(next)->class_number : removed_number});
+    const std::uint32_t inactive_number = removed_number + (range.state == AddressState::kPrefixIds ? 1 : 0);
+    append_range({first_subscriber, is_active ? std::prev(next)->class_number : inactive_number});
     for (; is_active && next != intervals.end() && next->first_address - range.first.value < range.count;
          ++next)
       append_range({first_subscriber + (next->first_address - range.first.value), next->class_number});
     first_subscriber += range.count;
   }
   last_class_ = classes_[last_range_.class_number];
+}
+
+void ClassMap::add_ipv6_prefixes(const NatSettings& settings) {
+  ipv6_prefixes_ = list_ipv6_class_prefixes(settings);
+  ipv6_prefixes_.emplace_back();
+  std::ranges::sort(ipv6_prefixes_);  // A prefix precedes those that it contains.
+  parent_indexes_.resize(ipv6_prefixes_.size());
+  for (std::uint32_t index = 1; index < ipv6_prefixes_.size(); ++index) {
+    std::uint32_t& parent = parent_indexes_[index] = index - 1;
+    while (!ipv6_prefixes_[parent].prefix.contains(ipv6_prefixes_[index].prefix.address))
+      parent = parent_indexes_[parent];
+  }
+}
+
+const ClassPolicy& ClassMap::find_ipv6_class(Ipv6Address address) const {
+  const auto get_address = [](const ClassPrefix& entry) { return entry.prefix.address; };
+  std::size_t index =
+      std::ranges::upper_bound(ipv6_prefixes_, address, {}, get_address) - ipv6_prefixes_.begin() - 1;
+  while (!ipv6_prefixes_[index].prefix.contains(address)) index = parent_indexes_[index];
+  return classes_[ipv6_prefixes_[index].class_number];
 }
 
 void ClassMap::append_range(Range range) {

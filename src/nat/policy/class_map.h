@@ -23,6 +23,7 @@ struct ClassPolicy {
   Quota quota;
   std::uint32_t max_connection_rate = 0;  // Each second. 0: no limit.
   ProtocolQuotas protocol_quotas;         // None is 0, or above `quota`.
+  bool is_by_prefix = false;  // The index is for IPv6 subscribers, and this is its class while it has none.
 
   [[nodiscard]] bool is_removed() const { return pool == kNoPool; }
   [[nodiscard]] const Quota& get_quota(packet::Protocol protocol) const {
@@ -42,6 +43,15 @@ struct ClassInterval {
 // Sorted, from address 0.
 std::vector<ClassInterval> list_class_intervals(const NatSettings& settings);
 
+struct ClassPrefix {
+  Ipv6Prefix prefix;
+  std::uint32_t class_number = 0;  // As in ClassInterval.
+  auto operator<=>(const ClassPrefix&) const = default;
+};
+
+// In the order of the settings.
+std::vector<ClassPrefix> list_ipv6_class_prefixes(const NatSettings& settings);
+
 class ClassMap {
  public:
   // class_names is PolicyData::class_names. Throws InputError if it lacks a class, or a class's pool is
@@ -57,7 +67,9 @@ class ClassMap {
       first += first[count / 2].first_subscriber <= subscriber ? count / 2 : 0;
     return classes_[first->class_number];
   }
-  // Those of the settings, by ClassInterval::class_number, and then that of removed subscribers.
+  // For the IPv6 subscriber that has `address`, which is inside.
+  [[nodiscard]] const ClassPolicy& find_ipv6_class(Ipv6Address address) const;
+  // Those of the settings, by ClassInterval::class_number, and then two that open no connection.
   [[nodiscard]] const std::vector<ClassPolicy>& get_classes() const { return classes_; }
   // Whether the filtering of any class admits packets that belong to no connection.
   [[nodiscard]] bool has_permissions() const { return has_permissions_; }
@@ -69,12 +81,15 @@ class ClassMap {
   };
 
   void append_range(Range range);
+  void add_ipv6_prefixes(const NatSettings& settings);
 
   Range last_range_;
   ClassPolicy last_class_;
   bool has_permissions_;
   std::vector<Range> earlier_ranges_;
   std::vector<ClassPolicy> classes_;
+  std::vector<ClassPrefix> ipv6_prefixes_;     // Sorted, after ::/0 of the default class.
+  std::vector<std::uint32_t> parent_indexes_;  // For each of them, the longest other one that contains it.
 };
 
 }  // namespace ftnat::nat

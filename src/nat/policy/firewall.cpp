@@ -16,9 +16,16 @@ constexpr std::size_t kMaxExactRangeCount = kMaxFirewallRuleCount;
 // Of a larger one, about this many boundaries are sampled. Each costs up to 4.3 KiB of bit vectors.
 constexpr std::size_t kSampleSize = 8192;
 
-// Side and protocol share a dimension.
+// Side, protocol and the subscriber's family share a dimension.
+constexpr std::uint32_t kIpv6ClassBit = 1U << 9;
 std::uint32_t get_class_value(Side side, packet::Protocol protocol) {
   return static_cast<std::uint32_t>(side) << 8 | static_cast<std::uint32_t>(protocol);
+}
+
+// An IPv6 host has no address in any shorter list than that of all.
+bool matches_ipv6_hosts(const FirewallRule& rule, Side side) {
+  const auto& prefixes = side == Side::kInside ? rule.sources : rule.destinations;
+  return prefixes.empty() || std::ranges::count(prefixes, 0, &Ipv4Prefix::length) != 0;
 }
 
 // Calls visit(first, last, rule_index) for each range of one dimension, in the order of the rules.
@@ -37,6 +44,12 @@ void visit_ranges(std::span<const FirewallRule> rules, std::size_t dimension_ind
       for (const PortRange& range : ranges) visit(range.first, range.last, rule_index);
     } else {
       for (const Side side : {Side::kInside, Side::kOutside}) {
+        for (const packet::Protocol protocol :
+             {packet::Protocol::kIcmp, packet::Protocol::kTcp, packet::Protocol::kUdp}) {
+          const std::uint32_t value = get_class_value(side, protocol) | kIpv6ClassBit;
+          if (matches_class(rule, side, protocol) && matches_ipv6_hosts(rule, side))
+            visit(value, value, rule_index);
+        }
         if (rule.protocol == packet::Protocol::kNone && matches_class(rule, side, packet::Protocol::kIcmp)) {
           visit(get_class_value(side, packet::Protocol{0}),
                 get_class_value(side, packet::Protocol{UINT8_MAX}), rule_index);
@@ -205,32 +218,37 @@ void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Bound
 
 template <class Predicate>
 std::optional<std::uint32_t> Firewall::find_accepted_rule(Side side, packet::Protocol protocol,
-                                                          Endpoint source, Endpoint destination,
+                                                          Endpoint source, Endpoint destination, bool is_ipv6,
                                                           Predicate is_accepted) const {
   const Values values = {source.address.value, destination.address.value, source.port, destination.port,
-                         get_class_value(side, protocol)};
+                         get_class_value(side, protocol) | (is_ipv6 ? kIpv6ClassBit : 0)};
   return has_partial_ranges_ ? find_first_match<true>(values, is_accepted)
                              : find_first_match<false>(values, is_accepted);
 }
 
 std::optional<std::uint32_t> Firewall::find_rule(Side side, packet::Protocol protocol, Endpoint source,
-                                                 Endpoint destination) const {
-  return find_accepted_rule(side, protocol, source, destination, [](std::uint32_t) { return true; });
+                                                 Endpoint destination, bool is_ipv6) const {
+  return find_accepted_rule(side, protocol, source, destination, is_ipv6, [](std::uint32_t) { return true; });
 }
 
 std::optional<std::uint32_t> Firewall::find_inbound_rule(std::span<const FirewallRule> rules,
                                                          packet::Protocol protocol, Endpoint source,
-                                                         Endpoint external, Endpoint inside) const {
-  const std::uint32_t inside_rule = find_rule(Side::kOutside, protocol, source, inside).value_or(UINT32_MAX);
+                                                         Endpoint external, Endpoint inside,
+                                                         bool is_ipv6) const {
+  const std::uint32_t inside_rule =
+      find_rule(Side::kOutside, protocol, source, inside, is_ipv6).value_or(UINT32_MAX);
   const auto ends_search = [&](std::uint32_t index) {
     const FirewallRule& rule = rules[index];
-    const auto has_inside_address = [&](const Ipv4Prefix& prefix) { return prefix.contains(inside.address); };
+    const auto has_inside_address = [&](const Ipv4Prefix& prefix) {
+      return is_ipv6 ? prefix.length == 0 : prefix.contains(inside.address);
+    };
     return index >= inside_rule || (rule.direction == RuleDirection::kInbound && !rule.destinations.empty() &&
                                     std::ranges::none_of(rule.destinations, has_inside_address));
   };
-  const std::uint32_t rule = std::min(
-      inside_rule,
-      find_accepted_rule(Side::kOutside, protocol, source, external, ends_search).value_or(UINT32_MAX));
+  const std::uint32_t rule =
+      std::min(inside_rule,
+               find_accepted_rule(Side::kOutside, protocol, source, external, /*is_ipv6=*/false, ends_search)
+                   .value_or(UINT32_MAX));
   return rule == UINT32_MAX ? std::nullopt : std::optional(rule);
 }
 

@@ -29,14 +29,16 @@ class Firewall {
 
   // The index of the first rule that matches a packet that arrived on `side`. A rule with a port range
   // matches only TCP and UDP.
+  // is_ipv6 says that the subscriber's end is an IPv6 host.
   [[nodiscard]] std::optional<std::uint32_t> find_rule(Side side, packet::Protocol protocol, Endpoint source,
-                                                       Endpoint destination) const;
+                                                       Endpoint destination, bool is_ipv6 = false) const;
   // The same for an inbound packet to `external`, which is translated to `inside`. `rules` are the
   // constructor's. A rule also matches by `external` if it is for inbound packets only, and its destinations
   // have that address but not the inside one.
   [[nodiscard]] std::optional<std::uint32_t> find_inbound_rule(std::span<const FirewallRule> rules,
                                                                packet::Protocol protocol, Endpoint source,
-                                                               Endpoint external, Endpoint inside) const;
+                                                               Endpoint external, Endpoint inside,
+                                                               bool is_ipv6 = false) const;
 
  private:
   static constexpr std::size_t kChunkWordCount = 8;
@@ -101,7 +103,7 @@ class Firewall {
   template <class Predicate>
   [[nodiscard]] std::optional<std::uint32_t> find_accepted_rule(Side side, packet::Protocol protocol,
                                                                 Endpoint source, Endpoint destination,
-                                                                Predicate is_accepted) const;
+                                                                bool is_ipv6, Predicate is_accepted) const;
   template <bool kHasPartialRanges, class Predicate>
   [[nodiscard]] std::optional<std::uint32_t> find_first_match(const Values& values,
                                                               Predicate is_accepted) const;

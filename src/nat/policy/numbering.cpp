@@ -35,6 +35,14 @@ std::vector<PoolRange> list_ranges(const AddressSet& addresses) {
   return ranges;
 }
 
+std::vector<PoolRange> add_prefix_ids(std::vector<PoolRange> ranges, const NatSettings& settings) {
+  std::uint32_t count = 0;
+  for (const PoolRange& range : ranges) count += range.state == AddressState::kPrefixIds ? range.count : 0;
+  if (const std::uint32_t limit = settings.nat64.get_max_subscribers(); limit > count)
+    append_range(ranges, {{kFirstPrefixId + 1 + count}, limit - count, AddressState::kPrefixIds});
+  return ranges;
+}
+
 }  // namespace
 
 NumberedAddresses number_addresses(const Policy* previous, const NatSettings& settings,
@@ -77,12 +85,17 @@ std::vector<PoolRange> number_subscribers(
     const Policy* previous, const NatSettings& settings,
     const std::function<bool(std::uint32_t, std::uint32_t)>& is_drained) {
   const AddressSet inside(settings.inside_prefixes);
-  if (previous == nullptr) return list_ranges(inside);
+  if (previous == nullptr) return add_prefix_ids(list_ranges(inside), settings);
   const std::vector<PoolRange> configured = list_ranges(inside);
   const std::vector<PoolRange>& old_ranges = previous->get_data().subscriber_ranges;
   std::vector<PoolRange> ranges;
   std::uint32_t index = 0;
   for (const PoolRange& range : old_ranges) {
+    if (range.state == AddressState::kPrefixIds) {
+      ranges.push_back(range);
+      index += range.count;
+      continue;
+    }
     auto next = std::ranges::upper_bound(configured, range.first.value, {}, &PoolRange::get_end);
     // In parts that are all configured, or all removed.
     for (std::uint64_t first = range.first.value; first < range.get_end();) {
@@ -104,7 +117,7 @@ std::vector<PoolRange> number_subscribers(
   }
   const AddressSet numbered = collect_addresses(old_ranges, AddressState::kActive, AddressState::kRetired);
   for (const PoolRange& range : list_ranges(inside - numbered)) append_range(ranges, range);
-  return ranges;
+  return add_prefix_ids(std::move(ranges), settings);
 }
 
 std::vector<std::string> number_classes(const Policy* previous, const NatSettings& settings,

@@ -20,6 +20,7 @@ NumberedAddresses number_addresses(const Policy* previous, const NatSettings& se
 
 // The same for subscribers, with is_drained(first index, count) of a draining range. An index never passes
 // to another address, so a retired subscriber keeps its counters, and continues them if it is added again.
+// The indexes for IPv6 subscribers grow to the highest nat64.max_subscribers so far.
 std::vector<PoolRange> number_subscribers(
     const Policy* previous, const NatSettings& settings,
     const std::function<bool(std::uint32_t, std::uint32_t)>& is_drained);

@@ -78,7 +78,7 @@ void check_ranges(const std::vector<PoolRange>& subscriber_ranges,
   if (subscriber_count > kMaxSubscriberCount) {
     throw InputError(fmt::format(
         "nat.inside_prefixes: a group can number at most {} addresses, and these make {} with those that "
-        "earlier reloads have removed",
+        "earlier reloads have removed, and with nat64.max_subscribers",
         kMaxSubscriberCount, subscriber_count));
   }
   const AddressSet common =
@@ -121,12 +121,31 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
   }
   if (!addresses_.finish_ranges()) throw InputError("nat.external_prefixes: an address is listed twice");
   assign_pools();
+  number_prefix_slots();
   if (static_mappings_.find_overlap()) throw InputError("two static mappings have a port in common");
   for (const StaticMapping& mapping : get_static_mappings()) {
     if (const auto index = find_address_index(mapping.external.address)) {
       static_address_indexes_.emplace(mapping.inside.address.value, *index);
     }
   }
+}
+
+void Policy::number_prefix_slots() {
+  std::uint64_t count = 0;
+  bool is_valid = data_.host_count <= kMaxHostCount &&
+                  std::ranges::count(data_.address_ranges, AddressState::kPrefixIds, &PoolRange::state) == 0;
+  for (const PoolRange& range : data_.subscriber_ranges) {
+    const bool has_ids = range.state == AddressState::kPrefixIds;
+    is_valid &= has_ids ? range.first.value == kFirstPrefixId + 1 + count
+                        : range.get_end() <= kFirstHostId ||
+                              range.first.value >= kFirstPrefixId + kMaxSubscriberCount;
+    count += has_ids ? range.count : 0;
+    prefix_ids_.add_range(
+        {range.first, range.count, has_ids ? AddressState::kActive : AddressState::kRetired});
+  }
+  if (!is_valid || count > kMaxIpv6SubscriberCount || !prefix_ids_.finish_ranges())
+    throw InputError("nat.inside_prefixes: a multicast address, or invalid slots for IPv6 subscribers");
+  prefix_end_slot_ = count == 0 ? 0 : count + 1;
 }
 
 void Policy::assign_pools() {
@@ -149,11 +168,12 @@ void Policy::assign_pools() {
   }
 }
 
-bool Policy::is_draining_mapping(const Connection& connection, Ipv4Address external) const {
+bool Policy::is_draining_mapping(const Connection& connection, Ipv4Address external,
+                                 const ClassPolicy& subscriber_class) const {
   const auto index = find_address_index(external);
   if (!index) return false;  // The connection is exempt.
   return connection.has_flag(Connection::kStatic) ? get_address_state(*index) != AddressState::kActive
-                                                  : !is_usable(*index, find_class(connection.subscriber));
+                                                  : !is_usable(*index, subscriber_class);
 }
 
 void Policy::set_batch(BatchIndex batch, const Policy* previous) {

@@ -15,6 +15,7 @@
 #include "nat/policy/block_layout.h"
 #include "nat/policy/class_map.h"
 #include "nat/policy/firewall.h"
+#include "nat/policy/ipv6_ids.h"
 #include "nat/policy/static_mappings.h"
 #include "nat/state/connection.h"
 #include "nat/state/expiry_schedule.h"
@@ -85,6 +86,7 @@ struct PolicyData {
   std::vector<QuarantinedBlock> quarantined_blocks;
   std::vector<std::string> class_names;      // By index, from 1. See class_map.h.
   std::vector<StaticMapping> port_forwards;  // See port_forwards.h.
+  std::uint32_t host_count = 0;              // The slots for IPv6 hosts. It only grows.
 };
 
 // Throws InputError if there are too many subscribers, or if one that is not retired has an external address.
@@ -153,6 +155,7 @@ class Policy {
   }
   [[nodiscard]] const ClassTimeouts& get_class_timeouts() const { return timeouts_; }
   [[nodiscard]] const ClassMap& get_class_map() const { return class_map_; }
+  // An IPv6 subscriber's class depends on its row: see NatState::find_class().
   [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(std::uint32_t subscriber) const {
     return class_map_.find_class(subscriber);
   }
@@ -176,6 +179,17 @@ class Policy {
 
   // From an inside address to its subscriber's index, and back.
   [[nodiscard]] const AddressRanges& get_numbering() const { return subscribers_; }
+  // The slots of nat/state/bindings.h. The first two are 0 for a group that has never had NAT64.
+  [[nodiscard]] std::uint32_t get_host_end_slot() const { return data_.host_count + (data_.host_count != 0); }
+  [[nodiscard]] std::uint32_t get_prefix_end_slot() const { return prefix_end_slot_; }
+  // 0 for an IPv4 subscriber.
+  [[nodiscard]] std::uint32_t find_prefix_slot(std::uint32_t subscriber) const {
+    const Ipv4Address id = subscribers_.get_address(subscriber);
+    return is_prefix_id(id) ? id.value - kFirstPrefixId : 0;
+  }
+  [[nodiscard]] std::uint32_t get_prefix_subscriber(std::uint32_t prefix_slot) const {
+    return prefix_ids_.find_index({kFirstPrefixId + prefix_slot}).value();
+  }
   // This and the next are also true for a draining address.
   [[nodiscard]] bool is_inside(Ipv4Address address) const {
     return subscribers_.find_index(address).has_value();
@@ -228,7 +242,8 @@ class Policy {
   }
   // Whether the mapping of `connection`, with the address `external`, is one that should end: it is on a
   // removed address, or is a dynamic one on an address that is no longer usable.
-  [[nodiscard]] bool is_draining_mapping(const Connection& connection, Ipv4Address external) const;
+  [[nodiscard]] bool is_draining_mapping(const Connection& connection, Ipv4Address external,
+                                         const ClassPolicy& subscriber_class) const;
 
   // Those of the settings, and then the port forwards.
   [[nodiscard]] const std::vector<StaticMapping>& get_static_mappings() const {
@@ -259,6 +274,7 @@ class Policy {
       std::unordered_map<std::uint64_t, BatchIndex>;  // By the key of the first external endpoint.
 
   void assign_pools();
+  void number_prefix_slots();
   void inherit_mapping_batches(const Policy& previous);
 
   PolicyData data_;
@@ -269,6 +285,8 @@ class Policy {
   std::uint32_t default_address_count_ = 0;  // The first elements of address_pools_ that are 0.
   std::vector<PoolIndex> address_pools_;
   AddressRanges subscribers_;
+  AddressRanges prefix_ids_;  // Like subscribers_, but finds only those.
+  std::uint32_t prefix_end_slot_ = 0;
   std::vector<Ipv4Prefix> exempt_prefixes_;  // Sorted and disjoint.
   std::shared_ptr<const Firewall> firewall_;
   std::vector<AddressState> address_states_;

@@ -69,7 +69,9 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
               previous ? list_quarantined_blocks(state, *previous, removed_mappings, settings.timeouts, now)
                        : std::vector<QuarantinedBlock>(),
           .class_names = number_classes(previous.get(), settings, [&] { return find_used_classes(state); }),
-          .port_forwards = *std::move(port_forwards)},
+          .port_forwards = *std::move(port_forwards),
+          .host_count =
+              std::max(settings.nat64.get_max_hosts(), previous ? previous->get_data().host_count : 0)},
       compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 

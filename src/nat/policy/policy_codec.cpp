@@ -132,6 +132,12 @@ void serialize(Archive& archive, ftnat::Ipv4Prefix& prefix) {
   ftnat::nat::require(prefix.length <= 32 && (prefix.address.value & (prefix.get_address_count() - 1)) == 0);
 }
 
+template <class Archive>
+void serialize(Archive& archive, ftnat::Ipv6Prefix& prefix) {
+  archive(prefix.address.high, prefix.address.low, prefix.length);
+  ftnat::nat::require(prefix.length <= 128 && prefix.contains(prefix.address));
+}
+
 }  // namespace cereal
 
 namespace ftnat::nat {
@@ -140,7 +146,7 @@ template <class Archive>
 void serialize(Archive& archive, PoolRange& range) {
   archive(range.first.value, range.count, range.state);
   if constexpr (Archive::is_loading::value)
-    require(range.state <= AddressState::kRetired && range.get_end() <= std::uint64_t{1} << 32);
+    require(range.state <= AddressState::kPrefixIds && range.get_end() <= std::uint64_t{1} << 32);
 }
 
 template <class Archive>
@@ -168,10 +174,24 @@ void serialize(Archive& archive, AddressPool& pool) {
 
 template <class Archive>
 void serialize(Archive& archive, SubscriberClass& keys) {
-  auto& [name, subscribers, pool, filtering, max_ports, max_connections, max_rate, protocol_quotas,
-         timeouts] = keys;
+  auto& [name, subscribers, pool, filtering, max_ports, max_connections, max_rate, protocol_quotas, timeouts,
+         ipv6_subscribers] = keys;
   archive(Name{name}, List(subscribers), Name{pool}, filtering, max_ports, max_connections, max_rate,
           protocol_quotas, timeouts);
+}
+
+template <class Archive>
+void serialize(Archive& archive, Nat64Settings& settings) {
+  auto& [prefix, inside_prefixes, length, max_subscribers, max_hosts, max_own_hosts, lowest_mtu] = settings;
+  archive(prefix, List(inside_prefixes), length, max_subscribers, max_hosts, max_own_hosts, lowest_mtu);
+  require(is_valid_nat64_prefix(prefix) && length >= kMinSubscriberPrefixLength &&
+          length <= kMaxSubscriberPrefixLength && max_subscribers <= kMaxIpv6SubscriberCount &&
+          max_hosts <= kMaxHostCount && lowest_mtu >= kMinIpv6InsideMtu);
+}
+
+template <class Archive>
+void serialize(Archive& archive, ClassPrefix& entry) {
+  archive(entry.prefix, entry.class_number);
 }
 
 template <class Archive>
@@ -224,7 +244,8 @@ template <class Archive>
 void serialize_settings(Archive& archive, NatSettings& settings) {
   auto& [inside_prefixes, external_prefixes, excluded_addresses, exempt_destinations, block_size, pairing,
          filtering, max_ports, max_connections, max_rate, protocol_quotas, inside_mtu, outside_mtu,
-         max_tcp_mss, timeouts, pools, classes, static_mappings, firewall_rules, table_limit] = settings;
+         max_tcp_mss, timeouts, pools, classes, static_mappings, firewall_rules, table_limit, nat64] =
+      settings;
   archive(List(external_prefixes), List(exempt_destinations), max_ports, max_connections, max_rate,
           inside_mtu, outside_mtu, List(static_mappings), timeouts);
 }
@@ -239,7 +260,7 @@ template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
          version, history, format_level, slot_numbering_id, subscriber_ranges, block_ranges,
-         quarantined_blocks, class_names, port_forwards] = data;
+         quarantined_blocks, class_names, port_forwards, host_count] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -263,7 +284,18 @@ enum class Section : std::uint8_t {
   kClasses = 15,
   kMaxTcpMss = 16,
   kPortForwards = 17,
+  kNat64 = 22,
+  kIpv6ClassPrefixes = 23,
+  kHostCount = 24,
 };
+
+// The classes have no IPv6 subscribers yet.
+void add_class_prefixes(std::span<const ClassPrefix> entries, NatSettings& settings) {
+  for (const ClassPrefix& entry : entries) {
+    require(entry.class_number - 1 < settings.classes.size());
+    settings.classes[entry.class_number - 1].ipv6_subscribers.push_back(entry.prefix);
+  }
+}
 
 // Calls visit(section, member) for each section, in the order of the tags.
 template <class Visitor>
@@ -285,6 +317,12 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kClasses, data.settings.classes);
   visit(Section::kMaxTcpMss, data.settings.max_tcp_mss);
   visit(Section::kPortForwards, data.port_forwards);
+  visit(Section::kNat64, data.settings.nat64);
+  std::vector<ClassPrefix> class_prefixes = list_ipv6_class_prefixes(data.settings);
+  const bool has_class_prefixes = !class_prefixes.empty();
+  visit(Section::kIpv6ClassPrefixes, class_prefixes);
+  if (!has_class_prefixes) add_class_prefixes(class_prefixes, data.settings);
+  visit(Section::kHostCount, data.host_count);
 }
 
 template <class Archive, class Member>

@@ -54,7 +54,7 @@ void check_added_blocks(const NatState& state, const Policy& policy, const Stati
                             std::max(mapping.external.port, policy.get_blocks().get_first_port(block))};
     throw InputError(fmt::format(
         "{}: {} is in a port block that subscriber {} holds; {}", get_origin(policy, mapping),
-        to_string(external), to_string(policy.get_numbering().get_address(owner)),
+        to_string(external), state.format_subscriber(policy, owner),
         mapping.is_static_address() ? "add the address to excluded_addresses, and wait until it has drained"
                                     : "choose another port"));
   }
@@ -93,6 +93,8 @@ void check_policy_conflicts(const NatState& state, const Policy& policy) {
   if (previous && !(keeps_subscriber_indexes(*previous, *previous, policy) &&
                     keeps_subscriber_indexes(policy, *previous, policy)))
     throw InputError("the policy renumbers the subscribers");
+  if (previous && policy.get_data().host_count < previous->get_data().host_count)
+    throw InputError("the policy has fewer slots for IPv6 hosts");
   for (std::uint32_t index = 0; previous && index < previous->get_address_count(); ++index) {
     if (index >= policy.get_address_count() ||
         policy.get_blocks().find_address_range(index).block_size !=

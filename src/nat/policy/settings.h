@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "nat/policy/format_level.h"
+#include "nat/policy/nat64_settings.h"
 #include "packet/flow.h"
 
 namespace ftnat::nat {
@@ -78,7 +79,8 @@ struct SubscriberClass {
   std::uint32_t max_connections_per_subscriber = 16384;
   std::uint32_t max_connection_rate_per_subscriber = 0;
   ProtocolQuotas protocol_quotas{};
-  Timeouts timeouts;  // A block's quarantine is always that of NatSettings.
+  Timeouts timeouts;                         // A block's quarantine is always that of NatSettings.
+  std::vector<Ipv6Prefix> ipv6_subscribers;  // Like `subscribers`.
   bool operator==(const SubscriberClass&) const = default;
 };
 
@@ -190,6 +192,7 @@ struct NatSettings {
   std::vector<FirewallRule> firewall_rules;  // The first match decides. No match allows.
   // The limit of the table. It exceeds no node's capacity. 0: unchanged, or before format version 5 unknown.
   std::uint32_t max_connections = 0;
+  Nat64Settings nat64;
   bool operator==(const NatSettings&) const = default;
 };
 

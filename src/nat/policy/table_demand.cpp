@@ -13,7 +13,12 @@ TableDemand measure_table_demand(const Policy* previous, const NatSettings& sett
   const BlockLayout blocks(addresses.block_ranges);
   TableDemand demand{.has_permissions = has_permissions(settings)};
   // The rows and counters of retired subscribers stay in memory.
-  for (const PoolRange& range : subscriber_ranges) demand.subscriber_count += range.count;
+  for (const PoolRange& range : subscriber_ranges) {
+    demand.subscriber_count += range.count;
+    if (range.state == AddressState::kPrefixIds) demand.prefix_count += range.count;
+  }
+  demand.host_count =
+      std::max(settings.nat64.get_max_hosts(), previous != nullptr ? previous->get_data().host_count : 0);
   std::uint32_t index = 0;
   for (const PoolRange& range : addresses.ranges) {
     for (const std::uint32_t end = index + range.count; index < end; ++index) {

@@ -10,6 +10,8 @@ struct TableDemand {
   std::uint64_t block_count = 0;
   std::uint64_t large_group_count = 0;  // Those of blocks with over 64 ports.
   bool has_permissions = false;
+  std::uint64_t prefix_count = 0;  // Part of subscriber_count.
+  std::uint64_t host_count = 0;
 };
 
 // After a reload from `previous`, which may be null, to `settings`. Whatever was removed counts as still

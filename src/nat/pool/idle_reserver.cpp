@@ -77,7 +77,7 @@ void IdleReserver::release_reported_spare_blocks(std::uint32_t subscriber, Group
 // Those of a subscriber that a reload has removed, or whose pool no longer has their address.
 void IdleReserver::release_unusable_spare_blocks(std::uint32_t subscriber, GroupTimeMs now) {
   const Policy& policy = state_.get_policy();
-  const ClassPolicy& subscriber_class = policy.find_class(subscriber);
+  const ClassPolicy& subscriber_class = state_.find_class(subscriber);
   SubscriberUsage& usage = state_.subscribers.get_derived(subscriber);
   if ((policy.get_pool_count() == 1 && !subscriber_class.is_removed()) || usage.root_block.get() == kNoIndex)
     return;
@@ -98,7 +98,7 @@ void IdleReserver::release_unusable_spare_blocks(std::uint32_t subscriber, Group
 // Reads without a lock, to save most subscribers a transaction.
 bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
   const PortPool& pool = state_.pool;
-  const ClassPolicy& subscriber_class = state_.get_policy().find_class(subscriber);
+  const ClassPolicy& subscriber_class = state_.find_class(subscriber);
   if (subscriber_class.is_removed()) return false;
   const Reservations row = state_.load_reservations(subscriber).row;
   if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).root_block.get() == kNoIndex) {

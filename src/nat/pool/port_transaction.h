@@ -72,7 +72,7 @@ class PortTransaction {
         pool_.get_first_block(index) + (needs_upper_half ? pool_.get_lower_block_count(index) : 0),
         pool_.get_first_block(index + 1), flag, predicate...);
   }
-  [[nodiscard]] const ClassPolicy& get_class() const { return get_policy().find_class(record_.subscriber); }
+  [[nodiscard]] const ClassPolicy& get_class() const { return state_.find_class(record_.subscriber); }
   [[nodiscard]] bool is_usable(std::uint32_t address_index) const {
     return get_policy().is_usable(address_index, get_class());
   }

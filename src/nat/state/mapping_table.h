@@ -12,14 +12,9 @@
 
 #include "base/hash.h"
 #include "base/prefetch_list.h"
-#include "nat/policy/settings.h"
+#include "nat/policy/ipv6_ids.h"
 
 namespace ftnat::nat {
-
-// A subscriber with several hosts stores each one's ID as the inside address: 224.0.0.0 plus the host's
-// index. An IPv4 subscriber is its only host.
-constexpr std::uint32_t kFirstHostId = 0xE000'0000;
-constexpr bool is_host_id(Ipv4Address address) { return address.value - kFirstHostId < kMaxSubscriberCount; }
 
 class MappingKey {
  public:

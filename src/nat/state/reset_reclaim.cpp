@@ -6,7 +6,7 @@ bool is_short_of_room(const NatState& state, const Connection& connection) {
   const auto is_nearly_full = [](std::uint64_t count, std::uint64_t limit) { return 4 * count > 3 * limit; };
   const Policy& policy = state.get_policy();
   const SubscriberUsage& usage = state.subscribers.get_derived(connection.subscriber);
-  const ClassPolicy& subscriber_class = policy.find_class(connection.subscriber);
+  const ClassPolicy& subscriber_class = state.find_class(connection.subscriber);
   const Quota& own_quota = subscriber_class.get_quota(connection.protocol);
   if (is_nearly_full(usage.connection_count.get(), subscriber_class.quota.max_connections) ||
       is_nearly_full(usage.verified_count.get(connection.protocol), own_quota.max_connections) ||

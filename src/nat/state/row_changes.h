@@ -39,6 +39,7 @@ struct RowChanges {
   SubscriberRow subscriber;             // apply_row_changes() takes its reserved ports from `reservations`.
   RateArrivals old_rate_arrivals_us{};  // Both are zero unless the input has read them.
   RateArrivals rate_arrivals_us{};
+  Ipv6Identity identity;  // Only for the record, and only if that has a key or a pool access.
 
   ConnectionChange connection_change = ConnectionChange::kNone;
   std::uint32_t slot = kNoSlot;

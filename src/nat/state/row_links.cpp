@@ -44,6 +44,53 @@ void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockR
     list.add_write(state.subscribers.locate(row.owner - 1));
 }
 
+bool is_valid_row(const PrefixRow& row) {
+  return row.length >= kMinSubscriberPrefixLength && row.length <= kMaxSubscriberPrefixLength &&
+         row.get_prefix().contains(row.get_prefix().address);
+}
+
+bool unlink_row(NatState& state, std::uint32_t slot, const PrefixRow& before, const PrefixRow& /*after*/) {
+  if (before.is_used()) state.bindings.unlink_prefix(slot, before);
+  return true;
+}
+
+bool link_row(NatState& state, std::uint32_t slot, const PrefixRow& /*before*/, const PrefixRow& after) {
+  if (!after.is_used()) return true;
+  if (slot == kNoSlot || slot >= state.get_policy().get_prefix_end_slot() || !is_valid_row(after))
+    return false;
+  state.bindings.link_prefix(slot, after);
+  return true;
+}
+
+bool is_in_own_prefix(const NatState& state, const HostRow& row) {
+  if (row.owner > state.get_numbering().get_count()) return false;
+  const std::optional<Ipv6Prefix> prefix = state.find_prefix(state.get_policy(), row.owner - 1);
+  return prefix && prefix->contains(row.address);
+}
+
+bool unlink_row(NatState& state, std::uint32_t slot, const HostRow& before, const HostRow& /*after*/) {
+  if (!before.is_used()) return true;
+  const std::lock_guard guard(state.subscribers.get_derived(before.owner - 1).lock);
+  state.bindings.unlink_host(slot, before, state.get_policy().find_prefix_slot(before.owner - 1));
+  return true;
+}
+
+bool link_row(NatState& state, std::uint32_t slot, const HostRow& /*before*/, const HostRow& after) {
+  if (!after.is_used()) return true;
+  if (slot == kNoSlot || slot >= state.get_policy().get_host_end_slot() || !is_in_own_prefix(state, after))
+    return false;
+  const std::lock_guard guard(state.subscribers.get_derived(after.owner - 1).lock);
+  state.bindings.link_host(slot, after, state.get_policy().find_prefix_slot(after.owner - 1));
+  return true;
+}
+
+void add_row_prefetches(const NatState& state, const HostRow& row, const HostRow& /*other*/,
+                        PrefetchList& list) {
+  if (row.owner - 1U >= state.subscribers.get_slot_count()) return;
+  list.add_write(state.subscribers.locate(row.owner - 1));
+  list.add_write(state.bindings.get_host_index().locate(state.bindings.compute_hash(row.address)));
+}
+
 bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after) {
   if (before.protocol == packet::Protocol::kNone || is_same_flow(before, after)) return true;
   const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);
@@ -69,7 +116,7 @@ bool link_row(NatState& state, std::uint32_t slot, const Connection& before, con
     return true;
   }
   if (slot == kNoSlot ||
-      state.get_numbering().find_index(after.get_local_endpoint(Side::kInside).address) != after.subscriber) {
+      state.find_subscriber(after.get_local_endpoint(Side::kInside).address) != after.subscriber) {
     return false;
   }
   const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);

@@ -12,7 +12,8 @@ namespace ftnat::nat {
 
 // Every table but the counters. A row refers only to earlier tables, so tables are unlinked in reverse.
 inline constexpr std::array kLinkOrder = {kSubscriberTable, kSubscriberDetailTable, kAddressTable,
-                                          kBlockTable,      kQuarantineTable,       kConnectionTable};
+                                          kBlockTable,      kQuarantineTable,       kPrefixTable,
+                                          kHostTable,       kConnectionTable};
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
 bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
@@ -24,15 +25,27 @@ inline bool unlink_row(NatState&, std::uint32_t, const QuarantineRow&, const Qua
 bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, const QuarantineRow& after);
 inline void add_row_prefetches(const NatState&, const QuarantineRow&, const QuarantineRow&, PrefetchList&) {}
 
+bool unlink_row(NatState& state, std::uint32_t slot, const PrefixRow& before, const PrefixRow& after);
+bool link_row(NatState& state, std::uint32_t slot, const PrefixRow& before, const PrefixRow& after);
+inline void add_row_prefetches(const NatState&, const PrefixRow&, const PrefixRow&, PrefetchList&) {}
+
+bool unlink_row(NatState& state, std::uint32_t slot, const HostRow& before, const HostRow& after);
+bool link_row(NatState& state, std::uint32_t slot, const HostRow& before, const HostRow& after);
+void add_row_prefetches(const NatState& state, const HostRow& row, const HostRow& other, PrefetchList& list);
+
+// These two are for used rows.
+bool is_valid_row(const PrefixRow& row);
+bool is_in_own_prefix(const NatState& state, const HostRow& row);
+
 // False if it has a value that docs/internals/disk-format.md reserves for a later format level.
 inline bool is_supported_row(const Connection& row) {
-  return row.kind == ConnectionKind::kFlow && !row.has_flag(Connection::kExtended) &&
-         row.get_filtering() <= Filtering::kEndpointIndependent && row.spare == 0;
+  return row.kind == ConnectionKind::kFlow && row.get_filtering() <= Filtering::kEndpointIndependent &&
+         row.spare == 0;
 }
 
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
 inline bool is_same_flow(const Connection& left, const Connection& right) {
-  constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt;
+  constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt | Connection::kExtended;
   return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
          left.subscriber == right.subscriber && left.kind == right.kind &&
          left.filtering == right.filtering && ((left.flags ^ right.flags) & kMappingFlags) == 0;
@@ -55,6 +68,15 @@ inline bool has_valid_mapping(const NatState& state, const Connection& connectio
          !state.pool.is_port_used(block, external.port);
 }
 
+// Whether the inside address is the ID of a host of the connection's subscriber exactly if it should be one.
+inline bool has_valid_host(const NatState& state, const Connection& connection) {
+  const Ipv4Address address = connection.get_local_endpoint(Side::kInside).address;
+  if (!connection.has_flag(Connection::kExtended)) [[likely]]
+    return !is_ipv6_id(address);
+  return is_host_id(address) && state.find_subscriber(address) == connection.subscriber &&
+         !connection.has_flag(Connection::kStatic | Connection::kExempt);
+}
+
 // Whether a new connection agrees with the other rows of its subscriber, whose lock the caller holds. The
 // subscriber is about to own taken_block too.
 inline bool can_link_connection(const NatState& state, const Connection& connection,
@@ -62,7 +84,7 @@ inline bool can_link_connection(const NatState& state, const Connection& connect
   return connection.protocol != packet::Protocol::kNone &&
          state.subscribers.get_derived(connection.subscriber).connection_count.get() <
              kMaxConnectionsPerSubscriber &&
-         has_valid_mapping(state, connection, taken_block);
+         has_valid_host(state, connection) && has_valid_mapping(state, connection, taken_block);
 }
 
 // The same for one that a record inserts: no other connection has its key either.

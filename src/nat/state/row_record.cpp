@@ -7,9 +7,9 @@ namespace {
 
 // RowRecordHeader::subscriber and the bits above it.
 std::uint32_t pack_subscriber_word(std::uint32_t subscriber, unsigned word_mask, bool has_slot,
-                                   bool is_connection_event) {
-  const unsigned bits =
-      word_mask >> kFirstAddedWord | unsigned{is_connection_event} << 3 | unsigned{has_slot} << 5;
+                                   bool is_connection_event, bool has_host_id = false) {
+  const unsigned bits = word_mask >> kFirstAddedWord | unsigned{has_host_id} << 2 |
+                        unsigned{is_connection_event} << 3 | unsigned{has_slot} << 5;
   return subscriber | bits << kSubscriberBitCount;
 }
 
@@ -92,8 +92,13 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
     writer.write_slot(changes.slot, is_insertion ? changes.slot_age : changes.old_connection.sequence,
                       connection.flags, changes.is_ordered_by_row);
     if (is_insertion || changes.is_connection_event) writer.write_key(connection);
-    connection_word_mask = writer.write_words(changes.old_connection, connection);
   }
+  const bool has_host_id = changes.identity.prefix_length != 0;
+  if (has_host_id) [[unlikely]] {
+    writer.write_part(connection.get_local_endpoint(Side::kInside).address);
+    writer.write_part(changes.identity, pool_access != nullptr || changes.is_connection_event);
+  }
+  if (has_slot) connection_word_mask = writer.write_words(changes.old_connection, connection);
   const SubscriberRow& subscriber = changes.subscriber;
   const SubscriberRow& old_subscriber = changes.old_subscriber;
   const bool has_paired_address = subscriber.paired_address != old_subscriber.paired_address;
@@ -122,7 +127,7 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
   PartWriter(output + offsetof(RowRecordHeader, parts))
       .write_fields(parts,
                     pack_subscriber_word(changes.subscriber_index, connection_word_mask, has_slot,
-                                         changes.is_connection_event),
+                                         changes.is_connection_event, has_host_id),
                     changes.is_ordered_by_row ? 0 : changes.old_subscriber.sequence);
   return writer.get_end() - output;
 }

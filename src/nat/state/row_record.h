@@ -67,20 +67,37 @@ struct StoredKey {
   std::array<std::uint16_t, 2> local_ports;  // By Side.
 };
 
+// Names an IPv6 subscriber to a reader that has only the record.
+struct [[gnu::packed]] Ipv6Identity {
+  std::uint64_t high_bits = 0;  // These two are the connection's host, or else the prefix's first address.
+  std::uint64_t low_bits = 0;
+  std::uint32_t prefix_length = 0;  // 0: the subscriber is an IPv4 one.
+
+  [[nodiscard]] Ipv6Address get_address() const { return {high_bits, low_bits}; }
+  [[nodiscard]] Ipv6Prefix get_prefix() const {
+    const auto length = static_cast<std::uint8_t>(std::min(prefix_length + 0, 64U));
+    return {mask_address(get_address(), length), length};
+  }
+};
+
 constexpr unsigned kSubscriberBitCount = std::countr_zero(kMaxSubscriberCount);
 
 constexpr std::size_t kRowRecordHeaderBytes = 12;
 
-// `bits` has the first four of the RowRecordParts, and then is_connection_event and has_slot of the header. A
+// `bits` has the first four of the RowRecordParts, and then the header's four from has_host_id on. A
 // record without a slot finds its row by the input's key, which alone may lack the external address.
 constexpr std::size_t compute_key_end_offset(unsigned bits) {
   const auto change = static_cast<ConnectionChange>(bits >> 1 & 3);
-  const bool has_slot = (bits & 32) != 0;
-  const bool has_whole_key = change == ConnectionChange::kInsert || (bits & 16) != 0;
+  const bool has_slot = (bits & 128) != 0;
+  const bool has_whole_key = change == ConnectionChange::kInsert || (bits & 32) != 0;
   const bool has_key = has_whole_key || (change != ConnectionChange::kNone && !has_slot);
   const bool has_external_address = has_whole_key || ((bits & 8) != 0 && !has_slot);
-  return kRowRecordHeaderBytes + (bits & 1) * sizeof(PoolAccess) + (has_slot ? sizeof(SlotPart) : 0) +
-         (has_key ? sizeof(StoredKey) : 0) + (has_external_address ? sizeof(Ipv4Address) : 0);
+  const bool has_identity = (bits & (1 | 32)) != 0;
+  const std::size_t host_bytes =
+      (bits & 16) == 0 ? 0 : sizeof(Ipv4Address) + (has_identity ? sizeof(Ipv6Identity) : 0);
+  return host_bytes + kRowRecordHeaderBytes + (bits & 1) * sizeof(PoolAccess) +
+         (has_slot ? sizeof(SlotPart) : 0) + (has_key ? sizeof(StoredKey) : 0) +
+         (has_external_address ? sizeof(Ipv4Address) : 0);
 }
 
 // Read in place: a copy goes through the stack.
@@ -90,7 +107,9 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   RowRecordParts parts;
   std::uint32_t subscriber : kSubscriberBitCount;
   std::uint32_t added_word_mask : 2;  // Continues connection_word_mask, for the row's last two words.
-  std::uint32_t has_host_id : 1;      // Reserved.
+  // The subscriber is an IPv6 one, and the record has a key or a pool access. The connection's host ID, or 0,
+  // follows those. With a pool access or is_connection_event, an Ipv6Identity follows that.
+  std::uint32_t has_host_id : 1;
   // It has the connection's key, so that a reader of the batch alone knows all three endpoints.
   std::uint32_t is_connection_event : 1;
   std::uint32_t has_tagged_parts : 1;  // Reserved: no record has a tag yet.
@@ -108,11 +127,13 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   [[nodiscard]] std::size_t get_key_offset() const { return get_slot_offset() + has_slot * sizeof(SlotPart); }
   [[nodiscard, gnu::always_inline]] std::size_t get_key_end_offset() const {
     static constexpr auto kOffsets = [] {
-      std::array<std::uint8_t, 64> offsets{};
+      std::array<std::uint8_t, 256> offsets{};
       for (unsigned bits = 0; bits < offsets.size(); ++bits) offsets[bits] = compute_key_end_offset(bits);
       return offsets;
     }();
-    return kOffsets[std::bit_cast<std::uint16_t>(parts) % 16 + 16 * is_connection_event + 32 * has_slot];
+    const auto* bytes = reinterpret_cast<const std::uint8_t*>(this);
+    return kOffsets[bytes[offsetof(RowRecordHeader, parts)] % 16 |
+                    (bytes[offsetof(RowRecordHeader, subscriber_sequence) - 1] & 0xF0)];
   }
 
  private:
@@ -123,7 +144,7 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
 static_assert(sizeof(RowRecordHeader) == kRowRecordHeaderBytes);
 
 constexpr std::size_t kMinInsertionRecordBytes = 32;
-constexpr std::size_t kMaxRowRecordBytes = 216;
+constexpr std::size_t kMaxRowRecordBytes = 240;
 
 // Writes the record of `changes` to `output`, which has room for kMaxRowRecordBytes, and returns its size
 // without padding. The caller fills in the type and word_count. pool_access may be null.
@@ -166,8 +187,7 @@ class RowRecordView {
     const RowRecordView view(record.data());
     if (record.size() < sizeof(RowRecordHeader)) return std::nullopt;
     const RowRecordHeader& header = view.get_header();
-    if (record.size() < header.get_key_end_offset() || header.has_host_id || header.has_tagged_parts)
-      return std::nullopt;
+    if (record.size() < header.get_key_end_offset() || header.has_tagged_parts) return std::nullopt;
     return view;
   }
 
@@ -183,6 +203,12 @@ class RowRecordView {
   // Only with has_pool_access.
   [[nodiscard]] PoolAccess get_pool_access() const {
     return load_unaligned<PoolAccess>(data_ + sizeof(RowRecordHeader));
+  }
+
+  // Only with has_pool_access or is_connection_event.
+  [[nodiscard]] Ipv6Identity get_ipv6_identity() const {
+    if (!get_header().has_host_id) return {};
+    return load_unaligned<Ipv6Identity>(data_ + get_header().get_key_end_offset() - sizeof(Ipv6Identity));
   }
 
   [[nodiscard]] bool is_ordered_by_row() const {
@@ -226,6 +252,15 @@ class RowRecordView {
   [[nodiscard]] bool has_any_part(RowRecordParts parts) const {
     return (std::bit_cast<std::uint16_t>(get_header().parts) & std::bit_cast<std::uint16_t>(parts)) != 0;
   }
+  // Only with has_key().
+  [[nodiscard, gnu::always_inline]] Ipv4Address get_inside_address(const AddressRanges& numbering) const {
+    const RowRecordHeader& header = get_header();
+    if (!header.has_host_id) [[likely]]
+      return numbering.get_address(header.subscriber);
+    const bool has_identity = header.parts.has_pool_access || header.is_connection_event;
+    return load_unaligned<Ipv4Address>(data_ + header.get_key_end_offset() - sizeof(Ipv4Address) -
+                                       (has_identity ? sizeof(Ipv6Identity) : 0));
+  }
   bool decode_connection(const NatState& state, RowChanges& changes) const;
 
   const std::uint8_t* data_ = nullptr;
@@ -236,7 +271,7 @@ inline packet::FlowKey RowRecordView::get_key(const AddressRanges& numbering) co
   const std::uint8_t* data = data_ + header.get_key_offset();
   // No branch on the side, which is random. Without an outside key, the word that is read is ignored.
   const unsigned side = header.parts.has_outside_key;
-  const std::array addresses{numbering.get_address(header.subscriber),
+  const std::array addresses{get_inside_address(numbering),
                              load_unaligned<Ipv4Address>(data + side * sizeof(StoredKey))};
   const auto local_port =
       load_unaligned<std::uint16_t>(data + offsetof(StoredKey, local_ports) + side * sizeof(std::uint16_t));
@@ -251,7 +286,7 @@ inline Connection RowRecordView::get_inserted_keys(const AddressRanges& numberin
   const RowRecordHeader& header = get_header();
   const std::uint8_t* data = data_ + header.get_key_offset();
   const auto key = load_unaligned<StoredKey>(data);
-  return {{numbering.get_address(header.subscriber), load_unaligned<Ipv4Address>(data + sizeof key)},
+  return {{get_inside_address(numbering), load_unaligned<Ipv4Address>(data + sizeof key)},
           key.local_ports,
           key.remote_address,
           key.remote_port,

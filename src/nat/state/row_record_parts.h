@@ -29,9 +29,9 @@ constexpr std::size_t kConnectionWordsOffset = sizeof(Connection) - sizeof(Conne
 static_assert(kConnectionWordsOffset == offsetof(Connection, subscriber) + sizeof(Connection::subscriber));
 static_assert(sizeof(StoredKey) == 12 && sizeof(StoredReservations) == 32 && sizeof(StoredBlock) == 16);
 static_assert(kMaxRowRecordBytes == sizeof(RowRecordHeader) + sizeof(PoolAccess) + sizeof(SlotPart) +
-                                        sizeof(StoredKey) + sizeof(Ipv4Address) + sizeof(ConnectionWords) +
-                                        sizeof(std::uint32_t) + sizeof(RateArrivals) +
-                                        sizeof(StoredReservations) +
+                                        sizeof(StoredKey) + 2 * sizeof(Ipv4Address) + sizeof(Ipv6Identity) +
+                                        sizeof(ConnectionWords) + sizeof(std::uint32_t) +
+                                        sizeof(RateArrivals) + sizeof(StoredReservations) +
                                         RowChanges::kMaxBlockCount * sizeof(StoredBlock));
 
 inline const std::uint8_t* locate_words(const Connection& connection) {

@@ -57,6 +57,7 @@ NatState::NatState(NatLayout nat_layout, std::size_t writer_count, const RandomS
       permissions(get_nominal_size(layout), random),
       slots(connections, writer_count),
       expiries(connections.get_slot_count()),
+      bindings(captures, random),
       writer_count_(writer_count) {}
 
 void NatState::prefault() const {
@@ -79,6 +80,7 @@ void NatState::prefault_tables(const Policy& policy) const {
   }
   if (policy.get_class_map().has_permissions()) permissions.prefault();
   pool.prefault(policy);
+  bindings.prefault(policy);
 }
 
 std::size_t NatState::estimate_size_bytes(const TableDemand& demand) const {
@@ -86,7 +88,8 @@ std::size_t NatState::estimate_size_bytes(const TableDemand& demand) const {
          demand.subscriber_count * (subscribers.get_slot_bytes() + subscriber_details.get_slot_bytes()) +
          get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick)) +
          flow_index.get_size_bytes() + mappings.get_size_bytes() +
-         (demand.has_permissions ? permissions.get_size_bytes() : 0) + PortPool::estimate_size_bytes(demand);
+         (demand.has_permissions ? permissions.get_size_bytes() : 0) + PortPool::estimate_size_bytes(demand) +
+         Bindings::estimate_size_bytes(demand.prefix_count, demand.host_count);
 }
 
 void NatState::extend_tables(const Policy& policy) {
@@ -94,6 +97,7 @@ void NatState::extend_tables(const Policy& policy) {
   counters.extend_to(get_traffic_counter(subscriber_count, Side::kInside));
   subscribers.extend_to(subscriber_count);
   subscriber_details.extend_to(subscriber_count);
+  bindings.extend_tables(policy);
 }
 
 std::shared_ptr<const Policy> NatState::share_policy() const {
@@ -104,6 +108,7 @@ std::shared_ptr<const Policy> NatState::share_policy() const {
 void NatState::install_policy(std::shared_ptr<const Policy> policy) {
   extend_tables(*policy);
   pool.install_policy(*policy, policy_.get());
+  bindings.install_policy(*policy);
   std::shared_ptr<const Policy> cleared_policy;  // Freed outside the lock.
   const std::lock_guard guard(policy_mutex_);
   policy_.swap(policy);
@@ -113,6 +118,52 @@ void NatState::install_policy(std::shared_ptr<const Policy> policy) {
 std::shared_ptr<const Policy> NatState::share_last_policy() const {
   const std::lock_guard guard(policy_mutex_);
   return policy_ ? policy_ : cleared_policy_;
+}
+
+std::optional<Ipv6Prefix> NatState::find_prefix(const Policy& policy, std::uint32_t subscriber) const {
+  const std::uint32_t slot = policy.find_prefix_slot(subscriber);
+  if (slot == kNoSlot || slot >= policy.get_prefix_end_slot()) return std::nullopt;
+  const PrefixRow row = bindings.prefixes.load(slot).row;
+  return row.is_used() ? std::optional(row.get_prefix()) : std::nullopt;
+}
+
+const ClassPolicy& NatState::find_ipv6_class(const Policy& policy, std::uint32_t subscriber) const {
+  const std::optional<Ipv6Prefix> prefix = find_prefix(policy, subscriber);
+  return prefix && policy.get_settings().nat64.is_in_inside_prefix(prefix->address)
+             ? policy.get_class_map().find_ipv6_class(prefix->address)
+             : policy.find_class(subscriber);
+}
+
+SubscriberName NatState::get_subscriber_name(const Policy& policy, std::uint32_t subscriber) const {
+  const std::optional<Ipv6Prefix> prefix = find_prefix(policy, subscriber);
+  return prefix ? SubscriberName(*prefix) : policy.get_numbering().get_address(subscriber);
+}
+
+std::optional<std::uint32_t> NatState::find_ipv6_subscriber(const Policy& policy, Ipv6Address address) const {
+  const std::lock_guard guard(bindings.lock);
+  std::uint32_t slot = bindings.find_prefix(policy.get_settings().nat64.get_subscriber_prefix(address));
+  // It may be from before a reload of the length.
+  for (std::uint8_t length = kMaxSubscriberPrefixLength;
+       slot == kNoSlot && length >= kMinSubscriberPrefixLength; --length)
+    slot = bindings.find_prefix({mask_address(address, length), length});
+  if (slot == kNoSlot || slot >= policy.get_prefix_end_slot()) return std::nullopt;
+  return policy.get_prefix_subscriber(slot);
+}
+
+CounterRow NatState::load_traffic(const Policy& policy, std::uint32_t subscriber, Side side) const {
+  const CounterRow total = counters.load(get_traffic_counter(subscriber, side));
+  const std::uint32_t slot = policy.find_prefix_slot(subscriber);
+  if (slot == kNoSlot) return total;
+  const PrefixRow row = bindings.prefixes.load(slot).row;
+  if (!row.is_used()) return {};
+  const CounterRow& base = row.counter_bases[to_index(side)];  // A recovery can lose counts.
+  return {total.packet_count - std::min(total.packet_count, base.packet_count),
+          total.byte_count - std::min(total.byte_count, base.byte_count)};
+}
+
+bool NatState::is_idle_prefix(std::uint32_t subscriber) const {
+  return bindings.prefixes.get_derived(policy_->find_prefix_slot(subscriber)).host_count.get() == 0 &&
+         subscribers.get_derived(subscriber).root_block.get() == kNoIndex;
 }
 
 FoundConnection NatState::find_connection(const packet::FlowKey& key) const {
@@ -133,7 +184,7 @@ MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key, Filt
 
 std::optional<Endpoint> NatState::find_permitted_endpoint(std::uint32_t subscriber,
                                                           const packet::FlowKey& inbound_key) const {
-  const Filtering filtering = policy_->find_class(subscriber).filtering;
+  const Filtering filtering = find_class(subscriber).filtering;
   if (filtering == Filtering::kAddressAndPortDependent) return std::nullopt;
   const Filtering earlier_filtering = filtering == Filtering::kAddressDependent
                                           ? Filtering::kEndpointIndependent
@@ -178,6 +229,8 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   const ConnectionLinks links = connection.get_links();
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   usage.connection_count.add();
+  if (connection.has_flag(Connection::kExtended)) [[unlikely]]
+    ++bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, 1);
   if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
     pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
@@ -197,6 +250,8 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
   usage.connection_count.subtract();
+  if (connection.has_flag(Connection::kExtended)) [[unlikely]]
+    --bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, -1);
   if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
     pool.unlink_port(usage, policy_->find_block(external), connection.protocol, external.port);
@@ -236,8 +291,7 @@ bool NatState::may_need_details(std::uint32_t subscriber) const {
   const SubscriberRow row = subscribers.load(subscriber).row;
   return ((row.first_set.bits & (row.first_set.bits - 1)) == 0) | !row.has_second_set |
          (subscribers.get_derived(subscriber).port_count.get() == 0) |
-         (pool.get_quarantined_group_count() != 0) |
-         (policy_->find_class(subscriber).max_connection_rate != 0);
+         (pool.get_quarantined_group_count() != 0) | (find_class(subscriber).max_connection_rate != 0);
 }
 
 void NatState::add_second_set_prefetches(std::uint32_t subscriber, PrefetchList& list) const {
@@ -258,6 +312,7 @@ void NatState::clear() {
   connections.clear(get_connection_end_slot());
   expiries.clear(get_connection_end_slot());
   pool.clear();
+  bindings.clear();
   if (slots.get_end_slot() > 1) {
     flow_index.clear();
     mappings.clear();
@@ -280,6 +335,7 @@ std::uint64_t NatState::compute_digest(bool covers_slots) const {
     if (connection.has_flag(Connection::kUnverified)) --digest;
   }
   digest += get_unverified_count();  // The rows' flags have subtracted it.
+  digest += bindings.compute_digest();
   for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index) {
     if (subscribers.get_batch(index) == 0) continue;
     SubscriberUsage& usage = subscribers.get_derived(index);

@@ -11,6 +11,7 @@
 #include "nat/policy/table_demand.h"
 #include "nat/pool/port_pool.h"
 #include "nat/pool/port_reservations.h"
+#include "nat/state/bindings.h"
 #include "nat/state/closed_mappings.h"
 #include "nat/state/counter_table.h"
 #include "nat/state/flow_index.h"
@@ -77,6 +78,38 @@ class NatState {
     return unverified_count_.load(std::memory_order_relaxed);
   }
 
+  // The subscriber of a connection with this inside address, which may be a host ID.
+  [[nodiscard, gnu::always_inline]] std::optional<std::uint32_t> find_subscriber(
+      Ipv4Address inside_address) const {
+    if (!is_host_id(inside_address)) [[likely]]
+      return get_numbering().find_index(inside_address);
+    const std::uint32_t owner = bindings.hosts.load(get_host_slot(inside_address)).row.owner;
+    return owner != 0 ? std::optional(owner - 1) : std::nullopt;
+  }
+  [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(std::uint32_t subscriber) const {
+    return find_class(*policy_, subscriber);
+  }
+  // These six are for any thread. The second is empty for an IPv4 subscriber, and for a free index.
+  [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(const Policy& policy,
+                                                                  std::uint32_t subscriber) const {
+    const ClassPolicy& subscriber_class = policy.find_class(subscriber);
+    if (subscriber_class.is_by_prefix) [[unlikely]]
+      return find_ipv6_class(policy, subscriber);
+    return subscriber_class;
+  }
+  [[nodiscard]] std::optional<Ipv6Prefix> find_prefix(const Policy& policy, std::uint32_t subscriber) const;
+  [[nodiscard]] SubscriberName get_subscriber_name(const Policy& policy, std::uint32_t subscriber) const;
+  [[nodiscard]] std::string format_subscriber(const Policy& policy, std::uint32_t subscriber) const {
+    return format_subscriber_name(get_subscriber_name(policy, subscriber));
+  }
+  // The bound subscriber that contains `address`. Takes Bindings::lock.
+  [[nodiscard]] std::optional<std::uint32_t> find_ipv6_subscriber(const Policy& policy,
+                                                                  Ipv6Address address) const;
+  // An IPv6 subscriber's counters start at its binding.
+  [[nodiscard]] CounterRow load_traffic(const Policy& policy, std::uint32_t subscriber, Side side) const;
+  // Whether the IPv6 subscriber has no host and no port block. The caller holds its lock.
+  [[nodiscard]] bool is_idle_prefix(std::uint32_t subscriber) const;
+
   // Without the subscriber's lock, the two sets may be of different times.
   [[nodiscard]] ReservationVersion load_reservations(std::uint32_t subscriber) const {
     const auto [row, batch] = subscribers.load(subscriber);
@@ -138,6 +171,8 @@ class NatState {
     if (table_index == kConnectionTable) visit(connections, get_connection_end_slot());
     if (table_index == kBlockTable) visit(pool.blocks, pool.get_block_count());
     if (table_index == kQuarantineTable) visit(pool.quarantined_ports, pool.get_quarantined_group_count());
+    if (table_index == kPrefixTable) visit(bindings.prefixes, bindings.prefixes.get_slot_count());
+    if (table_index == kHostTable) visit(bindings.hosts, bindings.hosts.get_slot_count());
   }
   [[nodiscard]] std::uint32_t get_connection_end_slot() const { return slots.get_end_slot(); }
 
@@ -159,11 +194,13 @@ class NatState {
   MappingTable permissions;  // Its memory is committed only for a policy that has any.
   SlotAllocator slots;
   ExpirySchedule expiries;  // By connection slot.
+  Bindings bindings;
   PolicyUndo policy_undo;
   RuleStage rule_stage;
   RuleCompiler rule_compiler;
 
  private:
+  [[nodiscard]] const ClassPolicy& find_ipv6_class(const Policy& policy, std::uint32_t subscriber) const;
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key, Filtering filtering) const;
   void count_exempt_connection(const Connection& connection, int change);

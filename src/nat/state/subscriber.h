@@ -110,7 +110,10 @@ enum TableIndex : std::uint8_t {
   kConnectionTable,
   kBlockTable,
   kQuarantineTable,
-  kCounterTable
+  kCounterTable,
+  kPrefixTable,
+  kHostTable,
+  kTableCount
 };
 
 }  // namespace ftnat::nat

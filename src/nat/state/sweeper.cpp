@@ -50,7 +50,10 @@ void Sweeper::add_credits(GroupTimeMs now) {
 }
 
 void Sweeper::sweep_step(GroupTimeMs now) {
-  if (now != paced_time_ms_) add_credits(now);
+  if (now != paced_time_ms_) {
+    if (share_index_ == 0) bindings_.sweep_step(now - paced_time_ms_, now);
+    add_credits(now);
+  }
   if (record_credit_ <= 0) return;
   for (std::size_t step = 0; step < kMaxPagesPerStep && page_credit_ >= 1 &&
                              due_connections_.size() + due_blocks_.size() < kGroupSlots;
@@ -75,7 +78,7 @@ bool Sweeper::sweep_all(GroupTimeMs now) {
     collect_page(index, now);
     while (!due_connections_.empty() || !due_blocks_.empty()) process_due_slots(now);
   }
-  return !has_failed_;
+  return (share_index_ != 0 || bindings_.sweep_all(now)) && !has_failed_;
 }
 
 void Sweeper::collect_page(std::size_t index, GroupTimeMs now) {

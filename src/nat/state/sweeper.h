@@ -2,6 +2,7 @@
 // waits for it, since packets compare the deadline themselves; it reclaims slots and ports.
 #pragma once
 
+#include "nat/translate/host_binder.h"
 #include "nat/translate/record_group.h"
 
 namespace ftnat::nat {
@@ -53,6 +54,7 @@ class Sweeper {
   Executor& executor_;
   NatState& state_;
   RecordGroup records_{executor_};
+  BindingSweeper bindings_{executor_};  // Only the first share runs it.
   std::size_t share_index_;
   std::size_t share_count_;
   GroupTimeMs grace_ms_;

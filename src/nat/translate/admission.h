@@ -8,10 +8,10 @@ namespace ftnat::nat {
 
 // Fills in what the key of the first packet tells about `connection`. A new row also gets its subscriber's
 // class, which it keeps.
-inline void set_first_key(const Policy& policy, Connection& connection, const packet::FlowKey& key,
+inline void set_first_key(const NatState& state, Connection& connection, const packet::FlowKey& key,
                           std::uint32_t subscriber) {
   if (connection.protocol == packet::Protocol::kNone) {
-    const ClassPolicy& subscriber_class = policy.find_class(subscriber);
+    const ClassPolicy& subscriber_class = state.find_class(subscriber);
     connection.class_index = subscriber_class.index;
     connection.filtering = static_cast<std::uint8_t>(subscriber_class.filtering);
   }
@@ -29,11 +29,12 @@ inline std::uint32_t find_firewall_rule(const Policy& policy, const Connection& 
   if (policy.get_settings().firewall_rules.empty()) return kNoIndex;
   const Firewall& firewall = policy.get_firewall();
   const Endpoint inside = connection.get_local_endpoint(Side::kInside);
+  const bool is_ipv6 = connection.has_flag(Connection::kExtended);
   if (opener == Side::kInside)
-    return firewall.find_rule(opener, connection.protocol, inside, remote).value_or(kNoIndex);
+    return firewall.find_rule(opener, connection.protocol, inside, remote, is_ipv6).value_or(kNoIndex);
   return firewall
       .find_inbound_rule(policy.get_settings().firewall_rules, connection.protocol, remote,
-                         connection.get_local_endpoint(Side::kOutside), inside)
+                         connection.get_local_endpoint(Side::kOutside), inside, is_ipv6)
       .value_or(kNoIndex);
 }
 
@@ -42,8 +43,8 @@ inline bool is_allowed_by_rule(const Policy& policy, std::uint32_t rule) {
 }
 
 // In connections a second. 0: no limit.
-inline std::uint32_t get_connection_rate_limit(const Policy& policy, std::uint32_t subscriber) {
-  return policy.find_class(subscriber).max_connection_rate;
+inline std::uint32_t get_connection_rate_limit(const NatState& state, std::uint32_t subscriber) {
+  return state.find_class(subscriber).max_connection_rate;
 }
 
 // RFC 6888 REQ-5, by the generic cell rate algorithm with a burst of one second. Each direction has the
@@ -63,9 +64,9 @@ inline bool try_charge_arrival(RateArrivals& arrivals_us, Side opener, std::uint
 }
 
 // Unverified connections count only against further inbound ones, so a flood leaves the subscriber its quota.
-inline bool is_within_connection_quota(const Policy& policy, const SubscriberUsage& usage,
+inline bool is_within_connection_quota(const NatState& state, const SubscriberUsage& usage,
                                        const Connection& connection, Side opener) {
-  const ClassPolicy& subscriber_class = policy.find_class(connection.subscriber);
+  const ClassPolicy& subscriber_class = state.find_class(connection.subscriber);
   if (usage.verified_count.get(connection.protocol) >=
       subscriber_class.get_quota(connection.protocol).max_connections)
     return false;
@@ -77,9 +78,9 @@ inline bool is_within_connection_quota(const Policy& policy, const SubscriberUsa
 }
 
 // For a connection that needs a new mapping.
-inline bool is_within_port_quota(const Policy& policy, const SubscriberUsage& usage,
+inline bool is_within_port_quota(const NatState& state, const SubscriberUsage& usage,
                                  const Connection& connection) {
-  const ClassPolicy& subscriber_class = policy.find_class(connection.subscriber);
+  const ClassPolicy& subscriber_class = state.find_class(connection.subscriber);
   return usage.port_count.get() < subscriber_class.quota.max_ports &&
          usage.port_count.get(connection.protocol) <
              subscriber_class.get_quota(connection.protocol).max_ports;

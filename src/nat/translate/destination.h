@@ -11,4 +11,9 @@ inline bool is_valid_destination(const Policy& policy, Ipv4Address address) {
          (!policy.is_inside(address) || policy.is_exempt(address));
 }
 
+// What an IPv6 host may talk to: RFC 6052, section 3.1, and nothing that is exempt from translation.
+inline bool is_valid_ipv6_remote(const Policy& policy, Ipv4Address address) {
+  return may_embed_address(policy.get_settings().nat64.prefix, address) && !policy.is_exempt(address);
+}
+
 }  // namespace ftnat::nat

@@ -83,13 +83,13 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
       const std::uint32_t block =
           policy.get_class_map().has_permissions() ? policy.find_block(external) : kNoIndex;
       const std::uint32_t owner = block == kNoIndex ? kNoIndex : state.pool.get_owner(block);
-      if (owner == kNoIndex || policy.find_class(owner).filtering == Filtering::kAddressAndPortDependent)
+      if (owner == kNoIndex || state.find_class(owner).filtering == Filtering::kAddressAndPortDependent)
         return {.drop_reason = packet::DropReason::kUnsolicited, .subscriber = kNoIndex};
       return {.subscriber = owner};
     }
     inside_address = mapping->inside.address;
   }
-  const auto subscriber = state.get_numbering().find_index(inside_address);
+  const auto subscriber = state.find_subscriber(inside_address);
   if (!subscriber) return {.drop_reason = packet::DropReason::kSourceNotInside};
   return {.subscriber = *subscriber};
 }
@@ -236,10 +236,16 @@ void Executor::report_refusal(Transaction& transaction, const StateRecord& recor
     notice.word_count = 2;
     notice.protocol = record.input.key.protocol;
     notice.external_address = state_.get_policy().get_address(transaction.get_ports().get_full_address());
-  } else if (is_at_protocol_quota(get_policy().find_class(record.subscriber),
+  } else if (is_at_protocol_quota(state_.find_class(record.subscriber),
                                   state_.subscribers.get_derived(record.subscriber),
                                   record.input.key.protocol, transaction.get_drop_reason())) {
     notice.protocol = record.input.key.protocol;
+  }
+  if (const auto prefix = state_.find_prefix(get_policy(), record.subscriber)) {
+    notice.word_count = 3;
+    notice.inside_address = {};
+    notice.prefix_length = prefix->length;
+    notice.prefix_bits = prefix->address.high;
   }
   stream_.append(get_object_bytes(notice).first(notice.word_count * log::kLogWordBytes), 0);
 }

@@ -49,7 +49,8 @@ Explanation Explainer::explain_packet(NatState& state, const FirstPacket& first_
   if (route.drop_reason != packet::DropReason::kNone) return explanation;
   const auto translator = std::make_unique<Translator>(state, fragments_, static_cast<FrameSink&>(*this), 0);
   RouteRequest request{.flags = RouteRequest::kMayCreate};
-  route.drop_reason = translator->prepare_request(frame, packet, request);
+  Ipv6Address host;
+  route.drop_reason = translator->prepare_request(frame, packet, request, host);
   if (route.drop_reason != packet::DropReason::kNone) return explanation;
   Executor executor(state, stream_, 0, &explanation.legs);
   route = decide_route(executor, fragments_.get_identifications(), request, now_ms);

@@ -132,7 +132,7 @@ std::uint64_t FragmentCache::hash_key(const packet::FlowKey& key) const {
 }
 
 std::atomic<std::uint32_t>& FragmentCache::get_host_pair_count(packet::FlowKey key) {
-  key.local_port = 0;
+  key.local_port = key.remote_port = 0;
   return host_pair_counts_[hash_key(key) % host_pair_counts_.size()];
 }
 

@@ -34,12 +34,15 @@ struct FragmentReport {
     if (route.outbound) outbound = {route.outbound->translated.address, route.outbound->subscriber};
     if (route.inbound) inbound = {route.inbound->translated.address, route.inbound->subscriber};
     identification = route.identification.value_or(0);
+    if (route.outbound) external_port = route.outbound->translated.port;
+    host = route.host;
     flags |= (route.outbound ? kHasOutboundLeg : 0) | (route.inbound ? kHasInboundLeg : 0) |
              (route.identification ? kHasIdentification : 0);
   }
   [[nodiscard]] Route get_route() const {
-    Route route;
-    if (has_flag(kHasOutboundLeg)) route.outbound = Route::Leg{{outbound.address}, outbound.subscriber};
+    Route route{.host = host};
+    if (has_flag(kHasOutboundLeg))
+      route.outbound = Route::Leg{{outbound.address, external_port}, outbound.subscriber};
     if (has_flag(kHasInboundLeg)) route.inbound = Route::Leg{{inbound.address}, inbound.subscriber};
     if (has_flag(kHasIdentification)) route.identification = identification;
     return route;
@@ -65,8 +68,10 @@ struct FragmentReport {
   std::uint16_t local_port = 0;
   std::uint16_t remote_port = 0;
   std::uint16_t min_total_bytes = 0;
-  std::uint32_t reserved = 0;
+  std::uint16_t external_port = 0;  // Of the outbound leg.
+  std::uint16_t reserved = 0;
+  Ipv6Address host;  // See Route::host.
 };
-static_assert(sizeof(FragmentReport) == 80);
+static_assert(sizeof(FragmentReport) == 96);
 
 }  // namespace ftnat::nat

@@ -9,7 +9,7 @@ Endpoint predict_external_source(const NatState& state, const packet::FlowKey& k
   const Endpoint inside{key.local_address, key.local_port};
   if (const auto mapping = policy.find_static_mapping(Side::kInside, key.protocol, inside))
     return mapping->external;
-  const auto subscriber = state.get_numbering().find_index(inside.address);
+  const auto subscriber = state.find_subscriber(inside.address);
   if (!subscriber) return {};
   Connection connection{.protocol = key.protocol, .subscriber = *subscriber};
   connection.set_local_endpoint(Side::kInside, inside);

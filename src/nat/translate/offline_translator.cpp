@@ -1,6 +1,8 @@
 #include "nat/translate/offline_translator.h"
 
 #include "base/errors.h"
+#include "nat/translate/frame_parser.h"
+#include "nat/translate/ipv6_route.h"
 
 namespace ftnat::nat {
 namespace {
@@ -34,14 +36,15 @@ TranslationResult OfflineTranslator::translate(Bytes bytes, Side side) {
   frame.side = side;
   std::ranges::copy(bytes, frame.data);
   packet::Packet packet;
-  if (const packet::DropReason reason = packet::parse_packet(frame, packet);
+  if (const packet::DropReason reason = parse_frame(nat_.get_state().get_policy(), frame, packet);
       reason != packet::DropReason::kNone) {
     drop(frame, reason);
   } else {
     RouteRequest request{.flags = RouteRequest::kMayCreate};
-    Route route{.drop_reason = translator_.prepare_request(frame, packet, request)};
+    Ipv6Address host;
+    Route route{.drop_reason = translator_.prepare_request(frame, packet, request, host)};
     if (route.drop_reason == packet::DropReason::kNone && packet.kind != packet::PacketKind::kLaterFragment)
-      route = decide_route(nat_.get_executor(), fragments_.get_identifications(), request, now_);
+      route = decide_any_route(nat_.get_executor(), fragments_.get_identifications(), request, host, now_);
     translator_.apply_route(frame, packet, route, now_);
     translator_.get_unsent_reports() = {};
   }

@@ -92,16 +92,16 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
       [[unlikely]]
     return false;
   Connection& connection = opening.connection = {};
-  set_first_key(policy, connection, input.key, prepared.subscriber);
+  set_first_key(state_, connection, input.key, prepared.subscriber);
   connection.open(input, now_ms, policy.get_timeouts(connection));
   opening.rule = find_firewall_rule(policy, connection, Side::kInside,
                                     {input.key.remote_address, input.key.remote_port});
-  if (policy.find_class(prepared.subscriber).is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
-      !is_within_connection_quota(policy, usage, connection, Side::kInside)) [[unlikely]]
+  if (state_.find_class(prepared.subscriber).is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
+      !is_within_connection_quota(state_, usage, connection, Side::kInside)) [[unlikely]]
     return false;
   opening.rate_arrival_us = 0;
   opening.takes_reserved_port = opening.needs_reservation = opening.changes_details = false;
-  if (const std::uint32_t rate = get_connection_rate_limit(policy, prepared.subscriber); rate != 0) {
+  if (const std::uint32_t rate = get_connection_rate_limit(state_, prepared.subscriber); rate != 0) {
     RateArrivals& arrivals_us = edit_details(opening).rate_arrivals_us;
     const RateArrivals old_arrivals_us = arrivals_us;
     if (!try_charge_arrival(arrivals_us, Side::kInside, rate, now_ms)) [[unlikely]]
@@ -114,7 +114,7 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
     if (state_.subscriber_details.load(prepared.subscriber).row.unsynced_batch >
         executor_.get_durable_batch()) [[unlikely]]
       return false;
-  } else if (state_.closed_mappings.is_active() || !is_within_port_quota(policy, usage, connection) ||
+  } else if (state_.closed_mappings.is_active() || !is_within_port_quota(state_, usage, connection) ||
              !plan_binding(prepared, now_ms, opening)) [[unlikely]] {
     return false;
   }
@@ -138,7 +138,7 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms
   const Endpoint inside = opening.connection.get_local_endpoint(Side::kInside);
   if (set.bits == 0 ||
       set.get_batch(state_.subscribers.get_batch(prepared.subscriber)) > executor_.get_durable_batch() ||
-      !policy.is_usable(address_index, policy.find_class(prepared.subscriber)) ||
+      !policy.is_usable(address_index, state_.find_class(prepared.subscriber)) ||
       !is_first_set_ready(state_, prepared.subscriber, row, now_ms)) [[unlikely]]
     return false;
   if (usage.port_count.get() == 0 ? may_prefer_other_address(state_, inside.address, address_index)

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "nat/policy/ipv6_ids.h"
 #include "nat/translate/decision.h"
 
 namespace ftnat::nat {
@@ -15,6 +16,7 @@ struct Route {
   };
 
   [[nodiscard]] Side get_egress() const { return inbound ? Side::kInside : Side::kOutside; }
+  [[nodiscard]] bool leads_to_host() const { return inbound && is_host_id(inbound->translated.address); }
 
   std::optional<Leg> outbound;  // Replaces the source.
   std::optional<Leg> inbound;   // Replaces the destination.
@@ -25,6 +27,7 @@ struct Route {
   packet::DropReason drop_reason = packet::DropReason::kNone;
   std::uint16_t rule = kNoRule;  // The firewall rule of drop_reason.
   BatchIndex required_batch = 0;
+  Ipv6Address host;  // With leads_to_host(), the destination. The leg's host ID only stands in for it.
 };
 
 }  // namespace ftnat::nat

@@ -114,6 +114,13 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
            external.port,      key.protocol,     Side::kOutside};
   }
   run_leg(route.inbound);
+  if (route.leads_to_host()) {
+    const auto host =
+        executor.get_state().bindings.load_host(route.inbound->translated.address, route.required_batch);
+    if (!host)
+      return {.drop_reason = packet::DropReason::kUnsolicited, .required_batch = route.required_batch};
+    route.host = *host;
+  }
   if (is_icmp_error && route.inbound) {
     route.quoted_identification =
         identifications.find_original({key.local_address, key.local_port}, key.remote_address, request.label);
@@ -134,6 +141,12 @@ LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, G
     return verdict;
   const TimeoutTable& timeouts = state.get_policy().get_timeouts(connection);
   if (connection.is_steady(input, now_ms, timeouts)) {
+    if (connection.has_flag(Connection::kExtended)) {
+      const auto host =
+          state.bindings.load_host(connection.get_local_endpoint(Side::kInside).address, version.batch);
+      if (!host) return verdict;
+      verdict.host = *host;
+    }
     verdict.kind = LocalVerdict::Kind::kDecided;
     verdict.needs_hint = !connection.is_steady_without_hint(input, now_ms, timeouts);
     verdict.translated = connection.get_local_endpoint(get_opposite(side));

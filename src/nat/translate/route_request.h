@@ -21,6 +21,7 @@ struct RouteRequest {
   static constexpr std::uint32_t kMayUndoReset = 16;
   // A RST or FIN that its receiver may discard for a checksum. It is translated, but changes nothing.
   static constexpr std::uint32_t kIsReadOnly = 32;
+  static constexpr std::uint32_t kHasHost = 64;  // See ipv6_route.h.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] bool is_effective_reset() const {
@@ -61,6 +62,7 @@ struct LocalVerdict {
   std::uint32_t subscriber = kNoIndex;  // If it is known.
   packet::DropReason drop_reason = packet::DropReason::kNone;
   Endpoint translated;  // With kDecided and no drop_reason.
+  Ipv6Address host;     // See Route::host.
 
   // Fills a new `route`, for a packet that arrived on `side`.
   void fill_route(Side side, Route& route) const {
@@ -71,6 +73,7 @@ struct LocalVerdict {
       route.outbound = {translated, subscriber};
     } else {
       route.inbound = {translated, subscriber};
+      route.host = host;
     }
   }
 };

@@ -64,7 +64,26 @@ bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) 
   }
   ++changes_.subscriber.sequence;
   if (changes_.changes_reservations || changes_only_ports) ports_.complete_plan();
+  if (policy_.get_prefix_end_slot() != 0) plan_ipv6_identity();
   return true;
+}
+
+void Transaction::plan_ipv6_identity() {
+  if (!record_.has_pool_access && !is_insertion() && !changes_.is_connection_event) return;
+  const std::optional<Ipv6Prefix> prefix = state_.find_prefix(policy_, record_.subscriber);
+  if (!prefix) return;
+  const Ipv4Address host_id = changes_.connection.get_local_endpoint(Side::kInside).address;
+  const Ipv6Address address =
+      is_host_id(host_id) ? state_.bindings.hosts.load(get_host_slot(host_id)).row.address : prefix->address;
+  changes_.identity = {address.high, address.low, prefix->length};
+}
+
+bool Transaction::admit_host() {
+  Connection& after = changes_.connection;
+  if (!is_host_id(after.get_local_endpoint(Side::kInside).address)) [[likely]]
+    return true;
+  after.flags |= Connection::kExtended;
+  return is_valid_ipv6_remote(policy_, after.remote_address);
 }
 
 bool Transaction::find_own_connection() {
@@ -151,7 +170,7 @@ ConnectionChange Transaction::plan_reopening() {
 packet::DropReason Transaction::plan_opening() {
   Connection& after = changes_.connection;
   const packet::FlowInput& input = record_.input;
-  set_first_key(policy_, after, input.key, record_.subscriber);
+  set_first_key(state_, after, input.key, record_.subscriber);
   const packet::DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
   if (reason != packet::DropReason::kNone) return reason;
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
@@ -169,7 +188,8 @@ bool Transaction::would_keep_address_from_draining() const {
   const MappingKey key = get_mapping_key(changes_.connection);
   const auto external = state_.mappings.find(key);
   return external && state_.mappings.count_terminated(key) != 0 &&
-         policy_.is_draining_mapping(changes_.connection, external->address);
+         policy_.is_draining_mapping(changes_.connection, external->address,
+                                     state_.find_class(record_.subscriber));
 }
 
 bool Transaction::is_mapping_closed() const {
@@ -189,7 +209,7 @@ packet::DropReason Transaction::judge_first_packet() {
 packet::DropReason Transaction::admit_outbound() {
   Connection& after = changes_.connection;
   const bool is_exempt = policy_.is_exempt(after.remote_address);  // RFC 6888 REQ-6.
-  if (!is_valid_destination(policy_, after.remote_address)) {
+  if (!is_valid_destination(policy_, after.remote_address) || !admit_host()) {
     return packet::DropReason::kInvalidDestination;
   }
   // A reload changed the exemption: the old translation must not be revived.
@@ -222,26 +242,27 @@ packet::DropReason Transaction::admit_inbound() {
   }
   // An untranslated connection to an exempt destination may already have the outbound key.
   const bool has_conflict = state_.find_connection(after.get_key(Side::kInside)).slot != changes_.slot;
-  return has_conflict || !is_unicast(key.remote_address) ? packet::DropReason::kUnsolicited
-                                                         : packet::DropReason::kNone;
+  return has_conflict || !is_unicast(key.remote_address) || !admit_host() ? packet::DropReason::kUnsolicited
+                                                                          : packet::DropReason::kNone;
 }
 
 packet::DropReason Transaction::check_policy(Side side) {
   const Connection& after = changes_.connection;
-  if (policy_.find_class(record_.subscriber).is_removed())
+  if (state_.find_class(record_.subscriber).is_removed())
     return side == Side::kInside ? packet::DropReason::kSourceNotInside : packet::DropReason::kUnsolicited;
   // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
   if (mode_ == CreationMode::kReplay && policy_.is_external(after.remote_address))
     return packet::DropReason::kNone;
   rule_ = find_firewall_rule(policy_, after, side, {after.remote_address, after.remote_port});
-  if (hairpin_peer_) rule_ = std::min(rule_, find_firewall_rule(policy_, after, side, *hairpin_peer_));
+  if (hairpin_peer_ && !is_ipv6_id(hairpin_peer_->address))
+    rule_ = std::min(rule_, find_firewall_rule(policy_, after, side, *hairpin_peer_));
   if (is_allowed_by_rule(policy_, rule_)) return packet::DropReason::kNone;
   return policy_.get_settings().firewall_rules[rule_].notifies_sender ? packet::DropReason::kFirewallRejected
                                                                       : packet::DropReason::kFirewallDenied;
 }
 
 packet::DropReason Transaction::charge_connection_rate() {
-  const std::uint32_t rate = get_connection_rate_limit(policy_, record_.subscriber);
+  const std::uint32_t rate = get_connection_rate_limit(state_, record_.subscriber);
   if (rate == 0) return packet::DropReason::kNone;
   changes_.rate_arrivals_us = changes_.old_rate_arrivals_us =
       state_.subscriber_details.load(record_.subscriber).row.rate_arrivals_us;
@@ -270,7 +291,7 @@ bool Transaction::is_within_inbound_limit() const {
 
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
 packet::DropReason Transaction::plan_insertion() {
-  if (!is_within_connection_quota(policy_, usage_, changes_.connection, record_.input.key.side))
+  if (!is_within_connection_quota(state_, usage_, changes_.connection, record_.input.key.side))
     return packet::DropReason::kConnectionQuota;
   if (!is_within_inbound_limit()) return packet::DropReason::kInboundLimit;
   if (record_.input.key.side == Side::kInside && !changes_.connection.has_flag(Connection::kExempt)) {
@@ -317,7 +338,7 @@ packet::DropReason Transaction::plan_mapping() {
   if (mode_ != CreationMode::kReplay &&
       state_.closed_mappings.has_added_endpoint(key.protocol, get_local_endpoint(key)))
     return packet::DropReason::kMappingRemoved;
-  if (!is_within_port_quota(policy_, usage_, after)) return packet::DropReason::kPortQuota;
+  if (!is_within_port_quota(state_, usage_, after)) return packet::DropReason::kPortQuota;
   const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
   after.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
   return reason == packet::DropReason::kNone && takes_closed_block() ? packet::DropReason::kMappingRemoved
@@ -348,7 +369,8 @@ ConnectionChange Transaction::plan_termination() {
   if (changes_.old_connection.is_live(record_.time_ms)) {
     changes_.connection.deadline_ms = record_.time_ms.get_value();
   } else if (!policy_.is_draining_mapping(changes_.connection,
-                                          changes_.connection.get_local_endpoint(Side::kOutside).address)) {
+                                          changes_.connection.get_local_endpoint(Side::kOutside).address,
+                                          state_.find_class(record_.subscriber))) {
     return ConnectionChange::kNone;  // Only with a draining mapping must an expired row not be revived.
   }
   changes_.connection.flags |= Connection::kTerminated;

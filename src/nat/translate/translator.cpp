@@ -1,14 +1,16 @@
 #include "nat/translate/translator.h"
 
 #include "nat/translate/destination.h"
+#include "packet/icmpv6_error.h"
 #include "packet/rewrite.h"
 #include "packet/tcp_segment.h"
 
 namespace ftnat::nat {
 namespace {
 
-bool is_fragment(const Frame& frame, const packet::Packet& packet) {
-  return packet::is_ip_fragment(frame.data + packet.ip_offset);
+// Its length as an IPv4 packet.
+std::size_t measure_ipv4_packet(const Frame& frame, const packet::Packet& packet) {
+  return packet::is_ipv6(frame, packet) ? packet::get_ipv4_length(packet) : packet.ip_length;
 }
 
 Frame get_frame(FragmentCache::HeldFragment& held, const Route& route) {
@@ -71,8 +73,10 @@ packet::ChecksumDelta rewrite_leg(const Frame& frame, const packet::Packet& pack
 // An inbound error must not seem to come from a subscriber (RFC 6598), and hosts discard one whose source is
 // not unicast. Returns the delta for the IP header checksum.
 packet::ChecksumDelta replace_invalid_reporter(const Policy& policy, std::uint8_t* ip,
-                                               const packet::FlowKey& key) {
-  if (check_source(policy, key) == packet::DropReason::kNone && is_unicast(key.remote_address)) return 0;
+                                               const packet::FlowKey& key, bool leads_to_host) {
+  if (check_source(policy, key) == packet::DropReason::kNone && is_unicast(key.remote_address) &&
+      (!leads_to_host || is_valid_ipv6_remote(policy, key.remote_address)))
+    return 0;
   return packet::replace_address(ip, packet::PacketEnd::kSource, policy.get_first_external_address());
 }
 
@@ -85,11 +89,17 @@ bool is_unreliable_ending(const Frame& frame, const packet::Packet& packet) {
   return !packet::has_valid_tcp_checksums(frame, packet);
 }
 
-Translator::Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed)
-    : state_(state), fragments_(fragments), sink_(sink), icmp_limiter_(seed) {}
+Translator::Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed,
+                       Partition partition)
+    : state_(state),
+      fragments_(fragments),
+      sink_(sink),
+      icmp_limiter_(seed),
+      ipv4_identifications_(seed, partition.index, partition.count) {}
 
 packet::DropReason Translator::prepare_request(const Frame& frame, const packet::Packet& packet,
-                                               RouteRequest& request) const {
+                                               RouteRequest& request, Ipv6Address& host) const {
+  if (packet::is_ipv6(frame, packet)) return prepare_ipv6_request(frame, packet, request, host);
   const Policy& policy = state_.get_policy();
   const packet::FlowKey& key = packet.flow.key;
   if (packet.kind == packet::PacketKind::kIcmpError) {
@@ -97,8 +107,12 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
     if (reason != packet::DropReason::kNone) return reason;
     request.flags |= RouteRequest::kIsIcmpError;
     request.label = packet::read_quoted_label(frame, packet);
-    return is_forged_hairpin(policy, request.input.key) ? packet::DropReason::kIcmpNoState : reason;
+    const bool is_forged =
+        is_forged_hairpin(policy, request.input.key) || is_host_id(request.input.key.local_address);
+    return is_forged ? packet::DropReason::kIcmpNoState : reason;
   }
+  // It would match the connection of an IPv6 host.
+  if (key.side == Side::kInside && is_host_id(key.local_address)) return packet::DropReason::kSourceNotInside;
   if (!packet::is_translated_protocol(key.protocol) && !has_static_address(policy, key))
     return packet::DropReason::kUnsupportedProtocol;
   if (is_forged_hairpin(policy, key)) return packet::DropReason::kExternalSourceFromOutside;
@@ -115,20 +129,27 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
   // An outbound packet that cannot be forwarded opens no connection. An inbound one is judged first,
   // because an unsolicited packet gets no answer (RFC 5382 REQ-4).
   if (key.side == Side::kOutside) return packet::DropReason::kNone;
-  const Side egress = get_egress(key);
-  if (is_fragment(frame, packet) || packet.ip_length > get_mtu(egress)) {
-    request.flags |= RouteRequest::kLeavesAsFragments;
-    request.label = packet::read_datagram_label(frame.data + packet.ip_offset);
-  }
-  const bool is_query_to_pool = egress == Side::kInside && key.protocol == packet::Protocol::kIcmp &&
-                                !is_reverse_query &&
-                                !policy.is_static_address(Side::kOutside, key.remote_address);
-  const packet::DropReason reason =
-      is_query_to_pool ? packet::DropReason::kUnsolicited : check_ttl_and_mtu(frame, packet, egress);
+  const packet::DropReason reason = prepare_outbound_request(frame, packet, request);
   if (reason == packet::DropReason::kNone) return reason;
   if (is_own_destination(state_, key) && state_.find_connection(key).slot == kNoSlot)
     return packet::DropReason::kInvalidDestination;
   return get_first_reason(check_addresses(policy, key), reason);
+}
+
+packet::DropReason Translator::prepare_outbound_request(const Frame& frame, const packet::Packet& packet,
+                                                        RouteRequest& request) const {
+  const Policy& policy = state_.get_policy();
+  const packet::FlowKey& key = request.input.key;
+  const Side egress = get_egress(key);
+  if (packet::is_fragmented(frame, packet) || measure_ipv4_packet(frame, packet) > get_mtu(egress)) {
+    request.flags |= RouteRequest::kLeavesAsFragments;
+    request.label = packet::read_datagram_label(frame.data + packet.ip_offset);
+  }
+  const bool is_query_to_pool =
+      egress == Side::kInside && key.protocol == packet::Protocol::kIcmp &&
+      (packet::is_ipv6(frame, packet) || !packet::is_reverse_query(frame, packet)) &&
+      !policy.is_static_address(Side::kOutside, key.remote_address);
+  return is_query_to_pool ? packet::DropReason::kUnsolicited : check_ttl_and_mtu(frame, packet, egress);
 }
 
 void Translator::apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms) {
@@ -140,20 +161,28 @@ void Translator::apply_route(Frame frame, const packet::Packet& packet, Route ro
                ? sink_.drop(frame, route.drop_reason)
                : translate_fragment(frame, packet, std::nullopt, now_ms);
   }
-  if (route.drop_reason == packet::DropReason::kNone)
-    route.drop_reason = check_ttl_and_mtu(frame, packet, route.get_egress());
+  if (route.drop_reason == packet::DropReason::kNone) route.drop_reason = check_egress(frame, packet, route);
   if (route.drop_reason != packet::DropReason::kNone) notify_sender(frame, packet, route, now_ms);
-  if (is_fragment(frame, packet)) return translate_fragment(frame, packet, route, now_ms);
+  if (packet::is_fragmented(frame, packet)) return translate_fragment(frame, packet, route, now_ms);
   forward_frame(frame, packet, route, now_ms);
 }
 
 packet::DropReason Translator::check_ttl_and_mtu(const Frame& frame, const packet::Packet& packet,
                                                  Side egress) const {
   if (packet.ttl <= 1) return packet::DropReason::kTtlExpired;
-  const bool may_fragment = !(packet::load_be16(frame.data + packet.ip_offset + packet::kIpFragmentOffset) &
-                              packet::kIpDontFragment);
-  return may_fragment || packet.ip_length <= get_mtu(egress) ? packet::DropReason::kNone
-                                                             : packet::DropReason::kTooBig;
+  if (measure_ipv4_packet(frame, packet) <= get_mtu(egress)) return packet::DropReason::kNone;
+  const bool has_dont_fragment =
+      packet::is_ipv6(frame, packet)
+          ? packet::has_ipv4_dont_fragment(frame, packet)
+          : (packet::load_be16(frame.data + packet.ip_offset + packet::kIpFragmentOffset) &
+             packet::kIpDontFragment) != 0;
+  return has_dont_fragment ? packet::DropReason::kTooBig : packet::DropReason::kNone;
+}
+
+packet::DropReason Translator::check_egress(const Frame& frame, const packet::Packet& packet,
+                                            const Route& route) const {
+  return route.leads_to_host() ? check_ipv6_egress(frame, packet)
+                               : check_ttl_and_mtu(frame, packet, route.get_egress());
 }
 
 std::uint16_t Translator::get_mtu(Side egress) const {
@@ -195,7 +224,12 @@ void Translator::check_cached_route(FragmentCache::Result& result) const {
   if (!result.route || result.route->drop_reason != packet::DropReason::kNone ||
       result.route_age_ms < kMinAgeForTerminatedRowMs)
     return;
-  const ConnectionStatus status = find_connection_status(state_, result.flow_key);
+  packet::FlowKey key = result.flow_key;
+  // The key of an IPv6 fragment names no connection.
+  if (const auto& leg = result.route->outbound; leg && !is_unicast(key.local_address))
+    key = packet::make_flow_key(leg->translated, {key.remote_address, key.remote_port}, key.protocol,
+                                Side::kOutside);
+  const ConnectionStatus status = find_connection_status(state_, key);
   if (status == ConnectionStatus::kTerminated ||
       (status == ConnectionStatus::kMissing && result.route_age_ms >= kMinAgeForMissingRowMs))
     result.route->drop_reason = packet::DropReason::kFragmentTimeout;
@@ -212,22 +246,43 @@ void Translator::apply_cache_result(FragmentCache::Result& result, GroupTimeMs n
   if (!result.route) return;
   const Route& route = *result.route;
   for (FragmentCache::HeldFragment& held : result.released) {
-    const packet::DropReason reason = rewrite_frame(get_frame(held, route), held.packet, route);
+    Frame frame = get_frame(held, route);
+    if (route.leads_to_host()) {
+      held.bytes.insert(held.bytes.begin(), kFrameHeadroomBytes, 0);
+      frame.data = &held.bytes[kFrameHeadroomBytes];
+    }
+    Output output;
+    const packet::DropReason reason = translate_frame(frame, held.packet, route, output);
     if (reason == packet::DropReason::kNone) {
-      add_copy(std::move(held), route, now_ms);
+      held.bytes.erase(held.bytes.begin(), held.bytes.begin() + (frame.data - held.bytes.data()));
+      add_copy(std::move(held), output, route, now_ms);
     } else {
       sink_.count_drop(reason);
     }
   }
 }
 
-packet::DropReason Translator::rewrite_frame(Frame frame, const packet::Packet& packet,
-                                             const Route& route) const {
+packet::DropReason Translator::translate_frame(Frame& frame, packet::Packet& packet, const Route& route,
+                                               Output& output) {
+  if (route.drop_reason != packet::DropReason::kNone) return route.drop_reason;
+  const NatSettings& settings = state_.get_policy().get_settings();
+  const bool is_from_host = packet::is_ipv6(frame, packet);
+  if (is_from_host) convert_to_ipv4(frame, packet, route);
   // A later fragment has its own TTL and length.
-  const packet::DropReason reason = route.drop_reason != packet::DropReason::kNone
-                                        ? route.drop_reason
-                                        : check_ttl_and_mtu(frame, packet, frame.side);
-  if (reason != packet::DropReason::kNone) return reason;
+  if (const packet::DropReason reason = check_egress(frame, packet, route);
+      reason != packet::DropReason::kNone)
+    return reason;
+  rewrite_frame(
+      frame, packet, route,
+      is_from_host || route.leads_to_host() ? get_max_ipv6_tcp_mss(settings) : get_max_tcp_mss(settings));
+  output = {get_mtu(frame.side), packet.ip_length};
+  if (route.leads_to_host())
+    output.mtu = packet::translate_to_ipv6(frame, packet, get_nat64_parameters(settings), route.host);
+  return packet::DropReason::kNone;
+}
+
+void Translator::rewrite_frame(Frame frame, const packet::Packet& packet, const Route& route,
+                               std::uint16_t max_mss) const {
   std::uint8_t* ip = frame.data + packet.ip_offset;
   packet::ChecksumDelta delta = packet::decrement_ttl(ip);
   for (const auto& [side, leg] :
@@ -235,41 +290,40 @@ packet::DropReason Translator::rewrite_frame(Frame frame, const packet::Packet& 
     if (leg) delta += rewrite_leg(frame, packet, side, leg->translated);
   }
   if (packet.kind <= packet::PacketKind::kFirstFragment && packet::is_syn(packet))
-    packet::clamp_mss(frame, packet, get_max_tcp_mss(state_.get_policy().get_settings()));
+    packet::clamp_mss(frame, packet, max_mss);
   if (packet.kind == packet::PacketKind::kIcmpError && !route.outbound)
-    delta += replace_invalid_reporter(state_.get_policy(), ip, packet.flow.key);
+    delta += replace_invalid_reporter(state_.get_policy(), ip, packet.flow.key, route.leads_to_host());
   if (route.quoted_identification)
     packet::replace_quoted_identification(frame, packet, *route.quoted_identification);
   if (route.identification)
     delta += packet::replace_be16(ip + packet::kIpIdentificationOffset, *route.identification);
   packet::adjust_checksum(ip + packet::kIpChecksumOffset, delta);
-  return packet::DropReason::kNone;
 }
 
-void Translator::forward_frame(Frame frame, const packet::Packet& packet, const Route& route,
-                               GroupTimeMs now_ms) {
-  const Frame received = frame;
-  frame.side = route.get_egress();
-  if (const packet::DropReason reason = rewrite_frame(frame, packet, route);
+void Translator::forward_frame(Frame frame, packet::Packet packet, const Route& route, GroupTimeMs now_ms) {
+  const Side ingress = std::exchange(frame.side, route.get_egress());
+  Output output;
+  if (const packet::DropReason reason = translate_frame(frame, packet, route, output);
       reason != packet::DropReason::kNone)
-    return sink_.drop_by_rule(received, reason, route.rule);
-  if (packet.ip_length > get_mtu(frame.side)) {
-    add_copy({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}, frame.handle}, route,
-             now_ms);
+    return sink_.drop_by_rule({frame.data, frame.handle, frame.length, ingress}, reason, route.rule);
+  if (packet.ip_length > output.mtu) {
+    add_copy({packet, {frame.data, frame.data + packet.ip_offset + packet.ip_length}, frame.handle}, output,
+             route, now_ms);
     return sink_.discard(frame);
   }
   sink_.emit(frame);
-  count_traffic(packet, route);
+  count_traffic(output, route);
 }
 
-void Translator::count_traffic(const packet::Packet& packet, const Route& route) {
-  if (route.outbound) sink_.count_traffic(route.outbound->subscriber, Side::kInside, packet.ip_length);
-  if (route.inbound) sink_.count_traffic(route.inbound->subscriber, Side::kOutside, packet.ip_length);
+void Translator::count_traffic(Output output, const Route& route) {
+  if (route.outbound) sink_.count_traffic(route.outbound->subscriber, Side::kInside, output.counted_length);
+  if (route.inbound) sink_.count_traffic(route.inbound->subscriber, Side::kOutside, output.counted_length);
 }
 
-void Translator::add_copy(FragmentCache::HeldFragment translated, const Route& route, GroupTimeMs now_ms) {
+void Translator::add_copy(FragmentCache::HeldFragment translated, Output output, const Route& route,
+                          GroupTimeMs now_ms) {
   if (copies_.size() == kMaxCopyCount) return sink_.count_drop(packet::DropReason::kNoBuffer);
-  copies_.push_back({std::move(translated), route, now_ms + kCopyTimeoutMs, sink_.get_arrival_ns()});
+  copies_.push_back({std::move(translated), output, route, now_ms + kCopyTimeoutMs, sink_.get_arrival_ns()});
   ++added_copy_count_;
   if (copies_.size() == 1) emit_copies(now_ms);
 }
@@ -293,20 +347,19 @@ bool Translator::emit_copy(Copy& copy) {
   do {
     std::optional<Frame> frame = sink_.allocate_copy(copy.translated.received_handle);
     if (!frame) return false;
-    if (copy.emitted_bytes == 0 && packet.ip_length <= get_mtu(source.side) &&
-        source.length <= frame->length) {
+    if (copy.emitted_bytes == 0 && packet.ip_length <= copy.output.mtu && source.length <= frame->length) {
       std::ranges::copy(copy.translated.bytes, frame->data);
       frame->length = source.length;
       frame->side = source.side;
       copy.emitted_bytes = packet.get_transport_length();
     } else {
       copy.emitted_bytes =
-          packet::build_fragment(source, packet, copy.emitted_bytes, get_mtu(source.side), *frame);
+          packet::build_fragment(source, packet, copy.emitted_bytes, copy.output.mtu, *frame);
     }
     sink_.record_arrival(copy.arrival_ns);
     sink_.emit(*frame);
   } while (copy.emitted_bytes < packet.get_transport_length());
-  count_traffic(packet, copy.route);
+  count_traffic(copy.output, copy.route);
   return true;
 }
 
@@ -337,7 +390,10 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
   if (route.drop_reason == packet::DropReason::kTtlExpired) {
     message = packet::kTtlExceeded;
   } else if (route.drop_reason == packet::DropReason::kTooBig) {
-    message = packet::make_fragmentation_needed(get_mtu(get_egress(key)));  // RFC 4787 REQ-13.
+    message = packet::make_fragmentation_needed(  // RFC 4787 REQ-13.
+        route.leads_to_host() ? packet::get_inbound_ipv4_mtu(
+                                    frame, packet, get_nat64_parameters(state_.get_policy().get_settings()))
+                              : get_mtu(get_egress(key)));
   } else if (route.drop_reason == packet::DropReason::kFirewallRejected) {
     message = packet::kAdministrativelyProhibited;
   } else if (get_limit_event(route.drop_reason) && is_outbound && !route.outbound) {
@@ -352,9 +408,13 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
   if (!reply) return;
   const Policy& policy = state_.get_policy();
   const bool is_addressed_to_pool = !is_outbound && policy.is_external(key.local_address);
-  packet::build_icmp_error(frame, packet, message,
-                           is_addressed_to_pool ? key.local_address : policy.get_first_external_address(),
-                           *reply);
+  const Ipv4Address source = is_addressed_to_pool ? key.local_address : policy.get_first_external_address();
+  if (packet::is_ipv6(frame, packet)) {
+    packet::build_icmpv6_error(frame, packet, message,
+                               embed_ipv4_address(policy.get_settings().nat64.prefix, source), *reply);
+  } else {
+    packet::build_icmp_error(frame, packet, message, source, *reply);
+  }
   sink_.emit(*reply);
 }
 

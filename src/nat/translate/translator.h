@@ -9,6 +9,7 @@
 #include "nat/translate/fragment_cache.h"
 #include "nat/translate/icmp_rate_limiter.h"
 #include "nat/translate/route_request.h"
+#include "packet/nat64.h"
 
 namespace ftnat::nat {
 
@@ -46,6 +47,15 @@ class FrameSink {
 // Data with a FIN may need fragments, but no stack fragments a RST.
 bool is_unreliable_ending(const Frame& frame, const packet::Packet& packet);
 
+packet::Nat64Parameters get_nat64_parameters(const NatSettings& settings);
+
+// What the MSS option of a SYN from or to an IPv6 host is lowered to.
+inline std::uint16_t get_max_ipv6_tcp_mss(const NatSettings& settings) {
+  const std::uint16_t mss = get_max_tcp_mss(settings);
+  const std::uint16_t fitting_mss = settings.inside_mtu - packet::kIpv6HeaderBytes - packet::kTcpHeaderBytes;
+  return mss == kUnlimitedTcpMss ? mss : std::min(mss, fitting_mss);
+}
+
 // One for each worker.
 class Translator {
  public:
@@ -60,18 +70,27 @@ class Translator {
     std::vector<std::pair<NodeIndex, FragmentReport>> idle_reports;
   };
 
-  Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed);
+  // Which of the group's Translators this is. Each has its own IPv4 identifications for IPv6 packets.
+  struct Partition {
+    std::uint32_t index;
+    std::uint32_t count;
+  };
 
-  // `packet` is what parse_packet() made of `frame`. Returns why the policy refuses it. Otherwise it
-  // completes `request`, except for a later fragment, which has no route of its own.
-  packet::DropReason prepare_request(const Frame& frame, const packet::Packet& packet,
-                                     RouteRequest& request) const;
+  Translator(const NatState& state, FragmentCache& fragments, FrameSink& sink, std::uint64_t seed,
+             Partition partition = {0, 1});
+
+  // `packet` is what parse_frame() made of `frame`. Returns why the policy refuses it. Otherwise it
+  // completes `request`, except for a later fragment, which has no route of its own. With
+  // RouteRequest::kHasHost it sets `host`, and the key is from resolve_host().
+  packet::DropReason prepare_request(const Frame& frame, const packet::Packet& packet, RouteRequest& request,
+                                     Ipv6Address& host) const;
   // Consumes `frame`. `route` is the released answer to the request, or has only prepare_request()'s reason.
   // now_ms times the fragment cache and the ICMP limits, so any clock serves that does not step back.
   void apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms);
   // Emits the cached fragments that `report` has the route for. Ignores an invalid one.
   void apply_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms);
   [[nodiscard]] UnsentReports& get_unsent_reports() { return unsent_reports_; }
+  [[nodiscard]] packet::IdentificationGenerator& get_ipv4_identifications() { return ipv4_identifications_; }
 
   // Whether packets wait for FrameSink::allocate(): fragments from the cache, or packets to be fragmented.
   [[nodiscard]] bool has_copies() const { return !copies_.empty(); }
@@ -82,14 +101,30 @@ class Translator {
   void emit_copies(GroupTimeMs now_ms);
 
  private:
+  // Describes a translated packet.
+  struct Output {
+    std::uint16_t mtu = 0;
+    std::uint16_t counted_length = 0;  // Its length as an IPv4 packet.
+  };
   struct Copy {
     FragmentCache::HeldFragment translated;
+    Output output;
     Route route;
     GroupTimeMs deadline_ms;
     MonotonicNs arrival_ns;
     std::size_t emitted_bytes = 0;  // Of the IP payload.
   };
 
+  packet::DropReason prepare_ipv6_request(const Frame& frame, const packet::Packet& packet,
+                                          RouteRequest& request, Ipv6Address& host) const;
+  // The common part for both families. `request` has its input.
+  packet::DropReason prepare_outbound_request(const Frame& frame, const packet::Packet& packet,
+                                              RouteRequest& request) const;
+  // Why the untranslated packet cannot take `route`.
+  [[nodiscard]] packet::DropReason check_egress(const Frame& frame, const packet::Packet& packet,
+                                                const Route& route) const;
+  [[nodiscard]] packet::DropReason check_ipv6_egress(const Frame& frame, const packet::Packet& packet) const;
+  void convert_to_ipv4(Frame& frame, packet::Packet& packet, const Route& route);
   [[nodiscard]] packet::DropReason check_ttl_and_mtu(const Frame& frame, const packet::Packet& packet,
                                                      Side egress) const;
   [[nodiscard]] std::uint16_t get_mtu(Side egress) const;
@@ -99,15 +134,19 @@ class Translator {
   // Turns a cached route into a refusal if its connection has been ended since.
   void check_cached_route(FragmentCache::Result& result) const;
   void apply_cache_result(FragmentCache::Result& result, GroupTimeMs now_ms);
-  // Translates `frame` in place, or returns why it is dropped.
-  [[nodiscard]] packet::DropReason rewrite_frame(Frame frame, const packet::Packet& packet,
-                                                 const Route& route) const;
+  // Translates `frame` in place and updates all three, or returns why it is dropped.
+  [[nodiscard]] packet::DropReason translate_frame(Frame& frame, packet::Packet& packet, const Route& route,
+                                                   Output& output);
+  // Its part for an IPv4 packet.
+  void rewrite_frame(Frame frame, const packet::Packet& packet, const Route& route,
+                     std::uint16_t max_mss) const;
   // Consumes `frame`: drops it, or translates and emits it.
-  void forward_frame(Frame frame, const packet::Packet& packet, const Route& route, GroupTimeMs now_ms);
-  void add_copy(FragmentCache::HeldFragment translated, const Route& route, GroupTimeMs now_ms);
+  void forward_frame(Frame frame, packet::Packet packet, const Route& route, GroupTimeMs now_ms);
+  void add_copy(FragmentCache::HeldFragment translated, Output output, const Route& route,
+                GroupTimeMs now_ms);
   // Returns false if it must be called again, because no buffer is free.
   bool emit_copy(Copy& copy);
-  void count_traffic(const packet::Packet& packet, const Route& route);
+  void count_traffic(Output output, const Route& route);
   // Tells the sender why `route` drops its packet, if that reason has a RST or an ICMP error.
   void notify_sender(const Frame& frame, const packet::Packet& packet, const Route& route, GroupTimeMs now);
   void send_icmp_error(const Frame& frame, const packet::Packet& packet, const Route& route, GroupTimeMs now);
@@ -116,6 +155,7 @@ class Translator {
   FragmentCache& fragments_;
   FrameSink& sink_;
   IcmpRateLimiter icmp_limiter_;
+  packet::IdentificationGenerator ipv4_identifications_;
   UnsentReports unsent_reports_;
   GroupTimeMs last_copy_ms_ = 0;  // When one last left. None times out while they keep leaving.
   std::deque<Copy> copies_;

@@ -1,0 +1,23 @@
+#include "nat/translate/frame_parser.h"
+
+#include "packet/fragment.h"
+
+namespace ftnat::nat {
+
+packet::DropReason parse_ipv6_frame(const Policy& policy, const Frame& frame, packet::Packet& packet) {
+  constexpr std::uint32_t kFirstTag = 0xF000'0000;
+  const Nat64Settings& settings = policy.get_settings().nat64;
+  if (!settings.is_enabled()) return packet::DropReason::kIpv6;
+  const packet::DropReason reason = packet::parse_ipv6_packet(frame, settings.prefix, packet);
+  if (reason != packet::DropReason::kNone) return reason;
+  const Ipv6Address source = packet::get_ipv6_source(frame, packet);
+  // The second word of a port's hash is a port, so neither hash tells anything about the other.
+  const std::uint64_t hash =
+      policy.compute_keyed_hash(settings.get_subscriber_prefix(source).address.high, UINT64_MAX);
+  packet.flow.key.local_address = {kFirstTag | static_cast<std::uint32_t>(hash)};
+  if (packet::is_fragmented(frame, packet))
+    packet.flow.key.reserved = policy.compute_keyed_hash(source.low, source.high);
+  return packet::DropReason::kNone;
+}
+
+}  // namespace ftnat::nat

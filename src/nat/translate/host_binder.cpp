@@ -1,0 +1,187 @@
+#include "nat/translate/host_binder.h"
+
+#include "nat/state/binding_record.h"
+
+namespace ftnat::nat {
+namespace {
+
+constexpr std::uint64_t kBindingCycleMs = 2000;
+constexpr std::uint64_t kMaxBindingVisitsPerStep = 1024;
+constexpr int kMaxFreedBindingsPerStep = 32;
+// The last quarter of the host table is for subscribers with fewer hosts than this.
+constexpr std::uint32_t kPreferredHostCount = 4;
+
+// The caller holds Bindings::lock.
+BatchIndex get_binding_dependency(const Bindings& bindings) {
+  return get_later_batch(bindings.prefixes.get_batch(bindings.last_prefix_slot),
+                         bindings.hosts.get_batch(bindings.last_host_slot));
+}
+
+// The caller holds Bindings::lock and the subscriber's.
+template <class Row>
+void log_binding_change(Executor& executor, const BindingChange<Row>& change, GroupTimeMs now_ms) {
+  NatState& state = executor.get_state();
+  StateRecordBuffer buffer;
+  const BatchIndex dependency =
+      std::max({get_binding_dependency(state.bindings), state.get_policy().get_batch(),
+                state.subscribers.get_batch(change.subscriber)});
+  const BatchIndex batch =
+      executor.get_stream().append(encode_binding_record(state, change, now_ms, buffer), dependency);
+  apply_binding_change(state, change, batch, executor.get_writer());
+  (std::same_as<Row, HostRow> ? state.bindings.last_host_slot : state.bindings.last_prefix_slot) =
+      change.slot;
+}
+
+// Returns the slot, or kNoSlot if the table is full. The caller holds Bindings::lock.
+std::uint32_t bind_prefix(Executor& executor, const Ipv6Prefix& prefix, GroupTimeMs now_ms) {
+  NatState& state = executor.get_state();
+  const Policy& policy = state.get_policy();
+  const IndexedSlotSet& used_slots = state.bindings.get_used_prefixes();
+  if (used_slots.get_count() >= policy.get_settings().nat64.get_max_subscribers()) return kNoSlot;
+  const std::uint32_t slot =
+      used_slots.find_free_slot(state.bindings.prefix_cursor, policy.get_prefix_end_slot());
+  if (slot == kNoSlot) return kNoSlot;
+  const std::uint32_t subscriber = policy.get_prefix_subscriber(slot);
+  // The counts of the previous prefix ended before its last block's quarantine.
+  const PrefixRow row{prefix.address.high,
+                      prefix.length,
+                      {state.counters.load(get_traffic_counter(subscriber, Side::kInside)),
+                       state.counters.load(get_traffic_counter(subscriber, Side::kOutside))}};
+  const std::lock_guard guard(state.subscribers.get_derived(subscriber).lock);
+  log_binding_change<PrefixRow>(executor, {subscriber, slot, row}, now_ms);
+  return state.bindings.prefix_cursor = slot;
+}
+
+}  // namespace
+
+HostPin::HostPin(const Bindings& bindings, Ipv6Address address) {
+  const std::uint32_t slot = bindings.find_host(address);
+  if (slot == kNoSlot) return;
+  std::atomic<std::uint32_t>& count = bindings.get_reference_count(slot);
+  // Acquire: the row that a completed removal has stored.
+  if ((count.fetch_add(1, std::memory_order_acquire) & HostUsage::kIsBeingFreed) != 0 ||
+      !bindings.hosts.load(slot).row.has_address(address)) {
+    count.fetch_sub(1, std::memory_order_relaxed);  // Relaxed: nothing was done under it.
+    return;
+  }
+  count_ = &count;
+  id_ = get_host_id(slot);
+}
+
+packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeMs now_ms, HostPin& pin) {
+  NatState& state = executor.get_state();
+  Bindings& bindings = state.bindings;
+  const Policy& policy = state.get_policy();
+  const Nat64Settings& settings = policy.get_settings().nat64;
+  if (!settings.is_inside(address)) return packet::DropReason::kSourceNotInside;
+  if (!executor.get_stream().has_space(2 * kMaxStateRecordBytes)) return packet::DropReason::kLogFull;
+  const std::lock_guard guard(bindings.lock);
+  pin = HostPin(bindings, address);
+  if (pin) return packet::DropReason::kNone;
+  const std::uint32_t used_count = bindings.get_used_hosts().get_count();
+  if (used_count >= settings.get_max_hosts()) return packet::DropReason::kNat64TableFull;
+  const Ipv6Prefix prefix = settings.get_subscriber_prefix(address);
+  std::uint32_t prefix_slot = bindings.find_prefix(prefix);
+  if (prefix_slot == kNoSlot) prefix_slot = bind_prefix(executor, prefix, now_ms);
+  if (prefix_slot == kNoSlot) return packet::DropReason::kNat64TableFull;
+  const std::uint32_t own_count = bindings.prefixes.get_derived(prefix_slot).host_count.get();
+  if (own_count >= settings.max_hosts_per_subscriber) return packet::DropReason::kHostQuota;
+  const std::uint32_t slot =
+      bindings.get_used_hosts().find_free_slot(bindings.host_cursor, policy.get_host_end_slot());
+  if (slot == kNoSlot || (own_count >= kPreferredHostCount && used_count >= settings.get_max_hosts() / 4 * 3))
+    return packet::DropReason::kNat64TableFull;
+  const std::uint32_t subscriber = policy.get_prefix_subscriber(prefix_slot);
+  const std::lock_guard subscriber_guard(state.subscribers.get_derived(subscriber).lock);
+  const HostRow row{address, subscriber + 1, bindings.hosts.load(slot).row.sequence + 1};
+  log_binding_change<HostRow>(executor, {subscriber, slot, row}, now_ms);
+  bindings.host_cursor = slot;
+  pin = HostPin(bindings, address);
+  FTNAT_ASSERT(static_cast<bool>(pin));
+  return packet::DropReason::kNone;
+}
+
+BatchIndex get_last_binding_batch(const Bindings& bindings) {
+  const std::lock_guard guard(bindings.lock);
+  return get_binding_dependency(bindings);
+}
+
+std::uint32_t BindingSweeper::count_slots() const {
+  if (state_.bindings.get_used_prefixes().get_count() == 0) return 0;
+  return state_.get_policy().get_host_end_slot() + state_.get_policy().get_prefix_end_slot();
+}
+
+// A prefix's visit releases two spare blocks and frees the slot.
+bool BindingSweeper::has_space() const { return executor_.get_stream().has_space(4 * kMaxStateRecordBytes); }
+
+void BindingSweeper::sweep_step(GroupTimeMs elapsed_ms, GroupTimeMs now_ms) {
+  const std::uint32_t slot_count = count_slots();
+  const std::uint64_t share_ms = std::min(elapsed_ms.get_value(), kBindingCycleMs);
+  std::uint64_t visit_count =
+      std::min((slot_count * share_ms + kBindingCycleMs - 1) / kBindingCycleMs, kMaxBindingVisitsPerStep);
+  for (int freed_count = 0; visit_count > 0 && freed_count < kMaxFreedBindingsPerStep && has_space();
+       --visit_count) {
+    cursor_ = cursor_ + 1 < slot_count ? cursor_ + 1 : 0;
+    freed_count += visit_slot(cursor_, now_ms) ? 1 : 0;
+  }
+}
+
+bool BindingSweeper::sweep_all(GroupTimeMs now_ms) {
+  for (std::uint32_t index = 0, count = count_slots(); index < count; ++index) {
+    if (visit_slot(index, now_ms) && !has_space()) return false;
+  }
+  return true;
+}
+
+bool BindingSweeper::visit_slot(std::uint32_t index, GroupTimeMs now_ms) {
+  const std::uint32_t host_end_slot = state_.get_policy().get_host_end_slot();
+  if (index < host_end_slot)
+    return state_.bindings.get_used_hosts().contains(index) && visit_host(index, now_ms);
+  const std::uint32_t slot = index - host_end_slot;
+  return state_.bindings.get_used_prefixes().contains(slot) && visit_prefix(slot, now_ms);
+}
+
+bool BindingSweeper::visit_host(std::uint32_t slot, GroupTimeMs now_ms) {
+  Bindings& bindings = state_.bindings;
+  std::atomic<std::uint32_t>& count = bindings.get_reference_count(slot);
+  if (count.load(std::memory_order_relaxed) != 0) return false;  // Relaxed: the exchange below decides.
+  if (!has_space()) return true;
+  const std::lock_guard guard(bindings.lock);
+  const HostRow row = bindings.hosts.load(slot).row;
+  if (!row.is_used()) return false;
+  const std::lock_guard subscriber_guard(state_.subscribers.get_derived(row.owner - 1).lock);
+  std::uint32_t expected = 0;
+  if (!count.compare_exchange_strong(expected, HostUsage::kIsBeingFreed)) return false;
+  log_binding_change<HostRow>(executor_, {row.owner - 1, slot, {.sequence = row.sequence + 1}}, now_ms);
+  count -= HostUsage::kIsBeingFreed;
+  return true;
+}
+
+bool BindingSweeper::visit_prefix(std::uint32_t slot, GroupTimeMs now_ms) {
+  Bindings& bindings = state_.bindings;
+  if (bindings.prefixes.get_derived(slot).host_count.get() != 0) return false;
+  const Nat64Settings& settings = state_.get_policy().get_settings().nat64;
+  const Ipv6Prefix prefix = bindings.prefixes.load(slot).row.get_prefix();
+  const std::uint32_t subscriber = state_.get_policy().get_prefix_subscriber(slot);
+  const bool is_nearly_full =
+      bindings.get_used_prefixes().get_count() * std::uint64_t{8} > settings.get_max_subscribers() * 7ULL;
+  if (!is_nearly_full && !state_.find_class(subscriber).is_removed() &&
+      prefix.length == settings.subscriber_prefix_length)
+    return false;
+  if (!has_space()) return true;
+  SubscriberUsage& usage = state_.subscribers.get_derived(subscriber);
+  const auto find_block = [&](unsigned flag) {
+    const std::lock_guard guard(usage.lock);
+    return BlockTree(state_.pool.blocks, usage).find_block(0, kNoIndex, flag);
+  };
+  if (find_block(BlockUsage::kAllocated) != kNoIndex) return false;  // It is in its quarantine.
+  for (std::uint32_t block = 0; (block = find_block(BlockUsage::kSpare)) != kNoIndex;) {
+    if (!executor_.release_block(block, now_ms) || !has_space()) return true;
+  }
+  const std::lock_guard guard(bindings.lock);
+  const std::lock_guard subscriber_guard(usage.lock);
+  if (bindings.prefixes.load(slot).row.is_used() && state_.is_idle_prefix(subscriber))
+    log_binding_change<PrefixRow>(executor_, {subscriber, slot, {}}, now_ms);
+  return true;
+}
+
+}  // namespace ftnat::nat
