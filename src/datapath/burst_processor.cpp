@@ -110,6 +110,11 @@ std::size_t BurstProcessor::judge_frames(std::span<const Frame> frames, std::siz
   begin_segments();
   output_.record_arrival(now_ns_);
   const GroupContext context{state_, *policy_, *timeouts_, egress_mtus_, now_ms_, readable_batch_};
+  // Under an unreleased policy, the general path compares an IPv6 host's packets with the replaced limits.
+  if (policy_->get_settings().nat64.is_enabled() && policy_->get_batch() <= readable_batch_) {
+    judge_mixed_frames(context, frames);
+    return max_opening_count - remaining_opening_count_;
+  }
   constexpr std::size_t kGroupSize = PacketGroup::kMaxSize;
   const std::size_t group_count = (frames.size() + kGroupSize - 1) / kGroupSize;
   const auto prefetch_headers = [&](std::size_t index) {
@@ -152,16 +157,7 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
   for (std::size_t position = 0; position < group.frames.size(); ++position) {
     if ((group.steady_mask >> position & 1) != 0) position = emit_steady_packets(group, position);
     if (position == group.frames.size()) break;
-    const Frame& frame = group.frames[position];
-    item.parse_error = packet::parse_packet(frame, item.packet);
-    item.hash = group.hashes[position];
-    item.slot = group.slots[position];
-    if (request_item(frame, item)) continue;
-    if (item.parse_error == packet::DropReason::kIpv6) {
-      judge_ipv6_frame(frame);
-    } else {
-      judge_item(frame, item);
-    }
+    judge_frame(group.frames[position], group, position, item);
   }
 }
 

@@ -12,6 +12,7 @@
 #include "datapath/emit_permission.h"
 #include "datapath/fragment_exchange.h"
 #include "datapath/hint_limiter.h"
+#include "datapath/ipv6_group.h"
 #include "datapath/output_queue.h"
 #include "datapath/segment_verifier.h"
 #include "datapath/source_filter.h"
@@ -97,6 +98,19 @@ class BurstProcessor {
   void begin_segments();
   // Emits or holds each packet of `group`, which has passed all stages.
   void finish_group(const PacketGroup& group);
+  // These two replace judge_frames()'s loop and finish_group() while NAT64 is enabled.
+  void judge_mixed_frames(const GroupContext& context, std::span<const Frame> frames);
+  void finish_mixed_group(const PacketGroup& group, Ipv6Group& ipv6_group);
+  // For a frame that is not steady. `position` is its index in `group`.
+  [[gnu::always_inline]] void judge_frame(const Frame& frame, const PacketGroup& group, std::size_t position,
+                                          Item& item) {
+    item.parse_error = packet::parse_packet(frame, item.packet);
+    item.hash = group.hashes[position];
+    item.slot = group.slots[position];
+    if (request_item(frame, item)) return;
+    if (item.parse_error == packet::DropReason::kIpv6) return judge_ipv6_frame(frame);
+    judge_item(frame, item);
+  }
   // Emits the steady packets from `position` on, up to the first that is none or may follow a held frame.
   // Returns that one's position.
   std::size_t emit_steady_packets(const PacketGroup& group, std::size_t position);
@@ -186,6 +200,7 @@ class BurstProcessor {
   std::array<PacketGroup, 4>
       groups_{};  // By their index in the burst. That many are in the pipeline at a time.
   nat::ClassTimeouts merged_timeouts_{};
+  std::array<Ipv6Group, kMaxBurstSize / PacketGroup::kMaxSize> ipv6_groups_{};
 };
 
 }  // namespace ftnat::datapath

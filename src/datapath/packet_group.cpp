@@ -20,11 +20,6 @@ namespace ftnat::datapath::HWY_NAMESPACE {
 // Stands in for a frame that is too short to be common, and fills the last vector.
 alignas(kCacheLineBytes) constexpr std::array<std::uint8_t, kCacheLineBytes> kAbsentFrame{};
 
-// A loop over the set bits.
-inline std::size_t take_position(std::uint64_t& mask) {
-  return std::countr_zero(std::exchange(mask, mask & (mask - 1)));
-}
-
 inline std::uint64_t get_frame_mask(const PacketGroup& group) {
   return ~std::uint64_t{0} >> (64 - group.frames.size());
 }
@@ -114,10 +109,12 @@ inline void find_ip_headers(PacketGroup& group) {
 [[gnu::flatten]] void find_steady_packets(const GroupContext& context, PacketGroup& group) {
   std::uint64_t steady_mask = 0;
   std::uint64_t near_pool_mask = 0;
+  std::uint64_t ipv4_mask = 0;
   for (std::size_t first = 0; first < group.frames.size(); first += kLaneCount) {
     const LaneVerdicts verdicts = judge_lanes(context, group, first);
     steady_mask |= verdicts.steady_mask << first;
     near_pool_mask |= verdicts.near_pool_mask << first;
+    ipv4_mask |= verdicts.ipv4_mask << first;
   }
   steady_mask &= group.common_mask;
   for (std::uint64_t mask = near_pool_mask & steady_mask; mask != 0;) {
@@ -125,7 +122,8 @@ inline void find_ip_headers(PacketGroup& group) {
     const bool is_hairpin = context.policy.is_external(group.segments[position].key.remote_address);
     steady_mask &= ~(std::uint64_t{is_hairpin} << position);
   }
-  group.steady_mask = steady_mask;
+  group.steady_mask = steady_mask & ipv4_mask;
+  group.host_mask = steady_mask & ~ipv4_mask;
 }
 
 constexpr GroupStages create_stages(std::string_view instruction_set) {

@@ -79,7 +79,13 @@ struct PacketGroup {
   std::uint64_t common_mask = 0;
   std::uint64_t spill_mask = 0;   // The keys that may have spilled from their home bucket.
   std::uint64_t steady_mask = 0;  // Plain packets that pass without a hint, by a released row.
+  std::uint64_t host_mask = 0;    // Those that would, but whose connection is an IPv6 host's.
 };
+
+// A loop over the set bits.
+inline std::size_t take_position(std::uint64_t& mask) {
+  return std::countr_zero(std::exchange(mask, mask & (mask - 1)));
+}
 
 // In their order. The caller sets PacketGroup::frames before the first.
 struct GroupStages {

@@ -21,6 +21,7 @@ namespace ftnat::datapath::HWY_NAMESPACE {
 struct LaneVerdicts {
   std::uint64_t steady_mask = 0;     // If the frame is common, and no hairpin.
   std::uint64_t near_pool_mask = 0;  // The remote address is between the lowest and the highest external one.
+  std::uint64_t ipv4_mask = 0;       // The connection is not an IPv6 host's.
 };
 
 #if HWY_TARGET == HWY_SCALAR
@@ -204,7 +205,6 @@ inline LaneVerdicts judge_lanes(const GroupContext& context, PacketGroup& group,
       packet::needs_only_rewrite(load_lanes(&fields.ttl_to_checksum[first]) >> 24,
                                  load_lanes(&fields.ip_length[first]), mtu) &
       nat::Connection::match_key(connection, input.key) &
-      ((connection.flags & nat::Connection::kExtended) == 0) &
       nat::Connection::passes_without_hint(connection, input, context.now_ms,
                                            gather_lanes(first_timeouts.hint_margins_ms.data(), margin_index),
                                            gather_lanes(first_timeouts.max_margins_ms.data(), margin_index)) &
@@ -214,7 +214,8 @@ inline LaneVerdicts judge_lanes(const GroupContext& context, PacketGroup& group,
               &group.segments[first].tcp, sizeof(PassedSegment));
   const auto [min_address, max_address] = context.policy.get_external_bounds();
   return {is_steady.get_bits(),
-          (input.key.remote_address - min_address <= max_address - min_address).get_bits()};
+          (input.key.remote_address - min_address <= max_address - min_address).get_bits(),
+          ((connection.flags & nat::Connection::kExtended) == 0).get_bits()};
 }
 
 #endif

@@ -45,13 +45,28 @@ namespace parse_detail {
 // Handles every frame. parse_ipv6_packet() calls it for all but untagged TCP and UDP without extensions.
 DropReason parse_any_ipv6_packet(const Frame& frame, const Ipv6Prefix& nat64_prefix, Packet& packet);
 
+// Whether `ip`, which has at least a header, is TCP or UDP without extensions and with kTcpHeaderBytes or
+// more.
+[[gnu::always_inline]] inline bool is_common_ipv6_header(Bytes ip) {
+  const int protocol = ip[kIpv6NextHeaderOffset];
+  const std::size_t transport_length = load_be16(&ip[kIpv6PayloadLengthOffset]);
+  const int other_protocol =
+      (protocol - static_cast<int>(Protocol::kTcp)) * (protocol - static_cast<int>(Protocol::kUdp));
+  return is_ipv6_header_start(ip[0]) && other_protocol == 0 && transport_length >= kTcpHeaderBytes &&
+         kIpv6HeaderBytes + transport_length <= ip.size();
+}
+
+// RFC 8200, section 8.1: UDP has a checksum. TCP has a part of its sequence number there.
+[[gnu::always_inline]] inline bool lacks_udp_checksum(std::uint8_t protocol, const std::uint8_t* header) {
+  return (load_unaligned<std::uint16_t>(header + kUdpChecksumOffset) | (~protocol & 1)) == 0;
+}
+
 // `header` and the limits are as in parse_tcp_or_udp().
 [[gnu::always_inline]] inline DropReason parse_ipv6_tcp_or_udp(std::uint8_t protocol, Ipv4Address remote,
                                                                const std::uint8_t* header,
                                                                int transport_length, int udp_length_limit,
                                                                Packet& packet) {
-  // RFC 8200, section 8.1: UDP has a checksum. TCP has a part of its sequence number there.
-  if ((load_unaligned<std::uint16_t>(header + kUdpChecksumOffset) | (~protocol & 1)) == 0) [[unlikely]]
+  if (lacks_udp_checksum(protocol, header)) [[unlikely]]
     return DropReason::kMalformed;
   const std::uint32_t ports = load_be32(header);
   packet.flow.key = make_flow_key({{}, static_cast<std::uint16_t>(ports >> 16)},
@@ -61,6 +76,15 @@ DropReason parse_any_ipv6_packet(const Frame& frame, const Ipv6Prefix& nat64_pre
 }
 
 }  // namespace parse_detail
+
+// The offset of the IPv6 header after any VLAN tags, or 0 if the frame has another EtherType.
+[[gnu::always_inline]] inline std::size_t find_ipv6_offset(const Frame& frame) {
+  if (frame.length >= kEthernetHeaderBytes &&
+      load_be16(frame.data + kEthernetHeaderBytes - 2) == kEtherTypeIpv6) [[likely]]
+    return kEthernetHeaderBytes;
+  std::uint16_t ip_offset = 0;
+  return parse_detail::find_ip_header(frame, ip_offset) == DropReason::kIpv6 ? ip_offset : 0;
+}
 
 // For a frame that parse_packet() refused with DropReason::kIpv6. Returns that reason again unless the frame
 // is from the inside and for nat64_prefix. Does not check the source address, or may_embed_address().
@@ -73,11 +97,8 @@ DropReason parse_any_ipv6_packet(const Frame& frame, const Ipv6Prefix& nat64_pre
   const std::uint8_t protocol = ip[kIpv6NextHeaderOffset];
   const int transport_length = load_be16(ip + kIpv6PayloadLengthOffset);
   const auto remote = extract_ipv4_address(nat64_prefix, load_ipv6_address(ip + kIpv6DestinationOffset));
-  const int other_protocol =
-      (protocol - static_cast<int>(Protocol::kTcp)) * (protocol - static_cast<int>(Protocol::kUdp));
-  if (!remote || !is_ipv6_header_start(ip[0]) || other_protocol != 0 || frame.side != Side::kInside ||
-      transport_length < static_cast<int>(kTcpHeaderBytes) ||
-      kTransportOffset + transport_length > frame.length) [[unlikely]] {
+  if (!remote || !parse_detail::is_common_ipv6_header({ip, frame.data + frame.length}) ||
+      frame.side != Side::kInside) [[unlikely]] {
     return parse_detail::parse_any_ipv6_packet(frame, nat64_prefix, packet);
   }
   packet.kind = PacketKind::kFlow;

@@ -7,7 +7,7 @@
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/discarding_queue.h"
 #include "tests/datapath/worker_node.h"
-#include "tests/packet/packet_builder.h"
+#include "tests/packet/ipv6_packet_builder.h"
 
 namespace ftnat::datapath {
 
@@ -17,6 +17,8 @@ constexpr std::size_t kIdleBurstCount = 55'000;    // Until every subscriber has
 constexpr std::size_t kWarmUpBurstCount = 30'000;  // Until connections expire as fast as they open.
 constexpr std::size_t kMaxDelayBurstCount = 4096;
 constexpr std::size_t kHeaderBytes = 64;
+constexpr std::uint64_t kInsideBits = 0x2001'0DB8'0000'0000;
+constexpr Ipv6Prefix kNat64Prefix = {{0x0064'FF9B'0001'0000, 0}, 96};
 
 struct Segment {
   Side side;
@@ -43,10 +45,11 @@ class ConnectionLoad {
  public:
   // Divides the subscribers, the table, the pool and the rate by 2^scale_shift, and reaches the steady state.
   // One subscriber in 2^idle_shift is active.
-  // The subscribers are divided equally among class_count classes, with the default one.
+  // The subscribers are divided equally among class_count classes, with the default one. With is_ipv6, each
+  // is an IPv6 prefix with one host.
   explicit ConnectionLoad(std::uint8_t scale_shift, std::uint8_t idle_shift = 0,
-                          std::uint32_t class_count = 1)
-      : scale_shift_(scale_shift), idle_shift_(idle_shift) {
+                          std::uint32_t class_count = 1, bool is_ipv6 = false)
+      : scale_shift_(scale_shift), idle_shift_(idle_shift), is_ipv6_(is_ipv6) {
     nat::NatSettings settings{
         .inside_prefixes = {{{0x64400000}, static_cast<std::uint8_t>(11 + scale_shift)}},
         .external_prefixes = {{{0xC6120000}, static_cast<std::uint8_t>(18 + scale_shift)}},
@@ -56,6 +59,12 @@ class ConnectionLoad {
       nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
       keys.name = "class-" + std::to_string(index);
       keys.subscribers = {{{0x64400000 + (index << (32 - length))}, length}};
+    }
+    if (is_ipv6) {
+      settings.inside_prefixes.clear();
+      settings.nat64 = {.prefix = kNat64Prefix,
+                        .inside_prefixes = {{{kInsideBits, 0}, 32}},
+                        .max_subscribers = 3'000'000U >> scale_shift};
     }
     const auto policy = nat::derive_policy(primary_, settings, {});
     for (const nat::NatState* state : {&primary_, &replica_}) {
@@ -145,14 +154,26 @@ class ConnectionLoad {
                           .sequence = (segment.flags & packet::kTcpSyn) != 0 ? 1000U : 1001U,
                           .acknowledgment = segment.flags == packet::kTcpSyn ? 0U : 1001U};
     if (segment.side == Side::kOutside) std::swap(spec.source, spec.destination);
-    std::ranges::copy(test::build_frame(spec), buffers_[index].begin());
-    return {buffers_[index].data(), 0, kHeaderBytes, segment.side};
+    std::uint8_t* data = &buffers_[index][kCacheLineBytes];
+    std::uint16_t length = kHeaderBytes;
+    if (is_ipv6_ && segment.side == Side::kInside) {
+      data -= packet::kIpv6ExtraHeaderBytes;
+      length += packet::kIpv6ExtraHeaderBytes;
+      const Ipv6Address host{kInsideBits | spec.source.address.value, 1};
+      const Ipv6Address server = embed_ipv4_address(kNat64Prefix, spec.destination.address);
+      std::ranges::copy(test::build_frame(test::make_ipv6_spec(spec, host, server)), data);
+    } else {
+      std::ranges::copy(test::build_frame(spec), data);
+    }
+    return {data, 0, length, segment.side};
   }
 
   void advance_flow(Flow flow, Frame translated) {
     if (flow.protocol != packet::Protocol::kTcp || flow.segment_index + 1U == kSegments.size()) return;
     if (flow.segment_index == 0) {
       packet::Packet packet;
+      translated.data += translated.length - kHeaderBytes;
+      translated.length = kHeaderBytes;
       has_failed |= packet::parse_packet(translated, packet) != packet::DropReason::kNone;
       flow.local_endpoints[to_index(Side::kOutside)] = {packet.flow.key.local_address,
                                                         packet.flow.key.local_port};
@@ -168,6 +189,7 @@ class ConnectionLoad {
 
   const std::uint8_t scale_shift_;
   const std::uint8_t idle_shift_;
+  const bool is_ipv6_;
   nat::NatState primary_{{.max_connections = 20'000'000U >> scale_shift_}, 16};
   nat::NatState replica_{primary_.layout, 16};
   log::BatchLog log_{std::size_t{64} << 20};
@@ -185,7 +207,8 @@ class ConnectionLoad {
                          {.replication = {.enabled = false}, .datapath = {.worker_count = 1}}};
   std::mt19937 random_{1};
   std::array<std::vector<Flow>, kMaxDelayBurstCount> schedule_;  // A ring, by burst.
-  alignas(kCacheLineBytes) std::array<std::array<std::uint8_t, kHeaderBytes>, kMaxBurstSize> buffers_{};
+  alignas(kCacheLineBytes)
+      std::array<std::array<std::uint8_t, kCacheLineBytes + kHeaderBytes>, kMaxBurstSize> buffers_{};
   std::size_t burst_count_ = 0;
   std::size_t sent_count_ = 0;
   BatchIndex replayed_batch_ = 0;

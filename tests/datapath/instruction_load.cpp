@@ -28,8 +28,8 @@ void count_instructions(std::string_view figure, std::size_t units_per_burst, Bu
 }
 
 // `suffix` follows the name of each figure.
-bool run_load(std::uint32_t class_count, const std::string& suffix) {
-  const auto load = std::make_unique<ConnectionLoad>(kScaleShift, 0, class_count);
+bool run_load(std::uint32_t class_count, bool is_ipv6, const std::string& suffix) {
+  const auto load = std::make_unique<ConnectionLoad>(kScaleShift, 0, class_count, is_ipv6);
   CALLGRIND_START_INSTRUMENTATION;
   count_instructions("connection" + suffix, kOpeningsPerBurst,
                      [&] { load->run_burst(kOpeningsPerBurst, create_meter(Stage::kPrimary)); });
@@ -48,8 +48,8 @@ bool run_load(std::uint32_t class_count, const std::string& suffix) {
 }  // namespace ftnat::datapath
 
 int main() {
-  if (ftnat::datapath::run_load(1, "") &&
-      ftnat::datapath::run_load(ftnat::nat::kMaxClassCount, "_256_classes"))
+  if (ftnat::datapath::run_load(1, false, "") && ftnat::datapath::run_load(1, true, "_nat64") &&
+      ftnat::datapath::run_load(ftnat::nat::kMaxClassCount, false, "_256_classes"))
     return 0;
   fmt::print(stderr, "a packet was dropped, or replay diverged\n");
   return 1;
