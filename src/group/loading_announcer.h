@@ -21,6 +21,8 @@ class LoadingAnnouncer final : public Task, private PeerListener {
     network_.poll(*this, 0);
     bool have_peers_loaded = true;
     bool awaits_peer = false;
+    int voter_count = 0;
+    bool has_primary = false;
     for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
       if (peer == self_) continue;
       const bool has_loaded = now_ns < heartbeat_end_ns_[peer];
@@ -28,17 +30,27 @@ class LoadingAnnouncer final : public Task, private PeerListener {
       if (!has_load_failed_ || (has_loaded && !summaries_[peer]))
         network_.send_datagram(peer, get_object_bytes(LoadingNotice()));
       have_peers_loaded &= has_loaded;
+      const Heartbeat& heartbeat = heartbeats_[peer];
+      if (has_loaded && !is_peer_starting_[peer] &&
+          heartbeat.state.admission_state == AdmissionState::kVoter &&
+          heartbeat.has_flag(Heartbeat::kHasState)) {
+        ++voter_count;
+        has_primary |= heartbeat.state.is_serving;
+      }
       if (has_loaded && summaries_[peer]) continue;
       summaries_[peer].reset();
       awaits_peer |= now_ns < std::max(*start_ns_, notice_ns_[peer]) + kSilenceTimeoutNs;
     }
     have_peers_loaded_ = have_peers_loaded;
+    are_both_peers_serving_ = voter_count == kGroupSize - 1 && has_primary;
     const std::lock_guard guard(mutex_);
     peer_states_ = awaits_peer ? std::nullopt : std::optional(summaries_);
     return now_ns + kIntervalNs;
   }
   // Whether both peers run and have loaded their states. Any thread may call it.
   [[nodiscard]] bool have_peers_loaded() const { return have_peers_loaded_; }
+  // Whether both are voters with a state, and one is a serving primary. Any thread may call it.
+  [[nodiscard]] bool are_both_peers_serving() const { return are_both_peers_serving_; }
   // Whether `peer` last said that it is loading or not admitted, and so no primary. Any thread may call it.
   [[nodiscard]] bool is_peer_starting(NodeIndex peer) const { return is_peer_starting_[peer]; }
   // For a node that cannot load its state: those that its peers announce, or nothing while one may still be
@@ -62,6 +74,7 @@ class LoadingAnnouncer final : public Task, private PeerListener {
     const std::optional<Heartbeat> heartbeat = parse_heartbeat(payload);
     if (!heartbeat) return;
     is_peer_starting_[peer] = !is_admitted(heartbeat->state.admission_state);
+    heartbeats_[peer] = *heartbeat;
     heartbeat_end_ns_[peer] = now_ns_ + kSilenceTimeoutNs;
     summaries_[peer] = parse_state_summary(payload);
   }
@@ -72,10 +85,12 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   const NodeIndex self_;
   MonotonicNs now_ns_ = 0;
   std::array<MonotonicNs, kGroupSize> heartbeat_end_ns_{};
+  std::array<Heartbeat, kGroupSize> heartbeats_;
   std::optional<MonotonicNs> start_ns_;
   std::array<MonotonicNs, kGroupSize> notice_ns_{};
   StateSummaries summaries_;
   std::atomic<bool> have_peers_loaded_{false};
+  std::atomic<bool> are_both_peers_serving_{false};
   std::array<std::atomic<bool>, kGroupSize> is_peer_starting_{};
   std::atomic<bool> has_load_failed_{false};
   std::mutex mutex_;

@@ -28,6 +28,8 @@ constexpr MonotonicNs kPolicyTimeoutNs = 8 * kSecondNs;     // Several of a cold
 constexpr MonotonicNs kPeerLoadTimeoutNs = 20 * kSecondNs;  // A recovery then refuses.
 constexpr std::size_t kMaxBackgroundThreadCount = 4;
 constexpr std::size_t kMaxLoadThreadCount = 24;
+// A smaller table loads in under a second, which also checks its files.
+constexpr std::uint32_t kMinSkippedCapacity = 4'200'000;
 
 template <class Component, class Wrapper>
 Component apply_wrapper(Component component, const Wrapper& wrapper) {
@@ -165,6 +167,9 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                               .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)},
                               .sleep_cost_ns = measure_sleep_cost_ns()};
   environment.is_peer_starting = [this](NodeIndex peer) { return loading_announcer_.is_peer_starting(peer); };
+  environment.should_skip_rows = [this, is_large = config.layout.max_connections >= kMinSkippedCapacity] {
+    return is_large && loading_announcer_.are_both_peers_serving();
+  };
   nat::NatLayout old_layout = config.layout;
   old_layout.unlogged_settings = nat::get_unlogged_settings(config.nat);
   if (has_older_format) environment.disk_load = use_all_cpus(config.nodes[self]);

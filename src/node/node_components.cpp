@@ -89,10 +89,12 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);
   if (const auto level = environment.initial_format_level)
     policy = policy->copy_with(state.layout, [&](nat::PolicyData& data) { data.format_level = *level; });
-  state.prefault();
-  state.prefault_tables(*policy);
-  log.prefault();
-  sequencer.prefault();
+  environment.load_threads.call_at_priority([&] {
+    state.prefault();
+    state.prefault_tables(*policy);
+    log.prefault();
+    sequencer.prefault();
+  });
   return policy;
 }
 
@@ -100,9 +102,11 @@ transfer::LogFollower::Options NodeComponents::load_state() {
   if (const nat::FormatLevel level = disk_store.load_minimum_level(); level > state.layout.format_level)
     nat::check_format_level("the data directory", level, state.layout.format_level);
   check_migration_error();
+  const bool skips_rows = environment.should_skip_rows() && !disk_store.has_clean_stop();
   const recovery::StatePosition start = storage::load_saved_state(
       disk_store, state, log, recorder, environment.disk_load, [this] { return can_fetch_state(); },
-      recovery::kSnapshotFormatVersion, std::bind_front(&NodeComponents::is_state_outvoted, this));
+      recovery::kSnapshotFormatVersion, std::bind_front(&NodeComponents::is_state_outvoted, this),
+      skips_rows ? recovery::LoadScope::kSummary : recovery::LoadScope::kRows);
   // It would start a new group, and replace the files.
   if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())
     throw std::runtime_error("cannot read the saved state: " + disk_store.get_read_error());
@@ -114,6 +118,7 @@ transfer::LogFollower::Options NodeComponents::load_state() {
   recorder.set_snapshot_time(disk_store.get_loaded_commit_time_ms());
   return {.start = start,
           .log_id = disk_store.choose_log_id(environment.random),
+          .lacks_rows = disk_store.has_skipped_rows(),
           .random = environment.random,
           .replay = {.standby = config.replication.standby,
                      .replay = config.replication.replay,

@@ -55,6 +55,9 @@ struct NodeEnvironment {
   // Waits for the states of the peers that run. See LoadingAnnouncer::poll_peer_states().
   std::function<group::StateSummaries()> wait_for_peer_states = [] { return group::StateSummaries(); };
   std::function<bool(NodeIndex)> is_peer_starting = [](NodeIndex) { return false; };
+  // Whether a node that has crashed leaves its rows on the disk, since it is about to fetch its peers'. If
+  // they stop first, a recovery makes it start again.
+  std::function<bool()> should_skip_rows = [] { return false; };
   BufferSizes sizes;
   ForwardingLimits limits;
   MonotonicNs sleep_cost_ns = 0;  // See measure_sleep_cost_ns().

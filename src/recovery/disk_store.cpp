@@ -77,12 +77,14 @@ DiskStore::StoredFile DiskStore::create_name(std::uint64_t log_id, bool is_log) 
 }
 
 StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options,
-                              const BatchVisitor& visit_batch, std::uint16_t format_version) {
-  const LoadResult result = load_state(files_, state, options, visit_batch, format_version);
+                              const BatchVisitor& visit_batch, std::uint16_t format_version,
+                              LoadScope scope) {
+  const LoadResult result = load_state(files_, state, options, visit_batch, format_version, scope);
   const auto lock = acquire_lock();
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
   read_error_ = result.read_error;
+  has_skipped_rows_ = result.lacks_rows;
   is_damaged_ = result.may_lack_synced_batches;
   if (const auto policy = state.share_policy()) {
     is_copy_ |= !saved_owner_.has_file && format_version >= kFirstVersionWithOwner;
@@ -333,10 +335,14 @@ void DiskStore::visit_retained_states(const std::function<void(DiskStore&)>& vis
   }
 }
 
+bool DiskStore::has_clean_stop() const {
+  return std::ranges::count(files_.list_files(), kCleanStopName) != 0;
+}
+
 void DiskStore::save_clean_stop(Bytes contents) { write_chunk_file(files_, kCleanStopName, contents); }
 
 std::vector<std::uint8_t> DiskStore::take_clean_stop() {
-  if (std::ranges::count(files_.list_files(), kCleanStopName) == 0) return {};
+  if (!has_clean_stop()) return {};
   std::vector<std::uint8_t> contents = read_chunk_file(files_, kCleanStopName);
   try {
     files_.remove_files(std::array{std::string(kCleanStopName)});

@@ -33,8 +33,11 @@ class DiskStore {
   // Calls load_state(), and continues the files that it used.
   StatePosition load(nat::NatState& state, const ReplayOptions& options = {},
                      const BatchVisitor& visit_batch = {},
-                     std::uint16_t format_version = kSnapshotFormatVersion);
+                     std::uint16_t format_version = kSnapshotFormatVersion,
+                     LoadScope scope = LoadScope::kRows);
 
+  // After load(): LoadResult::lacks_rows.
+  [[nodiscard]] bool has_skipped_rows() const { return has_skipped_rows_; }
   // After load(): the last loaded position that is known to be committed.
   [[nodiscard]] LogPosition get_loaded_committed_position() const { return loaded_committed_position_; }
   // After load(): LoadResult::read_error.
@@ -89,6 +92,7 @@ class DiskStore {
   // Calls visit() with a store that loads each of them, the oldest first.
   void visit_retained_states(const std::function<void(DiskStore&)>& visit);
 
+  [[nodiscard]] bool has_clean_stop() const;
   void save_clean_stop(Bytes contents);
   // Removes what save_clean_stop() stored, durably, and returns it. Empty if it is corrupt, unreadable or a
   // copy, or if it cannot be removed.
@@ -139,6 +143,7 @@ class DiskStore {
   LogPosition loaded_committed_position_;
   std::string read_error_;
   bool is_damaged_ = false;
+  bool has_skipped_rows_ = false;
   mutable std::mutex fairness_mutex_;
   mutable std::mutex mutex_;
   // The logs are in sequence, and so are the snapshots.

@@ -192,8 +192,8 @@ class FileMapping {
     address_ = address;
   }
   // So that a read error is reported here and not by SIGBUS.
-  void read_pages() const {
-    check_system_call(madvise(address_, size_bytes_, MADV_POPULATE_READ),
+  void read_pages(std::size_t size_bytes) const {
+    check_system_call(madvise(address_, size_bytes, MADV_POPULATE_READ),
                       "read of " + path_.filename().string());
   }
   [[nodiscard]] const FileDescriptor& get_file() const { return file_; }
@@ -248,6 +248,10 @@ class PosixFileSystem : public FileSystem {
     return names;
   }
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
+    read_file_start(name, SIZE_MAX, consume);
+  }
+  void read_file_start(const std::string& name, std::size_t max_bytes,
+                       const std::function<void(Bytes)>& consume) override {
     // Shared with the threads that read, which may outlive this call.
     const auto mapping = std::make_shared<FileMapping>(directory_ / name);
     run_read([mapping] { mapping->open_path(); });
@@ -261,8 +265,9 @@ class PosixFileSystem : public FileSystem {
       log_warning("{}", error.what());
       identities_.record_failed_sync(directory_ / name);
     }
-    run_read([mapping] { mapping->read_pages(); }, size_bytes);
-    consume(mapping->get_bytes());
+    const std::size_t read_bytes = std::min(size_bytes, max_bytes);
+    run_read([mapping, read_bytes] { mapping->read_pages(read_bytes); }, read_bytes);
+    consume(mapping->get_bytes().first(read_bytes));
   }
   // With the directory's, since a backup may consist of hard links.
   std::string read_file_identity(const std::string& name) override {

@@ -29,8 +29,13 @@ class FileSystem {
   virtual ~FileSystem() = default;
   virtual std::vector<std::string> list_files() = 0;
   // Calls consume() with the file's whole contents, which it first makes durable. If that fails,
-  // is_file_replaced() is true from then on.
+  // is_file_replaced() is true from then on. Several threads may read at once.
   virtual void read_file(const std::string& name, const std::function<void(Bytes)>& consume) = 0;
+  // The same, but it may leave out what follows the first size_bytes.
+  virtual void read_file_start(const std::string& name, std::size_t /*size_bytes*/,
+                               const std::function<void(Bytes)>& consume) {
+    read_file(name, consume);
+  }
   // A value that the file keeps through writes, renames and reboots, and that no copy of it or of the
   // directory has.
   virtual std::string read_file_identity(const std::string& name) = 0;

@@ -9,7 +9,7 @@
 
 namespace ftnat::recovery {
 
-// Only one thread may use it from begin_overlay() until discard_overlay().
+// Only one thread may change it from begin_overlay() until discard_overlay().
 class MemoryOverlay final : public FileSystem {
  public:
   explicit MemoryOverlay(std::unique_ptr<FileSystem> disk) : disk_(std::move(disk)) {}
@@ -19,6 +19,10 @@ class MemoryOverlay final : public FileSystem {
 
   std::vector<std::string> list_files() override;
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override;
+  void read_file_start(const std::string& name, std::size_t size_bytes,
+                       const std::function<void(Bytes)>& consume) override {
+    files_ ? read_file(name, consume) : disk_->read_file_start(name, size_bytes, consume);
+  }
   std::string read_file_identity(const std::string& name) override {
     return files_ && files_->contains(name) ? "memory" : disk_->read_file_identity(name);
   }

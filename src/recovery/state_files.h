@@ -23,4 +23,7 @@ struct StateFile {
 // The snapshots and logs, in the order of their creation.
 std::vector<StateFile> list_state_files(FileSystem& files);
 
+// Calls consume() with the start of a file of any format version, which includes its first chunk or batch.
+void read_first_unit(FileSystem& files, const std::string& name, const std::function<void(Bytes)>& consume);
+
 }  // namespace ftnat::recovery

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/logging.h"
+#include "base/ordered_stage.h"
 #include "recovery/counter_folder.h"
 #include "recovery/migration/version4_rows.h"
 #include "recovery/snapshot_loader.h"
@@ -11,6 +12,8 @@
 namespace ftnat::recovery {
 namespace {
 
+constexpr std::size_t kMaxOpenLogCount = 8;  // One in each of the three stages; the others are being read.
+
 // Without its rules. Empty if it is invalid. Throws InputError for an unsupported level, since ignoring that
 // state would lose it.
 std::optional<nat::PolicyData> read_policy(Bytes encoded_policy, const nat::NatLayout& layout) {
@@ -18,6 +21,22 @@ std::optional<nat::PolicyData> read_policy(Bytes encoded_policy, const nat::NatL
   const nat::FormatLevel level = policy ? policy->format_level : nat::decode_format_level(encoded_policy);
   if (policy || level != 0) nat::check_format_level("the saved state", level, layout.format_level);
   return policy;
+}
+
+// A log file ends at its first torn or corrupt batch.
+struct ParsedLog {
+  std::vector<log::BatchView> batches;
+  Bytes invalid_bytes;
+};
+
+ParsedLog parse_log(Bytes bytes) {
+  ParsedLog parsed;
+  for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
+    parsed.batches.push_back(*batch);
+    bytes = bytes.subspan(batch->get_header().size_bytes);
+  }
+  parsed.invalid_bytes = bytes;
+  return parsed;
 }
 
 class StateLoader {
@@ -30,11 +49,11 @@ class StateLoader {
         visit_batch_(visit_batch),
         format_version_(format_version) {}
 
-  LoadResult load(nat::NatState& state) {
+  LoadResult load(nat::NatState& state, LoadScope scope) {
     find_snapshot_chain(state.layout);
     if (!std::ranges::all_of(chain_, &Snapshot::fits_layout)) throw describe_other_layout();
     try {
-      return load_into(state);
+      return load_into(state, scope);
     } catch (const TableTooSmallError&) {
       state.clear();
       throw;
@@ -48,13 +67,14 @@ class StateLoader {
     bool fits_layout = false;
   };
 
-  LoadResult load_into(nat::NatState& state) {
+  LoadResult load_into(nat::NatState& state, LoadScope scope) {
     if (chain_.empty() || chain_[0].info.max_connections <= state.layout.max_connections) {
       // A migration writes the rows to a snapshot and discards the tables, so only a log needs the indexes.
       needs_indexes_ = format_version_ != version4::kVersion || chain_.empty() ||
                        std::ranges::any_of(state_files_, [this](const StateFile& file) {
                          return file.is_log && file.log_id == chain_.back().file.log_id;
                        });
+      needs_rows_ = scope == LoadScope::kRows;
       return load_files(state);
     }
     // Increments refer to slots, and the log may need the room, so both are applied at the saved size.
@@ -73,7 +93,7 @@ class StateLoader {
       std::optional<SnapshotInfo> info;
       bool is_fitting = true;
       try {
-        files_.read_file(file.name, [&](Bytes bytes) {
+        read_first_unit(files_, file.name, [&](Bytes bytes) {
           info = parse_snapshot_info(bytes);
           if (info && load_unaligned<ChunkHeader>(bytes.data()).version != format_version_) info.reset();
           if (!info) return;
@@ -138,14 +158,26 @@ class StateLoader {
       // Another load might get further in damaged files, and would then join two different logs.
       if (!uses_log || load_log(state, end)) {
         has_damage_ |= info.is_from_damaged_files != 0 && end.position == info.position;
-        return {end, has_damage_ || has_unsynced_file() ? 0 : file.log_id, info, read_error_,
-                has_damage_ || last_seen_batch_ > end.position.batch};
+        if (!needs_rows_) install_logged_history(state);
+        return {end,
+                has_damage_ || !needs_rows_ || has_unsynced_file() ? 0 : file.log_id,
+                info,
+                read_error_,
+                has_damage_ || last_seen_batch_ > end.position.batch,
+                !needs_rows_};
       }
       report_damage(fmt::format("ignoring the log on disk: it does not replay after {}", file.name));
       uses_log = false;
     }
     state.clear();
     return {.read_error = read_error_, .may_lack_synced_batches = has_damage_};
+  }
+
+  void install_logged_history(nat::NatState& state) const {
+    if (!logged_history_) return;
+    const auto policy = state.get_policy().replace_history(state.layout, *logged_history_);
+    policy->set_batch(state.get_policy().get_batch());
+    state.install_policy(policy);
   }
 
   bool has_unsynced_file() {
@@ -158,6 +190,12 @@ class StateLoader {
   bool load_snapshots(nat::NatState& state) {
     for (std::size_t index = 0; index < chain_.size(); ++index) {
       try {
+        if (!needs_rows_) {
+          if (index == 0) state.clear();
+          read_first_unit(files_, chain_[index].file.name,
+                          [&](Bytes bytes) { state.install_policy(read_snapshot_policy(state, bytes)); });
+          continue;
+        }
         files_.read_file(chain_[index].file.name, [&](Bytes bytes) {
           SnapshotLoader(state).load_snapshot(bytes, options_.thread_count, options_.cpus);
         });
@@ -175,63 +213,74 @@ class StateLoader {
     return true;
   }
 
-  // Advances `end`. Returns false if a batch does not fit the rows before it.
+  // Advances `end`. Returns false if a batch does not fit the rows before it. Each file has a thread, which
+  // reads and checks it, and then takes it through the three stages.
   bool load_log(nat::NatState& state, StatePosition& end) {
+    std::vector<StateFile> logs = state_files_;
+    std::erase_if(logs, [this](const StateFile& file) {
+      return !file.is_log || file.log_id != chain_.back().file.log_id;
+    });
     LogApplier applier(state);
     bool is_consistent = true;
-    const auto load_file = [&](Bytes bytes) {
-      LogPosition predecessor = end.position;
-      const std::vector<log::BatchView> batches = parse_next_batches(bytes, state.layout, end);
-      is_consistent = apply_and_fold(applier, state, batches);
-      if (!is_consistent || !visit_batch_) return;
-      for (const log::BatchView batch : batches)
-        visit_batch_(std::exchange(predecessor, batch.get_header().position), batch, state);
+    OrderedStage row_stage;
+    OrderedStage counter_stage;
+    OrderedStage visitor_stage;
+    const auto load_file = [&](std::size_t index, Bytes bytes, const std::string& read_error) {
+      const ParsedLog parsed = parse_log(bytes);
+      LogPosition predecessor;
+      std::vector<log::BatchView> applied_batches;
+      row_stage.run_item(index, [&] {
+        if (!is_consistent) return;
+        if (!read_error.empty()) report_damage(read_error);
+        predecessor = end.position;
+        std::vector<log::BatchView> batches = select_next_batches(parsed, state.layout, end);
+        is_consistent = !needs_rows_ || applier.apply_batches(batches, options_);
+        if (is_consistent) applied_batches = std::move(batches);
+      });
+      counter_stage.run_item(index, [&] {
+        if (needs_rows_) fold_counters(state.counters, applied_batches);
+      });
+      visitor_stage.run_item(index, [&] {
+        if (!visit_batch_) return;
+        for (const log::BatchView batch : applied_batches)
+          visit_batch_(std::exchange(predecessor, batch.get_header().position), batch, state);
+      });
     };
-    for (const StateFile& file : state_files_) {
-      try {
-        if (is_consistent && file.is_log && file.log_id == chain_.back().file.log_id)
-          files_.read_file(file.name, load_file);
-      } catch (const std::system_error& error) {
-        report_damage(error.what());
-      }
-    }
+    std::atomic<std::size_t> next_index = 0;
+    run_on_threads(std::min({options_.thread_count, kMaxOpenLogCount, logs.size()}), options_.cpus,
+                   [&](std::size_t /*thread_index*/) {
+                     for (std::size_t index = 0; (index = next_index++) < logs.size();) {
+                       try {
+                         files_.read_file(logs[index].name,
+                                          [&](Bytes bytes) { load_file(index, bytes, ""); });
+                       } catch (const std::system_error& error) {
+                         load_file(index, {}, error.what());
+                       }
+                     }
+                   });
+    for (const OrderedStage* stage : {&row_stage, &counter_stage, &visitor_stage}) stage->rethrow_error();
     return is_consistent;
   }
 
-  // Only one thread can fold the counters, so it runs beside the others unless a policy relates the two.
-  bool apply_and_fold(LogApplier& applier, nat::NatState& state, std::span<const log::BatchView> batches) {
-    const auto has_policy = [](log::BatchView batch) {
-      return batch.get_header().kind == log::BatchKind::kPolicy;
-    };
-    const bool is_concurrent = options_.thread_count > 1 && std::ranges::none_of(batches, has_policy);
-    bool is_consistent = true;
-    run_on_threads(is_concurrent ? 2 : 1, options_.cpus, [&](std::size_t thread_index) {
-      if (thread_index == 0) is_consistent = applier.apply_batches(batches, options_);
-      if (thread_index == 1 || (!is_concurrent && is_consistent)) fold_counters(state.counters, batches);
-    });
-    return is_consistent;
-  }
-
-  // The batches of a log file that follow `end`, which it advances. A file ends at its first torn or corrupt
-  // batch. Batches after a gap never follow `end`.
-  std::vector<log::BatchView> parse_next_batches(Bytes bytes, const nat::NatLayout& layout,
-                                                 StatePosition& end) {
+  // The batches that follow `end`, which it advances. Batches after a gap never follow `end`.
+  std::vector<log::BatchView> select_next_batches(const ParsedLog& parsed, const nat::NatLayout& layout,
+                                                  StatePosition& end) {
     std::vector<log::BatchView> batches;
-    for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
-      const log::BatchHeader header = batch->get_header();
-      bytes = bytes.subspan(header.size_bytes);
+    for (const log::BatchView batch : parsed.batches) {
+      const log::BatchHeader header = batch.get_header();
       last_seen_batch_ = std::max(last_seen_batch_, header.position.batch);
       if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
         continue;
       const auto policy =
-          header.kind == log::BatchKind::kPolicy ? read_policy(batch->get_body(), layout) : std::nullopt;
+          header.kind == log::BatchKind::kPolicy ? read_policy(batch.get_body(), layout) : std::nullopt;
       if (const std::uint32_t limit = policy ? policy->settings.max_connections : 0;
           limit > layout.max_connections)
         throw TableTooSmallError(fmt::format("the saved log has nat.max_connections = {}", limit), limit);
-      batches.push_back(*batch);
+      if (policy) logged_history_ = policy->history;
+      batches.push_back(batch);
       end = {header.position, header.group_time_ms};
     }
-    find_later_batch(bytes, end.position.batch);
+    find_later_batch(parsed.invalid_bytes, end.position.batch);
     return batches;
   }
 
@@ -258,7 +307,9 @@ class StateLoader {
   const BatchVisitor& visit_batch_;
   const std::uint16_t format_version_;
   std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
+  bool needs_rows_ = true;
   bool needs_indexes_ = true;
+  std::optional<log::History> logged_history_;  // Of the last policy batch.
   bool has_damage_ = false;
   BatchIndex last_seen_batch_ = 0;  // Of the intact ones in the log files, whether or not they were applied.
   std::string read_error_ = files_.get_listing_error();
@@ -267,9 +318,9 @@ class StateLoader {
 }  // namespace
 
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options,
-                      const BatchVisitor& visit_batch, std::uint16_t format_version) {
+                      const BatchVisitor& visit_batch, std::uint16_t format_version, LoadScope scope) {
   return options.call_at_priority(
-      [&] { return StateLoader(files, options, visit_batch, format_version).load(state); });
+      [&] { return StateLoader(files, options, visit_batch, format_version).load(state, scope); });
 }
 
 }  // namespace ftnat::recovery

@@ -15,12 +15,20 @@ struct StatePosition {
   GroupTimeMs group_time_ms = 0;
 };
 
+enum class LoadScope : std::uint8_t {
+  kRows,
+  // Only the position, the history and the last snapshot's policy, for a node that will fetch the rows
+  // anyway. The batches are still visited. Damage in a snapshot's rows goes unnoticed.
+  kSummary,
+};
+
 struct LoadResult {
   StatePosition end;         // Position (0, 0) if nothing was usable.
   std::uint64_t log_id = 0;  // Of the files that later batches may extend, or 0.
   SnapshotInfo last_snapshot;
   std::string read_error;                // The last I/O error that kept a snapshot from loading, if any.
   bool may_lack_synced_batches = false;  // The files have damage that a torn last write does not explain.
+  bool lacks_rows = false;               // LoadScope::kSummary has left them out.
 
   // The log on disk has only committed batches.
   [[nodiscard]] LogPosition get_committed_position() const {
@@ -37,7 +45,8 @@ struct OtherLayoutError : InputError {
   WallTimeMs change_time_ms = 0;  // Of its last snapshot or batch. 0 if it is unknown, or a file is damaged.
 };
 
-// `rows` has the batch applied. It is a temporary state if the saved table is larger than the configured one.
+// The calls are in order, on any thread. Later batches may be changing `rows`, so only its policy may be
+// read. It is a temporary state if the saved table is larger than the configured one.
 using BatchVisitor =
     std::function<void(LogPosition predecessor, log::BatchView batch, const nat::NatState& rows)>;
 
@@ -47,6 +56,7 @@ using BatchVisitor =
 // row. A version 4 state without a log gets no indexes, and serves only a migration.
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options = {},
                       const BatchVisitor& visit_batch = {},
-                      std::uint16_t format_version = kSnapshotFormatVersion);
+                      std::uint16_t format_version = kSnapshotFormatVersion,
+                      LoadScope scope = LoadScope::kRows);
 
 }  // namespace ftnat::recovery

@@ -114,6 +114,10 @@ void ReplicaState::mark_ready() {
 void ReplicaState::discard(std::string_view reason) {
   log_error("discarding the state: {}", reason);
   divergence_count_.add();
+  invalidate_rows();
+}
+
+void ReplicaState::invalidate_rows() {
   has_valid_rows_ = false;
   mark_missing();
 }

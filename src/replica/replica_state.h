@@ -117,7 +117,9 @@ class ReplicaState {
   bool finish_promotion();
   // Ends the status kLoading.
   void mark_ready();
-  // Invalidates rows that are inconsistent with the log.
+  // Makes the group protocol fetch the state, and ends the use of the rows.
+  void invalidate_rows();
+  // The same, for rows that are inconsistent with the log.
   void discard(std::string_view reason);
   // Invalidates the rows, for a log that now ends at `position`.
   void reset(LogPosition position);

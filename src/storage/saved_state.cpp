@@ -8,7 +8,8 @@ namespace ftnat::storage {
 recovery::StatePosition load_saved_state(
     recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log, replica::EventRecorder& recorder,
     const recovery::ReplayOptions& options, const std::function<bool()>& can_fetch_state,
-    std::uint16_t format_version, const std::function<bool(const recovery::OtherLayoutError&)>& is_outvoted) {
+    std::uint16_t format_version, const std::function<bool(const recovery::OtherLayoutError&)>& is_outvoted,
+    recovery::LoadScope scope) {
   // Only for the audit records of their logs, so their connections need not fit.
   store.visit_retained_states([&](recovery::DiskStore& retained) {
     try {
@@ -41,7 +42,7 @@ recovery::StatePosition load_saved_state(
         last_held_header = batch.get_header();
       }
     };
-    loaded = store.load(rows, options, visit_batch, format_version);
+    loaded = store.load(rows, options, visit_batch, format_version, scope);
   } catch (const recovery::TableTooSmallError&) {
     if (!can_fetch_state()) throw;
     loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
@@ -55,8 +56,13 @@ recovery::StatePosition load_saved_state(
   recorder.skip_to(loaded.position, /*is_from_disk=*/true);
   if (loaded.position.batch != 0) recorder.identify_group(rows, /*is_from_disk=*/true);
   if (const auto policy = rows.share_policy()) {
-    log_info("loaded {} connections at batch {} of epoch {}", rows.slots.get_used_count(),
-             loaded.position.batch, loaded.position.epoch);
+    if (store.has_skipped_rows()) {
+      log_info("the disk has batch {} of epoch {}, and the node will fetch the rows of the running group",
+               loaded.position.batch, loaded.position.epoch);
+    } else {
+      log_info("loaded {} connections at batch {} of epoch {}", rows.slots.get_used_count(),
+               loaded.position.batch, loaded.position.epoch);
+    }
     rows.prefault_tables(*policy);
   }
   return loaded;

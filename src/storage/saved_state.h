@@ -14,6 +14,7 @@ recovery::StatePosition load_saved_state(
     recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log, replica::EventRecorder& recorder,
     const recovery::ReplayOptions& options, const std::function<bool()>& can_fetch_state,
     std::uint16_t format_version = recovery::kSnapshotFormatVersion,
-    const std::function<bool(const recovery::OtherLayoutError&)>& is_outvoted = {});
+    const std::function<bool(const recovery::OtherLayoutError&)>& is_outvoted = {},
+    recovery::LoadScope scope = recovery::LoadScope::kRows);
 
 }  // namespace ftnat::storage

@@ -12,6 +12,7 @@ struct LogFollower {
   struct Options {
     recovery::StatePosition start;  // Of the rows. The log ends there.
     std::uint64_t log_id = 0;       // Until the first reset.
+    bool lacks_rows = false;        // Only the position was loaded.
     RandomSource random;
     replica::ReplayDriver::Options replay;
     replica::CommitDispatcher::StoreBatches store_batches;
@@ -23,7 +24,9 @@ struct LogFollower {
         state(log, options.start, options.log_id, options.random),
         dispatcher(rows.counters, log, state, recorder, clock, options.store_batches),
         replay(rows, log, state, dispatcher, clock, options.replay),
-        installer(rows, log, state, replay, dispatcher) {}
+        installer(rows, log, state, replay, dispatcher) {
+    if (options.lacks_rows) state.invalidate_rows();
+  }
 
   // For a clean stop: brings a ready state to the end of the log, uncommitted batches included.
   void finish() {

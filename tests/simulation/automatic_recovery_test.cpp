@@ -143,6 +143,27 @@ TEST_F(AutomaticRecoveryTest, TwoNodesRecoverAgainAndAgainWhileTheThirdStaysStop
   wait_for_protection(world_);
 }
 
+// Node 2 has the only disk with the last batches, and leaves its rows there since its peers serve.
+TEST_F(AutomaticRecoveryTest, ANodeThatHasSkippedItsRowsLoadsThemForARecovery) {
+  world_.settings.skips_rows = true;
+  for (const NodeIndex node : {0, 1}) get_process(node).stall_disk(10 * kSecondNs);
+  run_rounds(8);
+  const BatchIndex synced_batch = get_process(2).get_components().host.get_synced_batch();
+  ASSERT_LT(get_process(0).get_components().host.get_synced_batch(), synced_batch);
+  kill_processes({2});
+  isolate_node(2);
+  start_nodes({2});
+  ASSERT_FALSE(get_process(2).get_components().follower.state.has_valid_rows());
+  EXPECT_EQ(get_process(2).get_components().state.slots.get_used_count(), 0);
+
+  cut_power({0, 1});
+  world_.links = {};
+  start_nodes({0, 1});
+  wait_for_protection(world_);
+  EXPECT_EQ(world_.disk_load_count, 1);
+  EXPECT_GE(get_history(0).recoveries[0].origin.batch, synced_batch);
+}
+
 // A reboot erases the run record, and a start and a stop from the rolled-back volume must not renew its
 // nonce.
 TEST_F(AutomaticRecoveryTest, ARolledBackVolumeGainsNoNonceByARebootAndACleanRestart) {

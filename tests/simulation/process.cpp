@@ -93,6 +93,8 @@ void Process::create_components() {
           .read_replay_cpu_ns = [this,
                                  &scheduler] { return std::max(scheduler.get_time_ns(), replay_resume_ns_); },
           .run_task_until = std::bind_front(&TaskRunner::run_task_until, &runner_),
+          .should_skip_rows =
+              [this] { return world_.settings.skips_rows && world_.find_primary() != nullptr; },
           .sizes = {.log_bytes = world_.settings.log_bytes,
                     .stream_bytes = config::kMinStreamBytes,
                     .disk_queue_bytes = world_.settings.log_bytes,

@@ -299,6 +299,7 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     settings.row_check_interval_ms = seed % 11 < 4 ? 50 : 0;
     settings.recovers_automatically = seed % 101 < 80;
     settings.has_run_records = seed % 103 % 4 != 0;
+    settings.skips_rows = seed % 107 < 64;
     settings.is_traced = is_traced;
     settings.has_ipv6 = has_ipv6;
     settings.are_packets_traced = trace_level >= TraceLevel::kPackets;

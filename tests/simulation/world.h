@@ -54,6 +54,7 @@ struct WorldSettings {
   bool is_replicated = true;
   bool recovers_automatically = false;
   bool has_run_records = false;       // Otherwise no machine keeps one.
+  bool skips_rows = false;            // A node that has crashed loads no rows while a primary serves.
   bool compares_digests = true;       // A digest encodes the policy, which takes long if that has megabytes.
   bool are_hosts_observed = true;     // False: no checker sees what the nodes log, commit or save.
   bool has_true_wall_clocks = false;  // Otherwise that of each process starts anywhere.

@@ -45,7 +45,7 @@ std::uint16_t read_version(FileSystem& files, const std::string& name) {
       name.ends_with(".log") ? log::kLogFormatVersion : kSnapshotFormatVersion;
   std::uint16_t version = 0;
   try {
-    files.read_file(name, [&](Bytes bytes) { version = parse_version(bytes); });
+    read_first_unit(files, name, [&](Bytes bytes) { version = parse_version(bytes); });
   } catch (const std::system_error& error) {
     log_warning("{}", error.what());
   }
@@ -180,7 +180,7 @@ void migrate_rows(FileSystem& files, std::uint16_t version, const nat::NatLayout
   const auto append_events = [&](LogPosition predecessor, log::BatchView batch, const nat::NatState& rows) {
     events.clear();
     nat::extract_events(batch, events);
-    options.append_events(predecessor, batch.get_header(), events, rows.get_policy().get_data().hash_key);
+    options.append_events(predecessor, batch.get_header(), events, rows.share_policy()->get_data().hash_key);
   };
   const LoadResult loaded =
       version > version2::kVersion && options.load_with_audit_cursor
