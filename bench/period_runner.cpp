@@ -31,8 +31,7 @@ std::uint32_t count_crash_connections(const Workload& workload, const FaultRecor
 // A switchover or a clean stop gets every loss, since the verdict allows it none. The tunnel hides the node.
 MarkedFault::NodeMask select_loss_nodes(const FaultRecord& record, const config::Config& config) {
   const FaultAction action = record.fault.action;
-  const bool must_be_lossless =
-      action == FaultAction::kSwitchover || action == FaultAction::kStop || action == FaultAction::kFinalize;
+  const bool must_be_lossless = is_planned(action);
   if (!must_be_lossless && !is_failure(action)) return {};
   if (must_be_lossless || config.datapath.port == config::PortKind::kTunnel)
     return MarkedFault::NodeMask().set();

@@ -110,10 +110,24 @@ enum class FaultAction : std::uint8_t {
   kForceElection,
   kBlockedTcp,
   kIntermittentPause,
-  kFinalize
+  kFinalize,
+  kReload
 };
 // What a node starts with after a stop. See bench/faults/rolling_change.h.
-enum class FaultChange : std::uint8_t { kNone, kUpgrade, kRollback, kGrowTable, kAddKey, kRemoveKey };
+enum class FaultChange : std::uint8_t {
+  kNone,
+  kUpgrade,
+  kRollback,
+  kGrowTable,
+  kAddKey,
+  kRemoveKey,
+  // The rest are reloads.
+  kAddPrefix,
+  kRemovePrefix,
+  kToggleFiltering,
+  kDoubleBlockSize,
+  kLowerLimit
+};
 enum class FaultDisk : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
 // What the target is doing at the instant of a crash, a kill or a pause.
 enum class FaultPhase : std::uint8_t { kAny, kTransmit, kSnapshot, kCatchUp, kTakeover, kBlockedLog };
@@ -134,7 +148,7 @@ struct Fault {
   double pause_ms = 0;          // With kIntermittentPause: stopped for this long in every period_ms.
   double period_ms = 0;
   bool cuts_one_peer = false;               // With a fault of the links: the link to one peer passes nothing.
-  FaultChange change = FaultChange::kNone;  // With kStop.
+  FaultChange change = FaultChange::kNone;  // With kStop or kReload.
   std::string program;                      // With FaultChange::kUpgrade: the other release's ftnat-bench.
   // In [[fault_sequence]]: starts this long after the previous fault has healed, protected or not.
   std::optional<double> after_s;

@@ -40,6 +40,7 @@ const config::EnumNames<FaultAction> kActionNames = {{"crash", FaultAction::kCra
                                                      {"switchover", FaultAction::kSwitchover},
                                                      {"stop", FaultAction::kStop},
                                                      {"finalize", FaultAction::kFinalize},
+                                                     {"reload", FaultAction::kReload},
                                                      {"full_disk", FaultAction::kFullDisk},
                                                      {"slow_disk", FaultAction::kSlowDisk},
                                                      {"blocked_log", FaultAction::kBlockedLog},
@@ -55,10 +56,17 @@ const config::EnumNames<FaultDisk> kDiskNames = {{"kept", FaultDisk::kKept},
                                                  {"empty", FaultDisk::kEmpty},
                                                  {"stale", FaultDisk::kStale},
                                                  {"corrupt", FaultDisk::kCorrupt}};
-const config::EnumNames<FaultChange> kChangeNames = {
-    {"none", FaultChange::kNone},         {"upgrade", FaultChange::kUpgrade},
-    {"rollback", FaultChange::kRollback}, {"grow_table", FaultChange::kGrowTable},
-    {"add_key", FaultChange::kAddKey},    {"remove_key", FaultChange::kRemoveKey}};
+const config::EnumNames<FaultChange> kChangeNames = {{"none", FaultChange::kNone},
+                                                     {"upgrade", FaultChange::kUpgrade},
+                                                     {"rollback", FaultChange::kRollback},
+                                                     {"grow_table", FaultChange::kGrowTable},
+                                                     {"add_key", FaultChange::kAddKey},
+                                                     {"remove_key", FaultChange::kRemoveKey},
+                                                     {"add_prefix", FaultChange::kAddPrefix},
+                                                     {"remove_prefix", FaultChange::kRemovePrefix},
+                                                     {"toggle_filtering", FaultChange::kToggleFiltering},
+                                                     {"double_block_size", FaultChange::kDoubleBlockSize},
+                                                     {"lower_limit", FaultChange::kLowerLimit}};
 const config::EnumNames<FaultPhase> kPhaseNames = {
     {"any", FaultPhase::kAny},           {"transmit", FaultPhase::kTransmit},
     {"snapshot", FaultPhase::kSnapshot}, {"catch_up", FaultPhase::kCatchUp},
@@ -177,7 +185,8 @@ void check_action_keys(config::TomlTable& table, const Fault& fault) {
     return is_applicable;
   };
   check_key("disk", {kCrash, kKill, kStop});
-  check_key("change", {kStop});
+  check_key("change", {fault.change >= FaultChange::kAddPrefix ? kReload : kStop});
+  if (fault.action == kReload) table.require_keys({"change"});
   if (fault.change == FaultChange::kUpgrade) {
     table.require_keys({"program"});
   } else if (table.has_key("program") && !fault.program.empty()) {
@@ -205,7 +214,8 @@ void check_target(const config::TomlTable& table, const Fault& fault) {
     if (fault.action == FaultAction::kForceElection)
       table.reject("target", R"(expected "primary" with action = "force_election")");
   }
-  if (fault.change != FaultChange::kNone && fault.target != FaultTarget::kOther)
+  if (fault.action == FaultAction::kStop && fault.change != FaultChange::kNone &&
+      fault.target != FaultTarget::kOther)
     table.reject("target", R"(expected "other" with `change`)");
   if (fault.target == FaultTarget::kGateway &&
       (!is_crash(fault.action) || fault.during != FaultPhase::kAny)) {

@@ -173,7 +173,7 @@ std::size_t FaultInjector::run_fault(const Fault& fault, std::mt19937_64& random
   inject_fault(active);
   declare_silence(active);
   if (fault.action == FaultAction::kSwitchover) request_switchover(active);
-  if (fault.action == FaultAction::kFinalize) finalize_upgrade(active);
+  if (fault.action == FaultAction::kFinalize || fault.action == FaultAction::kReload) run_command(active);
   if (fault.action == FaultAction::kForceElection) wait_for_successor(active);
   if (has_duration(fault.action)) {
     wait_for_duration(active, convert_s_to_ns(fault.duration_s.value_or(2 * kMaxWorkloadDurationS)));
@@ -206,7 +206,7 @@ FaultInjector::Nodes FaultInjector::list_candidates(FaultTarget target) const {
 
 void FaultInjector::choose_nodes(ActiveFault& active) {
   Nodes& nodes = active.nodes;
-  if (active.fault.change != FaultChange::kNone) {
+  if (active.fault.action == FaultAction::kStop && active.fault.change != FaultChange::kNone) {
     return wait_until([&] {
       if (const auto node = rolling_change_.take_node(active.fault)) nodes = {*node};
       return !nodes.empty();
@@ -338,7 +338,9 @@ void FaultInjector::request_switchover(const ActiveFault& active) try {
   update_record(active.record_index, [&](FaultRecord& record) { record.error = error.what(); });
 }
 
-void FaultInjector::finalize_upgrade(const ActiveFault& active) try {
+void FaultInjector::run_command(const ActiveFault& active) try {
+  if (active.fault.action == FaultAction::kReload)
+    return rolling_change_.reload_change(active.fault.change, active.nodes.front());
   rolling_change_.finalize_upgrade(active.nodes.front());
 } catch (const std::runtime_error& error) {
   update_record(active.record_index, [&](FaultRecord& record) { record.error = error.what(); });

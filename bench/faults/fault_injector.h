@@ -67,7 +67,8 @@ class FaultInjector {
       const Nodes& nodes, StopPoint point, const std::function<void()>& trigger,
       const std::function<bool()>& should_continue = [] { return true; });
   void request_switchover(const ActiveFault& active);
-  void finalize_upgrade(const ActiveFault& active);
+  // A reload, or the end of an upgrade.
+  void run_command(const ActiveFault& active);
   void wait_for_successor(const ActiveFault& active);
   // Tells the checker from when the fault's nodes cannot have a read lease.
   void declare_silence(const ActiveFault& active);

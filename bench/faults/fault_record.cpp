@@ -14,7 +14,7 @@ bool is_disk_fault(FaultAction action) {
 bool is_failure(FaultAction action) {
   using enum FaultAction;
   return action != kFullDisk && action != kSlowDisk && action != kClockJump && action != kSwitchover &&
-         action != kSlowWorkers && action != kBlockedLog && action != kFinalize;
+         action != kSlowWorkers && action != kBlockedLog && action != kFinalize && action != kReload;
 }
 
 bool is_restart(const Fault& fault) {

@@ -37,13 +37,19 @@ struct FaultRecord {
   std::bitset<kGroupSize> node_mask;        // Those in `node`, and the successor with FaultPhase::kTakeover.
 };
 
+// An operator's action, which must lose no packet.
+constexpr bool is_planned(FaultAction action) {
+  return action == FaultAction::kSwitchover || action == FaultAction::kStop ||
+         action == FaultAction::kFinalize || action == FaultAction::kReload;
+}
+
 inline bool is_crash(FaultAction action) {
   return action == FaultAction::kCrash || action == FaultAction::kKill;
 }
 // Whether the action lasts for duration_s. The others end by themselves.
 inline bool has_duration(FaultAction action) {
-  return action != FaultAction::kFinalize && action != FaultAction::kSwitchover &&
-         action != FaultAction::kForceElection;
+  return action != FaultAction::kFinalize && action != FaultAction::kReload &&
+         action != FaultAction::kSwitchover && action != FaultAction::kForceElection;
 }
 // Whether the target loses its memory.
 bool is_restart(const Fault& fault);

@@ -24,6 +24,8 @@ class RollingChange {
   bool is_in_force();
   // Runs `ftnat upgrade finalize` on `node`. Throws std::runtime_error if that fails.
   void finalize_upgrade(NodeIndex node);
+  // Edits the group's file, and runs `ftnat reload` on `node`. Throws std::runtime_error if that fails.
+  void reload_change(FaultChange change, NodeIndex node);
 
  private:
   void edit_file(FaultChange change);

@@ -60,9 +60,7 @@ bool stops_all_disks(const Fault& fault) {
 }
 
 bool may_lose_packets(const Fault& fault, bool was_primary, const LossRules& rules) {
-  if (fault.action == FaultAction::kSwitchover || fault.action == FaultAction::kStop ||
-      fault.action == FaultAction::kFinalize)
-    return false;
+  if (is_planned(fault.action)) return false;
   if (!rules.is_strict || fault.target == FaultTarget::kGateway) return true;
   return is_failure(fault.action) && (was_primary || rules.is_spread) &&
          !(rules.has_hot_standby && is_false_alarm(fault));

@@ -18,7 +18,8 @@ def test_planned_changes_break_no_connection(name):
     with BenchRun(workload.replace("build/release/tests/next_release", str(NEXT_RELEASE_DIRECTORY))) as run:
         report = run.wait_for_report()
     changes = {fault.get("change") for fault in report["faults"]}
-    assert changes == {None, "upgrade", "rollback", "grow_table", "add_key", "remove_key"}
+    assert changes == {None, "upgrade", "rollback", "grow_table", "add_key", "remove_key", "add_prefix",
+                       "remove_prefix", "toggle_filtering", "double_block_size", "lower_limit"}
     assert get_median_loss_count(report) == 0
     if IS_QUIET_HOST and "crashes" not in name:
         assert report["lost_packets"] == 0
