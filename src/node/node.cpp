@@ -119,6 +119,7 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
       components_(config, self, prepare_environment(config, self, options)) {
   files_->discard_overlay();
+  if (components_.environment.is_migration_unsaved) components_.disk_store.adopt_older_files();
   if (const std::vector<int>& cpus = config.nodes[self].service_cpus; !cpus.empty())
     pin_thread(pthread_self(), cpus);
 }
@@ -170,6 +171,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
   environment.should_skip_rows = [this, is_large = config.layout.max_connections >= kMinSkippedCapacity] {
     return is_large && loading_announcer_.are_both_peers_serving();
   };
+  environment.is_migration_unsaved = !is_in_memory && storage::begin_overlay_for_clean_stop(*files_, config);
   nat::NatLayout old_layout = config.layout;
   old_layout.unlogged_settings = nat::get_unlogged_settings(config.nat);
   if (has_older_format) environment.disk_load = use_all_cpus(config.nodes[self]);

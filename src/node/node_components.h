@@ -41,6 +41,7 @@ struct NodeEnvironment {
   audit::EventExporter* event_exporter = nullptr;        // Null if disabled.
   transfer::BulkServer::Handler dispatch_bulk_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
+  bool is_migration_unsaved = false;     // See storage::begin_overlay_for_clean_stop().
   std::exception_ptr migration_error;    // The InputError with which that migration has refused `files`.
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;

@@ -95,6 +95,17 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   return result.end;
 }
 
+void DiskStore::adopt_older_files() {
+  is_original_ = false;
+  const auto lock = acquire_lock();
+  has_older_chain_ = true;
+  stored_files_.clear();
+  for (StateFile& file : list_state_files(files_)) {
+    next_sequence_ = std::max(next_sequence_, file.sequence + 1);
+    stored_files_.push_back({std::move(file)});
+  }
+}
+
 std::uint64_t DiskStore::choose_log_id(const RandomSource& random) const {
   return chain_log_id_ != 0 ? chain_log_id_.load() : random();
 }
@@ -151,7 +162,8 @@ void DiskStore::sync_log_file() {
 // The caller holds mutex_.
 void DiskStore::update_synced_batch() {
   FTNAT_ASSERT(log_range_.synced_batch <= log_range_.last_batch);
-  const bool extends_chain = log_range_.log_id == chain_log_id_ && log_range_.base_batch <= synced_batch_;
+  const bool extends_chain =
+      !has_older_chain_ && log_range_.log_id == chain_log_id_ && log_range_.base_batch <= synced_batch_;
   if (extends_chain) synced_batch_ = std::max(synced_batch_.load(), log_range_.synced_batch);
   gap_end_batch_ =
       extends_chain || log_range_.last_batch == 0 ? 0 : std::max<BatchIndex>(log_range_.base_batch, 1);
@@ -262,6 +274,7 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
   if (!was_original) write_owner();
   lock = acquire_lock();
   can_extend_chain_ = true;
+  has_older_chain_ = false;
   const bool is_full = info.base_batch == 0;
   if (chain_log_id_ != log_id) {
     chain_log_id_ = 0;

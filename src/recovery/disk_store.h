@@ -36,6 +36,10 @@ class DiskStore {
                      std::uint16_t format_version = kSnapshotFormatVersion,
                      LoadScope scope = LoadScope::kRows);
 
+  // After load() from a migration's MemoryOverlay, which is now discarded. The older files on the disk have
+  // the loaded batch, but no log can extend them. The next snapshot replaces them.
+  void adopt_older_files();
+
   // After load(): LoadResult::lacks_rows.
   [[nodiscard]] bool has_skipped_rows() const { return has_skipped_rows_; }
   // After load(): the last loaded position that is known to be committed.
@@ -152,6 +156,7 @@ class DiskStore {
   std::unique_ptr<OutputFile> log_file_ GUARDED_BY(mutex_);  // The last log in stored_files_.
   std::uint64_t log_bytes_ GUARDED_BY(mutex_) = 0;
   LogRange log_range_ GUARDED_BY(mutex_);
+  bool has_older_chain_ GUARDED_BY(mutex_) = false;  // See adopt_older_files().
 
   // Written under mutex_, and read without it. Sequentially consistent: get_synced_batch() reads the batch
   // between two reads of the log ID.

@@ -38,7 +38,9 @@ void MemoryOverlay::read_file(const std::string& name, const std::function<void(
 
 std::unique_ptr<OutputFile> MemoryOverlay::create_file(const std::string& name) {
   if (!files_) return disk_->create_file(name);
-  return std::make_unique<OverlayFile>((*files_)[name] = std::make_shared<std::vector<std::uint8_t>>());
+  const auto contents = (*files_)[name] = std::make_shared<std::vector<std::uint8_t>>();
+  contents->reserve(reserved_file_bytes_);
+  return std::make_unique<OverlayFile>(contents);
 }
 
 void MemoryOverlay::rename_file(const std::string& name, const std::string& new_name) {

@@ -1,5 +1,5 @@
 // A directory whose changes can be kept in memory for a while, so that the files of an older format can be
-// migrated and loaded although their disk is read-only.
+// migrated and loaded although their disk is read-only, or without waiting for it.
 #pragma once
 
 #include <map>
@@ -14,7 +14,11 @@ class MemoryOverlay final : public FileSystem {
  public:
   explicit MemoryOverlay(std::unique_ptr<FileSystem> disk) : disk_(std::move(disk)) {}
 
-  void begin_overlay() { files_.emplace(); }
+  // Each file reserves address space for max_file_bytes, so that it is not copied as it grows.
+  void begin_overlay(std::size_t max_file_bytes = 0) {
+    files_.emplace();
+    reserved_file_bytes_ = max_file_bytes;
+  }
   void discard_overlay() { files_.reset(); }
 
   std::vector<std::string> list_files() override;
@@ -39,6 +43,7 @@ class MemoryOverlay final : public FileSystem {
 
  private:
   const std::unique_ptr<FileSystem> disk_;
+  std::size_t reserved_file_bytes_ = 0;
   // By name. Null for a removed file.
   std::optional<std::map<std::string, std::shared_ptr<std::vector<std::uint8_t>>>> files_;
 };

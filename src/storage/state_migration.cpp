@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "base/logging.h"
+#include "config/host_check.h"
 #include "recovery/migration/migration.h"
 #include "recovery/migration/version4_rows.h"
 #include "storage/saved_state.h"
@@ -28,12 +31,27 @@ bool is_disk_unwritable(recovery::FileSystem& files) try {
   return error.code() == std::errc::read_only_file_system || error.code() == std::errc::io_error;
 }
 
+// Of a container. SIZE_MAX if there is none.
+std::size_t read_cgroup_limit_bytes() {
+  std::size_t limit_bytes = 0;
+  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes ? limit_bytes : SIZE_MAX;
+}
+
 }  // namespace
 
 bool begin_overlay_if_needed(recovery::MemoryOverlay& files) {
   if (!recovery::has_older_format(files) || !is_disk_unwritable(files)) return false;
   log_warning("the disk is read-only or failing, so the saved state is migrated only in memory");
   files.begin_overlay();
+  return true;
+}
+
+bool begin_overlay_for_clean_stop(recovery::MemoryOverlay& files, const config::Config& config) {
+  if (!recovery::has_older_format(files) || !recovery::has_version4_clean_stop(files)) return false;
+  // A snapshot has about half the size of the tables and the log.
+  const std::size_t table_bytes = config::estimate_memory_bytes(config);
+  if (2 * table_bytes > std::min(config::read_memory_bytes(), read_cgroup_limit_bytes())) return false;
+  files.begin_overlay(table_bytes / 2);
   return true;
 }
 

@@ -18,5 +18,9 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
 // Returns whether it has begun one, because the disk is read-only or failing and has files to migrate. The
 // caller discards it once it has loaded the state.
 bool begin_overlay_if_needed(recovery::MemoryOverlay& files);
+// Returns whether it has begun one, so that the group can serve before the migrated state is on disk. That
+// needs a clean stop of version 4, and the memory for a snapshot beside the tables. The caller discards it
+// once it has loaded the state, and then calls DiskStore::adopt_older_files().
+bool begin_overlay_for_clean_stop(recovery::MemoryOverlay& files, const config::Config& config);
 
 }  // namespace ftnat::storage

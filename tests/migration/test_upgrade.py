@@ -94,7 +94,7 @@ def test_directories_open_whole(version, stop_kind, tmp_path):
         for name in NODE_NAMES:
             assert "migrated" in (tmp_path / f"{name}.log").read_text()
             old_names = set(read_state_files(FIXTURES / fixture / name)) - {"audit-cursor"}
-            assert old_names.isdisjoint(read_state_files(tmp_path / name))
+            wait_until(lambda: old_names.isdisjoint(os.listdir(tmp_path / name / "state")), "their removal")
             for endpoint, wall_time, answer in expected["lookups"]:
                 assert group.look_up(name, endpoint, wall_time) == answer, (name, endpoint, wall_time)
         # The records from before the migration and those since form one history.
@@ -171,6 +171,28 @@ def test_the_due_events_of_version4_are_exported(stop_kind, tmp_path):
         due_events = {event for event, in read_expected(fixture)["due_events"]}
         assert len(due_events) > 50
         wait_until(lambda: due_events <= set(collector.events), "export of the due events")
+
+
+def test_a_power_loss_before_the_first_new_snapshot_keeps_the_state_of_version4(tmp_path):
+    fixture = "version4/clean-stop"
+    with create_group(fixture, tmp_path) as group:
+        group.start_nodes()
+        check_state(group, read_expected(fixture))
+        directories = {name: tmp_path / name / "state" for name in NODE_NAMES}
+        wait_until(lambda: all(any(path.glob("*.log")) for path in directories.values()), "log on each disk")
+        group.stop_nodes(signal.SIGKILL)
+        # The new log and the owner file stay, and the clean stop has been used.
+        for name, directory in directories.items():
+            for path in directory.glob("*.snapshot"):
+                path.unlink()
+            for path in [*(FIXTURES / fixture / name / "state").glob("*.snapshot"),
+                         FIXTURES / fixture / name / "state" / "audit-cursor"]:
+                shutil.copy(path, directory)
+        group.start_nodes()
+        group.recover_group()  # Without a reboot, the run record takes this for a rollback.
+        for side, packet, translation in read_expected(fixture)["packets"]:
+            if translation:
+                assert group.translate_packet(side, packet, WAIT_TIMEOUT_S) == translation, packet
 
 
 def test_the_nodes_of_version4_can_be_reordered_during_the_upgrade(tmp_path):

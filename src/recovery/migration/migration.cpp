@@ -337,6 +337,10 @@ bool has_older_format(FileSystem& files) {
          (has_clean_stop(files) && is_old_clean_stop(read_version(files, kCleanStopName)));
 }
 
+bool has_version4_clean_stop(FileSystem& files) {
+  return has_clean_stop(files) && read_version(files, kCleanStopName) == version4::kVersion;
+}
+
 void migrate_state_directory(FileSystem& files, const nat::NatLayout& layout,
                              const MigrationOptions& options) {
   FTNAT_ASSERT(layout.unlogged_settings);

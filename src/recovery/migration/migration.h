@@ -35,6 +35,8 @@ struct MigrationOptions {
 void check_format_versions(FileSystem& files);
 // Whether migrate_state_directory() has a file to convert or to remove.
 bool has_older_format(FileSystem& files);
+// Whether it has a clean stop of version 4, which a node can use without a migration.
+bool has_version4_clean_stop(FileSystem& files);
 
 // `layout` has unlogged_settings.
 // Corrupt files are skipped, as DiskStore::load() skips them. Throws InputError, with nothing changed, if a
