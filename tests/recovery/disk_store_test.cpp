@@ -93,6 +93,78 @@ TEST_F(DiskStoreTest, TheFirstReplayedBatchFollowsTheSnapshot) {
   EXPECT_EQ(expected_predecessor.batch, get_last_batch());
 }
 
+// The parameter is the scope of the load.
+class LogPipelineTest : public DiskStoreTest, public testing::WithParamInterface<LoadScope> {
+ protected:
+  static constexpr int kLogFileCount = 20;
+
+  // Each restart begins a log file.
+  void SetUp() override {
+    write_batches(1);
+    write_snapshot();
+    snapshot_position_ = history_.nat.get_log().get_position();
+    for (int index = 0; index < kLogFileCount; ++index) {
+      DiskStore restarted(*files_);
+      store_batch(restarted, history_.run_batch());
+      restarted.sync_log();
+    }
+  }
+
+  LogPosition snapshot_position_;
+  nat::NatState state_{SampleHistory::get_layout(), 4};
+};
+
+TEST_P(LogPipelineTest, SeveralThreadsVisitTheFilesInOrder) {
+  LogPosition expected_predecessor = snapshot_position_;
+  const auto visit_batch = [&](LogPosition predecessor, log::BatchView batch, const nat::NatState&) {
+    EXPECT_EQ(predecessor, std::exchange(expected_predecessor, batch.get_header().position));
+  };
+  DiskStore store(*files_);
+  const StatePosition end =
+      store.load(state_, {.thread_count = 4}, visit_batch, kSnapshotFormatVersion, GetParam());
+  EXPECT_EQ(end.position, history_.nat.get_log().get_position());
+  EXPECT_EQ(expected_predecessor, end.position);
+  const nat::NatState& expected = history_.nat.get_state();
+  const bool has_rows = GetParam() == LoadScope::kRows;
+  EXPECT_EQ(store.has_skipped_rows(), !has_rows);
+  EXPECT_EQ(store.choose_log_id() == kTestLogId, has_rows);
+  EXPECT_EQ(state_.compute_digest() == expected.compute_digest(), has_rows);
+  EXPECT_EQ(state_.get_policy().get_data().history, expected.get_policy().get_data().history);
+}
+
+TEST_P(LogPipelineTest, AVisitorsExceptionReachesTheCaller) {
+  int call_count = 0;
+  const auto visit_batch = [&](LogPosition, log::BatchView, const nat::NatState&) {
+    if (++call_count == kLogFileCount / 2) throw std::logic_error("the visitor has failed");
+  };
+  EXPECT_THROW(
+      DiskStore(*files_).load(state_, {.thread_count = 4}, visit_batch, kSnapshotFormatVersion, GetParam()),
+      std::logic_error);
+  EXPECT_EQ(call_count, kLogFileCount / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scopes, LogPipelineTest, testing::Values(LoadScope::kRows, LoadScope::kSummary));
+
+TEST_F(DiskStoreTest, OlderFilesKeepTheirBatchSyncedUntilASnapshotReplacesThem) {
+  write_batches(1);
+  write_snapshot();
+  const BatchIndex loaded_batch = get_last_batch();
+  nat::NatState state(SampleHistory::get_layout(), 1);
+  DiskStore restarted(*files_);
+  restarted.load(state);
+  restarted.adopt_older_files();
+  const auto store_next_batch = [&] {
+    store_batch(restarted, history_.run_batch());
+    restarted.sync_log();
+  };
+  store_next_batch();
+  EXPECT_EQ(restarted.get_synced_batch(kTestLogId), loaded_batch);
+  store_snapshot(restarted, history_.nat.get_state(), history_.nat.get_log().get_batch(get_last_batch()));
+  store_next_batch();
+  EXPECT_EQ(restarted.get_synced_batch(kTestLogId), get_last_batch());
+  EXPECT_EQ(list_state_files(*files_).size(), 2);
+}
+
 TEST_F(DiskStoreTest, LoadsAnEarlierStateAfterCorruptionAndNeverAWrongOne) {
   for (int round = 0; round < 2; ++round) {
     write_batches(3);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "recovery/snapshot_format.h"
+#include "recovery/state_files.h"
 #include "tests/base/test_support.h"
 
 namespace ftnat::recovery {
@@ -31,6 +33,22 @@ TEST_F(FileSystemTest, ReadsWhatWasWrittenBackInPieces) {
   bool is_equal = false;
   files_->read_file("file", [&](Bytes bytes) { is_equal = std::ranges::equal(bytes, expected); });
   EXPECT_TRUE(is_equal);
+}
+
+TEST_F(FileSystemTest, ReadsAFirstUnitOfAnySizeWithoutTheRest) {
+  constexpr std::size_t kRestBytes = 1'000'000;
+  for (const std::size_t unit_bytes : {100, 65'536, 65'537, 300'000}) {
+    std::vector<std::uint8_t> bytes(unit_bytes + kRestBytes);
+    finish_chunk(ChunkKind::kStart, 0, std::span(bytes).first(unit_bytes));
+    files_->create_file("file")->append(bytes);
+    int call_count = 0;
+    read_first_unit(*files_, "file", [&](Bytes start) {
+      ++call_count;
+      EXPECT_TRUE(parse_chunk(start)) << unit_bytes;
+      EXPECT_LT(start.size(), kRestBytes);
+    });
+    EXPECT_EQ(call_count, 1);
+  }
 }
 
 TEST_F(FileSystemTest, RemovesLargeFilesAndLeavesAHardLinkWhole) {
