@@ -47,15 +47,19 @@ BatchIndex cut_power_after_disk_faults(World& world, RunResult& result) {
   }
   const std::uint64_t operation_count = result.operation_count;
   Process* primary = world.find_primary();
+  // The first with the present settings. The primary logs further ones by itself, which nobody confirms.
+  auto reloaded_policy = primary != nullptr ? primary->get_components().state.share_policy() : nullptr;
   if (primary != nullptr && scheduler.draw_percent(50)) start_reload(world, *primary, result);
   BatchIndex required_batch = 0;
   BatchIndex stored_batch = 0;  // On two disks.
   bool is_reload_confirmed = false;
   const auto record_synced_batches = [&] {
-    // At once, since the primary may log further policies by itself, which nobody has confirmed.
-    if (primary != nullptr && result.operation_count != operation_count &&
-        !std::exchange(is_reload_confirmed, true))
-      required_batch = std::max(required_batch, primary->get_components().recorder.get_last_policy_batch());
+    if (primary != nullptr && !is_reload_confirmed) {
+      const auto policy = primary->get_components().state.share_policy();
+      if (policy && policy->get_settings() != reloaded_policy->get_settings()) reloaded_policy = policy;
+      is_reload_confirmed = result.operation_count != operation_count;
+      if (is_reload_confirmed) required_batch = std::max(required_batch, reloaded_policy->get_batch());
+    }
     std::array<BatchIndex, kGroupSize> synced_batches;
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       const node::NodeComponents& components = world.machines[node].process->get_components();
