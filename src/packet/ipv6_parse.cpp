@@ -12,6 +12,7 @@ DropReason parse_icmpv6(Bytes icmp, Packet& packet) {
   if (icmp[0] == kIcmpv6EchoRequest) {
     packet.flow.key.local_port = load_be16(&icmp[kIcmpIdentifierOffset]);
   } else if (icmp[0] == kIcmpv6EchoReply) {
+    packet.flow.key.remote_port = load_be16(&icmp[kIcmpIdentifierOffset]);
     packet.kind = PacketKind::kPortless;
   } else if (map_error_to_icmpv4(load_icmp_header(icmp.data()))) {
     packet.kind = PacketKind::kIcmpError;

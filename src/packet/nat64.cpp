@@ -244,8 +244,10 @@ DropReason check_error_translation(const std::uint8_t* icmp) {
   const std::uint8_t* quote = icmp + kIcmpHeaderBytes;
   const std::size_t header_length = get_ip_header_length(quote);
   if (load_be16(quote + kIpLengthOffset) < header_length) return DropReason::kMalformed;
-  const bool quotes_icmp = static_cast<Protocol>(quote[kIpProtocolOffset]) == Protocol::kIcmp;
-  return map_error_to_icmpv6(load_icmp_header(icmp)) && (!quotes_icmp || is_echo(quote[header_length]))
+  const auto protocol = static_cast<Protocol>(quote[kIpProtocolOffset]);
+  if (!is_translated_protocol(protocol)) return DropReason::kUnsupportedProtocol;
+  return map_error_to_icmpv6(load_icmp_header(icmp)) &&
+                 (protocol != Protocol::kIcmp || is_echo(quote[header_length]))
              ? DropReason::kNone
              : DropReason::kUnsupportedIcmp;
 }
@@ -295,6 +297,7 @@ DropReason check_ipv6_translation(const Frame& frame, const Packet& packet,
                                   const Nat64Parameters& parameters) {
   const std::uint8_t* ip = frame.data + packet.ip_offset;
   const std::uint8_t* transport = frame.data + packet.transport_offset;
+  if (!is_translated_protocol(packet.flow.key.protocol)) return DropReason::kUnsupportedProtocol;
   if (has_unexpired_source_route({ip + kIpHeaderBytes, transport}) ||
       packet.ip_offset + packet.ip_length + kFrameHeadroomBytes > UINT16_MAX)
     return DropReason::kUntranslatable;

@@ -184,6 +184,7 @@ TEST(Nat64, RefusesInboundPackets) {
       {"fragment without a checksum",
        build_fragment_frame(udp.with(&PacketSpec::has_udp_checksum, false), 0, 64),
        DropReason::kUntranslatable},
+      {"GRE", build_frame(udp.with(&PacketSpec::protocol, Protocol{47})), DropReason::kUnsupportedProtocol},
       {"timestamp", build_frame(echo.with(&PacketSpec::icmp_type, 14)), DropReason::kUnsupportedIcmp},
       {"later echo fragment", build_fragment_frame(echo, 64, 128), DropReason::kUnsupportedIcmp}};
   for (const auto& [name, bytes, expected] : cases)

@@ -5,6 +5,7 @@
 #include <netlink/route/neighbour.h>
 
 #include <set>
+#include <utility>
 
 #include "attach/routed/kernel_table.h"
 
