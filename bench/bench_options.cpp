@@ -54,6 +54,8 @@ TrafficPlan load_traffic_plan(const BenchOptions& options) {
                        scale_workload(load_workload(options.workload_path, overrides), options.scale)};
   Workload& workload = plan.workload;
   workload.nat.worker_count = options.worker_count.value_or(workload.nat.worker_count);
+  if (workload.ipv6_share > 0 && (options.uses_dpdk || !options.group_path.empty()))
+    throw InputError("a workload with ipv6_share above 0 needs the ring port, and local nodes");
   if (options.duration_s) limit_duration(workload, *options.duration_s);
   plan.traffic.is_headers_only = options.is_headers_only;
   plan.traffic.port_sample_count = options.samples_path.empty() ? 0 : options.sample_count;

@@ -25,8 +25,7 @@ void write_output_file(const std::filesystem::path& path, std::string_view text)
 std::string format_port_samples(const std::vector<PortSample>& samples) {
   std::string text = "external,wall_time_ms,subscriber\n";
   for (const PortSample& sample : samples) {
-    text += fmt::format("{},{},{}\n", to_string(sample.external), sample.wall_time_ms,
-                        to_string(sample.subscriber));
+    text += fmt::format("{},{},{}\n", to_string(sample.external), sample.wall_time_ms, sample.subscriber);
   }
   return text;
 }

@@ -105,6 +105,7 @@ Report describe_setup(const BenchOptions& options, const RunSetup& setup) {
           {"scale", options.scale},
           {"overrides", options.overrides},
           {"subscriber_count", setup.plan.workload.subscriber_count},
+          {"ipv6_share", setup.plan.workload.ipv6_share},
           {"worker_count", config.datapath.worker_count},
           {"max_connections", config.layout.max_connections},
           {"node_count", config.nodes.size()},

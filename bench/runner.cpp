@@ -8,6 +8,7 @@
 #include "bench/progress.h"
 #include "bench/run_setup.h"
 #include "bench/run_verdict.h"
+#include "bench/traffic/ipv6_network.h"
 
 namespace ftnat::bench {
 namespace {
@@ -52,12 +53,15 @@ BenchResult run_bench(const BenchOptions& options) {
   print_setup(options, setup);
 
   std::optional<port::RingNetwork> ring;
+  std::optional<Ipv6Network> ipv6_network;
   std::optional<DpdkSwitch> dpdk_switch;
   port::NetworkEnd* network = nullptr;
   if (options.uses_dpdk) {
     network = &dpdk_switch.emplace(setup.config, options.dpdk_device, layout);
   } else {
     network = &ring.emplace(setup.config.datapath.ring_file, layout, setup.config.datapath.steering);
+    if (plan.workload.ipv6_share > 0)
+      network = &ipv6_network.emplace(*ring, layout.link_count, Ipv6Plan(plan.workload.ipv6_share));
   }
   // The generator touches its memory, on any CPU, while the nodes touch theirs.
   auto pending_traffic = std::async(std::launch::async, [&] {

@@ -168,6 +168,7 @@ struct Workload {
   std::uint64_t seed = 1;
   double duration_s = 30;
   std::uint32_t subscriber_count = 2'000'000;
+  double ipv6_share = 0;  // Of the subscribers: see traffic/ipv6_plan.h.
   std::uint32_t live_connections = 8'000'000;
   bool prefill_waiting_entries = true;
   double packets_per_second = 5'000'000;

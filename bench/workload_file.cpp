@@ -271,6 +271,7 @@ void bind_workload(config::TomlTable& root, Workload& workload) {
   root.bind_integer("seed", workload.seed, 0, INT64_MAX);
   root.bind_number("duration_s", workload.duration_s, kMinTimeS, kMaxWorkloadDurationS);
   root.bind_integer("subscriber_count", workload.subscriber_count, 1, kMaxWorkloadSubscriberCount);
+  root.bind_number("ipv6_share", workload.ipv6_share, 0, 1);
   root.bind_integer("live_connections", workload.live_connections, 0, kMaxLiveConnectionCount);
   root.bind_bool("prefill_waiting_entries", workload.prefill_waiting_entries);
   root.bind_number("packets_per_second", workload.packets_per_second, 0, kMaxRate);

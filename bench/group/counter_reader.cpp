@@ -3,6 +3,7 @@
 #include <future>
 
 #include "admin/admin_client.h"
+#include "bench/traffic/ipv6_plan.h"
 
 namespace ftnat::bench {
 namespace {
@@ -18,7 +19,7 @@ TrafficTotals read_counters(const config::NodeConfig& node) {
   admin::send_admin_request(
       node.admin_socket, {{"command", "counters"}}, kReplyTimeoutMs, [&](std::string_view text) {
         const auto line = nlohmann::json::parse(text);
-        const Ipv4Address address = parse_address(line.at("address").get<std::string>()).value();
+        const Ipv4Address address = Ipv6Plan::parse_subscriber(line.at("address").get<std::string>());
         for (const bool is_inbound : {false, true}) {
           const nlohmann::json& counter = line.at(is_inbound ? "inbound" : "outbound");
           totals.add(address.value, is_inbound, {counter.at("packets"), counter.at("bytes")});

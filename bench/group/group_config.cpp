@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/socket.h"
+#include "bench/traffic/ipv6_plan.h"
 
 namespace ftnat::bench {
 namespace {
@@ -55,6 +56,17 @@ std::uint16_t reserve_port() {
   }
 }
 
+void add_nat64(nat::NatSettings& settings, const Workload& workload) {
+  constexpr std::uint32_t kMaxShareErrorCount = 64;  // Of Ipv6Plan, in any range of subscribers.
+  nat::Nat64Settings& nat64 = settings.nat64;
+  nat64.prefix = Ipv6Plan::kNat64Prefix;
+  std::ranges::transform(settings.inside_prefixes, std::back_inserter(nat64.inside_prefixes),
+                         Ipv6Plan::get_prefix);
+  nat64.max_subscribers = std::lround(workload.ipv6_share * workload.subscriber_count) + kMaxShareErrorCount;
+  nat64.max_hosts = nat64.max_subscribers;
+  nat64.lowest_ipv6_mtu = settings.inside_mtu = Ipv6Plan::kInsideMtu;
+}
+
 }  // namespace
 
 std::vector<Ipv4Prefix> cover_addresses(Ipv4Address first, std::uint32_t count) {
@@ -94,6 +106,7 @@ config::Config build_workload_config(const Workload& workload, const TrafficOpti
   config.nat.firewall_rules = {{.direction = nat::RuleDirection::kOutbound,
                                 .protocol = packet::Protocol::kTcp,
                                 .destination_ports = {{kDeniedTcpPort, kDeniedTcpPort}}}};
+  if (workload.ipv6_share > 0) add_nat64(config.nat, workload);
   config.datapath.worker_count = nat.worker_count;
   return config;
 }

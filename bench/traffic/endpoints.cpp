@@ -1,6 +1,7 @@
 #include "bench/traffic/endpoints.h"
 
 #include "base/clock.h"
+#include "bench/traffic/ipv6_plan.h"
 #include "bench/traffic/tuple_plan.h"
 
 namespace ftnat::bench {
@@ -390,8 +391,8 @@ void Endpoints::record_first_emission(Connection& connection, MonotonicNs now_ns
   ++port_sample_candidate_count_;
   if (index >= port_sample_limit_) return;
   samples.resize(std::max(samples.size(), index + 1));
-  samples[index] = {
-      connection.get_binding(kOutbound).external, get_wall_time_ms(), {connection.inside_address}};
+  samples[index] = {connection.get_binding(kOutbound).external, get_wall_time_ms(),
+                    Ipv6Plan(scenario_.workload.ipv6_share).format_subscriber({connection.inside_address})};
 }
 
 void Endpoints::advance_step(Connection& connection, const PacketRecord& record, MonotonicNs now_ns) {

@@ -76,7 +76,7 @@ struct RefusalWindow {
 struct PortSample {
   Endpoint external;
   WallTimeMs wall_time_ms = 0;
-  Ipv4Address subscriber;
+  std::string subscriber;  // As the NAT's commands name it.
 };
 
 struct PeriodResult {

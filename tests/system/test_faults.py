@@ -28,6 +28,13 @@ duration_s = 2
 hashes_fragment_ports = true
 packet_extras = { fragmented = 0.1 }
 """
+HALF_IPV6 = """
+duration_s = 3
+ipv6_share = 0.5
+packet_extras = { fragmented = 0.02, icmp_error = 0.02 }
+connection_extras = { hairpin = 0.05 }
+fault = [{ at_s = 1.5, target = "primary", action = "kill" }]
+"""
 # The link holds the primary's log for 50 ms, so the crash loses the records of the last 50 ms. Every
 # node's link is slow, since the group would otherwise replace the primary.
 CRASH_WITH_LOG_IN_FLIGHT = """
@@ -59,6 +66,12 @@ def test_fragments_that_reach_different_nodes_are_delivered():
         report = run.wait_for_report()
     assert get_median_loss_count(report) == 0
     assert report["lost_packets"] == 0 or not IS_QUIET_HOST
+
+
+def test_ipv6_subscribers_survive_a_crash():
+    with BenchRun(HALF_IPV6, "--set", "datapath.steering=spread", scale=SUITE_SCALE) as run:
+        report = run.wait_for_report()
+    assert report["setup"]["ipv6_share"] == 0.5 and len(report["faults"]) == 1
 
 
 def crash_with_log_in_flight(mutation, expected_exit_code):
