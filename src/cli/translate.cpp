@@ -6,6 +6,8 @@
 #include "base/errors.h"
 #include "cli/command.h"
 #include "config/config.h"
+#include "nat/translate/frame_parser.h"
+#include "nat/translate/ipv6_route.h"
 #include "nat/translate/offline_translator.h"
 #include "packet/rewrite.h"
 #include "port/capture/capture_file.h"
@@ -59,7 +61,7 @@ class CaptureTranslator {
     advance_clock(captured.time);
     if (captured.wire_length > UINT16_MAX) return summary_.count_drops("oversized_frame");
     // The NAT reads only headers, so zeros can stand in for a payload that was not captured.
-    const std::size_t captured_length = captured.bytes.size();
+    std::size_t captured_length = captured.bytes.size();
     const bool is_truncated = captured_length < captured.wire_length;
     captured.bytes.resize(captured.wire_length);
     Frame frame{.data = captured.bytes.data(),
@@ -72,22 +74,29 @@ class CaptureTranslator {
       frame.side = Side::kInside;
       reason = packet::parse_packet(frame, packet);
     }
+    if (reason == packet::DropReason::kIpv6) {
+      frame.side =
+          options_.should_readdress_replies && convert_ipv6_reply(frame) ? Side::kOutside : Side::kInside;
+      captured_length -= std::min<std::size_t>(captured_length, frame.data - captured.bytes.data());
+      reason = nat::parse_frame(nat_.get_state().get_policy(), frame, packet);
+    }
     if (is_truncated && !has_needed_bytes(reason, packet, captured_length))
       return summary_.count_drops("truncated_capture");
     if (reason == packet::DropReason::kNone && options_.should_readdress_replies)
       readdress_reply(frame, packet);
 
-    const nat::TranslationResult result = translator_.translate(captured.bytes, frame.side);
+    const nat::TranslationResult result = translator_.translate({frame.data, frame.length}, frame.side);
     for (const packet::DropReason drop : result.drops) summary_.count_drops(packet::get_name(drop));
-    std::size_t known_length = is_truncated ? captured_length : SIZE_MAX;
+    std::size_t known_payload_bytes = captured_length - packet.transport_offset;
     for (const nat::EmittedFrame& emitted : result.frames) {
       ++(emitted.is_generated            ? summary_.generated_icmp
          : emitted.side == Side::kInside ? summary_.emitted_inside
                                          : summary_.emitted_outside);
-      writer_.write_frame(captured.time,
-                          Bytes(emitted.bytes).first(std::min(known_length, emitted.bytes.size())),
-                          emitted.bytes.size());
-      if (is_truncated) known_length = packet.transport_offset;
+      const Bytes bytes = emitted.bytes;
+      const std::size_t known_length = is_truncated ? find_transport_offset(bytes, packet.ip_offset) +
+                                                          std::exchange(known_payload_bytes, 0)
+                                                    : SIZE_MAX;
+      writer_.write_frame(captured.time, bytes.first(std::min(known_length, bytes.size())), bytes.size());
     }
   }
 
@@ -110,6 +119,14 @@ class CaptureTranslator {
            captured_length >= packet.transport_offset + header_length;
   }
 
+  static std::size_t find_transport_offset(Bytes emitted, std::size_t ip_offset) {
+    const Bytes ip = emitted.subspan(ip_offset);
+    if (!packet::is_ipv6_header_start(ip[0])) return ip_offset + packet::get_ip_header_length(ip.data());
+    packet::Ipv6HeaderChain chain;
+    packet::parse_header_chain(ip, chain);
+    return ip_offset + chain.length;
+  }
+
   // The clock stands still while timestamps go backward. A gap is cut to more than the longest timeout.
   void advance_clock(port::CaptureTime time) {
     constexpr GroupTimeMs kMaxGapMs{std::uint64_t{3} << 32};
@@ -117,6 +134,33 @@ class CaptureTranslator {
     if (latest_time_ms_ && time_ms <= *latest_time_ms_) return;
     translator_.advance_time(std::min(kMaxGapMs, time_ms - latest_time_ms_.value_or(time_ms)));
     latest_time_ms_ = time_ms;
+  }
+
+  // Makes an IPv6 reply that was captured on the inside an IPv4 packet to its host's ID, for
+  // readdress_reply(). Returns false for another frame. Exchanging the addresses lets it pass as outbound,
+  // and changes no checksum.
+  bool convert_ipv6_reply(Frame& frame) {
+    const nat::NatSettings& settings = nat_.get_state().get_policy().get_settings();
+    packet::Packet packet;
+    packet::parse_packet(frame, packet);  // Sets ip_offset.
+    if (!settings.nat64.is_enabled() || frame.length < packet.ip_offset + packet::kIpv6HeaderBytes)
+      return false;
+    const auto swap_addresses = [&](std::size_t source_offset, std::size_t size_bytes) {
+      std::uint8_t* source = frame.data + packet.ip_offset + source_offset;
+      std::swap_ranges(source, source + size_bytes, source + size_bytes);
+    };
+    swap_addresses(packet::kIpv6SourceOffset, sizeof(Ipv6Address));
+    frame.side = Side::kInside;
+    if (packet::parse_ipv6_packet(frame, settings.nat64.prefix, packet) != packet::DropReason::kNone ||
+        packet.kind == packet::PacketKind::kIcmpError || packet::is_fragmented(frame, packet)) {
+      swap_addresses(packet::kIpv6SourceOffset, sizeof(Ipv6Address));
+      return false;
+    }
+    const packet::FlowKey key =
+        nat::resolve_host(nat_.get_state(), {}, packet::get_ipv6_source(frame, packet));
+    packet::translate_to_ipv4(frame, packet, nat::get_nat64_parameters(settings), key.local_address, 0);
+    swap_addresses(packet::kIpSourceOffset, sizeof(Ipv4Address));
+    return true;
   }
 
   // Gives a reply that was captured on the inside the destination that it would have had on the outside.

@@ -129,6 +129,28 @@ def test_replies_captured_on_the_inside_pass_only_when_readdressed(translate):
     assert translate(capture, "--readdress-replies")[1].endswith(build_udp(SERVER, INSIDE, ttl=63))
 
 
+def build_ipv6_udp(source, destination, hop_limit=64):
+    addresses = b"".join(socket.inet_pton(socket.AF_INET6, address) for address, _ in (source, destination))
+    udp = struct.pack("!HHHH", source[1], destination[1], 72, 0) + bytes(range(64))
+    checksum = -(sum(struct.unpack("!52H", addresses + udp)) + 17 + 72) % 0xFFFF
+    header = struct.pack("!IHBB", 6 << 28, 72, 17, hop_limit) + addresses
+    return header + udp[:6] + checksum.to_bytes(2) + udp[8:]
+
+
+def test_ipv6_is_translated_in_both_directions(translate, tmp_path):
+    with open(tmp_path / "nat.toml", "a") as config:
+        config.write('[nat64]\nprefix = "2001:db8:64::/96"\ninside_prefixes = ["2001:db8:100::/48"]\n')
+    host, server = ("2001:db8:100::7", INSIDE[1]), (f"2001:db8:64::{SERVER[0]}", SERVER[1])
+    packets = [(0, build_ipv6_udp(host, server)), (0, build_ipv6_udp(server, host))]
+    assert translate(build_pcap(packets, link_type=101))[0]["drops"] == {"ipv6": 1}
+    summary, output = translate(build_pcap(packets, link_type=101), "--readdress-replies")
+    assert (summary["emitted_outside"], summary["emitted_inside"]) == (1, 1)
+    assert get_source(output)[0].startswith("203.0.113.")
+    assert output.endswith(b"\x86\xdd" + build_ipv6_udp(server, host, hop_limit=63))
+    _, cut_output = translate(build_pcap(packets, link_type=101, snapshot_length=50), "--readdress-replies")
+    assert len(cut_output) == len(output) - 2 * 62 and cut_output.endswith(output[-112:-62])
+
+
 def test_nanosecond_timestamps_are_kept(translate):
     capture = build_pcap([(7, build_udp(INSIDE, SERVER))], magic=NANOSECOND_MAGIC)
     output = translate(capture)[1]
