@@ -90,6 +90,7 @@ nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, co
           {"settings_digest", config::compute_settings_digest(next.nat)},
           {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
           {"max_connections", next.nat.max_connections},
+          {"has_nat64", next.nat.nat64.is_enabled()},
           {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
 }
 
@@ -128,6 +129,10 @@ void ReloadCheck::check_limits(const config::NodeLimits& limits, const nlohmann:
 void ReloadCheck::check_requirements(const nlohmann::json& request) const {
   const config::Config& running = node_.get_config();
   check_limits(config::read_node_limits(running, node_.get_index()), request);
+  // The steering program is loaded once.
+  if (request.at("has_nat64") && running.datapath.port != config::PortKind::kRing &&
+      !running.nat.nat64.is_enabled())
+    throw InputError("the node was started without [nat64]; restart it with that table first");
   for (const auto& [side, mtu] : find_raised_mtus(request)) {
     if (const std::uint16_t max_mtu = node_.get_port().get_max_mtus()[to_index(side)];
         running.datapath.port == config::PortKind::kTunnel && max_mtu < mtu) {

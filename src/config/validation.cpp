@@ -134,7 +134,22 @@ bool is_same_endpoint(const HostPort& first, const HostPort& second) {
          (listen_endpoint.address != Ipv4Address() || is_equal_ignoring_case(first.host, second.host));
 }
 
+static void check_nat64_port(const TomlTable& root, const Config& config) {
+  const DatapathConfig& datapath = config.datapath;
+  if (!config.nat.nat64.is_enabled() || datapath.port == PortKind::kRing ||
+      (datapath.has_interfaces() && datapath.xdp.attachment == port::AttachmentKind::kRouted))
+    return;
+  root.reject(
+      "nat64.inside_prefixes",
+      fmt::format(
+          R"(NAT64 needs datapath.xdp.attachment = "routed" or datapath.port = "ring", and {} has no IPv6)",
+          datapath.port == PortKind::kTunnel ? "the tunnel"
+          : datapath.has_interfaces()        ? "a shared segment"
+                                             : "a DPDK port with fixed next hops"));
+}
+
 void validate_group(const TomlTable& root, const Config& config) {
+  check_nat64_port(root, config);
   check_pools(root, config);
   check_log_size(root, config);
   if (config.datapath.has_interfaces() || has_xdp_gateway(config)) check_xdp_settings(root, config);

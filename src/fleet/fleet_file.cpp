@@ -375,6 +375,9 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
   for (auto& [name, shard, table] : shards) {
     check_group_keys(*table, shard.config);
     shard.config.warnings = config::validate_nat(*table, shard.config.nat);
+    if (shard.config.nat.nat64.is_enabled())
+      table->reject("nat64",
+                    "a fleet has no NAT64, since its routers cannot tell the shards' IPv6 routes apart");
     if (use == FileUse::kNew) config::validate_group(*table, shard.config);
   }
   fleet.machines = index_by_name(machines, kMaxMachineCount);

@@ -56,6 +56,7 @@ void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
   const AddressSet pool = policy->collect_pool_addresses();
   const AddressSet inside = policy->collect_inside_addresses();
   port.set_inside_addresses(inside);
+  port.set_nat64(settings.nat64.prefix, settings.nat64.inside_prefixes);
   port.set_mtus({settings.inside_mtu, settings.outside_mtu});
   port.set_announced_prefixes(list_announced_prefixes(settings, pool, inside, has_exemptions));
   if (!pool.is_empty()) port.set_pool(pool);

@@ -96,7 +96,7 @@ class XdpPort final : public port::QueueSet {
           std::unique_ptr<FrameSource> source)
       : devices_(interfaces,
                  datapath.xdp.attachment == port::AttachmentKind::kSegment ? datapath.xdp.group_id : 0,
-                 datapath.xdp.sockets.has_multi_buffer),
+                 datapath.xdp.sockets.has_multi_buffer, nat.nat64.is_enabled()),
         source_(std::move(source)) {
     source_->start(devices_);
     if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {
@@ -127,6 +127,9 @@ class XdpPort final : public port::QueueSet {
     attachment_->set_early_prefixes(prefixes);
   }
   void set_inside_addresses(const AddressSet& addresses) { attachment_->set_inside_addresses(addresses); }
+  void set_nat64(const Ipv6Prefix& prefix, const std::vector<Ipv6Prefix>& inside_prefixes) {
+    attachment_->set_nat64(prefix, inside_prefixes);
+  }
   void set_mtus(port::SideMtus mtus) { attachment_->set_mtus(mtus); }
 
   // Held frames are in the sockets' buffers, so only a new process can bind other queues.
@@ -169,6 +172,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
                                  port::read_interface(datapath.xdp.segments[1].interface)};
   port::check_interface(interfaces[0], datapath.xdp, source->count_interface_queues(), nat.inside_mtu);
   port::check_interface(interfaces[1], datapath.xdp, source->count_interface_queues(), nat.outside_mtu);
+  if (nat.nat64.is_enabled()) port::check_ipv6(interfaces[0].name);
   for (const port::Interface& interface : interfaces) {
     port::disable_kernel_forwarding(interface.name);
     port::restrict_kernel_arp(interface.name);
@@ -187,6 +191,7 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
            },
        .set_pool = std::bind_front(&XdpPort::set_pool, xdp_port),
        .set_inside_addresses = std::bind_front(&XdpPort::set_inside_addresses, xdp_port),
+       .set_nat64 = std::bind_front(&XdpPort::set_nat64, xdp_port),
        .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
        .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)});
   if (datapath.xdp.attachment == port::AttachmentKind::kRouted)

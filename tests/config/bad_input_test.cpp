@@ -113,6 +113,21 @@ xdp = {attachment = "routed", inside.interface = "eth1", outside.interface = "et
   EXPECT_THAT(get_error(text, {"datapath.port=tunnel", "gateway.port=xdp"}), HasSubstr("for the gateway"));
 }
 
+TEST(Config, Nat64NeedsTheRingOrTheRoutedAttachment) {
+  const std::string text = kMinimalText + "[nat64]\ninside_prefixes = ['2001:db8::/32']\n";
+  EXPECT_EQ(get_error(text), "no error");
+  EXPECT_EQ(get_error(text, {"datapath.port=xdp", "datapath.xdp.attachment=routed",
+                             "datapath.xdp.inside.interface=eth1", "datapath.xdp.outside.interface=eth2"}),
+            "no error");
+  EXPECT_THAT(get_error(text, {"datapath.port=tunnel"}), HasSubstr("the tunnel has no IPv6"));
+  EXPECT_THAT(
+      get_error(text,
+                {"datapath.port=xdp", "datapath.xdp.inside.interface=eth1",
+                 "datapath.xdp.outside.interface=eth2", "datapath.xdp.inside.address=192.0.2.1/29",
+                 "datapath.xdp.outside.address=198.18.0.1/29", "datapath.xdp.outside.gateway=198.18.0.2"}),
+      HasSubstr("a shared segment has no IPv6"));
+}
+
 TEST(Config, RefusesWhatNoNodeCouldStartWith) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases = {
       {{}, "no error"},

@@ -165,6 +165,12 @@ void expect_refusal_as_new_file(const std::string& text, const std::string& mess
   EXPECT_NO_THROW(parse_fleet(text, "fleet.toml", FileUse::kInUse));
 }
 
+TEST(FleetFile, RejectsNat64) {
+  EXPECT_THAT(
+      [] { parse_edited_file("nat.port_block_size = 32", "nat64.inside_prefixes = ['2001:db8::/32']"); },
+      ThrowsMessage<InputError>(HasSubstr("a fleet has no NAT64")));
+}
+
 TEST(FleetFile, RejectsAnIpv6Collector) {
   expect_refusal_as_new_file(
       std::string(kFile) + "telemetry.syslog_collector = ['192.0.2.7:514', '[::1]:514']",

@@ -13,7 +13,7 @@ from pathlib import Path
 from network import NODE_NAMES, SIDES, wait_until
 from routed_network import CONFIG_DIRECTORY, NODE_AS, ROUTER_AS, ROUTERS, RoutedNetwork, get_link_address
 
-COPY_ROUTES = r"""ip -4 monitor route | sed -unE '
+COPY_ROUTES = r"""ip monitor route | sed -unE '
     s/^Deleted (.* dev ftnat0) table 10. (.*)/route delete \1 \2/p
     s/^(.* dev ftnat0) table 10. (.*)/route add \1 \2/p' | ip -force -batch -"""
 PEER_GROUP_CONFIG = f""" neighbor {{side}} peer-group
@@ -46,6 +46,7 @@ router bgp {NODE_AS}
 
 class FrrNetwork(RoutedNetwork):
     edge_prefixes = {**RoutedNetwork.edge_prefixes, "outside": ("0.0.0.0/1", "128.0.0.0/1")}
+    bgp_config = BGP_CONFIG
 
     def __enter__(self) -> "FrrNetwork":
         self.frr_daemons: dict[tuple[str, str], subprocess.Popen[bytes]] = {}  # By node and program.
@@ -72,7 +73,7 @@ class FrrNetwork(RoutedNetwork):
         common_config = (CONFIG_DIRECTORY / "frr.conf").read_text().partition("ip prefix-list")[0]
         zebra_config, _, bfd_config = common_config.partition("\nbfd\n")
         for daemon, config in (("zebra", zebra_config + "\n"), ("bfdd", "bfd\n" + bfd_config),
-                               ("bgpd", BGP_CONFIG.format(sessions=sessions))):
+                               ("bgpd", self.bgp_config.format(sessions=sessions))):
             path = directory / daemon
             path.with_suffix(".conf").write_text(config)
             self.frr_daemons[host, daemon] = self.start(

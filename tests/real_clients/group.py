@@ -47,6 +47,7 @@ class GroupOptions:
     worker_count: int = 2
     nat_keys: str = ""  # More lines for [nat].
     xdp_keys: str = ""  # More lines for [datapath.xdp].
+    nat64_keys: str = ""  # Not empty: the lines of [nat64].
     # These two let three nodes and their clients share two cores.
     lease_ms: int = 200
     busy_poll_us: int = 0
@@ -77,6 +78,8 @@ class GroupOptions:
             max_connections = 100_000
             filtering = "{self.filtering}"
             {self.nat_keys}
+            {"[nat64]" if self.nat64_keys else ""}
+            {self.nat64_keys}
             [replication]
             lease_ms = {self.lease_ms}
             standby = "{self.standby}"

@@ -7,17 +7,19 @@ import threading
 from pathlib import Path
 
 from group import BUILD_DIRECTORY, Group, GroupOptions
+from nat64_network import NAT64_KEYS, SERVER_NAME, Nat64Network
 from network import FAR_ADDRESS, NODE_NAMES, SERVER_ADDRESS
-from routed_network import ROUTER_NAMES, RoutedNetwork
+from routed_network import ROUTER_NAMES
 from servers import WebServer
 
 MACHINE_NAMES = (*NODE_NAMES, *ROUTER_NAMES)
 USAGE = f"""This shell is the subscriber {FAR_ADDRESS}. Its directory has the configurations and the logs.
   curl {SERVER_ADDRESS}/endpoint    The external address and port that the server sees
   curl {SERVER_ADDRESS}/stream/x    An endless download
+  phone curl {SERVER_NAME}/file  On an IPv6-only subscriber, with DNS64
   ftnat COMMAND               Such as status, connections or lookup
   crash|restart MACHINE       One of {" ".join(MACHINE_NAMES)}
-  ip netns exec HOST COMMAND  On one of those, access, border or server
+  ip netns exec HOST COMMAND  On one of those, access, border, server or clat
   exit                        Removes the network"""
 SHELL_FUNCTIONS = """
 PS1='subscriber$ '
@@ -48,13 +50,14 @@ def serve_requests(group: Group, directory: Path) -> None:
 
 
 def run_lab(directory: Path) -> int:
-    with RoutedNetwork(directory, prefix="") as network:
-        group = Group(network, GroupOptions(lease_ms=0))
+    with Nat64Network(directory, prefix="") as network:
+        group = Group(network, GroupOptions(lease_ms=0, nat64_keys=NAT64_KEYS))
         WebServer(network)
         for name in ("request", "response"):
             os.mkfifo(directory / name)
         threading.Thread(target=serve_requests, args=(group, directory), daemon=True).start()
-        (directory / "bashrc").write_text(SHELL_FUNCTIONS)
+        phone_command = "ip netns exec phone " + network.format_resolving_command('"$@"')
+        (directory / "bashrc").write_text(f"{SHELL_FUNCTIONS}phone() {{ {phone_command}; }}\n")
         environment = {**os.environ, "PATH": f"{BUILD_DIRECTORY}:{os.environ['PATH']}", "no_proxy": "*",
                        "LAB_DIRECTORY": str(directory), "FTNAT_CONFIG": str(directory / "ftnat.toml")}
         print(USAGE, flush=True)

@@ -71,6 +71,7 @@ class Network(contextlib.ExitStack):
     is_routed = False
     dpdk_keys = ""  # For [datapath], if the nodes use the DPDK port.
     machine_names: tuple[str, ...] = MACHINE_NAMES
+    client_names: tuple[str, ...] = ("near", "far")
     router_names: tuple[str, ...] = ("access", "border")
 
     def __init__(self, log_directory: Path, queue_count: int = 2, prefix: Optional[str] = None) -> None:
@@ -81,7 +82,7 @@ class Network(contextlib.ExitStack):
         self._processes: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> "Network":
-        for host in ("switch", "near", "far", "server", *self.router_names, *self.machine_names):
+        for host in ("switch", "server", *self.client_names, *self.router_names, *self.machine_names):
             subprocess.check_call(["ip", "netns", "add", self._prefix + host])
             self.callback(subprocess.check_call, ["ip", "netns", "delete", self._prefix + host])
             self.run(host, "sysctl --quiet --ignore net.ipv6.conf.default.disable_ipv6=1"

@@ -66,11 +66,13 @@ def get_tcp_counter(network: Network, host: str, name: str) -> int:
 
 
 @contextlib.contextmanager
-def run_downloads(network: Network, web_server: WebServer) -> Iterator[None]:
-    """One curl download for each subscriber host lasts as long as the context."""
-    paths = {host: network.log_directory / f"{host}.download" for host in SUBSCRIBER_HOSTS}
-    processes = {host: network.start(host, f"{CURL} --max-time 0 --output {path}"
-                                           f" http://{SERVER_ADDRESS}/stream/{host}", f"curl-{host}")
+def run_downloads(network: Network, web_server: WebServer,
+                  commands: dict[str, str] | None = None) -> Iterator[None]:
+    """One download for each host lasts as long as the context. Each command ends with the server's URL."""
+    commands = commands or dict.fromkeys(SUBSCRIBER_HOSTS, f"{CURL} http://{SERVER_ADDRESS}")
+    paths = {host: network.log_directory / f"{host}.download" for host in commands}
+    processes = {host: network.start(host, f"{commands[host]}/stream/{host} --max-time 0 --output {path}",
+                                     f"curl-{host}")
                  for host, path in paths.items()}
     wait_until(lambda: all(path.exists() for path in paths.values()), "first downloaded bytes")
     yield

@@ -4,6 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from nat64_network import CLAT_ADDRESS, PHONE_ADDRESS
 from network import FAR_ADDRESS
 
 
@@ -18,3 +19,4 @@ def test_the_tutorial_works() -> None:
     assert re.search(r"^203\.0\.113\.\d:\d+$", result.stdout, re.MULTILINE)
     assert "outside1 has crashed" in result.stdout and "outside1 is starting" in result.stdout
     assert FAR_ADDRESS in result.stdout.split("--at now")[1]
+    assert PHONE_ADDRESS in result.stdout and CLAT_ADDRESS in result.stdout

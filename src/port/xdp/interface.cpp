@@ -14,6 +14,7 @@
 #include <netlink/route/link/vlan.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
@@ -166,6 +167,16 @@ void check_interface(const Interface& interface, const XdpSettings& settings, st
                      device.queue_count, worker_count, int{kMaxQueueCount});
     require_property(!has_tags || !is_stripping_vlan_tags(device.name), device.name,
                      "removes VLAN tags before XDP sees them; run `ethtool -K {0} rxvlan off`");
+  }
+}
+
+void check_ipv6(const std::string& name) {
+  for (const std::string& directory : {name, std::string("default")}) {
+    int is_disabled = 1;
+    std::ifstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", directory)) >> is_disabled;
+    if (is_disabled == 0) continue;
+    throw InputError(fmt::format(
+        "[nat64] needs IPv6 in the kernel; run `sysctl net/ipv6/conf/{}/disable_ipv6=0`", directory));
   }
 }
 

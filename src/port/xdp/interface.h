@@ -43,6 +43,9 @@ Interface read_interface(const std::string& name);
 void check_interface(const Interface& interface, const XdpSettings& settings, std::uint32_t worker_count,
                      std::uint32_t required_mtu);
 
+// Throws InputError unless the kernel has IPv6 on the interface, and on new ones such as the announcer's.
+void check_ipv6(const std::string& name);
+
 // Sets net.ipv4.conf.NAME.forwarding to 0 if it is not. The kernel gets the interface's traffic once this
 // process has ended, and would forward it untranslated and unfiltered. Throws std::runtime_error if that
 // fails.
