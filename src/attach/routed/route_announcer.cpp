@@ -119,8 +119,8 @@ void RouteAnnouncer::replace_routes(RouteMetric metric) {
   });
   if (is_order_reversed_.get()) std::ranges::reverse(changed_routes);
   // The default route moves all outbound traffic.
-  std::ranges::stable_partition(changed_routes,
-                                [&](const Route& route) { return route.table == inside_table_; });
+  std::stable_partition(changed_routes.begin(), changed_routes.end(),
+                        [&](const Route& route) { return route.table == inside_table_; });
   write_routes(changed_routes, true);
   changed_routes.clear();
   std::ranges::copy_if(installed_routes_, std::back_inserter(changed_routes), [&](Route route) {
