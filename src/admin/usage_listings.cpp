@@ -17,7 +17,9 @@ constexpr std::chrono::milliseconds kRateInterval(400);
 template <class Visitor>
 void scan_state(NodeControl& node, const std::function<std::uint32_t(const nat::Policy&)>& count_positions,
                 std::uint32_t step_count, Visitor visit) {
-  for (std::uint32_t position = 0, end = 1; position < end;) {
+  std::uint32_t position = 0;
+  std::uint32_t end = 1;
+  while (position < end) {
     node.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
       end = count_positions(policy);
       for (const std::uint32_t step_end = std::min(end, position + step_count); position < step_end;

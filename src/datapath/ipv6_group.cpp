@@ -49,7 +49,7 @@ void Ipv6Group::hash_hosts(const nat::NatState& state) {
     const bool is_ipv4 =
         frame.length < packet::kEthernetHeaderBytes ||
         packet::load_be16(frame.data + packet::kEthernetHeaderBytes - 2) == packet::kEtherTypeIpv4;
-    candidate_mask = 2 * candidate_mask + (!is_ipv4 & (frame.side == Side::kInside) ? 1 : 0);
+    candidate_mask = 2 * candidate_mask + ((!is_ipv4 & (frame.side == Side::kInside)) ? 1 : 0);
   }
   const nat::FlowIndex& index = state.bindings.get_host_index();
   std::uint64_t ipv6_mask = 0;
