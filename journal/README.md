@@ -107,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Export to several collectors](event-export.md)
 - [The export reads the trail](export-from-the-trail.md)
 - [Drops by subscriber, explanations and captures](diagnostics.md)
+- [A record for each connection](connection-records.md)
 
 ## The fleet
 

@@ -91,6 +91,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The audit trail on {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} has a gap or cannot be written."
+      - alert: FtnatConnectionRecordsLost
+        expr: increase(ftnat_connection_records_dropped_total[5m]) > 0 or increase(ftnat_connection_records_write_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} is too slow or too full for its connection records."
       - alert: FtnatClockWrong
         expr: abs(ftnat_wall_clock_offset_seconds) > 0.1
         for: 5m

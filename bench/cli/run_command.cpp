@@ -86,7 +86,7 @@ void define_run_command(CLI::App& command) {
   command.add_option("--samples", options->samples_path,
                      "Writes sampled (external endpoint, time, subscriber) rows as CSV");
   command.add_option("--sample-count", options->sample_count, "The most rows for --samples")
-      ->check(CLI::Range(1, 10'000'000));
+      ->check(CLI::Range(1, 100'000'000));
   add_port_options(command, *options);
   add_tunnel_options(command, *options);
   command.add_option("--write-trace", options->trace_output_path,

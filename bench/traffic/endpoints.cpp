@@ -378,11 +378,12 @@ bool Endpoints::check_translation(const Delivery& delivery, Connection* connecti
 
 void Endpoints::record_first_emission(Connection& connection, MonotonicNs now_ns) {
   if (is_warming_up_ && !connection.has_emitted) connection.attempt_count = connection.lost_reply_count = 0;
+  const bool is_repeated = connection.has_emitted;  // Its reply was lost.
   connection.has_emitted = connection.is_bound = true;
   for (std::uint8_t direction = 0; direction < connection.get_entry_count(); ++direction) {
     subscribers_.acquire_binding(connection.get_binding(direction), to_wrapping_ms(now_ns));
   }
-  if (port_sample_limit_ == 0) return;
+  if (port_sample_limit_ == 0 || is_repeated) return;
   // Reservoir sampling.
   std::vector<PortSample>& samples = checker_.get_totals().port_samples;
   const std::size_t index = samples.size() < port_sample_limit_

@@ -68,6 +68,8 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
       throw std::runtime_error("that node answers no heartbeat");
     return forwarder_.send_request(peer, request, {});
   }
+  if (command == "lookup" && request.contains("remote"))
+    return look_up_connections(node_, forwarder_, request);
   if (command == "lookup") return look_up_holdings(node_.get_config(), node_.get_index(), request);
   if (command == "capture") return capture_on_all_nodes(node_, forwarder_, request, write_line);
   if (request.value("should_forward", false) &&
@@ -97,6 +99,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "pool") return list_pool_addresses(node_, forwarder_, request, write_line);
   if (command == "explain") return explain_connection(node_, request);
   if (command == kNodeDropsCommand) return list_node_drops(node_, request);
+  if (command == kNodeConnectionsCommand) return search_node_connections(node_, request, write_line);
   if (command == kNodeCaptureCommand) return capture_on_node(node_, forwarder_, request, write_line);
   if (command == "mappings") return list_mappings(*read_committed_policy(node_), request, write_line);
   if (command == "add_mapping") return add_mapping(request);
@@ -207,10 +210,19 @@ nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
 nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   const std::string address = request.value("address", "");
   QueryResult<nlohmann::json> result;
-  node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
-    result = describe_subscriber(state, policy, address, node_.get_group_time());
-    return result.batch;
-  });
+  try {
+    node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
+      result = describe_subscriber(state, policy, address, node_.get_group_time());
+      return result.batch;
+    });
+  } catch (const InputError& error) {
+    // An IPv6 subscriber has no rows while all of its packets are dropped.
+    const nlohmann::json drops = collect_drops(node_, forwarder_, address).at("drops");
+    if (drops.empty()) throw;
+    throw InputError(fmt::format("{}; its last packet was dropped as {} at {}", error.what(),
+                                 drops[0].at("reason").get<std::string>(),
+                                 drops[0].at("last_time").get<std::string>()));
+  }
   result.value.update(collect_drops(node_, forwarder_, address));
   return result.value;
 }

@@ -5,9 +5,11 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "admin/request_members.h"
+#include "admin/all_nodes.h"
 #include "audit/audit_file.h"
+#include "audit/connection_lookup.h"
 #include "audit/lookup_request.h"
+#include "audit/request_members.h"
 #include "base/errors.h"
 
 namespace ftnat::admin {
@@ -20,20 +22,32 @@ audit::LookupQuery parse_lookup_members(const nlohmann::json& members) {
                                .subscriber = members.value("subscriber", ""),
                                .time = members.value("at", "")};
   if (members.contains("until")) request.end_time = members["until"];
-  request.protocol = parse_protocol_member(members);
+  request.protocol = audit::parse_protocol_member(members);
   return audit::parse_lookup_query(request);
 }
 
-// One at a time and at the lowest priority, since it may read the whole trail beside the node's own threads.
-audit::LookupResult read_trail(const std::filesystem::path& directory, const audit::LookupQuery& query) {
+// One at a time and at the lowest priority, since it may read many files beside the node's own threads.
+template <class Read>
+auto read_in_background(Read read) {
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
   return std::async(std::launch::async,
                     [&] {
                       setpriority(PRIO_PROCESS, gettid(), PRIO_MAX);
-                      return audit::look_up_in_directory(directory, query);
+                      return read();
                     })
       .get();
+}
+
+audit::LookupResult read_trail(const std::filesystem::path& directory, const audit::LookupQuery& query) {
+  return read_in_background([&] { return audit::look_up_in_directory(directory, query); });
+}
+
+nlohmann::json search_own_connections(const NodeControl& node, const audit::ConnectionQuery& query) {
+  const audit::ConnectionStore& store = node.get_connection_store();
+  while (store.is_behind(query.time.last_ms) && audit::wait_for_recent_records({.time = query.time})) {
+  }
+  return read_in_background([&] { return audit::search_connection_files(store.get_directory(), query); });
 }
 
 }  // namespace
@@ -48,6 +62,38 @@ nlohmann::json look_up_holdings(const config::Config& config, NodeIndex self, co
   nlohmann::json holdings = nlohmann::json::array();
   for (const audit::Holding& holding : result.holdings) holdings.push_back(audit::describe_holding(holding));
   return audit::describe_answer(result, holdings, query);
+}
+
+nlohmann::json search_node_connections(const NodeControl& node, const nlohmann::json& request,
+                                       const AdminLineSink& write_line) {
+  nlohmann::json result = search_own_connections(node, audit::ConnectionQuery::parse(request));
+  for (const nlohmann::json& connection : result.at("connections")) write_line(format_admin_line(connection));
+  result.erase("connections");
+  return result;
+}
+
+nlohmann::json look_up_connections(NodeControl& node, RequestForwarder& forwarder,
+                                   const nlohmann::json& request) {
+  const audit::ConnectionQuery query = audit::ConnectionQuery::parse(request);
+  // Each node would read "now" at another time.
+  nlohmann::json peer_request = request;
+  peer_request.update({{"command", kNodeConnectionsCommand},
+                       {"at", audit::format_wall_time(query.time.first_ms)},
+                       {"until", audit::format_wall_time(query.time.last_ms)}});
+  const auto ask_peer = [&](NodeIndex peer) {
+    nlohmann::json connections = nlohmann::json::array();
+    nlohmann::json result = forwarder.send_request(
+        peer, peer_request, [&](std::string_view line) { connections.push_back(parse_admin_line(line)); });
+    result["connections"] = std::move(connections);
+    return result;
+  };
+  NodeReplies nodes = ask_all_nodes(
+      node, [&] { return search_own_connections(node, query); }, ask_peer);
+  std::vector<nlohmann::json> results;
+  for (auto& [name, result] : nodes.replies) results.push_back(std::move(result));
+  nlohmann::json answer = audit::merge_connection_results(results, query);
+  answer["absent_nodes"] = nodes.absent_nodes;
+  return answer;
 }
 
 }  // namespace ftnat::admin

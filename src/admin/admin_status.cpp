@@ -94,6 +94,10 @@ std::optional<metrics::ExportStatus> describe_export(const audit::ExportStatisti
 }
 
 void add_telemetry_status(const NodeStatistics& statistics, metrics::NodeStatus& status) {
+  if (const audit::ConnectionStatistics* records = statistics.connection_records) {
+    status.connection_records = {records->written_count, records->dropped_count, records->write_error_count,
+                                 records->size_bytes.get()};
+  }
   if (const audit::AuditStatistics* audit = statistics.audit) {
     status.audit = {.written_records = audit->written_record_count.get(),
                     .dropped_records = audit->dropped_record_count.get(),

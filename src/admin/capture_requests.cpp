@@ -4,7 +4,7 @@
 
 #include "admin/all_nodes.h"
 #include "admin/drop_reports.h"
-#include "admin/request_members.h"
+#include "audit/request_members.h"
 #include "base/logging.h"
 
 namespace ftnat::admin {
@@ -30,12 +30,12 @@ CaptureRequest parse_capture_request(const NodeControl& node, const nlohmann::js
   CaptureRequest parsed{
       {.external = parse_filter("external"),
        .remote = parse_filter("remote"),
-       .protocol = parse_protocol_member(request),
+       .protocol = audit::parse_protocol_member(request),
        .has_only_drops = request.value("only_drops", false),
        .snap_length = static_cast<std::uint16_t>(
-           parse_integer_member(request, "snap_length", UINT16_MAX, 14, UINT16_MAX))},
-      convert_s_to_ns(parse_integer_member(request, "seconds", 10, 1, kMaxCaptureSeconds)),
-      parse_integer_member(request, "count", kDefaultCapturePacketCount, 1, kMaxCapturePacketCount)};
+           audit::parse_integer_member(request, "snap_length", UINT16_MAX, 14, UINT16_MAX))},
+      convert_s_to_ns(audit::parse_integer_member(request, "seconds", 10, 1, kMaxCaptureSeconds)),
+      audit::parse_integer_member(request, "count", kDefaultCapturePacketCount, 1, kMaxCapturePacketCount)};
   if (const std::string inside = request.value("inside", ""); !inside.empty())
     parsed.filter.subscribers = nat::parse_subscriber_range(*policy, inside);
   return parsed;

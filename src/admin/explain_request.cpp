@@ -1,6 +1,6 @@
 #include "admin/explain_request.h"
 
-#include "admin/request_members.h"
+#include "audit/request_members.h"
 #include "nat/translate/explanation.h"
 
 namespace ftnat::admin {
@@ -17,20 +17,41 @@ Endpoint parse_endpoint_member(const nlohmann::json& request, const std::string&
                                needs_port ? "ADDRESS:PORT" : "ADDRESS or ADDRESS:PORT", text));
 }
 
+// "2001:db8::1", "[2001:db8::1]:80", or a prefix, which stands for its first host. Empty for any other text.
+std::optional<std::pair<Ipv6Address, std::uint16_t>> parse_ipv6_host(std::string_view text) {
+  if (const auto prefix = parse_ipv6_prefix(text)) {
+    const Ipv6Address first = prefix->address;
+    return std::pair(Ipv6Address{first.high, first.low | (prefix->length < 128 ? 1 : 0)}, 0);
+  }
+  const std::size_t end = text.find("]:");
+  if (!text.starts_with('[') || end == std::string_view::npos) return std::nullopt;
+  const auto address = parse_ipv6_address(text.substr(1, end - 1));
+  const auto port = parse_decimal(text.substr(end + 2), UINT16_MAX);
+  if (!address || !port) return std::nullopt;
+  return std::pair(*address, *port);
+}
+
+std::string format_inside_endpoint(Endpoint endpoint, std::optional<Ipv6Address> host) {
+  return host ? fmt::format("[{}]:{}", to_string(*host), endpoint.port) : to_string(endpoint);
+}
+
 nat::FirstPacket parse_first_packet(const nlohmann::json& request) {
   constexpr std::uint16_t kMaxIpLength = 65'000;
-  const packet::Protocol protocol = parse_protocol_member(request);
+  const packet::Protocol protocol = audit::parse_protocol_member(request);
   if (protocol == packet::Protocol::kNone) throw InputError(R"(the member "protocol" is missing)");
   if (request.contains("inside") == request.contains("external"))
     throw InputError(R"(expected either "inside" or "external")");
   const bool is_outbound = request.contains("inside");
   const bool has_ports = protocol == packet::Protocol::kTcp || protocol == packet::Protocol::kUdp;
-  return {packet::make_flow_key(
-              parse_endpoint_member(request, is_outbound ? "inside" : "external", has_ports && !is_outbound),
-              parse_endpoint_member(request, "remote", has_ports && is_outbound), protocol,
-              is_outbound ? Side::kInside : Side::kOutside),
+  const auto host = parse_ipv6_host(request.value("inside", ""));
+  const Endpoint local =
+      host ? Endpoint{{}, host->second}
+           : parse_endpoint_member(request, is_outbound ? "inside" : "external", has_ports && !is_outbound);
+  return {packet::make_flow_key(local, parse_endpoint_member(request, "remote", has_ports && is_outbound),
+                                protocol, is_outbound ? Side::kInside : Side::kOutside),
           static_cast<std::uint16_t>(
-              parse_integer_member(request, "size", 0, packet::kMinCommonBytes, kMaxIpLength))};
+              audit::parse_integer_member(request, "size", 0, packet::kMinCommonBytes, kMaxIpLength)),
+          host ? std::optional(host->first) : std::nullopt};
 }
 
 // Without a source port, it tries ephemeral ones until one has no mapping, as a new socket would have none.
@@ -52,7 +73,7 @@ nat::Explanation explain_with_free_port(nat::Explainer& explainer, nat::NatState
     const nat::PlannedLeg& leg = explanation.legs.front();
     const bool shares_mapping = key.side == Side::kInside && leg.drop_reason == packet::DropReason::kNone &&
                                 leg.connection.get_links().binds_port && !leg.has_new_port &&
-                                !leg.reclaims_block;
+                                !leg.reclaims_block && !leg.is_new_subscriber;
     if (!leg.is_open && !shares_mapping) return explanation;
   }
 }
@@ -64,23 +85,29 @@ std::string_view get_mapping_kind(const nat::PlannedLeg& leg) {
   return leg.has_new_port ? "new_port" : "existing";
 }
 
+// `host` is that of an IPv6 subscriber.
 nlohmann::json describe_leg(const nat::NatState& state, const nat::PlannedLeg& leg, packet::Protocol protocol,
-                            GroupTimeMs now_ms) {
+                            std::optional<Ipv6Address> host, GroupTimeMs now_ms) {
   const nat::Policy& policy = state.get_policy();
-  const nat::ClassPolicy& subscriber_class = state.find_class(leg.subscriber);
+  const nat::ClassPolicy& subscriber_class = host && leg.is_new_subscriber
+                                                 ? policy.get_class_map().find_ipv6_class(*host)
+                                                 : state.find_class(leg.subscriber);
   const nat::SubscriberUsage& usage = state.subscribers.get_derived(leg.subscriber);
   const nat::Quota& quota = subscriber_class.get_quota(protocol);
-  nlohmann::json description = {{"subscriber", state.format_subscriber(policy, leg.subscriber)},
-                                {"is_open", leg.is_open},
-                                {"connections", usage.connection_count.get()},
-                                {"max_connections", subscriber_class.quota.max_connections},
-                                {"ports", usage.port_count.get()},
-                                {"max_ports", subscriber_class.quota.max_ports},
-                                {"protocol_use",
-                                 {{"connections", usage.verified_count.get(protocol)},
-                                  {"max_connections", quota.max_connections},
-                                  {"ports", usage.port_count.get(protocol)},
-                                  {"max_ports", quota.max_ports}}}};
+  nlohmann::json description = {
+      {"subscriber", host ? to_string(policy.get_settings().nat64.get_subscriber_prefix(*host))
+                          : state.format_subscriber(policy, leg.subscriber)},
+      {"is_new_subscriber", leg.is_new_subscriber},
+      {"is_open", leg.is_open},
+      {"connections", usage.connection_count.get()},
+      {"max_connections", subscriber_class.quota.max_connections},
+      {"ports", usage.port_count.get()},
+      {"max_ports", subscriber_class.quota.max_ports},
+      {"protocol_use",
+       {{"connections", usage.verified_count.get(protocol)},
+        {"max_connections", quota.max_connections},
+        {"ports", usage.port_count.get(protocol)},
+        {"max_ports", quota.max_ports}}}};
   if (!subscriber_class.is_removed()) {
     description["class"] = policy.get_class_name(subscriber_class.index);
     description["pool"] = policy.get_pool_name(subscriber_class.pool);
@@ -90,12 +117,12 @@ nlohmann::json describe_leg(const nat::NatState& state, const nat::PlannedLeg& l
     description["rule"] = rule.name.empty() ? std::to_string(leg.rule) : rule.name;
     description["action"] = rule.is_allowed ? "allow" : rule.notifies_sender ? "reject" : "deny";
   }
-  if (leg.drop_reason != packet::DropReason::kNone) {
+  if (leg.drop_reason != packet::DropReason::kNone || leg.is_new_subscriber) {
     if (leg.full_address != nat::kNoIndex)
       description["full_address"] = to_string(policy.get_address(leg.full_address));
     return description;
   }
-  description["inside"] = to_string(leg.connection.get_local_endpoint(Side::kInside));
+  description["inside"] = format_inside_endpoint(leg.connection.get_local_endpoint(Side::kInside), host);
   const Endpoint external = leg.connection.get_local_endpoint(Side::kOutside);
   description["external"] = leg.reclaims_block ? to_string(external.address) : to_string(external);
   description["mapping"] = get_mapping_kind(leg);
@@ -103,13 +130,14 @@ nlohmann::json describe_leg(const nat::NatState& state, const nat::PlannedLeg& l
   return description;
 }
 
-nlohmann::json describe_explanation(const nat::NatState& state, const packet::FlowKey& key,
+nlohmann::json describe_explanation(const nat::NatState& state, const nat::FirstPacket& first_packet,
                                     const nat::Explanation& explanation, GroupTimeMs now_ms) {
+  const packet::FlowKey& key = first_packet.key;
   const nat::NatSettings& settings = state.get_policy().get_settings();
   const packet::DropReason reason = explanation.route.drop_reason;
   nlohmann::json reply = {{"protocol", packet::get_name(key.protocol)},
                           {key.side == Side::kInside ? "inside" : "external",
-                           to_string(Endpoint{key.local_address, key.local_port})},
+                           format_inside_endpoint({key.local_address, key.local_port}, first_packet.host)},
                           {"remote", to_string(Endpoint{key.remote_address, key.remote_port})},
                           {"is_allowed", reason == packet::DropReason::kNone},
                           {"inside_mtu", settings.inside_mtu},
@@ -117,8 +145,11 @@ nlohmann::json describe_explanation(const nat::NatState& state, const packet::Fl
                           {"legs", nlohmann::json::array()}};
   if (reason != packet::DropReason::kNone) reply["reason"] = packet::get_name(reason);
   for (const nat::PlannedLeg& leg : explanation.legs) {
-    nlohmann::json description = describe_leg(state, leg, key.protocol, now_ms);
-    description["direction"] = reply["legs"].empty() && key.side == Side::kInside ? "outbound" : "inbound";
+    const bool is_outbound = reply["legs"].empty() && key.side == Side::kInside;
+    std::optional<Ipv6Address> host = is_outbound ? first_packet.host : std::nullopt;
+    if (!is_outbound && explanation.route.leads_to_host()) host = explanation.route.host;
+    nlohmann::json description = describe_leg(state, leg, key.protocol, host, now_ms);
+    description["direction"] = is_outbound ? "outbound" : "inbound";
     reply["legs"].push_back(description);
   }
   return reply;
@@ -135,7 +166,7 @@ nlohmann::json explain_connection(NodeControl& node, const nlohmann::json& reque
   datapath::Diagnostics::StateQuery query([=, now_ms = node.get_group_time()](nat::NatState* state) mutable {
     if (state == nullptr) return;
     const nat::Explanation explanation = explain_with_free_port(*explainer, *state, first_packet, now_ms);
-    *reply = describe_explanation(*state, first_packet.key, explanation, now_ms);
+    *reply = describe_explanation(*state, first_packet, explanation, now_ms);
   });
   std::future<void> result = query.get_future();
   node.get_diagnostics().post_query(std::move(query));

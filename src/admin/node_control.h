@@ -27,8 +27,9 @@ struct NodeStatistics {
   std::optional<double> snapshot_age_s;  // Of the last snapshot written to disk.
   std::string disk_error;
   std::int64_t wall_clock_offset_ms = 0;
-  const audit::AuditStatistics* audit = nullptr;   // Null if the audit trail is disabled.
-  const audit::ExportStatistics* ipfix = nullptr;  // These two are null without a collector.
+  const audit::AuditStatistics* audit = nullptr;                    // Null if the audit trail is disabled.
+  const audit::ConnectionStatistics* connection_records = nullptr;  // Null unless a class is or was logged.
+  const audit::ExportStatistics* ipfix = nullptr;                   // These two are null without a collector.
   const audit::ExportStatistics* syslog = nullptr;
 };
 
@@ -84,6 +85,7 @@ class NodeControl {
   // `operation`. Throws NotPrimaryError if this node must first start again, to load its disk.
   virtual group::MemberStatus recover(std::optional<NodeIndex> source) = 0;
 
+  [[nodiscard]] virtual const audit::ConnectionStore& get_connection_store() const = 0;
   [[nodiscard]] virtual datapath::Diagnostics& get_diagnostics() = 0;
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
 

@@ -3,7 +3,7 @@
 #include <queue>
 
 #include "admin/drop_reports.h"
-#include "admin/request_members.h"
+#include "audit/request_members.h"
 #include "nat/records.h"
 
 namespace ftnat::admin {
@@ -166,7 +166,7 @@ nlohmann::json list_subscribers(NodeControl& node, const nlohmann::json& request
   const std::vector<std::string> keys = {"connections", "ports",       "bytes",
                                          "packets",     "bytes_per_s", "packets_per_s"};
   const auto key = parse_sort_key<SubscriberKey>(request, keys);
-  TopList top(parse_integer_member(request, "limit", kDefaultRowCount, 1, kMaxRowCount));
+  TopList top(audit::parse_integer_member(request, "limit", kDefaultRowCount, 1, kMaxRowCount));
   const std::shared_ptr<const nat::Policy> first_policy = read_committed_policy(node);
   const std::string class_name = request.value("class", "");
   if (!class_name.empty() && class_name != nat::kDefaultName &&
@@ -219,7 +219,7 @@ nlohmann::json list_subscribers(NodeControl& node, const nlohmann::json& request
 nlohmann::json list_pool_addresses(NodeControl& node, RequestForwarder& forwarder,
                                    const nlohmann::json& request, const AdminLineSink& write_line) {
   const auto key = parse_sort_key<AddressKey>(request, {"use", "subscribers", "drops", "address"});
-  TopList top(parse_integer_member(request, "limit", kDefaultRowCount, 1, kMaxRowCount));
+  TopList top(audit::parse_integer_member(request, "limit", kDefaultRowCount, 1, kMaxRowCount));
   const std::shared_ptr<const nat::Policy> first_policy = read_committed_policy(node);
   const auto address_index = parse_pool_address(*first_policy, request, "address");
   const std::string pool_name = request.value("pool", "");

@@ -77,6 +77,29 @@ void CollectorConnection::send_events(std::span<const PositionedEvent> events,
     encoder_->encode_events(message_events, [&](Bytes message) { send_message(message, check_deadline); });
     if (!uses_tcp_) std::this_thread::sleep_for(kDatagramInterval);
   }
+  wait_for_acknowledgment(check_deadline);
+}
+
+void CollectorConnection::send_connections(std::span<const nat::ConnectionEvent> events,
+                                           const std::function<void()>& check_deadline) {
+  constexpr std::size_t kWriteBytes = std::size_t{64} << 10;
+  std::vector<std::uint8_t> stream;
+  const EventEncoder::MessageSink add_message = [&](Bytes message) {
+    if (!uses_tcp_) return send_message(message, check_deadline);
+    stream.insert(stream.end(), message.begin(), message.end());
+  };
+  while (!events.empty()) {
+    const std::size_t count = std::min(events.size(), EventEncoder::kMaxEventCount);
+    encoder_->encode_connections(std::exchange(events, events.subspan(count)).first(count), add_message);
+    if (!uses_tcp_) std::this_thread::sleep_for(kDatagramInterval);
+    if (stream.size() < kWriteBytes && !events.empty()) continue;
+    send_message(stream, check_deadline);
+    stream.clear();
+  }
+  wait_for_acknowledgment(check_deadline);
+}
+
+void CollectorConnection::wait_for_acknowledgment(const std::function<void()>& check_deadline) {
   check_open();
   for (; uses_tcp_; std::this_thread::sleep_for(kAcknowledgmentPollInterval)) {
     int unacknowledged_bytes = 0;

@@ -39,6 +39,8 @@ class CollectorConnection {
   // wait.
   void send_events(
       std::span<const PositionedEvent> events, const std::function<void()>& check_deadline = [] {});
+  void send_connections(std::span<const nat::ConnectionEvent> events,
+                        const std::function<void()>& check_deadline);
   void check_open() const;
   // Ends this side of a TCP connection. The collector answers with the end of its own.
   [[nodiscard]] FileDescriptor shut_down() &&;
@@ -46,6 +48,7 @@ class CollectorConnection {
   void close_after_reading() &&;
 
  private:
+  void wait_for_acknowledgment(const std::function<void()>& check_deadline);
   void send_message(Bytes message, const std::function<void()>& check_deadline);
 
   bool uses_tcp_;

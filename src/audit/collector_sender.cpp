@@ -106,22 +106,29 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
     is_replacing_ = false;
     open_connection();
   }
-  if (!is_exporting) {
-    backlog_ = {};
+  if (!is_exporting) backlog_ = {};
+  ExportBatches round =
+      is_exporting ? source_.read_due_batches(cursor_, backlog_, kMaxRoundEventCount) : ExportBatches();
+  if (connection_feed_ != nullptr)
+    connection_feed_->add_due_batches(is_exporting, kMaxRoundEventCount, round);
+  const std::size_t event_count = round.events.size() + round.connections.size();
+  if (!is_exporting && event_count == 0) {
+    cursor_.mark_sent(round.batches);
     return false;
   }
-  const ExportBatches round = source_.read_due_batches(cursor_, backlog_, kMaxRoundEventCount);
-  if (!round.events.empty()) {
+  if (event_count != 0) {
+    const auto check_deadline = [&] { check_stop_deadline(stop_token); };
     if (!connection_) open_connection();
-    connection_->send_events(round.events, [&] { check_stop_deadline(stop_token); });
+    if (!round.events.empty()) connection_->send_events(round.events, check_deadline);
+    if (!round.connections.empty()) connection_->send_connections(round.connections, check_deadline);
   }
   if (const MonotonicNs end_ns = clock_.get_monotonic_ns(); end_ns - now_ns > kMaxPromptCloseNs)
     backlog_end_ns_ = end_ns;
   cursor_.mark_sent(round.batches,
-                    /*is_read=*/round.events.empty() || !collector_.uses_tcp());
+                    /*is_read=*/event_count == 0 || !collector_.uses_tcp());
   connection_batches_ |= round.batches;
-  statistics_.sent_event_count += round.events.size();
-  return !round.events.empty();
+  statistics_.sent_event_count += event_count;
+  return event_count != 0;
 }
 
 void CollectorSender::open_connection() {

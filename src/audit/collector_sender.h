@@ -18,6 +18,7 @@
 #include <atomic>
 
 #include "audit/collector_connection.h"
+#include "audit/connection_feed.h"
 #include "audit/export_source.h"
 #include "base/threads.h"
 
@@ -37,6 +38,8 @@ class CollectorSender {
 
   enum class StepResult { kSent, kIdle, kFailed };
 
+  // Precedes the first step. `feed` outlives the sender.
+  void set_connection_feed(ConnectionFeed& feed) { connection_feed_ = &feed; }
   // The thread calls run_step() until the stop.
   void start_thread();
   StepResult run_step(const std::stop_token& stop_token = {});
@@ -77,6 +80,7 @@ class CollectorSender {
   Relaxed<MonotonicNs> export_end_ns_;  // INT64_MAX on the primary.
 
   // Owned by the thread.
+  ConnectionFeed* connection_feed_ = nullptr;
   EventBuffer backlog_;
   std::optional<CollectorConnection> connection_;
   BatchSet connection_batches_;  // Those that connection_ has carried.

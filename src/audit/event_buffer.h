@@ -6,6 +6,7 @@
 
 #include "audit/batch_set.h"
 #include "audit/exported_event.h"
+#include "nat/connection_events.h"
 
 namespace ftnat::audit {
 
@@ -18,6 +19,7 @@ struct PositionedEvent {
 struct ExportBatches {
   BatchSet batches;
   std::vector<PositionedEvent> events;
+  std::vector<nat::ConnectionEvent> connections;  // Only in a sender's round. See ConnectionFeed.
 
   // `other` may have further events of the same batches.
   void add_batches(const ExportBatches& other);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "audit/exported_event.h"
+#include "nat/connection_events.h"
 
 namespace ftnat::audit {
 
@@ -18,6 +19,9 @@ class EventEncoder {
 
   // `events` has at most kMaxEventCount elements, and no reservation event.
   virtual void encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) = 0;
+  // Likewise at most kMaxEventCount.
+  virtual void encode_connections(std::span<const nat::ConnectionEvent> events,
+                                  const MessageSink& send_message) = 0;
 };
 
 }  // namespace ftnat::audit

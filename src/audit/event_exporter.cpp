@@ -14,6 +14,8 @@ constexpr std::size_t kMaxExportStateBytes = std::size_t{1} << 32;
 constexpr WallTimeMs kMigrationRepetitionMs = 3'600'000;
 // Of the records that every collector has. A quarter of it is the time between two baselines.
 constexpr WallTimeMs kSpoolRetentionMs = 600'000;
+// In the primary's reply, this entry among the cursors has its list_expected_batches().
+constexpr const char* kPrimaryBatchesName = "connection records of the primary";
 constexpr const char* kMigrationSuffix = ".migrated";
 constexpr std::uint32_t kDiskPollIntervalMs = 100;
 constexpr std::uint32_t kDiskRetryIntervalMs = 1000;
@@ -75,7 +77,14 @@ EventExporter::EventExporter(const config::TelemetryConfig& config, ExportOption
   for (const Collector& collector : list_collectors(config))
     destinations_.try_emplace(collector.get_name(), collector, source_, statistics_[collector.format_name]);
   if (!options_.data_directory.empty() && !options_.is_disk_hanging) load_state();
-  for (auto& [name, destination] : destinations_) destination.sender.start_thread();
+  for (auto& [name, destination] : destinations_) {
+    if (options_.connection_store != nullptr) {
+      destination.sender.set_connection_feed(destination.connection_feed.emplace(
+          *options_.connection_store, primary_batches_, destination.cursor,
+          destination.statistics.dropped_event_count));
+    }
+    destination.sender.start_thread();
+  }
   threads_.push_back(
       start_disk_loop("export-disk", "saving the export state", [this] { save_state_if_due(); }));
   threads_.push_back(start_disk_loop("export-trail", "deriving releases from the trail",
@@ -103,13 +112,14 @@ EventExporter::~EventExporter() {
 }
 
 void EventExporter::set_primary(bool is_primary) {
-  is_primary_ = is_primary;
+  if (is_primary_.exchange(is_primary) && !is_primary) primary_batches_.set({});
   for (auto& [name, destination] : destinations_) destination.sender.set_primary(is_primary);
 }
 
 void EventExporter::append(LogPosition position, std::span<const nat::NatEvent> events,
                            const QuotaLimits& limits) {
   for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = position});
+  last_position_.set(position);
   count_dropped_events(source_.append_batch(position, events, limits));
 }
 
@@ -279,6 +289,13 @@ ExportState EventExporter::copy_cursors() const {
   return state;
 }
 
+BatchSet EventExporter::list_expected_batches() const {
+  constexpr BatchIndex kDistantBatch{std::uint64_t{1} << 62};
+  const LogPosition last = last_position_.get();  // First, since the store gets a batch before this class.
+  return options_.connection_store->list_accepted_batches() |
+         BatchSet(BatchRange{last.epoch, last.batch + 1, kDistantBatch});
+}
+
 void EventExporter::merge_state(const ExportState& state) {
   for (auto& [name, destination] : destinations_) {
     if (const auto cursor = state.cursors.find(name); cursor != state.cursors.end())
@@ -301,7 +318,10 @@ void EventExporter::fetch_from_peer(NodeIndex peer) try {
     bytes.insert(bytes.end(), message.begin(), message.end());
     if (bytes.size() > kMaxExportStateBytes) throw std::runtime_error("the reply is too long");
   }
-  merge_state(decode_export_state(bytes));
+  const ExportState reply = decode_export_state(bytes);
+  merge_state(reply);
+  if (const auto entry = reply.cursors.find(kPrimaryBatchesName); entry != reply.cursors.end())
+    primary_batches_.set(entry->second.settled);
 } catch (const std::runtime_error& error) {
   log_debug("cannot fetch the export state from node[{}]: {}", peer, error.what());
 }
@@ -311,7 +331,10 @@ void EventExporter::serve_peer(peer::BlockingChannel& channel, Bytes request) {
   // Before the cursors, which have every batch that has since left a buffer.
   auto buffers = source_.copy_buffers(
       {peer_state.buffers.refusals.batches, peer_state.buffers.unrecorded.batches}, kMaxCopiedEventCount);
-  const std::vector<std::uint8_t> bytes = encode_export_state({copy_cursors().cursors, std::move(buffers)});
+  ExportState reply{copy_cursors().cursors, std::move(buffers)};
+  if (is_primary_ && options_.connection_store != nullptr && last_position_.get().epoch != 0)
+    reply.cursors[kPrimaryBatchesName].settled = list_expected_batches();
+  const std::vector<std::uint8_t> bytes = encode_export_state(reply);
   for (std::size_t offset = 0; offset < bytes.size(); offset += kExportMessageBytes)
     channel.send(Bytes(bytes).subspan(offset, std::min(kExportMessageBytes, bytes.size() - offset)));
   channel.send({});

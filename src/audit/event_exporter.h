@@ -40,6 +40,7 @@ struct ExportOptions {
   std::uint32_t interval_ms = 1000;                       // Of the exchanges with each peer.
   std::size_t capacity = ExportSource::kDefaultCapacity;  // Of the ExportSource, and in records of the spool.
   bool is_disk_hanging = false;                           // At the start, which must then not touch it.
+  const ConnectionStore* connection_store = nullptr;      // It outlives the exporter.
 };
 
 class EventExporter {
@@ -86,6 +87,7 @@ class EventExporter {
 
     ExportStatistics& statistics;
     ExportCursor cursor;
+    std::optional<ConnectionFeed> connection_feed;
     CollectorSender sender;
   };
   using TrailListing = std::shared_ptr<const std::vector<GroupFiles>>;
@@ -95,6 +97,8 @@ class EventExporter {
   [[nodiscard]] BatchSet select_unsettled(const BatchSet& batches) const;
   void count_dropped_events(const ExportBatches& dropped);
   [[nodiscard]] ExportState copy_cursors() const;
+  // The batches whose connection records this node has, or expects to get.
+  [[nodiscard]] BatchSet list_expected_batches() const;
   void merge_state(const ExportState& state);
   void fetch_from_peer(NodeIndex peer);
 
@@ -122,8 +126,10 @@ class EventExporter {
   const ExportOptions options_;
   const bool has_spool_;
   ExportSource source_{options_.capacity};
-  std::map<std::string, ExportStatistics> statistics_;  // By the format's name.
-  std::map<std::string, Destination> destinations_;     // By the collector's name.
+  SharedValue<std::optional<BatchSet>> primary_batches_;  // See ConnectionFeed.
+  SharedValue<LogPosition> last_position_;                // Of append().
+  std::map<std::string, ExportStatistics> statistics_;    // By the format's name.
+  std::map<std::string, Destination> destinations_;       // By the collector's name.
   std::atomic<bool> is_primary_ = false;
   Relaxed<WallTimeMs> migrated_time_ms_;  // 0 if no migration is pending.
   std::atomic<bool> has_found_migrated_events_ = false;

@@ -28,6 +28,11 @@ BatchSet ExportCursor::select_due(const BatchSet& batches) const {
   return batches.select_from(progress_.first) - progress_.settled - sent_;
 }
 
+BatchSet ExportCursor::select_unsent(const BatchSet& batches) const {
+  const std::scoped_lock lock(mutex_);
+  return batches - progress_.settled - sent_;
+}
+
 void ExportCursor::mark_sent(const BatchSet& batches, bool is_read) {
   const std::scoped_lock lock(mutex_);
   sent_ |= batches;

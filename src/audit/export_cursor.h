@@ -32,6 +32,8 @@ class ExportCursor {
   [[nodiscard]] ExportProgress get_progress() const;
   [[nodiscard]] BatchSet select_unsettled(const BatchSet& batches) const;
   [[nodiscard]] BatchSet select_due(const BatchSet& batches) const;
+  // The same, but also of those before the first position.
+  [[nodiscard]] BatchSet select_unsent(const BatchSet& batches) const;
 
   // The rest is for the sender.
   // is_read: they need no close to be settled.

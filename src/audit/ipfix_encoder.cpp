@@ -27,11 +27,17 @@ enum TemplateId : std::uint16_t {
   kIpv6Block,
   kIpv6NoPort,
   kIpv6SubscriberQuota,
-  kInternal
+  kInternal,
+  // Of connection records.
+  kNat44Session = 300,
+  kNat64Session,
+  kInternalSession
 };
 
 // Values of natEvent and natQuotaExceededEvent.
 constexpr std::uint8_t kAddressesExhausted = 3;
+constexpr std::uint8_t kNat44SessionCreate = 4;
+constexpr std::uint8_t kNat64SessionCreate = 6;
 constexpr std::uint8_t kBibCreate = 8;
 constexpr std::uint8_t kBibDelete = 9;
 constexpr std::uint8_t kPortsExhausted = 12;
@@ -83,6 +89,37 @@ const std::vector<Element> kElements = {
     {"sourceIPv6PrefixLength", 1, {kIpv6Block, kIpv6NoPort, kIpv6SubscriberQuota}},
 };
 
+struct SessionRecord {
+  std::uint64_t time_ms;
+  std::array<std::uint8_t, 16> ipv6_host;
+  std::uint32_t inside_address;
+  std::uint32_t external_address;
+  std::array<std::uint32_t, 2> remote_addresses;  // Equal, like the two ports.
+  std::uint16_t inside_port;
+  std::uint16_t external_port;
+  std::array<std::uint16_t, 2> remote_ports;
+  std::uint8_t nat_event;
+  std::uint8_t protocol;
+  std::uint8_t originating_realm;  // 1: the inside. 2: the outside.
+};
+
+// Of RFC 8158. The source is the subscriber's end, whichever end has opened the connection.
+const std::vector<Element> kSessionElements = {
+    {"observationTimeMilliseconds", 8, {}},
+    {"sourceIPv6Address", 16, {kNat64Session}},
+    {"sourceIPv4Address", 4, {kNat44Session}},
+    {"postNATSourceIPv4Address", 4, {}},
+    {"destinationIPv4Address", 4, {kNat44Session}},
+    {"postNATDestinationIPv4Address", 4, {kNat64Session}},
+    {"sourceTransportPort", 2, {}},
+    {"postNAPTSourceTransportPort", 2, {}},
+    {"destinationTransportPort", 2, {kNat44Session}},
+    {"postNAPTDestinationTransportPort", 2, {kNat64Session}},
+    {"natEvent", 1, {}},
+    {"protocolIdentifier", 1, {}},
+    {"natOriginatingAddressRealm", 1, {}},
+};
+
 struct EventType {
   TemplateId template_id;
   std::uint8_t nat_event;
@@ -131,14 +168,15 @@ struct IpfixEncoder::Session {
   }
 
   void add_template(TemplateId id) {
+    const bool is_internal = id == kInternal || id == kInternalSession;
     fbTemplate_t* new_template = fbTemplateAlloc(model.get());
-    for (const Element& element : kElements) {
-      if (id != kInternal && !element.templates.empty() && std::ranges::count(element.templates, id) == 0)
+    for (const Element& element : id <= kInternal ? kElements : kSessionElements) {
+      if (!is_internal && !element.templates.empty() && std::ranges::count(element.templates, id) == 0)
         continue;
       fbInfoElementSpec_t specification{const_cast<char*>(element.name), element.size_bytes, 0};
       check_result(fbTemplateAppendSpec(new_template, &specification, 0, &error));
     }
-    check_result(fbSessionAddTemplate(session, id == kInternal, id, new_template, &error));
+    check_result(fbSessionAddTemplate(session, is_internal, id, new_template, &error));
   }
 
   Bytes emit_message() {
@@ -152,20 +190,24 @@ IpfixEncoder::IpfixEncoder(config::ExportTransport transport, std::uint32_t obse
   fbSessionSetDomain(session_->session, observation_domain);
   for (int id = kBlock; id <= kInternal; ++id) session_->add_template(static_cast<TemplateId>(id));
   session_->buffer.reset(fBufAllocForExport(session_->session, session_->exporter));
-  session_->check_result(fBufSetInternalTemplate(session_->buffer.get(), kInternal, &session_->error));
 }
 
 IpfixEncoder::~IpfixEncoder() = default;
 
-// The buffer's automatic mode emits a message by itself only when it is full, which kMaxEventCount prevents.
-void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) {
-  FTNAT_ASSERT(events.size() <= kMaxEventCount);
+void IpfixEncoder::send_templates_if_due(const MessageSink& send_message) {
   if (const MonotonicNs now_ns = get_monotonic_ns(); now_ns >= next_template_ns_) {
     session_->check_result(fbSessionExportTemplates(session_->session, &session_->error));
     send_message(session_->emit_message());
     next_template_ns_ = transport_ == config::ExportTransport::kUdp ? now_ns + kUdpTemplateIntervalNs
                                                                     : MonotonicNs{INT64_MAX};
   }
+}
+
+// The buffer's automatic mode emits a message by itself only when it is full, which kMaxEventCount prevents.
+void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) {
+  FTNAT_ASSERT(events.size() <= kMaxEventCount);
+  send_templates_if_due(send_message);
+  session_->check_result(fBufSetInternalTemplate(session_->buffer.get(), kInternal, &session_->error));
   for (const ExportedEvent& event : events) {
     const EventType type = get_event_type(event);
     Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
@@ -183,6 +225,37 @@ void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const Me
     store_ipv6_address(record.prefix.data(), {event.prefix_bits, 0});
     fBuf_t* buffer = session_->buffer.get();
     session_->check_result(fBufSetExportTemplate(buffer, type.template_id, &session_->error));
+    session_->check_result(
+        fBufAppend(buffer, reinterpret_cast<std::uint8_t*>(&record), sizeof record, &session_->error));
+  }
+  send_message(session_->emit_message());
+}
+
+void IpfixEncoder::encode_connections(std::span<const nat::ConnectionEvent> events,
+                                      const MessageSink& send_message) {
+  FTNAT_ASSERT(events.size() <= kMaxEventCount);
+  send_templates_if_due(send_message);
+  if (!std::exchange(has_connection_templates_, true)) {
+    // Once the session has a buffer, adding a template also exports it.
+    for (const TemplateId id : {kNat44Session, kNat64Session, kInternalSession}) session_->add_template(id);
+    send_message(session_->emit_message());
+  }
+  fBuf_t* buffer = session_->buffer.get();
+  session_->check_result(fBufSetInternalTemplate(buffer, kInternalSession, &session_->error));
+  for (const nat::ConnectionEvent& event : events) {
+    SessionRecord record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
+                         .inside_address = event.inside.address.value,
+                         .external_address = event.external.address.value,
+                         .remote_addresses = {event.remote.address.value, event.remote.address.value},
+                         .inside_port = event.inside.port,
+                         .external_port = event.external.port,
+                         .remote_ports = {event.remote.port, event.remote.port},
+                         .nat_event = event.is_ipv6() ? kNat64SessionCreate : kNat44SessionCreate,
+                         .protocol = static_cast<std::uint8_t>(event.protocol),
+                         .originating_realm = static_cast<std::uint8_t>(event.is_inbound ? 2 : 1)};
+    store_ipv6_address(record.ipv6_host.data(), event.ipv6_host);
+    session_->check_result(
+        fBufSetExportTemplate(buffer, event.is_ipv6() ? kNat64Session : kNat44Session, &session_->error));
     session_->check_result(
         fBufAppend(buffer, reinterpret_cast<std::uint8_t*>(&record), sizeof record, &session_->error));
   }

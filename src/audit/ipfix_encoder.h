@@ -15,12 +15,18 @@ class IpfixEncoder : public EventEncoder {
 
   // Sends the templates first: once over TCP, and periodically over UDP.
   void encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) override;
+  void encode_connections(std::span<const nat::ConnectionEvent> events,
+                          const MessageSink& send_message) override;
 
  private:
   struct Session;
+
+  void send_templates_if_due(const MessageSink& send_message);
+
   const config::ExportTransport transport_;
   std::unique_ptr<Session> session_;
   MonotonicNs next_template_ns_ = 0;
+  bool has_connection_templates_ = false;  // A collector gets them only with the first such record.
 };
 
 }  // namespace ftnat::audit

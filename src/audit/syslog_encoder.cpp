@@ -1,6 +1,6 @@
 #include "audit/syslog_encoder.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
@@ -22,6 +22,10 @@ std::string read_syslog_host_name() {
   const std::string name = system.nodename;
   const auto is_printable = [](char character) { return character > ' ' && character <= '~'; };
   return !name.empty() && std::ranges::all_of(name, is_printable) ? name : "-";
+}
+
+Bytes get_text_bytes(std::string_view text) {
+  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }
 
 std::string_view get_message_id(const nat::NatEvent& event) {
@@ -65,20 +69,45 @@ std::string format_syslog_message(const ExportedEvent& event, std::string_view h
 SyslogEncoder::SyslogEncoder(config::ExportTransport transport)
     : transport_(transport), host_name_(read_syslog_host_name()) {}
 
-void SyslogEncoder::encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) {
-  const auto send_text = [&](std::string_view text) {
-    send_message({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-  };
-  std::string frames;
-  for (const ExportedEvent& event : events) {
-    const std::string message = format_syslog_message(event, host_name_);
-    if (transport_ == config::ExportTransport::kUdp) {
-      send_text(message);  // RFC 5426: one message in each datagram.
-    } else {
-      frames += fmt::format("{} {}", message.size(), message);  // RFC 6587: octet counting.
-    }
+void SyslogEncoder::add_message(std::string_view message, const MessageSink& send_message) {
+  if (transport_ == config::ExportTransport::kUdp) {
+    send_message(get_text_bytes(message));  // RFC 5426: one message in each datagram.
+  } else {
+    frames_.append(std::to_string(message.size())).append(" ").append(message);  // RFC 6587: octet counting.
   }
-  if (!frames.empty()) send_text(frames);
+}
+
+void SyslogEncoder::send_frames(const MessageSink& send_message) {
+  if (!frames_.empty()) send_message(get_text_bytes(frames_));
+  frames_.clear();
+}
+
+void SyslogEncoder::encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) {
+  for (const ExportedEvent& event : events)
+    add_message(format_syslog_message(event, host_name_), send_message);
+  send_frames(send_message);
+}
+
+void SyslogEncoder::encode_connections(std::span<const nat::ConnectionEvent> events,
+                                       const MessageSink& send_message) {
+  std::string time;
+  fmt::memory_buffer message;
+  for (const nat::ConnectionEvent& event : events) {
+    if (&event == events.data() || event.wall_time_ms != (&event)[-1].wall_time_ms)
+      time = format_wall_time(event.wall_time_ms);
+    message.clear();
+    fmt::format_to(
+        fmt::appender(message),
+        FMT_COMPILE(
+            "<{}>1 {} {} ftnat - CONNECTION_OPENED - subscriber={} inside_address={} inside_port={} "
+            "external_address={} external_port={} remote_address={} remote_port={} protocol={} direction={}"),
+        kLocal0Informational, time, host_name_, nat::format_event_subscriber(event),
+        nat::format_inside_address(event), event.inside.port, to_string(event.external.address),
+        event.external.port, to_string(event.remote.address), event.remote.port,
+        packet::get_name(event.protocol), event.is_inbound ? "inbound" : "outbound");
+    add_message({message.data(), message.size()}, send_message);
+  }
+  send_frames(send_message);
 }
 
 }  // namespace ftnat::audit

@@ -15,10 +15,17 @@ class SyslogEncoder : public EventEncoder {
   explicit SyslogEncoder(config::ExportTransport transport);
 
   void encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) override;
+  void encode_connections(std::span<const nat::ConnectionEvent> events,
+                          const MessageSink& send_message) override;
 
  private:
+  // Over TCP it only appends to frames_.
+  void add_message(std::string_view message, const MessageSink& send_message);
+  void send_frames(const MessageSink& send_message);
+
   const config::ExportTransport transport_;
   const std::string host_name_;
+  std::string frames_;
 };
 
 }  // namespace ftnat::audit

@@ -33,6 +33,8 @@ void print_leg(nlohmann::json& leg, const std::string& protocol) {
     print_row(heading, fmt::format("{} of {}; {} {} of {}", format_cell(leg[key]), format_cell(leg[max_key]),
                                    protocol, format_cell(use[key]), format_cell(use[max_key])));
   }
+  if (leg["is_new_subscriber"] == true)
+    print_row("Mapping", "not planned: the group has no state of this IPv6 subscriber");
   if (leg.contains("full_address")) print_row("Full address", format_cell(leg["full_address"]));
   if (!leg.contains("mapping")) return;
   print_row("Mapping", fmt::format("{} <-> {} ({})", format_cell(leg["inside"]), format_cell(leg["external"]),
@@ -66,7 +68,9 @@ const CommandRegistration kExplainCommand([](CLI::App& app) {
   command->add_option("PROTOCOL", options->protocol, "Of the connection")
       ->required()
       ->transform(CLI::IsMember({"tcp", "udp", "icmp", "gre", "esp"}, CLI::ignore_case));
-  command->add_option("INSIDE", options->local, "The subscriber's ADDRESS[:PORT]")->required();
+  command
+      ->add_option("INSIDE", options->local, "The subscriber's ADDRESS, ADDRESS:PORT or [IPV6_ADDRESS]:PORT")
+      ->required();
   command->add_option("REMOTE", options->remote, "The remote host's ADDRESS:PORT")->required();
   command->add_flag("--inbound", options->is_inbound,
                     "The remote host opens it. INSIDE is then an external ADDRESS:PORT");

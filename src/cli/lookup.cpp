@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "cli/command.h"
+#include "cli/lookup_connections.h"
 #include "cli/lookup_trails.h"
 #include "fleet/fleet_file.h"
 
@@ -26,6 +27,7 @@ struct LookupArguments : audit::LookupRequest {
   OperatorOptions common;
   std::filesystem::path directory;
   std::filesystem::path fleet_path;
+  nlohmann::json connection_request = nlohmann::json::object();  // The members from --remote and its options.
 };
 
 // By shard name. The name "" stands for a group outside a fleet, or for the unknown shards of one.
@@ -289,7 +291,17 @@ void print_result(const audit::LookupResult& result, const nlohmann::json& holdi
 }
 
 // Returns the exit code.
+int run_connection_lookup(const LookupArguments& options) {
+  const nlohmann::json answer =
+      look_up_connections(options.common, options.directory, options, options.connection_request);
+  flush_standard_output();
+  if (answer.at("is_certain") == false) return kUncertainExitCode;
+  return answer.at("connections").empty() ? kNoHolderExitCode : 0;
+}
+
+// Likewise.
 int run_lookup(const LookupArguments& options) {
+  if (options.connection_request.contains("remote")) return run_connection_lookup(options);
   const audit::LookupQuery query = audit::parse_lookup_query(options);
   const ShardResults results = look_up_in_trails(options, query);
   const audit::LookupResult result = combine_shard_results(results, query);
@@ -314,8 +326,8 @@ int run_lookup_and_report_failure(const LookupArguments& options) try {
 }
 
 const CommandRegistration kLookupCommand([](CLI::App& app) {
-  CLI::App* command =
-      app.add_subcommand("lookup", "Find the subscriber that held an external port at a time");
+  CLI::App* command = app.add_subcommand(
+      "lookup", "Find the subscriber that held an external port, or reached a server, at a time");
   const auto options = std::make_shared<LookupArguments>();
   CLI::Option* external =
       command->add_option("EXTERNAL", options->endpoint, "ADDRESS:PORT, or ADDRESS for all of its ports");
@@ -336,6 +348,19 @@ const CommandRegistration kLookupCommand([](CLI::App& app) {
   add_node_options(*command, options->common);
   command->add_option("--fleet", options->fleet_path, "Search every shard of this fleet file")
       ->excludes("--node");
+  const auto add_member = [&]<class Value>(const std::string& name, Value /*type*/, const char* description) {
+    return command->add_option_function<Value>(
+        "--" + name, [options, name](const Value& value) { options->connection_request[name] = value; },
+        description);
+  };
+  add_member("remote", std::string(),
+             "List the logged connections with this ADDRESS or PREFIX, :PORT, or both")
+      ->excludes("--fleet");
+  add_member("lookback", std::uint64_t{0},
+             "With --remote: also those opened this many seconds earlier. Default: 300")
+      ->needs("--remote");
+  add_member("limit", std::uint64_t{0}, "With --remote: list at most this many. Default: 1000")
+      ->needs("--remote");
   command->footer("Exit code: 0 found, 1 none, 2 invalid input, 3 uncertain, 4 unreadable trail.");
   command->callback([options] {
     if (const int exit_code = run_lookup_and_report_failure(*options)) throw CLI::RuntimeError(exit_code);

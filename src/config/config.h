@@ -85,6 +85,8 @@ struct TelemetryConfig {
   std::string shard;  // A label of every metric. Empty: none.
   bool is_audit_enabled = true;
   double audit_retention_days = 180;
+  double connection_retention_days = 180;
+  std::uint32_t max_connection_records_mb = 102'400;
   std::vector<std::string> ipfix_collectors;  // Each is "host:port".
   ExportTransport ipfix_transport = ExportTransport::kTcp;
   std::uint32_t ipfix_observation_domain = 1;

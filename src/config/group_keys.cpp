@@ -95,6 +95,8 @@ void bind_telemetry(TomlTable& table, TelemetryConfig& telemetry) {
   if (!table.is_writing() || !telemetry.shard.empty()) table.bind("shard", telemetry.shard, make_name_type());
   table.bind_bool("audit", telemetry.is_audit_enabled);
   table.bind_number("audit_retention_days", telemetry.audit_retention_days, 0.00001, 36'500);
+  table.bind_number("connection_retention_days", telemetry.connection_retention_days, 0.00001, 36'500);
+  table.bind_integer("max_connection_records_mb", telemetry.max_connection_records_mb, 1, UINT32_MAX);
   bind_collectors(table, "ipfix", telemetry.ipfix_collectors, telemetry.ipfix_transport);
   table.bind_integer("ipfix_observation_domain", telemetry.ipfix_observation_domain, 0, UINT32_MAX);
   bind_collectors(table, "syslog", telemetry.syslog_collectors, telemetry.syslog_transport);

@@ -1,6 +1,7 @@
 #include "datapath/packet_capture.h"
 
 #include "packet/icmp_error.h"
+#include "packet/ipv6_parse.h"
 
 namespace ftnat::datapath {
 namespace {
@@ -24,6 +25,32 @@ std::optional<packet::FlowKey> read_flow_key(const Frame& frame) {
   return key;
 }
 
+// For a frame on the inside, to or from the NAT64 prefix. It ignores any other.
+void observe_ipv6_frame(const nat::Policy& policy, const Frame& frame, ObservedFrame& observed) {
+  const nat::Nat64Settings& settings = policy.get_settings().nat64;
+  std::uint16_t ip_offset = 0;
+  if (!settings.is_enabled() ||
+      packet::parse_detail::find_ip_header(frame, ip_offset) != packet::DropReason::kIpv6 ||
+      frame.length < ip_offset + packet::kIpv6HeaderBytes)
+    return;
+  const Bytes ip = Bytes(frame.data, frame.length).subspan(ip_offset);
+  std::array addresses{load_ipv6_address(&ip[packet::kIpv6SourceOffset]),
+                       load_ipv6_address(&ip[packet::kIpv6DestinationOffset])};
+  if (!observed.is_received) std::swap(addresses[0], addresses[1]);
+  const std::optional<Ipv4Address> remote = extract_ipv4_address(settings.prefix, addresses[1]);
+  if (!remote || addresses[0].high >> 32 == 0) return;
+  packet::Ipv6HeaderChain chain;
+  std::array<std::uint16_t, 2> ports{};
+  if (packet::parse_header_chain(ip, chain) == packet::DropReason::kNone &&
+      (chain.protocol == packet::Protocol::kTcp || chain.protocol == packet::Protocol::kUdp) &&
+      (chain.fragment_field & packet::kIpv6FragmentBytesMask) == 0 &&
+      ip.size() >= chain.length + sizeof ports)
+    ports = {packet::load_be16(&ip[chain.length]), packet::load_be16(&ip[chain.length + 2])};
+  if (!observed.is_received) std::swap(ports[0], ports[1]);
+  observed.key = packet::make_flow_key({{}, ports[0]}, {*remote, ports[1]}, chain.protocol, Side::kInside);
+  observed.subscriber = nat::SubscriberId::from_host(policy, addresses[0]);
+}
+
 }  // namespace
 
 ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* policy, Frame frame,
@@ -31,10 +58,13 @@ ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* polic
   ObservedFrame observed{frame.side, is_received};
   if (!is_received) frame.side = get_opposite(frame.side);
   observed.key = read_flow_key(frame);
+  if (observed.side == Side::kInside && observed.key) {
+    observed.subscriber = nat::SubscriberId::from_address(observed.key->local_address);
+  } else if (observed.side == Side::kInside && policy != nullptr) {
+    observe_ipv6_frame(*policy, frame, observed);
+  }
   if (!observed.key) return observed;
   const packet::FlowKey& key = *observed.key;
-  if (observed.side == Side::kInside)
-    observed.subscriber = nat::SubscriberId::from_address(key.local_address);
   if (policy == nullptr) return observed;
   if (observed.side == Side::kOutside) {
     observed.subscriber =

@@ -19,7 +19,8 @@ struct ObservedFrame {
   std::optional<nat::SubscriberId> hairpin_peer;
 };
 
-// `policy` is null where the caller may not read the state. Only a frame on the inside then has a subscriber.
+// `policy` is null where the caller may not read the state. Only an IPv4 frame on the inside then has a
+// subscriber.
 ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* policy, Frame frame,
                             bool is_received);
 

@@ -130,6 +130,15 @@ void add_audit_metrics(MetricList& list, const NodeStatus& status) {
     list.add_value("audit_write_errors_total", audit->write_errors, "Failed writes of the audit trail.");
     list.add_value("audit_gaps", audit->gaps, "Gaps in the audit trail that no peer has filled yet.");
   }
+  if (const auto& records = status.connection_records) {
+    list.add_value("connection_records_total", records->written_records, "Connection records written.");
+    list.add_value("connection_records_dropped_total", records->dropped_records,
+                   "Connection records that a slow or failing disk has lost on this node.");
+    list.add_value("connection_records_write_errors_total", records->write_errors,
+                   "Failed writes of connection records.");
+    list.add_value("connection_records_bytes", records->size_bytes,
+                   "Size of the files of connection records.");
+  }
   if (status.ipfix) add_export_metrics(list, "ipfix", *status.ipfix);
   if (status.syslog) add_export_metrics(list, "syslog", *status.syslog);
 }

@@ -60,6 +60,13 @@ struct AuditStatus {
   std::uint64_t gaps = 0;
 };
 
+struct ConnectionRecordStatus {
+  std::uint64_t written_records = 0;
+  std::uint64_t dropped_records = 0;
+  std::uint64_t write_errors = 0;
+  std::uint64_t size_bytes = 0;
+};
+
 struct ExportStatus {
   std::uint64_t sent_events = 0;
   std::uint64_t dropped_events = 0;
@@ -119,10 +126,11 @@ struct NodeStatus : CommonStatus {
   std::optional<PoolStatus> pool;            // On the primary.
   std::optional<NamedCounts> firewall_hits;  // On the primary. By name or index, for the rules with hits.
   std::optional<AuditStatus> audit;          // If enabled.
-  std::optional<ExportStatus> ipfix;         // If enabled.
-  std::optional<ExportStatus> syslog;        // If enabled.
-  std::optional<RecoveryStatus> recovery;    // If the group has had one.
-  bool is_network_unreachable = false;       // See PathQuality. Only for the metrics, so it has no key.
+  std::optional<ConnectionRecordStatus> connection_records;  // If a class is logged, or has been.
+  std::optional<ExportStatus> ipfix;                         // If enabled.
+  std::optional<ExportStatus> syslog;                        // If enabled.
+  std::optional<RecoveryStatus> recovery;                    // If the group has had one.
+  bool is_network_unreachable = false;  // See PathQuality. Only for the metrics, so it has no key.
 };
 
 void to_json(nlohmann::json& json, const NodeStatus& status);

@@ -1,5 +1,6 @@
-// Lists the *side records* of consecutive batches: those with traffic counts or with events. They are few, so
-// the pass that copies a batch for the disk lists them, and the counters and the audit trail need no pass.
+// Lists the *side records* of consecutive batches: those with traffic counts or with events. They are few
+// unless connections are logged, so the pass that copies a batch for the disk lists them, and the counters
+// and the audit trail need no pass.
 #pragma once
 
 #include <vector>
@@ -9,8 +10,12 @@
 namespace ftnat::nat {
 
 inline bool is_side_record(std::uint8_t type, Bytes record) {
-  if (is_state_record(type))
-    return load_unaligned<RowRecordParts>(&record[offsetof(RowRecordHeader, parts)]).has_pool_access;
+  if (is_state_record(type)) {
+    // has_pool_access and is_connection_event are in the first word, which every record has.
+    constexpr std::uint64_t kMask = std::uint64_t{1} << 8 * offsetof(RowRecordHeader, parts) |
+                                    std::uint64_t{1} << (32 + kSubscriberBitCount + 3);
+    return (load_unaligned<std::uint64_t>(record.data()) & kMask) != 0;
+  }
   return type == static_cast<std::uint8_t>(RecordType::kTraffic) ||
          type == static_cast<std::uint8_t>(RecordType::kNotice);
 }

@@ -195,7 +195,8 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
   index.visit_side_records(batch, [&](std::uint8_t type, Bytes bytes) {
     if (is_state_record(type)) {
       const auto kind = get_block_event(static_cast<RecordType>(type));
-      if (const auto view = RowRecordView::parse(bytes); view && kind)
+      if (const auto view = RowRecordView::parse(bytes);
+          view && kind && view->get_header().parts.has_pool_access)
         pool_records.push_back({view->get_pool_access(), *kind, view->get_ipv6_identity().get_prefix()});
     } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
       NoticeRecord notice;

@@ -12,9 +12,20 @@ std::vector<NodeIndex> list_audit_peers(const config::Config& config, NodeIndex 
 
 }  // namespace
 
+std::unique_ptr<audit::ConnectionStore> create_connection_store(const config::Config& config,
+                                                                NodeIndex self) {
+  auto store = std::make_unique<audit::ConnectionStore>(audit::ConnectionStoreOptions{
+      .directory = config.nodes[self].data_directory / audit::kConnectionDirectoryName,
+      .retention_ms =
+          WallTimeMs{static_cast<std::int64_t>(config.telemetry.connection_retention_days * 86'400'000)},
+      .max_bytes = std::uint64_t{config.telemetry.max_connection_records_mb} << 20});
+  store->start_thread();
+  return store;
+}
+
 std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
-                                                            group::PeerNetwork& network,
-                                                            bool is_disk_hanging) {
+                                                            group::PeerNetwork& network, bool is_disk_hanging,
+                                                            const audit::ConnectionStore& connection_store) {
   const auto open_channel = [&network](NodeIndex peer, const std::stop_token& stop_token) {
     return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer), [stop_token] {
       if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");
@@ -24,7 +35,8 @@ std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config
   return audit::create_event_exporter(config.telemetry, {.data_directory = config.nodes[self].data_directory,
                                                          .peers = list_audit_peers(config, self),
                                                          .open_channel = open_channel,
-                                                         .is_disk_hanging = is_disk_hanging});
+                                                         .is_disk_hanging = is_disk_hanging,
+                                                         .connection_store = &connection_store});
 }
 
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,

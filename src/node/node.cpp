@@ -115,7 +115,9 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       loading_thread_(start_task_thread(loading_announcer_, "loading")),
       files_(open_state_directory(config, self, directory_lock_, loading_announcer_)),
       port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
-      event_exporter_(create_event_exporter(config, self, *network_, files_->is_hanging())),
+      connection_store_(create_connection_store(config, self)),
+      event_exporter_(
+          create_event_exporter(config, self, *network_, files_->is_hanging(), *connection_store_)),
       audit_trail_(create_audit_trail(config, self, *network_, *options.clock, event_exporter_.get())),
       components_(config, self, prepare_environment(config, self, options)) {
   files_->discard_overlay();
@@ -149,6 +151,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                               .initial_format_level = options.initial_format_level,
                               .audit_sink = audit_trail_.get(),
                               .event_exporter = event_exporter_.get(),
+                              .connection_store = connection_store_.get(),
                               .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
                               .takeover_replay = get_takeover_replay(config, config.nodes[self]),
                               .background_replay = get_background_replay(config.nodes[self]),
@@ -250,6 +253,9 @@ admin::NodeStatistics Node::get_statistics() const {
       .audit = get_config().telemetry.is_audit_enabled ? &audit_trail_->get_statistics() : nullptr,
       .ipfix = event_exporter_ ? event_exporter_->get_ipfix_statistics() : nullptr,
       .syslog = event_exporter_ ? event_exporter_->get_syslog_statistics() : nullptr};
+  if (const auto policy = share_policy(); (policy && nat::has_logged_class(policy->get_settings())) ||
+                                          connection_store_->get_statistics().size_bytes.get() != 0)
+    statistics.connection_records = &connection_store_->get_statistics();
   if (const MonotonicNs time_ns = components_.disk_writer.get_last_snapshot_ns(); time_ns != 0)
     statistics.snapshot_age_s = convert_to_s(get_monotonic_ns() - time_ns);
   return statistics;

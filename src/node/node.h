@@ -60,6 +60,9 @@ class Node final : public admin::NodeControl {
   }
   void switch_over(std::optional<NodeIndex> target) override;
   group::MemberStatus recover(std::optional<NodeIndex> source) override;
+  [[nodiscard]] const audit::ConnectionStore& get_connection_store() const override {
+    return *connection_store_;
+  }
   [[nodiscard]] datapath::Diagnostics& get_diagnostics() override {
     return components_.workers.get_diagnostics();
   }
@@ -87,6 +90,7 @@ class Node final : public admin::NodeControl {
   std::jthread loading_thread_;  // Runs loading_announcer_ until join_group().
   const std::unique_ptr<recovery::MemoryOverlay> files_;
   const port::TrafficPort port_;
+  const std::unique_ptr<audit::ConnectionStore> connection_store_;
   const std::unique_ptr<audit::EventExporter> event_exporter_;  // The trail calls it.
   const std::unique_ptr<audit::AuditTrail> audit_trail_;
   audit::BackfillServer backfill_server_{audit_trail_.get(), event_exporter_.get()};

@@ -39,6 +39,7 @@ struct NodeEnvironment {
   std::optional<nat::FormatLevel> initial_format_level;  // Of that group. By default the newest.
   audit::AuditSink* audit_sink = nullptr;                // Null if disabled.
   audit::EventExporter* event_exporter = nullptr;        // Null if disabled.
+  audit::ConnectionStore* connection_store = nullptr;
   transfer::BulkServer::Handler dispatch_bulk_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
   bool is_migration_unsaved = false;     // See storage::begin_overlay_for_clean_stop().

@@ -3,20 +3,45 @@
 namespace ftnat::replica {
 
 EventRecorder::EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink,
-                             audit::EventExporter* event_exporter, WallTimeMs last_wall_time_ms)
-    : rows_(rows), audit_sink_(audit_sink), event_exporter_(event_exporter) {
+                             audit::EventExporter* event_exporter, WallTimeMs last_wall_time_ms,
+                             audit::ConnectionStore* connection_store)
+    : rows_(rows),
+      audit_sink_(audit_sink),
+      event_exporter_(event_exporter),
+      connection_store_(connection_store) {
   last_wall_time_ms_.set(last_wall_time_ms);
 }
 
 void EventRecorder::record_batch(log::BatchView batch, const nat::RecordIndex& index) {
   const log::BatchHeader header = batch.get_header();
   if (header.kind == log::BatchKind::kPolicy) last_policy_batch_ = header.position.batch;
+  record_connections(batch, index, /*is_committed=*/true);  // Before the exporter learns of the batch.
   record_held_batches(header);
   if (audit_sink_ == nullptr && event_exporter_ == nullptr) return;
   if (header.position.epoch == recovery_epoch_.get()) report_recovered_allocations(header);
   events_.clear();
   nat::extract_events(batch, index, events_);
   report_events(header, events_);
+}
+
+// The rows' policy may be older or newer than the batch. It decides only about the batches without events.
+void EventRecorder::record_connections(log::BatchView batch, const nat::RecordIndex& index,
+                                       bool is_committed) {
+  constexpr WallTimeMs kClassCheckIntervalMs = 20;
+  if (connection_store_ == nullptr) return;
+  const log::BatchHeader header = batch.get_header();
+  connection_events_.clear();
+  nat::extract_connection_events(batch, index, connection_events_);
+  if (!connection_events_.empty()) {
+    has_logged_class_ = true;
+    class_check_time_ms_ = header.wall_time_ms;
+  } else if (std::abs((header.wall_time_ms - class_check_time_ms_).get_value()) >= kClassCheckIntervalMs) {
+    const auto policy = rows_.share_policy();
+    has_logged_class_ = policy && nat::has_logged_class(policy->get_settings());
+    class_check_time_ms_ = header.wall_time_ms;
+  }
+  if (!has_logged_class_) return connection_store_->skip_batch(header);
+  connection_store_->add_batch(header, connection_events_, is_committed);
 }
 
 void EventRecorder::record_held_batches(const log::BatchHeader& header) {
@@ -50,7 +75,8 @@ audit::QuotaLimits EventRecorder::get_quota_limits() const {
           policy->get_settings().max_connections_per_subscriber, find_quota};
 }
 
-void EventRecorder::hold_batch(log::BatchView batch) {
+void EventRecorder::hold_batch(log::BatchView batch, bool was_committed) {
+  record_connections(batch, {}, was_committed);
   audit::BatchEvents held{batch.get_header()};
   nat::extract_events(batch, held.events);
   cursor_.hold_batch(std::move(held));

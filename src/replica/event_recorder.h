@@ -3,6 +3,7 @@
 
 #include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
+#include "audit/connection_store.h"
 #include "audit/event_exporter.h"
 #include "nat/record_index.h"
 #include "nat/state/state.h"
@@ -12,14 +13,16 @@ namespace ftnat::replica {
 // One thread at a time calls the functions that are not const.
 class EventRecorder {
  public:
-  // audit_sink and event_exporter are null if disabled. get_last_wall_time_ms() starts at last_wall_time_ms.
+  // audit_sink, event_exporter and connection_store are null if disabled. get_last_wall_time_ms() starts at
+  // last_wall_time_ms.
   EventRecorder(const nat::NatState& rows, audit::AuditSink* audit_sink, audit::EventExporter* event_exporter,
-                WallTimeMs last_wall_time_ms = 0);
+                WallTimeMs last_wall_time_ms = 0, audit::ConnectionStore* connection_store = nullptr);
 
   // `batch` is committed, and follows the last one or the position of skip_to().
   void record_batch(log::BatchView batch, const nat::RecordIndex& index = {});
   // `batch` is the next one, but may never commit, or only by a recovery. It is reported with a later batch.
-  void hold_batch(log::BatchView batch);
+  // was_committed: it is from the log on disk.
+  void hold_batch(log::BatchView batch, bool was_committed = false);
   // `header` is of the last held batch or of the next one, and is committed.
   void record_held_batches(const log::BatchHeader& header);
   // The next batch follows `position`, which is of a peer's snapshot or of this node's saved state.
@@ -51,6 +54,7 @@ class EventRecorder {
   [[nodiscard]] BatchIndex get_last_policy_batch() const { return last_policy_batch_; }
 
  private:
+  void record_connections(log::BatchView batch, const nat::RecordIndex& index, bool is_committed);
   void report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
   void report_recovered_allocations(const log::BatchHeader& header);
   [[nodiscard]] audit::QuotaLimits get_quota_limits() const;
@@ -58,6 +62,10 @@ class EventRecorder {
   const nat::NatState& rows_;
   audit::AuditSink* const audit_sink_;
   audit::EventExporter* const event_exporter_;
+  audit::ConnectionStore* const connection_store_;
+  std::vector<nat::ConnectionEvent> connection_events_;  // Of one batch.
+  bool has_logged_class_ = false;
+  WallTimeMs class_check_time_ms_ = 0;
   audit::AuditCursor cursor_;
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
   Relaxed<WallTimeMs> last_wall_time_ms_;

@@ -38,7 +38,7 @@ recovery::StatePosition load_saved_state(
         recorder.record_batch(batch);
         last_held_header.reset();
       } else {
-        recorder.hold_batch(batch);
+        recorder.hold_batch(batch, /*was_committed=*/true);
         last_held_header = batch.get_header();
       }
     };

@@ -46,6 +46,7 @@ struct PrimaryNode final : NodeControl {
   [[nodiscard]] std::shared_ptr<const nat::Policy> wait_for_current_policy() const override { std::abort(); }
   void switch_over(std::optional<NodeIndex> /*target*/) override { std::abort(); }
   group::MemberStatus recover(std::optional<NodeIndex> /*source*/) override { std::abort(); }
+  [[nodiscard]] const audit::ConnectionStore& get_connection_store() const override { std::abort(); }
   datapath::Diagnostics& get_diagnostics() override { std::abort(); }
   primary::OperatorTask& get_operator_task() override { std::abort(); }
 

@@ -24,6 +24,10 @@ class CollectorSenderTest : public testing::Test {
       test.clock_.now_ns += test.send_time_ns_;
       encoder.encode_events(events, send_message);
     }
+    void encode_connections(std::span<const nat::ConnectionEvent> events,
+                            const MessageSink& send_message) override {
+      encoder.encode_connections(events, send_message);
+    }
 
     CollectorSenderTest& test;
     SyslogEncoder encoder{config::ExportTransport::kTcp};

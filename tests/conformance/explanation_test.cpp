@@ -3,7 +3,8 @@
 
 #include <random>
 
-#include "tests/conformance/fixture.h"
+#include "datapath/packet_capture.h"
+#include "tests/conformance/nat64_fixture.h"
 
 namespace ftnat::test {
 namespace {
@@ -83,6 +84,49 @@ TEST_P(Explanations, NameAPacketThatIsTooBigInEitherDirection) {
   EXPECT_EQ(get_reason(kSubscriberA, Side::kInside, 1501), "too_big");
   EXPECT_EQ(get_reason(kForward, Side::kOutside, 1400), "none");
   EXPECT_EQ(get_reason(kForward, Side::kOutside, 1401), "too_big");
+}
+
+TEST_P(Nat64, ExplainsAHostAndItsSubscriberWithoutBindingEither) {
+  settings.firewall_rules = {{.destination_ports = {{25, 25}}}};
+  start_nat();
+  nat::Explainer explainer;
+  const auto explain = [&](Ipv6Address host, Endpoint remote) {
+    const std::uint64_t digest = get_state().compute_digest();
+    const nat::Explanation explanation = explainer.explain_packet(
+        get_state(),
+        {packet::make_flow_key({{}, kHostPort}, remote, packet::Protocol::kUdp, Side::kInside), 0, host},
+        get_time());
+    EXPECT_EQ(get_state().compute_digest(), digest);
+    return explanation.legs.at(0);
+  };
+  EXPECT_EQ(explain(kHostA, {kServer.address, 25}).drop_reason, packet::DropReason::kFirewallDenied);
+  EXPECT_TRUE(explain(kHostA, kServer).is_new_subscriber);
+  EXPECT_EQ(get_state().bindings.get_used_prefixes().get_count(), 0U);
+  const Endpoint external = deliver_from(kHostA).source;
+  EXPECT_TRUE(explain(kHostA, kServer).is_open);
+  EXPECT_EQ(explain(kHostA, kOtherServer).connection.get_local_endpoint(Side::kOutside), external);
+  const nat::PlannedLeg leg = explain(kSecondHostA, kServer);
+  EXPECT_TRUE(leg.has_new_port);
+  EXPECT_EQ(leg.connection.get_local_endpoint(Side::kOutside).address, external.address);
+  EXPECT_EQ(get_state().bindings.get_used_hosts().get_count(), 1U);
+}
+
+TEST_P(Nat64, EachFrameOfAConnectionIsAttributedToItsPrefix) {
+  const PacketSpec request = make_datagram();
+  const PacketSpec translated = deliver_from(kHostA, request);
+  const PacketSpec reply = make_reply(translated);
+  const nat::Policy& policy = get_state().get_policy();
+  for (auto [bytes, side, is_received] :
+       {std::tuple(build_frame(make_outbound(kHostA, request)), Side::kInside, true),
+        {build_frame(translated), Side::kOutside, false},
+        {build_frame(reply), Side::kOutside, true},
+        {build_frame(make_delivered(reply, kHostA)), Side::kInside, false}}) {
+    const Frame frame{.data = bytes.data(), .length = static_cast<std::uint16_t>(bytes.size()), .side = side};
+    const datapath::ObservedFrame observed =
+        datapath::observe_frame(get_state(), &policy, frame, is_received);
+    EXPECT_EQ(observed.subscriber, nat::SubscriberId::from_host(policy, kSecondHostA));
+    EXPECT_EQ((Endpoint{observed.key.value().remote_address, observed.key.value().remote_port}), kServer);
+  }
 }
 
 }  // namespace

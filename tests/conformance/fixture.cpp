@@ -192,6 +192,17 @@ std::vector<nat::NatEvent> Conformance::get_events() {
   return events;
 }
 
+std::vector<nat::ConnectionEvent> Conformance::get_connection_events() {
+  collect_batches();
+  std::vector<nat::ConnectionEvent> events;
+  for (const log::BatchView batch : get_batches()) {
+    ByteVector disk_batch;
+    nat::append_disk_batch(batch, disk_batch);
+    nat::extract_connection_events(log::BatchView(disk_batch.data()), {}, events);
+  }
+  return events;
+}
+
 nat::CounterRow Conformance::get_counter(std::uint32_t index) {
   if (burst_translator_) burst_translator_->flush_counts();
   collect_batches();

@@ -7,6 +7,7 @@
 
 #include <gtest/gtest.h>
 
+#include "nat/connection_events.h"
 #include "tests/conformance/burst_translator.h"
 #include "tests/packet/packet_builder.h"
 
@@ -72,6 +73,8 @@ class Conformance : public testing::TestWithParam<TestMode> {
   void end_connection(const packet::FlowKey& outbound_key);
   void send_hint(packet::FlowInput input);
   std::vector<nat::NatEvent> get_events();
+  // From the batches as the disk stores them.
+  std::vector<nat::ConnectionEvent> get_connection_events();
   // Returns the counter table's row after adding the whole log to it.
   nat::CounterRow get_counter(std::uint32_t index);
 

@@ -38,8 +38,10 @@ def read_state_files(directory):
 
 
 def describe_usage(subscriber, keys):
-    """Omits what changes without traffic: the spare blocks, and the time until an empty block's release."""
-    return {key: subscriber[key] for key in keys if key != "spare_blocks"} | {
+    """Omits what changes without traffic: the spare blocks, and the time until an empty block's release.
+    The drops are not part of the state."""
+    omitted_keys = ("spare_blocks", "drops", "absent_nodes")
+    return {key: subscriber[key] for key in keys if key not in omitted_keys} | {
         "blocks": [block | {"released_in_s": "released_in_s" in block} for block in subscriber["blocks"]]}
 
 

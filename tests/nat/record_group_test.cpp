@@ -63,6 +63,7 @@ class RecordGroupTest : public testing::TestWithParam<int> {
     keys.name = keys.pool = "other";
     keys.subscribers = {{{kFirstInside + 2 * draw_below(4)}, 31}};
     keys.filtering = static_cast<Filtering>(draw_below(3));
+    keys.log_connections = keys.filtering != Filtering::kAddressDependent;
     keys.max_connection_rate_per_subscriber = 20 - keys.max_connection_rate_per_subscriber;
     keys.protocol_quotas[draw_below(3)] = {1 + draw_below(8), 1 + draw_below(16)};
     keys.timeouts.udp_ms = keys.timeouts.tcp_transitory_ms = 1500;

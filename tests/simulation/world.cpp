@@ -22,6 +22,7 @@ void add_pools_and_classes(nat::NatSettings& settings, std::uint16_t version) {
   for (const Ipv4Prefix& prefix : {kInsidePrefix, moving_pair}) {
     if (prefix == kInsidePrefix && !has_named_pool) continue;
     nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+    keys.log_connections = (version + settings.classes.size()) % 2 == 0;
     keys.name = prefix == kInsidePrefix ? "all" : fmt::format("pair-{}", version % 5);
     keys.subscribers = {prefix};
     if (prefix == kInsidePrefix && settings.nat64.is_enabled()) keys.ipv6_subscribers = {kIpv6InsidePrefix};

@@ -17,6 +17,7 @@ ClassPolicy compile_class(const auto& keys, std::size_t index, PoolIndex pool) {
           .pool = pool,
           .quota = quota,
           .max_connection_rate = keys.max_connection_rate_per_subscriber,
+          .logs_connections = keys.log_connections,
           .protocol_quotas = resolve_protocol_quotas(keys.protocol_quotas, quota)};
 }
 

@@ -22,7 +22,8 @@ struct ClassPolicy {
   PoolIndex pool = kNoPool;  // kNoPool: a reload has removed the subscriber, so it opens no connection.
   Quota quota;
   std::uint32_t max_connection_rate = 0;  // Each second. 0: no limit.
-  ProtocolQuotas protocol_quotas;         // None is 0, or above `quota`.
+  bool logs_connections = false;
+  ProtocolQuotas protocol_quotas;  // None is 0, or above `quota`.
   bool is_by_prefix = false;  // The index is for IPv6 subscribers, and this is its class while it has none.
 
   [[nodiscard]] bool is_removed() const { return pool == kNoPool; }

@@ -175,7 +175,7 @@ void serialize(Archive& archive, AddressPool& pool) {
 template <class Archive>
 void serialize(Archive& archive, SubscriberClass& keys) {
   auto& [name, subscribers, pool, filtering, max_ports, max_connections, max_rate, protocol_quotas, timeouts,
-         ipv6_subscribers] = keys;
+         ipv6_subscribers, log_connections] = keys;
   archive(Name{name}, List(subscribers), Name{pool}, filtering, max_ports, max_connections, max_rate,
           protocol_quotas, timeouts);
 }
@@ -244,8 +244,8 @@ template <class Archive>
 void serialize_settings(Archive& archive, NatSettings& settings) {
   auto& [inside_prefixes, external_prefixes, excluded_addresses, exempt_destinations, block_size, pairing,
          filtering, max_ports, max_connections, max_rate, protocol_quotas, inside_mtu, outside_mtu,
-         max_tcp_mss, timeouts, pools, classes, static_mappings, firewall_rules, table_limit, nat64] =
-      settings;
+         max_tcp_mss, timeouts, pools, classes, static_mappings, firewall_rules, table_limit, nat64,
+         log_connections] = settings;
   archive(List(external_prefixes), List(exempt_destinations), max_ports, max_connections, max_rate,
           inside_mtu, outside_mtu, List(static_mappings), timeouts);
 }
@@ -287,6 +287,8 @@ enum class Section : std::uint8_t {
   kNat64 = 22,
   kIpv6ClassPrefixes = 23,
   kHostCount = 24,
+  kLogConnections = 26,
+  kLoggedClasses = 27,
 };
 
 // The classes have no IPv6 subscribers yet.
@@ -323,12 +325,26 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kIpv6ClassPrefixes, class_prefixes);
   if (!has_class_prefixes) add_class_prefixes(class_prefixes, data.settings);
   visit(Section::kHostCount, data.host_count);
+  visit(Section::kLogConnections, data.settings.log_connections);
+  std::vector<SubscriberClass>& classes = data.settings.classes;
+  std::vector<std::uint8_t> logged_positions;
+  for (std::size_t position = 0; position < classes.size(); ++position) {
+    if (classes[position].log_connections) logged_positions.push_back(position);
+  }
+  visit(Section::kLoggedClasses, logged_positions);
+  for (const std::size_t position : logged_positions) {
+    require(position < classes.size());
+    if (!classes[position].log_connections)
+      classes[position].log_connections = true;  // Saving writes nothing.
+  }
 }
 
 template <class Archive, class Member>
 void serialize_section(Archive& archive, Member& member) {
   if constexpr (requires { member.clear(); }) {
     archive(List(member));
+  } else if constexpr (std::is_same_v<Member, bool>) {
+    serialize_flag(archive, member);
   } else {
     archive(member);
   }

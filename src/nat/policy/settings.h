@@ -81,6 +81,7 @@ struct SubscriberClass {
   ProtocolQuotas protocol_quotas{};
   Timeouts timeouts;                         // A block's quarantine is always that of NatSettings.
   std::vector<Ipv6Prefix> ipv6_subscribers;  // Like `subscribers`.
+  bool log_connections = false;
   bool operator==(const SubscriberClass&) const = default;
 };
 
@@ -193,6 +194,7 @@ struct NatSettings {
   // The limit of the table. It exceeds no node's capacity. 0: unchanged, or before format version 5 unknown.
   std::uint32_t max_connections = 0;
   Nat64Settings nat64;
+  bool log_connections = false;  // Each new connection gets a record (nat/connection_events.h).
   bool operator==(const NatSettings&) const = default;
 };
 
@@ -210,6 +212,10 @@ inline bool has_permissions(const NatSettings& settings) {
     return keys.filtering != Filtering::kAddressAndPortDependent;
   };
   return is_permissive(settings) || std::ranges::any_of(settings.classes, is_permissive);
+}
+
+inline bool has_logged_class(const NatSettings& settings) {
+  return settings.log_connections || std::ranges::any_of(settings.classes, &SubscriberClass::log_connections);
 }
 
 constexpr std::uint16_t kUnlimitedTcpMss = UINT16_MAX;
@@ -245,7 +251,8 @@ inline SubscriberClass make_class(const NatSettings& settings) {
                          .max_connections_per_subscriber = settings.max_connections_per_subscriber,
                          .max_connection_rate_per_subscriber = settings.max_connection_rate_per_subscriber,
                          .protocol_quotas = settings.protocol_quotas,
-                         .timeouts = settings.timeouts};
+                         .timeouts = settings.timeouts,
+                         .log_connections = settings.log_connections};
   result.timeouts.port_block_quarantine_ms = Timeouts().port_block_quarantine_ms;  // No key of a class.
   return result;
 }

@@ -93,8 +93,10 @@ constexpr std::size_t compute_key_end_offset(unsigned bits) {
   const bool has_key = has_whole_key || (change != ConnectionChange::kNone && !has_slot);
   const bool has_external_address = has_whole_key || ((bits & 8) != 0 && !has_slot);
   const bool has_identity = (bits & (1 | 32)) != 0;
-  const std::size_t host_bytes =
-      (bits & 16) == 0 ? 0 : sizeof(Ipv4Address) + (has_identity ? sizeof(Ipv6Identity) : 0);
+  const std::size_t host_bytes = (bits & 16) != 0
+                                     ? sizeof(Ipv4Address) + (has_identity ? sizeof(Ipv6Identity) : 0)
+                                 : (bits & 32) != 0 ? sizeof(Ipv4Address)
+                                                    : 0;
   return host_bytes + kRowRecordHeaderBytes + (bits & 1) * sizeof(PoolAccess) +
          (has_slot ? sizeof(SlotPart) : 0) + (has_key ? sizeof(StoredKey) : 0) +
          (has_external_address ? sizeof(Ipv4Address) : 0);
@@ -110,7 +112,8 @@ struct [[gnu::packed, gnu::may_alias]] RowRecordHeader {
   // The subscriber is an IPv6 one, and the record has a key or a pool access. The connection's host ID, or 0,
   // follows those. With a pool access or is_connection_event, an Ipv6Identity follows that.
   std::uint32_t has_host_id : 1;
-  // It has the connection's key, so that a reader of the batch alone knows all three endpoints.
+  // It opens a logged connection. It has the key, and an IPv4 subscriber's address after that, so that a
+  // reader of the batch alone knows all three endpoints.
   std::uint32_t is_connection_event : 1;
   std::uint32_t has_tagged_parts : 1;  // Reserved: no record has a tag yet.
   std::uint32_t has_slot : 1;          // Every record with a connection has, since format version 5.

@@ -13,6 +13,7 @@ inline void set_first_key(const NatState& state, Connection& connection, const p
   if (connection.protocol == packet::Protocol::kNone) {
     const ClassPolicy& subscriber_class = state.find_class(subscriber);
     connection.class_index = subscriber_class.index;
+    connection.is_logged = subscriber_class.logs_connections;
     connection.filtering = static_cast<std::uint8_t>(subscriber_class.filtering);
   }
   connection.remote_address = key.remote_address;
@@ -40,6 +41,12 @@ inline std::uint32_t find_firewall_rule(const Policy& policy, const Connection& 
 
 inline bool is_allowed_by_rule(const Policy& policy, std::uint32_t rule) {
   return rule == kNoIndex || policy.get_settings().firewall_rules[rule].is_allowed;
+}
+
+inline packet::DropReason get_rule_verdict(const Policy& policy, std::uint32_t rule) {
+  if (is_allowed_by_rule(policy, rule)) return packet::DropReason::kNone;
+  return policy.get_settings().firewall_rules[rule].notifies_sender ? packet::DropReason::kFirewallRejected
+                                                                    : packet::DropReason::kFirewallDenied;
 }
 
 // In connections a second. 0: no limit.

@@ -43,7 +43,9 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
   StateRecord record{
       .subscriber = version.row.subscriber, .input = input, .predicted_slot = slot, .time_ms = now};
   if (slot == kNoSlot) {
-    const Decision located = locate_subscriber(state_, input.key);
+    const bool is_planned_host = planned_host_.subscriber != kNoIndex && input.key.side == Side::kInside;
+    const Decision located = is_planned_host ? Decision{.subscriber = planned_host_.subscriber}
+                                             : locate_subscriber(state_, input.key);
     if (located.drop_reason != packet::DropReason::kNone) return located;
     if (!may_create && is_outbound_opening(input)) return {.drop_reason = packet::DropReason::kOverload};
     record.subscriber = located.subscriber;
@@ -131,6 +133,16 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
       PlannedLeg{record.subscriber, state_.find_connection(record.input.key).version.row});
   leg.is_open = leg.connection.is_live(record.time_ms);
   if (leg.is_open) return get_passing_decision(leg.connection, side, 0);
+  if (planned_host_.is_new_subscriber && side == Side::kInside) {
+    // A Transaction would take its class from a row that does not exist yet.
+    const packet::FlowKey& key = record.input.key;
+    leg.is_new_subscriber = true;
+    set_first_key(state_, leg.connection, key, record.subscriber);
+    leg.connection.flags |= Connection::kExtended;
+    leg.rule = find_firewall_rule(get_policy(), leg.connection, side, {key.remote_address, key.remote_port});
+    leg.drop_reason = get_rule_verdict(get_policy(), leg.rule);
+    return {.drop_reason = leg.drop_reason, .subscriber = record.subscriber};
+  }
   Transaction transaction(state_, writer_, record, durable_batch_);
   transaction.plan(CreationMode::kDryRun, hairpin_peer);
   const PortTransaction& ports = transaction.get_ports();

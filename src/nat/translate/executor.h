@@ -25,10 +25,18 @@ struct PlannedLeg {
   std::uint32_t rule = kNoIndex;          // The firewall rule that matched, whatever its action.
   std::uint32_t full_address = kNoIndex;  // The index of the address that had no block.
   bool is_open = false;                   // The connection is live already, so no rule applies.
+  bool is_new_subscriber = false;         // An IPv6 one without rows. Only the firewall has judged it.
   bool has_new_port = false;
   bool takes_block = false;
   bool reclaims_block =
       false;  // It passes if a spare block of full_address gives way. No port is chosen yet.
+};
+
+// The binding that a dry run assumes for an IPv6 host that has none.
+struct PlannedHost {
+  Ipv4Address id;
+  std::uint32_t subscriber = kNoIndex;
+  bool is_new_subscriber = false;
 };
 
 class Executor {
@@ -40,6 +48,8 @@ class Executor {
       : state_(state), stream_(stream), writer_(writer), planned_legs_(planned_legs) {}
   [[nodiscard]] std::size_t get_writer() const { return writer_; }
 
+  [[nodiscard]] bool is_dry_run() const { return planned_legs_ != nullptr; }
+  [[nodiscard]] PlannedHost& get_planned_host() { return planned_host_; }
   [[nodiscard]] NatState& get_state() const { return state_; }
   [[nodiscard]] log::Stream& get_stream() const { return stream_; }
   [[nodiscard]] const Policy& get_policy() const { return state_.get_policy(); }
@@ -96,6 +106,7 @@ class Executor {
   log::Stream& stream_;
   std::size_t writer_;
   std::vector<PlannedLeg>* planned_legs_;
+  PlannedHost planned_host_;
   GroupTimeMs next_notice_ms_ = 0;
   BatchIndex durable_batch_ = kMaxBatchIndex;
   Counter created_count_;

@@ -8,7 +8,8 @@ namespace ftnat::nat {
 
 struct FirstPacket {
   packet::FlowKey key;
-  std::uint16_t ip_length = 0;  // It has the Don't Fragment bit. 0: only headers.
+  std::uint16_t ip_length = 0;      // It has the Don't Fragment bit. 0: only headers.
+  std::optional<Ipv6Address> host;  // Replaces the local address of an outbound key.
 };
 
 struct Explanation {
@@ -30,7 +31,7 @@ class Explainer : private FrameSink {
   void count_drop(packet::DropReason /*reason*/) override {}
   std::optional<Frame> allocate() override { return std::nullopt; }
 
-  log::Stream stream_{log::kMaxRecordBytes + log::kLogWordBytes};  // Nothing reads it.
+  log::Stream stream_{std::bit_ceil(log::kMaxRecordBytes)};  // Nothing reads it.
   FragmentCache fragments_{0, 0, 1};
   std::vector<std::uint8_t> bytes_;
   packet::DropReason drop_reason_ = packet::DropReason::kNone;

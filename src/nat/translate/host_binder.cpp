@@ -40,7 +40,8 @@ std::uint32_t bind_prefix(Executor& executor, const Ipv6Prefix& prefix, GroupTim
   if (used_slots.get_count() >= policy.get_settings().nat64.get_max_subscribers()) return kNoSlot;
   const std::uint32_t slot =
       used_slots.find_free_slot(state.bindings.prefix_cursor, policy.get_prefix_end_slot());
-  if (slot == kNoSlot) return kNoSlot;
+  if (executor.is_dry_run()) executor.get_planned_host().is_new_subscriber = true;
+  if (slot == kNoSlot || executor.is_dry_run()) return slot;
   const std::uint32_t subscriber = policy.get_prefix_subscriber(slot);
   // The counts of the previous prefix ended before its last block's quarantine.
   const PrefixRow row{prefix.address.high,
@@ -91,6 +92,11 @@ packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeM
   if (slot == kNoSlot || (own_count >= kPreferredHostCount && used_count >= settings.get_max_hosts() / 4 * 3))
     return packet::DropReason::kNat64TableFull;
   const std::uint32_t subscriber = policy.get_prefix_subscriber(prefix_slot);
+  if (executor.is_dry_run()) {
+    executor.get_planned_host().id = get_host_id(slot);
+    executor.get_planned_host().subscriber = subscriber;
+    return packet::DropReason::kNone;
+  }
   const std::lock_guard subscriber_guard(state.subscribers.get_derived(subscriber).lock);
   const HostRow row{address, subscriber + 1, bindings.hosts.load(slot).row.sequence + 1};
   log_binding_change<HostRow>(executor, {subscriber, slot, row}, now_ms);

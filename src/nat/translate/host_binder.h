@@ -31,7 +31,7 @@ class HostPin {
 };
 
 // Binds `address`, and its prefix if that is new, and sets `pin`. Otherwise it returns why not. The caller
-// holds no lock.
+// holds no lock. A dry run sets the PlannedHost instead.
 packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeMs now_ms, HostPin& pin);
 
 // A batch that is not before any binding record so far.

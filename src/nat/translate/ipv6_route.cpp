@@ -30,7 +30,7 @@ Route decide_ipv6_route(Executor& executor, IdentificationTable& identifications
                   get_later_batch(executor.get_policy().get_batch(), get_last_binding_batch(bindings))};
     }
   }
-  request.input.key.local_address = pin.get_id();
+  request.input.key.local_address = pin ? pin.get_id() : executor.get_planned_host().id;
   return decide_route(executor, identifications, request, now_ms, predicted_slot);
 }
 

@@ -202,6 +202,8 @@ bool Transaction::takes_closed_block() const {
 
 packet::DropReason Transaction::judge_first_packet() {
   if (mode_ == CreationMode::kRefused) return packet::DropReason::kOverload;
+  changes_.is_connection_event = state_.find_class(record_.subscriber).logs_connections;
+  changes_.connection.is_logged = changes_.is_connection_event;
   const packet::DropReason reason = check_policy(record_.input.key.side);
   return reason != packet::DropReason::kNone ? reason : charge_connection_rate();
 }
@@ -256,9 +258,7 @@ packet::DropReason Transaction::check_policy(Side side) {
   rule_ = find_firewall_rule(policy_, after, side, {after.remote_address, after.remote_port});
   if (hairpin_peer_ && !is_ipv6_id(hairpin_peer_->address))
     rule_ = std::min(rule_, find_firewall_rule(policy_, after, side, *hairpin_peer_));
-  if (is_allowed_by_rule(policy_, rule_)) return packet::DropReason::kNone;
-  return policy_.get_settings().firewall_rules[rule_].notifies_sender ? packet::DropReason::kFirewallRejected
-                                                                      : packet::DropReason::kFirewallDenied;
+  return get_rule_verdict(policy_, rule_);
 }
 
 packet::DropReason Transaction::charge_connection_rate() {

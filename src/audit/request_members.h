@@ -1,4 +1,4 @@
-// Reads the members that several admin requests share. Each function throws InputError.
+// Reads the members that look-ups and other admin requests share. Each function throws InputError.
 #pragma once
 
 #include <fmt/format.h>
@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "packet/flow.h"
 
-namespace ftnat::admin {
+namespace ftnat::audit {
 
 // Protocol::kNone if "protocol" is absent or empty.
 inline packet::Protocol parse_protocol_member(const nlohmann::json& request) {
@@ -27,4 +27,4 @@ inline std::uint64_t parse_integer_member(const nlohmann::json& request, const s
   throw InputError(fmt::format("{}: expected {} to {}, found {:.100}", name, minimum, maximum, value.dump()));
 }
 
-}  // namespace ftnat::admin
+}  // namespace ftnat::audit

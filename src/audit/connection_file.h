@@ -1,0 +1,119 @@
+// The files of connection records (docs/internals/disk-format.md). Each has consecutive batches of one
+// branch, and its name says which. It is a sequence of blocks:
+//
+//   ConnectionBlockHeader | filter words | StoredConnection ... | IPv6 hosts
+//
+// A block has every record of its batches, so one without records shows that no logged connection opened. The
+// filter is a Bloom filter of the block's addresses, which lets a look-up read only one word of most blocks.
+#pragma once
+
+#include <filesystem>
+
+#include "audit/batch_set.h"
+#include "audit/wall_time.h"
+#include "base/file_descriptor.h"
+#include "nat/connection_events.h"
+
+namespace ftnat::audit {
+
+constexpr std::string_view kConnectionDirectoryName = "connections";  // In a node's data directory.
+// Every time in a file is less than this after the one in its name.
+constexpr WallTimeMs kConnectionFileDurationMs = 600'000;
+
+// A node may stop before it knows whether its last batches will commit, so others may get their indexes. Such
+// *unconfirmed* batches are stored under a branch ID from this one on, and prove nothing about the coverage.
+constexpr std::uint64_t kMinUnconfirmedBranchId = std::uint64_t{1} << 62;
+
+struct StoredConnection {
+  static constexpr std::uint8_t kIsInbound = 1;
+  // inside_address is then 256 times an index of the block's hosts, plus the subscriber's prefix length.
+  static constexpr std::uint8_t kIsIpv6 = 2;
+
+  Ipv4Address inside_address;
+  Ipv4Address external_address;
+  Ipv4Address remote_address;
+  std::uint16_t inside_port;
+  std::uint16_t external_port;
+  std::uint16_t remote_port;
+  packet::Protocol protocol;
+  std::uint8_t flags;
+  std::uint16_t batch_offset;  // These two are from the block's first.
+  std::uint16_t time_offset_ms;
+};
+static_assert(sizeof(StoredConnection) == 24);
+
+struct ConnectionBlockHeader {
+  static constexpr std::uint32_t kVersion = 1;
+
+  [[nodiscard]] std::uint64_t get_block_bytes() const {
+    return sizeof *this + filter_word_count * sizeof(std::uint64_t) +
+           record_count * sizeof(StoredConnection) + host_count * sizeof(Ipv6Address);
+  }
+
+  std::uint64_t checksum = 0;       // XXH3 of the rest of the header.
+  std::uint64_t body_checksum = 0;  // Of the records and the hosts. Each filter word has its own.
+  std::uint32_t version = kVersion;
+  std::uint32_t filter_word_count = 0;
+  std::uint32_t record_count = 0;
+  std::uint32_t host_count = 0;
+  BatchRange batches;
+  WallTimeRange time;  // Of the first batch, and the latest of any.
+};
+static_assert(sizeof(ConnectionBlockHeader) == 72);
+
+struct ConnectionBlock {
+  // Adds the batch after the last one, or the first. Returns false, with no effect, if it does not fit.
+  bool add_batch(LogPosition position, WallTimeMs time_ms, std::span<const nat::ConnectionEvent> events);
+  void remove_batches_before(BatchIndex first);
+  [[nodiscard]] nat::ConnectionEvent get_event(const StoredConnection& record) const;
+  // Completes the header, and appends the block to `output`.
+  void encode(std::vector<std::uint8_t>& output);
+
+  ConnectionBlockHeader header;  // Without a batch, its branch ID is 0.
+  std::vector<StoredConnection> records;
+  std::vector<Ipv6Address> hosts;
+};
+
+// The keys of the filter. `subscriber` is an IPv4 address, or the first 32 bits of an IPv6 one.
+std::uint64_t get_remote_key(Ipv4Address remote);
+std::uint64_t get_address_pair_key(Ipv4Address external, Ipv4Address remote);
+std::uint64_t get_subscriber_key(std::uint32_t subscriber);
+
+// What a file's name says.
+struct ConnectionFileName {
+  static std::optional<ConnectionFileName> parse(const std::string& name);
+  [[nodiscard]] std::string format() const;
+
+  WallTimeMs start_ms = 0;
+  BatchRange batches;
+  bool is_open = false;  // It may still grow, and its name lacks the last batch.
+};
+
+// Oldest first. A missing directory has none.
+std::vector<ConnectionFileName> list_connection_files(const std::filesystem::path& directory);
+
+// Every function throws std::system_error if the file is unreadable.
+class ConnectionFileReader {
+ public:
+  // Finds an open file also if it has since been closed.
+  ConnectionFileReader(const std::filesystem::path& directory, const ConnectionFileName& name);
+
+  // Empty at the end of the file, and if the header is invalid or its block incomplete.
+  [[nodiscard]] std::optional<ConnectionBlockHeader> read_header(std::uint64_t offset) const;
+  // The offset and the header of each block, up to the first for which that is empty.
+  [[nodiscard]] std::vector<std::pair<std::uint64_t, ConnectionBlockHeader>> list_blocks() const;
+  // These two take the result of read_header(offset).
+  [[nodiscard]] bool may_have_key(std::uint64_t offset, const ConnectionBlockHeader& header,
+                                  std::uint64_t key) const;
+  // Returns false if the block is damaged.
+  bool read_block(std::uint64_t offset, const ConnectionBlockHeader& header, ConnectionBlock& block) const;
+
+ private:
+  bool read_bytes(std::uint64_t offset, void* data, std::size_t size_bytes) const;
+
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  mutable std::uint64_t known_size_bytes_ = 0;
+};
+
+}  // namespace ftnat::audit
