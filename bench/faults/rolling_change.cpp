@@ -13,8 +13,8 @@ namespace {
 
 constexpr std::uint32_t kCommandTimeoutMs = 60'000;
 // No generated packet has one of these addresses.
-constexpr Ipv4Prefix kAddedInsidePrefix{0x0A000000, 16};    // 10.0.0.0/16
-constexpr Ipv4Prefix kAddedExternalPrefix{0xCB007100, 24};  // 203.0.113.0/24
+constexpr Ipv4Prefix kAddedInsidePrefix{{0x0A000000}, 16};    // 10.0.0.0/16
+constexpr Ipv4Prefix kAddedExternalPrefix{{0xCB007100}, 24};  // 203.0.113.0/24
 
 }  // namespace
 
