@@ -296,7 +296,9 @@ void Process::save_and_exit() {
       if (world_.settings.are_hosts_observed) world_.log_checker.record_clean_stop(stop_state->position);
       runner_.stop_tasks("disk");
       components_->save_clean_stop(*stop_state);
-      if (!has_exited()) world_.recovery_checker.record_clean_stop(self_, stop_state->position);
+      // The disk of a replaced process is no longer the node's.
+      if (!has_exited() && world_.machines[self_].process.get() == this)
+        world_.recovery_checker.record_clean_stop(self_, stop_state->position);
     }
   } catch (const std::system_error& error) {
     world_.trace("node {} cannot save its state: {}", self_, error.what());
