@@ -49,6 +49,8 @@ CpuPlan divide_cpus(const BenchOptions& options, TrafficPlan& plan, const config
                    .forwarding_node_count = count_forwarding_nodes(config),
                    .replay_cpu_count = options.replay_cpu_count};
   if (!options.finds_max_rate) demand.peak_rate_pps = estimate_peak_packet_rate(workload, plan.traffic);
+  if (options.finds_max_rate && !options.holds_connection_rate)
+    demand.connections_per_packet = workload.connections_per_second / workload.packets_per_second;
   const bool is_count_explicit =
       options.worker_count || std::ranges::any_of(options.overrides, [](const std::string& text) {
         return text.starts_with("datapath.worker_count");

@@ -26,10 +26,17 @@ constexpr std::size_t kMaxGeneratorThreadCount = 20;
 constexpr std::size_t kWarmUpThreadCount = 6;
 constexpr double kGeneratorThreadRatePps = 0.8e6;  // Leaves a thread the time to send each packet when due.
 constexpr double kMaxGeneratorThreadRatePps = 1.5e6;  // If replay needs the CPUs.
-constexpr double kReplayCpuConnectionRate = 1e6;
+// A third of what a CPU replays. On a machine whose CPUs are hardware threads, a busy one halves the speed of
+// another, so a CPU that is idle most of the time is worth more than another generator thread.
+constexpr double kReplayCpuConnectionRate = 0.34e6;
+// From this many new connections for each packet, half as many generator threads saturate a worker.
+constexpr double kMinCostlyConnectionShare = 0.1;
 
 std::size_t count_useful_generator_threads(const CpuDemand& demand) {
-  const std::size_t saturating_count = kMaxGeneratorThreadsPerWorker * demand.get_worker_cpu_count() + 1;
+  const std::size_t saturating_count =
+      kMaxGeneratorThreadsPerWorker * demand.get_worker_cpu_count() /
+          (demand.connections_per_packet >= kMinCostlyConnectionShare ? 2 : 1) +
+      1;
   if (!demand.peak_rate_pps) return saturating_count;
   return std::max(std::min(saturating_count, kWarmUpThreadCount),
                   static_cast<std::size_t>(std::ceil(*demand.peak_rate_pps / kGeneratorThreadRatePps)));

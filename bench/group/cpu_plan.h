@@ -34,6 +34,7 @@ struct CpuDemand {
   bool allows_pinning = true;
   std::optional<double> peak_rate_pps;  // Empty: enough to saturate the workers.
   double peak_connection_rate = 0;
+  double connections_per_packet = 0;  // In a search for the highest rate.
   std::size_t forwarding_node_count = 1;
   std::size_t replay_cpu_count = 0;  // For each node alone. 0: the nodes share those that are left.
 

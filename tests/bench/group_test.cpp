@@ -52,9 +52,15 @@ TEST(CpuPlan, NodesThatAllForwardShareNoWorkerCpu) {
 TEST(CpuPlan, ReplayGetsGeneratorCpusInAStorm) {
   const CpuPlan plan =
       plan_cpus(list_cpus(32), {.worker_count = 6, .peak_rate_pps = 17e6, .peak_connection_rate = 3e6});
-  EXPECT_EQ(plan.replay_cpus[0].size() - plan.service_cpus.size(), 5);
+  EXPECT_EQ(plan.replay_cpus[0].size() - plan.service_cpus.size(), 6);
   EXPECT_EQ(plan.service_cpus.size(), 5);
-  EXPECT_EQ(plan.generator_thread_count, 13);
+  EXPECT_EQ(plan.generator_thread_count, 12);
+}
+
+TEST(CpuPlan, ASearchForTheConnectionRateNeedsFewerGeneratorThreads) {
+  EXPECT_EQ(plan_cpus(list_cpus(32), {.worker_count = 4}).generator_thread_count, 13);
+  EXPECT_EQ(
+      plan_cpus(list_cpus(32), {.worker_count = 4, .connections_per_packet = 0.2}).generator_thread_count, 7);
 }
 
 TEST(CpuPlan, TheCpuOfADisksInterruptsComesFirst) {
