@@ -137,7 +137,7 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   if (state_.share_policy() == nullptr) return false;
   const std::size_t thread_count =
       std::min({options.thread_count, state_.get_writer_count(), size_bytes / kMinBytesPerThread + 1});
-  const std::size_t lane_count = thread_count == 1 && !options.uses_idle_workers
+  const std::size_t lane_count = thread_count == 1 && !options.always_divides
                                      ? 1
                                      : std::clamp<std::size_t>(size_bytes / kMinBytesPerLane, 1,
                                                                state_.get_writer_count() * kLanesPerThread);

@@ -8,9 +8,10 @@ namespace ftnat::replica {
 namespace {
 
 // A hot replica adds a thread for each of this many state records of lag: about 1 ms of work.
-// Then it adds the workers, for long enough that they do not fall asleep between two backlogs.
+// Beyond its own CPUs it takes the workers', and keeps them for a while, since a change pins each thread
+// again.
 constexpr std::size_t kLagRecordsPerThread = 2'500;
-constexpr MonotonicNs kMinWorkerUseNs = 50 * kMillisecondNs;
+constexpr MonotonicNs kMinWorkerCpuUseNs = 50 * kMillisecondNs;
 // About 1 ms of work. A takeover, a read barrier and the detection of an overload wait for the running step.
 constexpr std::size_t kStepBytesPerThread = std::size_t{160} << 10;
 constexpr std::size_t kColdStepBytes = std::size_t{32} << 20;
@@ -186,13 +187,15 @@ bool ReplayDriver::replay_hot(MonotonicNs now_ns) {
   // state records.
   const auto lag_records = static_cast<std::size_t>(
       static_cast<double>(log_.count_bytes_after(state_.get_applied_batch())) * records_per_byte_);
-  recovery::ReplayOptions options = options_.background_replay;
-  if (options.thread_count > 1 && lag_records >= options.thread_count * kLagRecordsPerThread)
-    worker_use_end_ns_ = now_ns + kMinWorkerUseNs;
-  options.uses_idle_workers = now_ns < worker_use_end_ns_;
-  options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
+  const std::size_t useful_count = std::min(1 + lag_records / kLagRecordsPerThread, rows_.get_writer_count());
+  const std::size_t own_count = options_.background_replay.thread_count;
+  if (useful_count > own_count && options_.lagging_replay.thread_count > own_count)
+    worker_cpu_use_end_ns_ = now_ns + kMinWorkerCpuUseNs;
+  recovery::ReplayOptions options =
+      now_ns < worker_cpu_use_end_ns_ ? options_.lagging_replay : options_.background_replay;
+  options.thread_count = std::min(options.thread_count, useful_count);
   return replay_batches(dispatcher_.get_committed_batch(),
-                        options_.background_replay.thread_count * kStepBytesPerThread, options);
+                        std::max(own_count, options.thread_count) * kStepBytesPerThread, options);
 }
 
 bool ReplayDriver::replay_cold() {
