@@ -81,6 +81,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Idle cores: packing workers, and when to sleep](idle-cores.md)
 - [Overload control](overload-control.md)
 - [Whoever causes the load is dropped first](overload-fairness.md)
+- [Deferred openings](deferred-openings.md)
 - [The largest loads](largest-loads.md)
 
 ## Networks

@@ -20,12 +20,14 @@ using VerdictKind = nat::LocalVerdict::Kind;
 
 BurstProcessor::BurstProcessor(const nat::NatState& state, const EmitPermission& permission,
                                nat::FragmentCache& fragments, ResetTimeTable& emitted_resets,
-                               HoldQueue& held_frames, RequestClient& client, OutputQueue& output,
-                               MessageQueue& outbox, std::uint64_t seed, nat::Translator::Partition partition)
+                               HoldQueue& held_frames, RequestClient& client, OpeningQueue& openings,
+                               OutputQueue& output, MessageQueue& outbox, std::uint64_t seed,
+                               nat::Translator::Partition partition)
     : state_(state),
       permission_(permission),
       held_frames_(held_frames),
       client_(client),
+      openings_(openings),
       output_(output),
       translator_(state, fragments, output, seed, partition),
       exchange_(fragments, outbox),
@@ -105,8 +107,10 @@ void BurstProcessor::begin_segments() {
                         permission_.get_writable_epoch());
 }
 
-std::size_t BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count) {
+std::size_t BurstProcessor::judge_frames(std::span<const Frame> frames, std::size_t max_opening_count,
+                                         bool defers_openings) {
   remaining_opening_count_ = max_opening_count;
+  defers_openings_ = defers_openings;
   begin_segments();
   output_.record_arrival(now_ns_);
   const GroupContext context{state_, *policy_, *timeouts_, egress_mtus_, now_ms_, readable_batch_};
@@ -135,16 +139,22 @@ std::size_t BurstProcessor::judge_frames(std::span<const Frame> frames, std::siz
     run_stage(stages_.find_spilled_slots, index - 2);
     run_stage(stages_.parse_frames, index);
     run_stage(stages_.find_steady_packets, index - 2);
+    if (index >= 2) prefetch_hold_buckets(groups_[(index - 2) % groups_.size()]);
     run_stage(stages_.find_slots, index - 1);
     if (index >= 2) finish_group(groups_[(index - 2) % groups_.size()]);
   }
   return max_opening_count - remaining_opening_count_;
 }
 
+void BurstProcessor::prefetch_hold_buckets(const PacketGroup& group) const {
+  for (std::uint64_t mask = ~group.steady_mask & group.common_mask; mask != 0; mask &= mask - 1)
+    held_frames_.prefetch_bucket(group.hashes[std::countr_zero(mask)]);
+}
+
 std::size_t BurstProcessor::emit_steady_packets(const PacketGroup& group, std::size_t position) {
   const std::size_t first = position;
   const std::size_t end = first + std::countr_one(group.steady_mask >> first);
-  for (; position < end && !held_frames_.may_have_flow(group.hashes[position]); ++position)
+  for (; position < end && !held_frames_.has_flow(group.hashes[position]); ++position)
     group.translations[position].apply_to(const_cast<std::uint8_t*>(group.ip_headers[position]));
   if (position == first) return position;
   verifier_.add_packets(std::span(group.segments).subspan(first, position - first));
@@ -165,7 +175,7 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
   const packet::Packet& packet = item.packet;
   const packet::FlowInput& input = packet.flow;
   if (item.parse_error != packet::DropReason::kNone || !is_plain_packet(packet, frame.side) ||
-      held_frames_.may_have_flow(item.hash) || policy_->is_external(input.key.remote_address))
+      held_frames_.has_flow(item.hash) || policy_->is_external(input.key.remote_address))
     return false;
   if (item.slot == nat::kNoSlot) {
     if (!nat::is_outbound_opening(input) || !policy_->is_inside(input.key.local_address)) return false;
@@ -189,7 +199,11 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
   held->arrival_ns = now_ns_;
   held->lease_end_ns = lease_end_ns_;
   held->predicted_slot = item.slot;
-  client_.add_request(*held, input);
+  if (defers_openings_ && item.slot == nat::kNoSlot) [[unlikely]] {
+    openings_.add_frame(*held);
+  } else {
+    client_.add_request(*held, input);
+  }
   return true;
 }
 
@@ -249,6 +263,7 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
     return;
   }
 
+  if (!openings_.is_empty()) openings_.request_flow(flow_hash);
   HeldFrame* const held = hold_frame(frame, packet, flow_hash, verdict);
   if (held == nullptr) return;
   held->packet = packet;

@@ -13,6 +13,7 @@
 #include "datapath/fragment_exchange.h"
 #include "datapath/hint_limiter.h"
 #include "datapath/ipv6_group.h"
+#include "datapath/opening_queue.h"
 #include "datapath/output_queue.h"
 #include "datapath/segment_verifier.h"
 #include "datapath/source_filter.h"
@@ -35,7 +36,7 @@ class BurstProcessor {
   // `seed` and `partition` are those of the Translator.
   BurstProcessor(const nat::NatState& state, const EmitPermission& permission, nat::FragmentCache& fragments,
                  ResetTimeTable& emitted_resets, HoldQueue& held_frames, RequestClient& client,
-                 OutputQueue& output, MessageQueue& outbox, std::uint64_t seed,
+                 OpeningQueue& openings, OutputQueue& output, MessageQueue& outbox, std::uint64_t seed,
                  nat::Translator::Partition partition);
 
   // Precedes the next five in each burst of the WorkerGate. The node has a lease from now_ns, which is after
@@ -43,7 +44,9 @@ class BurstProcessor {
   // frame can be judged.
   bool begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns);
   // After max_opening_count new connections, it refuses the others. Returns how many it has admitted.
-  std::size_t judge_frames(std::span<const Frame> frames, std::size_t max_opening_count);
+  // With defers_openings, the plain ones go to the OpeningQueue.
+  std::size_t judge_frames(std::span<const Frame> frames, std::size_t max_opening_count,
+                           bool defers_openings);
   // Translates or drops held frames that are decided. Returns whether there were any.
   bool release_frames(MonotonicNs min_arrival_ns);
   // See SegmentVerifier.
@@ -96,6 +99,8 @@ class BurstProcessor {
 
   // Precedes up to kMaxBurstSize calls of SegmentVerifier::add_packet().
   void begin_segments();
+  // For the packets of `group` that are not steady.
+  void prefetch_hold_buckets(const PacketGroup& group) const;
   // Emits or holds each packet of `group`, which has passed all stages.
   void finish_group(const PacketGroup& group);
   // These two replace judge_frames()'s loop and finish_group() while NAT64 is enabled.
@@ -111,7 +116,7 @@ class BurstProcessor {
     if (item.parse_error == packet::DropReason::kIpv6) return judge_ipv6_frame(frame);
     judge_item(frame, item);
   }
-  // Emits the steady packets from `position` on, up to the first that is none or may follow a held frame.
+  // Emits the steady packets from `position` on, up to the first that is none or follows a held frame.
   // Returns that one's position.
   std::size_t emit_steady_packets(const PacketGroup& group, std::size_t position);
   // Whether a packet with one leg needs nothing but emit_plain_packet().
@@ -167,6 +172,7 @@ class BurstProcessor {
   const EmitPermission& permission_;
   HoldQueue& held_frames_;
   RequestClient& client_;
+  OpeningQueue& openings_;
   OutputQueue& output_;
   nat::Translator translator_;
   FragmentExchange exchange_;
@@ -183,6 +189,7 @@ class BurstProcessor {
   BatchIndex readable_batch_ = 0;  // Read after barrier_ns_, and before the rows that it is compared with.
   Epoch writable_epoch_ = 0;       // Read after barrier_ns_.
   std::size_t remaining_opening_count_ = 0;
+  bool defers_openings_ = false;
   const nat::ClassTimeouts* timeouts_ = nullptr;          // The policy's, or merged_timeouts_.
   std::array<std::uint16_t, 2> egress_mtus_{};            // By the side that a packet arrived on.
   std::span<const nat::ReplacedLimits> replaced_limits_;  // Those that unreleased policies have replaced.

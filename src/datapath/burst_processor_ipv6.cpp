@@ -39,7 +39,7 @@ void BurstProcessor::finish_mixed_group(const PacketGroup& group, Ipv6Group& ipv
   for (std::size_t position = 0; position < group.frames.size(); ++position) {
     const std::size_t first = position;
     const std::size_t end = first + std::countr_one(group.steady_mask >> first);
-    while (position < end && !held_frames_.may_have_flow(group.hashes[position])) ++position;
+    while (position < end && !held_frames_.has_flow(group.hashes[position])) ++position;
     if (const std::size_t count = position - first; count > 0) {
       ipv6_group.rewrite_packets(group, ~std::uint64_t{0} >> (64 - count) << first,
                                  policy_->get_settings().nat64.prefix,

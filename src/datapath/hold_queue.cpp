@@ -89,7 +89,7 @@ void HoldQueue::prefetch_releasable(std::size_t max_count) const {
   for (std::size_t index = 0; index < count; ++index) {
     const HeldFrame* const held = releasable_[index];
     prefetch_for_write(held->frame.data);
-    prefetch_for_write(&buckets_[held->flow_hash_ % kBucketCount]);
+    prefetch_bucket(held->flow_hash_);
   }
 }
 

@@ -26,6 +26,8 @@ class alignas(kCacheLineBytes) HeldFrame {
   // Whether `frame` points to a copy of the bytes. Its handle is then that of the freed buffer.
   [[nodiscard]] bool is_copy() const { return is_copy_; }
   [[nodiscard]] bool is_first_of_flow() const { return is_first_of_flow_; }
+  // Whether it waits in an OpeningQueue. False for a free frame.
+  [[nodiscard]] bool is_deferred() const { return is_plain && plain_flags != 0 && !has_request; }
   // Afterwards the frame is not plain.
   void expand() {
     if (!is_plain) return;
@@ -97,20 +99,27 @@ class HoldQueue {
   [[nodiscard]] bool may_have_flow(std::uint64_t flow_hash) const {
     return (bucket_bits_[flow_hash % kBitmapBytes] & get_bucket_bit(flow_hash)) != 0;
   }
-  [[nodiscard]] bool has_flow(std::uint64_t flow_hash) const {
-    const HeldFrame* held = may_have_flow(flow_hash) ? buckets_[flow_hash % kBucketCount] : nullptr;
+  [[nodiscard]] bool has_flow(std::uint64_t flow_hash) const { return find_last_frame(flow_hash) != nullptr; }
+  // Null if no frame of the flow is held.
+  [[nodiscard]] HeldFrame* find_last_frame(std::uint64_t flow_hash) const {
+    HeldFrame* held = may_have_flow(flow_hash) ? buckets_[flow_hash % kBucketCount] : nullptr;
     while (held != nullptr && held->flow_hash_ != flow_hash) held = held->next_in_bucket_;
-    return held != nullptr;
+    return held;
+  }
+  // The line that adding a frame of the flow writes.
+  void prefetch_bucket(std::uint64_t flow_hash) const {
+    prefetch_for_write(&buckets_[flow_hash % kBucketCount]);
   }
 
   // Appends a frame to its flow, for the caller to fill in. Null if the queue is full.
   HeldFrame* add_frame(std::uint64_t flow_hash);
-  // The same for a plain frame, unless may_have_flow().
+  // The same for a plain frame, unless has_flow().
   HeldFrame* add_plain_frame(std::uint64_t flow_hash) {
     if (get_frame_count() >= capacity_) return nullptr;
     ++added_count_;
+    HeldFrame*& bucket = buckets_[flow_hash % kBucketCount];
     HeldFrame* const held = allocate_frame(flow_hash, nullptr);
-    buckets_[flow_hash % kBucketCount] = held;
+    held->next_in_bucket_ = std::exchange(bucket, held);
     held->is_plain = true;
     return held;
   }

@@ -14,6 +14,10 @@ constexpr std::uint32_t kSlowWeight = 4;
 // Heavy sources with less of the load are left alone: the search for their packets would cost more than they
 // do.
 constexpr double kMinHeavyShare = 0.125;
+// A shorter backlog is served in order, since deferring would delay the openings by more than it.
+constexpr MonotonicNs kMinDeferralDelayNs = kMillisecondNs;
+// The work that is left of a deferred opening, in frames.
+constexpr double kDeferredWeight = 2.5;
 constexpr MonotonicNs kDrainTimeoutNs = 20 * kMillisecondNs;
 // The samples lose half of their weight after this time or at this total.
 constexpr GroupTimeMs kHalfLifeMs = 250;
@@ -61,11 +65,12 @@ bool is_plain_outbound_syn(const Frame& frame) {
 }  // namespace
 
 LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state,
-                         const HoldQueue& held_frames, OutputQueue& output, const EmitPermission& permission,
-                         const RandomSource& random)
+                         const HoldQueue& held_frames, const OpeningQueue& openings, OutputQueue& output,
+                         const EmitPermission& permission, const RandomSource& random)
     : port_(port),
       state_(state),
       held_frames_(held_frames),
+      openings_(openings),
       output_(output),
       permission_(permission),
       work_sources_(state_, random),
@@ -77,12 +82,30 @@ bool LoadShedder::is_held_above(std::size_t eighth_count) const {
   return held_frames_.get_frame_count() >= held_frames_.get_capacity() * eighth_count / 8;
 }
 
+bool LoadShedder::update_detector(MonotonicNs now_ns, std::size_t received_count) {
+  const std::uint64_t removed_count = openings_.get_removed_count();
+  const std::uint64_t requested_count = removed_count - std::exchange(removed_opening_count_, removed_count);
+  limiter_.record_requests(requested_count);
+  const auto measure_backlog = [&] {
+    return (received_count == 0 ? 0 : port_.measure_backlog()) +
+           kDeferredWeight * static_cast<double>(openings_.get_frame_count()) * frame_share_;
+  };
+  return detector_.update(now_ns, static_cast<double>(received_count + requested_count) * frame_share_,
+                          received_count == kMaxBurstSize || measure_backlog() > 0, measure_backlog);
+}
+
 LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, MonotonicNs now_ns,
                                                 bool is_primary_overloaded, bool has_overdue_answers) {
-  const auto measure_backlog = [this] { return port_.measure_backlog(); };
-  const bool is_shedding =
-      detector_.update(now_ns, static_cast<double>(frames.size()) * frame_share_,
-                       frames.size() == kMaxBurstSize || measure_backlog() > 0, measure_backlog);
+  Admission admission = shed_frames(frames, now_ns, is_primary_overloaded, has_overdue_answers);
+  admission.defers_openings =
+      !openings_.is_empty() || detector_.is_overloaded(now_ns) ||
+      (frames.size() == kMaxBurstSize && detector_.get_delay_ns() >= kMinDeferralDelayNs);
+  return admission;
+}
+
+LoadShedder::Admission LoadShedder::shed_frames(std::span<Frame> frames, MonotonicNs now_ns,
+                                                bool is_primary_overloaded, bool has_overdue_answers) {
+  const bool is_shedding = update_detector(now_ns, frames.size());
   if (!is_shedding) shedding_start_ns_ = now_ns;
   // Sampling starts early, so that it covers the packets that fill the queue.
   const bool samples_held = is_primary_overloaded || is_held_above(2);
@@ -100,10 +123,10 @@ LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, Monoton
   }
   // Until answers are overdue, a full hold queue leaves all frames in the port.
   const bool is_nearly_full = has_overdue_answers ? lacks_room : is_held_above(6);
-  const bool limits_openings = detector_.is_overloaded(now_ns) && !is_congestion_from_heavy_sources(now_ns);
-  const std::size_t limit = limiter_.compute_limit(now_ns, limits_openings ? detector_.get_delay_ns() : 0);
+  const bool has_limit = limits_openings(now_ns);
+  const std::size_t limit = limiter_.compute_limit(now_ns, has_limit ? detector_.get_delay_ns() : 0);
   if (is_nearly_full && held_sources_.get_heavy_share(LoadClass::kConnection) < 0.5) return {frames, 0};
-  if (!limits_openings || limit >= frames.size()) return {frames};
+  if (!has_limit || limit >= frames.size()) return {frames};
   return {frames.first(drop_excess_syns(frames, limit)), limit};
 }
 

@@ -1,11 +1,12 @@
 // Decides whose packets one worker drops, as `overload`: first those of the heavy sources
 // (datapath/load_sources.h), then everyone's new connections. A full queue drops any packet.
 //
-//   Sign                                    Heavy sources lose         New connections are refused
-//   The queueing delay keeps growing        all packets                the excess, unless heavy sources
-//   explain it The primary reports its own overload    the packets that it needs  by the primary The hold
-//   queue is 5/8 full              those without a connection from 3/4, unless heavy flows fill it It stays
-//   so, or its overflow fills      all that it would hold
+//   Sign                                Heavy sources lose          New connections are
+//   The queueing delay is over 1 ms     nothing                     deferred (opening_queue.h)
+//   It keeps growing                    all packets                 refused in excess, unless those cause it
+//   The primary reports an overload     the packets that it needs   refused by the primary
+//   The hold queue is 5/8 full          those without a connection  refused from 3/4, unless those fill it
+//   It stays so, or its overflow fills  all that it would hold
 //
 // While answers are overdue, the hold queue refuses new connections only once its overflow is 7/8 full.
 // Until there is a sign, it reads no packet.
@@ -26,25 +27,36 @@ class LoadShedder {
   struct Admission {
     std::span<const Frame> frames;
     std::size_t max_opening_count = kMaxBurstSize;
+    bool defers_openings = false;  // See OpeningQueue.
   };
 
   LoadShedder(const port::PortQueue& port, const nat::NatState& state, const HoldQueue& held_frames,
-              OutputQueue& output, const EmitPermission& permission, const RandomSource& random);
+              const OpeningQueue& openings, OutputQueue& output, const EmitPermission& permission,
+              const RandomSource& random);
 
   // Drops some of at most kMaxBurstSize frames that were just received, and moves the rest to the front.
   Admission admit_burst(std::span<Frame> frames, MonotonicNs now_ns, bool is_primary_overloaded,
                         bool has_overdue_answers);
   // Follows each admit_burst(): how many of max_opening_count the burst has used.
-  void record_openings(std::size_t count) { limiter_.record_openings(count); }
-  // For a step that has received no frame, so that it is not taken for a stall.
-  void record_empty_queue(MonotonicNs now_ns) {
-    detector_.update(now_ns, 0, false, [] { return 0.0; });
+  void record_openings(std::size_t count, bool are_deferred) {
+    limiter_.record_openings(count);
+    if (!are_deferred) limiter_.record_requests(count);
   }
+  // Whether the worker is overloaded, and heavy sources do not explain it.
+  [[nodiscard]] bool limits_openings(MonotonicNs now_ns) const {
+    return detector_.is_overloaded(now_ns) && !is_congestion_from_heavy_sources(now_ns);
+  }
+  // For a step that has received no frame, so that it is not taken for a stall.
+  void record_empty_queue(MonotonicNs now_ns) { update_detector(now_ns, 0); }
 
  private:
   // Which packets of their connections the heavy sources lose.
   enum class ConnectionPackets : std::uint8_t { kNone, kHeld, kAll };
 
+  // The backlog is the port's frames and the deferred openings. Returns whether to shed load.
+  bool update_detector(MonotonicNs now_ns, std::size_t received_count);
+  Admission shed_frames(std::span<Frame> frames, MonotonicNs now_ns, bool is_primary_overloaded,
+                        bool has_overdue_answers);
   [[nodiscard]] bool is_held_above(std::size_t eighth_count) const;
   // Whether more frames have been held since the hold queue filled than a burst or a pause can leave in the
   // port.
@@ -64,6 +76,7 @@ class LoadShedder {
   const port::PortQueue& port_;
   const nat::NatState& state_;
   const HoldQueue& held_frames_;
+  const OpeningQueue& openings_;
   OutputQueue& output_;
   const EmitPermission& permission_;
 
@@ -71,7 +84,8 @@ class LoadShedder {
   LoadSources held_sources_;  // Of the frames that wait for output commit.
   GroupTimeMs now_ms_ = 0;
   GroupTimeMs decay_time_ms_ = 0;
-  const double frame_share_;  // Of the port's buffers.
+  const double frame_share_;                 // Of the port's buffers.
+  std::uint64_t removed_opening_count_ = 0;  // As of the last update_detector().
   OverloadDetector detector_;
   OpeningLimiter limiter_;
   MonotonicNs shedding_start_ns_ = 0;  // Since when every burst has been shed from.

@@ -5,7 +5,8 @@
 namespace ftnat::datapath {
 namespace {
 
-constexpr MonotonicNs kMaxOpeningDelayNs = 400 * kMicrosecondNs;  // No tokens accrue from this delay on.
+// No tokens accrue from this delay on. In a steady overload it is a sixth of this, in the OpeningQueue.
+constexpr MonotonicNs kMaxOpeningDelayNs = kMillisecondNs;
 constexpr double kRateWindowS = 0.064;
 constexpr double kRateHeadroom = 1.2;
 constexpr MonotonicNs kRoundTripNs = 25 * kMillisecondNs;
@@ -24,10 +25,15 @@ double OpeningLimiter::get_rate() const {
 
 std::size_t OpeningLimiter::compute_limit(MonotonicNs now_ns, MonotonicNs delay_ns) {
   if (now_ns - updated_ns_ > kRateLifetimeNs) *this = {};
+  // The requests of a longer time than kMaxAccrualNs count in proportion.
+  const double requested_count =
+      static_cast<double>(std::exchange(requested_count_, 0)) *
+      std::min(1.0,
+               convert_to_s(kMaxAccrualNs) / convert_to_s(std::max<MonotonicNs>(now_ns - updated_ns_, 1)));
   const double elapsed_s = convert_to_s(std::min(now_ns - std::exchange(updated_ns_, now_ns), kMaxAccrualNs));
   const auto opened_count = static_cast<double>(std::exchange(opened_count_, 0));
   const double decay = 1 - elapsed_s / kRateWindowS;
-  recent_count_ = recent_count_ * decay + opened_count;
+  recent_count_ = recent_count_ * decay + requested_count;
   recent_time_s_ = recent_time_s_ * decay + elapsed_s;
   has_limit_ = true;
 

@@ -17,8 +17,10 @@ class OpeningLimiter {
   // Call it before each burst of an overload, and while one may be about to begin. delay_ns is 0 unless the
   // limit applies.
   std::size_t compute_limit(MonotonicNs now_ns, MonotonicNs delay_ns);
-  // Call it after each burst. It ignores one that no compute_limit() preceded.
+  // Call it after each burst, with the admitted openings. They take tokens if a compute_limit() preceded it.
   void record_openings(std::size_t count) { opened_count_ += std::exchange(has_limit_, false) ? count : 0; }
+  // Admitted openings have been requested, at once or after their deferral. This sets the recent rate.
+  void record_requests(std::size_t count) { requested_count_ += count; }
 
  private:
   [[nodiscard]] double get_rate() const;  // Openings in each second.
@@ -26,7 +28,8 @@ class OpeningLimiter {
   MonotonicNs updated_ns_ = 0;
   MonotonicNs delayed_ns_ = 0;  // Of the last burst with a delay.
   bool has_limit_ = false;
-  std::size_t opened_count_ = 0;  // Since updated_ns_.
+  std::size_t opened_count_ = 0;     // Since updated_ns_.
+  std::size_t requested_count_ = 0;  // Likewise.
   double token_count_ = 0;
   // Exponentially decaying sums, whose quotient is the recent rate.
   double recent_count_ = 0;

@@ -62,13 +62,15 @@ RequestServer::RequestServer(const WorkerEnvironment& environment, nat::Identifi
   answers_.reserve(kMaxAnswersPerRecord);
 }
 
-bool RequestServer::run_step(MonotonicNs now_ns) {
-  is_writing_ = epoch_ != 0 && permission_.get_writable_epoch() == epoch_;
+bool RequestServer::run_step(MonotonicNs now_ns, WorkerLoad load) {
+  const bool was_writing =
+      std::exchange(is_writing_, epoch_ != 0 && permission_.get_writable_epoch() == epoch_);
   if (!is_writing_) {
     sweeper_.return_due_slots();
     return false;
   }
   const GroupTimeMs now_ms = group_clock_.get_time(now_ns);
+  if (!was_writing) sweeper_.start_pacing(now_ms);
   step_ns_ = now_ns;
   step_group_time_ns_ = group_clock_.get_time_ns(now_ns);
   executor_.set_durable_batch(permission_.get_durable_batch());
@@ -85,7 +87,7 @@ bool RequestServer::run_step(MonotonicNs now_ns) {
   refuses_connections_ = detector_.update(now_ns, served, !backlog_.is_empty(), measure_backlog) ||
                          permission_.is_log_overloaded();
   is_overloaded_ = refuses_connections_ || detector_.is_overloaded(now_ns);
-  return run_background_work(now_ms) || has_worked;
+  return run_background_work(now_ms, load) || has_worked;
 }
 
 void RequestServer::record_backlog_arrival() {
@@ -109,15 +111,16 @@ bool RequestServer::has_space() {
          !executor_.get_state().captures.undo_log.is_full(executor_.get_writer());
 }
 
-bool RequestServer::run_background_work(GroupTimeMs now_ms) {
+bool RequestServer::run_background_work(GroupTimeMs now_ms, WorkerLoad load) {
   if (std::exchange(trimmed_ms_, now_ms) != now_ms) {
     executor_.get_state().captures.undo_log.trim_entries(executor_.get_writer(),
                                                          permission_.get_readable_batch());
   }
+  if (load == WorkerLoad::kBacklog && !sweeper_.is_late(now_ms)) return false;
   const bool is_reserver_due = reserver_.is_due(now_ms) && !permission_.is_reserver_paused();
   if ((!sweeper_.is_due(now_ms) && !is_reserver_due) || !has_space()) return false;
   sweeper_.set_reclaimable_batch(permission_.get_reclaimable_batch());
-  if (sweeper_.is_due(now_ms)) sweeper_.sweep_step(now_ms);
+  if (sweeper_.is_due(now_ms)) sweeper_.sweep_step(now_ms, load == WorkerLoad::kLight);
   if (is_reserver_due) reserver_.run_step(now_ms);
   return true;
 }

@@ -24,6 +24,13 @@ namespace ftnat::datapath {
 
 class RequestClient;
 
+// By the burst that a step has received. Background work yields to packets, until the sweeper is late.
+enum class WorkerLoad : std::uint8_t {
+  kLight,
+  kBusy,     // Expiry reads only a few of the rows that a takeover left unscheduled.
+  kBacklog,  // More frames wait. Expiry and the idle reservations pause.
+};
+
 class RequestServer {
  public:
   RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
@@ -34,7 +41,7 @@ class RequestServer {
   // Whether run_step() could have anything to do.
   [[nodiscard]] bool is_active() const { return is_writing_ || permission_.get_writable_epoch() != 0; }
   // Call it within a burst of the WorkerGate. Returns whether there was work.
-  bool run_step(MonotonicNs now_ns);
+  bool run_step(MonotonicNs now_ns, WorkerLoad load);
   // The part of run_step() that serves requests. Returns whether it ran any.
   bool run_waiting_requests(GroupTimeMs now_ms) { return run_disk_waits(now_ms) || run_backlog(now_ms); }
   // Passes the released answers to this worker's own requests to `client`. Returns whether there were any.
@@ -68,7 +75,7 @@ class RequestServer {
 
   [[nodiscard]] bool has_space();
   // Each of these three returns whether there was work.
-  bool run_background_work(GroupTimeMs now_ms);
+  bool run_background_work(GroupTimeMs now_ms, WorkerLoad load);
   bool run_disk_waits(GroupTimeMs now_ms);
   bool run_backlog(GroupTimeMs now_ms);
   void run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence,

@@ -4,8 +4,6 @@ namespace ftnat::datapath {
 namespace {
 
 constexpr MonotonicNs kIdleWaitNs = 5 * kMillisecondNs;
-// Nothing wakes a worker for a replay lane, so it polls for this long after one.
-constexpr MonotonicNs kReplayPollNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kShortWaitNs = 50 * kMicrosecondNs;
 // The node has withdrawn. Frames that were in flight then have arrived after this long.
 constexpr MonotonicNs kDrainIdleTimeoutNs = 20 * kMillisecondNs;
@@ -15,6 +13,7 @@ constexpr MonotonicNs kMaxHoldWaitNs = 20 * kMillisecondNs;
 // A longer WorkerPause counts as a stall of the workers. A reload gives up its own sooner.
 constexpr MonotonicNs kMaxPauseNs = 250 * kMillisecondNs;
 constexpr std::size_t kBacklogBurstSize = 16;
+constexpr std::size_t kMaxLightBurstSize = kMaxBurstSize / 4;
 
 // The nodes may have different numbers of workers.
 nat::Translator::Partition get_partition(const WorkerEnvironment& environment, std::size_t worker_index) {
@@ -30,7 +29,6 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
     : index_(index),
       state_(environment.state),
       gate_(environment.state.worker_gate),
-      replay_pool_(environment.state.replay_pool),
       permission_(environment.permission),
       clock_(environment.clock),
       link_feedback_(link_feedback),
@@ -46,9 +44,9 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
               held_frames_, server_.get_backlog(), outbox_.get_unpublished(), waits_for_counts_),
       output_(port_, counters_, observer_, client_, waits_for_counts_),
-      shedder_(port_, environment.state, held_frames_, output_, permission_, environment.random),
+      shedder_(port_, environment.state, held_frames_, openings_, output_, permission_, environment.random),
       processor_(environment.state, permission_, fragments, reset_times.emitted, held_frames_, client_,
-                 output_, outbox_.get_unpublished(), environment.random(),
+                 openings_, output_, outbox_.get_unpublished(), environment.random(),
                  get_partition(environment, index)) {}
 
 // The port is called outside of the gate, so that a port that blocks keeps no pause waiting.
@@ -60,10 +58,13 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   const bool has_messages = read_inbox(now_ns);
   if (has_messages) link_feedback_.report_work();  // The link task may have more for the emptied inbox.
   bool has_worked = receive_frames(now_ns) || has_messages;
-  const bool has_short_queue = unjudged_count_ < kBacklogBurstSize;
+  const bool has_short_queue = unjudged_count_ < kBacklogBurstSize && openings_.is_empty();
   // A frame or a request is judged at a time after its arrival, however long this thread was descheduled.
   if (has_worked) last_input_ns_ = now_ns = clock_.get_monotonic_ns();
   has_worked |= server_.deliver_own_answers(client_);
+  if (!openings_.is_empty())
+    has_worked |= openings_.request_frames(unjudged_count_ < kMaxBurstSize, shedder_.limits_openings(now_ns),
+                                           now_ns, now_ns - hold_limit_ns_);
   if (permission_.has_lease(now_ns) || server_.is_active()) {
     if (!gate_.run_burst(index_, [&] { has_worked |= run_burst(now_ns); })) last_pause_ns_ = now_ns;
   } else {
@@ -81,10 +82,6 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
     is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts() && !has_segments);
   }
   has_spare_time_ = has_short_queue && server_.get_backlog().is_empty();
-  if (has_spare_time_ && replay_pool_.try_run_task()) {
-    replay_poll_end_ns_ = now_ns + kReplayPollNs;
-    has_worked = true;
-  }
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
   wait_reason_ = wait.reason;
   return now_ns + wait.timeout_ns;
@@ -162,6 +159,9 @@ bool Worker::receive_frames(MonotonicNs now_ns) {
 }
 
 bool Worker::run_burst(MonotonicNs now_ns) {
+  const WorkerLoad load = unjudged_count_ == kMaxBurstSize || !openings_.is_empty() ? WorkerLoad::kBacklog
+                          : unjudged_count_ > kMaxLightBurstSize                    ? WorkerLoad::kBusy
+                                                                                    : WorkerLoad::kLight;
   bool has_worked = false;
   // The lease is read again inside the gate: without one, the state may be incomplete.
   // That of a node that runs alone has no end, but its verdicts need one.
@@ -174,11 +174,13 @@ bool Worker::run_burst(MonotonicNs now_ns) {
       observer_.capture_frames(std::span(frames_).first(unjudged_count_), /*is_received=*/true);
     has_worked = processor_.release_frames(now_ns - hold_limit_ns_);
     if (const std::size_t frame_count = std::exchange(unjudged_count_, 0); frame_count > 0) {
-      const auto [frames, max_opening_count] =
+      const auto [frames, max_opening_count, defers_openings] =
           shedder_.admit_burst(std::span(frames_).first(frame_count), now_ns,
                                client_.is_primary_overloaded(now_ns), may_overflow(now_ns));
       const bool refuses_all = permission_.is_log_overloaded() || server_.refuses_connections();
-      shedder_.record_openings(processor_.judge_frames(frames, refuses_all ? 0 : max_opening_count));
+      shedder_.record_openings(
+          processor_.judge_frames(frames, refuses_all ? 0 : max_opening_count, defers_openings),
+          defers_openings);
       has_worked = true;
     }
     has_worked |= processor_.verify_segments();
@@ -187,7 +189,7 @@ bool Worker::run_burst(MonotonicNs now_ns) {
     observer_.set_policy(nullptr);
   }
   client_.send_requests(now_ns);
-  return (server_.is_active() && server_.run_step(now_ns)) || has_worked;
+  return (server_.is_active() && server_.run_step(now_ns, load)) || has_worked;
 }
 
 [[gnu::noinline]] void Worker::run_queries() {
@@ -230,12 +232,10 @@ void Worker::flush_output(MonotonicNs now_ns) {
 }
 
 Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
-  const bool awaits_replay = now_ns < replay_poll_end_ns_;
-  if (now_ns - last_input_ns_ < busy_poll_ns_ || (awaits_replay && busy_poll_ns_ > 0))
-    return {WaitReason::kBusyPoll};
+  if (now_ns - last_input_ns_ < busy_poll_ns_) return {WaitReason::kBusyPoll};
   is_asleep_ = true;
   if (inbox_.has_messages()) return {};
-  const bool is_waiting = awaits_replay || has_frames() || server_.has_waiting_requests() ||
+  const bool is_waiting = has_frames() || server_.has_waiting_requests() ||
                           !outbox_.get_unpublished().is_empty() || has_fragment_work(now_ns);
   return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand, is_waiting ? kShortWaitNs
                                                                             : client_.has_counts()

@@ -21,6 +21,7 @@ constexpr Endpoint kHeavyEndpoint{{kInsideBase + 60'000}, 5000};
 constexpr Endpoint kStaticEndpoint{{0xCB007101}, 80};
 constexpr std::uint32_t kQuietSubscriberCount = 2000;
 constexpr std::size_t kQueueCapacity = 4096;
+constexpr double kLateDelay = 2000;
 
 enum Traffic : std::uint8_t { kSetup, kHeavy, kEstablished, kNew, kFragments, kGenerated, kTrafficCount };
 
@@ -28,6 +29,7 @@ struct Arrival {
   ByteVector bytes;
   Side side = Side::kInside;
   Traffic traffic = kSetup;
+  double time = 0;
 };
 
 // A drop-tail receive queue. Time is in units of the cost of one emitted frame.
@@ -35,6 +37,7 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
  public:
   void add_arrival(Arrival arrival) {
     ++sent_counts[arrival.traffic];
+    arrival.time = time;
     if (queue_.size() < kQueueCapacity) queue_.push_back(std::move(arrival));
   }
   [[nodiscard]] bool is_idle() const { return queue_.empty() && frames_.empty(); }
@@ -52,6 +55,7 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
     for (const Frame& frame : frames) {
       const Traffic traffic = frames_.at(frame.handle).traffic;
       ++emitted_counts[traffic];
+      late_counts[traffic] += time - frames_.at(frame.handle).time > kLateDelay ? 1 : 0;
       if (traffic == kSetup) setup_frames.emplace_back(frame.data, frame.data + frame.length);
       free_buffer(frame);
     }
@@ -86,6 +90,7 @@ class SimulatedPort final : public port::PortQueue, public port::QueueSet {
   std::size_t max_allocated_count = SIZE_MAX;
   std::array<std::size_t, kTrafficCount> sent_counts{};
   std::array<std::size_t, kTrafficCount> emitted_counts{};
+  std::array<std::size_t, kTrafficCount> late_counts{};  // Emitted over kLateDelay after their arrival.
   std::vector<ByteVector> setup_frames;
 
  private:
@@ -553,6 +558,43 @@ TEST_F(LoadShedding, AnOverloadOfOpeningsLosesOnlyTheExcess) {
   run_worker({.quiet_rate = 0.1, .heavy_rate = 1.6}, 100'000, make_arrival);
   EXPECT_NEAR(get_loss(kHeavy), 0.6, 0.06);
   EXPECT_EQ(get_loss(kEstablished), 0);
+}
+
+// The burst is too short to be an overload, and leaves 3 ms of backlog.
+TEST_F(LoadShedding, ABurstOfOpeningsDelaysNoEstablishedPacketAndLosesNothing) {
+  run_worker({.quiet_rate = 0.1, .heavy_rate = 1.3}, 7500, [&] {
+    const Endpoint source{{kInsideBase + static_cast<std::uint32_t>(random_() % 50'000)}, draw_port()};
+    return make_heavy({.protocol = packet::Protocol::kTcp, .source = source, .destination = kServer});
+  });
+  EXPECT_EQ(port_.emitted_counts, port_.sent_counts);
+  EXPECT_GT(port_.late_counts[kHeavy], 0U);
+  EXPECT_EQ(port_.late_counts[kEstablished], 0U);
+}
+
+// The primary would refuse a RST that it got before its SYN.
+TEST_F(LoadShedding, ADeferredOpeningIsRequestedAndEmittedBeforeTheNextPacketOfItsFlow) {
+  std::deque<PacketSpec> syns;
+  port_.setup_frames.clear();
+  run_worker({.quiet_rate = 0, .heavy_rate = 1.4}, 7500, [&] {
+    if (syns.size() > 300 && random_() % 8 == 0) {
+      PacketSpec reset = syns[syns.size() - 300];
+      syns.erase(syns.end() - 300);
+      reset.tcp_flags = packet::kTcpRst;
+      ++reset.sequence;
+      return Arrival{build_frame(reset)};
+    }
+    return Arrival{build_frame(syns.emplace_back(PacketSpec{.protocol = packet::Protocol::kTcp,
+                                                            .source = {{kInsideBase + ++serial_}, 7000},
+                                                            .destination = kServer}))};
+  });
+  EXPECT_EQ(port_.emitted_counts, port_.sent_counts);
+  std::set<Endpoint> sources;
+  for (const ByteVector& frame : port_.setup_frames) {
+    constexpr std::size_t kFlagsOffset =
+        packet::kEthernetHeaderBytes + packet::kIpHeaderBytes + packet::kTcpFlagsOffset;
+    EXPECT_EQ(sources.insert(read_translation({}, frame).source).second,
+              frame[kFlagsOffset] == packet::kTcpSyn);
+  }
 }
 
 TEST_F(LoadShedding, AGeneralOverloadRefusesNewConnectionsDespiteASmallElephantFlow) {

@@ -1,5 +1,6 @@
-// The OverloadDetector and the OpeningLimiter on a model of a worker, with simulated time. A connection has
-// five packets, of which the last four arrive one and two round trips after an admitted opening.
+// The OverloadDetector and the OpeningLimiter on a model of a worker that defers openings, with simulated
+// time. A connection has five packets, of which the last four arrive one and two round trips after an
+// admitted opening.
 #include "datapath/opening_limiter.h"
 
 #include <gtest/gtest.h>
@@ -8,11 +9,13 @@
 #include <random>
 
 #include "base/overload_detector.h"
+#include "datapath/opening_queue.h"
 
 namespace ftnat::datapath {
 namespace {
 
 constexpr double kOpeningCostUs = 1.2;
+constexpr double kDeferralCostUs = 0.3;  // Part of that.
 constexpr double kPacketCostUs = 0.6;
 constexpr double kRefusalCostUs = 0.1;
 constexpr double kStepCostUs = 2;
@@ -20,6 +23,7 @@ constexpr double kCapacityPerUs = 1 / (kOpeningCostUs + 4 * kPacketCostUs);
 constexpr double kRoundTripUs = 20'000;
 constexpr std::size_t kBurstSize = 256;
 constexpr double kQueueCapacity = 80'000;  // 58 ms at the capacity.
+constexpr std::size_t kMaxDeferredCount = 20'000;
 
 class OverloadControl : public testing::TestWithParam<unsigned> {
  protected:
@@ -35,15 +39,34 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
       add_arrivals(load);
       const std::size_t count = std::min(queue_.size(), kBurstSize);
       const auto now_ns = kSecondNs + MonotonicNs{std::llround(now_us_ * 1000)};
-      detector_.update(now_ns, static_cast<double>(count) / kQueueCapacity, count == kBurstSize,
-                       [&] { return static_cast<double>(queue_.size() - count) / kQueueCapacity; });
+      const std::size_t requested_count =
+          count < kBurstSize ? std::min<std::size_t>(deferred_count_, 128) : 0;
+      deferred_count_ -= requested_count;
+      if (detector_.is_overloaded(now_ns) && deferred_count_ > OpeningQueue::kMaxOverloadFrameCount) {
+        refuse_openings(requested_count, slowdown);
+      } else {
+        request_openings(requested_count, slowdown);
+      }
+      detector_.update(
+          now_ns, static_cast<double>(count + requested_count) / kQueueCapacity,
+          count == kBurstSize || deferred_count_ > 0, [&] {
+            return (static_cast<double>(queue_.size() - count) + 2.5 * static_cast<double>(deferred_count_)) /
+                   kQueueCapacity;
+          });
       std::size_t limit = kBurstSize;
       if (detector_.is_overloaded(now_ns)) {
         limit = limiter_.compute_limit(now_ns, detector_.get_delay_ns());
       } else if (detector_.is_growing()) {
         limiter_.compute_limit(now_ns, 0);
       }
-      serve_burst(count, limit, slowdown);
+      const bool defers_openings = deferred_count_ > 0 || detector_.is_overloaded(now_ns) ||
+                                   detector_.get_delay_ns() >= kMillisecondNs;
+      const std::size_t opened_count = serve_burst(count, limit, slowdown);
+      limiter_.record_openings(opened_count);
+      deferred_count_ += opened_count;
+      const std::size_t max_deferred_count = defers_openings ? kMaxDeferredCount : 0;
+      request_openings(deferred_count_ - std::min(deferred_count_, max_deferred_count), slowdown);
+      deferred_count_ = std::min(deferred_count_, max_deferred_count);
     }
   }
   void stall_worker(double duration_ms) { now_us_ += duration_ms * 1000; }
@@ -51,6 +74,7 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
   void replace_worker(double gap_ms) {
     detector_ = {};
     limiter_ = {};
+    deferred_count_ = 0;
     detector_.update(kSecondNs + MonotonicNs{std::llround(now_us_ * 1000)}, 0, false, [] { return 0.0; });
     stall_worker(gap_ms);
   }
@@ -80,7 +104,23 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
     }
   }
 
-  void serve_burst(std::size_t count, std::size_t limit, double slowdown) {
+  void refuse_openings(std::size_t count, double slowdown) {
+    now_us_ += static_cast<double>(count) * (kOpeningCostUs - kDeferralCostUs) * slowdown;
+    result_.refused_count += static_cast<double>(count);
+  }
+
+  void request_openings(std::size_t count, double slowdown) {
+    limiter_.record_requests(count);
+    result_.opened_count += static_cast<double>(count);
+    for (; count > 0; --count) {
+      now_us_ += (kOpeningCostUs - kDeferralCostUs) * slowdown;
+      replies_[0].push_back(now_us_ + kRoundTripUs);
+      replies_[1].push_back(now_us_ + 2 * kRoundTripUs);
+    }
+  }
+
+  // Returns the count of admitted openings.
+  std::size_t serve_burst(std::size_t count, std::size_t limit, double slowdown) {
     std::size_t opened_count = 0;
     now_us_ += kStepCostUs * slowdown;
     for (; count > 0; --count, queue_.pop_front()) {
@@ -88,22 +128,20 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
         now_us_ += kPacketCostUs * slowdown;
         result_.late_packet_count += now_us_ - queue_.front().time_us > 1000 ? 1 : 0;
       } else if (opened_count < limit) {
-        now_us_ += kOpeningCostUs * slowdown;
+        now_us_ += kDeferralCostUs * slowdown;
         ++opened_count;
-        replies_[0].push_back(now_us_ + kRoundTripUs);
-        replies_[1].push_back(now_us_ + 2 * kRoundTripUs);
       } else {
         now_us_ += kRefusalCostUs * slowdown;
         ++result_.refused_count;
       }
     }
-    result_.opened_count += static_cast<double>(opened_count);
-    limiter_.record_openings(opened_count);
+    return opened_count;
   }
 
   OverloadDetector detector_;
   OpeningLimiter limiter_;
   std::mt19937 random_{GetParam()};
+  std::size_t deferred_count_ = 0;
   double now_us_ = 0;
   double next_opening_us_ = 0;
   std::deque<Arrival> queue_;

@@ -53,6 +53,30 @@ class SweeperTest : public testing::Test {
   Sweeper sweeper_{nat_.get_executor(), 0, 1, 0};
 };
 
+// Returns the pages, of 8,192, whose rows a new primary has read after duration_ms.
+std::size_t count_completed_pages(GroupTimeMs duration_ms, bool has_spare_time) {
+  constexpr std::size_t kPageCount = 8192;
+  StandaloneNat nat({.max_connections = kPageCount * ExpirySchedule::kPageSlots}, create_settings(), 1);
+  NatState& state = nat.get_state();
+  state.slots.extend_to(kPageCount * ExpirySchedule::kPageSlots);
+  Sweeper sweeper(nat.get_executor(), 0, 1, 0);
+  constexpr GroupTimeMs kStartMs = 60'000;
+  sweeper.start_pacing(kStartMs);
+  for (GroupTimeMs now = kStartMs; now < kStartMs + duration_ms; ++now) {
+    for (int step = 0; step < 32; ++step) sweeper.sweep_step(now, has_spare_time);
+  }
+  std::size_t count = 0;
+  for (std::size_t page = 0; page < kPageCount; ++page) count += state.expiries.is_complete(page) ? 1 : 0;
+  return count;
+}
+
+TEST(Sweeper, ANewPrimaryReadsItsRowsOverOneCycleOrSlowerWithoutSpareTime) {
+  EXPECT_NEAR(count_completed_pages(100, true), 819, 50);
+  EXPECT_EQ(count_completed_pages(1010, true), 8192);
+  EXPECT_NEAR(count_completed_pages(1000, false), 4000, 50);
+  EXPECT_EQ(count_completed_pages(4000, false), 8192);
+}
+
 TEST_F(SweeperTest, SpreadsTheExpiriesOfAdjacentSlotsOverOneCycle) {
   constexpr std::uint32_t kShortLivedCount = 16 * ExpirySchedule::kPageSlots;
   open_connections(kShortLivedCount, kShortLivedPort, 0);

@@ -55,6 +55,7 @@ class ExpirySchedule {
   void mark_incomplete(std::uint32_t slot) {
     if (is_page_complete_[slot / kPageSlots].get()) is_page_complete_[slot / kPageSlots].set(false);
   }
+  [[nodiscard]] bool is_complete(std::size_t page) const { return is_page_complete_[page].get(); }
   // If the page is incomplete, schedules each of its slots no later than get_tick(slot), which may be
   // kNoTick.
   template <class GetTick>

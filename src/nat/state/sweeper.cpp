@@ -8,8 +8,13 @@ namespace ftnat::nat {
 namespace {
 
 constexpr GroupTimeMs kCycleMs = 1000;
+// Longer than the backlog of a takeover or of a scheduling gap takes to drain.
+constexpr double kMaxLatenessMs = 50;
 constexpr std::size_t kGroupSlots = 32;  // Prefetched together.
 constexpr std::size_t kMaxPagesPerStep = 16;
+// For each sweeper without spare time. A page takes about 10 us.
+constexpr double kCompletionsPerMs = 4;
+constexpr double kMaxCompletionCredit = 4 * kCompletionsPerMs;
 // For all sweepers together, and besides one for each new connection (journal/expiry-pacing.md).
 constexpr double kRecordsPerMs = 500;
 constexpr double kMaxRecordCredit = 8 * ExpirySchedule::kPageSlots;
@@ -42,6 +47,7 @@ void Sweeper::add_credits(GroupTimeMs now) {
   const auto page_count = static_cast<double>(count_all_pages());
   const auto elapsed_ms = static_cast<double>((now - std::exchange(paced_time_ms_, now)).get_value());
   page_credit_ = std::min(page_count, page_credit_ + page_count * elapsed_ms / kCycleMs.get_value());
+  completion_credit_ = std::min(kMaxCompletionCredit, completion_credit_ + kCompletionsPerMs * elapsed_ms);
   const std::uint64_t creation_count = executor_.get_created_count();
   record_credit_ +=
       static_cast<double>(creation_count - std::exchange(credited_creation_count_, creation_count));
@@ -49,15 +55,32 @@ void Sweeper::add_credits(GroupTimeMs now) {
                             record_credit_ + kRecordsPerMs * elapsed_ms / static_cast<double>(share_count_));
 }
 
-void Sweeper::sweep_step(GroupTimeMs now) {
+bool Sweeper::is_late(GroupTimeMs now) const {
+  const auto page_count = static_cast<double>(std::max<std::size_t>(count_all_pages(), 1));
+  // Less than one page is no work yet.
+  const double credit_ms = std::max(page_credit_ - 1, 0.0) / page_count * kCycleMs.get_value();
+  return credit_ms + static_cast<double>((now - paced_time_ms_).get_value()) >= kMaxLatenessMs;
+}
+
+void Sweeper::sweep_step(GroupTimeMs now, bool has_spare_time) {
   if (now != paced_time_ms_) {
     if (share_index_ == 0) bindings_.sweep_step(now - paced_time_ms_, now);
     add_credits(now);
   }
   if (record_credit_ <= 0) return;
-  for (std::size_t step = 0; step < kMaxPagesPerStep && page_credit_ >= 1 &&
+  bool has_completed = false;
+  for (std::size_t step = 0; step < kMaxPagesPerStep && page_credit_ >= 1 && !has_completed &&
                              due_connections_.size() + due_blocks_.size() < kGroupSlots;
        ++step) {
+    if (is_incomplete(cursor_)) {
+      has_completed = has_spare_time || completion_credit_ >= 1;
+      if (has_completed) {
+        completion_credit_ = std::max(completion_credit_ - 1, 0.0);
+        complete_page(cursor_);
+      } else if (!is_late(now)) {
+        break;
+      }
+    }
     page_credit_ -= 1;
     collect_page(cursor_, now);
     advance_cursor(now);
@@ -75,19 +98,24 @@ void Sweeper::return_due_slots() {
 bool Sweeper::sweep_all(GroupTimeMs now) {
   has_failed_ = false;
   for (std::size_t index = 0, count = count_all_pages(); index < count; ++index) {
+    if (is_incomplete(index)) complete_page(index);
     collect_page(index, now);
     while (!due_connections_.empty() || !due_blocks_.empty()) process_due_slots(now);
   }
   return (share_index_ != 0 || bindings_.sweep_all(now)) && !has_failed_;
 }
 
+bool Sweeper::is_incomplete(std::size_t index) const {
+  return index >= count_block_pages() && index < count_all_pages() &&
+         !state_.expiries.is_complete(get_page(index - count_block_pages()));
+}
+
 void Sweeper::collect_page(std::size_t index, GroupTimeMs now) {
   if (index < count_block_pages()) {
     state_.pool.quarantines.collect_page(get_page(index), get_current_tick(now), due_blocks_);
   } else if (index < count_all_pages()) {
-    const std::size_t page = get_page(index - count_block_pages());
-    state_.complete_expiry_page(page);
-    state_.expiries.collect_page(page, get_expiry_tick(now), due_connections_);
+    state_.expiries.collect_page(get_page(index - count_block_pages()), get_expiry_tick(now),
+                                 due_connections_);
   }
 }
 

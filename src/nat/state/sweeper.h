@@ -19,11 +19,20 @@ class Sweeper {
   void set_reclaimable_batch(BatchIndex batch) { reclaimable_batch_ = batch; }
   // Does some microseconds of work, paced to visit each page once a second. It takes longer if that would
   // exceed the rate of new connections by more than a replica's one replay thread absorbs.
-  void sweep_step(GroupTimeMs now);
+  // A new primary must read every row once. Without has_spare_time it reads only 2M a second, and so leaves
+  // pages of a larger table for a later cycle.
+  void sweep_step(GroupTimeMs now, bool has_spare_time = true);
+  // For a node that has become the primary: the time until `now` leaves no work to catch up on.
+  void start_pacing(GroupTimeMs now) {
+    paced_time_ms_ = now;
+    page_credit_ = 0;
+  }
   [[nodiscard]] bool is_due(GroupTimeMs now) const {
     const bool has_work = page_credit_ >= 1 || !due_connections_.empty() || !due_blocks_.empty();
     return now != paced_time_ms_ || (has_work && record_credit_ > 0);
   }
+  // Whether it is so far behind its pace that it must run even while packets wait.
+  [[nodiscard]] bool is_late(GroupTimeMs now) const;
   // Puts the slots that it has collected back into the schedules, when the node stops being the primary.
   void return_due_slots();
   // Visits every page once. Returns false if the stream had no space for all that is due.
@@ -38,6 +47,10 @@ class Sweeper {
     return get_current_tick(now - std::min(now, grace_ms_));
   }
   // `index` counts this sweeper's block pages, then its connection pages.
+  [[nodiscard]] bool is_incomplete(std::size_t index) const;
+  void complete_page(std::size_t index) {
+    state_.complete_expiry_page(get_page(index - count_block_pages()));
+  }
   void collect_page(std::size_t index, GroupTimeMs now);
   void advance_cursor(GroupTimeMs now);
   void add_credits(GroupTimeMs now);
@@ -63,6 +76,7 @@ class Sweeper {
   GroupTimeMs paced_time_ms_ = 0;
   double page_credit_ = 0;
   double record_credit_ = 0;
+  double completion_credit_ = 0;  // In pages.
   std::uint64_t credited_creation_count_ = 0;
   std::size_t cursor_ = share_index_;  // The next index for collect_page(). Sweepers start out of phase.
   std::vector<DueSlot> due_connections_;
