@@ -29,3 +29,20 @@ So `slow_threshold_us` rose to 27-54 ms. No connection of 1.92M broke, and no sh
 | A machine | 87 | 22 |
 | A site | 53, 32, 68, 51 | 36, 29, 25, 26 |
 | A site | 31 | 31 |
+
+## 48 machines
+
+One run at e748be2f, with 8 cores each and 24 generators of 4 cores. It delivered 4.77 Mpps for 400 s, and none of 7.68M probed connections broke. No violation occurred, and no packet was refused.
+The median CPU load was 73%, tunnels included. The probe's worst round trip exceeded 20 ms in 22% of the seconds and 50 ms in 3%, up to 350 ms. `slow_threshold_us` was 24 to 38 ms, so the outages omit smaller delays.
+
+| Loss | Shards with an outage | The worst one's, ms |
+| --- | --- | --- |
+| Five machines | 1, 1, 0, 0, 2 | 58, 15, none, none, 80 |
+| Five sites | 12, 13, 15, 15, 13 | 53, 113, 42, 210, 60 |
+
+A site's loss is far under its second. A machine's median is 15 ms only because two of the five showed no outage, presumably since they had no traffic; that of the other three is 58 ms, above the 50. Packets were lost for 8 to 60 ms, typically 21.
+
+**The verdict failed on `loss`.** About 2 s after each site's restart, all 48 shards fetch a snapshot at once. That caused 37 further partial outages of 3 to 125 ms, each of up to 2,113 packets, and probably the losses outside outages, of up to 0.009% of a shard's packets.
+The likely cause is the default `transfer_rate_mbit` of 2,000 on links that carry 2 to 4 Gbit/s and the traffic too. That was not tested with a lower rate. `max_concurrent_copies` does not limit members that merely restart.
+
+The stalls also made shards `degraded` about 1,800 times, mostly briefly, as "the log reaches NAME too slowly". One status 20 s after the last restart had 36 of 48 shards protected.
