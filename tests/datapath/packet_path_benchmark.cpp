@@ -3,12 +3,13 @@
 #include <benchmark/benchmark.h>
 
 #include "nat/policy/policy_change.h"
+#include "nat/translate/ipv6_route.h"
 #include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/discarding_queue.h"
 #include "tests/datapath/worker_node.h"
-#include "tests/packet/packet_builder.h"
+#include "tests/packet/ipv6_packet_builder.h"
 
 namespace ftnat::datapath {
 namespace {
@@ -17,6 +18,14 @@ constexpr std::size_t kConnectionCount = 8'000'000;
 constexpr std::size_t kFloodPacketCount = 1 << 21;
 constexpr std::size_t kHeaderBytes = 64;
 using Header = std::array<std::uint8_t, kHeaderBytes>;
+using Ipv6Header =
+    std::array<std::uint8_t, kHeaderBytes + 16>;  // Selects IPv6 subscribers, with one host each.
+constexpr Ipv6Prefix kInsidePrefix = {{0x2001'0DB8'0000'0000, 0}, 32};
+constexpr Ipv6Prefix kNat64Prefix = {{0x0064'FF9B'0001'0000, 0}, 96};
+
+Ipv6Address get_host(const packet::FlowKey& key) {
+  return {kInsidePrefix.address.high | key.local_address.value, 1};
+}
 
 void prefault_state(const nat::NatState& state, const nat::Policy& policy) {
   state.prefault();
@@ -25,9 +34,9 @@ void prefault_state(const nat::NatState& state, const nat::Policy& policy) {
 
 class Fixture {
  public:
-  Fixture() {
-    const auto policy = nat::derive_policy(
-        state, {.inside_prefixes = {{{0x64400000}, 11}}, .external_prefixes = {{{0xC6120000}, 18}}}, {});
+  explicit Fixture(nat::NatSettings settings) {
+    settings.external_prefixes = {{{0xC6120000}, 18}};
+    const auto policy = nat::derive_policy(state, settings, {});
     prefault_state(state, *policy);
     log.prefault();
     sequencer_.open_batch(1);
@@ -40,12 +49,16 @@ class Fixture {
   }
 
   // Runs the burst at `offset` in `headers`, and seals a batch. Returns how many packets were emitted.
-  std::size_t run_burst(std::span<const Header> headers, std::size_t offset) {
+  template <class HeaderType>
+  std::size_t run_burst(const std::vector<HeaderType>& headers, std::size_t offset) {
     std::array<Frame, kMaxBurstSize> frames;
     for (std::size_t index = 0; index < frames.size(); ++index) {
-      prefetch_for_read(&headers[(offset + index + frames.size()) % headers.size()]);
-      buffers[index] = headers[offset + index];
-      frames[index] = {buffers[index].data(), 0, kHeaderBytes, static_cast<Side>(buffers[index][0])};
+      const HeaderType& later_header = headers[(offset + index + frames.size()) % headers.size()];
+      prefetch_for_read(&later_header.front());
+      prefetch_for_read(&later_header.back());
+      std::uint8_t* data = &buffers[index][kCacheLineBytes];
+      std::memcpy(data, &headers[offset + index], sizeof(HeaderType));
+      frames[index] = {data, 0, sizeof(HeaderType), static_cast<Side>(data[0])};
     }
     const Counter& emitted = node_.worker.get_counters().emitted;
     const std::uint64_t emitted_count = emitted.get();
@@ -53,7 +66,18 @@ class Fixture {
     node_.run_until_idle();
     sequencer_.seal_batch(header_, log);
     node_.commit_batches(log.get_last_batch());  // Answers the counts.
+    if (std::is_same_v<HeaderType, Ipv6Header>)
+      log.release_batches(log.get_last_batch());  // Nothing replays it.
     return emitted.get() - emitted_count;
+  }
+
+  [[nodiscard]] std::string describe_drops() const {
+    std::string text;
+    for (std::size_t reason = 0; reason < packet::kDropReasonCount; ++reason) {
+      if (const std::uint64_t count = node_.worker.get_counters().drops[reason].get())
+        text += fmt::format("; {} dropped as {}", count, packet::kDropReasonNames[reason]);
+    }
+    return text;
   }
 
   [[nodiscard]] std::vector<log::BatchView> get_batches(BatchIndex after, BatchIndex last) const {
@@ -67,7 +91,8 @@ class Fixture {
   DiscardingQueue port;
   BatchIndex last_opening_batch = 0;
   std::vector<Header> data_headers;
-  alignas(kCacheLineBytes) std::array<Header, kMaxBurstSize> buffers{};
+  std::vector<Ipv6Header> ipv6_data_headers;
+  alignas(kCacheLineBytes) std::array<std::array<std::uint8_t, 3 * kCacheLineBytes>, kMaxBurstSize> buffers{};
 
  private:
   log::Sequencer sequencer_{1, log::Stream::kMaxCapacityBytes};
@@ -79,73 +104,110 @@ class Fixture {
 };
 
 Fixture& get_fixture() {
-  static Fixture fixture;
+  static Fixture fixture({.inside_prefixes = {{{0x64400000}, 11}}});
+  return fixture;
+}
+
+Fixture& get_ipv6_fixture() {
+  static Fixture fixture({.nat64 = {.prefix = kNat64Prefix,
+                                    .inside_prefixes = {kInsidePrefix},
+                                    .max_subscribers = 2'500'000,
+                                    .max_hosts = 2'500'000}});
   return fixture;
 }
 
 // The first byte of the destination MAC address carries the side.
-Header build_header(const packet::FlowKey& key, std::uint8_t tcp_flags) {
+template <class HeaderType>
+HeaderType build_header(const packet::FlowKey& key, std::uint8_t tcp_flags) {
   test::PacketSpec spec{.protocol = key.protocol,
                         .source = {key.local_address, key.local_port},
                         .destination = {key.remote_address, key.remote_port},
                         .tcp_flags = tcp_flags,
                         .acknowledgment = tcp_flags == packet::kTcpSyn ? 0U : 1001U};
   if (key.side == Side::kOutside) std::swap(spec.source, spec.destination);
-  Header header{};
-  std::ranges::copy(test::build_frame(spec), header.begin());
+  HeaderType header{};
+  const bool is_ipv6 = std::is_same_v<HeaderType, Ipv6Header> && key.side == Side::kInside;
+  std::ranges::copy(is_ipv6 ? test::build_frame(test::make_ipv6_spec(
+                                  spec, get_host(key), embed_ipv4_address(kNat64Prefix, key.remote_address)))
+                            : test::build_frame(spec),
+                    header.begin());
   header[0] = to_index(key.side);
   return header;
 }
 
-void measure_bursts(benchmark::State& benchmark_state, const std::vector<Header>& headers) {
+template <class HeaderType>
+void measure_bursts(benchmark::State& benchmark_state, Fixture& fixture,
+                    const std::vector<HeaderType>& headers) {
   std::size_t offset = 0;
   while (benchmark_state.KeepRunningBatch(kMaxBurstSize)) {
-    if (get_fixture().run_burst(headers, offset) != kMaxBurstSize)
-      benchmark_state.SkipWithError("a packet was dropped");
+    if (const std::size_t count = fixture.run_burst(headers, offset); count != kMaxBurstSize)
+      benchmark_state.SkipWithError(
+          fmt::format("the burst at {} emitted {}{}", offset, count, fixture.describe_drops()).c_str());
     offset = (offset + kMaxBurstSize) % headers.size();
   }
 }
 
-// Also prepares the other benchmarks, which run after it.
-void open_connection(benchmark::State& benchmark_state) {
-  Fixture& fixture = get_fixture();
+// Opens the connections, and returns a data packet of each.
+template <class HeaderType>
+std::vector<HeaderType> open_connections(benchmark::State& benchmark_state, Fixture& fixture) {
   std::mt19937 random(1);
-  std::vector<Header> headers(kConnectionCount);
+  std::vector<HeaderType> headers(kConnectionCount);
   std::vector<packet::FlowKey> keys;
-  for (Header& header : headers) {
+  for (HeaderType& header : headers) {
     keys.push_back({{0x64400000 + static_cast<std::uint32_t>(random() % 2'000'000)},
                     {0xC6130000 + static_cast<std::uint32_t>(random() % 50'000)},
                     static_cast<std::uint16_t>(random()),
                     443,
                     random() % 100 < 65 ? packet::Protocol::kTcp : packet::Protocol::kUdp});
-    header = build_header(keys.back(), packet::kTcpSyn);
+    header = build_header<HeaderType>(keys.back(), packet::kTcpSyn);
   }
-  measure_bursts(benchmark_state, headers);
+  measure_bursts(benchmark_state, fixture, headers);
   std::ranges::shuffle(keys, random);
+  std::vector<HeaderType> data_headers;
   for (std::size_t index = 0; index < keys.size(); ++index) {
+    const packet::FlowKey& key = keys[index];
+    const packet::FlowKey row_key =
+        std::is_same_v<HeaderType, Header> ? key : nat::resolve_host(fixture.state, key, get_host(key));
     const packet::FlowKey inbound_key =
-        fixture.state.find_connection(keys[index]).version.row.get_key(Side::kOutside);
-    headers[index] = build_header(inbound_key, packet::kTcpSyn | packet::kTcpAck);
-    fixture.data_headers.push_back(
-        build_header(random() % 100 < 65 ? inbound_key : keys[index], packet::kTcpAck));
+        fixture.state.find_connection(row_key).version.row.get_key(Side::kOutside);
+    headers[index] = build_header<HeaderType>(inbound_key, packet::kTcpSyn | packet::kTcpAck);
+    data_headers.push_back(
+        build_header<HeaderType>(random() % 100 < 65 ? inbound_key : key, packet::kTcpAck));
   }
   const auto send_headers = [&] {
     for (std::size_t offset = 0; offset < headers.size(); offset += kMaxBurstSize)
-      fixture.run_burst(headers, offset);
+      FTNAT_ASSERT(fixture.run_burst(headers, offset) == kMaxBurstSize);
   };
   send_headers();
-  std::ranges::transform(keys, headers.begin(),
-                         [](const packet::FlowKey& key) { return build_header(key, packet::kTcpAck); });
+  std::ranges::transform(keys, headers.begin(), [](const packet::FlowKey& key) {
+    return build_header<HeaderType>(key, packet::kTcpAck);
+  });
   send_headers();
   fixture.last_opening_batch = fixture.log.get_last_batch();
-  std::ranges::shuffle(fixture.data_headers, random);
+  std::ranges::shuffle(data_headers, random);
+  return data_headers;
+}
+
+// Also prepares the other benchmarks, which run after it.
+void open_connection(benchmark::State& benchmark_state) {
+  get_fixture().data_headers = open_connections<Header>(benchmark_state, get_fixture());
 }
 BENCHMARK(open_connection)->Iterations(kConnectionCount);
 
 void forward_packet(benchmark::State& benchmark_state) {
-  measure_bursts(benchmark_state, get_fixture().data_headers);
+  measure_bursts(benchmark_state, get_fixture(), get_fixture().data_headers);
 }
 BENCHMARK(forward_packet)->Iterations(3 * kConnectionCount)->Repetitions(3);
+
+void open_ipv6_connection(benchmark::State& benchmark_state) {
+  get_ipv6_fixture().ipv6_data_headers = open_connections<Ipv6Header>(benchmark_state, get_ipv6_fixture());
+}
+BENCHMARK(open_ipv6_connection)->Iterations(kConnectionCount);
+
+void forward_ipv6_packet(benchmark::State& benchmark_state) {
+  measure_bursts(benchmark_state, get_ipv6_fixture(), get_ipv6_fixture().ipv6_data_headers);
+}
+BENCHMARK(forward_ipv6_packet)->Iterations(3 * kConnectionCount)->Repetitions(3);
 
 void fold_counter(benchmark::State& benchmark_state) {
   Fixture& fixture = get_fixture();
