@@ -44,6 +44,12 @@ Both drop fragmented echo: only ICMPv6's checksum covers the datagram's length, 
   another host's behind the same address.
 - A destination with a non-zero suffix is refused, where RFC 6052 would ignore the suffix. No reply could come from it.
 
+## Fuzzing
+
+`ipv6_packet_fuzzer` edits valid frames, since mutation alone seldom finds the prefix or a consistent quote. Under libFuzzer it found two faults
+within a minute each, both from a later change of the IPv4 parser: GRE reached a table that ends at UDP, and the two parsers gave an echo reply
+different keys. The 2,000 seeded inputs of the test suite had passed before that change. After the fixes, 702,616 inputs passed.
+
 ## The bench
 
 Teaching the generator IPv6 would have doubled its branch-free frame builder, and slowed IPv4 workloads. A decorator of the
