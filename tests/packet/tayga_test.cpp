@@ -144,14 +144,14 @@ TEST_F(TaygaTest, IcmpErrorsAgree) {
   for (const packet::Protocol protocol : kProtocols) {
     const PacketSpec spec = {.protocol = protocol, .dont_fragment = true, .payload = make_payload(4)};
     for (const std::uint8_t type : {3, 4, 5, 11, 12}) {
-      for (std::uint8_t code = 0; code < (protocol == packet::Protocol::kUdp ? 17 : 1); ++code) {
+      for (int code = 0; code < (protocol == packet::Protocol::kUdp ? 17 : 1); ++code) {
         PacketSpec error = make_icmp_error({0xC0000201}, type, code, make_outbound_pair(spec).ipv4);
         if (type == 3 && code == 4) error.icmp_sequence_or_mtu = 1400;
         compare_unless_dropped(error, type == 12);
       }
     }
     for (const std::uint8_t type : {1, 2, 3, 4}) {
-      for (std::uint8_t code = 0; code < (protocol == packet::Protocol::kUdp ? 6 : 1); ++code) {
+      for (int code = 0; code < (protocol == packet::Protocol::kUdp ? 6 : 1); ++code) {
         compare_unless_dropped(make_icmp_error(kHostIpv6, type, code, make_inbound_pair(spec).ipv6)
                                    .with(&Ipv6Spec::icmp_parameter, type == 2   ? 1400
                                                                     : type == 4 ? 6
