@@ -166,7 +166,9 @@ bool ReplayDriver::catch_up() {
   const MonotonicNs start_ns = clock_.get_monotonic_ns();
   const std::uint64_t start_count = replayer_.get_record_count();
   const BatchIndex committed_batch = dispatcher_.get_committed_batch();
-  while (replay_batches(committed_batch, SIZE_MAX, get_update_threads())) {
+  const bool is_lagging = options_.standby == config::Standby::kHot && start_ns < worker_cpu_use_end_ns_;
+  while (replay_batches(committed_batch, SIZE_MAX,
+                        is_lagging ? options_.lagging_replay : get_update_threads())) {
   }
   if (state_.get_applied_batch() < committed_batch) return false;
   // The rest may yet be lost. It is short, and takes one thread.
