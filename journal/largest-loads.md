@@ -1,6 +1,6 @@
 # The largest loads
 
-The targets are 2M connections a second on four workers, 5M through a crash, and 100 Gbps with 1M a second on the ring and on DPDK. All are missed.
+The targets are 2M connections a second on four workers, 5M through a crash, and 100 Gbps with 1M a second on the ring and on DPDK. The first part is the first attempt, which missed all of them, and [the second](#the-cause-replicas-on-the-primarys-cpus) found why.
 [Performance](../docs/performance.md#connection-storm) has the results. These are single runs at 915d3a5c on a quiet 32-core AMD machine, not alternated with an older commit.
 The runs of `overload-crash.toml`, `reconnect-storm.toml` and `carrier.toml` include 1.5 s of `perf record`. An earlier set at 863af532 says little, since its host withheld up to five cores.
 
@@ -51,3 +51,58 @@ Nothing was refused as `overload`. But 221,000 first packets were dropped as `di
 Which of the two was the limit is unknown. `TMPDIR=/dev/shm` would tell.
 
 [The DPDK port](dpdk-port.md#on-32-cores) has later runs on memif.
+
+## The cause: replicas on the primary's CPUs
+
+A temporary probe read the time stamp counter between the stages of each worker's step, and `schedstat` gave each thread's wait for its CPU. These are single runs with `busy_poll_us = 200`,
+[deferred openings](deferred-openings.md), and all of the machine's memory touched once beforehand.
+
+**The machine has 16 cores, not 32.** A loop of additions took 12.6 ms alone and 28.2 ms with all vCPUs busy. A cache line's round trip is 430 ns between most pairs. So each polling thread slows another.
+
+| `carrier.toml`, cores of 8 workers | Before the crash | The 0.5 s after it |
+| --- | --- | --- |
+| Receive and transmit | 0.7 | 0.6 |
+| Look up, judge and hold | 2.5 | 2.6 |
+| Serve requests: 3.3M a second | 1.6 | 1.0 |
+| Answers and release | 0.5 | 0.5 |
+| Shedding | 0 | 0.6 |
+| Expiry | 0.2 | **2.4** |
+| Between steps, mostly waiting for the CPU | **2.4** | 0.2 |
+
+Nothing in the workers scales negatively: no lock or shared line showed in the profile. Three things outside of them did.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A replica's workers helped with replay, and polled for 20 ms after each lane. In the bench they have the primary's CPUs | They did 0.1 to 0.2 cores of replay, polled for 0.5 to 0.7, and kept the primary's workers waiting for up to 3 ms at a time. Those pauses made bursts of log, which made replay lag again. Their polling was much of the clock's share in the earlier profile | The workers no longer replay. A lagging replica wakes threads of its own on `worker_cpus`, which the kernel puts on idle CPUs and which sleep between rounds |
+| The generator had 15 CPUs, and replay and all service threads 6 | With 10 and 11, and a table of 20M entries, no worker helped. 112 Gbps and 1.0M a second passed with a p99 of 475 us | The CPU plan reserves a CPU for each 340,000 connections a second of each replica |
+| A new primary's sweeper started with a whole cycle of credit, and read 80M rows at once | The table's last column: it began an overload, with 303,000 refusals and an outage of 342 ms | It starts with no credit, and reads one page in a step that has time to spare, or else 4 pages a millisecond |
+
+The first also explains why two workers accepted more than four held. `connection-rate.toml` at 1.0M a second passed with a p99 of 672 us, but in its second half, once expiry had begun,
+the replicas helped, and the time between steps rose from 0.5 to 1.3 of the 4 CPUs. At 1.3M the same began an overload.
+
+The storm's 342,000 lost packets did not return: on the disk it lost none outside of the outage. Probably the guest kernel's first use of each page of its cache had stalled the disk's writers. That was not tested apart.
+
+### Roofline
+
+At 1.25M connections a second, with hardware threads that share cores, a connection with its five packets and 3.4 requests cost the workers 2.75 us:
+
+| Stage | us |
+| --- | --- |
+| Serve the requests | 1.04 |
+| Look up, judge and hold | 0.79 |
+| Answers and release | 0.34 |
+| Expiry | 0.32 |
+| The ring, and shedding | 0.26 |
+
+No function has over 7% of that. On a Xeon, a quarter is the page walks of about 24 prefetched lines. So four workers saturate at 1.45M a second, and 2M needs 2 us with time to spare: a third fewer instructions and lines.
+Each replica's replay costs about 1.3 us, of which 36% is prefetching, `dispatch` 0.5 for all nodes, and the disk log 0.25. Without the polling link threads that is 6.1 us, against the target of 4.
+
+5M a second would need 14 vCPUs of workers, 13 of replay, 4 for `dispatch` and the disk, 3 links and about 15 of the generator. That is 49, so `reconnect-storm.toml` cannot pass on 32.
+
+### Not built
+
+| Idea | Why not |
+| --- | --- |
+| The primary's own requests without messages, and no second parse | About 500 to 2,000 of 12,000 instructions, by the profile |
+| A replica keeps each page's earliest deadline, so that a new primary reads only the due pages | In a steady state every page has an entry that is due within a second |
+| A subscriber at the end of its block keeps a synced reservation in a spare block | Such subscribers are probably the 0.01 to 0.3% of `carrier.toml`'s openings that wait for the disks. It needs a logged choice, and allocates blocks [before the others are full](invisible-reservations.md) |

@@ -6,7 +6,6 @@
 | --- | --- |
 | Seeds 10705 and 30990 break P5 on a lossy link | With that fault forced 3,600 times, 8 runs fail with delayed sends to the slower replica, and 3 without |
 | Packets are lost or slow 25 s after a power loss at the reference load | All three runs |
-| Four workers fail the strict search at 0.52M connections a second, while two accept 0.63M in an overload | Workers that share threads may spread too slowly. `busy_poll_us = 200` is the control, and the search has not run with it |
 
 ## Seed 21778 is a false report of P1
 
@@ -21,6 +20,5 @@ Either the default returns to 200 or the thresholds of `LinkPacer` and the worke
 
 ## Checks to repair or review
 
-- The bench and `tests/promise` accept any empty RST to a subscriber. One for a live connection must count as a broken connection.
 - Only their authors have checked three changes: the power-loss checker now requires only a confirmed reload's own batch; `EarlyTrafficCountTest` has twice the log; and
   the real-client test of path MTU discovery turns the MSS clamp off, since the default now avoids the ICMP error that it asserts.
