@@ -2,6 +2,7 @@
 
 #include "admin/admin_lookup.h"
 #include "admin/admin_queries.h"
+#include "admin/assigned_ports.h"
 #include "admin/capture_requests.h"
 #include "admin/connection_listing.h"
 #include "admin/drop_reports.h"
@@ -77,6 +78,7 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
     return forwarder_.run_request(request, /*is_read_only=*/command != "explain", write_line);
   if (command == "add_mapping" || command == "remove_mapping") return request_mapping_change(request);
   const bool is_read_only = command == "subscriber" || command == "config" || command == "mappings" ||
+                            command == "deterministic" ||
                             (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&
       (is_read_only || command == "connections" || command == "switchover" ||
@@ -102,6 +104,8 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == kNodeConnectionsCommand) return search_node_connections(node_, request, write_line);
   if (command == kNodeCaptureCommand) return capture_on_node(node_, forwarder_, request, write_line);
   if (command == "mappings") return list_mappings(*read_committed_policy(node_), request, write_line);
+  if (command == "deterministic")
+    return list_assigned_ports(read_committed_policy(node_)->get_data(), request, write_line);
   if (command == "add_mapping") return add_mapping(request);
   if (command == "remove_mapping") return remove_mapping(request);
   if (command == "reload") return reload_config(request, /*is_dry_run=*/false);

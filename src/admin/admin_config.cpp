@@ -3,6 +3,7 @@
 #include "config/nat_config.h"
 #include "config/pool_config.h"
 #include "config/settings_changes.h"
+#include "nat/policy/assignment_change.h"
 #include "nat/policy/port_forwards.h"
 #include "nat/policy/table_demand.h"
 
@@ -71,7 +72,10 @@ nlohmann::json AdminCommands::compare_settings(const nlohmann::json& request) {
   const config::Config& next = parse_file(request.at("text").get_ref<const std::string&>());
   const auto policy = read_committed_policy(node_);
   nat::measure_table_demand(policy.get(), next.nat);  // A dry run reports its errors too.
-  nat::fit_port_forwards(next.nat, policy->get_data().port_forwards);
+  nat::PolicyData data{.settings = next.nat,
+                       .address_ranges = policy->get_data().address_ranges,
+                       .port_forwards = nat::fit_port_forwards(next.nat, policy->get_data().port_forwards)};
+  nat::derive_assignments(policy.get(), 0, data);
   nlohmann::json reply = describe_changes(*policy, next.nat);
   reply["previous_settings_digest"] = config::compute_settings_digest(policy->get_settings());
   return reply;

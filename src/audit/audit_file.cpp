@@ -90,7 +90,7 @@ void add_block(const AuditBlock& block, AddressFilter addresses, AuditFile& file
     const nat::NatEvent& event = record.event;
     if (event.external_address < addresses.first || event.external_address > addresses.last) return false;
     file.has_filtered_address = true;
-    return (!addresses.subscriber || addresses.subscriber->overlaps(event.get_subscriber())) &&
+    return (!addresses.subscriber || event.has_subscriber(*addresses.subscriber)) &&
            (!addresses.port || (event.first_port <= *addresses.port && *addresses.port <= event.last_port));
   });
 }

@@ -20,7 +20,8 @@ struct BlockHeader {
   std::uint32_t page_count = 0;
   std::uint32_t record_count = 0;
   // Readers accept every revision of their version. Revision 1 adds AuditSpan::kFollowsRecovery,
-  // revision 2 the records of spare blocks, and revision 3 those of IPv6 subscribers.
+  // revision 2 the records of spare blocks, and revision 3 those of IPv6 subscribers and of deterministic
+  // pools.
   std::uint32_t revision = 3;
 };
 static_assert(sizeof(BlockHeader) == kAuditBlockHeaderBytes);

@@ -71,11 +71,17 @@ std::vector<Holding> build_holdings(std::span<const AuditRecord> records, const 
             ? infer_holding(record, gaps)
             : Holding{.allocation = event, .start_ms = event.wall_time_ms, .start = record.batch};
     if (is_held) {
-      holdings.back().end = next.start;
-      holdings.back().end_ms = next.start_ms;
-      const auto gap = std::ranges::lower_bound(gaps, holdings.back().start, {}, &AuditGap::start);
-      holdings.back().is_end_inexact =
-          (gap != gaps.end() && gap->end < record.batch) || holdings.back().start <= incomplete_batch;
+      Holding& last = holdings.back();
+      const auto gap = std::ranges::lower_bound(gaps, last.start, {}, &AuditGap::start);
+      const bool is_end_inexact =
+          (gap != gaps.end() && gap->end < record.batch) || last.start <= incomplete_batch;
+      // The daily report of an assignment continues its holding.
+      if (event.assigned_block_size != 0 && event.kind == nat::NatEventKind::kPortsAllocated &&
+          !is_end_inexact && last.allocation.inside_address == event.inside_address)
+        continue;
+      last.end = next.start;
+      last.end_ms = next.start_ms;
+      last.is_end_inexact = is_end_inexact;
     }
     if (next.allocation.kind == nat::NatEventKind::kPortsAllocated || next.is_reserved())
       holdings.push_back(next);

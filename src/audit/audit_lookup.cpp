@@ -197,6 +197,26 @@ void discard_archived_copies(const std::vector<std::filesystem::path>& directori
   });
 }
 
+// Replaces each record of a deterministic pool by one for each of its subscribers that `filter` selects.
+void split_assignments(const AddressFilter& filter, std::vector<AuditRecord>& records) {
+  for (const AuditRecord& record : std::exchange(records, {})) {
+    const std::uint32_t block_size = record.event.assigned_block_size;
+    if (block_size == 0) {
+      records.push_back(record);
+      continue;
+    }
+    AuditRecord part = record;
+    for (std::uint32_t port = record.event.first_port; port + block_size - 1 <= record.event.last_port;
+         port += block_size, ++part.event.inside_address.value) {
+      part.event.first_port = port;
+      part.event.last_port = port + block_size - 1;
+      if ((!filter.port || *filter.port - port < block_size) &&
+          (!filter.subscriber || part.event.has_subscriber(*filter.subscriber)))
+        records.push_back(part);
+    }
+  }
+}
+
 std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& filter) {
   std::vector<GroupTrail> trails;
   const std::vector<std::filesystem::path> directories = list_group_directories(source.directory);
@@ -204,6 +224,7 @@ std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& fi
     GroupTrail& trail = trails.emplace_back();
     trail.files = read_audit_directory(path, filter);
     for (AuditFile& file : trail.files) {
+      split_assignments(filter, file.records);
       if (file.defect != FileDefect::kNone &&
           std::ranges::count(source.defective_files, file.path, &AuditFile::path) == 0)
         source.defective_files.push_back(file);

@@ -27,6 +27,7 @@ enum TemplateId : std::uint16_t {
   kIpv6Block,
   kIpv6NoPort,
   kIpv6SubscriberQuota,
+  kAssignment,
   kInternal,
   // Of connection records.
   kNat44Session = 300,
@@ -42,6 +43,8 @@ constexpr std::uint8_t kBibCreate = 8;
 constexpr std::uint8_t kBibDelete = 9;
 constexpr std::uint8_t kPortsExhausted = 12;
 constexpr std::uint8_t kQuotaExceeded = 13;
+constexpr std::uint8_t kAddressBindingCreate = 14;
+constexpr std::uint8_t kAddressBindingDelete = 15;
 constexpr std::uint8_t kBlockAllocation = 16;
 constexpr std::uint8_t kBlockDeallocation = 17;
 constexpr std::uint32_t kMaxSessionEntries = 1;
@@ -50,6 +53,7 @@ constexpr std::uint32_t kMaxEntriesPerUser = 3;
 struct Record {
   std::uint64_t time_ms;
   std::uint32_t inside_address;
+  std::uint32_t first_subscriber;
   std::uint32_t external_address;
   std::uint32_t quota_event;
   std::uint32_t max_session_entries;
@@ -57,13 +61,14 @@ struct Record {
   std::uint32_t pool_id;
   std::uint16_t first_port;
   std::uint16_t last_port;
+  std::uint16_t assigned_block_size;
   std::uint16_t external_port;
   std::uint8_t nat_event;
   std::uint8_t protocol;
   std::array<std::uint8_t, 16> prefix;
   std::uint8_t prefix_length;
 };
-static_assert(offsetof(Record, prefix_length) == 56);
+static_assert(offsetof(Record, prefix_length) == 62);
 
 struct Element {
   const char* name;
@@ -75,13 +80,18 @@ struct Element {
 const std::vector<Element> kElements = {
     {"observationTimeMilliseconds", 8, {}},
     {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota, kMappingRange}},
-    {"postNATSourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kMappingRange, kIpv6Block, kIpv6NoPort}},
+    // Not sourceIPv4Address, or a collector would attribute all of the ports to that one subscriber.
+    {"sourceIPv4Prefix", 4, {kAssignment}},
+    {"postNATSourceIPv4Address",
+     4,
+     {kAssignment, kBlock, kMapping, kNoPort, kMappingRange, kIpv6Block, kIpv6NoPort}},
     {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota, kIpv6SubscriberQuota}},
     {"maxSessionEntries", 4, {kTableQuota}},
     {"maxEntriesPerUser", 4, {kSubscriberQuota, kIpv6SubscriberQuota}},
     {"natPoolId", 4, {kNoAddress}},
-    {"portRangeStart", 2, {kBlock, kMappingRange, kIpv6Block}},
-    {"portRangeEnd", 2, {kBlock, kMappingRange, kIpv6Block}},
+    {"portRangeStart", 2, {kAssignment, kBlock, kMappingRange, kIpv6Block}},
+    {"portRangeEnd", 2, {kAssignment, kBlock, kMappingRange, kIpv6Block}},
+    {"portRangeNumPorts", 2, {kAssignment}},
     {"postNAPTSourceTransportPort", 2, {kMapping}},
     {"natEvent", 1, {}},
     {"protocolIdentifier", 1, {kMapping, kNoPort, kMappingRange, kIpv6NoPort}},
@@ -127,6 +137,9 @@ struct EventType {
 };
 
 EventType get_event_type(const nat::NatEvent& event) {
+  if (event.assigned_block_size != 0)
+    return {kAssignment,
+            event.kind == nat::NatEventKind::kPortsAllocated ? kAddressBindingCreate : kAddressBindingDelete};
   const bool is_block = event.protocol == packet::Protocol::kNone;
   const bool is_mapping = !is_block && event.first_port == event.last_port;
   const bool is_ipv6 = event.get_subscriber().is_ipv6();
@@ -212,12 +225,14 @@ void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const Me
     const EventType type = get_event_type(event);
     Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
                   .inside_address = event.inside_address.value,
+                  .first_subscriber = event.inside_address.value,
                   .external_address = event.external_address.value,
                   .quota_event = type.quota_event,
                   .max_session_entries = event.limit,
                   .max_entries_per_user = event.limit,
                   .first_port = event.first_port,
                   .last_port = event.last_port,
+                  .assigned_block_size = event.assigned_block_size,
                   .external_port = event.first_port,
                   .nat_event = type.nat_event,
                   .protocol = static_cast<std::uint8_t>(event.protocol),

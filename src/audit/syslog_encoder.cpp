@@ -29,6 +29,8 @@ Bytes get_text_bytes(std::string_view text) {
 }
 
 std::string_view get_message_id(const nat::NatEvent& event) {
+  if (event.assigned_block_size != 0)
+    return event.kind == nat::NatEventKind::kPortsAllocated ? "RANGE_ASSIGNED" : "RANGE_RETIRED";
   const bool is_block = event.protocol == packet::Protocol::kNone;
   switch (event.kind) {
     case nat::NatEventKind::kPortsAllocated:
@@ -53,11 +55,14 @@ std::string_view get_message_id(const nat::NatEvent& event) {
 std::string format_syslog_message(const ExportedEvent& event, std::string_view host_name) {
   const bool has_ports = nat::is_port_event(event.kind);
   std::string message =
-      fmt::format("<{}>1 {} {} ftnat - {} - subscriber={}", has_ports ? kLocal0Informational : kLocal0Warning,
+      fmt::format("<{}>1 {} {} ftnat - {} - {}={}", has_ports ? kLocal0Informational : kLocal0Warning,
                   format_wall_time(event.wall_time_ms), host_name, get_message_id(event),
+                  event.assigned_block_size != 0 ? "first_subscriber" : "subscriber",
                   format_subscriber_name(event.get_subscriber()));
   if (event.external_address.value != 0) message += " external_address=" + to_string(event.external_address);
   if (has_ports) message += fmt::format(" first_port={} last_port={}", event.first_port, event.last_port);
+  if (event.assigned_block_size != 0)
+    message += fmt::format(" ports_per_subscriber={}", event.assigned_block_size);
   if (event.protocol != packet::Protocol::kNone)
     message += fmt::format(" protocol={}", packet::get_name(event.protocol));
   if (event.limit != 0) message += fmt::format(" limit={}", event.limit);

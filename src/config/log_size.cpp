@@ -49,6 +49,13 @@ std::size_t get_policy_log_bytes(const nat::NatSettings& settings, const nat::Po
                               : (mapping.extra_port_count + min_block_size - 1) / min_block_size);
     data.quarantined_blocks.resize(block_count);
   }
+  data.assignments = nat::list_assignments(settings);
+  for (std::size_t index = 0; previous != nullptr && index < previous->assignments.size(); ++index) {
+    if (std::ranges::count(data.assignments, previous->assignments[index]) == 0)
+      data.assignments.push_back(previous->assignments[index]);
+  }
+  data.reported_assignments = data.assignments;
+  data.assignment_report_tick = data.assignments.size();  // Any other value than 0 takes its bytes.
   data.address_ranges.resize(range_count);
   data.block_ranges.resize(
       settings.pools.size() + 1 + (previous != nullptr ? previous->block_ranges.size() : 0), {0, 1});

@@ -5,7 +5,9 @@
 #include "config/group_keys.h"
 #include "config/nat64_config.h"
 #include "config/nat_config.h"
+#include "nat/policy/assignment.h"
 #include "nat/policy/class_map.h"
+#include "nat/policy/static_mappings.h"
 
 namespace ftnat::config {
 namespace {
@@ -19,6 +21,33 @@ void bind_pool_keys(TomlTable& table, auto& keys) {
   table.bind_integer("port_block_size", keys.port_block_size, 1, nat::kDynamicPortCount);
   table.bind_enum("pairing", keys.pairing,
                   {{"strict", nat::Pairing::kStrict}, {"preferred", nat::Pairing::kPreferred}});
+}
+
+void bind_deterministic_keys(TomlTable& table, nat::AddressPool& pool) {
+  table.require_keys({"ports_per_subscriber"});
+  table.bind_list("excluded_addresses", pool.excluded_addresses, make_prefix_type());
+  table.bind_integer("ports_per_subscriber", pool.port_block_size, 1, nat::kDynamicPortCount);
+  if (table.has_key("port_block_size"))
+    table.reject("port_block_size",
+                 "a deterministic pool's blocks have ports_per_subscriber ports; remove this key");
+  if (!table.is_writing()) pool.pairing = nat::Pairing::kStrict;
+  table.bind_enum("pairing", pool.pairing, {{"strict", nat::Pairing::kStrict}});
+}
+
+void check_deterministic_pools(const TomlTable& root, const nat::NatSettings& settings) {
+  for (std::size_t index = 0; index < settings.pools.size(); ++index) {
+    if (settings.pools[index].allocation != nat::Allocation::kDeterministic) continue;
+    const std::string path = fmt::format("nat.pool[{}]", index);
+    const nat::Assignment assignment = nat::make_assignment(settings, settings.pools[index]);
+    if (const std::string error = nat::find_assignment_error(assignment); !error.empty())
+      root.reject(path + ".prefixes", error);
+    const nat::AssignmentFormula formula(assignment);
+    for (const nat::StaticMapping& mapping : settings.static_mappings) {
+      if (formula.has_port_of(mapping))
+        root.reject(path + ".prefixes", fmt::format("the pool assigns ports of the static mapping {}",
+                                                    describe_mapping(mapping)));
+    }
+  }
 }
 
 void bind_class_keys(TomlTable& table, auto& keys) {
@@ -152,6 +181,12 @@ void bind_pool(TomlTable& table, nat::AddressPool& pool) {
   table.require_keys({"name", "prefixes"});
   table.bind("name", pool.name, make_name_type());
   table.bind_list("prefixes", pool.prefixes, make_prefix_type());
+  table.bind_enum(
+      "allocation", pool.allocation,
+      {{"dynamic", nat::Allocation::kDynamic}, {"deterministic", nat::Allocation::kDeterministic}});
+  if (pool.allocation == nat::Allocation::kDeterministic) return bind_deterministic_keys(table, pool);
+  if (table.has_key("ports_per_subscriber"))
+    table.reject("ports_per_subscriber", R"(only a pool with allocation = "deterministic" has this key)");
   bind_pool_keys(table, pool);
 }
 
@@ -217,6 +252,7 @@ std::vector<std::string> validate_pools_and_classes(const TomlTable& root, const
                             fmt::join(pool_names, R"(", ")"), settings.classes[index].pool));
   }
   check_class_prefixes(root, settings);
+  check_deterministic_pools(root, settings);
   return find_size_warnings(root, settings);
 }
 

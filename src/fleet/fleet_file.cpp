@@ -10,6 +10,7 @@
 #include "config/validation.h"
 #include "fleet/allocator.h"
 #include "fleet/size_limits.h"
+#include "nat/policy/assignment.h"
 
 namespace ftnat::fleet {
 namespace {
@@ -378,6 +379,9 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
     if (shard.config.nat.nat64.is_enabled())
       table->reject("nat64",
                     "a fleet has no NAT64, since its routers cannot tell the shards' IPv6 routes apart");
+    // A shard gets its addresses one grant at a time, which would change the formula.
+    if (!nat::list_assignments(shard.config.nat).empty())
+      table->reject("nat.pool", R"(a fleet's shard cannot have a pool with allocation = "deterministic")");
     if (use == FileUse::kNew) config::validate_group(*table, shard.config);
   }
   fleet.machines = index_by_name(machines, kMaxMachineCount);

@@ -26,7 +26,8 @@ PackedEvent pack_event(const NatEvent& event) {
                      event.first_port,
                      event.last_port,
                      static_cast<std::uint8_t>(event.kind),
-                     static_cast<std::uint8_t>(event.protocol)};
+                     static_cast<std::uint8_t>(event.protocol),
+                     event.assigned_block_size};
   if (event.prefix_length == 0) return packed;
   const unsigned shortening = 64 - event.prefix_length;  // 0 to 32.
   packed.time = (packed.time << 16 >> 16) | event.prefix_bits << kPackedTimeBitCount;
@@ -45,7 +46,10 @@ NatEvent unpack_event(const PackedEvent& packed) {
                  packed.last_port,
                  static_cast<NatEventKind>(packed.kind),
                  static_cast<packet::Protocol>(packed.protocol)};
-  if ((packed.kind & kIpv6KindBit) == 0) return event;
+  if ((packed.kind & kIpv6KindBit) == 0) {
+    event.assigned_block_size = packed.middle_bits;
+    return event;
+  }
   event.wall_time_ms = WallTimeMs{static_cast<std::int64_t>(packed.time << 16) >> 16};
   event.kind = static_cast<NatEventKind>(packed.kind & 15);
   event.protocol = static_cast<packet::Protocol>(packed.protocol & 31);

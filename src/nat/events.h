@@ -92,6 +92,12 @@ struct NatEvent {
     if (prefix_length == 0) return inside_address;
     return Ipv6Prefix{{prefix_bits, 0}, prefix_length};
   }
+  // Whether `name` overlaps its subscriber, or one of those of an assignment.
+  [[nodiscard]] bool has_subscriber(const SubscriberName& name) const {
+    if (assigned_block_size == 0 || name.is_ipv6()) return name.overlaps(get_subscriber());
+    return name.get_address().value - inside_address.value <
+           (last_port - first_port + 1U) / assigned_block_size;
+  }
   void set_subscriber(const SubscriberName& name) {
     inside_address = name.get_address();
     prefix_length = name.get_prefix().length;
@@ -109,11 +115,14 @@ struct NatEvent {
   // These two are of an IPv6 subscriber, whose inside_address is 0.
   std::uint8_t prefix_length = 0;
   std::uint64_t prefix_bits = 0;
+  // Not 0: the ports are blocks of this size, which a deterministic pool assigns to consecutive subscribers
+  // from inside_address on.
+  std::uint16_t assigned_block_size = 0;
 };
 
 // A NatEvent as files store it. Bit 7 of `kind` marks an IPv6 subscriber. Its prefix is then inside_bits,
 // middle_bits and the top 16 bits of `time`, and 64 minus its length is bits 4 to 6 of `kind` followed by the
-// top three of `protocol`.
+// top three of `protocol`. Otherwise middle_bits is assigned_block_size.
 struct PackedEvent {
   std::uint64_t time;
   std::uint32_t inside_bits;

@@ -93,14 +93,20 @@ std::optional<NatEventKind> get_block_event(RecordType type) {
   }
 }
 
-void extract_static_mapping_events(log::BatchView batch, std::vector<NatEvent>& events) {
+void extract_policy_events(log::BatchView batch, std::vector<NatEvent>& events) {
   const auto policy = decode_policy_differences(batch.get_body());
   if (!policy) return;
   const auto add_events = [&](const std::vector<StaticMapping>& mappings, NatEventKind kind) {
     for (const StaticMapping& mapping : mappings)
       events.push_back(make_mapping_event(mapping, kind, batch.get_header().wall_time_ms));
   };
+  const auto add_assignment_events = [&](const std::vector<Assignment>& assignments, NatEventKind kind) {
+    for (const Assignment& assignment : assignments)
+      AssignmentFormula(assignment).append_events(kind, batch.get_header().wall_time_ms, events);
+  };
   add_events(policy->removed_mappings, NatEventKind::kPortsReleased);
+  add_assignment_events(policy->retired_assignments, NatEventKind::kPortsReleased);
+  add_assignment_events(policy->reported_assignments, NatEventKind::kPortsAllocated);
   add_events(policy->added_mappings, NatEventKind::kPortsAllocated);
 }
 
@@ -185,7 +191,7 @@ void extract_events(log::BatchView batch, std::vector<NatEvent>& events) {
 
 void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<NatEvent>& events) {
   const log::BatchHeader header = batch.get_header();
-  if (header.kind == log::BatchKind::kPolicy) return extract_static_mapping_events(batch, events);
+  if (header.kind == log::BatchKind::kPolicy) return extract_policy_events(batch, events);
   struct PoolRecord {
     PoolAccess access;
     NatEventKind kind;
@@ -218,6 +224,7 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
   };
   std::ranges::sort(pool_records, is_earlier, &PoolRecord::access);
   for (const auto& [pool, kind, prefix] : pool_records) {
+    if (pool.last_port == PoolAccess::kAssignedBlock) continue;
     events.push_back({header.wall_time_ms, pool.inside_address, pool.external_address, pool.first_port,
                       pool.last_port, kind});
     if (prefix.length != 0) events.back().set_subscriber(prefix);

@@ -1,6 +1,7 @@
 #include "primary/operator_task.h"
 
 #include "base/logging.h"
+#include "nat/policy/assignment_change.h"
 #include "nat/policy/policy_change.h"
 #include "nat/policy/static_quarantine.h"
 #include "primary/address_release.h"
@@ -120,6 +121,7 @@ MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
       const auto policy = rows_.share_policy();
       if (!policy ||
           !(nat::has_drained_address(rows_, *policy) || subscriber_drain_.has_drained_range(rows_, *policy) ||
+            nat::is_assignment_report_due(*policy, writer_.get_group_time()) ||
             nat::has_ended_quarantine(rows_, *policy, writer_.get_group_time())))
         return;
       retirement_ =

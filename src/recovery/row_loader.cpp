@@ -10,7 +10,8 @@ namespace {
 
 // Only pool_block, which may be kNoIndex, can change its owner, since only that one is ordered by its
 // address.
-bool has_valid_blocks(const nat::PortPool& pool, const nat::RowChanges& changes, std::uint32_t pool_block) {
+bool has_valid_blocks(const nat::NatState& state, const nat::RowChanges& changes, std::uint32_t pool_block) {
+  const nat::PortPool& pool = state.pool;
   const std::uint32_t own_number = changes.subscriber_index + 1;
   const auto blocks = changes.get_blocks();
   const auto is_valid = [&](const nat::BlockChange& change) {
@@ -25,7 +26,9 @@ bool has_valid_blocks(const nat::PortPool& pool, const nat::RowChanges& changes,
     const nat::BlockUsage& usage = pool.blocks.get_derived(change.block);
     if (old_number == own_number && change.row.owner == own_number) return true;
     if (change.block != pool_block) return false;
-    if (old_number == 0) return change.row.owner == own_number && !usage.is_reserved;
+    if (old_number == 0)
+      return change.row.owner == own_number && !usage.is_reserved &&
+             state.get_policy().may_own_block(changes.subscriber_index, change.block);
     return old_number == own_number && log::is_unused_row(change.row) &&
            pool.count_bound_ports(change.block) == 0 &&
            changes.connection_change == nat::ConnectionChange::kNone;
@@ -70,7 +73,7 @@ bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size
         access.address_sequence)
       return false;
   }
-  if (!record.decode_changes(state, changes) || !has_valid_blocks(pool, changes, pool_block) ||
+  if (!record.decode_changes(state, changes) || !has_valid_blocks(state, changes, pool_block) ||
       !has_valid_connection(state, changes, pool_block)) {
     return false;
   }

@@ -109,9 +109,11 @@ void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, const log::Hist
   std::vector<nat::NatEvent> events;
   for (const nat::StaticMapping& mapping : policy->get_static_mappings())
     events.push_back(nat::make_mapping_event(mapping, nat::NatEventKind::kPortsAllocated, 0));
+  for (const nat::Assignment& assignment : policy->get_data().assignments)
+    nat::AssignmentFormula(assignment).append_events(nat::NatEventKind::kPortsAllocated, 0, events);
   const nat::PortPool& pool = rows_.pool;
   for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
-    if (!pool.is_allocated(block)) continue;
+    if (!pool.is_allocated(block) || policy->is_assigned_block(block)) continue;
     const std::uint16_t first_port = pool.get_first_port(block);
     events.push_back(
         {0, {}, policy->get_address(pool.get_address_index(block)), first_port, pool.get_last_port(block)});

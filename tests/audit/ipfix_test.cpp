@@ -52,6 +52,7 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
   for (int kind = 1; kind <= 7; ++kind)
     events.push_back(make_event(static_cast<nat::NatEventKind>(kind), 1024));
   events.push_back(make_event(nat::NatEventKind::kAddressExhausted, 0, packet::Protocol::kTcp));
+  events.emplace_back(make_event(nat::NatEventKind::kPortsAllocated, 1024)).assigned_block_size = 1008;
   {
     EventExporter exporter(config_);
     exporter.set_primary(true);
@@ -73,7 +74,10 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
            "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12 protocolIdentifier : 6",
            "natQuotaExceededEvent : 1 maxSessionEntries : 900 natEvent : 13",
            "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 80 natEvent : 13",
-           "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13", " 108 Data Records"}) {
+           "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13",
+           "sourceIPv4Prefix : 100.64.0.1 postNATSourceIPv4Address : 203.0.113.1 portRangeStart : 1024 "
+           "portRangeEnd : 65535 portRangeNumPorts : 1008 natEvent : 14",
+           " 109 Data Records"}) {
     EXPECT_THAT(text, HasSubstr(expected));
   }
 }

@@ -43,6 +43,8 @@ key_file = "keys/a \"b\"\\c"
 }
 
 TEST(Config, NamesLineKeyAndAllowedValues) {
+  const std::string pool =
+      "[[nat.pool]]\nname = 'p'\nprefixes = '198.51.100.1'\nallocation = 'deterministic'\n";
   const std::string mapping = "[[nat.static_mapping]]\nprotocol = 'tcp'\nexternal = '203.0.113.1:80'\n";
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"port_block_size = 0", "f.toml:4: nat.port_block_size: expected an integer from 1 to 64512, found 0"},
@@ -66,6 +68,16 @@ TEST(Config, NamesLineKeyAndAllowedValues) {
       {mapping +
            "inside = '100.64.0.1:1'\n[[nat.static_address]]\ninside = '100.64.0.2'\nexternal = '203.0.113.1'",
        ":10: nat.static_address[0].external: nat.static_mapping[0] already uses 203.0.113.1:80"},
+      {pool, ":4: nat.pool[0].ports_per_subscriber: missing"},
+      {pool + "ports_per_subscriber = 9", ":6: nat.pool[0].prefixes: a deterministic pool needs a class"},
+      {pool + "ports_per_subscriber = 9\nport_block_size = 9",
+       ":9: nat.pool[0].port_block_size: a deterministic pool's blocks"},
+      {pool + "ports_per_subscriber = 9\npairing = 'preferred'",
+       R"(:9: nat.pool[0].pairing: expected one of "strict")"},
+      {pool + "ports_per_subscriber = 4033\n[[nat.class]]\nname = 'c'\npool = 'p'\nsubscribers = "
+              "'100.64.0.0/28'",
+       ":6: nat.pool[0].prefixes: the pool is too small: 16 subscribers need 4033 ports each, and its 1 "
+       "addresses have room for 15"},
       {"[[node]]\nname = 'a'\naddress = '127.0.0.1:1'", ":4: node: expected 3 [[node]] tables"},
       {"[[node]]\nname = '../a'", ":5: node[0].name: expected a name"},
   };

@@ -114,6 +114,7 @@ class RandomPrimary {
     default_prefixes.push_back({kStaticAddress, 31});
     settings.excluded_addresses = {default_prefixes.back()};
     set_external_prefixes(settings, std::move(default_prefixes));
+    if (is_inside({kFirstInside + 8}) && draw(3) != 0) add_deterministic_pool(settings);
     Ipv4Address inside = draw_inside_address();
     if (keeps_mappings && !old_mappings.empty() && old_mappings.back().is_static_address())
       inside = old_mappings.back().inside.address;
@@ -137,6 +138,22 @@ class RandomPrimary {
         .max_hosts = 12 + draw(20)};
     for (nat::SubscriberClass& keys : settings.classes)
       keys.ipv6_subscribers = {{{kFirstHostBits + 8 * draw(4), 0}, 61}};
+  }
+
+  // One of two assignments of the same subscribers. The small blocks overflow.
+  void add_deterministic_pool(nat::NatSettings& settings) {
+    const std::uint32_t choice = draw(2);
+    const std::vector<Ipv4Prefix> default_prefixes = list_default_prefixes(settings);
+    nat::AddressPool& pool = settings.pools.emplace_back();
+    pool = {.name = "fixed",
+            .prefixes = {{{0xC6120200 + 2 * choice}, 31}},
+            .port_block_size = choice == 0 ? 4 : nat::kDynamicPortCount / 3,
+            .allocation = nat::Allocation::kDeterministic};
+    if (draw(4) == 0) pool.excluded_addresses = {{pool.prefixes[0].address, 32}};
+    set_external_prefixes(settings, default_prefixes);
+    nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+    keys.name = keys.pool = pool.name;
+    keys.subscribers = {{{kFirstInside + 8}, 31}, {{kFirstInside + 10}, 31}};
   }
 
   nat::Filtering draw_filtering() { return static_cast<nat::Filtering>(draw(3)); }

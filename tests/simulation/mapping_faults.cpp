@@ -1,4 +1,5 @@
-// Port forwards and a static address come and go under traffic, and a fault follows the start of each change.
+// Port forwards, a static address and a deterministic pool come and go under traffic, and a fault follows the
+// start of each change.
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 
@@ -20,8 +21,11 @@ class MappingFaults {
     // Few subscribers, so that a run also removes what it has added.
     const std::array<std::uint64_t, 2> subscribers = {scheduler_.draw_below(7), 7};
     for (; result_.fault_count < kMappingChangeCount; ++result_.fault_count) {
-      start_change(
-          {static_cast<std::uint32_t>(kInsidePrefix.address.value + subscribers[scheduler_.draw_below(2)])});
+      if (const std::uint64_t choice = scheduler_.draw_below(3); choice < subscribers.size()) {
+        start_change({static_cast<std::uint32_t>(kInsidePrefix.address.value + subscribers[choice])});
+      } else {
+        start_pool_change();
+      }
       inject_fault();
       if (!world_.run_until([this] { return world_.operated_process.expired(); }, kMappingChangeTimeoutNs))
         throw Violation("a change of a static mapping does not end");
@@ -32,11 +36,44 @@ class MappingFaults {
   }
 
  private:
-  // Adds the subscriber's mapping, or removes it.
-  void start_change(Ipv4Address inside_address) {
+  Process& wait_for_primary() {
     if (!world_.run_until([this] { return world_.find_primary() != nullptr; }, kSecondNs))
       throw Violation("P5: the group has no primary:" + world_.describe_nodes());
-    Process& primary = *world_.find_primary();
+    return *world_.find_primary();
+  }
+
+  // Those in force, with kStaticAddress.
+  static nat::NatSettings get_settings(Process& primary) {
+    nat::NatSettings settings = primary.get_components().state.get_policy().get_settings();
+    set_external_prefixes(settings, {kExternalPrefix, {kStaticAddress, 32}});
+    settings.excluded_addresses = {{kStaticAddress, 32}};
+    return settings;
+  }
+
+  // Adds the deterministic pool, or lets it drain.
+  void start_pool_change() {
+    Process& primary = wait_for_primary();
+    nat::NatSettings settings = get_settings(primary);
+    const std::vector<Ipv4Prefix> default_prefixes = list_default_prefixes(settings);
+    const bool is_added = settings.pools.empty();
+    nat::SubscriberClass keys = make_class(settings);
+    keys.name = keys.pool = "fixed";
+    keys.subscribers = {kAssignedSubscribers};
+    settings.classes.assign(is_added ? 1 : 0, keys);
+    settings.pools.assign(is_added ? 1 : 0, {.name = keys.pool,
+                                             .prefixes = {{kAssignedAddress, 32}},
+                                             .port_block_size = kAssignedBlockSize,
+                                             .allocation = nat::Allocation::kDeterministic});
+    set_external_prefixes(settings, default_prefixes);
+    world_.trace("node {} {} the deterministic pool", primary.get_node(), is_added ? "adds" : "removes");
+    world_.operated_process = primary.weak_from_this();
+    primary.change_settings(
+        settings, [&world = world_](const Process::Refusal& /*refusal*/) { world.operated_process.reset(); });
+  }
+
+  // Adds the subscriber's mapping, or removes it.
+  void start_change(Ipv4Address inside_address) {
+    Process& primary = wait_for_primary();
     const nat::StaticMapping mapping = get_optional_mapping(inside_address);
     const bool is_added =
         std::ranges::count(primary.get_components().state.get_policy().get_static_mappings(), mapping) == 0;
@@ -61,10 +98,8 @@ class MappingFaults {
           },
           on_end);
     }
-    nat::NatSettings settings = create_nat_settings(0, world_.settings.filtering, world_.settings.has_ipv6);
-    settings.external_prefixes.push_back({kStaticAddress, 32});
-    settings.excluded_addresses = {{kStaticAddress, 32}};
-    if (is_added) settings.static_mappings = {mapping};
+    nat::NatSettings settings = get_settings(primary);
+    settings.static_mappings.assign(is_added ? 1 : 0, mapping);
     primary.change_settings(settings, on_end);
   }
 
@@ -120,6 +155,7 @@ class MappingFaults {
 void run_mapping_faults(World& world, RunResult& result) {
   MappingFaults(world, result).run();
   result.static_use_count = world.packet_checker.get_static_use_count();
+  result.assigned_use_count = world.packet_checker.get_assigned_use_count();
 }
 
 }  // namespace ftnat::simulation

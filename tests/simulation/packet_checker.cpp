@@ -3,6 +3,14 @@
 #include <fmt/format.h>
 
 namespace ftnat::simulation {
+namespace {
+
+bool is_pool_endpoint(Endpoint external) {
+  return (external.address == kExternalPrefix.address || external.address == kAssignedAddress) &&
+         external.port >= kFirstPoolPort;
+}
+
+}  // namespace
 
 test::ByteVector PacketChecker::record_arrival(Packet packet, NodeIndex node, bool is_stray,
                                                bool is_node_withdrawn) {
@@ -123,7 +131,7 @@ bool PacketChecker::check_static_mapping(PacketId id, const Flow& flow, Endpoint
   if (!mapping.contains(Side::kInside, flow.protocol, flow.inside)) return false;
   const bool is_static = mapping.select_port(Side::kInside, flow.inside.port).external == external;
   static_use_count_ += is_static ? 1 : 0;
-  if (!is_static && (external.address != kExternalPrefix.address || external.port < kFirstPoolPort))
+  if (!is_static && !is_pool_endpoint(external))
     throw Violation(fmt::format("P3: {} uses the static port {} of another endpoint", to_string(flow.inside),
                                 to_string(external)));
   if (const auto [is_in_force, first_id] = entry->second; id >= first_id && is_in_force == !is_static)
@@ -137,8 +145,15 @@ void PacketChecker::check_bindings(const Flow& flow, Endpoint external, TimeRang
     for (auto& [key, binding] : bindings_)
       binding.end_ms = std::min(binding.end_ms, time.earliest_ms + kFlowTimeoutMs);
   }
-  if (external.address != kExternalPrefix.address || external.port < kFirstPoolPort)
+  if (!is_pool_endpoint(external))
     throw Violation(fmt::format("P3: {} is not in the pool", to_string(external)));
+  if (const std::uint32_t block = (external.port - kFirstPoolPort) / kAssignedBlockSize;
+      external.address == kAssignedAddress && block < kAssignedSubscribers.get_address_count()) {
+    ++assigned_use_count_;
+    if (flow.inside.address.value != kAssignedSubscribers.address.value + block)
+      throw Violation(
+          fmt::format("P3: {} is not assigned to {}", to_string(external), to_string(flow.inside)));
+  }
   for (const auto& [binding, inside] : get_bindings(flow, external)) {
     if (binding->inside != inside && time.latest_ms < binding->end_ms)
       throw Violation(fmt::format("P3: {} or its block is bound to both {} and {}", to_string(external),
@@ -148,9 +163,10 @@ void PacketChecker::check_bindings(const Flow& flow, Endpoint external, TimeRang
 
 std::array<std::pair<PacketChecker::Binding*, Endpoint>, 2> PacketChecker::get_bindings(const Flow& flow,
                                                                                         Endpoint external) {
-  const std::uint16_t block = (external.port - kFirstPoolPort) / kPortBlockSize;
-  return {{{&bindings_[{flow.protocol, external.port}], flow.inside},
-           {&bindings_[{packet::Protocol::kNone, block}], {get_subscriber_alias(flow.inside.address)}}}};
+  const std::uint16_t block = (external.port - kFirstPoolPort) /
+                              (external.address == kAssignedAddress ? kAssignedBlockSize : kPortBlockSize);
+  return {{{&bindings_[{flow.protocol, external}], flow.inside},
+           {&bindings_[{packet::Protocol::kNone, {external.address, block}}], {flow.inside.address}}}};
 }
 
 // Only outbound packets are certain to refresh a flow.

@@ -65,6 +65,7 @@ class PacketChecker {
     expected_mappings_[inside_address] = {is_in_force, get_next_packet_id()};
   }
   [[nodiscard]] std::uint64_t get_static_use_count() const { return static_use_count_; }
+  [[nodiscard]] std::uint64_t get_assigned_use_count() const { return assigned_use_count_; }
   void handle_recovery(Loss loss);
 
   [[nodiscard]] std::uint16_t get_denied_port_count() const { return denied_port_count_; }
@@ -112,10 +113,11 @@ class PacketChecker {
   std::deque<PacketRecord> packets_;  // By ID.
   std::map<Flow, FlowRecord> flows_;
   // By protocol and external port. The protocol kNone has port blocks, bound to inside addresses.
-  std::map<std::pair<packet::Protocol, std::uint16_t>, Binding> bindings_;
+  std::map<std::pair<packet::Protocol, Endpoint>, Binding> bindings_;
   std::map<std::uint16_t, Datagram> datagrams_;  // By their original identification.
   std::map<Ipv4Address, std::pair<std::optional<bool>, PacketId>> expected_mappings_;
   std::uint64_t static_use_count_ = 0;
+  std::uint64_t assigned_use_count_ = 0;
   bool filters_ports_ = true;
   bool has_clock_regressed_ = false;  // By a recovery, and no packet has left since.
   std::uint16_t reload_count_ = 0;

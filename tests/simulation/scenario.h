@@ -43,8 +43,9 @@ struct RunResult {
   std::uint64_t fault_count = 0;
   std::uint64_t recovery_count = 0;  // Of the operator's.
   std::uint64_t automatic_recovery_count = 0;
-  std::uint64_t operation_count = 0;   // Reloads and terminations that succeeded.
-  std::uint64_t static_use_count = 0;  // Packets that used a static mapping.
+  std::uint64_t operation_count = 0;     // Reloads and terminations that succeeded.
+  std::uint64_t static_use_count = 0;    // Packets that used a static mapping.
+  std::uint64_t assigned_use_count = 0;  // The same for a deterministic pool's assigned blocks.
   std::uint64_t truncation_count = 0;
   MonotonicNs simulated_ns = 0;
   std::uint64_t last_random_word = 0;  // Differs if two runs differ in any event.
@@ -88,7 +89,8 @@ void run_start_faults(World& world, RunResult& result);
 // Upgrades, rollbacks and changes of the table, while `ftnat upgrade finalize` races with crashes.
 void run_upgrade_faults(World& world, RunResult& result);
 
-// Port forwards and a static address come and go among crashes, elections, cuts and power losses.
+// Port forwards, a static address and a deterministic pool come and go among crashes, elections, cuts and
+// power losses.
 void run_mapping_faults(World& world, RunResult& result);
 
 // The faults of a link whose heartbeats still pass.

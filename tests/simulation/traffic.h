@@ -13,6 +13,10 @@ constexpr Ipv4Prefix kExternalPrefix{{0xC6120001}, 32};
 // Only run_mapping_faults() uses these. The last subscriber may have the static address, and each other one a
 // forward of its UDP ports 5001 and 5002.
 constexpr Ipv4Address kStaticAddress{0xC6120002};
+// A deterministic pool may assign the first four ports of this address to these two subscribers.
+constexpr Ipv4Address kAssignedAddress{0xC6120003};
+constexpr Ipv4Prefix kAssignedSubscribers{{kInsidePrefix.address.value + 4}, 31};
+constexpr std::uint32_t kAssignedBlockSize = 2;
 inline nat::StaticMapping get_optional_mapping(Ipv4Address inside_address) {
   const std::uint32_t subscriber = inside_address.value - kInsidePrefix.address.value;
   if (subscriber + 1 == kInsidePrefix.get_address_count())
@@ -50,7 +54,8 @@ struct Packet {
   Endpoint peer_inside;  // Of a hairpin's receiver, as the sender knows it.
 
   [[nodiscard]] bool is_hairpin() const {
-    return flow.remote.address == kExternalPrefix.address || flow.remote.address == kStaticAddress;
+    return flow.remote.address == kExternalPrefix.address || flow.remote.address == kStaticAddress ||
+           flow.remote.address == kAssignedAddress;
   }
   [[nodiscard]] std::uint64_t count_legs() const { return is_hairpin() ? 2 : 1; }
   // The frame of this part of `datagram`. It is IPv6 if either address is an alias.

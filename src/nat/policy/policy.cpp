@@ -121,6 +121,7 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
   }
   if (!addresses_.finish_ranges()) throw InputError("nat.external_prefixes: an address is listed twice");
   assign_pools();
+  index_assignments();
   number_prefix_slots();
   if (static_mappings_.find_overlap()) throw InputError("two static mappings have a port in common");
   for (const StaticMapping& mapping : get_static_mappings()) {
@@ -166,6 +167,41 @@ void Policy::assign_pools() {
       address_pools_[index] = pools.find_pool(get_address(index));
     if (index == default_address_count_ && address_pools_[index] == 0) ++default_address_count_;
   }
+}
+
+void Policy::index_assignments() {
+  if (data_.assignments.empty()) return;
+  address_assignments_.resize(get_address_count());
+  pool_formula_indexes_.resize(get_pool_count(), kNoIndex);
+  for (const Assignment& assignment : data_.assignments) {
+    const auto formula_index = static_cast<std::uint32_t>(formulas_.size());
+    const AssignmentFormula& formula = formulas_.emplace_back(assignment);
+    for (std::uint32_t offset = 0; offset < formula.get_addresses().get_count(); ++offset) {
+      const Ipv4Address address = formula.get_addresses().get_address(offset);
+      const auto index = find_address_index(address);
+      if (!index) continue;  // It has been retired.
+      if (blocks_.find_address_range(*index).block_size != assignment.block_size)
+        throw InputError("an address of a deterministic pool has another block size");
+      address_assignments_[*index] = {formula_index, formula.count_assigned_blocks(address)};
+      if (get_pool(*index) != kNoPool) pool_formula_indexes_[get_pool(*index)] = formula_index;
+    }
+  }
+}
+
+std::uint32_t Policy::search_assigned_block(Ipv4Address inside_address) const {
+  const auto subscriber = subscribers_.find_index(inside_address);
+  const PoolIndex pool = subscriber ? find_class(*subscriber).pool : kNoPool;
+  if (pool == kNoPool || pool_formula_indexes_[pool] == kNoIndex) return kNoIndex;
+  const auto first_port = formulas_[pool_formula_indexes_[pool]].find_first_port(inside_address);
+  const std::uint32_t block = first_port ? find_block(*first_port) : kNoIndex;
+  return block != kNoIndex && get_pool(blocks_.get_address_index(block)) == pool ? block : kNoIndex;
+}
+
+bool Policy::may_own_block(std::uint32_t subscriber, std::uint32_t block) const {
+  if (!is_assigned_block(block)) return true;
+  const std::uint32_t index = blocks_.get_address_index(block);
+  return formulas_[address_assignments_[index].formula_index].find_subscriber(
+             {get_address(index), blocks_.get_first_port(block)}) == subscribers_.get_address(subscriber);
 }
 
 bool Policy::is_draining_mapping(const Connection& connection, Ipv4Address external,

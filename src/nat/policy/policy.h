@@ -12,6 +12,7 @@
 #include "base/address_set.h"
 #include "log/history.h"
 #include "nat/events.h"
+#include "nat/policy/assignment.h"
 #include "nat/policy/block_layout.h"
 #include "nat/policy/class_map.h"
 #include "nat/policy/firewall.h"
@@ -72,6 +73,8 @@ struct PolicyData {
   bool resets_rule_counters = false;
   std::vector<StaticMapping> added_mappings;
   std::vector<StaticMapping> removed_mappings;
+  std::vector<Assignment> reported_assignments;  // The new ones, or each day all.
+  std::vector<Assignment> retired_assignments;
 
   SettingsVersion version;
   log::History history;
@@ -86,6 +89,8 @@ struct PolicyData {
   std::vector<QuarantinedBlock> quarantined_blocks;
   std::vector<std::string> class_names;      // By index, from 1. See class_map.h.
   std::vector<StaticMapping> port_forwards;  // See port_forwards.h.
+  std::vector<Assignment> assignments;       // Those of the settings, and then the draining ones.
+  Tick assignment_report_tick = kNoTick;     // When all are reported next.
   std::uint32_t host_count = 0;              // The slots for IPv6 hosts. It only grows.
 };
 
@@ -245,6 +250,23 @@ class Policy {
   [[nodiscard]] bool is_draining_mapping(const Connection& connection, Ipv4Address external,
                                          const ClassPolicy& subscriber_class) const;
 
+  // The block that its class's deterministic pool assigns to the subscriber. kNoIndex if there is none, or if
+  // its address is excluded.
+  [[nodiscard]] std::uint32_t find_assigned_block(Ipv4Address inside_address) const {
+    return formulas_.empty() ? kNoIndex : search_assigned_block(inside_address);
+  }
+  // The first so many blocks of the address are assigned, also while it drains. The index may be out of
+  // range.
+  [[nodiscard]] std::uint32_t count_assigned_blocks(std::uint32_t address_index) const {
+    return address_index < address_assignments_.size() ? address_assignments_[address_index].block_count : 0;
+  }
+  [[nodiscard]] bool is_assigned_block(std::uint32_t block) const {
+    return !formulas_.empty() &&
+           blocks_.get_block_offset(block) < count_assigned_blocks(blocks_.get_address_index(block));
+  }
+  // False if the block is assigned to another subscriber.
+  [[nodiscard]] bool may_own_block(std::uint32_t subscriber, std::uint32_t block) const;
+
   // Those of the settings, and then the port forwards.
   [[nodiscard]] const std::vector<StaticMapping>& get_static_mappings() const {
     return static_mappings_.get_mappings();
@@ -273,7 +295,14 @@ class Policy {
   using MappingBatches =
       std::unordered_map<std::uint64_t, BatchIndex>;  // By the key of the first external endpoint.
 
+  struct AddressAssignment {
+    std::uint32_t formula_index = 0;
+    std::uint32_t block_count = 0;
+  };
+
   void assign_pools();
+  void index_assignments();
+  [[nodiscard]] std::uint32_t search_assigned_block(Ipv4Address inside_address) const;
   void number_prefix_slots();
   void inherit_mapping_batches(const Policy& previous);
 
@@ -292,6 +321,10 @@ class Policy {
   std::vector<AddressState> address_states_;
   AddressRanges addresses_;
   StaticMappingIndex static_mappings_;
+  std::vector<AssignmentFormula>
+      formulas_;  // As PolicyData::assignments. Without any, the next two are empty.
+  std::vector<AddressAssignment> address_assignments_;  // By address index.
+  std::vector<std::uint32_t> pool_formula_indexes_;     // By PoolIndex. kNoIndex for a dynamic pool.
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
   std::vector<ReplacedLimits> replaced_limits_;  // All of those after last_unknown_batch_, in log order.
   BatchIndex last_unknown_batch_ = 0;

@@ -1,5 +1,6 @@
 #include "nat/policy/policy_change.h"
 
+#include "nat/policy/assignment_change.h"
 #include "nat/policy/numbering.h"
 #include "nat/policy/port_forwards.h"
 #include "nat/policy/static_quarantine.h"
@@ -49,30 +50,29 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
   const std::vector<StaticMapping> mappings = list_static_mappings(settings, *port_forwards);
   const auto previous_mappings = previous ? previous->get_static_mappings() : std::vector<StaticMapping>();
   const std::vector<StaticMapping> removed_mappings = subtract_mappings(previous_mappings, mappings);
-  return std::make_shared<Policy>(
-      state.layout,
-      PolicyData{
-          .hash_key = previous ? previous->get_data().hash_key : hash_key,
-          .settings = fit_connection_limit(settings, state, previous.get()),
-          .address_ranges = addresses.ranges,
-          .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
-          .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
-          .added_mappings = subtract_mappings(mappings, previous_mappings),
-          .removed_mappings = removed_mappings,
-          .version = version.value_or(previous ? previous->get_data().version : SettingsVersion()),
-          .history = previous ? previous->get_data().history : log::History(),
-          .format_level = previous ? previous->get_data().format_level : state.layout.format_level,
-          .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0,
-          .subscriber_ranges = number_subscribers(previous.get(), settings, are_subscribers_drained),
-          .block_ranges = addresses.block_ranges,
-          .quarantined_blocks =
-              previous ? list_quarantined_blocks(state, *previous, removed_mappings, settings.timeouts, now)
-                       : std::vector<QuarantinedBlock>(),
-          .class_names = number_classes(previous.get(), settings, [&] { return find_used_classes(state); }),
-          .port_forwards = *std::move(port_forwards),
-          .host_count =
-              std::max(settings.nat64.get_max_hosts(), previous ? previous->get_data().host_count : 0)},
-      compiled_rules != nullptr ? compiled_rules : previous.get());
+  PolicyData data{
+      .hash_key = previous ? previous->get_data().hash_key : hash_key,
+      .settings = fit_connection_limit(settings, state, previous.get()),
+      .address_ranges = addresses.ranges,
+      .recovery = recovery.value_or(previous ? previous->get_recovery() : RecoveryQuarantine()),
+      .resets_rule_counters = previous && settings.firewall_rules != previous_settings.firewall_rules,
+      .added_mappings = subtract_mappings(mappings, previous_mappings),
+      .removed_mappings = removed_mappings,
+      .version = version.value_or(previous ? previous->get_data().version : SettingsVersion()),
+      .history = previous ? previous->get_data().history : log::History(),
+      .format_level = previous ? previous->get_data().format_level : state.layout.format_level,
+      .slot_numbering_id = previous ? previous->get_data().slot_numbering_id : 0,
+      .subscriber_ranges = number_subscribers(previous.get(), settings, are_subscribers_drained),
+      .block_ranges = addresses.block_ranges,
+      .quarantined_blocks =
+          previous ? list_quarantined_blocks(state, *previous, removed_mappings, settings.timeouts, now)
+                   : std::vector<QuarantinedBlock>(),
+      .class_names = number_classes(previous.get(), settings, [&] { return find_used_classes(state); }),
+      .port_forwards = *std::move(port_forwards),
+      .host_count = std::max(settings.nat64.get_max_hosts(), previous ? previous->get_data().host_count : 0)};
+  derive_assignments(previous.get(), now, data);
+  return std::make_shared<Policy>(state.layout, std::move(data),
+                                  compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 
 bool has_logged_limit(const Policy& policy) {

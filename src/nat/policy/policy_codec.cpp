@@ -168,8 +168,20 @@ void serialize(Archive& archive, Timeouts& timeouts) {
 
 template <class Archive>
 void serialize(Archive& archive, AddressPool& pool) {
-  auto& [name, prefixes, excluded_addresses, block_size, pairing] = pool;
-  archive(Name{name}, List(prefixes), List(excluded_addresses), block_size, pairing);
+  auto& [name, prefixes, excluded_addresses, block_size, pairing, allocation] = pool;
+  std::uint8_t modes = static_cast<unsigned>(pairing) | static_cast<unsigned>(allocation) << 7;
+  archive(Name{name}, List(prefixes), List(excluded_addresses), block_size, modes);
+  if constexpr (Archive::is_loading::value) {
+    pairing = static_cast<Pairing>(modes & 0x7F);
+    allocation = static_cast<Allocation>(modes >> 7);
+  }
+}
+
+template <class Archive>
+void serialize(Archive& archive, Assignment& assignment) {
+  auto& [subscribers, addresses, block_size] = assignment;
+  archive(List(subscribers), List(addresses), block_size);
+  if constexpr (Archive::is_loading::value) require(find_assignment_error(assignment).empty());
 }
 
 template <class Archive>
@@ -252,15 +264,23 @@ void serialize_settings(Archive& archive, NatSettings& settings) {
 
 template <class Archive>
 void serialize_differences(Archive& archive, PolicyData& data) {
-  serialize_flag(archive, data.resets_rule_counters);
-  archive(List(data.added_mappings), List(data.removed_mappings));
+  constexpr unsigned kResetsRuleCounters = 1;
+  constexpr unsigned kHasAssignments = 2;
+  std::uint8_t flags =
+      (data.resets_rule_counters ? kResetsRuleCounters : 0) |
+      (data.reported_assignments.empty() && data.retired_assignments.empty() ? 0 : kHasAssignments);
+  archive(flags, List(data.added_mappings), List(data.removed_mappings));
+  if constexpr (Archive::is_loading::value) data.resets_rule_counters = (flags & kResetsRuleCounters) != 0;
+  if ((flags & kHasAssignments) != 0)
+    archive(List(data.reported_assignments), List(data.retired_assignments));
 }
 
 template <class Archive>
 void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
-         version, history, format_level, slot_numbering_id, subscriber_ranges, block_ranges,
-         quarantined_blocks, class_names, port_forwards, host_count] = data;
+         reported_assignments, retired_assignments, version, history, format_level, slot_numbering_id,
+         subscriber_ranges, block_ranges, quarantined_blocks, class_names, port_forwards, assignments,
+         assignment_report_tick, host_count] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -284,6 +304,8 @@ enum class Section : std::uint8_t {
   kClasses = 15,
   kMaxTcpMss = 16,
   kPortForwards = 17,
+  kAssignments = 18,
+  kAssignmentReportTick = 19,
   kNat64 = 22,
   kIpv6ClassPrefixes = 23,
   kHostCount = 24,
@@ -319,6 +341,8 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kClasses, data.settings.classes);
   visit(Section::kMaxTcpMss, data.settings.max_tcp_mss);
   visit(Section::kPortForwards, data.port_forwards);
+  visit(Section::kAssignments, data.assignments);
+  visit(Section::kAssignmentReportTick, data.assignment_report_tick);
   visit(Section::kNat64, data.settings.nat64);
   std::vector<ClassPrefix> class_prefixes = list_ipv6_class_prefixes(data.settings);
   const bool has_class_prefixes = !class_prefixes.empty();

@@ -27,6 +27,8 @@ Ipv4Address choose_forward_address(const NatState& state, Ipv4Address inside_add
     throw InputError(fmt::format("{} is not in nat.inside_prefixes", to_string(inside_address)));
   const ClassPolicy& subscriber_class = policy.find_class(*subscriber);
   const std::uint64_t hash = policy.compute_keyed_hash(inside_address.value, 0);
+  if (const std::uint32_t block = policy.find_assigned_block(inside_address); block != kNoIndex)
+    return policy.get_address(policy.get_blocks().get_address_index(block));
   for (const std::uint32_t index : {policy.find_static_address_index(inside_address).value_or(kNoIndex),
                                     state.subscribers.load(*subscriber).row.get_paired_index(),
                                     state.pool.choose_active_address(subscriber_class.pool, hash)}) {
@@ -39,7 +41,7 @@ Ipv4Address choose_forward_address(const NatState& state, Ipv4Address inside_add
 bool is_free_for_forward(const NatState& state, Endpoint external, GroupTimeMs now) {
   const Policy& policy = state.get_policy();
   const std::uint32_t block = policy.find_block(external);
-  if (block == kNoIndex) return false;
+  if (block == kNoIndex || policy.is_assigned_block(block)) return false;
   const Endpoint first_port{external.address, policy.get_blocks().get_first_port(block)};
   return (state.pool.get_owner(block) == kNoIndex ||
           (state.pool.is_spare(block) && !has_quarantined_ports(state, block, now))) &&

@@ -44,6 +44,9 @@ struct Timeouts {
 // Whether a subscriber whose address is full takes its next port block from another one (RFC 6888 REQ-2).
 enum class Pairing : std::uint8_t { kStrict, kPreferred };
 
+// See assignment.h.
+enum class Allocation : std::uint8_t { kDynamic, kDeterministic };
+
 struct Quota {
   std::uint32_t max_ports = 0;
   std::uint32_t max_connections = 0;
@@ -66,6 +69,8 @@ struct AddressPool {
   std::vector<Ipv4Prefix> excluded_addresses;
   std::uint32_t port_block_size = 64;
   Pairing pairing = Pairing::kStrict;
+  Allocation allocation =
+      Allocation::kDynamic;  // With kDeterministic, each subscriber is assigned one block.
   bool operator==(const AddressPool&) const = default;
 };
 

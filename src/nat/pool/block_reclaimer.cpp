@@ -69,8 +69,8 @@ bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs
   const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
   if (!recovery.is_active(now)) return release_spare_block(executor, address_index, now);
   const auto release_if_empty = [&](std::uint32_t block) {
-    return state.pool.count_bound_ports(block) == 0 && !has_quarantined_ports(state, block, now) &&
-           executor.release_block(block, now);
+    return !state.get_policy().is_assigned_block(block) && state.pool.count_bound_ports(block) == 0 &&
+           !has_quarantined_ports(state, block, now) && executor.release_block(block, now);
   };
   const auto end_quarantine = [&](std::uint32_t block) {
     return executor.execute_for_block(RecordType::kQuarantineEnd, block, now);

@@ -102,6 +102,8 @@ bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) con
   if (subscriber_class.is_removed()) return false;
   const Reservations row = state_.load_reservations(subscriber).row;
   if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).root_block.get() == kNoIndex) {
+    if (state_.get_policy().find_assigned_block(state_.get_numbering().get_address(subscriber)) != kNoIndex)
+      return true;
     // It leaves 2% below the spare limit, so that active subscribers seldom have to displace it.
     const std::uint32_t address_index =
         pool.choose_address(subscriber_class.pool, subscriber * 0x9E3779B97F4A7C15ULL, now);

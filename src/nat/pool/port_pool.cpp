@@ -13,6 +13,12 @@ std::uint32_t count_words(std::uint32_t bit_count) { return (bit_count + kWordBi
 
 std::uint64_t get_bit(std::uint32_t index) { return std::uint64_t{1} << (index % kWordBits); }
 
+// Those of that word of a bitmap whose index is at least first_index.
+std::uint64_t get_bits_from(std::uint32_t word, std::uint32_t first_index) {
+  if (word != first_index / kWordBits) return word < first_index / kWordBits ? 0 : UINT64_MAX;
+  return ~(get_bit(first_index) - 1);
+}
+
 // The first set bit at or after `start`, wrapping at bit_count, in the words that get_word(index) returns.
 template <class GetWord>
 std::uint32_t find_set_bit(std::uint32_t start, std::uint32_t bit_count, GetWord get_word) {
@@ -48,9 +54,23 @@ void PortPool::install_policy(const Policy& policy, const Policy* previous) {
   if (policy.get_address_count() >= get_address_count()) adopt_layout(policy.get_blocks());
   reserve_static_blocks(policy, true);
   if (policy.get_recovery().end_tick != kNoTick) quarantined_group_count_.set(get_group_count());
-  for (std::uint32_t index = 0; index < get_address_count(); ++index) update_availability(index);
+  for (std::uint32_t index = 0; index < get_address_count(); ++index) {
+    count_idle_assigned_blocks(index);
+    update_availability(index);
+  }
   list_pool_addresses();
   list_inherited_blocks();
+}
+
+// From the bits, since an undo restores the policy before the rows.
+void PortPool::count_idle_assigned_blocks(std::uint32_t address_index) {
+  const std::uint32_t assigned_count = policy_->count_assigned_blocks(address_index);
+  std::uint32_t idle_count = assigned_count;
+  for (std::uint32_t word = 0; word < count_words(assigned_count); ++word)
+    idle_count -=
+        std::popcount(get_block_bits(address_index)[word].used & ~get_bits_from(word, assigned_count));
+  Relaxed<std::uint32_t>& count = addresses.get_derived(address_index).idle_assigned_count;
+  if (count.get() != idle_count) count.set(idle_count);
 }
 
 void PortPool::adopt_layout(const BlockLayout& layout) {
@@ -332,9 +352,13 @@ bool PortPool::is_spare(std::uint32_t block) const {
 std::uint32_t PortPool::find_spare_block(std::uint32_t address_index, std::uint64_t hash) const {
   const BlockBits* bits = get_block_bits(address_index);
   const std::uint32_t block_count = get_blocks_per_address(address_index);
-  const std::uint32_t offset =
-      find_set_bit(reduce_hash(hash, block_count), block_count,
-                   [bits](std::uint32_t word) { return bits[word].spare.load(std::memory_order_relaxed); });
+  const std::uint32_t first_offset =
+      is_active(address_index) ? policy_->count_assigned_blocks(address_index) : 0;
+  if (first_offset == block_count) return kNoIndex;
+  const std::uint32_t offset = find_set_bit(
+      first_offset + reduce_hash(hash, block_count - first_offset), block_count, [&](std::uint32_t word) {
+        return bits[word].spare.load(std::memory_order_relaxed) & get_bits_from(word, first_offset);
+      });
   return offset == kNoIndex ? kNoIndex : get_first_block(address_index) + offset;
 }
 
@@ -345,7 +369,7 @@ std::uint32_t PortPool::count_spare_blocks(std::uint32_t address_index) const {
 
 std::uint32_t PortPool::count_used_blocks(std::uint32_t address_index) const {
   const AddressUsage& usage = addresses.get_derived(address_index);
-  return usage.owned_block_count.get() + usage.static_block_count;
+  return usage.owned_block_count.get() + usage.static_block_count + usage.idle_assigned_count.get();
 }
 
 std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64_t hash) const {
@@ -419,15 +443,15 @@ std::uint32_t PortPool::find_uninherited_block(std::uint32_t address_index, std:
 std::uint32_t PortPool::find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
                                            std::uint32_t end_offset, std::uint64_t hash,
                                            const std::uint64_t* excluded_bits) const {
-  if (!is_available(address_index) || begin_offset == end_offset) return kNoIndex;
+  begin_offset = std::max(begin_offset, policy_->count_assigned_blocks(address_index));
+  if (!is_available(address_index) || begin_offset >= end_offset) return kNoIndex;
   const std::uint32_t start = begin_offset + reduce_hash(hash, end_offset - begin_offset);
   const std::uint32_t first_block = get_first_block(address_index);
   prefetch_for_write(blocks.locate(first_block + start));  // The likely result, during the bitmap's miss.
   const BlockBits* bits = get_block_bits(address_index);
   const std::uint32_t offset = find_set_bit(start, end_offset, [&](std::uint32_t word) -> std::uint64_t {
-    if (word < begin_offset / kWordBits) return 0;
-    return ~(bits[word].used | (excluded_bits != nullptr ? excluded_bits[word] : 0) |
-             (word == begin_offset / kWordBits ? get_bit(begin_offset) - 1 : 0));
+    return get_bits_from(word, begin_offset) &
+           ~(bits[word].used | (excluded_bits != nullptr ? excluded_bits[word] : 0));
   });
   return offset == kNoIndex ? kNoIndex : first_block + offset;
 }
@@ -440,6 +464,8 @@ bool PortPool::is_port_used(std::uint32_t block, std::uint16_t port) const {
 void PortPool::link_block(SubscriberUsage& subscriber, std::uint32_t block) {
   BlockTree(blocks, subscriber).insert_block(block);
   addresses.get_derived(get_address_index(block)).owned_block_count.add();
+  if (policy_->is_assigned_block(block))
+    addresses.get_derived(get_address_index(block)).idle_assigned_count.subtract();
   flip_used_bit(block);
   if (is_spare(block)) set_spare_bit(block, true);
   update_block(subscriber, block);
@@ -450,6 +476,8 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   set_flags(subscriber, block, 0);
   BlockTree(blocks, subscriber).erase_block(block);
   addresses.get_derived(get_address_index(block)).owned_block_count.subtract();
+  if (policy_->is_assigned_block(block))
+    addresses.get_derived(get_address_index(block)).idle_assigned_count.add();
   flip_used_bit(block);
   set_spare_bit(block, false);
   update_availability(get_address_index(block));

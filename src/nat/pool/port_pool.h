@@ -35,10 +35,11 @@ struct AddressUsage {
   Relaxed<std::uint32_t> owned_block_count;
   // Relaxed: a hint. It is atomic because threads link a snapshot's ports without `lock`.
   std::atomic<std::uint32_t> allocated_block_count;
-  std::atomic<std::uint32_t> holder_count;  // Likewise. The subscribers with an allocated block here.
-  std::uint32_t static_block_count;         // Those of static mappings, and each QuarantinedBlock.
-  Relaxed<Tick> next_scan_tick;             // Rate-limits reclaim_blocks().
-  std::array<std::uint8_t, 12> padding;     // Gives each address its own cache line.
+  std::atomic<std::uint32_t> holder_count;     // Likewise. The subscribers with an allocated block here.
+  std::uint32_t static_block_count;            // Those of static mappings, and each QuarantinedBlock.
+  Relaxed<Tick> next_scan_tick;                // Rate-limits reclaim_blocks().
+  Relaxed<std::uint32_t> idle_assigned_count;  // Its assigned blocks (assignment.h) that have no owner.
+  std::array<std::uint8_t, 8> padding;         // Gives each address its own cache line.
 };
 
 struct QuarantineRow {
@@ -96,7 +97,7 @@ class PortPool : private BlockLayout {
   // An address of `pool` with a free block, or kNoIndex.
   [[nodiscard]] std::uint32_t choose_address(PoolIndex pool, std::uint64_t hash, GroupTimeMs now) const;
   [[nodiscard]] bool is_available(std::uint32_t address_index) const;
-  // The blocks of the address that are owned or contain a static mapping.
+  // The blocks of the address that are owned or assigned, or contain a static mapping.
   [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
   // How many more blocks the address may have in use before its spare limit. Negative beyond the limit.
   [[nodiscard]] std::int64_t count_blocks_to_spare_limit(std::uint32_t address_index) const {
@@ -116,7 +117,8 @@ class PortPool : private BlockLayout {
   // Any address of `pool`, or kNoIndex.
   [[nodiscard]] std::uint32_t choose_active_address(PoolIndex pool, std::uint64_t hash) const;
   [[nodiscard]] bool is_spare(std::uint32_t block) const;
-  // The first spare block of the address at or after an offset that `hash` chooses, or kNoIndex.
+  // The first spare block of the address at or after an offset that `hash` chooses, or kNoIndex. On an active
+  // address it is not an assigned one, which no other subscriber could take.
   [[nodiscard]] std::uint32_t find_spare_block(std::uint32_t address_index, std::uint64_t hash) const;
   [[nodiscard]] std::uint32_t count_spare_blocks(std::uint32_t address_index) const;
 
@@ -239,6 +241,7 @@ class PortPool : private BlockLayout {
   void list_pool_addresses();
   void list_preferred_addresses();
   void flip_used_bit(std::uint32_t block);
+  void count_idle_assigned_blocks(std::uint32_t address_index);
   void set_spare_bit(std::uint32_t block, bool is_spare);
   // The unbound ports that the group's quarantine row lacks.
   [[nodiscard]] std::uint64_t get_unrecorded_ports(std::uint32_t group) const;

@@ -32,6 +32,8 @@ inline bool has_mapping_on_address(const PortPool& pool, SubscriberUsage& usage,
 // False only if a subscriber without a mapping stays paired with address_index.
 inline bool may_prefer_other_address(const NatState& state, Ipv4Address inside_address,
                                      std::uint32_t address_index) {
+  if (const std::uint32_t block = state.get_policy().find_assigned_block(inside_address); block != kNoIndex)
+    return state.pool.get_address_index(block) != address_index;
   return state.pool.is_overloaded(address_index) ||
          state.get_policy().find_static_address_index(inside_address).value_or(address_index) !=
              address_index;

@@ -71,6 +71,21 @@ bool PortTransaction::update_pairing() {
   return index != kNoIndex;
 }
 
+void PortTransaction::pair_with_assigned_block() {
+  const std::uint32_t block =
+      get_policy().find_assigned_block(state_.get_numbering().get_address(record_.subscriber));
+  if (block == kNoIndex || (has_active_mapping_ && !is_on_paired_address(block))) return;
+  assigned_block_ = block;
+  changes_.subscriber.paired_address = pool_.get_address_index(block) + 1;
+}
+
+// No other subscriber can take it, so this needs no input.
+void PortTransaction::take_assigned_block() {
+  if (block_ != kNoIndex || pool_.get_owner(assigned_block_) != kNoIndex) return;
+  block_ = assigned_block_;
+  lock_address(pool_.get_address_index(block_));
+}
+
 // Whether the record is a new mapping that takes a port of the first set and leaves the rest as they are. A
 // recovery's quarantine rows depend on both sets.
 bool PortTransaction::needs_only_first_set() const {
@@ -83,6 +98,7 @@ bool PortTransaction::needs_only_first_set() const {
 // Leaves out the ports that a new mapping may not take.
 void PortTransaction::load_reservations() {
   has_active_mapping_ = update_pairing();
+  if (!get_policy().get_data().assignments.empty()) pair_with_assigned_block();
   uses_upper_half_ = prefers_upper_half();
   if (needs_only_first_set()) {
     changes_.load_first_set();
@@ -116,7 +132,9 @@ void PortTransaction::drop_reservations() {
 // Ports in a spare block were reserved in case the others filled up.
 void PortTransaction::drop_surplus_reservations() {
   const auto& [set, next_set] = changes_.reservations.sets;
-  if (set.bits == 0 || pool_.is_allocated(pool_.get_block(set.group))) return;
+  if (set.bits == 0 || pool_.is_allocated(pool_.get_block(set.group)) ||
+      pool_.get_block(set.group) == assigned_block_)
+    return;
   for (const GroupPorts ports : {GroupPorts{next_set.group, next_set.bits}, find_free_ports(0, 1)}) {
     if (ports.bits != 0 && pool_.is_allocated(pool_.get_block(ports.group))) drop_reservations();
   }
@@ -139,7 +157,11 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
       if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
     }
   };
-  if (block_ != kNoIndex) search_block(block_);
+  if (block_ != kNoIndex) {
+    search_block(block_);
+  } else if (assigned_block_ != kNoIndex && pool_.get_owner(assigned_block_) != kNoIndex) {
+    search_block(assigned_block_);
+  }
   const bool is_in_quarantine = get_policy().get_recovery().is_active(record_.time_ms);
   int block_count = 0;
   for (const unsigned flag :
@@ -158,6 +180,7 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
 PortTransaction::GroupPorts PortTransaction::choose_free_ports(std::uint64_t hash, int expected_count,
                                                                std::uint32_t last_needed_block,
                                                                bool is_replay) {
+  if (assigned_block_ != kNoIndex) take_assigned_block();
   if (uses_upper_half_) {
     const GroupPorts ports = find_free_ports(hash, expected_count);
     if (ports.bits != 0 || block_ != kNoIndex) return ports;
@@ -215,7 +238,7 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   load_reservations();
   const std::uint64_t hash =
       compute_port_hash(get_policy(), {key.local_address, key.local_port}, changes_.subscriber.sequence);
-  if (!has_active_mapping_) change_address(hash, is_replay);
+  if (!has_active_mapping_ && assigned_block_ == kNoIndex) change_address(hash, is_replay);
   drop_surplus_reservations();
   ReservedPorts& set = changes_.reservations.sets[0];
   GroupPorts ports =
@@ -252,10 +275,14 @@ bool PortTransaction::plan_reservation(bool is_replay) {
   std::uint64_t hash =
       compute_port_hash(get_policy(), {state_.get_numbering().get_address(record_.subscriber), 0},
                         changes_.subscriber.sequence);
+  // A recovery quarantines both sets, and the subscriber may get no other block.
+  const std::uint32_t set_size = std::min(
+      Reservations::get_set_size(port_count),
+      assigned_block_ == kNoIndex ? UINT32_MAX : std::max(pool_.get_block_size(assigned_block_) / 8, 1U));
   bool has_reserved = false;
   for (ReservedPorts& set : std::span(changes_.reservations.sets).subspan(changes_.first_new_set)) {
-    const auto count = static_cast<int>(std::min<std::int64_t>(
-        Reservations::get_set_size(port_count), quota - port_count - changes_.reservations.count_ports()));
+    const auto count = static_cast<int>(
+        std::min<std::int64_t>(set_size, quota - port_count - changes_.reservations.count_ports()));
     if (count <= 0) break;
     const std::uint32_t paired_index = changes_.subscriber.get_paired_index();
     const int expected_count =
@@ -506,10 +533,11 @@ void PortTransaction::complete_plan() {
   record_.has_pool_access = block_ != kNoIndex;
   if (block_ == kNoIndex) return;
   const std::uint16_t first_port = pool_.get_first_port(block_);
-  record_.pool = {get_policy().get_address(pool_.get_address_index(block_)),
-                  static_cast<std::uint32_t>(address_.sequence),
-                  state_.get_numbering().get_address(record_.subscriber), first_port,
-                  pool_.get_last_port(block_)};
+  record_.pool = {
+      get_policy().get_address(pool_.get_address_index(block_)),
+      static_cast<std::uint32_t>(address_.sequence), state_.get_numbering().get_address(record_.subscriber),
+      first_port,
+      get_policy().is_assigned_block(block_) ? PoolAccess::kAssignedBlock : pool_.get_last_port(block_)};
   changes_.address_index = pool_.get_address_index(block_);
   if (record_.type == RecordType::kBlockRelease || record_.type == RecordType::kSpareRelease) {
     changes_.edit_block(pool_, block_) = {.block = block_, .clears_quarantine = has_quarantine_rows};

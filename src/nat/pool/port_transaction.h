@@ -7,6 +7,8 @@
 //
 // The exception is a recovery quarantine with unknown ports. A subscriber then takes a new block in the upper
 // half of its address, if that has room, before it uses a free port of its other blocks.
+//
+// A subscriber of a deterministic pool takes and uses its assigned block before any other.
 #pragma once
 
 #include "nat/records.h"
@@ -79,9 +81,10 @@ class PortTransaction {
   // The first usable address, from first_index on, where the subscriber has a block with `flag`, or kNoIndex.
   [[nodiscard]] std::uint32_t find_own_address(std::uint32_t first_index, unsigned flag) const;
   [[nodiscard]] bool prefers_upper_half() const {
-    return get_policy().get_recovery().prefers_upper_half(record_.time_ms);
+    return assigned_block_ == kNoIndex && get_policy().get_recovery().prefers_upper_half(record_.time_ms);
   }
   bool update_pairing();
+  void pair_with_assigned_block();
   [[nodiscard]] bool needs_only_first_set() const;
   void load_reservations();
   void drop_reservations();
@@ -94,6 +97,7 @@ class PortTransaction {
   // find_free_ports(), which may take a block of the upper half, or else clear uses_upper_half_.
   GroupPorts choose_free_ports(std::uint64_t hash, int expected_count, std::uint32_t last_needed_block,
                                bool is_replay);
+  void take_assigned_block();
   [[nodiscard]] bool has_room_for_upper_block(std::uint32_t address_index) const;
   bool plan_upper_block(std::uint64_t hash, bool is_replay);
   [[nodiscard]] std::uint32_t find_last_needed_block() const;
@@ -120,6 +124,8 @@ class PortTransaction {
   std::unique_lock<SpinLock> address_guard_;
   AddressRow address_{};
   std::uint32_t block_ = kNoIndex;  // The one of the pool access.
+  // The subscriber's, owned or not, unless its mappings pair it with another address.
+  std::uint32_t assigned_block_ = kNoIndex;
 
   Endpoint external_;
   std::uint32_t bound_block_ = kNoIndex;

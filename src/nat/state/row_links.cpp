@@ -25,7 +25,9 @@ bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, con
 
 bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
   if (after.owner == 0) return true;
-  if (after.owner > state.get_numbering().get_count()) return false;
+  if (after.owner > state.get_numbering().get_count() ||
+      !state.get_policy().may_own_block(after.owner - 1, slot))
+    return false;
   state.pool.quarantines.schedule(slot, std::max<Tick>(after.quarantine_end_tick, 1));
   return call_with_block_locks(state, slot, after.owner - 1,
                                before.owner == after.owner ? &PortPool::update_block : &PortPool::link_block);

@@ -23,6 +23,9 @@ enum class ConnectionChange : std::uint16_t { kNone = 0, kUpdate = 1, kInsert = 
 
 // The second lock of a record that takes, allocates or returns a port block, or ends its quarantine.
 struct PoolAccess {
+  // As last_port: the audit trail has the block's assignment, so the record is no event.
+  static constexpr std::uint16_t kAssignedBlock = 0;
+
   Ipv4Address external_address;
   std::uint32_t address_sequence = 0;  // The address's sequence number before the record.
   // For the audit trail, which reads the log without applying it.

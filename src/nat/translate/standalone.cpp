@@ -1,6 +1,7 @@
 #include "nat/translate/standalone.h"
 
 #include "base/errors.h"
+#include "nat/policy/assignment_change.h"
 #include "nat/policy/policy_change.h"
 #include "nat/policy/static_quarantine.h"
 #include "nat/pool/idle_reserver.h"
@@ -33,7 +34,9 @@ void StandaloneNat::advance_time(GroupTimeMs now) {
     // A slot is not reused in the batch that freed it.
     if (freed_slot_count_ >= (state_.connections.get_slot_count() - state_.layout.max_connections) / 2)
       seal_batch();
-    if (has_ended_quarantine(state_, state_.get_policy(), now)) reload(state_.get_policy().get_settings());
+    if (has_ended_quarantine(state_, state_.get_policy(), now) ||
+        is_assignment_report_due(state_.get_policy(), now))
+      reload(state_.get_policy().get_settings());
   }
   if (!stream.has_space(stream.get_capacity_bytes() * 3 / 4)) seal_batch();
 }
