@@ -62,6 +62,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Unanswered inbound packets filled the table](inbound-limit.md)
 - [Port blocks and the pool's locks](port-pool.md)
 - [Pools and classes](pools-and-classes.md)
+- [GRE and ESP on shared addresses](gre-and-esp.md)
 - [Deterministic pools](deterministic-pools.md)
 - [Port forwards, port ranges and static addresses](port-forwards.md)
 - [A static mapping in use could not be removed](static-mapping-removal.md)

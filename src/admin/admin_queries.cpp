@@ -214,7 +214,8 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
       add_count(index, &metrics::PoolCounts::used_blocks, owned_count - spare_count);
     } else {
       status.excluded_addresses += policy.get_address_state(index) == nat::AddressState::kActive ? 1 : 0;
-      status.draining_addresses += owned_count != spare_count ? 1 : 0;
+      status.draining_addresses +=
+          owned_count != spare_count || state.pool.count_portless_connections(index) != 0 ? 1 : 0;
       status.draining_blocks += owned_count - spare_count;
     }
   }

@@ -81,6 +81,7 @@ nat::Explanation explain_with_free_port(nat::Explainer& explainer, nat::NatState
 std::string_view get_mapping_kind(const nat::PlannedLeg& leg) {
   if (leg.connection.has_flag(nat::Connection::kExempt)) return "exempt";
   if (leg.connection.has_flag(nat::Connection::kStatic)) return "static";
+  if (leg.connection.kind == nat::ConnectionKind::kSharedPortless) return "address";
   if (leg.takes_block || leg.reclaims_block) return "new_block";
   return leg.has_new_port ? "new_port" : "existing";
 }

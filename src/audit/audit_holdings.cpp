@@ -7,7 +7,8 @@ namespace ftnat::audit {
 namespace {
 
 auto get_port_key(const nat::NatEvent& event) {
-  return std::tuple(event.external_address, event.first_port, event.last_port, event.protocol);
+  return std::tuple(event.external_address, event.first_port, event.last_port, event.protocol,
+                    event.remote_address);
 }
 
 // The holding that `release` ends, whose allocation lies in the last gap before it.

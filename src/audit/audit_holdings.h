@@ -22,7 +22,7 @@ struct Holding {
 inline auto get_holding_key(const Holding& holding) {
   const nat::NatEvent& event = holding.allocation;
   return std::tuple(holding.start_ms, event.external_address, event.first_port, event.protocol,
-                    event.get_subscriber());
+                    event.get_subscriber(), event.remote_address);
 }
 
 // The records of `history` in `files`, without duplicates. They are grouped by port range and protocol, and

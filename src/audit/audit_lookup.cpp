@@ -98,7 +98,9 @@ void copy_releases(const std::vector<Holding>& sources, std::vector<Holding>& ho
   for (Holding& holding : holdings) {
     for (const Holding& source : sources) {
       if (source.start == holding.start && source.start_ms == holding.start_ms &&
-          source.allocation.protocol == holding.allocation.protocol && holding.end_ms == INT64_MAX) {
+          source.allocation.protocol == holding.allocation.protocol &&
+          source.allocation.remote_address == holding.allocation.remote_address &&
+          holding.end_ms == INT64_MAX) {
         holding.end_ms = source.end_ms;
         holding.is_end_inexact = source.is_end_inexact;
       }

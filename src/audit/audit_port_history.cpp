@@ -134,7 +134,8 @@ bool PortHistory::is_determined_after(BatchIndex batch, const LookupResult& resu
   if (required.empty() || (query_.external.port >= kFirstBlockPort && !has_static_holder))
     required.insert(packet::Protocol::kNone);
   for (const auto& [record_batch, event] : records_) {
-    if (record_batch > batch &&
+    // The record of one remote address says nothing about the others.
+    if (record_batch > batch && !event.has_remote() &&
         timeline_.get_bounds(record_batch, event.wall_time_ms).last_ms <= query_.time.first_ms)
       required.erase(event.protocol);
   }
@@ -162,8 +163,9 @@ void PortHistory::check_baseline(LookupResult& result) const {
   const bool may_hide_removal = baseline->has_flag(AuditSpan::kLossy | AuditSpan::kIncomplete);
   const WallTimeMs horizon_ms =
       timeline_.get_last_bounds(*baseline).last_ms + (may_hide_removal ? kRemovalDelayMs : 0);
-  const bool has_older_holding = std::ranges::any_of(
-      result.holdings, [&](const Holding& holding) { return holding.start_ms <= query_.time.first_ms; });
+  const bool has_older_holding = std::ranges::any_of(result.holdings, [&](const Holding& holding) {
+    return holding.start_ms <= query_.time.first_ms && !holding.allocation.has_remote();
+  });
   // Without a protocol, or next to a block, a static mapping does not show who else had the port.
   const bool is_answered =
       has_older_holding && !baseline->has_flag(AuditSpan::kLossy) &&
@@ -203,7 +205,7 @@ void PortHistory::check_conflicts(LookupResult& result) const {
 void PortHistory::check_removed_mappings(LookupResult& result) const {
   for (const Holding& holding : holdings_) {
     const nat::SubscriberName subscriber = holding.allocation.get_subscriber();
-    if (is_block(holding) || holding.end_ms == INT64_MAX ||
+    if (is_block(holding) || holding.allocation.has_remote() || holding.end_ms == INT64_MAX ||
         get_subscribers(result.holdings).contains(subscriber))
       continue;
     const WallTimeRange end = timeline_.get_bounds(holding.end, holding.end_ms);

@@ -27,7 +27,7 @@ bool is_folding_lossy(const AuditHistory& history, const AuditTimeline& timeline
   };
   const auto is_static_release = [](const AuditRecord& record) {
     return record.event.kind == nat::NatEventKind::kPortsReleased &&
-           record.event.protocol != packet::Protocol::kNone;
+           record.event.protocol != packet::Protocol::kNone && !record.event.has_remote();
   };
   return std::ranges::any_of(history.spans, is_doubtful) ||
          std::ranges::adjacent_find(history.spans, is_stop) != history.spans.end() ||

@@ -1,6 +1,7 @@
 #include "audit/implied_releases.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <unordered_map>
 
 #include "audit/unrelated_groups.h"
@@ -18,11 +19,13 @@ struct PortRecords {
   AuditRecord first;
   AuditRecord last;
 };
-using RecordsByPort = std::unordered_map<std::uint64_t, PortRecords>;
+using PortKey = std::pair<std::uint64_t, std::uint32_t>;
+using RecordsByPort = std::unordered_map<PortKey, PortRecords, boost::hash<PortKey>>;
 
-std::uint64_t pack_port_key(const nat::NatEvent& event) {
-  return std::uint64_t{event.external_address.value} << 32 | std::uint64_t{event.first_port} << 16 |
-         static_cast<std::uint8_t>(event.protocol);
+PortKey pack_port_key(const nat::NatEvent& event) {
+  return {std::uint64_t{event.external_address.value} << 32 | std::uint64_t{event.first_port} << 16 |
+              static_cast<std::uint8_t>(event.protocol),
+          event.remote_address.value};
 }
 
 bool is_allocation(const AuditRecord& record) {

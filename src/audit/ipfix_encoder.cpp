@@ -28,6 +28,7 @@ enum TemplateId : std::uint16_t {
   kIpv6NoPort,
   kIpv6SubscriberQuota,
   kAssignment,
+  kPortless,
   kInternal,
   // Of connection records.
   kNat44Session = 300,
@@ -38,6 +39,7 @@ enum TemplateId : std::uint16_t {
 // Values of natEvent and natQuotaExceededEvent.
 constexpr std::uint8_t kAddressesExhausted = 3;
 constexpr std::uint8_t kNat44SessionCreate = 4;
+constexpr std::uint8_t kNat44SessionDelete = 5;
 constexpr std::uint8_t kNat64SessionCreate = 6;
 constexpr std::uint8_t kBibCreate = 8;
 constexpr std::uint8_t kBibDelete = 9;
@@ -55,6 +57,7 @@ struct Record {
   std::uint32_t inside_address;
   std::uint32_t first_subscriber;
   std::uint32_t external_address;
+  std::uint32_t remote_address;
   std::uint32_t quota_event;
   std::uint32_t max_session_entries;
   std::uint32_t max_entries_per_user;
@@ -68,7 +71,7 @@ struct Record {
   std::array<std::uint8_t, 16> prefix;
   std::uint8_t prefix_length;
 };
-static_assert(offsetof(Record, prefix_length) == 62);
+static_assert(offsetof(Record, prefix_length) == 66);
 
 struct Element {
   const char* name;
@@ -79,12 +82,13 @@ struct Element {
 // In the order of Record's fields.
 const std::vector<Element> kElements = {
     {"observationTimeMilliseconds", 8, {}},
-    {"sourceIPv4Address", 4, {kBlock, kMapping, kNoPort, kSubscriberQuota, kMappingRange}},
+    {"sourceIPv4Address", 4, {kPortless, kBlock, kMapping, kNoPort, kSubscriberQuota, kMappingRange}},
     // Not sourceIPv4Address, or a collector would attribute all of the ports to that one subscriber.
     {"sourceIPv4Prefix", 4, {kAssignment}},
     {"postNATSourceIPv4Address",
      4,
-     {kAssignment, kBlock, kMapping, kNoPort, kMappingRange, kIpv6Block, kIpv6NoPort}},
+     {kPortless, kAssignment, kBlock, kMapping, kNoPort, kMappingRange, kIpv6Block, kIpv6NoPort}},
+    {"destinationIPv4Address", 4, {kPortless}},
     {"natQuotaExceededEvent", 4, {kSubscriberQuota, kTableQuota, kIpv6SubscriberQuota}},
     {"maxSessionEntries", 4, {kTableQuota}},
     {"maxEntriesPerUser", 4, {kSubscriberQuota, kIpv6SubscriberQuota}},
@@ -94,7 +98,7 @@ const std::vector<Element> kElements = {
     {"portRangeNumPorts", 2, {kAssignment}},
     {"postNAPTSourceTransportPort", 2, {kMapping}},
     {"natEvent", 1, {}},
-    {"protocolIdentifier", 1, {kMapping, kNoPort, kMappingRange, kIpv6NoPort}},
+    {"protocolIdentifier", 1, {kPortless, kMapping, kNoPort, kMappingRange, kIpv6NoPort}},
     {"sourceIPv6Address", 16, {kIpv6Block, kIpv6NoPort, kIpv6SubscriberQuota}},
     {"sourceIPv6PrefixLength", 1, {kIpv6Block, kIpv6NoPort, kIpv6SubscriberQuota}},
 };
@@ -137,6 +141,9 @@ struct EventType {
 };
 
 EventType get_event_type(const nat::NatEvent& event) {
+  if (event.has_remote())
+    return {kPortless,
+            event.kind == nat::NatEventKind::kPortsAllocated ? kNat44SessionCreate : kNat44SessionDelete};
   if (event.assigned_block_size != 0)
     return {kAssignment,
             event.kind == nat::NatEventKind::kPortsAllocated ? kAddressBindingCreate : kAddressBindingDelete};
@@ -227,6 +234,7 @@ void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const Me
                   .inside_address = event.inside_address.value,
                   .first_subscriber = event.inside_address.value,
                   .external_address = event.external_address.value,
+                  .remote_address = event.remote_address.value,
                   .quota_event = type.quota_event,
                   .max_session_entries = event.limit,
                   .max_entries_per_user = event.limit,

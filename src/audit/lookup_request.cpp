@@ -28,7 +28,9 @@ LookupQuery parse_lookup_query(const LookupRequest& request) {
     query.scope = LookupScope::kSubscriber;
   } else if (const auto address = parse_address(request.endpoint)) {
     query.external.address = *address;
-    query.scope = LookupScope::kAddress;
+    // Port 0 has the records of a protocol without ports.
+    query.scope =
+        packet::is_shareable_protocol(request.protocol) ? LookupScope::kPort : LookupScope::kAddress;
   } else if (const auto endpoint = parse_endpoint(request.endpoint)) {
     query.external = *endpoint;
   } else {
@@ -56,13 +58,16 @@ nlohmann::json describe_holding(const Holding& holding) {
     return time_ms == INT64_MIN || time_ms == INT64_MAX ? nlohmann::json()
                                                         : nlohmann::json(format_wall_time(time_ms));
   };
-  return {{"subscriber", format_subscriber_name(event.get_subscriber())},
-          {"external_address", to_string(event.external_address)},
-          {"first_port", event.first_port},
-          {"last_port", event.last_port},
-          {"protocol", packet::get_name(event.protocol)},
-          {"allocated_at", format_time(event.wall_time_ms)},
-          {"released_at", holding.is_end_inexact ? nlohmann::json() : format_time(holding.end_ms)}};
+  nlohmann::json description = {
+      {"subscriber", format_subscriber_name(event.get_subscriber())},
+      {"external_address", to_string(event.external_address)},
+      {"first_port", event.first_port},
+      {"last_port", event.last_port},
+      {"protocol", packet::get_name(event.protocol)},
+      {"allocated_at", format_time(event.wall_time_ms)},
+      {"released_at", holding.is_end_inexact ? nlohmann::json() : format_time(holding.end_ms)}};
+  if (event.has_remote()) description["remote_address"] = to_string(event.remote_address);
+  return description;
 }
 
 nlohmann::json describe_answer(const LookupResult& result, const nlohmann::json& holdings,

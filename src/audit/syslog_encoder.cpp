@@ -29,6 +29,8 @@ Bytes get_text_bytes(std::string_view text) {
 }
 
 std::string_view get_message_id(const nat::NatEvent& event) {
+  if (event.has_remote())
+    return event.kind == nat::NatEventKind::kPortsAllocated ? "REMOTE_BOUND" : "REMOTE_RELEASED";
   if (event.assigned_block_size != 0)
     return event.kind == nat::NatEventKind::kPortsAllocated ? "RANGE_ASSIGNED" : "RANGE_RETIRED";
   const bool is_block = event.protocol == packet::Protocol::kNone;
@@ -60,7 +62,9 @@ std::string format_syslog_message(const ExportedEvent& event, std::string_view h
                   event.assigned_block_size != 0 ? "first_subscriber" : "subscriber",
                   format_subscriber_name(event.get_subscriber()));
   if (event.external_address.value != 0) message += " external_address=" + to_string(event.external_address);
-  if (has_ports) message += fmt::format(" first_port={} last_port={}", event.first_port, event.last_port);
+  if (event.has_remote()) message += " remote_address=" + to_string(event.remote_address);
+  if (has_ports && !event.has_remote())
+    message += fmt::format(" first_port={} last_port={}", event.first_port, event.last_port);
   if (event.assigned_block_size != 0)
     message += fmt::format(" ports_per_subscriber={}", event.assigned_block_size);
   if (event.protocol != packet::Protocol::kNone)

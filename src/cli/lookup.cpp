@@ -280,6 +280,9 @@ void print_result(const audit::LookupResult& result, const nlohmann::json& holdi
   if (!holdings.empty()) {
     std::vector<std::string> keys = {"subscriber", "external_address", "first_port", "last_port",
                                      "protocol",   "allocated_at",     "released_at"};
+    if (std::ranges::any_of(holdings,
+                            [](const nlohmann::json& holding) { return holding.contains("remote_address"); }))
+      keys.emplace_back("remote_address");
     if (!options.fleet_path.empty()) keys.emplace_back("shard");
     print_table(holdings, keys);
   } else if (!result.has_unreadable_file) {

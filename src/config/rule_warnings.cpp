@@ -168,8 +168,7 @@ class RuleAnalyzer {
       for (const packet::Protocol protocol : packet::kNamedProtocols) {
         // Inbound, only a static address takes a protocol without ports.
         const bool can_open = protocol == packet::Protocol::kTcp || protocol == packet::Protocol::kUdp ||
-                              has_static_address_ ||
-                              (side == Side::kInside && protocol == packet::Protocol::kIcmp);
+                              has_static_address_ || side == Side::kInside;
         if (can_open && nat::matches_class(rules_[index], side, protocol))
           classes.emplace_back(side, protocol);
       }

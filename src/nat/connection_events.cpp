@@ -17,6 +17,8 @@ void extract_connection_events(log::BatchView batch, const RecordIndex& index,
   index.visit_side_records(batch, [&](std::uint8_t type, Bytes bytes) {
     const auto view = is_state_record(type) ? RowRecordView::parse(bytes) : std::nullopt;
     if (!view || !view->get_header().is_connection_event) return;
+    // The removal of a GRE or ESP connection has its key for the audit trail.
+    if (view->get_header().parts.connection_change == ConnectionChange::kRemove) return;
     const std::uint8_t* const data = &bytes[view->get_header().get_key_offset()];
     const auto key = load_unaligned<StoredKey>(data);
     const auto [external_address, inside_address] =

@@ -28,6 +28,10 @@ PackedEvent pack_event(const NatEvent& event) {
                      static_cast<std::uint8_t>(event.kind),
                      static_cast<std::uint8_t>(event.protocol),
                      event.assigned_block_size};
+  if (event.has_remote()) {
+    packed.first_port = event.remote_address.value >> 16;
+    packed.last_port = event.remote_address.value;
+  }
   if (event.prefix_length == 0) return packed;
   const unsigned shortening = 64 - event.prefix_length;  // 0 to 32.
   packed.time = (packed.time << 16 >> 16) | event.prefix_bits << kPackedTimeBitCount;
@@ -48,6 +52,10 @@ NatEvent unpack_event(const PackedEvent& packed) {
                  static_cast<packet::Protocol>(packed.protocol)};
   if ((packed.kind & kIpv6KindBit) == 0) {
     event.assigned_block_size = packed.middle_bits;
+    if (packet::is_shareable_protocol(event.protocol)) {
+      event.remote_address = {std::uint32_t{packed.first_port} << 16 | packed.last_port};
+      event.first_port = event.last_port = 0;
+    }
     return event;
   }
   event.wall_time_ms = WallTimeMs{static_cast<std::int64_t>(packed.time << 16) >> 16};

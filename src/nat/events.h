@@ -98,6 +98,7 @@ struct NatEvent {
     return name.get_address().value - inside_address.value <
            (last_port - first_port + 1U) / assigned_block_size;
   }
+  [[nodiscard]] bool has_remote() const { return remote_address != Ipv4Address{}; }
   void set_subscriber(const SubscriberName& name) {
     inside_address = name.get_address();
     prefix_length = name.get_prefix().length;
@@ -118,11 +119,13 @@ struct NatEvent {
   // Not 0: the ports are blocks of this size, which a deterministic pool assigns to consecutive subscribers
   // from inside_address on.
   std::uint16_t assigned_block_size = 0;
+  // Not 0: the subscriber has the external address for GRE or ESP with this host. Both ports are 0.
+  Ipv4Address remote_address;
 };
 
 // A NatEvent as files store it. Bit 7 of `kind` marks an IPv6 subscriber. Its prefix is then inside_bits,
 // middle_bits and the top 16 bits of `time`, and 64 minus its length is bits 4 to 6 of `kind` followed by the
-// top three of `protocol`. Otherwise middle_bits is assigned_block_size.
+// top three of `protocol`. Otherwise middle_bits is assigned_block_size. A remote_address replaces the ports.
 struct PackedEvent {
   std::uint64_t time;
   std::uint32_t inside_bits;

@@ -83,6 +83,7 @@ std::optional<NatEventKind> get_block_event(RecordType type) {
     case RecordType::kReportedReservation:
       return NatEventKind::kPortsAllocated;
     case RecordType::kBlockRelease:
+    case RecordType::kExpiry:
       return NatEventKind::kPortsReleased;
     case RecordType::kReservation:
       return NatEventKind::kPortsReserved;
@@ -196,6 +197,7 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
     PoolAccess access;
     NatEventKind kind;
     Ipv6Prefix prefix;
+    StoredKey key;  // Only if access.is_portless().
   };
   std::vector<PoolRecord> pool_records;
   index.visit_side_records(batch, [&](std::uint8_t type, Bytes bytes) {
@@ -203,7 +205,8 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
       const auto kind = get_block_event(static_cast<RecordType>(type));
       if (const auto view = RowRecordView::parse(bytes);
           view && kind && view->get_header().parts.has_pool_access)
-        pool_records.push_back({view->get_pool_access(), *kind, view->get_ipv6_identity().get_prefix()});
+        pool_records.push_back({view->get_pool_access(), *kind, view->get_ipv6_identity().get_prefix(),
+                                view->get_header().has_key() ? view->get_stored_key() : StoredKey{}});
     } else if (type == static_cast<std::uint8_t>(RecordType::kNotice)) {
       NoticeRecord notice;
       std::memcpy(&notice, bytes.data(), std::min(bytes.size(), sizeof notice));
@@ -223,11 +226,14 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
     return static_cast<std::int32_t>(left.address_sequence - right.address_sequence) < 0;
   };
   std::ranges::sort(pool_records, is_earlier, &PoolRecord::access);
-  for (const auto& [pool, kind, prefix] : pool_records) {
-    if (pool.last_port == PoolAccess::kAssignedBlock) continue;
+  for (const auto& [pool, kind, prefix, key] : pool_records) {
+    if (pool.last_port == PoolAccess::kAssignedBlock && !pool.is_portless()) continue;
     events.push_back({header.wall_time_ms, pool.inside_address, pool.external_address, pool.first_port,
                       pool.last_port, kind});
     if (prefix.length != 0) events.back().set_subscriber(prefix);
+    if (!pool.is_portless()) continue;
+    events.back().protocol = key.protocol;
+    events.back().remote_address = key.remote_address;
   }
 }
 

@@ -52,7 +52,8 @@ namespace ftnat::packet {
   REASON(kMappingRemoved, "mapping_removed")                         \
   REASON(kFirewallRejected, "firewall_rejected")                     \
   REASON(kHostQuota, "host_quota")                                   \
-  REASON(kNat64TableFull, "nat64_table_full")
+  REASON(kNat64TableFull, "nat64_table_full")                        \
+  REASON(kRemoteInUse, "remote_in_use")
 
 enum class DropReason : std::uint8_t {
 #define FTNAT_ENUMERATOR(enumerator, name) enumerator,

@@ -40,6 +40,11 @@ constexpr bool is_translated_protocol(Protocol protocol) {
   return protocol == Protocol::kTcp || protocol == Protocol::kUdp || protocol == Protocol::kIcmp;
 }
 
+// Those without ports that pass on a shared address too.
+constexpr bool is_shareable_protocol(Protocol protocol) {
+  return protocol == Protocol::kGre || protocol == Protocol::kEsp;
+}
+
 constexpr std::uint8_t kTcpFin = 0x01;
 constexpr std::uint8_t kTcpSyn = 0x02;
 constexpr std::uint8_t kTcpRst = 0x04;

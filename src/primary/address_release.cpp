@@ -53,7 +53,7 @@ std::optional<MonotonicNs> AddressRelease::step(MonotonicNs now_ns) {
       // The lock makes the row as new as the count, so the change also waits for the sweeper's releases.
       nat::AddressUsage& usage = pool.addresses.get_derived(index);
       const std::lock_guard guard(usage.lock);
-      *remaining_block_count_ += usage.owned_block_count.get();
+      *remaining_block_count_ += usage.owned_block_count.get() + pool.count_portless_connections(index);
       last_batch_ = std::max(last_batch_, pool.addresses.load(index).batch);
     }
   });

@@ -44,6 +44,12 @@ bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& cha
   if (changes.connection_change == nat::ConnectionChange::kNone) return true;
   if (!nat::is_supported_row(connection) || connection.sequence != changes.old_connection.sequence)
     return false;
+  // Only the address orders these among the other subscribers' records.
+  if (connection.kind == nat::ConnectionKind::kSharedPortless &&
+      changes.connection_change != nat::ConnectionChange::kUpdate &&
+      state.get_policy().find_address_index(connection.get_local_endpoint(Side::kOutside).address) !=
+          changes.address_index)
+    return false;
   if (changes.connection_change != nat::ConnectionChange::kInsert)
     return connection.subscriber == changes.subscriber_index &&
            nat::is_same_flow(changes.old_connection, connection);
@@ -65,8 +71,9 @@ bool load_row_record(nat::NatState& state, const LoggedRecord& logged, std::size
   if (record.get_header().parts.has_pool_access) {
     const nat::PoolAccess access = record.get_pool_access();
     pool_block = state.get_policy().find_block({access.external_address, access.first_port});
-    if (pool_block == nat::kNoIndex) return false;
-    const std::uint32_t address_index = pool.get_address_index(pool_block);
+    const std::uint32_t address_index =
+        state.get_policy().find_address_index(access.external_address).value_or(nat::kNoIndex);
+    if (address_index == nat::kNoIndex || (pool_block == nat::kNoIndex) != access.is_portless()) return false;
     changes.address_index = address_index;
     address_guard = std::unique_lock(pool.addresses.get_derived(address_index).lock);
     if (static_cast<std::uint32_t>(pool.addresses.load(address_index).row.sequence) !=

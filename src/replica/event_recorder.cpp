@@ -119,6 +119,14 @@ void EventRecorder::prepare_epoch(Epoch epoch, bool is_recovery, const log::Hist
         {0, {}, policy->get_address(pool.get_address_index(block)), first_port, pool.get_last_port(block)});
     events.back().set_subscriber(rows_.get_subscriber_name(*policy, pool.get_owner(block)));
   }
+  for (std::uint32_t slot = 1, end_slot = rows_.get_connection_end_slot(); slot < end_slot; ++slot) {
+    const nat::Connection row = rows_.connections.load(slot).row;
+    if (row.kind != nat::ConnectionKind::kSharedPortless) continue;
+    events.push_back({.inside_address = row.get_local_endpoint(Side::kInside).address,
+                      .external_address = row.get_local_endpoint(Side::kOutside).address,
+                      .protocol = row.protocol,
+                      .remote_address = row.remote_address});
+  }
   const std::scoped_lock lock(recovery_mutex_);
   recovery_epoch_.set(epoch);
   recovery_time_ms_ = history.recovery_time_ms;

@@ -53,6 +53,10 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
     events.push_back(make_event(static_cast<nat::NatEventKind>(kind), 1024));
   events.push_back(make_event(nat::NatEventKind::kAddressExhausted, 0, packet::Protocol::kTcp));
   events.emplace_back(make_event(nat::NatEventKind::kPortsAllocated, 1024)).assigned_block_size = 1008;
+  nat::NatEvent& portless =
+      events.emplace_back(make_event(nat::NatEventKind::kPortsReleased, 0, packet::Protocol::kEsp));
+  portless.last_port = 0;
+  portless.remote_address = {0xC0000201};
   {
     EventExporter exporter(config_);
     exporter.set_primary(true);
@@ -77,7 +81,8 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
            "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13",
            "sourceIPv4Prefix : 100.64.0.1 postNATSourceIPv4Address : 203.0.113.1 portRangeStart : 1024 "
            "portRangeEnd : 65535 portRangeNumPorts : 1008 natEvent : 14",
-           " 109 Data Records"}) {
+           start + "destinationIPv4Address : 192.0.2.1 natEvent : 5 protocolIdentifier : 50",
+           " 110 Data Records"}) {
     EXPECT_THAT(text, HasSubstr(expected));
   }
 }

@@ -1,10 +1,11 @@
-"""Port forwards and one-to-one NAT, as Linux and curl see them."""
+"""Port forwards, one-to-one NAT, GRE and ESP, as Linux and curl see them."""
 import json
 import socket
 import time
 
 from group import Group, GroupOptions
-from network import (FAR_ADDRESS, NEAR_ADDRESSES, NODE_NAMES, SERVER_ADDRESS, Network, get_peer_address)
+from network import (FAR_ADDRESS, NEAR_ADDRESSES, NODE_NAMES, SERVER_ADDRESS, Network, get_peer_address,
+                     wait_until)
 from test_tcp import TIMEOUT_S, accept_connection, bind_socket, open_listener
 
 STATIC_ADDRESS = "203.0.113.7"
@@ -93,3 +94,38 @@ def test_forwards_and_a_static_address_admit_clients_through_a_crash(network: Ne
     for (external_address, port), listener in listeners.items():
         reply = json.loads(group.run_command(f"lookup {external_address}:{port} --at @{start_s:.3f} --json"))
         assert [holding["subscriber"] for holding in reply["holdings"]] == [listener.getsockname()[0]]
+
+
+def test_gre_and_esp_pass_a_shared_address_through_a_crash_and_a_power_loss(network: Network) -> None:
+    group = Group(network, GroupOptions())
+    group.reload_pool(f"{STATIC_ADDRESS}/32")
+    # A GRE header with a key, and an SPI with a sequence number.
+    headers = {socket.IPPROTO_GRE: bytes.fromhex("2000080000000007"),
+               socket.IPPROTO_ESP: bytes.fromhex("0000100100000001")}
+    pairs = [(open_raw_socket(network, "far", FAR_ADDRESS, protocol),
+              open_raw_socket(network, "server", SERVER_ADDRESS, protocol), header)
+             for protocol, header in headers.items()]
+    for subscriber, server, header in pairs:
+        assert pass_raw_packet(subscriber, server, SERVER_ADDRESS, header) == STATIC_ADDRESS
+    start_s = time.time()
+    rival = open_raw_socket(network, "near", NEAR_ADDRESSES[0], socket.IPPROTO_ESP)
+
+    def restore_power() -> None:
+        group.cut_power()
+        for name in NODE_NAMES:
+            group.start_machine(name)
+        group.wait_for_protection()
+
+    for inject_fault in (lambda: group.restart_machine(group.crash_primary()), restore_power):
+        inject_fault()
+        rival.sendto(b"of another subscriber", (SERVER_ADDRESS, 0))
+        wait_until(lambda: any(group.get_status(name).get("drops", {}).get("remote_in_use")
+                               for name in NODE_NAMES), "refusal")
+        for subscriber, server, header in pairs:
+            for payload in (header + b"x" * 100, header + b"y" * 3000):
+                assert pass_raw_packet(server, subscriber, STATIC_ADDRESS, payload) == SERVER_ADDRESS
+                assert pass_raw_packet(subscriber, server, SERVER_ADDRESS, payload) == STATIC_ADDRESS
+    arguments = f"{STATIC_ADDRESS} --protocol esp --at @{start_s:.3f} --json"
+    reply = json.loads(group.run_command(f"lookup {arguments}"))
+    assert [(holding["subscriber"], holding["protocol"], holding["remote_address"])
+            for holding in reply["holdings"]] == [(FAR_ADDRESS, "esp", SERVER_ADDRESS)]

@@ -87,6 +87,10 @@ class ConcurrentNat {
                                is_tcp ? packet::Protocol::kTcp : packet::Protocol::kUdp}};
       if (is_tcp) input.tcp = {.sequence = 7, .flags = packet::kTcpSyn};
       if (index % 2 == 0) run_record_group(executor, input, random, now);
+      // The workers compete for these across subscribers.
+      if (step % 8 == 0)
+        process(executor, {{input.key.local_address, input.key.remote_address, 0, 0, packet::Protocol::kEsp}},
+                now);
       const nat::Decision decision = process(executor, input, now);
       if (decision.drop_reason != packet::DropReason::kNone || random() % 2 == 0) continue;
       input.key.side = Side::kOutside;

@@ -197,6 +197,8 @@ class RandomPrimary {
   }
 
   packet::FlowKey draw_new_key() {
+    // The subscribers compete for two remote hosts.
+    if (draw(12) == 0) return {draw_inside_address(), {kFirstRemote + draw(2)}, 0, 0, packet::Protocol::kGre};
     constexpr std::array kProtocols = {packet::Protocol::kTcp, packet::Protocol::kTcp, packet::Protocol::kUdp,
                                        packet::Protocol::kIcmp};
     return {draw_inside_address(),

@@ -17,6 +17,7 @@ class MappingFaults {
     world_.settings.recovers_automatically = false;
     for (std::uint32_t subscriber = 0; subscriber < kInsidePrefix.get_address_count(); ++subscriber)
       world_.packet_checker.expect_mapping({kInsidePrefix.address.value + subscriber}, false);
+    world_.traffic.enable_portless_flows();
     bootstrap_group(world_);
     // Few subscribers, so that a run also removes what it has added.
     const std::array<std::uint64_t, 2> subscribers = {scheduler_.draw_below(7), 7};
@@ -156,6 +157,7 @@ void run_mapping_faults(World& world, RunResult& result) {
   MappingFaults(world, result).run();
   result.static_use_count = world.packet_checker.get_static_use_count();
   result.assigned_use_count = world.packet_checker.get_assigned_use_count();
+  result.portless_use_count = world.packet_checker.get_portless_use_count();
 }
 
 }  // namespace ftnat::simulation

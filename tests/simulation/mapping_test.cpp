@@ -13,12 +13,14 @@ TEST(MappingTest, ConfirmedForwardsAndStaticAddressesSurviveEveryFault) {
     total.operation_count += result.operation_count;
     total.static_use_count += result.static_use_count;
     total.assigned_use_count += result.assigned_use_count;
+    total.portless_use_count += result.portless_use_count;
     total.truncation_count += result.truncation_count;
     total.recovery_count += result.recovery_count;
   }
   EXPECT_GE(total.operation_count, 10U);
   EXPECT_GE(total.static_use_count, 100U);
   EXPECT_GE(total.assigned_use_count, 100U);
+  EXPECT_GE(total.portless_use_count, 100U);
   EXPECT_GE(total.truncation_count, 1U);
   EXPECT_GE(total.recovery_count, 1U);
 }

@@ -5,9 +5,9 @@
 namespace ftnat::simulation {
 namespace {
 
-bool is_pool_endpoint(Endpoint external) {
+bool is_pool_endpoint(packet::Protocol protocol, Endpoint external) {
   return (external.address == kExternalPrefix.address || external.address == kAssignedAddress) &&
-         external.port >= kFirstPoolPort;
+         (protocol == packet::Protocol::kGre ? external.port == 0 : external.port >= kFirstPoolPort);
 }
 
 }  // namespace
@@ -131,7 +131,7 @@ bool PacketChecker::check_static_mapping(PacketId id, const Flow& flow, Endpoint
   if (!mapping.contains(Side::kInside, flow.protocol, flow.inside)) return false;
   const bool is_static = mapping.select_port(Side::kInside, flow.inside.port).external == external;
   static_use_count_ += is_static ? 1 : 0;
-  if (!is_static && !is_pool_endpoint(external))
+  if (!is_static && !is_pool_endpoint(flow.protocol, external))
     throw Violation(fmt::format("P3: {} uses the static port {} of another endpoint", to_string(flow.inside),
                                 to_string(external)));
   if (const auto [is_in_force, first_id] = entry->second; id >= first_id && is_in_force == !is_static)
@@ -145,7 +145,7 @@ void PacketChecker::check_bindings(const Flow& flow, Endpoint external, TimeRang
     for (auto& [key, binding] : bindings_)
       binding.end_ms = std::min(binding.end_ms, time.earliest_ms + kFlowTimeoutMs);
   }
-  if (!is_pool_endpoint(external))
+  if (!is_pool_endpoint(flow.protocol, external))
     throw Violation(fmt::format("P3: {} is not in the pool", to_string(external)));
   if (const std::uint32_t block = (external.port - kFirstPoolPort) / kAssignedBlockSize;
       external.address == kAssignedAddress && block < kAssignedSubscribers.get_address_count()) {
@@ -154,6 +154,7 @@ void PacketChecker::check_bindings(const Flow& flow, Endpoint external, TimeRang
       throw Violation(
           fmt::format("P3: {} is not assigned to {}", to_string(external), to_string(flow.inside)));
   }
+  portless_use_count_ += flow.protocol == packet::Protocol::kGre ? 1 : 0;
   for (const auto& [binding, inside] : get_bindings(flow, external)) {
     if (binding->inside != inside && time.latest_ms < binding->end_ms)
       throw Violation(fmt::format("P3: {} or its block is bound to both {} and {}", to_string(external),

@@ -66,6 +66,7 @@ class PacketChecker {
   }
   [[nodiscard]] std::uint64_t get_static_use_count() const { return static_use_count_; }
   [[nodiscard]] std::uint64_t get_assigned_use_count() const { return assigned_use_count_; }
+  [[nodiscard]] std::uint64_t get_portless_use_count() const { return portless_use_count_; }
   void handle_recovery(Loss loss);
 
   [[nodiscard]] std::uint16_t get_denied_port_count() const { return denied_port_count_; }
@@ -118,6 +119,7 @@ class PacketChecker {
   std::map<Ipv4Address, std::pair<std::optional<bool>, PacketId>> expected_mappings_;
   std::uint64_t static_use_count_ = 0;
   std::uint64_t assigned_use_count_ = 0;
+  std::uint64_t portless_use_count_ = 0;
   bool filters_ports_ = true;
   bool has_clock_regressed_ = false;  // By a recovery, and no packet has left since.
   std::uint16_t reload_count_ = 0;

@@ -54,7 +54,7 @@ std::optional<Frame> SimulatedQueue::allocate() {
 std::optional<PacketId> SimulatedQueue::find_packet_id(Frame frame) {
   const test::ByteVector bytes = convert_to_aliases({frame.data, frame.length});
   const auto protocol = static_cast<packet::Protocol>(bytes[kProtocolOffset]);
-  if (protocol != packet::Protocol::kTcp && protocol != packet::Protocol::kUdp) return std::nullopt;
+  if (protocol == packet::Protocol::kIcmp) return std::nullopt;
   // Only a node's own RST has no window. The refusal of the segment that it answers is checked instead.
   if (protocol == packet::Protocol::kTcp && test::read_be(bytes, kTcpWindowOffset, 2) == 0)
     return std::nullopt;

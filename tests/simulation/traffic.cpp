@@ -40,6 +40,14 @@ test::ByteVector Packet::build_frame(const test::PacketSpec& datagram) const {
 std::vector<Packet> Traffic::create_packets(std::uint16_t denied_port_count) {
   if (scheduler_.draw_percent(30))
     return {create_tcp_packet(connections_[scheduler_.draw_below(connections_.size())])};
+  if (has_portless_flows_ && scheduler_.draw_percent(10)) {
+    // One subscriber sends for four seconds, and another one now and then.
+    const auto subscriber = static_cast<std::uint32_t>(scheduler_.draw_percent(5)
+                                                           ? scheduler_.draw_below(8)
+                                                           : scheduler_.get_time_ns() / (4 * kSecondNs) % 8);
+    return {create_udp_packet(
+        {packet::Protocol::kGre, {{kInsidePrefix.address.value + subscriber}}, {kServerAddress}})};
+  }
   Flow flow = draw_udp_flow();
   if (denied_port_count > 0 && scheduler_.draw_percent(4))
     flow.remote.port = kFirstDeniedPort + scheduler_.draw_below(denied_port_count);
@@ -98,7 +106,8 @@ Packet Traffic::create_udp_packet(const Flow& flow) {
 
 Packet Traffic::create_reply(const Flow& flow, Endpoint external) {
   Packet packet = address_packet(flow, Side::kOutside, external);
-  if (flow.remote.port < kUnsolicitedPort && scheduler_.draw_percent(10))
+  if (flow.protocol == packet::Protocol::kUdp && flow.remote.port < kUnsolicitedPort &&
+      scheduler_.draw_percent(10))
     packet.spec.source.port = kUnsolicitedPort;
   return packet;
 }
@@ -159,7 +168,7 @@ Packet Traffic::create_tcp_packet(TcpConnection& connection) {
 
 void Traffic::deliver_packet(const Packet& packet, Endpoint external) {
   if (packet.part == DatagramPart::kLaterFragment || packet.is_hairpin()) return;
-  if (packet.flow.protocol == packet::Protocol::kUdp) {
+  if (packet.flow.protocol != packet::Protocol::kTcp) {
     const bool is_new = std::exchange(udp_externals_[packet.flow], external) != external;
     if (is_new && packet.side == Side::kInside) send_reply_(create_reply(packet.flow, external));
   }

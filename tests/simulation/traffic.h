@@ -72,6 +72,8 @@ class Traffic {
   void enable_ipv6() { has_ipv6_ = true; }
   // One packet, or the fragments of one. A few go to the first denied_port_count denied ports.
   std::vector<Packet> create_packets(std::uint16_t denied_port_count);
+  // From now on some flows are GRE, for which the subscribers compete.
+  void enable_portless_flows() { has_portless_flows_ = true; }
   // A UDP flow that is likely to be open.
   Flow draw_udp_flow();
   // `packet` has reached its destination, and its flow has the external endpoint `external`.
@@ -107,6 +109,7 @@ class Traffic {
   std::array<TcpConnection, 2> connections_;
   std::array<Flow, 2>
       hairpin_flows_;  // Through which the two hosts of a hairpin know their external endpoints.
+  bool has_portless_flows_ = false;
   std::uint16_t next_identification_ = 0;
   bool has_ipv6_ = false;
   std::uint16_t next_remote_port_ = 1024;  // Most TCP connections have their own.

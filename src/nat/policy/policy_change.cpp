@@ -12,6 +12,7 @@ namespace {
 
 bool is_drained(const NatState& state, const Policy& policy, std::uint32_t address_index) {
   return state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0 &&
+         state.pool.count_portless_connections(address_index) == 0 &&
          !has_quarantined_block(policy, policy.get_address(address_index));
 }
 

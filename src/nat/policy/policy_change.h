@@ -24,8 +24,8 @@ bool has_logged_limit(const Policy& policy);
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,
                                                bool has_unknown_ports = false);
 
-// Whether a draining address has no owned or quarantined port block left, so that deriving the policy again
-// would retire it.
+// Whether a draining address has no owned or quarantined port block and no connection left, so that deriving
+// the policy again would retire it.
 bool has_drained_address(const NatState& state, const Policy& policy);
 
 // Appends the policy batch with `body`, the encoding of `policy`, and installs it. No writer may be running

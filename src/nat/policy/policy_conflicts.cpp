@@ -47,6 +47,13 @@ std::string_view get_origin(const Policy& policy, const StaticMapping& mapping) 
 }
 
 void check_added_blocks(const NatState& state, const Policy& policy, const StaticMapping& mapping) {
+  if (const auto index = policy.find_address_index(mapping.external.address);
+      mapping.is_static_address() && index && state.pool.count_portless_connections(*index) != 0) {
+    throw InputError(
+        fmt::format("nat.static_address: {} has GRE or ESP connections; add the address to "
+                    "excluded_addresses, and wait until it has drained",
+                    to_string(mapping.external.address)));
+  }
   for (auto [block, end] = policy.find_blocks(mapping); block < end; ++block) {
     const std::uint32_t owner = state.pool.get_owner(block);
     if (owner == kNoIndex) continue;

@@ -39,7 +39,9 @@ struct AddressUsage {
   std::uint32_t static_block_count;            // Those of static mappings, and each QuarantinedBlock.
   Relaxed<Tick> next_scan_tick;                // Rate-limits reclaim_blocks().
   Relaxed<std::uint32_t> idle_assigned_count;  // Its assigned blocks (assignment.h) that have no owner.
-  std::array<std::uint8_t, 8> padding;         // Gives each address its own cache line.
+  std::atomic<std::uint32_t>
+      portless_count;  // Its rows of ConnectionKind::kSharedPortless. Relaxed: as the two above.
+  std::array<std::uint8_t, 4> padding;  // Gives each address its own cache line.
 };
 
 struct QuarantineRow {
@@ -105,6 +107,9 @@ class PortPool : private BlockLayout {
   }
   [[nodiscard]] std::uint32_t count_allocated_blocks(std::uint32_t address_index) const {
     return addresses.get_derived(address_index).allocated_block_count.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] std::uint32_t count_portless_connections(std::uint32_t address_index) const {
+    return addresses.get_derived(address_index).portless_count.load(std::memory_order_relaxed);
   }
   [[nodiscard]] std::uint32_t count_allocated_ports(std::uint32_t address_index) const {
     return count_allocated_blocks(address_index) * get_address_block_size(address_index);

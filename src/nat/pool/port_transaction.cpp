@@ -503,6 +503,30 @@ bool PortTransaction::plan_quarantine_end() {
   return true;
 }
 
+// Without a paired address, the choice is an input, which the pool access logs.
+std::optional<Ipv4Address> PortTransaction::plan_portless_address(bool is_replay) {
+  has_active_mapping_ = update_pairing();
+  pair_with_assigned_block();
+  std::uint32_t index = changes_.subscriber.get_paired_index();
+  if (index == kNoIndex) {
+    const std::uint64_t hash = compute_port_hash(get_policy(), {record_.input.key.local_address}, 0);
+    index = choose_address(hash, is_replay);
+    if (index == kNoIndex)
+      index = pool_.choose_active_address(get_class().pool, hash);  // It needs no free block.
+  }
+  if (!is_usable(index)) return std::nullopt;
+  changes_.subscriber.paired_address = index + 1;
+  return get_policy().get_address(index);
+}
+
+void PortTransaction::plan_portless_access(Ipv4Address address) {
+  changes_.address_index = get_policy().find_address_index(address).value();
+  lock_address(changes_.address_index);
+  record_.has_pool_access = true;
+  record_.pool = {address, static_cast<std::uint32_t>(address_.sequence),
+                  state_.get_numbering().get_address(record_.subscriber)};
+}
+
 void PortTransaction::plan_unbinding() {
   const Unbinding unbinding =
       nat::plan_unbinding(state_, changes_.subscriber, changes_.old_connection, record_.time_ms);

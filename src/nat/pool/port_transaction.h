@@ -27,6 +27,11 @@ class PortTransaction {
   packet::DropReason plan_binding(bool is_replay);
   // For the removal of a connection with a dynamic mapping.
   void plan_unbinding();
+  // For a new ConnectionKind::kSharedPortless: the address with which the subscriber is, or now becomes,
+  // paired.
+  std::optional<Ipv4Address> plan_portless_address(bool is_replay);
+  // Locks the external address for the insertion or the removal of such a row.
+  void plan_portless_access(Ipv4Address address);
   // These three return whether they change the state.
   bool plan_reservation(bool is_replay);
   bool plan_release();  // Also chooses between the two record types.

@@ -93,6 +93,15 @@ void add_row_prefetches(const NatState& state, const HostRow& row, const HostRow
   list.add_write(state.bindings.get_host_index().locate(state.bindings.compute_hash(row.address)));
 }
 
+bool is_valid_shared_portless(const NatState& state, const Connection& connection) {
+  const packet::FlowKey outside_key = connection.get_key(Side::kOutside);
+  return packet::is_shareable_protocol(connection.protocol) && packet::has_valid_protocol(outside_key) &&
+         packet::has_valid_protocol(connection.get_key(Side::kInside)) &&
+         !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kExtended) &&
+         state.get_policy().is_external(outside_key.local_address) &&
+         state.find_connection(outside_key).slot == kNoSlot;
+}
+
 bool unlink_row(NatState& state, std::uint32_t slot, const Connection& before, const Connection& after) {
   if (before.protocol == packet::Protocol::kNone || is_same_flow(before, after)) return true;
   const std::lock_guard guard(state.subscribers.get_derived(before.subscriber).lock);

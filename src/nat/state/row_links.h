@@ -39,8 +39,8 @@ bool is_in_own_prefix(const NatState& state, const HostRow& row);
 
 // False if it has a value that docs/internals/disk-format.md reserves for a later format level.
 inline bool is_supported_row(const Connection& row) {
-  return row.kind == ConnectionKind::kFlow && row.get_filtering() <= Filtering::kEndpointIndependent &&
-         row.spare == 0;
+  return row.kind <= ConnectionKind::kSharedPortless &&
+         row.get_filtering() <= Filtering::kEndpointIndependent && row.spare == 0;
 }
 
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
@@ -51,11 +51,15 @@ inline bool is_same_flow(const Connection& left, const Connection& right) {
          left.filtering == right.filtering && ((left.flags ^ right.flags) & kMappingFlags) == 0;
 }
 
+bool is_valid_shared_portless(const NatState& state, const Connection& connection);
+
 // Whether the connection's external endpoint is its inside endpoint's, and no other's (P3).
 inline bool has_valid_mapping(const NatState& state, const Connection& connection,
                               std::uint32_t taken_block) {
   const Endpoint inside = connection.get_local_endpoint(Side::kInside);
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
+  if (connection.kind == ConnectionKind::kSharedPortless) [[unlikely]]
+    return is_valid_shared_portless(state, connection);
   if (connection.has_flag(Connection::kExempt)) return external == inside;
   const auto mapping = state.get_policy().find_static_mapping(Side::kInside, connection.protocol, inside);
   if (mapping || connection.has_flag(Connection::kStatic))

@@ -26,6 +26,9 @@ struct PoolAccess {
   // As last_port: the audit trail has the block's assignment, so the record is no event.
   static constexpr std::uint16_t kAssignedBlock = 0;
 
+  // The record inserts or removes a ConnectionKind::kSharedPortless, and has its key.
+  [[nodiscard]] bool is_portless() const { return first_port == 0; }
+
   Ipv4Address external_address;
   std::uint32_t address_sequence = 0;  // The address's sequence number before the record.
   // For the audit trail, which reads the log without applying it.
@@ -215,6 +218,11 @@ class RowRecordView {
   [[nodiscard]] Ipv6Identity get_ipv6_identity() const {
     if (!get_header().has_host_id) return {};
     return load_unaligned<Ipv6Identity>(data_ + get_header().get_key_end_offset() - sizeof(Ipv6Identity));
+  }
+
+  // Only with has_key().
+  [[nodiscard]] StoredKey get_stored_key() const {
+    return load_unaligned<StoredKey>(data_ + get_header().get_key_offset());
   }
 
   [[nodiscard]] bool is_ordered_by_row() const {

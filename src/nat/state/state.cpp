@@ -18,7 +18,7 @@ bool has_permission(const Connection& connection) {
          connection.has_flag(Connection::kHasOutbound) &&
          !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kTerminated |
                               Connection::kWaitsForDisk) &&
-         connection.protocol != packet::Protocol::kIcmp;
+         (connection.protocol == packet::Protocol::kTcp || connection.protocol == packet::Protocol::kUdp);
 }
 
 bool is_verified(const Connection& connection) {
@@ -219,6 +219,12 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
                             {is_host_id(address) ? address : Ipv4Address{}, port});
 }
 
+[[gnu::noinline]] void NatState::count_shared_portless(const Connection& connection, int change) {
+  const std::uint32_t index =
+      policy_->find_address_index(connection.get_local_endpoint(Side::kOutside).address).value();
+  pool.addresses.get_derived(index).portless_count.fetch_add(change, std::memory_order_relaxed);
+}
+
 void NatState::count_exempt_connection(const Connection& connection, int change) {
   exempt_count_.fetch_add(change, std::memory_order_relaxed);
   subscriber_details.get_derived(connection.subscriber).exempt_count += change;
@@ -232,6 +238,7 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   if (connection.has_flag(Connection::kExtended)) [[unlikely]]
     ++bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, 1);
+  if (connection.kind == ConnectionKind::kSharedPortless) count_shared_portless(connection, 1);
   if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
     pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
   update_flag_state({}, connection);
@@ -253,6 +260,7 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   if (connection.has_flag(Connection::kExtended)) [[unlikely]]
     --bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, -1);
+  if (connection.kind == ConnectionKind::kSharedPortless) count_shared_portless(connection, -1);
   if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
     pool.unlink_port(usage, policy_->find_block(external), connection.protocol, external.port);
 }
@@ -333,6 +341,7 @@ std::uint64_t NatState::compute_digest(bool covers_slots) const {
       digest += hash_values(covers_slots ? slot : kNoSlot, connection);
     if (connection.has_flag(Connection::kTerminated)) --digest;
     if (connection.has_flag(Connection::kUnverified)) --digest;
+    if (connection.kind == ConnectionKind::kSharedPortless) --digest;
   }
   digest += get_unverified_count();  // The rows' flags have subtracted it.
   digest += bindings.compute_digest();
@@ -352,6 +361,7 @@ std::uint64_t NatState::compute_digest(bool covers_slots) const {
   for (std::uint32_t index = 0; index < pool.get_address_count(); ++index) {
     digest += hash_values(index, pool.addresses.load(index).row,
                           pool.addresses.get_derived(index).owned_block_count.get());
+    digest += pool.count_portless_connections(index);  // The rows have subtracted it.
   }
   for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
     if (pool.get_owner(block) == kNoIndex) continue;

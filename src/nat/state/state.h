@@ -203,6 +203,7 @@ class NatState {
   [[nodiscard]] const ClassPolicy& find_ipv6_class(const Policy& policy, std::uint32_t subscriber) const;
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key, Filtering filtering) const;
+  void count_shared_portless(const Connection& connection, int change);
   void count_exempt_connection(const Connection& connection, int change);
 
   std::size_t writer_count_;

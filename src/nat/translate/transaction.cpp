@@ -185,6 +185,11 @@ packet::DropReason Transaction::plan_opening() {
 // meanwhile, so that it ends with those rows.
 bool Transaction::would_keep_address_from_draining() const {
   if (usage_.terminated_count.get() == 0 || changes_.connection.has_flag(Connection::kExempt)) return false;
+  if (const Connection& row = changes_.connection; !packet::is_translated_protocol(row.protocol)) {
+    return row.has_flag(Connection::kTerminated) &&
+           policy_.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
+                                       state_.find_class(record_.subscriber));
+  }
   const MappingKey key = get_mapping_key(changes_.connection);
   const auto external = state_.mappings.find(key);
   return external && state_.mappings.count_terminated(key) != 0 &&
@@ -330,7 +335,7 @@ packet::DropReason Transaction::plan_mapping() {
     after.set_local_endpoint(Side::kOutside, mapping->external);
     return packet::DropReason::kNone;
   }
-  if (!packet::is_translated_protocol(key.protocol)) return packet::DropReason::kUnsupportedProtocol;
+  if (!packet::is_translated_protocol(key.protocol)) return plan_shared_portless();
   if (const auto external = state_.mappings.find(get_mapping_key(after))) {  // RFC 4787 REQ-1.
     after.set_local_endpoint(Side::kOutside, *external);
     return packet::DropReason::kNone;
@@ -345,10 +350,27 @@ packet::DropReason Transaction::plan_mapping() {
                                                                      : reason;
 }
 
+// Only the addresses tell whose an inbound packet is. A guess from ESP's SPIs could misdeliver it.
+packet::DropReason Transaction::plan_shared_portless() {
+  Connection& after = changes_.connection;
+  if (!packet::is_shareable_protocol(after.protocol) || after.has_flag(Connection::kExtended))
+    return packet::DropReason::kUnsupportedProtocol;
+  const std::optional<Ipv4Address> address = ports_.plan_portless_address(mode_ == CreationMode::kReplay);
+  if (!address) return packet::DropReason::kPoolExhausted;
+  after.kind = ConnectionKind::kSharedPortless;
+  after.set_local_endpoint(Side::kOutside, {*address});
+  ports_.plan_portless_access(*address);
+  return state_.find_connection(after.get_key(Side::kOutside)).slot == kNoSlot
+             ? packet::DropReason::kNone
+             : packet::DropReason::kRemoteInUse;
+}
+
 // A batch that is not before the one that set the new connection's external port aside for its subscriber.
 BatchIndex Transaction::get_port_batch() const {
   if (const Connection& row = changes_.connection; row.has_flag(Connection::kStatic))
     return policy_.get_mapping_batch(row.protocol, row.get_local_endpoint(Side::kOutside));
+  if (changes_.connection.kind == ConnectionKind::kSharedPortless)
+    return kMaxBatchIndex;  // Only its own record does.
   if (ports_.has_bound_port()) return ports_.get_reservation_batch();
   // An inbound connection needs a permission, which a connection that waits does not give.
   if (record_.input.key.side == Side::kOutside || changes_.connection.has_flag(Connection::kExempt)) return 0;
@@ -359,6 +381,10 @@ ConnectionChange Transaction::plan_expiry() {
   if (!find_own_connection() || changes_.old_connection.deadline_ms > record_.time_ms)
     return ConnectionChange::kNone;
   if (changes_.old_connection.get_links().binds_port) ports_.plan_unbinding();
+  if (changes_.old_connection.kind == ConnectionKind::kSharedPortless) {
+    ports_.plan_portless_access(changes_.old_connection.get_local_endpoint(Side::kOutside).address);
+    changes_.is_connection_event = true;  // For the audit trail.
+  }
   return ConnectionChange::kRemove;
 }
 
@@ -368,7 +394,8 @@ ConnectionChange Transaction::plan_termination() {
     return ConnectionChange::kNone;
   if (changes_.old_connection.is_live(record_.time_ms)) {
     changes_.connection.deadline_ms = record_.time_ms.get_value();
-  } else if (!policy_.is_draining_mapping(changes_.connection,
+  } else if (changes_.connection.kind == ConnectionKind::kFlow &&
+             !policy_.is_draining_mapping(changes_.connection,
                                           changes_.connection.get_local_endpoint(Side::kOutside).address,
                                           state_.find_class(record_.subscriber))) {
     return ConnectionChange::kNone;  // Only with a draining mapping must an expired row not be revived.

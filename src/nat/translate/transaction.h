@@ -71,6 +71,7 @@ class Transaction {
   packet::DropReason plan_insertion();
   packet::DropReason plan_slot();
   packet::DropReason plan_mapping();
+  packet::DropReason plan_shared_portless();
   [[nodiscard]] BatchIndex get_port_batch() const;
 
   NatState& state_;

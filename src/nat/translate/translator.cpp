@@ -113,7 +113,8 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
   }
   // It would match the connection of an IPv6 host.
   if (key.side == Side::kInside && is_host_id(key.local_address)) return packet::DropReason::kSourceNotInside;
-  if (!packet::is_translated_protocol(key.protocol) && !has_static_address(policy, key))
+  if (!packet::is_translated_protocol(key.protocol) && !packet::is_shareable_protocol(key.protocol) &&
+      !has_static_address(policy, key))
     return packet::DropReason::kUnsupportedProtocol;
   if (is_forged_hairpin(policy, key)) return packet::DropReason::kExternalSourceFromOutside;
   if (packet.kind == packet::PacketKind::kLaterFragment) return check_addresses(policy, key);

@@ -1,0 +1,146 @@
+// GRE and ESP on shared addresses.
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "nat/policy/policy_change.h"
+#include "tests/conformance/fixture.h"
+
+namespace ftnat::test {
+namespace {
+
+PacketSpec make_esp(Endpoint source, Endpoint destination) {
+  return make_request(packet::Protocol::kEsp, source, destination);
+}
+
+class Portless : public Stateful {
+ protected:
+  void use_one_address() { settings.external_prefixes = {{kFirstExternal, 32}}; }
+  void pass_time(double seconds) {
+    advance_seconds(seconds);
+    get_nat().advance_time(get_time());
+  }
+};
+FTNAT_INSTANTIATE_STATEFUL(Portless);
+
+TEST_P(Portless, GreAndEspUseTheSubscribersAddress) {
+  settings.filtering = nat::Filtering::kEndpointIndependent;
+  const Ipv4Address address = deliver(make_udp(kSubscriberA, kServer)).source.address;
+  for (const packet::Protocol protocol : {packet::Protocol::kGre, packet::Protocol::kEsp}) {
+    EXPECT_EQ(send(make_request(protocol, kServer, {address})), "unsolicited");
+    const PacketSpec sent = deliver(make_request(protocol, kSubscriberA, kServer));
+    EXPECT_EQ(sent.source.address, address);
+    EXPECT_EQ(deliver(make_reply(sent)).destination.address, kSubscriberA.address);
+    EXPECT_EQ(send(make_request(protocol, kOtherServer, {address})), "unsolicited");
+  }
+  // The first of them pairs the subscriber too.
+  const Ipv4Address other_address = deliver(make_esp(kSubscriberB, kOtherServer)).source.address;
+  EXPECT_EQ(deliver(make_udp(kSubscriberB, kServer)).source.address, other_address);
+}
+
+TEST_P(Portless, OneSubscriberOfAnAddressHasARemoteHostAtATime) {
+  use_one_address();
+  const PacketSpec reply = make_reply(deliver(make_esp(kSubscriberA, kServer)));
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  deliver(make_esp(kSubscriberB, kOtherServer));
+  deliver(make_request(packet::Protocol::kGre, kSubscriberB, kServer));
+  pass_time(299);
+  EXPECT_EQ(deliver(reply).destination.address, kSubscriberA.address);
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  pass_time(42);
+  EXPECT_EQ(send(reply), "unsolicited");
+  deliver(make_esp(kSubscriberB, kServer));
+  EXPECT_EQ(deliver(reply).destination.address, kSubscriberB.address);
+  std::vector<std::pair<nat::NatEventKind, Ipv4Address>> holders;
+  for (const nat::NatEvent& stored : get_events()) {
+    const nat::NatEvent event = nat::unpack_event(nat::pack_event(stored));
+    EXPECT_EQ(std::tuple(event.external_address, event.first_port, event.last_port),
+              std::tuple(kFirstExternal, 0, 0));
+    if (event.protocol == packet::Protocol::kEsp && event.remote_address == kServer.address)
+      holders.emplace_back(event.kind, event.inside_address);
+  }
+  EXPECT_THAT(holders,
+              testing::ElementsAre(std::pair(nat::NatEventKind::kPortsAllocated, kSubscriberA.address),
+                                   std::pair(nat::NatEventKind::kPortsReleased, kSubscriberA.address),
+                                   std::pair(nat::NatEventKind::kPortsAllocated, kSubscriberB.address)));
+}
+
+TEST_P(Portless, OnlyTheOpeningIsAConnectionRecord) {
+  settings.log_connections = true;
+  const PacketSpec sent = deliver(make_esp(kSubscriberA, kServer));
+  pass_time(341);
+  const std::vector<nat::ConnectionEvent> events = get_connection_events();
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(std::tuple(events[0].inside.address, events[0].external.address, events[0].remote.address),
+            std::tuple(kSubscriberA.address, sent.source.address, kServer.address));
+  EXPECT_EQ(get_events().size(), 2);
+}
+
+TEST_P(Portless, NoPacketLeavesBeforeTheDisksHaveItsConnection) {
+  start_nat();
+  nat::Executor& executor = get_nat().get_executor();
+  executor.set_durable_batch(get_nat().get_log().get_last_batch());
+  const packet::FlowInput input{packet::make_flow_key({kSubscriberA.address}, {kServer.address},
+                                                      packet::Protocol::kGre, Side::kInside)};
+  const nat::Decision decision = executor.process(input, get_time(), /*may_create=*/true);
+  EXPECT_EQ(decision.drop_reason, packet::DropReason::kDiskWait);
+  get_nat().seal_batch();
+  executor.set_durable_batch(decision.required_batch);
+  EXPECT_EQ(executor.process(input, get_time(), /*may_create=*/true).drop_reason, packet::DropReason::kNone);
+}
+
+TEST_P(Portless, ARecoveryKeepsTheRemoteHostFromOthersForOneMoreTimeout) {
+  use_one_address();
+  deliver(make_esp(kSubscriberA, kServer));
+  pass_time(330);
+  get_nat().start_recovery_quarantine();  // The lost tail may have had a refresh.
+  pass_time(330);
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  pass_time(12);
+  deliver(make_esp(kSubscriberB, kServer));
+}
+
+TEST_P(Portless, AnAddressDrainsOnlyWithoutThem) {
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  deliver(request);
+  settings.static_mappings = {nat::make_static_address(kSubscriberB.address, kFirstExternal)};
+  EXPECT_THAT([&] { reload_settings(); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("has GRE or ESP connections")));
+  settings.static_mappings.clear();
+  settings.external_prefixes = {make_prefix("198.51.100.1/32")};
+  reload_settings();
+  EXPECT_EQ(deliver(request).source.address, kFirstExternal);
+  EXPECT_FALSE(nat::has_drained_address(get_state(), get_state().get_policy()));
+  end_connection(packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside));
+  EXPECT_EQ(send(request), "address_draining");
+  pass_time(5);
+  EXPECT_TRUE(nat::has_drained_address(get_state(), get_state().get_policy()));
+  EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
+}
+
+TEST_P(Portless, RulesQuotasAndExemptionsApply) {
+  settings.firewall_rules = {{.protocol = packet::Protocol::kGre}};
+  settings.exempt_destinations = {{kRouter, 32}};
+  settings.protocol_quotas[nat::to_quota_index(packet::Protocol::kUdp)].max_connections = 2;
+  EXPECT_EQ(send(make_request(packet::Protocol::kGre, kSubscriberA, kServer)), "firewall_denied");
+  const PacketSpec exempt = deliver(make_esp(kSubscriberA, {kRouter}));
+  EXPECT_EQ(exempt.source.address, kSubscriberA.address);
+  deliver(make_reply(exempt));
+  deliver(make_esp(kSubscriberA, kServer));
+  EXPECT_EQ(send(make_esp(kSubscriberA, kOtherServer)), "connection_quota+icmp");
+}
+
+TEST_P(Portless, ErrorsAndFragmentsReachTheSubscriber) {
+  const PacketSpec request = make_esp(kSubscriberA, kServer).with(&PacketSpec::payload, make_payload(100));
+  const PacketSpec sent = deliver(request);
+  EXPECT_TRUE(is_translated_to(make_icmp_error(kRouter, 3, 4, sent),
+                               make_icmp_error(kRouter, 3, 4, request.with(&PacketSpec::ttl, sent.ttl))));
+  const PacketSpec arrived = deliver(make_reply(sent));
+  send_frame(build_fragment_frame(make_reply(sent), 48, SIZE_MAX), Side::kOutside);
+  send_frame(build_fragment_frame(make_reply(sent), 0, 48), Side::kOutside);
+  ASSERT_EQ(result.frames.size(), 2);
+  EXPECT_EQ(result.frames[1].bytes, build_fragment_frame(arrived, 48, SIZE_MAX));
+}
+
+}  // namespace
+}  // namespace ftnat::test
