@@ -147,7 +147,8 @@ std::size_t BurstProcessor::judge_frames(std::span<const Frame> frames, std::siz
 }
 
 void BurstProcessor::prefetch_hold_buckets(const PacketGroup& group) const {
-  for (std::uint64_t mask = ~group.steady_mask & group.common_mask; mask != 0; mask &= mask - 1)
+  for (std::uint64_t mask = ~(group.steady_mask | group.host_mask) & group.common_mask; mask != 0;
+       mask &= mask - 1)
     held_frames_.prefetch_bucket(group.hashes[std::countr_zero(mask)]);
 }
 
@@ -171,20 +172,26 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
   }
 }
 
-[[gnu::noinline, gnu::flatten]] bool BurstProcessor::request_item(const Frame& frame, const Item& item) {
+template <bool kIsIpv6>
+[[gnu::noinline, gnu::flatten]] bool BurstProcessor::request_item(const Frame& frame, const Item& item,
+                                                                  Ipv4Address host_id) {
   const packet::Packet& packet = item.packet;
-  const packet::FlowInput& input = packet.flow;
+  std::conditional_t<kIsIpv6, packet::FlowInput, const packet::FlowInput&> input = packet.flow;
+  if constexpr (kIsIpv6) input.key.local_address = host_id;
   if (item.parse_error != packet::DropReason::kNone || !is_plain_packet(packet, frame.side) ||
       held_frames_.has_flow(item.hash) || policy_->is_external(input.key.remote_address))
     return false;
   if (item.slot == nat::kNoSlot) {
-    if (!nat::is_outbound_opening(input) || !policy_->is_inside(input.key.local_address)) return false;
-    if (remaining_opening_count_ == 0) return refuse_opening(frame, item);
+    if (!nat::is_outbound_opening(input) ||
+        !(kIsIpv6 ? policy_->get_settings().nat64.is_inside(packet::get_ipv6_source(frame, packet))
+                  : policy_->is_inside(input.key.local_address)))
+      return false;
+    if (remaining_opening_count_ == 0) return !kIsIpv6 && refuse_opening(frame, item);
   } else {
     const nat::Connection connection = state_.connections.load(item.slot).row;
     const bool is_ending = (input.tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0;
     const bool may_be_steady = !is_ending && (input.tcp.flags & packet::kTcpSyn) == 0;
-    if (!connection.has_key(input.key) || connection.has_flag(nat::Connection::kExtended) ||
+    if (!connection.has_key(input.key) || (!kIsIpv6 && nat::is_host_id(input.key.local_address)) ||
         (may_be_steady && connection.is_steady(input, now_ms_, get_timeouts(connection))) ||
         nat::is_refused_by_row(connection, input, now_ms_) ||
         (is_ending && nat::is_unreliable_ending(frame, packet)))
@@ -193,6 +200,10 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
   HeldFrame* const held = held_frames_.add_plain_frame(item.hash);
   if (held == nullptr) return false;
   held->plain_flags = remaining_opening_count_ > 0 ? nat::RouteRequest::kMayCreate : 0;
+  if constexpr (kIsIpv6) {
+    held->plain_flags |= nat::RouteRequest::kHasHost;
+    held->host = packet::get_ipv6_source(frame, packet);
+  }
   remaining_opening_count_ -= item.slot == nat::kNoSlot ? 1 : 0;
   held->frame = frame;
   held->packet = packet;
@@ -206,6 +217,9 @@ void BurstProcessor::finish_group(const PacketGroup& group) {
   }
   return true;
 }
+
+template bool BurstProcessor::request_item<false>(const Frame&, const Item&, Ipv4Address);
+template bool BurstProcessor::request_item<true>(const Frame&, const Item&, Ipv4Address);
 
 // Clients repeat a refused opening, so its refusal must be cheap. Only a SYN shows by itself that its
 // connection is new: even a primary's rows may lack one, if it has been deposed.
@@ -433,8 +447,8 @@ void BurstProcessor::begin_release(const HeldFrame& held) {
   std::size_t count = 0;
   for (const HeldFrame* held = nullptr;
        count < max_count && (held = held_frames_.get_releasable()) != nullptr; ++count) {
-    if (!held->is_plain || held->arrival_ns < min_arrival_ns ||
-        !is_plain_packet(held->packet, held->frame.side))
+    if (!held->is_plain || (held->plain_flags & nat::RouteRequest::kHasHost) != 0 ||
+        held->arrival_ns < min_arrival_ns || !is_plain_packet(held->packet, held->frame.side))
       break;
     begin_release(*held);
     if ((held->packet.flow.tcp.flags & packet::kTcpRst) != 0)
@@ -502,10 +516,12 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
 // The Translator's state is not logged, so it takes this node's clock, which never steps back.
 bool BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
   if (is_plain_packet(packet, frame.side) && route.drop_reason == packet::DropReason::kNone &&
-      !route.identification && route.outbound.has_value() != route.inbound.has_value() &&
-      !route.leads_to_host() && !packet::is_ipv6(frame, packet)) {
-    emit_plain_packet(frame, packet, route.outbound ? *route.outbound : *route.inbound);
-    return true;
+      !route.identification && route.outbound.has_value() != route.inbound.has_value()) {
+    if (!route.leads_to_host() && !packet::is_ipv6(frame, packet)) {
+      emit_plain_packet(frame, packet, route.outbound ? *route.outbound : *route.inbound);
+      return true;
+    }
+    if (emit_plain_ipv6_packet(frame, packet, route)) return true;
   }
   const std::uint64_t added_count = translator_.get_added_copy_count();
   translator_.apply_route(frame, packet, route, GroupTimeMs{convert_to_whole_ms(now_ns_)});

@@ -113,7 +113,8 @@ class BurstProcessor {
     item.hash = group.hashes[position];
     item.slot = group.slots[position];
     if (request_item(frame, item)) return;
-    if (item.parse_error == packet::DropReason::kIpv6) return judge_ipv6_frame(frame);
+    if (item.parse_error == packet::DropReason::kIpv6)
+      return judge_ipv6_frame(frame, group.segments[position].key.local_address, item.slot);
     judge_item(frame, item);
   }
   // Emits the steady packets from `position` on, up to the first that is none or follows a held frame.
@@ -126,11 +127,16 @@ class BurstProcessor {
   }
   void emit_plain_packet(Frame frame, const packet::Packet& packet, const nat::Route::Leg& leg);
   // Holds a plain packet that needs the primary, as judge_item() would. Returns false for any other.
-  bool request_item(const Frame& frame, const Item& item);
+  // With kIsIpv6, host_id is from nat::resolve_host().
+  template <bool kIsIpv6 = false>
+  bool request_item(const Frame& frame, const Item& item, Ipv4Address host_id = {});
   // For request_item(), in an overload. Returns false unless this node is the primary.
   bool refuse_opening(const Frame& frame, const Item& item);
   void judge_item(Frame frame, const Item& item);
-  void judge_ipv6_frame(const Frame& frame);
+  // predicted_slot is for the key with predicted_host_id.
+  void judge_ipv6_frame(const Frame& frame, Ipv4Address predicted_host_id, std::uint32_t predicted_slot);
+  // release_frame() for a packet between the families that needs only a rewrite. Returns false for any other.
+  bool emit_plain_ipv6_packet(Frame frame, const packet::Packet& packet, const nat::Route& route);
   // Renews the host ID in the request of a frame that is not plain.
   void resolve_host(HeldFrame& held) const;
   // nat::judge_locally(), except that a packet needs the primary if it would depend on an unreleased policy.

@@ -2,6 +2,7 @@
 #include "datapath/burst_processor.h"
 #include "nat/translate/frame_parser.h"
 #include "nat/translate/ipv6_route.h"
+#include "packet/tcp_segment.h"
 
 namespace ftnat::datapath {
 
@@ -23,6 +24,7 @@ void BurstProcessor::judge_mixed_frames(const GroupContext& context, std::span<c
     if (step - 4 < count) {
       stages_.find_steady_packets(context, groups_[step - 4]);
       ipv6_groups_[step - 4].prefetch_hosts(state_, groups_[step - 4]);
+      prefetch_hold_buckets(groups_[step - 4]);
     }
     if (step - 1 < count) ipv6_groups_[step - 1].hash_hosts(state_);
     if (step - 2 < count) stages_.parse_frames(context, groups_[step - 2]);
@@ -52,15 +54,41 @@ void BurstProcessor::finish_mixed_group(const PacketGroup& group, Ipv6Group& ipv
   }
 }
 
-[[gnu::noinline]] void BurstProcessor::judge_ipv6_frame(const Frame& frame) {
+[[gnu::noinline]] void BurstProcessor::judge_ipv6_frame(const Frame& frame, Ipv4Address predicted_host_id,
+                                                        std::uint32_t predicted_slot) {
   Item item{};
   item.parse_error = nat::parse_ipv6_frame(*policy_, frame, item.packet);
   if (item.parse_error == packet::DropReason::kNone) {
     const Ipv6Address host = packet::get_ipv6_source(frame, item.packet);
-    item.hash = compute_order_hash(state_, item.packet.flow.key, state_.bindings.compute_hash(host));
-    item.slot = state_.find_connection(nat::resolve_host(state_, item.packet.flow.key, host)).slot;
+    const packet::FlowKey key = nat::resolve_host(state_, item.packet.flow.key, host);
+    item.hash = compute_order_hash(state_, key, state_.bindings.compute_hash(host));
+    item.slot = key.local_address == predicted_host_id ? predicted_slot : state_.find_connection(key).slot;
+    if (request_item<true>(frame, item, key.local_address)) return;
   }
   judge_item(frame, item);
+}
+
+bool BurstProcessor::emit_plain_ipv6_packet(Frame frame, const packet::Packet& packet,
+                                            const nat::Route& route) {
+  const nat::NatSettings& settings = policy_->get_settings();
+  const packet::Nat64Parameters parameters = nat::get_nat64_parameters(settings);
+  if (!settings.nat64.is_enabled() ||
+      !(route.outbound ? packet::is_plain_outbound_ipv6(packet, parameters)
+                       : packet::is_plain_inbound_ipv6(frame, packet, parameters)))
+    return false;
+  if (packet::is_syn(packet)) packet::clamp_mss(frame, packet, nat::get_max_ipv6_tcp_mss(settings));
+  const nat::Route::Leg& leg = route.outbound ? *route.outbound : *route.inbound;
+  if (route.outbound) {
+    packet::rewrite_outbound_ipv6(frame, packet, leg.translated,
+                                  translator_.get_ipv4_identifications().generate_identification(
+                                      leg.translated.address, packet.flow.key.remote_address));
+  } else {
+    packet::rewrite_inbound_ipv6(frame, packet, parameters.prefix, route.host, leg.translated.port);
+  }
+  const Side side = std::exchange(frame.side, get_opposite(frame.side));
+  output_.emit(frame);
+  output_.count_traffic(leg.subscriber, side, packet::get_ipv4_length(packet));
+  return true;
 }
 
 void BurstProcessor::resolve_host(HeldFrame& held) const {

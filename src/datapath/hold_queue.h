@@ -27,7 +27,9 @@ class alignas(kCacheLineBytes) HeldFrame {
   [[nodiscard]] bool is_copy() const { return is_copy_; }
   [[nodiscard]] bool is_first_of_flow() const { return is_first_of_flow_; }
   // Whether it waits in an OpeningQueue. False for a free frame.
-  [[nodiscard]] bool is_deferred() const { return is_plain && plain_flags != 0 && !has_request; }
+  [[nodiscard]] bool is_deferred() const {
+    return is_plain && (plain_flags & nat::RouteRequest::kMayCreate) != 0 && !has_request;
+  }
   // Afterwards the frame is not plain.
   void expand() {
     if (!is_plain) return;
@@ -64,11 +66,11 @@ class alignas(kCacheLineBytes) HeldFrame {
   // `route` is from this node's rows, which the earlier frames of its flow may yet change.
   bool is_provisional = false;
   bool has_request = false;
-  std::uint8_t plain_flags = 0;  // RouteRequest::kMayCreate or 0.
+  std::uint8_t plain_flags = 0;  // At most RouteRequest::kMayCreate and kHasHost.
 
   // The rest are not for a plain frame.
   alignas(kCacheLineBytes) nat::RouteRequest request;
-  Ipv6Address host;  // With RouteRequest::kHasHost.
+  Ipv6Address host;  // With RouteRequest::kHasHost, also for a plain frame.
   nat::Route route;  // Complete once the frame is decided.
   // Of the latest frame up to this one in its flow that needed the primary when it arrived.
   std::optional<MonotonicNs> request_arrival_ns;

@@ -22,7 +22,8 @@ Endpoint get_translated_endpoint(const Translation& translation, Side side) {
                                                         const Frame& frame, const std::uint8_t* ip,
                                                         std::size_t header_bytes) {
   packet::Packet packet;
-  packet.flow.key = group.segments[position].key;
+  packet.flow.key.remote_address = {group.fields.remote_address[position]};
+  packet.flow.key.protocol = group.segments[position].key.protocol;
   packet.ttl = group.fields.ttl_to_checksum[position] >> 24;
   packet.ip_offset = ip - frame.data;
   packet.transport_offset = packet.ip_offset + header_bytes;
@@ -150,23 +151,25 @@ void Ipv6Group::prefetch_hosts(const nat::NatState& state, PacketGroup& group) {
   }
   for (std::uint64_t outbound_mask = mask & ipv6_mask_; outbound_mask != 0;) {
     const std::size_t position = take_position(outbound_mask);
-    Frame frame = received_[position];
+    Frame frame{.data = received_[position].data};
     const packet::Packet packet =
         get_packet(group, position, frame, ipv6_headers_[position], packet::kIpv6HeaderBytes);
     const Endpoint external = get_translated_endpoint(group.translations[position], Side::kInside);
     packet::rewrite_outbound_ipv6(
         frame, packet, external,
         identifications.generate_identification(external.address, packet.flow.key.remote_address));
-    frames_[position] = frame;
+    frames_[position].data = frame.data;
+    frames_[position].length = frame.length;
   }
   const Ipv6Prefix prefix = nat64_prefix;  // As in substitute_proxies().
   for (std::uint64_t inbound_mask = mask & group.host_mask & ~ipv6_mask_; inbound_mask != 0;) {
     const std::size_t position = take_position(inbound_mask);
-    Frame frame = received_[position];
+    Frame frame{.data = received_[position].data};
     packet::rewrite_inbound_ipv6(
         frame, get_packet(group, position, frame, group.ip_headers[position], packet::kIpHeaderBytes), prefix,
         inbound_hosts_[position], get_translated_endpoint(group.translations[position], Side::kOutside).port);
-    frames_[position] = frame;
+    frames_[position].data = frame.data;
+    frames_[position].length = frame.length;
   }
 }
 

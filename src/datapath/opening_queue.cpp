@@ -35,7 +35,8 @@ bool OpeningQueue::request_frames(bool has_spare_time, bool is_overloaded, Monot
       held_frames_.refuse_frame(held, packet::DropReason::kHoldTimeout);
     } else {
       // Only the primary can tell that the connection is new.
-      if (is_overloaded && entries_.size() > kMaxOverloadFrameCount) held.plain_flags = 0;
+      if (is_overloaded && entries_.size() > kMaxOverloadFrameCount)
+        held.plain_flags &= ~nat::RouteRequest::kMayCreate;
       client_.add_request(held);
     }
   }

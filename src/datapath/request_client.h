@@ -97,7 +97,8 @@ class RequestClient {
   [[gnu::always_inline]] void queue_request(const HeldFrame& held, const packet::FlowInput& input,
                                             RequestSequence sequence) {
     const bool is_plain = held.is_plain;
-    if (!is_plain && held.request.has_flag(nat::RouteRequest::kHasHost)) queue_host(held.host);
+    if (((is_plain ? held.plain_flags : held.request.flags) & nat::RouteRequest::kHasHost) != 0) [[unlikely]]
+      queue_host(held.host);
     Request& request = append_request();
     if (is_plain) {
       request.route_request.input = input;

@@ -134,7 +134,7 @@ bool RequestServer::run_disk_waits(GroupTimeMs now_ms) {
     const DiskWait wait = disk_waits_.extract(disk_waits_.begin()).mapped();
     --disk_wait_counts_.at(wait.holder.node);
     requests_ = {wait.request};
-    hosts_ = {wait.host};
+    hosts_.assign(has_host(wait.request) ? 1 : 0, wait.host);
     if (has_host(wait.request)) requests_[0].route_request.input.key.local_address = {0};
     run_requests(wait.holder, wait.arrival_ns, now_ms);
   }
@@ -195,6 +195,16 @@ void RequestServer::prefetch_requests(std::span<const Request> requests) {
   prefetcher_.prefetch_inputs();
 }
 
+void RequestServer::pin_hosts() {
+  nat::pin_hosts(executor_.get_state().bindings, hosts_, pins_);
+  for (Request& request : requests_) {
+    Ipv4Address& address = request.route_request.input.key.local_address;
+    if (!has_host(request) || !pins_[address.value]) continue;
+    address = pins_[address.value].get_id();
+    request.route_request.flags &= ~nat::RouteRequest::kHasHost;
+  }
+}
+
 Ipv6Address RequestServer::get_host(const Request& request) const {
   return has_host(request) ? hosts_[request.route_request.input.key.local_address.value] : Ipv6Address();
 }
@@ -242,6 +252,7 @@ bool RequestServer::may_expire(const Request& request) const {
 void RequestServer::run_requests(const Holder& holder, MonotonicNs arrival_ns, GroupTimeMs now_ms) {
   if (step_ns_ - arrival_ns > hold_limit_ns_)
     std::erase_if(requests_, [this](const Request& request) { return may_expire(request); });
+  if (!hosts_.empty()) pin_hosts();
   const log::Stream& stream = executor_.get_stream();
   const std::uint64_t start_bytes = stream.get_appended_bytes();
   BatchIndex dependency = 0;
@@ -262,11 +273,16 @@ void RequestServer::run_requests(const Holder& holder, MonotonicNs arrival_ns, G
       const packet::FlowInput& input = request.route_request.input;
       if (request.route_request.is_effective_reset())
         reset_times_.judged.record_reset(prepared.slot, input, step_group_time_ns_);
+      if (nat::is_host_id(leg.translated.address)) [[unlikely]] {
+        add_answer(request.sequence, {.inbound = leg, .host = records_.get_last_host()});
+        continue;
+      }
       answers_.push_back(Answer{request.sequence, leg.translated.address, leg.subscriber, leg.translated.port,
                                 packet::DropReason::kNone, Answer::get_leg_part(input.key.side), true});
     }
   }
   records_.commit_records();  // The answers follow these records in the stream, and so need no dependency.
+  pins_.clear();
   executor_.flush_traffic();  // The hits of firewall rules, which then commit no later than the answers.
   const bool has_own_batch = holder.node == self_ && stream.get_appended_bytes() != start_bytes &&
                              stream.get_last_batch() >= dependency;
@@ -290,7 +306,13 @@ BatchIndex RequestServer::run_request(const Holder& holder, const Request& reque
   if (route.drop_reason == packet::DropReason::kDiskWait &&
       disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
     ++disk_wait_counts_.at(holder.node);
-    disk_waits_.emplace(route.required_batch, DiskWait{holder, request, get_host(request), arrival_ns});
+    DiskWait wait{holder, request, get_host(request), arrival_ns};
+    if (is_outbound(request) && nat::is_host_id(input.key.local_address)) {  // The wait outlasts the pin.
+      wait.host =
+          executor_.get_state().bindings.hosts.load(nat::get_host_slot(input.key.local_address)).row.address;
+      wait.request.route_request.flags |= nat::RouteRequest::kHasHost;
+    }
+    disk_waits_.emplace(route.required_batch, wait);
     return 0;
   }
   add_answer(request.sequence, route);

@@ -19,6 +19,7 @@
 #include "datapath/worker_environment.h"
 #include "nat/pool/idle_reserver.h"
 #include "nat/state/sweeper.h"
+#include "nat/translate/host_binder.h"
 
 namespace ftnat::datapath {
 
@@ -82,6 +83,8 @@ class RequestServer {
                    GroupTimeMs now_ms);
   // For the first nat::kPrefetchGroupSize of them.
   void prefetch_requests(std::span<const Request> requests);
+  // Replaces each bound host in requests_ with its ID, so that the RecordGroup can take the request.
+  void pin_hosts();
   // These two are for an element of requests_.
   [[nodiscard]] Ipv6Address get_host(const Request& request) const;
   [[nodiscard]] packet::FlowKey get_key(const Request& request) const;
@@ -141,6 +144,7 @@ class RequestServer {
   std::vector<Request> requests_;
   // A request with RouteRequest::kHasHost has the index of its element as its key's local address.
   std::vector<Ipv6Address> hosts_;
+  std::vector<nat::HostPin> pins_;  // Of hosts_, during run_requests().
   std::vector<Answer> answers_;
 };
 

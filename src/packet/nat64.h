@@ -134,7 +134,10 @@ inline ChecksumDelta negate_sum(ChecksumDelta sum) { return 0xFFFF'FFFF'FFFFULL 
                                                     std::uint16_t ether_type) {
   std::uint8_t* const target = frame.data + shift_bytes;
   if (ip_offset == kEthernetHeaderBytes) [[likely]] {
-    store_unaligned(target, load_unaligned<std::array<std::uint8_t, 2 * kMacAddressBytes>>(frame.data));
+    // The addresses as two words, since the compiler copies an array through the stack.
+    const auto last_word = load_unaligned<std::uint32_t>(frame.data + 8);
+    store_unaligned(target, load_unaligned<std::uint64_t>(frame.data));
+    store_unaligned(target + 8, last_word);
   } else {
     std::memmove(target, frame.data, ip_offset);
   }

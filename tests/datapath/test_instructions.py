@@ -7,7 +7,8 @@ import subprocess
 import pytest
 
 # Of GCC 12's release build. A change that moves a figure on purpose updates it here.
-EXPECTED_COUNTS = {"steady_packet": 270, "connection": 9050, "connection_replay": 4790}
+EXPECTED_COUNTS = {"steady_packet": 270, "connection": 9050, "connection_replay": 4790,
+                   "steady_packet_nat64": 630, "connection_nat64": 15400, "connection_replay_nat64": 4800}
 MAX_RATIO = 1.1
 MIN_RATIO = 0.8  # After an optimization, the upper bound must follow.
 

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "nat/translate/host_binder.h"
+#include "nat/translate/ipv6_route.h"
 #include "nat/translate/standalone.h"
 
 namespace ftnat::nat {
@@ -18,6 +20,7 @@ class RecordGroupTest : public testing::TestWithParam<int> {
     packet::DropReason drop_reason = packet::DropReason::kNone;
     Endpoint translated;
     std::uint32_t subscriber = 0;
+    Ipv6Address host;
     bool operator==(const Answer&) const = default;
   };
 
@@ -25,6 +28,8 @@ class RecordGroupTest : public testing::TestWithParam<int> {
   static constexpr std::uint32_t kFirstInside = 0x64400000;
   static constexpr std::uint32_t kFirstExternal = 0xC6120000;
   static constexpr std::uint32_t kFirstRemote = 0xC6130000;
+  static constexpr std::uint64_t kFirstHostBits = 0x2001'0DB8'0001'0000;
+  static constexpr int kFirstIpv6Seed = 100;
   // An exempt, an own, a denied and a counted address, and those that no connection may have.
   static constexpr std::array<std::uint32_t, 8> kUnusualRemotes = {
       kFirstRemote + 8, kFirstRemote + 9, kFirstRemote + 10, kFirstRemote + 11,
@@ -56,12 +61,19 @@ class RecordGroupTest : public testing::TestWithParam<int> {
       rule.is_allowed = is_allowed;
       rule.destinations = {{{kFirstRemote + (is_allowed ? 11 : 10)}, 32}};
     }
+    if (GetParam() >= kFirstIpv6Seed) {
+      settings.nat64 = {
+          .prefix = {{kFirstHostBits - 1, 0}, 96},
+          .inside_prefixes = {{{kFirstHostBits, 0}, static_cast<std::uint8_t>(62 + draw_below(2))}},
+          .max_subscribers = 4};
+    }
     if (draw_below(2) == 0) return settings;
     settings.pools = {{.name = "other", .prefixes = {{{kFirstExternal + 4}, 31}}, .port_block_size = 100}};
     set_external_prefixes(settings, settings.external_prefixes);
     SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
     keys.name = keys.pool = "other";
     keys.subscribers = {{{kFirstInside + 2 * draw_below(4)}, 31}};
+    if (GetParam() >= kFirstIpv6Seed) keys.ipv6_subscribers = {{{kFirstHostBits + 1, 0}, 64}};
     keys.filtering = static_cast<Filtering>(draw_below(3));
     keys.log_connections = keys.filtering != Filtering::kAddressDependent;
     keys.max_connection_rate_per_subscriber = 20 - keys.max_connection_rate_per_subscriber;
@@ -106,13 +118,30 @@ class RecordGroupTest : public testing::TestWithParam<int> {
   Answer run_request(StandaloneNat& nat, const RouteRequest& request) {
     const Route route = decide_route(nat.get_executor(), identifications_, request, time_ms_);
     const Route::Leg leg = route.inbound.value_or(route.outbound.value_or(Route::Leg{}));
-    return {route.drop_reason, leg.translated, leg.subscriber};
+    return {route.drop_reason, leg.translated, leg.subscriber, route.host};
+  }
+
+  // Makes some outbound requests those of an IPv6 host, and pins it in both states as a RequestServer does.
+  void substitute_host(RouteRequest& request, std::vector<HostPin>& pins) {
+    Ipv4Address& address = request.input.key.local_address;
+    if (GetParam() < kFirstIpv6Seed || request.input.key.side != Side::kInside) return;
+    if (!is_host_id(address) && draw_below(2) == 0) return;
+    const Ipv6Address host = is_host_id(address)
+                                 ? state_.bindings.hosts.load(get_host_slot(address)).row.address
+                                 : Ipv6Address{kFirstHostBits + draw_below(4), draw_below(3)};
+    for (StandaloneNat* nat : {&nat_, &reference_}) {
+      HostPin& pin = pins.emplace_back(nat->get_state().bindings, host);
+      if (pin || bind_host(nat->get_executor(), host, time_ms_, pin) == packet::DropReason::kNone)
+        address = pin.get_id();
+    }
   }
 
   void run_requests() {
     std::vector<RouteRequest> requests(1 + draw_below(kPrefetchGroupSize));
+    std::vector<HostPin> pins;
     for (std::size_t index = 0; index < requests.size(); ++index) {
       requests[index] = index > 0 && draw_below(16) == 0 ? requests[draw_below(index)] : draw_request();
+      substitute_host(requests[index], pins);
       const std::array<std::uint32_t, 3> wrong_slots{kNoSlot, draw_below(16), UINT32_MAX};
       prefetcher_.add_input(requests[index].input,
                             draw_below(4) == 0 ? wrong_slots[draw_below(3)]
@@ -125,8 +154,11 @@ class RecordGroupTest : public testing::TestWithParam<int> {
           records_.add_request(requests[index], prefetcher_.get_input(index), time_ms_, leg);
       if (is_added) ++(prefetcher_.get_input(index).slot == kNoSlot ? opening_count_ : update_count_);
       if (!is_added) records_.commit_records();
+      const Ipv6Address host =
+          is_added && is_host_id(leg.translated.address) ? records_.get_last_host() : Ipv6Address();
+      host_request_count_ += is_added && is_host_id(requests[index].input.key.local_address) ? 1 : 0;
       const Answer answer =
-          is_added ? Answer{{}, leg.translated, leg.subscriber} : run_request(nat_, requests[index]);
+          is_added ? Answer{{}, leg.translated, leg.subscriber, host} : run_request(nat_, requests[index]);
       ASSERT_EQ(answer, run_request(reference_, requests[index])) << "request " << index;
     }
     records_.commit_records();
@@ -182,7 +214,7 @@ class RecordGroupTest : public testing::TestWithParam<int> {
   }
 
   static NatLayout create_layout() {
-    NatLayout layout{.max_connections = GetParam() < 8 ? 1000U : 100U};
+    NatLayout layout{.max_connections = GetParam() % kFirstIpv6Seed < 8 ? 1000U : 100U};
     layout.own_addresses = {{kFirstRemote + 9}};
     return layout;
   }
@@ -199,6 +231,7 @@ class RecordGroupTest : public testing::TestWithParam<int> {
   std::size_t opening_count_ = 0;
   std::size_t update_count_ = 0;
   std::size_t expiry_count_ = 0;
+  std::size_t host_request_count_ = 0;
 };
 
 TEST_P(RecordGroupTest, HasTheAnswersTheRecordsAndTheRowsOfTheExecutor) {
@@ -227,9 +260,11 @@ TEST_P(RecordGroupTest, HasTheAnswersTheRecordsAndTheRowsOfTheExecutor) {
   EXPECT_GT(opening_count_, 3000U);
   EXPECT_GT(update_count_, 1000U);
   EXPECT_GT(expiry_count_, 3000U);
+  EXPECT_EQ(host_request_count_ > 1000, GetParam() >= kFirstIpv6Seed) << host_request_count_;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecordGroupTest, testing::Range(0, 10));
+INSTANTIATE_TEST_SUITE_P(Ipv6Seeds, RecordGroupTest, testing::Values(100, 103, 105));
 
 }  // namespace
 }  // namespace ftnat::nat

@@ -290,6 +290,8 @@ class Policy {
 
   // A cryptographic hash under the replicated key, so that ports are hard to guess (RFC 6888 REQ-15).
   [[nodiscard]] std::uint64_t compute_keyed_hash(std::uint64_t first, std::uint64_t second) const;
+  // Faster and weaker. Its keys are derived, so it tells nothing about compute_keyed_hash().
+  [[nodiscard]] const TableHash& get_sender_hash() const { return sender_hash_; }
 
  private:
   using MappingBatches =
@@ -331,6 +333,8 @@ class Policy {
   BatchIndex default_mapping_batch_ = 0;
   std::shared_ptr<const MappingBatches> mapping_batches_;  // Those after the default. May be null.
   ClassTimeouts timeouts_;
+  // The second word of a port's hash is a port, so these are not among those.
+  TableHash sender_hash_{[this, index = 0]() mutable { return compute_keyed_hash(index++, UINT64_MAX); }};
 };
 
 }  // namespace ftnat::nat

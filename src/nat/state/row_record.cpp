@@ -155,7 +155,8 @@ std::size_t encode_update_row_record(const Connection& before, const Connection&
   PartWriter writer(output + sizeof(RowRecordHeader));
   writer.write_slot(insertion.slot, insertion.slot_age, connection.flags, /*is_ordered_by_row=*/false);
   writer.write_key(connection);
-  writer.write_part(connection.get_local_endpoint(Side::kInside).address, connection.is_logged);
+  const bool has_host_id = connection.has_flag(Connection::kExtended);
+  writer.write_part(connection.get_local_endpoint(Side::kInside).address, connection.is_logged | has_host_id);
   const unsigned word_mask = writer.write_words(kUnusedRow, connection);
   const bool has_rate_arrival = writer.write_part(insertion.rate_arrival_us, insertion.rate_arrival_us != 0);
   const RowRecordParts parts{
@@ -164,8 +165,10 @@ std::size_t encode_update_row_record(const Connection& before, const Connection&
       .rate_arrival_mask = static_cast<std::uint16_t>(has_rate_arrival << to_index(Side::kInside)),
       .takes_reserved_port = insertion.takes_reserved_port};
   PartWriter(output + offsetof(RowRecordHeader, parts))
-      .write_fields(parts, pack_subscriber_word(connection.subscriber, word_mask, true, connection.is_logged),
-                    insertion.subscriber_sequence);
+      .write_fields(
+          parts,
+          pack_subscriber_word(connection.subscriber, word_mask, true, connection.is_logged, has_host_id),
+          insertion.subscriber_sequence);
   return writer.get_end() - output;
 }
 

@@ -223,6 +223,9 @@ inline MappingKey get_mapping_key(const Connection& connection) {
 inline std::uint32_t NatState::add_mapping_prefetches(const Connection& connection,
                                                       PrefetchList& list) const {
   mappings.add_prefetches(get_mapping_key(connection), list);
+  if (connection.has_flag(Connection::kExtended)) [[unlikely]]
+    list.add_write(
+        bindings.hosts.locate(get_host_slot(connection.get_local_endpoint(Side::kInside).address)));
   const std::uint32_t block = policy_->find_block(connection.get_local_endpoint(Side::kOutside));
   if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
   return block;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "nat/state/state.h"
+#include "nat/translate/destination.h"
 
 namespace ftnat::nat {
 
@@ -21,6 +22,14 @@ inline void set_first_key(const NatState& state, Connection& connection, const p
   connection.protocol = key.protocol;
   connection.subscriber = subscriber;
   connection.set_local_endpoint(key.side, {key.local_address, key.local_port});
+}
+
+// Marks the connection of an IPv6 host. Returns false if that may not have its remote address.
+inline bool admit_host(const Policy& policy, Connection& connection) {
+  if (!is_host_id(connection.get_local_endpoint(Side::kInside).address)) [[likely]]
+    return true;
+  connection.flags |= Connection::kExtended;
+  return is_valid_ipv6_remote(policy, connection.remote_address);
 }
 
 // The first rule that matches `connection` with the endpoint `remote`, or kNoIndex. `opener` sent the first

@@ -11,8 +11,8 @@ namespace ftnat::nat {
 // Whether Connection::advance() alone judges the packet `input` on the row `before`.
 inline bool reads_only_its_row(const packet::FlowInput& input, GroupTimeMs time_ms,
                                const Connection& before) {
-  return !TcpTracker::is_opening_segment(input.tcp) &&
-         !before.has_flag(Connection::kWaitsForDisk | Connection::kExtended) && before.is_live(time_ms);
+  return !TcpTracker::is_opening_segment(input.tcp) && !before.has_flag(Connection::kWaitsForDisk) &&
+         before.is_live(time_ms);
 }
 inline bool reads_only_its_row(const StateRecord& record, const Connection& before) {
   return record.type == RecordType::kPacket && reads_only_its_row(record.input, record.time_ms, before);

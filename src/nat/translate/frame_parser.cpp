@@ -11,12 +11,10 @@ packet::DropReason parse_ipv6_frame(const Policy& policy, const Frame& frame, pa
   const packet::DropReason reason = packet::parse_ipv6_packet(frame, settings.prefix, packet);
   if (reason != packet::DropReason::kNone) return reason;
   const Ipv6Address source = packet::get_ipv6_source(frame, packet);
-  // The second word of a port's hash is a port, so neither hash tells anything about the other.
-  const std::uint64_t hash =
-      policy.compute_keyed_hash(settings.get_subscriber_prefix(source).address.high, UINT64_MAX);
+  const std::uint64_t hash = policy.get_sender_hash()(settings.get_subscriber_prefix(source).address.high, 0);
   packet.flow.key.local_address = {kFirstTag | static_cast<std::uint32_t>(hash)};
   if (packet::is_fragmented(frame, packet))
-    packet.flow.key.reserved = policy.compute_keyed_hash(source.low, source.high);
+    packet.flow.key.reserved = policy.get_sender_hash()(source.low, source.high);
   return packet::DropReason::kNone;
 }
 

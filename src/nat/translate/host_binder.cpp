@@ -69,6 +69,15 @@ HostPin::HostPin(const Bindings& bindings, Ipv6Address address) {
   id_ = get_host_id(slot);
 }
 
+void pin_hosts(const Bindings& bindings, std::span<const Ipv6Address> hosts, std::vector<HostPin>& pins) {
+  const FlowIndex& index = bindings.get_host_index();
+  for (const Ipv6Address host : hosts) prefetch_for_read(index.locate(bindings.compute_hash(host)));
+  for (const Ipv6Address host : hosts)
+    prefetch_for_write(bindings.hosts.locate(index.predict_slot(bindings.compute_hash(host))));
+  pins.clear();
+  for (const Ipv6Address host : hosts) pins.emplace_back(bindings, host);
+}
+
 packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeMs now_ms, HostPin& pin) {
   NatState& state = executor.get_state();
   Bindings& bindings = state.bindings;

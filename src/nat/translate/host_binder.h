@@ -30,6 +30,9 @@ class HostPin {
   Ipv4Address id_;
 };
 
+// Sets pins[i] for hosts[i], with overlapping cache misses.
+void pin_hosts(const Bindings& bindings, std::span<const Ipv6Address> hosts, std::vector<HostPin>& pins);
+
 // Binds `address`, and its prefix if that is new, and sets `pin`. Otherwise it returns why not. The caller
 // holds no lock. A dry run sets the PlannedHost instead.
 packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeMs now_ms, HostPin& pin);

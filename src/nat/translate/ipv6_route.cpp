@@ -1,5 +1,6 @@
 #include "nat/translate/ipv6_route.h"
 
+#include "nat/translate/destination.h"
 #include "nat/translate/host_binder.h"
 
 namespace ftnat::nat {
@@ -9,6 +10,9 @@ namespace {
 packet::DropReason judge_unbound_host(const Policy& policy, const RouteRequest& request, Ipv6Address host) {
   if (request.has_flag(RouteRequest::kIsIcmpError)) return packet::DropReason::kIcmpNoState;
   if (!policy.get_settings().nat64.is_inside(host)) return packet::DropReason::kSourceNotInside;
+  const Ipv4Address remote = request.input.key.remote_address;
+  if (!is_valid_destination(policy, remote) || !is_valid_ipv6_remote(policy, remote))
+    return packet::DropReason::kInvalidDestination;
   if (!is_outbound_opening(request.input) || request.has_flag(RouteRequest::kIsReadOnly))
     return packet::DropReason::kTcpNoState;
   return request.has_flag(RouteRequest::kMayCreate) ? packet::DropReason::kNone

@@ -39,6 +39,11 @@ namespace ftnat::nat {
     if (input->subscriber != kNoIndex) add_port_prefetches(*input);
   }
   list_.issue();
+  if (state_.bindings.hosts.get_slot_count() == 0) return;
+  for (const std::uint32_t slot : std::span(slots).first(slot_count)) {
+    const Ipv4Address address = state_.connections.load(slot).row.get_local_endpoint(Side::kInside).address;
+    if (is_host_id(address)) prefetch_for_read(state_.bindings.hosts.locate(get_host_slot(address)));
+  }
 }
 
 void TransactionPrefetcher::add_lookup_prefetches(PreparedInput& input, std::size_t& opening_count) {
@@ -47,9 +52,11 @@ void TransactionPrefetcher::add_lookup_prefetches(PreparedInput& input, std::siz
   input.port_sequence = UINT64_MAX;
   list_.add_write(state_.flow_index.locate(input.flow_hash));
   if (!is_outbound_opening(*input.flow)) return;
-  input.subscriber = state_.get_numbering().find_index(key.local_address).value_or(kNoIndex);
+  input.subscriber = state_.find_subscriber(key.local_address).value_or(kNoIndex);
   if (input.subscriber == kNoIndex) return;
   list_.add_write(state_.subscribers.locate(input.subscriber));
+  if (is_host_id(key.local_address)) [[unlikely]]
+    list_.add_read(state_.bindings.prefixes.locate(state_.get_policy().find_prefix_slot(input.subscriber)));
   input.mapping_home = state_.mappings.get_home(
       MappingKey::for_mapping(input.subscriber, key.protocol, {key.local_address, key.local_port}));
   list_.add_write(state_.mappings.locate(input.mapping_home));

@@ -42,6 +42,9 @@ namespace ftnat::nat {
   update.after.sequence = before.sequence + 1;
   update.slot = slot;
   leg = {before.get_local_endpoint(get_opposite(input.key.side)), before.subscriber};
+  // The row's lock keeps the host's slot from being reused.
+  if (is_host_id(leg.translated.address)) [[unlikely]]
+    last_host_ = state_.bindings.hosts.load(get_host_slot(leg.translated.address)).row.address;
   dependency_ = get_later_batch(dependency_, state_.connections.get_batch(slot));
   ++update_count_;
   add_record(size_bytes);
@@ -93,6 +96,10 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
     return false;
   Connection& connection = opening.connection = {};
   set_first_key(state_, connection, input.key, prepared.subscriber);
+  // The record of an IPv6 host's logged connection has an Ipv6Identity.
+  if (!admit_host(policy, connection) || (connection.has_flag(Connection::kExtended) && connection.is_logged))
+      [[unlikely]]
+    return false;
   connection.open(input, now_ms, policy.get_timeouts(connection));
   opening.rule = find_firewall_rule(policy, connection, Side::kInside,
                                     {input.key.remote_address, input.key.remote_port});

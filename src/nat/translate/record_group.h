@@ -26,7 +26,7 @@ class RecordGroup {
   // These two return false, and plan nothing, if the input needs the Executor. commit_records() precedes any
   // use of that.
   // Plans what decide_route() would do. Its route then has only `leg`, and needs the batch of the record.
-  // request.input.is_hint agrees with the flags.
+  // request.input.is_hint agrees with the flags. A host ID in an opening is pinned until commit_records().
   bool add_request(const RouteRequest& request, const PreparedInput& prepared, GroupTimeMs now_ms,
                    Route::Leg& leg) {
     if (request.has_flag(~(RouteRequest::kMayCreate | RouteRequest::kIsHint))) return false;
@@ -34,6 +34,8 @@ class RecordGroup {
     return request.flags == RouteRequest::kMayCreate && prepared.subscriber != kNoIndex &&
            add_opening(request.input, prepared, now_ms, leg);
   }
+  // Route::host of the last added request whose leg has a host ID.
+  [[nodiscard]] Ipv6Address get_last_host() const { return last_host_; }
   // Removes the connection of `subscriber` in `slot`, if its deadline is not after time_ms and its last
   // change not after reclaimable_batch.
   bool add_expiry(std::uint32_t slot, std::uint32_t subscriber, GroupTimeMs time_ms,
@@ -87,6 +89,7 @@ class RecordGroup {
   std::size_t opening_count_ = 0;
   std::size_t expiry_count_ = 0;
   BatchIndex dependency_ = 0;
+  Ipv6Address last_host_;
   std::array<Update, kMaxRecordCount> updates_;
   std::array<Opening, kMaxRecordCount> openings_;
   std::array<Expiry, kMaxRecordCount> expiries_;

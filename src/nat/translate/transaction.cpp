@@ -78,14 +78,6 @@ void Transaction::plan_ipv6_identity() {
   changes_.identity = {address.high, address.low, prefix->length};
 }
 
-bool Transaction::admit_host() {
-  Connection& after = changes_.connection;
-  if (!is_host_id(after.get_local_endpoint(Side::kInside).address)) [[likely]]
-    return true;
-  after.flags |= Connection::kExtended;
-  return is_valid_ipv6_remote(policy_, after.remote_address);
-}
-
 bool Transaction::find_own_connection() {
   const FoundConnection found = state_.find_connection(record_.input.key, record_.predicted_slot);
   if (found.slot == kNoSlot || found.version.row.subscriber != record_.subscriber) return false;
@@ -216,7 +208,7 @@ packet::DropReason Transaction::judge_first_packet() {
 packet::DropReason Transaction::admit_outbound() {
   Connection& after = changes_.connection;
   const bool is_exempt = policy_.is_exempt(after.remote_address);  // RFC 6888 REQ-6.
-  if (!is_valid_destination(policy_, after.remote_address) || !admit_host()) {
+  if (!is_valid_destination(policy_, after.remote_address) || !admit_host(policy_, after)) {
     return packet::DropReason::kInvalidDestination;
   }
   // A reload changed the exemption: the old translation must not be revived.
@@ -249,8 +241,9 @@ packet::DropReason Transaction::admit_inbound() {
   }
   // An untranslated connection to an exempt destination may already have the outbound key.
   const bool has_conflict = state_.find_connection(after.get_key(Side::kInside)).slot != changes_.slot;
-  return has_conflict || !is_unicast(key.remote_address) || !admit_host() ? packet::DropReason::kUnsolicited
-                                                                          : packet::DropReason::kNone;
+  return has_conflict || !is_unicast(key.remote_address) || !admit_host(policy_, after)
+             ? packet::DropReason::kUnsolicited
+             : packet::DropReason::kNone;
 }
 
 packet::DropReason Transaction::check_policy(Side side) {

@@ -53,8 +53,6 @@ class Transaction {
   ConnectionChange plan_termination();
   bool find_own_connection();
   void plan_ipv6_identity();
-  // Marks the connection of an IPv6 host. Returns false if that may not have its remote address.
-  bool admit_host();
   packet::DropReason plan_opening();
   packet::DropReason admit_outbound();
   packet::DropReason admit_inbound();
