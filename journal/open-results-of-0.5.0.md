@@ -5,13 +5,19 @@
 | Fault | Evidence |
 | --- | --- |
 | Seeds 10705 and 30990 break P5 on a lossy link | With that fault forced 3,600 times, 8 runs fail with delayed sends to the slower replica, and 3 without |
-| Packets are lost or slow 25 s after a power loss at the reference load | All three runs |
 
 ## Seed 21778 is a false report of P1
 
 At 9dab8247 it reported that a RST "left ahead of the change that it needs". The checker's last version of that row, in the committed batch 390, has `kWasReset`, which only a RST sets, and no longer `kReset`.
 So the RST's change was committed, and another segment undid it in the same step of a worker. `ObservedHost` compared the rows once for each step, and never saw the version in between.
 The checker now also compares them before each record (`tests/simulation/observed_records.cpp`). Seeds 9000010001034 and 9000010001077 gave false reports of P3 before that, and pass with the same schedule.
+
+## Stops of over a second
+
+Three of about 50,000 new seeds failed because a node had not stopped after 1 s. In two, the primary was handing over to a cold standby whose replay takes 570 ms, for which the product allows 6 s. In the third, a replica
+waited for a peer's fetch, for which it allows 20 s, and then for its held frames. The limit of the check is unchanged, and no run has shown that the last two would have ended.
+
+Two other seeds were faults of the checkers. One required a policy that the primary had logged by itself before it confirmed a reload. The other required a batch that only a replaced machine's disk had.
 
 ## The default of `busy_poll_us`
 

@@ -37,5 +37,10 @@ Each of the three stopped the group for 3 to 30 s, far longer than a crash. And 
 | Of that: renumbering, writing the new snapshot and removing the old one, on node a | 4.5, 10.9 and 11.3 s |
 | Of that: committing the tables and loading the new snapshot | 2.3, 2.2 and 1.7 s |
 
-0.4.0's clean stop before it took 6.3 s, in one run. So the aim of 10 s is missed. A migration after a clean stop no longer builds indexes, and uses huge pages and all of the node's CPUs; these were not measured apart.
-The step that remains varies between runs of the same input, which suggests the disk. The next thing to try is to serve from the converted tables while the snapshot is written.
+0.4.0's clean stop before it took 6.3 s, in one run. That missed the aim of 10 s. A migration after a clean stop no longer builds indexes, and uses huge pages and all of the node's CPUs; these were not measured apart.
+The step that remains varies between runs of the same input, which suggests the disk: the new snapshot was written past the page cache, and then read back.
+
+So a clean stop of 0.4.0 now migrates into the memory overlay that a read-only disk already used, and the node's first ordinary snapshot replaces the old files. Three runs took 5.8 s each: about 2.3 s to load the old state,
+2.0 s to convert it, and 1.1 s to commit the tables and load the result. The stop before it took 5.5 s, which this release cannot shorten.
+
+Treating the overlay's files as lost would have been simpler, but then no batch is durable, not even the old reservations, and every new connection waits for the snapshot. So the old files count as synced up to their batch.
