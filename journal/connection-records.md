@@ -29,3 +29,16 @@ A clean stop may leave batches whose commit is unknown. The group's next start c
 ## Wrong guesses
 
 - A filter word had 7 bits of checksum. The test that zeroes each byte of a file in turn found a certain answer that lacked a record. The 16-bit parity detects every such change.
+- The first comparison with the bench's samples lacked 21 of 49,959 connections, all at the crash. The bench had sampled each twice, because its reply was lost and it sent the first packet again.
+
+## Result
+
+All on three shared cores of a busy host, one run each. The highest connection rate has not been measured with and without records.
+
+| What | Figure |
+| --- | --- |
+| Instructions for a connection on the primary, without and with records | 9,149 and 9,149. The encoder has no branch on it, and replay is unchanged too. This leaves out the dispatcher |
+| The writing thread | 56 to 64 ns and 26.7 bytes for each of 1.38M records, on each node |
+| CPU time of the group for a connection at 30,000 a second, three runs each | 67 to 89 us without, and 70 to 79 with. Polling and the host's noise hide the difference |
+| `tests/system/measure_connection_records.py` with 2M subscribers, 2.5M connections, 4,000 new ones a second and a crash | ipfixDump has a record for each of 99,805 connections. The collector got 2.8M distinct records, and 5.8M with the repeats |
+| The commands in that run | `explain` and `pool` 0.05 s, `subscribers` 0.08 s, `lookup --remote` 0.08 to 0.15 s, `subscriber` 0.27 s, a sort by rate 0.51 s, and `counters` 1.5 s |

@@ -103,7 +103,7 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
         run_on_target(terminations.make_request());
         terminations.write_lines(count_line);
       }
-      request["limit"] = limit - line_count;
+      if (request.contains("limit")) request["limit"] = limit - line_count;
       return run_on_target(request);
     } catch (const NotPrimaryError& error) {
       record_interruption(dynamic_cast<const InterruptedError*>(&error) != nullptr);

@@ -92,6 +92,10 @@ TEST_F(OperationsApi, AnswersOnEveryNodeThroughACrash) {
     EXPECT_EQ(post_command(node, "connections", {{"protocol", "tcp"}}).at("items"), json::array());
     EXPECT_THAT(post_command(node, "subscriber", {{"address", "100.64.0.5"}}).dump(),
                 HasSubstr(to_string(emitted.at(5).source.address)));
+    EXPECT_EQ(post_command(node, "subscribers").at("items").size(), 20U);
+    EXPECT_GT(post_command(node, "pool").at("items").at(0).at("used_ports"), 0);
+    const json packet = {{"protocol", "udp"}, {"inside", "100.64.0.5"}, {"remote", "198.19.0.2:53"}};
+    EXPECT_EQ(post_command(node, "explain", packet).at("is_allowed"), true);
     json answer;
     EXPECT_TRUE(wait_until([&] {
       answer = post_command(node, "lookup", {{"external", to_string(emitted.at(5).source)}, {"at", "now"}});
@@ -103,6 +107,10 @@ TEST_F(OperationsApi, AnswersOnEveryNodeThroughACrash) {
   nodes_[primary].reset();
   const NodeIndex survivor = (primary + 1) % kGroupSize;
   check_answers(survivor);
+  EXPECT_EQ(post_command(survivor, "capture", {{"seconds", 1}}).at("nodes").size(), 2U);
+  // No class is logged.
+  EXPECT_EQ(post_command(survivor, "lookup", {{"remote", "198.19.0.1"}, {"at", "now"}}).at("is_certain"),
+            false);
   EXPECT_EQ(post_command(survivor, "connections", {{"inside", "100.64.0.5"}, {"end", true}}).at("count"), 1);
   EXPECT_EQ(post_command(survivor, "connections").at("count"), 799);
 }
