@@ -29,6 +29,7 @@ A clean stop may leave batches whose commit is unknown. The group's next start c
 ## Wrong guesses
 
 - A filter word had 7 bits of checksum. The test that zeroes each byte of a file in turn found a certain answer that lacked a record. The 16-bit parity detects every such change.
+- A gap at the start of a lookback was first taken for the start of logging. An independent test got a certain "no connection" from a node that had been down. A block now says since when no class was logged.
 - The first comparison with the bench's samples lacked 21 of 49,959 connections, all at the crash. The bench had sampled each twice, because its reply was lost and it sent the first packet again.
 
 ## Result

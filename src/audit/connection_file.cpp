@@ -97,6 +97,7 @@ bool ConnectionBlock::add_batch(LogPosition position, WallTimeMs time_ms,
 void ConnectionBlock::remove_batches_before(BatchIndex first) {
   const std::uint64_t count = (first - std::exchange(header.batches.first, first)).get_value();
   if (count == 0) return;
+  header.unlogged_start_ms = 0;
   std::erase_if(records, [&](const StoredConnection& record) { return record.batch_offset < count; });
   for (StoredConnection& record : records) record.batch_offset -= count;
 }

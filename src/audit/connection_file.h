@@ -58,8 +58,11 @@ struct ConnectionBlockHeader {
   std::uint32_t host_count = 0;
   BatchRange batches;
   WallTimeRange time;  // Of the first batch, and the latest of any.
+  // If the node has seen every batch from this time until the first one, and no class was logged in them.
+  // INT64_MIN: from the start of the log. 0: the batch before the first is logged or unknown.
+  WallTimeMs unlogged_start_ms = 0;
 };
-static_assert(sizeof(ConnectionBlockHeader) == 72);
+static_assert(sizeof(ConnectionBlockHeader) == 80);
 
 struct ConnectionBlock {
   // Adds the batch after the last one, or the first. Returns false, with no effect, if it does not fit.

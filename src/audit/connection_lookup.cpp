@@ -72,6 +72,8 @@ class DirectorySearch {
         errors.push_back(fmt::format("{} is damaged", (directory / name.format()).string()));
       } else if (header.batches.branch_id.get_value() < kMinUnconfirmedBranchId) {
         spans.push_back({header.batches, header.time});
+        if (header.unlogged_start_ms != 0 && header.unlogged_start_ms < query_.search_start_ms)
+          logging_start_ms = std::max(logging_start_ms, header.time.first_ms);
       }
     }
   }
@@ -80,6 +82,7 @@ class DirectorySearch {
   std::vector<nat::ConnectionEvent> events;
   std::vector<SearchedSpan> spans;
   std::vector<std::string> errors;
+  WallTimeMs logging_start_ms = 0;  // No class was logged from the start of the search until then.
 
  private:
   // Returns false if it is damaged.
@@ -178,6 +181,7 @@ nlohmann::json search_connection_files(const std::filesystem::path& directory, c
   }
   search.errors.erase(std::unique(search.errors.begin(), search.errors.end()), search.errors.end());
   search.errors.resize(std::min(search.errors.size(), kMaxGapWarningCount));
+  result["logging_start_ms"] = search.logging_start_ms;
   result["errors"] = search.errors;
   return result;
 }
@@ -187,7 +191,9 @@ nlohmann::json merge_connection_results(const std::vector<nlohmann::json>& resul
   std::map<std::string, const nlohmann::json*> connections;  // Without duplicates, and sorted by time.
   std::vector<SearchedSpan> spans;
   std::vector<std::string> errors;
+  WallTimeMs logging_start_ms = 0;
   for (const nlohmann::json& result : results) {
+    logging_start_ms = std::max(logging_start_ms, result.at("logging_start_ms").get<WallTimeMs>());
     for (const nlohmann::json& connection : result.at("connections"))
       connections.emplace(connection.at("opened_at").get<std::string>() + connection.dump(), &connection);
     for (const nlohmann::json& span : result.at("spans")) {
@@ -198,9 +204,10 @@ nlohmann::json merge_connection_results(const std::vector<nlohmann::json>& resul
   }
   std::vector<WallTimeRange> gaps =
       find_gaps(merge_spans(spans), {query.search_start_ms, query.time.last_ms});
-  // The records may have begun during the lookback.
+  // Logging, or the group, may have begun during the lookback.
   WallTimeMs start_ms = query.search_start_ms;
-  if (!gaps.empty() && gaps.front().first_ms == start_ms && gaps.front().last_ms < query.time.first_ms) {
+  if (!gaps.empty() && gaps.front().first_ms == start_ms && gaps.front().last_ms <= logging_start_ms &&
+      gaps.front().last_ms < query.time.first_ms) {
     start_ms = gaps.front().last_ms;
     gaps.erase(gaps.begin());
   }

@@ -29,7 +29,7 @@ struct ConnectionQuery {
 };
 
 // What one directory has, in the form in which nodes exchange it: "connections", newest first and at most one
-// more than the limit; "spans", the batches that were searched; and "errors".
+// more than the limit; "spans", the batches that were searched; "logging_start_ms" and "errors".
 nlohmann::json search_connection_files(const std::filesystem::path& directory, const ConnectionQuery& query);
 
 // The answer from such results: "connections", oldest first, "is_certain", "warnings" and the times.

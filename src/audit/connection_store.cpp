@@ -54,6 +54,17 @@ void ConnectionStore::start_thread() {
                             });
 }
 
+WallTimeMs ConnectionStore::get_unlogged_start(BatchIndex batch) const {
+  return batch == last_skipped_batch_ + 1 ? unlogged_start_ms_ : 0;
+}
+
+void ConnectionStore::skip_batch(const log::BatchHeader& header) {
+  group_time_ms_.set(header.wall_time_ms);
+  if (get_unlogged_start(header.position.batch) == 0 || header.follows_recovery())
+    unlogged_start_ms_ = header.wall_time_ms;
+  last_skipped_batch_ = header.position.batch;
+}
+
 void ConnectionStore::add_batch(const log::BatchHeader& header, std::span<const nat::ConnectionEvent> events,
                                 bool is_committed) {
   if (!is_committed && events.empty()) return;
@@ -75,6 +86,7 @@ void ConnectionStore::add_batch(const log::BatchHeader& header, std::span<const 
     spare_buffers_.pop_back();
   }
   block.add_batch(position, header.wall_time_ms, events);
+  if (!header.follows_recovery()) block.header.unlogged_start_ms = get_unlogged_start(position.batch);
 }
 
 void ConnectionStore::write_blocks(bool is_final) {

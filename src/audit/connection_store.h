@@ -53,7 +53,7 @@ class ConnectionStore {
                  bool is_committed = true);
 
   // For the other batches, whose time still ages the files.
-  void skip_batch(const log::BatchHeader& header) { group_time_ms_.set(header.wall_time_ms); }
+  void skip_batch(const log::BatchHeader& header);
 
   // Any thread calls the rest. None waits for the disk.
   [[nodiscard]] const std::filesystem::path& get_directory() const { return options_.directory; }
@@ -73,6 +73,8 @@ class ConnectionStore {
     std::uint64_t size_bytes = 0;
   };
 
+  // What ConnectionBlockHeader::unlogged_start_ms is for a block that starts with `batch`.
+  [[nodiscard]] WallTimeMs get_unlogged_start(BatchIndex batch) const;
   void list_files();
   // Cuts an open file after its last whole block, and gives it its final name. Empty if it has no block.
   std::optional<ConnectionFileName> repair_file(ConnectionFileName name) const;
@@ -97,6 +99,10 @@ class ConnectionStore {
   BatchSet written_batches_;
   std::deque<RemovedFile> removed_files_;
   std::uint64_t removed_file_count_ GUARDED_BY(mutex_) = 0;
+
+  // Owned by the reporting thread: the last run of skipped batches.
+  BatchIndex last_skipped_batch_ = 0;
+  WallTimeMs unlogged_start_ms_{INT64_MIN};
 
   // Owned by the writer.
   FileDescriptor file_;

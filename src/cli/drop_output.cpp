@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/operator_options.h"
+#include "packet/drop_reason.h"
 
 namespace ftnat::cli {
 

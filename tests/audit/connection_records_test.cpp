@@ -98,6 +98,20 @@ TEST_F(ConnectionRecords, TwoNodesWithGapsGiveOneCertainAnswer) {
             std::pair(5UL, false));
 }
 
+TEST_F(ConnectionRecords, ALookbackIsCertainOnlyOverBatchesThatTheNodeHasSeen) {
+  const nlohmann::json request = {{"remote", "192.0.2.1"}, {"lookback", 2U}};
+  ConnectionStore absent(make_options("a"));
+  record_batches(absent, 1, 10);
+  record_batches(absent, 50, 70);
+  EXPECT_EQ(summarize(look_up({"a"}, 60, 60, request)), std::pair(11UL, false));
+  for (const auto& [node, first_batch] : {std::pair("b", 30U), {"c", 45U}}) {
+    ConnectionStore unlogged(make_options(node));
+    for (std::uint64_t batch = first_batch; batch < 50; ++batch) unlogged.skip_batch(make_header(batch));
+    record_batches(unlogged, 50, 70);
+    EXPECT_EQ(summarize(look_up({node}, 60, 60, request)), std::pair(11UL, first_batch < 40));
+  }
+}
+
 TEST_F(ConnectionRecords, TheFilterHidesNoRecord) {
   ConnectionStore store(make_options("a"));
   record_batches(store, 1, 300);

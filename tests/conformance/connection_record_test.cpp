@@ -14,7 +14,7 @@ TEST_P(Stateful, EachOpeningOfALoggedClassHasOneConnectionEvent) {
   logged_class.log_connections = true;
   std::vector<nat::ConnectionEvent> expected;
   const auto open_outbound = [&](const PacketSpec& request) {
-    const PacketSpec translated = deliver(request);
+    PacketSpec translated = deliver(request);
     expected.push_back({.inside = request.source,
                         .external = translated.source,
                         .remote = request.destination,

@@ -64,7 +64,7 @@ def read_syslog(directory: Path) -> set[Connection]:
 def look_up(group: Group, start_s: float, end_s: float, options: str = "") -> set[Connection]:
     answer = json.loads(group.run_command(
         f"lookup --remote {SERVER_ADDRESS} --at @{start_s:.3f} --until @{end_s:.3f} --limit 100000 --json"
-        f" {options}"))
+        f" --lookback 0 {options}"))
     endpoints = (f"{row['inside']}:{row['external']}".split(":") for row in answer["connections"])
     return {(inside, int(inside_port), external, int(external_port))
             for inside, inside_port, external, external_port in endpoints}
@@ -100,11 +100,14 @@ def test_every_connection_has_a_record_through_crashes(network: Network) -> None
         count = len(seen)
         wait_until(lambda: len(seen) > count + 100, "new connections")
 
+    # Each node has records from before the traffic, whichever two disks are lost.
+    wait_until(lambda: all(group.get_status(name).get("connection_records", {}).get("size_bytes")
+                           for name in NODE_NAMES), "first block on every node")
+    start_s = time.time()
     with concurrent.futures.ThreadPoolExecutor() as executor:
         traffic = executor.submit(open_connections)
         try:
             wait_for_connections()
-            start_s = time.time()
             for _ in range(2):
                 crashed_name = group.crash_primary()
                 wait_for_connections()
