@@ -93,6 +93,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Fencing on Linux interfaces](xdp-fence.md)
 - [AF_XDP on NICs](af-xdp-on-nics.md)
 - [The DPDK port](dpdk-port.md)
+- [NAT64's state: IPv6 hosts under IPv4 IDs](nat64.md)
 - [NAT64's packets: one rewrite at release](nat64-packets.md)
 - [NAT64 behind routers: IPv6 routes in the IPv4 sessions](nat64-routed.md)
 - [Attaching behind routers](routed-attachment.md)
