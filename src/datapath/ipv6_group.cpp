@@ -58,7 +58,8 @@ void Ipv6Group::hash_hosts(const nat::NatState& state) {
     const std::size_t position = take_position(candidate_mask);
     const Frame& frame = received_[position];
     const std::size_t ip_offset = packet::find_ipv6_offset(frame);
-    if (ip_offset == 0 || frame.length < ip_offset + kProxiedBytes) continue;
+    if (ip_offset == 0 || frame.length < ip_offset + packet::kIpv6HeaderBytes + packet::kUdpHeaderBytes)
+      continue;
     const std::uint8_t* const ip = frame.data + ip_offset;
     const std::uint64_t hash = state.bindings.compute_hash(load_source(ip));
     prefetch_for_read(index.locate(hash));
@@ -92,7 +93,7 @@ void Ipv6Group::substitute_proxies(const nat::NatState& state, const Ipv6Prefix&
       continue;
     }
     frame.data = proxy_ip - packet::kEthernetHeaderBytes;
-    frame.length = packet::kEthernetHeaderBytes + ip_length;
+    frame.length = packet::kEthernetHeaderBytes + std::max(ip_length, packet::kMinCommonBytes);
   }
 }
 

@@ -45,14 +45,14 @@ namespace parse_detail {
 // Handles every frame. parse_ipv6_packet() calls it for all but untagged TCP and UDP without extensions.
 DropReason parse_any_ipv6_packet(const Frame& frame, const Ipv6Prefix& nat64_prefix, Packet& packet);
 
-// Whether `ip`, which has at least a header, is TCP or UDP without extensions and with kTcpHeaderBytes or
+// Whether `ip`, which has at least a header, is TCP or UDP without extensions and with min_transport_bytes or
 // more.
-[[gnu::always_inline]] inline bool is_common_ipv6_header(Bytes ip) {
+[[gnu::always_inline]] inline bool is_common_ipv6_header(Bytes ip, std::size_t min_transport_bytes) {
   const int protocol = ip[kIpv6NextHeaderOffset];
   const std::size_t transport_length = load_be16(&ip[kIpv6PayloadLengthOffset]);
   const int other_protocol =
       (protocol - static_cast<int>(Protocol::kTcp)) * (protocol - static_cast<int>(Protocol::kUdp));
-  return is_ipv6_header_start(ip[0]) && other_protocol == 0 && transport_length >= kTcpHeaderBytes &&
+  return is_ipv6_header_start(ip[0]) && other_protocol == 0 && transport_length >= min_transport_bytes &&
          kIpv6HeaderBytes + transport_length <= ip.size();
 }
 
@@ -97,7 +97,7 @@ DropReason parse_any_ipv6_packet(const Frame& frame, const Ipv6Prefix& nat64_pre
   const std::uint8_t protocol = ip[kIpv6NextHeaderOffset];
   const int transport_length = load_be16(ip + kIpv6PayloadLengthOffset);
   const auto remote = extract_ipv4_address(nat64_prefix, load_ipv6_address(ip + kIpv6DestinationOffset));
-  if (!remote || !parse_detail::is_common_ipv6_header({ip, frame.data + frame.length}) ||
+  if (!remote || !parse_detail::is_common_ipv6_header({ip, frame.data + frame.length}, kTcpHeaderBytes) ||
       frame.side != Side::kInside) [[unlikely]] {
     return parse_detail::parse_any_ipv6_packet(frame, nat64_prefix, packet);
   }

@@ -72,7 +72,7 @@ std::uint16_t translate_to_ipv6(Frame& frame, Packet& packet, const Nat64Paramet
           (has_dont_fragment ? parameters.ipv6_mtu : parameters.lowest_ipv6_mtu));
 }
 
-// For a lookup by the IPv4 rules. `ip` has an IPv6 header and at least kTcpHeaderBytes more, and ends with
+// For a lookup by the IPv4 rules. `ip` has an IPv6 header and at least kUdpHeaderBytes more, and ends with
 // its frame. If the packet is TCP or UDP for nat64_prefix without extension headers, this writes the
 // EtherType before proxy_ip and kMinCommonBytes from there: those of an IPv4 packet from stand_in, without
 // right checksums. It then returns that packet's length, and otherwise 0. The transport header is not
@@ -83,7 +83,7 @@ std::uint16_t translate_to_ipv6(Frame& frame, Packet& packet, const Nat64Paramet
   const std::uint8_t* const transport = &ip[kIpv6HeaderBytes];
   const std::uint32_t transport_length = load_be16(&ip[kIpv6PayloadLengthOffset]);
   const auto remote = extract_ipv4_address(nat64_prefix, load_ipv6_address(&ip[kIpv6DestinationOffset]));
-  if (!remote || !parse_detail::is_common_ipv6_header(ip) ||
+  if (!remote || !parse_detail::is_common_ipv6_header(ip, kUdpHeaderBytes) ||
       parse_detail::lacks_udp_checksum(protocol, transport)) [[unlikely]]
     return 0;
   const std::uint32_t length = kIpHeaderBytes + transport_length;
@@ -92,7 +92,11 @@ std::uint16_t translate_to_ipv6(Frame& frame, Packet& packet, const Nat64Paramet
   store_unaligned(proxy_ip + kIpTtlOffset, std::uint32_t{ip[kIpv6HopLimitOffset]} | protocol << 8);
   store_be32(proxy_ip + kIpSourceOffset, stand_in.value);
   store_be32(proxy_ip + kIpDestinationOffset, remote->value);
-  std::memcpy(proxy_ip + kIpHeaderBytes, transport, kTcpHeaderBytes);
+  std::memcpy(proxy_ip + kIpHeaderBytes, transport, kUdpHeaderBytes);
+  // A shorter packet is UDP or malformed, so the rest has no meaning.
+  const bool is_long = ip.size() >= kIpv6HeaderBytes + kTcpHeaderBytes;
+  std::memcpy(proxy_ip + kIpHeaderBytes + kUdpHeaderBytes, is_long ? transport + kUdpHeaderBytes : ip.data(),
+              kTcpHeaderBytes - kUdpHeaderBytes);
   return length;
 }
 

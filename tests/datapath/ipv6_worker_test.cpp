@@ -178,6 +178,9 @@ TEST_F(Ipv6Worker, RefusesWhatTheGeneralPathRefuses) {
   expect_drop(build_outbound(flow, spec.with(&PacketSpec::has_udp_checksum, false)), DropReason::kMalformed);
   expect_drop(build_outbound(flow, spec.with(&PacketSpec::payload, test::make_payload(1473))),
               DropReason::kTooBig);
+  TestFrame short_segment = build_outbound(flow, spec.with(&PacketSpec::payload, test::ByteVector()));
+  short_segment.bytes.at(packet::kEthernetHeaderBytes + packet::kIpv6NextHeaderOffset) = 6;
+  expect_drop(short_segment, DropReason::kMalformed);
   expect_drop(change_byte(0, 0x20), DropReason::kMalformed);
   expect_drop(change_byte(packet::kIpv6PayloadLengthOffset + 1, 1), DropReason::kMalformed);
   expect_drop(change_byte(packet::kIpv6DestinationOffset + 5, 1), DropReason::kIpv6);
