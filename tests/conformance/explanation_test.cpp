@@ -111,6 +111,16 @@ TEST_P(Nat64, ExplainsAHostAndItsSubscriberWithoutBindingEither) {
   EXPECT_EQ(get_state().bindings.get_used_hosts().get_count(), 1U);
 }
 
+TEST_P(Nat64, ExplainsANewInboundConnectionToAHost) {
+  settings.filtering = nat::Filtering::kEndpointIndependent;
+  const Endpoint external = deliver_from(kHostA).source;
+  const packet::FlowKey key =
+      packet::make_flow_key(external, kOtherServer, packet::Protocol::kUdp, Side::kOutside);
+  const nat::Route route = nat::Explainer().explain_packet(get_state(), {key}, get_time()).route;
+  EXPECT_EQ(route.drop_reason, packet::DropReason::kNone);
+  EXPECT_EQ(route.host, kHostA);
+}
+
 TEST_P(Nat64, EachFrameOfAConnectionIsAttributedToItsPrefix) {
   const PacketSpec request = make_datagram();
   const PacketSpec translated = deliver_from(kHostA, request);

@@ -115,8 +115,9 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
   }
   run_leg(route.inbound);
   if (route.leads_to_host()) {
-    const auto host =
-        executor.get_state().bindings.load_host(route.inbound->translated.address, route.required_batch);
+    // A dry run logs no record, so its batch may precede the host's.
+    const auto host = executor.get_state().bindings.load_host(
+        route.inbound->translated.address, executor.is_dry_run() ? kMaxBatchIndex : route.required_batch);
     if (!host)
       return {.drop_reason = packet::DropReason::kUnsolicited, .required_batch = route.required_batch};
     route.host = *host;
