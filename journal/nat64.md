@@ -36,6 +36,10 @@ Instructions under callgrind (`scripts/test ^Instructions`), where most openings
 | The vector stages judge an IPv4 proxy of each IPv6 header. All changes are `Transaction`s | 648 | 23,383 | 5,308 |
 | Plain requests, pinned hosts in record groups, a one-step rewrite at release | 631 | 15,357 | 4,794 |
 
+Among 8M connections, on a busy machine, a steady packet took 391 ns against IPv4's 147 (medians of three). A fifth of that was UDP with under 12 bytes of payload,
+which had no proxy. With one it takes 292 ns against 142. In the first profile, the stages that issue prefetches had over four times the time of those that confirm and rewrite.
+So vector code for the rewrite, estimated to save 160 instructions, was not written. The host's row would have to share the connection's cache line to save a miss.
+
 ## What failed
 
 - Two empty tables added two chunks to each snapshot, which broke two tests of fetch timing. The scanner now skips them.
