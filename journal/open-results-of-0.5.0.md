@@ -26,5 +26,5 @@ Either the default returns to 200 or the thresholds of `LinkPacer` and the worke
 
 ## Checks to repair or review
 
-- Only their authors have checked three changes: the power-loss checker now requires only a confirmed reload's own batch; `EarlyTrafficCountTest` has twice the log; and
-  the real-client test of path MTU discovery turns the MSS clamp off, since the default now avoids the ICMP error that it asserts.
+- No mutant confirms a reload before two disks have it, and the mapping schedule does not check P3 for the dynamic ports of an endpoint that may have a static mapping.
+  [The review](replaced-checks-0.5.0.md#the-changes-since-3a8e7bf2) has the rest.

@@ -1,6 +1,6 @@
 # Are the replaced checks of 0.5.0 as strict?
 
-Two models that wrote none of the changes did this review. The first read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and ran the two `lose_counts` mutants once each.
+Two models that wrote none of the changes did this review, and a third one [that of the later changes](#the-changes-since-3a8e7bf2). The first read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and ran the two `lose_counts` mutants once each.
 The second read the diff from 6b63455a to 3714007b and the earlier changes of the packet checker and of `wait_for_sole_claim`, and ran nothing.
 In the tests, both read the hunks that delete or change a line, and few of the new tests. The first did not compare each deleted test of the probers or of the export queue with a successor.
 
@@ -115,3 +115,64 @@ Every report key keeps its definition, and a fault gains `change`. But these cha
 The last four are deliberate parts of fixes. Two statements may promise more than the product does. `docs/upgrades.md` says that a crash during a rolling restart pauses service
 until one of the two nodes is back, but `docs/recovery.md` needs both after a reboot. And the memory table of `docs/architecture.md` still has 125 bytes for an entry, although a connection's row
 grew from 48 to 56 bytes; that was not measured here.
+
+## The changes since 3a8e7bf2
+
+A third model, which wrote none of the changes, read the diff from 3a8e7bf2 to 5d4c9b1f of every existing file in `tests`, `bench`, `workloads`, `scripts`, `.ci` and `model`, and three older changes.
+It ran no mutant. Of the new test files it read four of the real clients' and `MappingTest`, and searched the rest for tests without an assertion and for skips. It found none that cannot fail.
+
+**Verdict.** No existing limit or seed was relaxed. The gap of the RSTs, above, is closed. Two checks became weaker for the same input: the planned changes' filtering, and the counts after a cut that never heals.
+
+| Check | Verdict | Why, and what could pass wrongly |
+| --- | --- | --- |
+| `planned-changes*.toml` | Weaker | `toggle_filtering` needs a permissive mode, so both now set `"address_dependent"`. The bench then sends no forbidden packet from a server's other port. An upgrade or a restart that loosened the default filter would pass |
+| The bench's counters | Weaker, in line with the manual | A pause or a cut that never heals now excuses that node's counts until its lease ends. Counts that it lost for good would pass too. A cut that heals excuses nothing, as before |
+| The power-loss checker (e81ebc37, 641d5b0e) | Narrower, and as strict as the promise | Changed twice after a failure. It required the primary's last policy, which can be one that nobody confirmed. It now requires the first with the reload's settings, and still every batch that one disk has synced. No mutant confirms a reload before its sync, so nothing shows that this half can fail |
+| `EarlyTrafficCountTest`'s doubled log (3eb3869f) | As strict | The size only selects the case. Each case still asserts whether a fetch happened, and an excess of 0. Whether it still fails without its fix was not run again |
+| The path MTU test without the clamp (69744f1b) | As strict | It restores the test's precondition, and still requires the learned MTU. The default clamp on a path of MTU 9000 has only unit tests |
+| A replaced process's clean stop in the simulator (a32ed507) | Narrower, and right | Changed after a failure. That disk is no longer in the group |
+| `TwoNodesThatDiffer...` | Replaced with its behavior | The third node is now unreachable instead of crashed. One that has fetched no longer settles the difference, and `CopiedRowTest` requires that |
+| `LinkPacerTest` | Replaced with its behavior | The old inputs, 90 MB/s, now poll. The cases use 2 MB/s, and cheap sleeps every 50 us instead of 25. So nothing bounds the link thread's CPU time under a busy log |
+| `OverloadControl` | As strict | The bounds are unchanged. The model of the worker now defers openings, as the worker does |
+| The migration's old files | As strict | It waits for their removal, which now follows the first snapshot. The two omitted keys are new |
+| `RuleWarnings`, `parse_test.cpp`, the `has_host_id` bit | Replaced with their behavior | Inbound rules on pool addresses, GRE and host IDs are now valid, and each has tests |
+| The RSTs in the bench and in `tests/promise` | Stricter | Each must answer a segment that was not emitted, and one to a live connection is a violation. Both have a control |
+| `MetricPolicyTest`, `Instructions`, the manual's links | Stricter | The survivors must react 1 ms sooner. The old counts stay, and NAT64 has its own. `docs/README.md` now has the duty to link every page |
+| The simulator's packet and connection checkers | As strict or stricter | They see the rows before each record, and compare the EtherType too. In the new mapping schedule, an endpoint that may have a static mapping skips the checks of bindings and flows, so P3 is unchecked for its dynamic ports |
+| `RandomPrimary` | As strict | It draws more kinds of state, so each old seed is another history |
+
+These changes can move a figure by themselves:
+
+| Change | Affects |
+| --- | --- |
+| The generator gets about half of the threads in a search for the connection rate, and replay gets a CPU for each 0.34M connections a second instead of 1M | The highest connection rate and the storms. An earlier release needs the same plan for a comparison |
+| `measure_routed.py` uses the middle of 1,000 prefixes instead of the last | It is the worst one only while both survivors write from opposite ends at one speed. No other prefix is measured |
+| The planned changes use `"address_dependent"` and have six reloads | Their losses and memory |
+| `packet_path_benchmark` has 192 bytes for a buffer instead of 64, and a second prefetch | Its times, slightly |
+
+### The reordered manual
+
+The model compared the old README and the pages on guarantees, operations, deployment, routing, the audit trail, upgrades, fleets, pools, monitoring and sites with today's. Nearly all of their text is in `docs/internals/`.
+
+These sentences promised too much, and are corrected:
+
+- The README gave a median latency of 2.3 us, which was measured with `busy_poll_us = 200`. The default has 20 us.
+- It said that a second failure "translates nothing wrongly", that there is "no planned outage", and that a failure needs "no operator".
+- The guarantees had service resume after a crash during any restart, which holds only for a clean stop. They had one sync for the lost tail, which can be two.
+- Every exported event was to survive crashes, but refusals need not. An edited file was "never" to keep a crashed node out.
+- For a lookup near a stop or a recovery, the advice was to take the best answer. Another trail may have a better one.
+
+Restored: a fleet's upgrade from a release before 0.5.0, the exception for restoring a backup, what an interrupted `finalize` refuses, that a key which needs a stop refuses the whole reload, `recover` after an automatic recovery,
+two keys of the status, the routers' ICMP rate, the conditions of a priority, the cost of classes, and that there is no PCP.
+
+| Where the manual promises less | At 3a8e7bf2 | Now |
+| --- | --- | --- |
+| A row differs while the third node has crashed | Repaired once that node returned | If it has fetched since, the operator decides |
+| Destinations in the audit trail | None | The remote address of GRE and ESP |
+| GRE and ESP | Dropped | They pass unless a rule denies them |
+| An inbound rule with pool addresses | Never matched | It matches |
+| The start from a clean stop of 0.4.0 | Wrote the new snapshot first | Serves first. A power loss until that snapshot can need `ftnat recover` |
+| A power loss of all nodes | Lost one sync; two were a known issue | Up to two, as a limit |
+| Other known issues that are now limits, and so no longer due to be fixed | Defects | A deny rule that a connection escapes with `wait_for_disk`; a stray RST past a stale node; lost counts after a cut, and counts of fenced frames; the gap with a full `audit/reserve`; slight loss on a link; a stalled host; a replica's crash that loses packets; a subscriber with two addresses |
+| A removed shard's ports | Released without their quarantine | The same, now stated as a limit |
+| The README's figures | Had the failed run of false alarms, the storm's losses and the DPDK port's long outage | Only `docs/performance.md` has them |
