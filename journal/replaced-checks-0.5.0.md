@@ -125,7 +125,7 @@ It ran no mutant. Of the new test files it read four of the real clients' and `M
 
 | Check | Verdict | Why, and what could pass wrongly |
 | --- | --- | --- |
-| `planned-changes*.toml` | Weaker | `toggle_filtering` needs a permissive mode, so both now set `"address_dependent"`. The bench then sends no forbidden packet from a server's other port. An upgrade or a restart that loosened the default filter would pass |
+| `planned-changes*.toml` | Weaker | `toggle_filtering` needs a permissive mode, so both now set `"address_dependent"`. The bench then sends no forbidden packet from a server's other port. An upgrade or a restart that loosened the default filter would pass. **Restored:** `test_upgrades.py` also runs the changes with crashes under the default |
 | The bench's counters | Weaker, in line with the manual | A pause or a cut that never heals now excuses that node's counts until its lease ends. Counts that it lost for good would pass too. A cut that heals excuses nothing, as before |
 | The power-loss checker (e81ebc37, 641d5b0e) | Narrower, and as strict as the promise | Changed twice after a failure. It required the primary's last policy, which can be one that nobody confirmed. It now requires the first with the reload's settings, and still every batch that one disk has synced. No mutant confirms a reload before its sync, so nothing shows that this half can fail |
 | `EarlyTrafficCountTest`'s doubled log (3eb3869f) | As strict | The size only selects the case. Each case still asserts whether a fetch happened, and an excess of 0. Whether it still fails without its fix was not run again |

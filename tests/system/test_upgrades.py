@@ -12,10 +12,15 @@ from report_checks import IS_QUIET_HOST, get_median_loss_count
 FTNAT_NEXT = str(NEXT_RELEASE_DIRECTORY / "ftnat-next")
 
 
-@pytest.mark.parametrize("name", ["planned-changes", "planned-changes-with-crashes"])
-def test_planned_changes_break_no_connection(name):
+# toggle_filtering needs a permissive mode. Only with the default one does the bench require that a
+# connection refuses its server's other ports.
+@pytest.mark.parametrize("name, filtering", [("planned-changes", "address_dependent"),
+                                             ("planned-changes-with-crashes", "address_dependent"),
+                                             ("planned-changes-with-crashes", "address_and_port_dependent")])
+def test_planned_changes_break_no_connection(name, filtering):
     workload = (ROOT / f"workloads/{name}.toml").read_text()
-    with BenchRun(workload.replace("build/release/tests/next_release", str(NEXT_RELEASE_DIRECTORY))) as run:
+    with BenchRun(workload.replace("build/release/tests/next_release", str(NEXT_RELEASE_DIRECTORY)),
+                  "--set", f"workload.nat.filtering={filtering}") as run:
         report = run.wait_for_report()
     changes = {fault.get("change") for fault in report["faults"]}
     assert changes == {None, "upgrade", "rollback", "grow_table", "add_key", "remove_key", "add_prefix",
