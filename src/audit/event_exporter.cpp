@@ -290,10 +290,9 @@ ExportState EventExporter::copy_cursors() const {
 }
 
 BatchSet EventExporter::list_expected_batches() const {
-  constexpr BatchIndex kDistantBatch{std::uint64_t{1} << 62};
   const LogPosition last = last_position_.get();  // First, since the store gets a batch before this class.
   return options_.connection_store->list_accepted_batches() |
-         BatchSet(BatchRange{last.epoch, last.batch + 1, kDistantBatch});
+         BatchSet(BatchRange{last.epoch, last.batch + 1, kMaxBatchIndex});
 }
 
 void EventExporter::merge_state(const ExportState& state) {

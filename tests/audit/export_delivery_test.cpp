@@ -89,6 +89,23 @@ TEST_F(ExportDelivery, ANodeCopiesTheCursorAndTheEventsThatNoTrailHas) {
   EXPECT_TRUE(wait_until_sent(exporter, 5));
 }
 
+TEST_F(ExportDelivery, AReplicaReadsThePrimarysReplyAndSendsTheConnectionRecordsThatItLacks) {
+  const ConnectionStore primary_store({.directory = directory_.get_path() / "a"});
+  EventExporter primary(config_, {.connection_store = &primary_store});
+  primary.append({1, 1}, make_refusals(3));
+  primary.set_primary(true);
+  ConnectionStore store({.directory = directory_.get_path() / "b"});
+  store.add_batch({.position = {1, 1}, .wall_time_ms = kStartMs},
+                  std::vector(2, nat::ConnectionEvent{.wall_time_ms = kStartMs}));
+  store.write_blocks();
+  const auto open_channel = [&](NodeIndex, const std::stop_token&) {
+    return std::make_unique<DirectoryChannel>(std::bind_front(&EventExporter::serve_peer, &primary));
+  };
+  EventExporter replica(config_, {.peers = {0}, .open_channel = open_channel, .connection_store = &store});
+  start_collector();
+  EXPECT_TRUE(wait_until([&] { return replica.get_syslog_statistics()->sent_event_count == 2; }));
+}
+
 TEST_F(ExportDelivery, TheOldestRefusalsBeyondTheCapacityAreCounted) {
   EventExporter exporter(config_, {.capacity = 10});
   for (BatchIndex batch = 1; batch <= 5; ++batch) exporter.append({1, batch}, make_refusals(4));
