@@ -63,6 +63,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Port blocks and the pool's locks](port-pool.md)
 - [Pools and classes](pools-and-classes.md)
 - [GRE and ESP on shared addresses](gre-and-esp.md)
+- [PCP](pcp.md)
 - [Deterministic pools](deterministic-pools.md)
 - [Port forwards, port ranges and static addresses](port-forwards.md)
 - [A static mapping in use could not be removed](static-mapping-removal.md)

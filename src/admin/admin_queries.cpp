@@ -11,6 +11,7 @@ namespace ftnat::admin {
 namespace {
 
 std::string_view get_state_name(const nat::Connection& connection) {
+  if (connection.kind == nat::ConnectionKind::kPcpMapping) return "pcp";
   if (connection.protocol != packet::Protocol::kTcp) return "open";
   if (connection.has_unconfirmed_reset) return "established";
   const nat::TcpPhase phase = connection.tcp.get_phase();

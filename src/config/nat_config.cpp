@@ -242,6 +242,10 @@ void bind_nat_keys(TomlTable& root, nat::NatLayout& layout, nat::NatSettings& se
   table.bind_list("exempt_destinations", settings.exempt_destinations, make_prefix_type());
   table.bind_integer("max_connections", layout.max_connections, 1, nat::kMaxConnectionCount);
   if (!table.is_writing()) settings.max_connections = layout.max_connections;
+  table.bind("pcp_address", settings.pcp_address, make_address_type());
+  if (!is_unicast(settings.pcp_address))
+    table.reject("pcp_address",
+                 fmt::format("expected a unicast address, found {}", to_string(settings.pcp_address)));
   table.bind_integer("inside_mtu", settings.inside_mtu, kMinMtu, kMaxMtu);
   table.bind_integer("outside_mtu", settings.outside_mtu, kMinMtu, kMaxMtu);
   table.bind_integer("max_tcp_mss", settings.max_tcp_mss, 0, nat::kUnlimitedTcpMss);

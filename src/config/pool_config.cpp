@@ -54,6 +54,7 @@ void bind_class_keys(TomlTable& table, auto& keys) {
   constexpr std::int64_t kMaxPortQuota = 65536;
   bind_filtering(table, keys.filtering);
   table.bind_bool("log_connections", keys.log_connections);
+  table.bind_bool("pcp", keys.pcp);
   table.bind_integer("max_ports_per_subscriber", keys.max_ports_per_subscriber, 1, kMaxPortQuota);
   table.bind_integer("max_connections_per_subscriber", keys.max_connections_per_subscriber, 1,
                      nat::kMaxConnectionsPerSubscriber);

@@ -2,6 +2,7 @@
 
 #include "datapath/emitted_frame.h"
 #include "nat/translate/ipv6_route.h"
+#include "nat/translate/pcp_server.h"
 #include "packet/rewrite.h"
 #include "packet/tcp_segment.h"
 
@@ -184,7 +185,7 @@ template <bool kIsIpv6>
   if (item.slot == nat::kNoSlot) {
     if (!nat::is_outbound_opening(input) ||
         !(kIsIpv6 ? policy_->get_settings().nat64.is_inside(packet::get_ipv6_source(frame, packet))
-                  : policy_->is_inside(input.key.local_address)))
+                  : policy_->is_inside(input.key.local_address) && !nat::is_pcp_request(*policy_, input.key)))
       return false;
     if (remaining_opening_count_ == 0) return !kIsIpv6 && refuse_opening(frame, item);
   } else {
@@ -516,7 +517,7 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
 // The Translator's state is not logged, so it takes this node's clock, which never steps back.
 bool BurstProcessor::release_frame(Frame frame, const packet::Packet& packet, const nat::Route& route) {
   if (is_plain_packet(packet, frame.side) && route.drop_reason == packet::DropReason::kNone &&
-      !route.identification && route.outbound.has_value() != route.inbound.has_value()) {
+      !route.identification && !route.pcp && route.outbound.has_value() != route.inbound.has_value()) {
     if (!route.leads_to_host() && !packet::is_ipv6(frame, packet)) {
       emit_plain_packet(frame, packet, route.outbound ? *route.outbound : *route.inbound);
       return true;

@@ -85,7 +85,8 @@ struct Answer {
     kCounts,
     kRule,
     kHostHigh,  // These two have half of Route::host in `address` and `subscriber`.
-    kHostLow
+    kHostLow,
+    kPcp  // The result is in `address`, the epoch in `subscriber` and the lifetime in `value`.
   };
   // The leg of a packet that arrived on `side`, and is no hairpin.
   static Part get_leg_part(Side side) {

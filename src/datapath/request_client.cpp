@@ -109,6 +109,8 @@ void RequestClient::handle_answers(Bytes answers) {
   if (answer.part == Answer::Part::kIdentification) route.identification = answer.value;
   if (answer.part == Answer::Part::kQuotedIdentification) route.quoted_identification = answer.value;
   if (answer.part == Answer::Part::kRule) route.rule = answer.value;
+  if (answer.part == Answer::Part::kPcp)
+    route.pcp = {answer.subscriber, answer.value, static_cast<packet::PcpResult>(answer.address.value)};
   const std::uint64_t host_bits = std::uint64_t{answer.address.value} << 32 | answer.subscriber;
   if (answer.part == Answer::Part::kHostHigh) route.host.high = host_bits;
   if (answer.part == Answer::Part::kHostLow) route.host.low = host_bits;

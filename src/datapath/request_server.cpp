@@ -343,6 +343,9 @@ void RequestServer::add_answer(RequestSequence sequence, const nat::Route& route
          {std::pair(Answer::Part::kHostHigh, route.host.high), {Answer::Part::kHostLow, route.host.low}})
       add_part(part, {{{static_cast<std::uint32_t>(bits >> 32)}}, static_cast<std::uint32_t>(bits)});
   }
+  if (const auto& pcp = route.pcp)
+    add_part(Answer::Part::kPcp,
+             {{{static_cast<std::uint32_t>(pcp->result)}, pcp->lifetime_s}, pcp->epoch_s});
   if (route.rule != nat::kNoRule) {
     add_part(Answer::Part::kRule, {{{}, route.rule}});
   } else if (!route.outbound && !route.inbound) {

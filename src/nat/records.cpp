@@ -31,7 +31,8 @@ InputTrailer get_trailer(Bytes record) {
 }
 
 bool has_tcp_segment(RecordType type, const packet::FlowInput& input) {
-  return (type == RecordType::kPacket) & (input.key.protocol == packet::Protocol::kTcp);
+  return ((type == RecordType::kPacket) & (input.key.protocol == packet::Protocol::kTcp)) |
+         (type == RecordType::kPcpMap);
 }
 
 // Appends zeros to the size_bytes at `data`, which has room for another word. Returns the number of words.
@@ -80,6 +81,7 @@ std::size_t copy_row_record(Bytes record, std::size_t readable_bytes, std::uint8
 std::optional<NatEventKind> get_block_event(RecordType type) {
   switch (type) {
     case RecordType::kPacket:
+    case RecordType::kPcpMap:
     case RecordType::kReportedReservation:
       return NatEventKind::kPortsAllocated;
     case RecordType::kBlockRelease:

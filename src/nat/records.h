@@ -3,7 +3,7 @@
 // A state record is an input, its order and its result. The result is a row record (row_record.h), which
 // already has the order and names the row with the input's key, so only the rest of the input follows it:
 //
-//   row record | TcpSegment, for a TCP packet | zeros to a whole word | the time and some flags
+//   row record | TcpSegment or PcpInput | zeros to a whole word | the time and some flags
 //
 // Replay runs the input and compares the result. The log on disk keeps only the row record.
 #pragma once
@@ -14,6 +14,7 @@
 #include "nat/events.h"
 #include "nat/policy/settings.h"
 #include "nat/state/row_record.h"
+#include "packet/pcp.h"
 
 namespace ftnat::nat {
 
@@ -29,6 +30,8 @@ enum class RecordType : std::uint8_t {
   kQuarantineEnd = 11,       // Ends an obsolete or the present quarantine of the block in the PoolAccess.
   kPrefixBinding = 12,       // These two have no input. See nat/state/binding_record.h.
   kHostBinding = 13,
+  kPcpMap = 14,   // Creates, renews or deletes the ConnectionKind::kPcpMapping with this key.
+  kPcpPeer = 15,  // Refreshes the connection with this key.
   // Unordered.
   kTraffic = 6,  // A TrafficHeader and its entries.
   kNotice = 7,   // A NoticeRecord.
@@ -42,11 +45,27 @@ constexpr bool is_state_record(std::uint8_t type) {
     return type >= static_cast<std::uint8_t>(first) && type <= static_cast<std::uint8_t>(last);
   };
   return is_between(RecordType::kPacket, RecordType::kReportedReservation) ||
-         is_between(RecordType::kReservation, RecordType::kHostBinding);
+         is_between(RecordType::kReservation, RecordType::kPcpPeer);
 }
 
 // Whether a state record of this type has a packet's or a connection's key.
-constexpr bool has_flow(RecordType type) { return type <= RecordType::kTermination; }
+constexpr bool has_flow(RecordType type) {
+  return type <= RecordType::kTermination || type >= RecordType::kPcpMap;
+}
+constexpr bool may_bind_port(RecordType type) {
+  return type == RecordType::kPacket || type == RecordType::kPcpMap;
+}
+
+// What a PCP request has in place of a TcpSegment.
+struct PcpInput {
+  [[nodiscard]] Endpoint get_suggestion() const { return {{words[0]}, static_cast<std::uint16_t>(words[1])}; }
+
+  std::array<std::uint32_t, 2> words{};  // MAP: a hash of the nonce. PEER: the suggested address and port.
+  std::uint16_t lifetime_s = 0;
+  std::uint8_t tcp_flags = 0;  // Stays zero, so that it is taken for no SYN or RST.
+  packet::PcpOpcode opcode = packet::PcpOpcode::kAnnounce;
+};
+static_assert(offsetof(PcpInput, tcp_flags) == offsetof(packet::TcpSegment, flags));
 
 // The input of a state record.
 struct StateRecord {

@@ -53,7 +53,8 @@ namespace ftnat::packet {
   REASON(kFirewallRejected, "firewall_rejected")                     \
   REASON(kHostQuota, "host_quota")                                   \
   REASON(kNat64TableFull, "nat64_table_full")                        \
-  REASON(kRemoteInUse, "remote_in_use")
+  REASON(kRemoteInUse, "remote_in_use")                              \
+  REASON(kPcpRefused, "pcp_refused")
 
 enum class DropReason : std::uint8_t {
 #define FTNAT_ENUMERATOR(enumerator, name) enumerator,

@@ -47,6 +47,7 @@ TEST(Config, NamesLineKeyAndAllowedValues) {
       "[[nat.pool]]\nname = 'p'\nprefixes = '198.51.100.1'\nallocation = 'deterministic'\n";
   const std::string mapping = "[[nat.static_mapping]]\nprotocol = 'tcp'\nexternal = '203.0.113.1:80'\n";
   const std::vector<std::pair<std::string, std::string>> cases = {
+      {"pcp_address = '224.0.0.1'", "f.toml:4: nat.pcp_address: expected a unicast address, found 224.0.0.1"},
       {"port_block_size = 0", "f.toml:4: nat.port_block_size: expected an integer from 1 to 64512, found 0"},
       {"port_block_size = 1.5", "expected an integer"},
       {"port_block_size = true", "expected an integer"},

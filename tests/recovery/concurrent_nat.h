@@ -7,6 +7,7 @@
 #include "nat/policy/policy_change.h"
 #include "nat/pool/idle_reserver.h"
 #include "nat/state/sweeper.h"
+#include "nat/translate/pcp_server.h"
 #include "recovery/snapshot_scanner.h"
 
 namespace ftnat {
@@ -21,6 +22,7 @@ class ConcurrentNat {
                               .port_block_size = 2500,
                               .filtering = filtering,
                               .max_ports_per_subscriber = 40};
+    settings.pcp = true;
     settings.timeouts = {400, 300, 100, 300, 100, 100, 50};
     sequencer.open_batch(1);
     const auto policy = nat::derive_policy(state, settings, {1, 2, 3});
@@ -91,6 +93,16 @@ class ConcurrentNat {
       if (step % 8 == 0)
         process(executor, {{input.key.local_address, input.key.remote_address, 0, 0, packet::Protocol::kEsp}},
                 now);
+      if (step % 8 == 1) {
+        const packet::PcpRequest message{.opcode = packet::PcpOpcode::kMap,
+                                         .protocol = input.key.protocol,
+                                         .internal_port = input.key.local_port};
+        nat::RouteRequest request{
+            nat::make_pcp_input(message, input.key.local_address), {}, nat::RouteRequest::kMayCreate};
+        request.input.tcp.payload_length =
+            step % 16 == 1 ? 1 : 0;  // PcpInput::lifetime_s, below the minimum.
+        nat::decide_pcp_route(executor, request, now);
+      }
       const nat::Decision decision = process(executor, input, now);
       if (decision.drop_reason != packet::DropReason::kNone || random() % 2 == 0) continue;
       input.key.side = Side::kOutside;

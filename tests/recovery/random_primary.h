@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "nat/translate/ipv6_route.h"
+#include "nat/translate/pcp_server.h"
 #include "tests/recovery/concurrent_nat.h"
 
 namespace ftnat {
@@ -96,6 +97,7 @@ class RandomPrimary {
     for (std::uint32_t offset = is_first ? 4 : 0; offset < 32; offset += 4) {
       if (is_first || draw(8) != 0) settings.inside_prefixes.push_back({{kFirstInside + offset}, 30});
     }
+    settings.pcp = is_first || draw(4) != 0;
     if (draw(3) != 0) add_pool_and_classes(settings);
     if (has_ipv6_) add_nat64(settings);
     return settings;
@@ -177,6 +179,7 @@ class RandomPrimary {
       keys.subscribers = {{{(kFirstInside + draw(32)) >> (32 - length) << (32 - length)}, length}};
       if (draw(3) != 0) keys.pool = pool.name;
       keys.filtering = draw_filtering();
+      keys.pcp = draw(4) != 0;
       keys.protocol_quotas[draw(3)] = {1 + draw(8), 1 + draw(16)};
       keys.timeouts.udp_ms = keys.timeouts.tcp_established_ms = 300 + draw(1500);
       settings.classes.push_back(keys);
@@ -243,6 +246,8 @@ class RandomPrimary {
       nat::decide_any_route(executor, identifications_, request, host, now_);
     } else if (connection.protocol == packet::Protocol::kNone || choice < 20) {
       send_packet(executor, draw_new_key(), {.sequence = 1000, .flags = packet::kTcpSyn});
+    } else if (choice >= 94) {
+      send_pcp_request(executor, connection);
     } else if (choice < 23) {
       executor.execute({.type = nat::RecordType::kTermination,
                         .subscriber = connection.subscriber,
@@ -254,6 +259,27 @@ class RandomPrimary {
         key.remote_port += draw(8) == 0 && packet::is_translated_protocol(key.protocol) ? 1 : 0;
         send_packet(executor, key, draw_segment());
       }
+    }
+  }
+
+  // A MAP, a deletion or a PEER, for the endpoint of `connection` or a new one. Then a remote host uses it.
+  void send_pcp_request(nat::Executor& executor, const nat::Connection& connection) {
+    const packet::FlowKey key = draw(2) == 0 ? connection.get_key(Side::kInside) : draw_new_key();
+    packet::PcpRequest message{.opcode = draw(4) == 0 ? packet::PcpOpcode::kPeer : packet::PcpOpcode::kMap,
+                               .lifetime_s = draw(3) * 1000,
+                               .nonce = {static_cast<std::uint8_t>(draw(8) == 0 ? 1 : 0)},
+                               .protocol = key.protocol,
+                               .internal_port = key.local_port};
+    if (message.opcode == packet::PcpOpcode::kPeer) message.remote = {key.remote_address, key.remote_port};
+    nat::RouteRequest request{
+        nat::make_pcp_input(message, key.local_address), {}, nat::RouteRequest::kMayCreate};
+    // PcpInput::lifetime_s, below the minimum, so that a mapping also expires within a run.
+    if (message.lifetime_s == 1000) request.input.tcp.payload_length = 1;
+    if (const nat::Route route = nat::decide_pcp_route(executor, request, now_); route.outbound) {
+      send_packet(executor,
+                  packet::make_flow_key(route.outbound->translated, {{kFirstRemote + draw(8)}, 81},
+                                        key.protocol, Side::kOutside),
+                  {.sequence = 1000, .flags = packet::kTcpSyn});
     }
   }
 

@@ -1,5 +1,6 @@
 // Port forwards, a static address and a deterministic pool come and go under traffic, and a fault follows the
 // start of each change.
+#include "tests/simulation/pcp_client.h"
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 
@@ -18,7 +19,9 @@ class MappingFaults {
     for (std::uint32_t subscriber = 0; subscriber < kInsidePrefix.get_address_count(); ++subscriber)
       world_.packet_checker.expect_mapping({kInsidePrefix.address.value + subscriber}, false);
     world_.traffic.enable_portless_flows();
+    world_.settings.allows_pcp = true;
     bootstrap_group(world_);
+    pcp_client_->start_requests();
     // Few subscribers, so that a run also removes what it has added.
     const std::array<std::uint64_t, 2> subscribers = {scheduler_.draw_below(7), 7};
     for (; result_.fault_count < kMappingChangeCount; ++result_.fault_count) {
@@ -34,6 +37,7 @@ class MappingFaults {
       scheduler_.run_for(scheduler_.draw_between(0, kSecondNs));
     }
     wait_for_protection(world_);
+    result_.pcp_check_count = pcp_client_->get_checked_count();
   }
 
  private:
@@ -139,6 +143,7 @@ class MappingFaults {
   void cut_power() {
     for (NodeIndex node = 0; node < kGroupSize; ++node) world_.machines[node].process->crash();
     world_.operated_process.reset();
+    pcp_client_->handle_power_loss();
     for (NodeIndex node = 0; node < kGroupSize; ++node) world_.start_process(node);
     scheduler_.run_for(2 * kRoundNs);
     if (const auto refusal =
@@ -149,6 +154,7 @@ class MappingFaults {
   World& world_;
   RunResult& result_;
   Scheduler& scheduler_ = world_.scheduler;
+  std::shared_ptr<PcpClient> pcp_client_ = std::make_shared<PcpClient>(world_);
 };
 
 }  // namespace

@@ -14,6 +14,7 @@ TEST(MappingTest, ConfirmedForwardsAndStaticAddressesSurviveEveryFault) {
     total.static_use_count += result.static_use_count;
     total.assigned_use_count += result.assigned_use_count;
     total.portless_use_count += result.portless_use_count;
+    total.pcp_check_count += result.pcp_check_count;
     total.truncation_count += result.truncation_count;
     total.recovery_count += result.recovery_count;
   }
@@ -21,6 +22,7 @@ TEST(MappingTest, ConfirmedForwardsAndStaticAddressesSurviveEveryFault) {
   EXPECT_GE(total.static_use_count, 100U);
   EXPECT_GE(total.assigned_use_count, 100U);
   EXPECT_GE(total.portless_use_count, 100U);
+  EXPECT_GE(total.pcp_check_count, 100U);
   EXPECT_GE(total.truncation_count, 1U);
   EXPECT_GE(total.recovery_count, 1U);
 }

@@ -5,6 +5,12 @@
 namespace ftnat::simulation {
 namespace {
 
+nat::NatSettings create_first_settings(const WorldSettings& settings) {
+  nat::NatSettings result = create_nat_settings(0, settings.filtering, settings.has_ipv6);
+  result.pcp = settings.allows_pcp;
+  return result;
+}
+
 constexpr std::uint64_t kMaxFaultPointsSkipped = 60;
 constexpr std::uint64_t kPreemptionPercent = 2;
 constexpr MonotonicNs kMaxPreemptionNs = 16 * kMicrosecondNs;
@@ -12,7 +18,7 @@ constexpr MonotonicNs kMaxPreemptionNs = 16 * kMicrosecondNs;
 config::Config create_config(const WorldSettings& settings) {
   return {
       .layout = {.max_connections = 512},
-      .nat = create_nat_settings(0, settings.filtering, settings.has_ipv6),
+      .nat = create_first_settings(settings),
       .replication = {.enabled = settings.is_replicated,
                       .output_commit = settings.holds_all_packets ? config::OutputCommit::kAll
                                                                   : config::OutputCommit::kDependency,

@@ -47,6 +47,7 @@ struct RunResult {
   std::uint64_t static_use_count = 0;    // Packets that used a static mapping.
   std::uint64_t assigned_use_count = 0;  // The same for a deterministic pool's assigned blocks.
   std::uint64_t portless_use_count = 0;  // The same for GRE on a shared address.
+  std::uint64_t pcp_check_count = 0;     // PCP responses that were compared with a confirmed mapping.
   std::uint64_t truncation_count = 0;
   MonotonicNs simulated_ns = 0;
   std::uint64_t last_random_word = 0;  // Differs if two runs differ in any event.

@@ -1,5 +1,6 @@
 #include "tests/simulation/simulated_port.h"
 
+#include "tests/packet/pcp_builder.h"
 #include "tests/simulation/process.h"
 
 namespace ftnat::simulation {
@@ -8,6 +9,15 @@ namespace {
 constexpr std::size_t kBufferBytes = 256;
 constexpr std::size_t kProtocolOffset = 23;
 constexpr std::size_t kTcpWindowOffset = 48;
+
+// A request or a response of the PcpClient. The PacketChecker knows neither.
+bool is_pcp_frame(Bytes bytes) {
+  constexpr std::size_t kSourceOffset = 26;
+  const auto is_server = [&](std::size_t offset) {
+    return test::read_be(bytes, offset, 4) == test::kPcpServer.address.value;
+  };
+  return test::read_be(bytes, 12, 2) == 0x0800 && (is_server(kSourceOffset) || is_server(kSourceOffset + 4));
+}
 
 }  // namespace
 
@@ -39,8 +49,11 @@ std::size_t SimulatedQueue::receive(std::span<Frame> frames) {
   if (process_.has_exited()) return 0;
   const std::size_t count = std::min(frames.size(), waiting_frames_.size());
   for (Frame& frame : frames.first(count)) {
-    const PacketId id = PacketChecker::read_packet_id(waiting_frames_.front());
-    frame = lend_buffer(std::move(waiting_frames_.front()), world_.packet_checker.get_packet(id).side);
+    test::ByteVector& bytes = waiting_frames_.front();
+    const Side side = is_pcp_frame(bytes)
+                          ? Side::kInside
+                          : world_.packet_checker.get_packet(PacketChecker::read_packet_id(bytes)).side;
+    frame = lend_buffer(std::move(bytes), side);
     buffers_.at(frame.handle).policy = policy;
     waiting_frames_.pop_front();
   }
@@ -54,7 +67,7 @@ std::optional<Frame> SimulatedQueue::allocate() {
 std::optional<PacketId> SimulatedQueue::find_packet_id(Frame frame) {
   const test::ByteVector bytes = convert_to_aliases({frame.data, frame.length});
   const auto protocol = static_cast<packet::Protocol>(bytes[kProtocolOffset]);
-  if (protocol == packet::Protocol::kIcmp) return std::nullopt;
+  if (protocol == packet::Protocol::kIcmp || is_pcp_frame(bytes)) return std::nullopt;
   // Only a node's own RST has no window. The refusal of the segment that it answers is checked instead.
   if (protocol == packet::Protocol::kTcp && test::read_be(bytes, kTcpWindowOffset, 2) == 0)
     return std::nullopt;
@@ -93,6 +106,8 @@ std::size_t SimulatedQueue::transmit(std::span<const Frame> frames, port::FenceT
     if (const auto id = find_packet_id(frame); id && is_sent) {
       process_.count_transmission(world_.packet_checker.get_packet(*id).count_legs());
       if (!is_fenced) emit_frame(frame, *id, checked_ns);
+    } else if (is_sent && !is_fenced && is_pcp_frame({frame.data, frame.length})) {
+      world_.handle_pcp_response({frame.data, frame.length});
     }
     free_buffer(frame.handle);
   }

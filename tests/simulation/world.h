@@ -47,6 +47,7 @@ struct WorldSettings {
   bool executes_records = false;  // replay = "execute"
   std::uint32_t row_check_interval_ms = 0;
   bool has_drift = false;
+  bool allows_pcp = false;
   bool has_ipv6 = false;         // See Traffic::enable_ipv6().
   bool is_fence_visible = true;  // False: a node reads the fence's epoch only at its start.
   bool waits_for_disk = false;
@@ -142,6 +143,7 @@ class World {
   std::optional<NodeIndex> corrupted_node;  // A test has changed one of its rows.
   std::uint64_t disk_load_count = 0;        // Of the nodes that an election has started again.
   std::weak_ptr<Process> operated_process;  // Runs a reload or a termination.
+  std::function<void(Bytes)> handle_pcp_response = [](Bytes) {};
   // Called when a node wins an epoch or starts a fetch, so that faults can aim at those moments.
   std::function<void(NodeIndex)> handle_transition = [](NodeIndex) {};
   std::array<Machine, kGroupSize> machines;  // A process uses the members above until it is destroyed.

@@ -18,6 +18,7 @@ ClassPolicy compile_class(const auto& keys, std::size_t index, PoolIndex pool) {
           .quota = quota,
           .max_connection_rate = keys.max_connection_rate_per_subscriber,
           .logs_connections = keys.log_connections,
+          .allows_pcp = keys.pcp,
           .protocol_quotas = resolve_protocol_quotas(keys.protocol_quotas, quota)};
 }
 
@@ -80,7 +81,9 @@ std::vector<ClassPrefix> list_ipv6_class_prefixes(const NatSettings& settings) {
 
 ClassMap::ClassMap(const NatSettings& settings, std::span<const std::string> class_names,
                    std::span<const PoolRange> subscriber_ranges)
-    : has_permissions_(nat::has_permissions(settings)), classes_{compile_class(settings, 0, 0)} {
+    : has_permissions_(nat::has_permissions(settings)),
+      has_pcp_(settings.pcp || std::ranges::any_of(settings.classes, &SubscriberClass::pcp)),
+      classes_{compile_class(settings, 0, 0)} {
   for (const SubscriberClass& keys : settings.classes) {
     const auto name = std::ranges::find(class_names, keys.name);
     const auto pool = std::ranges::find(settings.pools, keys.pool, &AddressPool::name);

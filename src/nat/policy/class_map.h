@@ -23,10 +23,14 @@ struct ClassPolicy {
   Quota quota;
   std::uint32_t max_connection_rate = 0;  // Each second. 0: no limit.
   bool logs_connections = false;
+  bool allows_pcp = false;
   ProtocolQuotas protocol_quotas;  // None is 0, or above `quota`.
   bool is_by_prefix = false;  // The index is for IPv6 subscribers, and this is its class while it has none.
 
   [[nodiscard]] bool is_removed() const { return pool == kNoPool; }
+  [[nodiscard]] bool may_have_permissions() const {
+    return allows_pcp || filtering != Filtering::kAddressAndPortDependent;
+  }
   [[nodiscard]] const Quota& get_quota(packet::Protocol protocol) const {
     return protocol_quotas[to_quota_index(protocol)];
   }
@@ -74,6 +78,8 @@ class ClassMap {
   [[nodiscard]] const std::vector<ClassPolicy>& get_classes() const { return classes_; }
   // Whether the filtering of any class admits packets that belong to no connection.
   [[nodiscard]] bool has_permissions() const { return has_permissions_; }
+  // Whether any class allows PCP.
+  [[nodiscard]] bool has_pcp() const { return has_pcp_; }
 
  private:
   struct Range {
@@ -87,6 +93,7 @@ class ClassMap {
   Range last_range_;
   ClassPolicy last_class_;
   bool has_permissions_;
+  bool has_pcp_;
   std::vector<Range> earlier_ranges_;
   std::vector<ClassPolicy> classes_;
   std::vector<ClassPrefix> ipv6_prefixes_;     // Sorted, after ::/0 of the default class.

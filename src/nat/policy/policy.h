@@ -92,6 +92,7 @@ struct PolicyData {
   std::vector<Assignment> assignments;       // Those of the settings, and then the draining ones.
   Tick assignment_report_tick = kNoTick;     // When all are reported next.
   std::uint32_t host_count = 0;              // The slots for IPv6 hosts. It only grows.
+  Tick recovery_tick = 0;                    // Of the last recovery, from which PCP's epoch counts.
 };
 
 // Throws InputError if there are too many subscribers, or if one that is not retired has an external address.

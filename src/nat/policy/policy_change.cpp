@@ -71,6 +71,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
       .class_names = number_classes(previous.get(), settings, [&] { return find_used_classes(state); }),
       .port_forwards = *std::move(port_forwards),
       .host_count = std::max(settings.nat64.get_max_hosts(), previous ? previous->get_data().host_count : 0)};
+  if (previous) data.recovery_tick = recovery ? get_current_tick(now) : previous->get_data().recovery_tick;
   derive_assignments(previous.get(), now, data);
   return std::make_shared<Policy>(state.layout, std::move(data),
                                   compiled_rules != nullptr ? compiled_rules : previous.get());
@@ -83,7 +84,7 @@ bool has_logged_limit(const Policy& policy) {
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,
                                                bool has_unknown_ports) {
   return derive_policy(state, state.share_policy()->get_settings(), {},
-                       start_recovery_quarantine(state, now, has_unknown_ports));
+                       start_recovery_quarantine(state, now, has_unknown_ports), nullptr, {}, now);
 }
 
 bool has_drained_address(const NatState& state, const Policy& policy) {

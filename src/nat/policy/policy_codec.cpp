@@ -187,7 +187,7 @@ void serialize(Archive& archive, Assignment& assignment) {
 template <class Archive>
 void serialize(Archive& archive, SubscriberClass& keys) {
   auto& [name, subscribers, pool, filtering, max_ports, max_connections, max_rate, protocol_quotas, timeouts,
-         ipv6_subscribers, log_connections] = keys;
+         ipv6_subscribers, log_connections, pcp] = keys;
   archive(Name{name}, List(subscribers), Name{pool}, filtering, max_ports, max_connections, max_rate,
           protocol_quotas, timeouts);
 }
@@ -257,7 +257,7 @@ void serialize_settings(Archive& archive, NatSettings& settings) {
   auto& [inside_prefixes, external_prefixes, excluded_addresses, exempt_destinations, block_size, pairing,
          filtering, max_ports, max_connections, max_rate, protocol_quotas, inside_mtu, outside_mtu,
          max_tcp_mss, timeouts, pools, classes, static_mappings, firewall_rules, table_limit, nat64,
-         log_connections] = settings;
+         log_connections, pcp, pcp_address] = settings;
   archive(List(external_prefixes), List(exempt_destinations), max_ports, max_connections, max_rate,
           inside_mtu, outside_mtu, List(static_mappings), timeouts);
 }
@@ -280,7 +280,7 @@ void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
          reported_assignments, retired_assignments, version, history, format_level, slot_numbering_id,
          subscriber_ranges, block_ranges, quarantined_blocks, class_names, port_forwards, assignments,
-         assignment_report_tick, host_count] = data;
+         assignment_report_tick, host_count, recovery_tick] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -306,11 +306,15 @@ enum class Section : std::uint8_t {
   kPortForwards = 17,
   kAssignments = 18,
   kAssignmentReportTick = 19,
+  kPcp = 20,
+  kPcpClasses = 21,
   kNat64 = 22,
   kIpv6ClassPrefixes = 23,
   kHostCount = 24,
   kLogConnections = 26,
   kLoggedClasses = 27,
+  kPcpAddress = 29,
+  kRecoveryTick = 30,
 };
 
 // The classes have no IPv6 subscribers yet.
@@ -324,6 +328,19 @@ void add_class_prefixes(std::span<const ClassPrefix> entries, NatSettings& setti
 // Calls visit(section, member) for each section, in the order of the tags.
 template <class Visitor>
 void visit_sections(PolicyData& data, Visitor visit) {
+  // The section has the positions of the classes in which `flag` is set.
+  const auto visit_class_flags = [&](Section section, bool SubscriberClass::*flag) {
+    std::vector<SubscriberClass>& classes = data.settings.classes;
+    std::vector<std::uint8_t> positions;
+    for (std::size_t position = 0; position < classes.size(); ++position) {
+      if (classes[position].*flag) positions.push_back(position);
+    }
+    visit(section, positions);
+    for (const std::size_t position : positions) {
+      require(position < classes.size());
+      if (!(classes[position].*flag)) classes[position].*flag = true;  // Saving writes nothing.
+    }
+  };
   visit(Section::kFormatLevel, data.format_level);
   visit(Section::kMaxConnections, data.settings.max_connections);
   visit(Section::kSlotNumberingId, data.slot_numbering_id);
@@ -343,6 +360,8 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit(Section::kPortForwards, data.port_forwards);
   visit(Section::kAssignments, data.assignments);
   visit(Section::kAssignmentReportTick, data.assignment_report_tick);
+  visit(Section::kPcp, data.settings.pcp);
+  visit_class_flags(Section::kPcpClasses, &SubscriberClass::pcp);
   visit(Section::kNat64, data.settings.nat64);
   std::vector<ClassPrefix> class_prefixes = list_ipv6_class_prefixes(data.settings);
   const bool has_class_prefixes = !class_prefixes.empty();
@@ -350,17 +369,9 @@ void visit_sections(PolicyData& data, Visitor visit) {
   if (!has_class_prefixes) add_class_prefixes(class_prefixes, data.settings);
   visit(Section::kHostCount, data.host_count);
   visit(Section::kLogConnections, data.settings.log_connections);
-  std::vector<SubscriberClass>& classes = data.settings.classes;
-  std::vector<std::uint8_t> logged_positions;
-  for (std::size_t position = 0; position < classes.size(); ++position) {
-    if (classes[position].log_connections) logged_positions.push_back(position);
-  }
-  visit(Section::kLoggedClasses, logged_positions);
-  for (const std::size_t position : logged_positions) {
-    require(position < classes.size());
-    if (!classes[position].log_connections)
-      classes[position].log_connections = true;  // Saving writes nothing.
-  }
+  visit_class_flags(Section::kLoggedClasses, &SubscriberClass::log_connections);
+  visit(Section::kPcpAddress, data.settings.pcp_address.value);
+  visit(Section::kRecoveryTick, data.recovery_tick);
 }
 
 template <class Archive, class Member>
@@ -391,9 +402,14 @@ bool has_valid_pools_and_classes(const PolicyData& data) {
 
 std::vector<std::uint8_t> encode_sections(PolicyData& data) {
   std::vector<std::uint8_t> bytes;
-  const bool is_default_size = data.settings.port_block_size == NatSettings().port_block_size;
+  const NatSettings defaults;
+  const auto has_nonzero_default = [&](Section section) {
+    return (section == Section::kPortBlockSize &&
+            data.settings.port_block_size == defaults.port_block_size) ||
+           (section == Section::kPcpAddress && data.settings.pcp_address == defaults.pcp_address);
+  };
   visit_sections(data, [&]<class Member>(Section section, Member& member) {
-    if (member != Member() && !(section == Section::kPortBlockSize && is_default_size))
+    if (member != Member() && !has_nonzero_default(section))
       append_tagged_part(bytes, section,
                          write_archive([&](auto& archive) { serialize_section(archive, member); }));
   });

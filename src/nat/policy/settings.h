@@ -87,6 +87,7 @@ struct SubscriberClass {
   Timeouts timeouts;                         // A block's quarantine is always that of NatSettings.
   std::vector<Ipv6Prefix> ipv6_subscribers;  // Like `subscribers`.
   bool log_connections = false;
+  bool pcp = false;
   bool operator==(const SubscriberClass&) const = default;
 };
 
@@ -200,6 +201,8 @@ struct NatSettings {
   std::uint32_t max_connections = 0;
   Nat64Settings nat64;
   bool log_connections = false;  // Each new connection gets a record (nat/connection_events.h).
+  bool pcp = false;              // The subscribers may ask for mappings (nat/translate/pcp_server.h).
+  Ipv4Address pcp_address = {0xC0000009};  // 192.0.0.9, PCP's anycast address (RFC 7723).
   bool operator==(const NatSettings&) const = default;
 };
 
@@ -257,7 +260,8 @@ inline SubscriberClass make_class(const NatSettings& settings) {
                          .max_connection_rate_per_subscriber = settings.max_connection_rate_per_subscriber,
                          .protocol_quotas = settings.protocol_quotas,
                          .timeouts = settings.timeouts,
-                         .log_connections = settings.log_connections};
+                         .log_connections = settings.log_connections,
+                         .pcp = settings.pcp};
   result.timeouts.port_block_quarantine_ms = Timeouts().port_block_quarantine_ms;  // No key of a class.
   return result;
 }

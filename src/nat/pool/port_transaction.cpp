@@ -90,7 +90,7 @@ void PortTransaction::take_assigned_block() {
 // recovery's quarantine rows depend on both sets.
 bool PortTransaction::needs_only_first_set() const {
   const ReservedPorts& set = changes_.subscriber.first_set;
-  return record_.type == RecordType::kPacket && has_active_mapping_ && (set.bits & (set.bits - 1)) != 0 &&
+  return may_bind_port(record_.type) && has_active_mapping_ && (set.bits & (set.bits - 1)) != 0 &&
          pool_.get_quarantined_group_count() == 0 &&
          is_first_set_ready(state_, record_.subscriber, changes_.subscriber, record_.time_ms);
 }
@@ -113,7 +113,7 @@ void PortTransaction::load_reservations() {
     const std::uint32_t block = pool_.get_block(set.group);
     const bool is_usable = is_on_paired_address(block) && pool_.get_owner(block) == record_.subscriber;
     set.bits &= is_usable ? get_free_ports(state_, set.group, record_.time_ms) : 0;
-    if (set.bits != 0 && record_.type == RecordType::kPacket) break;  // A mapping needs only one set.
+    if (set.bits != 0 && may_bind_port(record_.type)) break;  // A mapping needs only one set.
   }
   changes_.reservations.remove_empty_sets();
   changes_.first_new_set = changes_.reservations.sets[0].bits == 0 ? 0
@@ -429,8 +429,7 @@ std::uint32_t PortTransaction::find_free_block(std::uint32_t address_index, std:
                : kNoIndex;
   }
   const std::uint32_t block = pool_.find_uninherited_block(address_index, hash);
-  if (block != kNoIndex || record_.type != RecordType::kPacket ||
-      pool_.count_spare_blocks(address_index) != 0)
+  if (block != kNoIndex || !may_bind_port(record_.type) || pool_.count_spare_blocks(address_index) != 0)
     return block;
   return pool_.find_free_block(address_index, hash);
 }

@@ -39,7 +39,8 @@ bool is_in_own_prefix(const NatState& state, const HostRow& row);
 
 // False if it has a value that docs/internals/disk-format.md reserves for a later format level.
 inline bool is_supported_row(const Connection& row) {
-  return row.kind <= ConnectionKind::kSharedPortless &&
+  return (row.kind <= ConnectionKind::kSharedPortless ||
+          (row.kind == ConnectionKind::kPcpMapping && row.has_flag(Connection::kWaitsForDisk))) &&
          row.get_filtering() <= Filtering::kEndpointIndependent && row.spare == 0;
 }
 

@@ -182,8 +182,20 @@ MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key, Filt
                                     checks_address ? inbound_key.remote_address : Ipv4Address{});
 }
 
+std::optional<ConnectionTable::Version> NatState::find_pcp_mapping(std::uint32_t subscriber,
+                                                                   const packet::FlowKey& inbound_key) const {
+  if (!find_class(subscriber).allows_pcp) return std::nullopt;
+  const auto [slot, version] = find_connection(make_pcp_mapping_key(inbound_key));
+  if (slot == kNoSlot || version.row.kind != ConnectionKind::kPcpMapping ||
+      version.row.has_flag(Connection::kTerminated))
+    return std::nullopt;
+  return version;
+}
+
 std::optional<Endpoint> NatState::find_permitted_endpoint(std::uint32_t subscriber,
                                                           const packet::FlowKey& inbound_key) const {
+  if (const auto mapping = find_pcp_mapping(subscriber, inbound_key))
+    return mapping->row.get_local_endpoint(Side::kInside);
   const Filtering filtering = find_class(subscriber).filtering;
   if (filtering == Filtering::kAddressAndPortDependent) return std::nullopt;
   const Filtering earlier_filtering = filtering == Filtering::kAddressDependent

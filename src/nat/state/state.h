@@ -153,6 +153,10 @@ class NatState {
   [[nodiscard]] std::optional<Endpoint> find_permitted_endpoint(std::uint32_t subscriber,
                                                                 const packet::FlowKey& inbound_key) const;
 
+  // The batch and the row of the PCP mapping that admits inbound_key, under the same lock.
+  [[nodiscard]] std::optional<ConnectionTable::Version> find_pcp_mapping(
+      std::uint32_t subscriber, const packet::FlowKey& inbound_key) const;
+
   // These need exclusive access.
   void clear();
   // Builds the derived state of loaded rows. Returns false if the rows contradict each other.

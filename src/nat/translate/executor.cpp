@@ -82,10 +82,11 @@ Decision locate_subscriber(const NatState& state, const packet::FlowKey& key) {
     if (!mapping) {
       if (!policy.is_external(external.address))
         return {.drop_reason = packet::DropReason::kInvalidDestination};
+      const ClassMap& classes = policy.get_class_map();
       const std::uint32_t block =
-          policy.get_class_map().has_permissions() ? policy.find_block(external) : kNoIndex;
+          classes.has_permissions() || classes.has_pcp() ? policy.find_block(external) : kNoIndex;
       const std::uint32_t owner = block == kNoIndex ? kNoIndex : state.pool.get_owner(block);
-      if (owner == kNoIndex || state.find_class(owner).filtering == Filtering::kAddressAndPortDependent)
+      if (owner == kNoIndex || !state.find_class(owner).may_have_permissions())
         return {.drop_reason = packet::DropReason::kUnsolicited, .subscriber = kNoIndex};
       return {.subscriber = owner};
     }

@@ -65,6 +65,8 @@ class Executor {
   // hairpin_peer is for a leg of a hairpin (hairpin.h).
   Decision process(const packet::FlowInput& input, GroupTimeMs now, bool may_create,
                    std::uint32_t predicted_slot = kNoSlot, std::optional<Endpoint> hairpin_peer = {});
+  // Its part under the subscriber's lock, which also runs a RecordType::kPcpMap.
+  Decision process_locked(StateRecord& record, bool may_create, std::optional<Endpoint> hairpin_peer);
   // The translation of a live connection, for an ICMP error. Changes nothing (RFC 4787 REQ-12).
   [[nodiscard]] Decision find(const packet::FlowKey& key, GroupTimeMs now) const;
   // Judges a RST or FIN as process() would, but changes nothing.
@@ -96,7 +98,6 @@ class Executor {
     traffic_record_.add_entry(counter, ip_length);
     if (traffic_record_.is_full()) flush_traffic();
   }
-  Decision process_locked(StateRecord& record, bool may_create, std::optional<Endpoint> hairpin_peer);
   Decision plan_leg(StateRecord& record, std::optional<Endpoint> hairpin_peer);
   Decision decide(Transaction& transaction, const StateRecord& record, bool is_change);
   BatchIndex append_and_apply(Transaction& transaction);

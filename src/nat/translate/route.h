@@ -4,6 +4,7 @@
 
 #include "nat/policy/ipv6_ids.h"
 #include "nat/translate/decision.h"
+#include "packet/pcp.h"
 
 namespace ftnat::nat {
 
@@ -13,6 +14,11 @@ struct Route {
   struct Leg {
     Endpoint translated;
     std::uint32_t subscriber = 0;
+  };
+  struct PcpAnswer {
+    std::uint32_t epoch_s = 0;
+    std::uint16_t lifetime_s = 0;
+    packet::PcpResult result = packet::PcpResult::kSuccess;
   };
 
   [[nodiscard]] Side get_egress() const { return inbound ? Side::kInside : Side::kOutside; }
@@ -26,6 +32,8 @@ struct Route {
   std::optional<std::uint16_t> quoted_identification;
   packet::DropReason drop_reason = packet::DropReason::kNone;
   std::uint16_t rule = kNoRule;  // The firewall rule of drop_reason.
+  // The datagram is a PCP request, and gets this response. `outbound` only has the external endpoint for it.
+  std::optional<PcpAnswer> pcp;
   BatchIndex required_batch = 0;
   Ipv6Address host;  // With leads_to_host(), the destination. The leg's host ID only stands in for it.
 };

@@ -1,6 +1,7 @@
 #include "nat/translate/route_request.h"
 
 #include "nat/translate/hairpin.h"
+#include "nat/translate/pcp_server.h"
 
 namespace ftnat::nat {
 namespace {
@@ -61,6 +62,7 @@ ConnectionStatus find_connection_status(const NatState& state, const packet::Flo
 // router on either side may have any address.
 Route decide_route(Executor& executor, IdentificationTable& identifications, const RouteRequest& request,
                    GroupTimeMs now_ms, std::uint32_t predicted_slot) {
+  if (request.has_flag(RouteRequest::kIsPcp)) return decide_pcp_route(executor, request, now_ms);
   const Policy& policy = executor.get_policy();
   const bool is_icmp_error = request.has_flag(RouteRequest::kIsIcmpError);
   packet::FlowInput input = request.input;
@@ -131,7 +133,8 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
 
 LocalVerdict judge_locally(const NatState& state, const RouteRequest& request, GroupTimeMs now_ms,
                            BatchIndex readable_batch, std::uint32_t predicted_slot) {
-  if (request.has_flag(RouteRequest::kIsIcmpError | RouteRequest::kLeavesAsFragments)) return {};
+  if (request.has_flag(RouteRequest::kIsIcmpError | RouteRequest::kLeavesAsFragments | RouteRequest::kIsPcp))
+    return {};
   const packet::FlowInput& input = request.input;
   const Side side = input.key.side;
   const auto [slot, version] = state.find_connection(input.key, predicted_slot);

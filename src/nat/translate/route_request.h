@@ -22,6 +22,7 @@ struct RouteRequest {
   // A RST or FIN that its receiver may discard for a checksum. It is translated, but changes nothing.
   static constexpr std::uint32_t kIsReadOnly = 32;
   static constexpr std::uint32_t kHasHost = 64;  // See ipv6_route.h.
+  static constexpr std::uint32_t kIsPcp = 128;   // See pcp_server.h.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] bool is_effective_reset() const {

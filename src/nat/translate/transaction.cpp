@@ -42,6 +42,12 @@ bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) 
     case RecordType::kTermination:
       changes_.connection_change = plan_termination();
       break;
+    case RecordType::kPcpMap:
+      changes_.connection_change = plan_pcp_map();
+      break;
+    case RecordType::kPcpPeer:
+      changes_.connection_change = plan_pcp_peer();
+      break;
     case RecordType::kBlockRelease:
     case RecordType::kSpareRelease:
       changes_only_ports = ports_.plan_release();
@@ -96,6 +102,11 @@ ConnectionChange Transaction::plan_packet() {
       !before.is_steady(record_.input, record_.time_ms, policy_.get_timeouts(before)))
     return ConnectionChange::kNone;
   if (before.has_flag(Connection::kWaitsForDisk)) {
+    if (before.kind == ConnectionKind::kPcpMapping) {
+      drop_reason_ = record_.input.key.side == Side::kInside ? packet::DropReason::kInvalidDestination
+                                                             : packet::DropReason::kUnsolicited;
+      return ConnectionChange::kNone;
+    }
     if (const BatchIndex batch = state_.connections.get_batch(changes_.slot); batch > durable_batch_) {
       drop_reason_ = packet::DropReason::kDiskWait;
       dependency_ = batch;
@@ -365,8 +376,12 @@ BatchIndex Transaction::get_port_batch() const {
   if (changes_.connection.kind == ConnectionKind::kSharedPortless)
     return kMaxBatchIndex;  // Only its own record does.
   if (ports_.has_bound_port()) return ports_.get_reservation_batch();
-  // An inbound connection needs a permission, which a connection that waits does not give.
-  if (record_.input.key.side == Side::kOutside || changes_.connection.has_flag(Connection::kExempt)) return 0;
+  if (record_.input.key.side == Side::kOutside) {
+    // It needs a permission, which a connection that waits does not give.
+    const auto mapping = state_.find_pcp_mapping(record_.subscriber, record_.input.key);
+    return mapping ? mapping->batch : BatchIndex{0};
+  }
+  if (changes_.connection.has_flag(Connection::kExempt)) return 0;
   return state_.subscriber_details.load(record_.subscriber).row.unsynced_batch;
 }
 
@@ -395,6 +410,54 @@ ConnectionChange Transaction::plan_termination() {
   }
   changes_.connection.flags |= Connection::kTerminated;
   return ConnectionChange::kUpdate;
+}
+
+ConnectionChange Transaction::plan_pcp_map() {
+  // A request is repeated after its wait for the disks, and must then change nothing.
+  constexpr std::int64_t kSlackMs = 2000;
+  const auto input = std::bit_cast<PcpInput>(record_.input.tcp);
+  const auto nonce = std::bit_cast<TcpTracker>(std::array<std::uint32_t, 4>{input.words[0], input.words[1]});
+  const auto refuse = [this](packet::DropReason reason) {
+    drop_reason_ = reason;
+    return ConnectionChange::kNone;
+  };
+  const Connection& before = changes_.old_connection;
+  Connection& after = changes_.connection;
+  const bool exists = find_own_connection();
+  const bool is_live = exists && before.is_live(record_.time_ms);
+  if (is_live && before.tcp != nonce) return refuse(packet::DropReason::kPcpRefused);
+  record_.waits_for_disk = true;
+  if (input.lifetime_s == 0) return plan_termination();
+  const std::int64_t lifetime_ms = std::int64_t{input.lifetime_s} * 1000;
+  if (const std::int64_t excess_ms = before.get_remaining_ms(record_.time_ms) - lifetime_ms;
+      is_live && excess_ms >= 0 && excess_ms <= kSlackMs)
+    return ConnectionChange::kNone;
+
+  if (!is_live && mode_ == CreationMode::kRefused) return refuse(packet::DropReason::kOverload);
+  set_first_key(state_, after, record_.input.key, record_.subscriber);
+  if (const auto external = state_.mappings.find(get_mapping_key(after));
+      external &&
+      policy_.is_draining_mapping(after, external->address, state_.find_class(record_.subscriber)))
+    return refuse(packet::DropReason::kAddressDraining);
+  if (is_mapping_closed()) return refuse(packet::DropReason::kMappingRemoved);
+  after.kind = ConnectionKind::kPcpMapping;
+  after.flags = Connection::kWaitsForDisk;
+  after.is_logged = 0;
+  after.tcp = nonce;
+  after.deadline_ms = record_.time_ms.get_value() + lifetime_ms + kSlackMs;
+  drop_reason_ = charge_connection_rate();
+  if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
+  record_.waits_for_disk = true;  // plan_insertion() considers only the port.
+  if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
+  return exists ? ConnectionChange::kUpdate : ConnectionChange::kInsert;
+}
+
+ConnectionChange Transaction::plan_pcp_peer() {
+  Connection& after = changes_.connection;
+  if (!find_own_connection() || !after.is_live(record_.time_ms) || after.has_flag(Connection::kWaitsForDisk))
+    return ConnectionChange::kNone;
+  after.refresh_idle_timer(record_.time_ms, policy_.get_timeouts(after));
+  return after == changes_.old_connection ? ConnectionChange::kNone : ConnectionChange::kUpdate;
 }
 
 void Transaction::apply(BatchIndex batch) {

@@ -51,6 +51,8 @@ class Transaction {
   ConnectionChange plan_reopening();
   ConnectionChange plan_expiry();
   ConnectionChange plan_termination();
+  ConnectionChange plan_pcp_map();
+  ConnectionChange plan_pcp_peer();
   bool find_own_connection();
   void plan_ipv6_identity();
   packet::DropReason plan_opening();

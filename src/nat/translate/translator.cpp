@@ -1,6 +1,7 @@
 #include "nat/translate/translator.h"
 
 #include "nat/translate/destination.h"
+#include "nat/translate/pcp_server.h"
 #include "packet/icmpv6_error.h"
 #include "packet/rewrite.h"
 #include "packet/tcp_segment.h"
@@ -118,6 +119,14 @@ packet::DropReason Translator::prepare_request(const Frame& frame, const packet:
     return packet::DropReason::kUnsupportedProtocol;
   if (is_forged_hairpin(policy, key)) return packet::DropReason::kExternalSourceFromOutside;
   if (packet.kind == packet::PacketKind::kLaterFragment) return check_addresses(policy, key);
+  if (is_pcp_request(policy, key)) {
+    const auto message =
+        packet.kind == packet::PacketKind::kFlow ? packet::parse_pcp_request(frame, packet) : std::nullopt;
+    if (!message) return packet::DropReason::kPcpRefused;
+    request.input = make_pcp_input(*message, key.local_address);
+    request.flags |= RouteRequest::kIsPcp;
+    return check_source(policy, key);
+  }
   // No subscriber is behind a shared address alone, so no query comes in and no reply goes out.
   const bool is_reverse_query = packet::is_reverse_query(frame, packet);
   if (is_reverse_query && !has_static_address(policy, key)) {
@@ -154,6 +163,7 @@ packet::DropReason Translator::prepare_outbound_request(const Frame& frame, cons
 }
 
 void Translator::apply_route(Frame frame, const packet::Packet& packet, Route route, GroupTimeMs now_ms) {
+  if (route.pcp) return answer_pcp_request(frame, packet, route);
   // A forged first fragment must not reach the cache, where it would decide for a hairpin's later ones.
   if (route.drop_reason == packet::DropReason::kExternalSourceFromOutside)
     return sink_.drop(frame, route.drop_reason);
@@ -166,6 +176,19 @@ void Translator::apply_route(Frame frame, const packet::Packet& packet, Route ro
   if (route.drop_reason != packet::DropReason::kNone) notify_sender(frame, packet, route, now_ms);
   if (packet::is_fragmented(frame, packet)) return translate_fragment(frame, packet, route, now_ms);
   forward_frame(frame, packet, route, now_ms);
+}
+
+void Translator::answer_pcp_request(Frame frame, const packet::Packet& packet, const Route& route) {
+  const std::optional<packet::PcpRequest> message = packet::parse_pcp_request(frame, packet);
+  std::optional<Frame> reply = message ? sink_.allocate() : std::nullopt;
+  if (!reply) return sink_.drop(frame, packet::DropReason::kNoBuffer);
+  packet::build_pcp_response(frame, packet, make_pcp_response(*message, route), *reply);
+  sink_.emit(*reply);
+  if (message->error != packet::PcpResult::kSuccess)
+    return sink_.drop(frame, packet::DropReason::kPcpRefused);
+  if (route.drop_reason != packet::DropReason::kNone)
+    return sink_.drop_by_rule(frame, route.drop_reason, route.rule);
+  sink_.discard(frame);
 }
 
 packet::DropReason Translator::check_ttl_and_mtu(const Frame& frame, const packet::Packet& packet,

@@ -28,7 +28,7 @@ class FrameSink {
   virtual void drop_by_rule(Frame frame, packet::DropReason reason, std::uint16_t /*rule*/) {
     drop(frame, reason);
   }
-  // The packet lives on in the fragment cache or in its fragments.
+  // The packet lives on in the fragment cache or in its fragments, or it has been answered.
   virtual void discard(Frame frame) = 0;
   // A packet that had been discarded is lost.
   virtual void count_drop(packet::DropReason reason) = 0;
@@ -120,6 +120,8 @@ class Translator {
   // The common part for both families. `request` has its input.
   packet::DropReason prepare_outbound_request(const Frame& frame, const packet::Packet& packet,
                                               RouteRequest& request) const;
+  // Consumes `frame`. A refused request counts as a drop.
+  void answer_pcp_request(Frame frame, const packet::Packet& packet, const Route& route);
   // Why the untranslated packet cannot take `route`.
   [[nodiscard]] packet::DropReason check_egress(const Frame& frame, const packet::Packet& packet,
                                                 const Route& route) const;
