@@ -84,6 +84,11 @@ TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
       {"nat.port_block_size = 32", routed_shard, "machine[0].slot_count: expected 1, since a shard has"},
       {"nat.port_block_size = 32", routed_shard + "vlan = 5", "shard[1].vlan: a routed shard has none"},
       {"nat.port_block_size = 32", "telemetry.shard = 'x'", "shard[1].telemetry.shard: a fleet sets it"},
+      {"nat.port_block_size = 32",
+       "nat.pool = [{name = 'p', prefixes = '198.18.2.1', allocation = 'deterministic', ports_per_subscriber "
+       "= 64}]\n"
+       "nat.class = [{name = 'c', pool = 'p', subscribers = '100.65.0.0/28'}]",
+       "shard[1].nat.pool: a fleet's shard cannot have a pool with"},
       {"slot =", "slot_count = 3\nslot =", ":12: machine[2].slot_count: expected 2"},
       {"[nat]", "[fleet]\netcd_endpoints = [\"etcd:2379\"]\n[nat]",
        ":2: fleet.etcd_endpoints[0]: expected a URL"},
