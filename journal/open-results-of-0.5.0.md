@@ -26,5 +26,5 @@ Either the default returns to 200 or the thresholds of `LinkPacer` and the worke
 
 ## Checks to repair or review
 
-- No mutant confirms a reload before two disks have it, and the mapping schedule does not check P3 for the dynamic ports of an endpoint that may have a static mapping.
+- The simulator's mapping schedule does not check P3 for the dynamic ports of an endpoint that may have a static mapping.
   [The review](replaced-checks-0.5.0.md#the-changes-since-3a8e7bf2) has the rest.

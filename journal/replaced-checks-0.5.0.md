@@ -119,7 +119,7 @@ grew from 48 to 56 bytes; that was not measured here.
 ## The changes since 3a8e7bf2
 
 A third model, which wrote none of the changes, read the diff from 3a8e7bf2 to 5d4c9b1f of every existing file in `tests`, `bench`, `workloads`, `scripts`, `.ci` and `model`, and three older changes.
-It ran no mutant. Of the new test files it read four of the real clients' and `MappingTest`, and searched the rest for tests without an assertion and for skips. It found none that cannot fail.
+It ran two temporary mutations, named below. Of the new test files it read four of the real clients' and `MappingTest`, and searched the rest for tests without an assertion and for skips. It found none that cannot fail.
 
 **Verdict.** No existing limit or seed was relaxed. The gap of the RSTs, above, is closed. Two checks became weaker for the same input: the planned changes' filtering, and the counts after a cut that never heals.
 
@@ -127,8 +127,8 @@ It ran no mutant. Of the new test files it read four of the real clients' and `M
 | --- | --- | --- |
 | `planned-changes*.toml` | Weaker | `toggle_filtering` needs a permissive mode, so both now set `"address_dependent"`. The bench then sends no forbidden packet from a server's other port. An upgrade or a restart that loosened the default filter would pass. **Restored:** `test_upgrades.py` also runs the changes with crashes under the default |
 | The bench's counters | Weaker, in line with the manual | A pause or a cut that never heals now excuses that node's counts until its lease ends. Counts that it lost for good would pass too. A cut that heals excuses nothing, as before |
-| The power-loss checker (e81ebc37, 641d5b0e) | Narrower, and as strict as the promise | Changed twice after a failure. It required the primary's last policy, which can be one that nobody confirmed. It now requires the first with the reload's settings, and still every batch that one disk has synced. No mutant confirms a reload before its sync, so nothing shows that this half can fail |
-| `EarlyTrafficCountTest`'s doubled log (3eb3869f) | As strict | The size only selects the case. Each case still asserts whether a fetch happened, and an excess of 0. Whether it still fails without its fix was not run again |
+| The power-loss checker (e81ebc37, 641d5b0e) | Narrower, and as strict as the promise | Changed twice after a failure. It required the primary's last policy, which can be one that nobody confirmed. It now requires the first with the reload's settings, and still every batch that one disk has synced. With a reload that returns before its sync, it failed 46 of 300 seeds; without that edit, 0 of 150 |
+| `EarlyTrafficCountTest`'s doubled log (3eb3869f) | As strict | The size only selects the case. Each case still asserts whether a fetch happened, and an excess of 0. Both still fail if the expired frames' counts are repeated |
 | The path MTU test without the clamp (69744f1b) | As strict | It restores the test's precondition, and still requires the learned MTU. The default clamp on a path of MTU 9000 has only unit tests |
 | A replaced process's clean stop in the simulator (a32ed507) | Narrower, and right | Changed after a failure. That disk is no longer in the group |
 | `TwoNodesThatDiffer...` | Replaced with its behavior | The third node is now unreachable instead of crashed. One that has fetched no longer settles the difference, and `CopiedRowTest` requires that |
