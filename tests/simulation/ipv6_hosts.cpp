@@ -30,7 +30,9 @@ test::ByteVector convert_to_aliases(Bytes frame) {
   test::append_be(bytes, 20 + payload.size(), 2);
   test::append_be(bytes, is_fragment ? test::read_be(ip, 46, 2) : 0, 2);
   test::append_be(bytes, fragment_field / 8 | (fragment_field & 1) << 13, 2);
-  test::append_be(bytes, std::uint32_t{ip[7]} << 24 | ip[is_fragment ? 40 : 6] << 16, 4);
+  const std::uint8_t next_header = ip[is_fragment ? 40 : 6];
+  test::append_be(bytes, std::uint32_t{ip[7]} << 24 | (next_header == 58 ? 1 : next_header) << 16,
+                  4);  // ICMPv6.
   for (const std::size_t offset : {8, 24})
     test::append_be(bytes, convert_to_alias(load_ipv6_address(&ip[offset])).value, 4);
   test::append_bytes(bytes, payload);

@@ -167,7 +167,8 @@ std::array<std::pair<PacketChecker::Binding*, Endpoint>, 2> PacketChecker::get_b
   const std::uint16_t block = (external.port - kFirstPoolPort) /
                               (external.address == kAssignedAddress ? kAssignedBlockSize : kPortBlockSize);
   return {{{&bindings_[{flow.protocol, external}], flow.inside},
-           {&bindings_[{packet::Protocol::kNone, {external.address, block}}], {flow.inside.address}}}};
+           {&bindings_[{packet::Protocol::kNone, {external.address, block}}],
+            {get_subscriber_alias(flow.inside.address)}}}};
 }
 
 // Only outbound packets are certain to refresh a flow.
