@@ -172,6 +172,13 @@ bool Election::is_primary_alive() const {
            detector_.get_listening_ns() >= grace_end_ns_);
 }
 
+bool Election::has_degraded_replica(NodeIndex primary) const {
+  return context_.health == Health::kDegraded || std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
+           return peer != primary && membership_.has_recent_echo(peer) &&
+                  membership_.get_heartbeat(peer).state.health == Health::kDegraded;
+         });
+}
+
 // A node that would not store a batch itself cannot blame the primary for a log that does not commit.
 void Election::update_commit_lag() {
   const Epoch epoch = membership_.get_adopted_epoch();
@@ -188,8 +195,11 @@ void Election::update_commit_lag() {
   const bool expects_commit =
       !is_new_epoch && receiver_.awaits_log(owner) && !heartbeat.has_flag(Heartbeat::kReportsProgress);
   const BatchIndex expected_batch = heartbeat.position.batch + (heartbeat.position.epoch == epoch ? 0 : 1);
-  const MonotonicNs timeout_ns = kCommitTimeoutNs + context_.election_timeout_ns +
-                                 std::min(2 * context_.election_timeout_ns, kMaxCommitMarginNs);
+  // Packets wait at a degraded replica. If the other one's log is late too, the primary is the likely cause.
+  const MonotonicNs margin_ns =
+      has_degraded_replica(owner) ? context_.near_round_trip_ns : 2 * context_.election_timeout_ns;
+  const MonotonicNs timeout_ns =
+      kCommitTimeoutNs + context_.election_timeout_ns + std::min(margin_ns, kMaxCommitMarginNs);
   // A distant node sees a new primary's first commits only after several round trips.
   if (is_new_epoch) first_commits_ns_ = now_ns + kFirstCommitsRoundTripCount * context_.near_round_trip_ns;
   grace_end_ns_ = std::max(grace_end_ns_, first_commits_ns_);

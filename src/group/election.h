@@ -49,6 +49,7 @@ class Election {
   };
 
   void follow_primary();
+  [[nodiscard]] bool has_degraded_replica(NodeIndex primary) const;
   void update_commit_lag();
   void update_replica_suspicion();
   [[nodiscard]] bool is_fetch_source_faulty(NodeIndex primary) const;

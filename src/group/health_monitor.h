@@ -2,14 +2,16 @@
 // to hand over all use it.
 #pragma once
 
+#include "group/log_receiver.h"
 #include "group/read_lease.h"
 
 namespace ftnat::group {
 
 class HealthMonitor {
  public:
-  HealthMonitor(GroupContext& context, const ReadLease& lease, const Membership& membership)
-      : context_(context), lease_(lease), membership_(membership) {}
+  HealthMonitor(GroupContext& context, const ReadLease& lease, const Membership& membership,
+                const LogReceiver& receiver)
+      : context_(context), lease_(lease), membership_(membership), receiver_(receiver) {}
 
   // Sets GroupContext::health.
   void update_health() {
@@ -28,7 +30,8 @@ class HealthMonitor {
       context_.health = is_withdrawn ? Health::kWithdrawn : Health::kDegraded;
       recovery_end_ns_ = context_.now_ns + kRecoveryNs;
     } else {
-      context_.health = context_.now_ns < recovery_end_ns_ ? Health::kRecovering : Health::kHealthy;
+      if (context_.now_ns >= recovery_end_ns_ && !is_behind_primary()) recovery_end_ns_ = 0;
+      context_.health = recovery_end_ns_ != 0 ? Health::kRecovering : Health::kHealthy;
     }
     if (context_.health == Health::kRecovering && should_rank_below_successor())
       context_.health = Health::kDegraded;
@@ -40,6 +43,11 @@ class HealthMonitor {
  private:
   // A lossy link or a busy CPU makes a node late again and again, so it is not trusted at once.
   static constexpr MonotonicNs kRecoveryNs = 500 * kMillisecondNs;
+
+  // A node without traffic sends no requests, so only the primary sees that its messages are still late.
+  [[nodiscard]] bool is_behind_primary() const {
+    return receiver_.get_primary() && receiver_.get_session_state() != SessionState::kCaughtUp;
+  }
 
   // A primary's faulty link degrades all three nodes, which then recover together. The former primary stays
   // degraded while its successor recovers, or it would get traffic whenever its link works for a moment.
@@ -57,6 +65,7 @@ class HealthMonitor {
   GroupContext& context_;
   const ReadLease& lease_;
   const Membership& membership_;
+  const LogReceiver& receiver_;
   MonotonicNs lower_rank_end_ns_ = 0;
   MonotonicNs recovery_end_ns_ = 0;
 };

@@ -94,7 +94,7 @@ class Member::Protocol final : public PeerListener {
   Election election_{context_, membership_, receiver_, detector_};
   AutomaticRecovery automatic_recovery_{context_, membership_, receiver_};
   ReadLease lease_{context_, membership_};
-  HealthMonitor health_monitor_{context_, lease_, membership_};
+  HealthMonitor health_monitor_{context_, lease_, membership_, receiver_};
   DurabilityTracker durability_{context_, membership_};
   PriorityMonitor priority_monitor_{context_, membership_};
   std::optional<Primary> primary_;

@@ -55,6 +55,20 @@ TEST_F(PeerLinkTest, ALossyLinkIsNoProtection) {
   }
 }
 
+// Without traffic the node has no request that could be late, and its read barriers need no message of its
+// own.
+TEST_F(PeerLinkTest, AReplicaStaysRecoveringWhileItsMessagesAreLate) {
+  start_group({.election_timeout_ms = 8});
+  world_.links[2][0].loss_percent = 20;
+  const auto is_healthy = [&] { return get_status(2).health == Health::kHealthy; };
+  world_.links[0][2].is_cut = true;
+  ASSERT_TRUE(world_.run_until([&] { return !is_healthy(); }, kSecondNs));
+  world_.links[0][2].is_cut = false;
+  EXPECT_FALSE(world_.run_until(is_healthy, 3 * kSecondNs));
+  world_.links = {};
+  EXPECT_TRUE(world_.run_until(is_healthy, 3 * kSecondNs));
+}
+
 // The time until the first loss is random, so the test bounds the probes' interval, and the time from then.
 TEST_F(PeerLinkTest, ALinkThatLosesOnlyFullPacketsIsNoProtection) {
   start_group({.packet_interval_ns = 500 * kMicrosecondNs, .log_bytes = 1 << 20});
