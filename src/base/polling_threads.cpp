@@ -103,15 +103,15 @@ void PollingThreads::run_round(PackingPlan plan, std::size_t index, Pacing& paci
   const MonotonicNs next_round_ns =
       now_ns + std::clamp(light_interval_ns, kRoundIntervalNs, kMaxRoundIntervalNs);
   if (pacing.pause_ns == 0) pacing.pause_ns = now_ns;
-  bool has_backlog = false;
+  StepOutcome outcome = StepOutcome::kIdle;  // The highest.
   for (std::size_t task_index = index; task_index < end_index; ++task_index) {
     Slot& slot = slots_[task_index];
     const std::unique_lock lock(slot.lock, std::try_to_lock);
     if (!lock) continue;  // Its thread under the last plan has not finished with it.
     run_step(slot, now_ns);
-    has_backlog |= slot.task->get_step_outcome() == StepOutcome::kBacklog;
+    outcome = std::max(outcome, slot.task->get_step_outcome());
   }
-  if (has_backlog || now_ns >= next_round_ns) {
+  if (outcome == StepOutcome::kBacklog || now_ns >= next_round_ns) {
     if (now_ns - pacing.pause_ns > kMaxBusyNs) replace_plan(plan, spread_tasks(plan, index, end_index));
     return;
   }
@@ -122,7 +122,8 @@ void PollingThreads::run_round(PackingPlan plan, std::size_t index, Pacing& paci
         std::chrono::nanoseconds((next_round_ns - now_ns - sleep_cost_ns).get_value()));
     return;
   }
-  yield_if_due(pacing, now_ns);
+  // A yield can give a thread of low priority a whole time slice, for which the input would wait.
+  if (outcome < StepOutcome::kWorked) yield_if_due(pacing, now_ns);
   while (get_monotonic_ns() < next_round_ns) _mm_pause();
 }
 

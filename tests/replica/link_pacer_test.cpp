@@ -9,9 +9,10 @@ class LinkLoad {
  public:
   explicit LinkLoad(std::int64_t sleep_cost_us) : pacer(sleep_cost_us * kMicrosecondNs) {}
 
-  // For 100 ms, with work at each step.
-  void run_steps(std::int64_t interval_us, std::uint64_t megabytes_per_second) {
-    for (std::int64_t time_us = 0; time_us < 100'000; time_us += interval_us)
+  // With work at each step.
+  void run_steps(std::int64_t interval_us, std::uint64_t megabytes_per_second,
+                 std::int64_t duration_us = 100'000) {
+    for (std::int64_t time_us = 0; time_us < duration_us; time_us += interval_us)
       pacer.record_step(now_ns_ += interval_us * kMicrosecondNs, true,
                         log_bytes_ += megabytes_per_second * interval_us);
   }
@@ -43,7 +44,7 @@ TEST(LinkPacerTest, PollsOnlyWhileSleepsWouldCostMuchOfACore) {
   EXPECT_FALSE(cheap_sleeps.pacer.should_poll());
   LinkLoad load(33);
   for (const auto& [interval_us, expects_polling] :
-       {std::pair(85, false), {50, true}, {85, true}, {250, false}}) {
+       {std::pair(85, false), {50, true}, {70, true}, {85, false}}) {
     load.run_steps(interval_us, 2);
     EXPECT_EQ(load.pacer.should_poll(), expects_polling) << interval_us;
   }
@@ -56,8 +57,12 @@ TEST(LinkPacerTest, OnlyTheNodesThatCommitABusyLogPoll) {
   load.run_steps(100, 70);
   EXPECT_TRUE(load.pacer.should_poll());
   EXPECT_EQ(load.pacer.get_seal_interval_ns(), 10 * kMicrosecondNs);
-  load.run_steps(500, 70);
-  EXPECT_FALSE(load.pacer.should_poll());
+  for (int round = 0; round < 10; ++round) {
+    load.run_steps(500, 70, 3000);
+    EXPECT_FALSE(load.pacer.should_poll());
+    load.run_steps(100, 70, 1000);
+    EXPECT_TRUE(load.pacer.should_poll());
+  }
 }
 
 TEST(LinkPacerTest, PollsThroughTheTakeoverAfterABusyLogStops) {
