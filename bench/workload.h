@@ -70,6 +70,10 @@ struct WorkloadNat {
   std::uint32_t max_ports_per_subscriber = 4096;
   std::uint32_t port_block_size = 64;
   FilteringMode filtering = FilteringMode::kAddressAndPortDependent;
+  // See bench/group/large_policy.h. The first two include the default class and the rule for port 25.
+  std::uint32_t class_count = 1;
+  std::uint32_t firewall_rule_count = 1;
+  std::uint32_t exempt_prefix_count = 0;
   WorkloadTimeouts timeouts;
   bool operator==(const WorkloadNat&) const = default;
 };

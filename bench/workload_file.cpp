@@ -147,6 +147,9 @@ void bind_nat(config::TomlTable& table, WorkloadNat& nat) {
   table.bind_integer("external_address_count", nat.external_address_count, 1, kMaxWorkloadExternalCount);
   table.bind_integer("max_ports_per_subscriber", nat.max_ports_per_subscriber, 1, 65'536);
   table.bind_integer("port_block_size", nat.port_block_size, 1, nat::kDynamicPortCount);
+  table.bind_integer("class_count", nat.class_count, 1, nat::kMaxClassCount);
+  table.bind_integer("firewall_rule_count", nat.firewall_rule_count, 1, nat::kMaxFirewallRuleCount);
+  table.bind_integer("exempt_prefix_count", nat.exempt_prefix_count, 0, 65'536);
   table.bind_enum("filtering", nat.filtering,
                   {{"address_and_port_dependent", FilteringMode::kAddressAndPortDependent},
                    {"address_dependent", FilteringMode::kAddressDependent},

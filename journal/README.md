@@ -82,6 +82,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [What shares the subscriber's cache line](subscriber-line.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [Idle cores: packing workers, and when to sleep](idle-cores.md)
+- [The cost of a large policy](large-policy-cost.md)
+- [A primary whose links lose packets](lossy-primary-delays-a-replica.md)
 - [Overload control](overload-control.md)
 - [Whoever causes the load is dropped first](overload-fairness.md)
 - [Deferred openings](deferred-openings.md)

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/socket.h"
+#include "bench/group/large_policy.h"
 #include "bench/traffic/ipv6_plan.h"
 
 namespace ftnat::bench {
@@ -107,6 +108,7 @@ config::Config build_workload_config(const Workload& workload, const TrafficOpti
                                 .protocol = packet::Protocol::kTcp,
                                 .destination_ports = {{kDeniedTcpPort, kDeniedTcpPort}}}};
   if (workload.ipv6_share > 0) add_nat64(config.nat, workload);
+  add_large_policy(workload, traffic.addresses, config.nat);
   config.datapath.worker_count = nat.worker_count;
   return config;
 }

@@ -63,7 +63,8 @@ void measure_rewrite(benchmark::State& state) {
 BENCHMARK(measure_rewrite)->ArgName("tags")->Arg(0);
 
 // Each rule has a destination /24 and a port, and a quarter of them a source /24. Almost no packet matches,
-// which is the worst case of a linear scan.
+// which is the worst case of a linear scan. With the second argument, two rules in three have only one of the
+// /24s.
 void measure_firewall(benchmark::State& state) {
   std::mt19937 random(1);
   const auto draw_prefix = [&] { return Ipv4Prefix{{static_cast<std::uint32_t>(random() << 8)}, 24}; };
@@ -73,7 +74,12 @@ void measure_firewall(benchmark::State& state) {
     rule = {.destinations = {draw_prefix()}, .destination_ports = {{port, port}}};
     if (random() % 4 == 0) rule.sources = {draw_prefix()};
   }
-  const nat::Firewall firewall(rules);
+  std::vector<nat::FirewallRule> compiled_rules = rules;
+  for (std::size_t index = 0; state.range(1) != 0 && index + 1 < rules.size(); index += 3) {
+    compiled_rules[index] = {.sources = {draw_prefix()}};
+    compiled_rules[index + 1] = {.destinations = {draw_prefix()}};
+  }
+  const nat::Firewall firewall(compiled_rules);
   std::vector<std::pair<Endpoint, Endpoint>> inputs(1 << 16);
   for (auto& [source, destination] : inputs) {
     source = draw_endpoint(random);
@@ -87,7 +93,7 @@ void measure_firewall(benchmark::State& state) {
     }
   }
 }
-BENCHMARK(measure_firewall)->Arg(1)->Arg(100)->Arg(10'000)->Arg(nat::kMaxFirewallRuleCount);
+BENCHMARK(measure_firewall)->ArgsProduct({{1, 100, 10'000, nat::kMaxFirewallRuleCount}, {0, 1}});
 
 // The arguments are a RuleShape and the elements of each rule.
 std::vector<nat::FirewallRule> make_rules(const benchmark::State& state) {

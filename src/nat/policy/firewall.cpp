@@ -30,9 +30,9 @@ bool matches_ipv6_hosts(const FirewallRule& rule, Side side) {
 
 // Calls visit(first, last, rule_index) for each range of one dimension, in the order of the rules.
 template <class Visitor>
-void visit_ranges(std::span<const FirewallRule> rules, std::size_t dimension_index, Visitor visit) {
+void visit_ranges(std::span<const FirewallRule* const> rules, std::size_t dimension_index, Visitor visit) {
   for (std::size_t rule_index = 0; rule_index < rules.size(); ++rule_index) {
-    const FirewallRule& rule = rules[rule_index];
+    const FirewallRule& rule = *rules[rule_index];
     if (dimension_index < 2) {
       const auto& prefixes = dimension_index == 0 ? rule.sources : rule.destinations;
       if (prefixes.empty()) visit(0, UINT32_MAX, rule_index);
@@ -65,7 +65,7 @@ void visit_ranges(std::span<const FirewallRule> rules, std::size_t dimension_ind
 }
 
 // The sample affects only the speed of a look-up. Its gaps are random, since rules often repeat a pattern.
-std::vector<std::uint32_t> choose_interval_starts(std::span<const FirewallRule> rules,
+std::vector<std::uint32_t> choose_interval_starts(std::span<const FirewallRule* const> rules,
                                                   std::size_t dimension_index, std::size_t range_count) {
   const std::size_t max_gap = range_count <= kMaxExactRangeCount ? 1 : 4 * range_count / kSampleSize;
   std::minstd_rand random;
@@ -101,8 +101,9 @@ std::array<std::uint32_t, kCount> find_intervals(const std::vector<std::uint32_t
 }
 
 // The intervals of each range's first and last value, in the order of visit_ranges().
-std::vector<std::uint16_t> locate_ranges(std::span<const FirewallRule> rules, std::size_t dimension_index,
-                                         std::size_t range_count, const std::vector<std::uint32_t>& starts) {
+std::vector<std::uint16_t> locate_ranges(std::span<const FirewallRule* const> rules,
+                                         std::size_t dimension_index, std::size_t range_count,
+                                         const std::vector<std::uint32_t>& starts) {
   constexpr std::size_t kLaneCount = 8;
   std::vector<std::uint16_t> intervals(2 * range_count + kLaneCount);
   std::array<std::uint32_t, kLaneCount> values{};
@@ -114,6 +115,17 @@ std::vector<std::uint16_t> locate_ranges(std::span<const FirewallRule> rules, st
     std::ranges::copy(find_intervals(starts, values), &intervals[(count - 1) / kLaneCount * kLaneCount]);
   });
   return intervals;
+}
+
+// Rules with the same lists are adjacent, in the order of their first list's first element.
+auto get_sort_key(const FirewallRule& rule) {
+  const std::uint32_t first_value = !rule.destinations.empty()        ? rule.destinations[0].address.value
+                                    : !rule.sources.empty()           ? rule.sources[0].address.value
+                                    : !rule.destination_ports.empty() ? rule.destination_ports[0].first
+                                    : !rule.source_ports.empty()      ? rule.source_ports[0].first
+                                                                      : 0;
+  return std::tuple(rule.destinations.empty(), rule.sources.empty(), rule.destination_ports.empty(),
+                    rule.source_ports.empty(), first_value);
 }
 
 }  // namespace
@@ -136,15 +148,31 @@ Firewall::Firewall(std::span<const FirewallRule> rules)
     : chunk_count_((rules.size() + kChunkRuleCount - 1) / kChunkRuleCount) {
   FTNAT_ASSERT(rules.size() <= kMaxFirewallRuleCount);
   const std::size_t thread_count = count_rule_elements(rules) > kMaxExactRangeCount ? kDimensionCount : 1;
+  assign_positions(rules);
+  std::vector<const FirewallRule*> ordered_rules;
+  for (const std::uint16_t rule_index : rule_indexes_) ordered_rules.push_back(&rules[rule_index]);
   run_on_threads(thread_count, [&](std::size_t thread_index) {
     for (std::size_t index = thread_index; index < kDimensionCount; index += thread_count)
-      build_dimension(rules, index);
+      build_dimension(ordered_rules, index);
   });
   has_partial_ranges_ = std::ranges::any_of(
       dimensions_, [](const Dimension& dimension) { return !dimension.partial_ranges.is_empty(); });
 }
 
-void Firewall::build_dimension(std::span<const FirewallRule> rules, std::size_t dimension_index) {
+void Firewall::assign_positions(std::span<const FirewallRule> rules) {
+  std::vector<std::pair<decltype(get_sort_key({})), std::uint16_t>> keys;
+  for (const FirewallRule& rule : rules) keys.emplace_back(get_sort_key(rule), keys.size());
+  std::ranges::sort(keys);
+  for (const auto& key : keys) rule_indexes_.push_back(key.second);
+  for (std::size_t first = 0; first < rules.size(); first += kChunkRuleCount) {
+    const auto chunk =
+        std::span(rule_indexes_).subspan(first, std::min(kChunkRuleCount, rules.size() - first));
+    std::ranges::sort(chunk);
+    first_rule_indexes_.push_back(chunk.front());
+  }
+}
+
+void Firewall::build_dimension(std::span<const FirewallRule* const> rules, std::size_t dimension_index) {
   Dimension& dimension = dimensions_[dimension_index];
   std::size_t range_count = 0;
   visit_ranges(rules, dimension_index, [&](std::uint32_t, std::uint32_t, std::size_t) { ++range_count; });
@@ -160,17 +188,17 @@ void Firewall::build_dimension(std::span<const FirewallRule> rules, std::size_t 
   const auto divide_ranges = [&](auto store) {
     auto next_interval = intervals.begin();
     visit_ranges(rules, dimension_index,
-                 [&](std::uint32_t first, std::uint32_t last, std::uint16_t rule_index) {
+                 [&](std::uint32_t first, std::uint32_t last, std::uint16_t position) {
                    const std::size_t low = *next_interval++;
                    const std::size_t high = *next_interval++;
                    const std::size_t covered_begin = low + (first != starts[low] ? 1 : 0);
                    const std::size_t covered_end = high + (last == get_last_value(high) ? 1 : 0);
-                   const Range range{first, last, rule_index};
+                   const Range range{first, last, position};
                    if (low < covered_begin || low >= covered_end) store(dimension.partial_ranges, low, range);
                    if (high != low && high >= covered_end) store(dimension.partial_ranges, high, range);
                    if (covered_begin >= covered_end) return;
-                   store(boundaries, covered_begin, Boundary{rule_index, 1});
-                   store(boundaries, covered_end, Boundary{rule_index, 0});
+                   store(boundaries, covered_begin, Boundary{position, 1});
+                   store(boundaries, covered_end, Boundary{position, 0});
                  });
   };
   divide_ranges([](auto& lists, std::size_t interval, auto /*element*/) { lists.count(interval); });
@@ -194,12 +222,11 @@ void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Bound
   for (std::size_t interval = 0; interval < interval_count; ++interval) {
     std::uint64_t changed_chunks = 0;
     for (const Boundary boundary : boundaries.get_list(interval)) {
-      const std::size_t rule_index = boundary.rule_index;
-      std::uint64_t& word =
-          current_chunks[rule_index / kChunkRuleCount].words[rule_index / 64 % kChunkWordCount];
-      const bool is_covered = (open_range_counts[rule_index] += 2 * boundary.is_start - 1) > 0;
-      word = (word & ~(std::uint64_t{1} << rule_index % 64)) | std::uint64_t{is_covered} << rule_index % 64;
-      changed_chunks |= std::uint64_t{1} << rule_index / kChunkRuleCount;
+      const std::size_t position = boundary.position;
+      std::uint64_t& word = current_chunks[position / kChunkRuleCount].words[position / 64 % kChunkWordCount];
+      const bool is_covered = (open_range_counts[position] += 2 * boundary.is_start - 1) > 0;
+      word = (word & ~(std::uint64_t{1} << position % 64)) | std::uint64_t{is_covered} << position % 64;
+      changed_chunks |= std::uint64_t{1} << position / kChunkRuleCount;
     }
     summary &= ~changed_chunks;
     for (; changed_chunks != 0; changed_chunks &= changed_chunks - 1) {
@@ -262,9 +289,9 @@ std::uint64_t Firewall::set_matching_bits(std::span<const Range> ranges, std::ui
     std::uint32_t matches = 0;
     for (const Range& range : group) matches = 2 * matches + (range.contains(value) ? 1 : 0);
     for (; matches != 0; matches &= matches - 1) {
-      const std::size_t rule_index = group[group.size() - 1 - std::countr_zero(matches)].rule_index;
-      words[rule_index / 64] |= std::uint64_t{1} << rule_index % 64;
-      summary |= std::uint64_t{1} << rule_index / kChunkRuleCount;
+      const std::size_t position = group[group.size() - 1 - std::countr_zero(matches)].position;
+      words[position / 64] |= std::uint64_t{1} << position % 64;
+      summary |= std::uint64_t{1} << position / kChunkRuleCount;
     }
   }
   return summary;
@@ -289,24 +316,31 @@ std::optional<std::uint32_t> Firewall::find_first_match(const Values& values, Pr
     candidate_chunks &= summary;
     rows[index] = dimension.chunk_indexes.data() + interval * chunk_count_;
   }
+  std::uint32_t first_match = kMaxFirewallRuleCount;
   for (; candidate_chunks != 0; candidate_chunks &= candidate_chunks - 1) {
     const int chunk = std::countr_zero(candidate_chunks);
+    if (first_rule_indexes_[chunk] > first_match) continue;
     const auto get_word = [&](std::size_t index, std::size_t word) {
       std::uint64_t bits = dimensions_[index].chunks[rows[index][chunk]].words[word];
       if constexpr (kHasPartialRanges) bits |= partial_words[index][chunk * kChunkWordCount + word];
       return bits;
     };
+    const auto find_chunk_match = [&]() -> std::uint32_t {
 #pragma GCC unroll 8
-    for (std::size_t word = 0; word < kChunkWordCount; ++word) {
-      std::uint64_t matches =
-          get_word(0, word) & get_word(1, word) & get_word(2, word) & get_word(3, word) & get_word(4, word);
-      for (; matches != 0; matches &= matches - 1) {
-        const std::uint32_t rule = chunk * kChunkRuleCount + word * 64 + std::countr_zero(matches);
-        if (is_accepted(rule)) return rule;
+      for (std::size_t word = 0; word < kChunkWordCount; ++word) {
+        std::uint64_t matches =
+            get_word(0, word) & get_word(1, word) & get_word(2, word) & get_word(3, word) & get_word(4, word);
+        for (; matches != 0; matches &= matches - 1) {
+          const std::uint32_t rule =
+              rule_indexes_[chunk * kChunkRuleCount + word * 64 + std::countr_zero(matches)];
+          if (is_accepted(rule)) return rule;
+        }
       }
-    }
+      return kMaxFirewallRuleCount;
+    };
+    first_match = std::min(first_match, find_chunk_match());
   }
-  return std::nullopt;
+  return first_match == kMaxFirewallRuleCount ? std::nullopt : std::optional(first_match);
 }
 
 }  // namespace ftnat::nat

@@ -2,7 +2,8 @@
 //
 // Each header field is a dimension, cut into intervals. An interval has one bit for each rule that covers it,
 // and the first rule set in all dimensions wins. A bit vector is stored as 512-rule chunks that neighboring
-// intervals share, with a summary word of its non-empty chunks.
+// intervals share, with a summary word of its non-empty chunks. Similar rules share a chunk, so that the
+// summaries exclude most chunks (journal/large-policy-cost.md). A rule's *position* is that of its bit.
 //
 // A dimension with few ranges is cut at every boundary. One with millions is cut at a sample of them, and
 // each interval lists the ranges that cover only part of it. So the build sorts no more than the sample, and
@@ -53,14 +54,14 @@ class Firewall {
   struct [[gnu::packed]] Range {
     std::uint32_t first;
     std::uint32_t last;
-    std::uint16_t rule_index;
+    std::uint16_t position;
 
     [[nodiscard]] bool contains(std::uint32_t value) const { return value - first <= last - first; }
   };
 
   // One rule starts or ceases to cover the intervals.
   struct Boundary {
-    std::uint16_t rule_index : 15;
+    std::uint16_t position : 15;
     std::uint16_t is_start : 1;
   };
 
@@ -94,7 +95,8 @@ class Firewall {
   static constexpr std::size_t kDimensionCount = 5;
   using Values = std::array<std::uint32_t, kDimensionCount>;
 
-  void build_dimension(std::span<const FirewallRule> rules, std::size_t dimension_index);
+  void assign_positions(std::span<const FirewallRule> rules);
+  void build_dimension(std::span<const FirewallRule* const> rules, std::size_t dimension_index);
   void build_bit_vectors(Dimension& dimension, const IntervalLists<Boundary>& boundaries) const;
   // Sets the bit of each rule with a range that has `value`, and returns the summary of those bits.
   static std::uint64_t set_matching_bits(std::span<const Range> ranges, std::uint32_t value,
@@ -110,6 +112,8 @@ class Firewall {
 
   bool has_partial_ranges_ = false;
   std::size_t chunk_count_;
+  std::vector<std::uint16_t> rule_indexes_;        // By position. They ascend within each chunk.
+  std::vector<std::uint16_t> first_rule_indexes_;  // Of each chunk.
   std::array<Dimension, kDimensionCount> dimensions_;
 };
 

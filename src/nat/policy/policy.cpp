@@ -262,8 +262,12 @@ std::optional<std::span<const ReplacedLimits>> Policy::find_limits_replaced_afte
 }
 
 bool Policy::is_exempt(Ipv4Address address) const {
-  const auto end = std::ranges::upper_bound(exempt_prefixes_, address, {}, &Ipv4Prefix::address);
-  return end != exempt_prefixes_.begin() && (end - 1)->contains(address) && !is_external(address);
+  if (exempt_prefixes_.empty()) return false;
+  // Unlike std::upper_bound, this has no branch to mispredict.
+  const Ipv4Prefix* first = exempt_prefixes_.data();
+  for (std::size_t count = exempt_prefixes_.size(); count > 1; count -= count / 2)
+    first += first[count / 2].address.value <= address.value ? count / 2 : 0;
+  return first->contains(address) && !is_external(address);
 }
 
 Ipv4Address Policy::get_first_external_address() const {
