@@ -113,6 +113,7 @@ class RuleAnalyzer {
         firewall_(rules_),
         inside_(settings.inside_prefixes),
         pool_(settings.external_prefixes),
+        has_nat64_(settings.nat64.is_enabled()),
         has_static_address_(
             std::ranges::any_of(settings.static_mappings, &nat::StaticMapping::is_static_address)) {
     for (const nat::FirewallRule& rule : rules_) ranges_.emplace_back(rule, inside_);
@@ -186,10 +187,17 @@ class RuleAnalyzer {
       Ipv4Address source{inside_.round_down(ranges.subscribers[to_index(side)].get_bound(is_upper))};
       Ipv4Address destination{ranges.get_remote_hosts(side).get_bound(is_upper)};
       if (side == Side::kOutside) std::swap(source, destination);
-      const auto first = firewall_.find_rule(
-          side, protocol, {source, static_cast<std::uint16_t>(ranges.source_ports.get_bound(is_upper))},
-          {destination, static_cast<std::uint16_t>(ranges.destination_ports.get_bound(is_upper))});
-      if (first && *first < index && ranges_[*first].contains(ranges, side)) return first;
+      const auto find_first_rule = [&](bool is_ipv6) {
+        return firewall_.find_rule(
+            side, protocol, {source, static_cast<std::uint16_t>(ranges.source_ports.get_bound(is_upper))},
+            {destination, static_cast<std::uint16_t>(ranges.destination_ports.get_bound(is_upper))}, is_ipv6);
+      };
+      const auto first = find_first_rule(/*is_ipv6=*/false);
+      if (!first || *first >= index || !ranges_[*first].contains(ranges, side)) continue;
+      // A rule that lists the IPv4 subscribers does not cover the IPv6 ones, so their packet must match
+      // `first` too, or no rule up to `index`.
+      const auto ipv6_first = has_nat64_ ? find_first_rule(/*is_ipv6=*/true) : std::nullopt;
+      if (!ipv6_first || ipv6_first == first || *ipv6_first > index) return first;
     }
     return std::nullopt;
   }
@@ -211,6 +219,7 @@ class RuleAnalyzer {
   const nat::Firewall firewall_;
   const ValueRanges inside_;
   const ValueRanges pool_;
+  const bool has_nat64_;
   const bool has_static_address_;
 };
 

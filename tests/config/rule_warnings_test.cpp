@@ -67,6 +67,28 @@ TEST(RuleWarnings, NameTheEarlierRulesThatCoverARule) {
   EXPECT_THAT(list_warnings({tcp_rule, udp_rule, {.destination_ports = {{22, 22}, {31, 31}}}}), IsEmpty());
 }
 
+TEST(RuleWarnings, OmitARuleThatOnlyIpv6SubscribersReach) {
+  for (const nat::RuleDirection direction : {kOutbound, kInbound}) {
+    const auto count_warnings = [&](const std::vector<Ipv4Prefix>& first,
+                                    const std::vector<Ipv4Prefix>& second, bool has_nat64) {
+      nat::NatSettings settings{.inside_prefixes = {kInsidePrefix}, .external_prefixes = {kPoolPrefix}};
+      if (has_nat64) settings.nat64.inside_prefixes = {parse_ipv6_prefix("2001:db8::/32").value()};
+      for (const std::vector<Ipv4Prefix>* subscribers : {&first, &second}) {
+        nat::FirewallRule rule{.direction = direction};
+        (direction == kOutbound ? rule.sources : rule.destinations) = *subscribers;
+        settings.firewall_rules.push_back(rule);
+      }
+      return find_rule_warnings(settings).size();
+    };
+    const Ipv4Prefix all_addresses{{0}, 0};
+    EXPECT_EQ(count_warnings({kInsidePrefix}, {}, true), 0U);
+    EXPECT_EQ(count_warnings({kInsidePrefix}, {all_addresses}, true), 0U);
+    EXPECT_EQ(count_warnings({kInsidePrefix}, {}, false), 1U);
+    EXPECT_EQ(count_warnings({kInsidePrefix}, {kInsidePrefix}, true), 1U);
+    EXPECT_EQ(count_warnings({all_addresses}, {}, true), 1U);
+  }
+}
+
 TEST(RuleWarnings, CompareTheSubscribersEndOnlyWithinTheInsidePrefixes) {
   const std::vector<Ipv4Prefix> inside_prefixes = {{{0x0A000000}, 24}, kInsidePrefix};
   for (const nat::RuleDirection direction : {kOutbound, kInbound}) {
