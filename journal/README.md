@@ -168,4 +168,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [An independent test of recovery, upgrades and planned changes](independent-test-of-operations.md)
 - [An independent test of resets, rules, floods, reloads and outages](independent-test-of-packets-and-reloads.md)
 - [Independent test of pools, classes and the data path](independent-test-of-pools-and-the-data-path.md)
+- [An independent test of NAT64, restarts and the migration](independent-test-of-nat64-and-restarts.md)
 - [An independent test of the real networks](independent-test-of-the-networks.md)
