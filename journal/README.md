@@ -82,6 +82,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What shares the subscriber's cache line](subscriber-line.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [Idle cores: packing workers, and when to sleep](idle-cores.md)
+- [Why the packet rate that holds is below the short trials](rate-that-holds.md)
 - [The cost of a large policy](large-policy-cost.md)
 - [A primary whose links lose packets](lossy-primary-delays-a-replica.md)
 - [Overload control](overload-control.md)

@@ -75,3 +75,24 @@ several messages in one step, which keeps its step rate below the threshold. A l
 
 With the simulator's lossy link forced on the primary 3,600 times, a packet at a replica exceeded its allowed delay 8 times, and 3 times when the slower replica got every batch promptly.
 That difference is within chance, and was not followed up.
+
+## Polling under a busy log
+
+The step rate never reached the threshold, because sleeping link threads have a round trip of 100 us and so take fewer steps. Each row adds to the one before. They are runs of `kenmare.toml` without waiting entries on A,
+on three different hosts, so small differences mean little.
+
+| Change | First packet's median, us | Cores | The two replicas' link threads |
+| --- | --- | --- | --- |
+| Before | 145, 199 | 6.5, 6.6 | |
+| Poll from 16% of a core while the log has 8 MB/s, judged every 8 ms. Workers poll for one sleep's cost before they block, and give up threads only after three windows | 108, 103 | 8.4, 7.5 | 0.98 and 0.39; 0.84 and 0.60 |
+| A polling link seals after 10 us instead of 50 (a contended host) | 100, 100 | 8.8, 8.4 | 0.70 and 0.65; 0.61 and 0.72 |
+| A leaky bucket of a few sleeps instead of the window | 80, 77, 74 | 7.3, 7.1, 8.0 | 1.00 and 0.43; 1.00 and 0.37; 0.73 and 0.66 |
+
+The last column showed the fault of the window: the replicas take turns as the one that commits, and the new one slept for 8 to 16 ms, which made it slow enough to lose its turn.
+Rounds of 40 us gave 112 us and more cores, once, on a contended host.
+
+**Five cores are out of reach at that latency.** The links take 2.4, and replay, `dispatch`, the disks and the idle workers 1.5. The primary's workers have 2.1 cores of work, which needs three threads, and on A those spin
+between rounds. That spin is the `clock_gettime` in every profile of a worker: 22 to 29% at loads that leave time, and 1 to 2.5% in an overload. At 0.1 Mpps the links alone take 1.3 cores, mostly for heartbeats.
+
+**The outage of a crash is worse than with 0.4.0.** At half scale, six crashes had a median of 2.8 ms, and 2.7 with `busy_poll_us = 200`. At full scale and some commits later, twelve had 6.7 ms against 0.4.0's 2.9.
+Those runs also had a p99 of 2.7 ms outside the outages. That is about one time slice, and a rejoining node loads its state on the workers' CPUs, which the bench's nodes share. So a thread with input no longer yields its CPU.

@@ -29,3 +29,16 @@ read all 63 chunks: 630 cache lines. The old microbenchmark hid that, since all 
 Rules with long lists gain nothing: 20 elements in each of 32,768 rules take 1 to 10 us a look-up, before and after.
 
 The search of the exempt prefixes lost its branch. That was not measured by itself.
+
+## In a running group
+
+One run each of `connection-rate.toml` with four workers, on a host that withheld some CPU time. The figures are the Mpps delivered, of which a connection has five.
+
+| Offered | Default policy | Large policy | Large policy, unsorted rules |
+| --- | --- | --- | --- |
+| 1.5 and 2 | | | Refusals at both |
+| 3 | 3.0, no refusal | 2.9 | 2.8 |
+| 4 | 3.9 | 3.8 | |
+| 6 | 4.4 | 4.8 | |
+
+At 4 Mpps the firewall still had 13% of the workers. No search for the highest rate has run with the large policy.

@@ -4,7 +4,9 @@
 
 | Fault | Evidence |
 | --- | --- |
-| Seeds 10705 and 30990 break P5 on a lossy link | With that fault forced 3,600 times, 8 runs fail with delayed sends to the slower replica, and 3 without |
+
+`PathReportTest.ACommonFaultOfOneSideHidesNoFaultOfTheOther` failed with cold standbys at one commit, and passed at the next ones without a fix. During the target's replay of up to 300 ms the primary
+stopped counting it as caught up, gave up the switchover, and had not repeated it 700 ms later. The cause was not traced.
 
 ## Seed 21778 is a false report of P1
 
@@ -22,7 +24,7 @@ Two other seeds were faults of the checkers. One required a policy that the prim
 ## The default of `busy_poll_us`
 
 It is 0, and on a quiet Zen 3 virtual machine that meets neither the CPU targets nor the latency target ([idle cores](idle-cores.md)). It also refused 6,448 connections at 700,000 a second, where 200 refused none.
-Either the default returns to 200 or the thresholds of `LinkPacer` and the workers' packing need tuning there.
+The links now [poll under a busy log](idle-cores.md#polling-under-a-busy-log), which meets the latency target.
 
 ## Checks to repair or review
 
