@@ -44,7 +44,7 @@ TEST_F(OperationsReload, CheckConfigAndReloadNameARuleThatCanNeverMatch) {
   start_group();
   wait_until_protected();
   config_.nat.firewall_rules = {
-      kDenyRule, {.direction = nat::RuleDirection::kInbound, .destinations = config_.nat.external_prefixes}};
+      kDenyRule, {.direction = nat::RuleDirection::kOutbound, .sources = config_.nat.external_prefixes}};
   write_config();
   for (const auto& arguments :
        std::vector<std::vector<std::string>>{{"check-config"}, {"reload", "--dry-run"}, {"reload"}}) {
