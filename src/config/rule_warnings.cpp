@@ -182,7 +182,8 @@ class RuleAnalyzer {
   [[nodiscard]] std::optional<std::uint32_t> find_covering_rule(std::uint32_t index,
                                                                 PacketClass packet_class) const {
     const RuleRanges& ranges = ranges_[index];
-    const auto [side, protocol] = packet_class;
+    const Side side = packet_class.first;  // Clang 14 cannot capture a structured binding.
+    const packet::Protocol protocol = packet_class.second;
     for (const bool is_upper : {false, true}) {
       Ipv4Address source{inside_.round_down(ranges.subscribers[to_index(side)].get_bound(is_upper))};
       Ipv4Address destination{ranges.get_remote_hosts(side).get_bound(is_upper)};
