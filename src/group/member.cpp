@@ -392,6 +392,7 @@ std::uint32_t Member::Protocol::get_state_flags(NodeIndex peer) const {
   const MonotonicNs limit_ns = context_.get_delay_limit_ns();
   return Heartbeat::kHasState | (backlog.has_replay_lag ? Heartbeat::kHasReplayLag : 0) |
          (context_.condition.is_replay_late ? Heartbeat::kIsReplayLate : 0) |
+         (backlog.has_older_files ? Heartbeat::kHasOlderFiles : 0) |
          (backlog.lacks_audit_records ? Heartbeat::kLacksAuditRecords : 0) |
          (link_monitor_.can_carry_log(kGroupSize - context_.self - peer) ? Heartbeat::kReachesThirdNode : 0) |
          (link_monitor_.lacks_bandwidth(kGroupSize - context_.self - peer) ? Heartbeat::kLacksBandwidth : 0) |

@@ -284,7 +284,7 @@ std::string Member::Protocol::explain_primary(const Primary& primary) const {
     reasons.push_back(fmt::format("the primary cannot forward: {}", fault));
   } else if (const std::string_view impairment = context_.condition.path.impairment; !impairment.empty()) {
     reasons.push_back(fmt::format("the primary has an impaired traffic path: {}", impairment));
-  } else if (context_.host.get_synced_batch() == 0) {
+  } else if (context_.host.get_synced_batch() == 0 || context_.host.get_backlog().has_older_files) {
     reasons.push_back(fmt::format("the primary has {}", kNoDiskState));
   }
   int audit_copy_count = context_.host.get_backlog().lacks_audit_records ? 0 : 1;
@@ -342,9 +342,11 @@ std::string Member::Protocol::explain_peer(const Primary& primary, NodeIndex pee
       heartbeat.state.claimed_epoch > membership_.get_adopted_epoch())
     return name + " has taken over";
   if (primary.get_sender().is_caught_up(peer))
-    return explain_unready_replica(name, heartbeat.has_flag(Heartbeat::kCanForward) ? "" : kCauseInOwnStatus,
-                                   heartbeat.has_flag(Heartbeat::kHasImpairedPath) ? kCauseInOwnStatus : "",
-                                   heartbeat.has_flag(Heartbeat::kHasReplayLag), heartbeat.synced_batch == 0);
+    return explain_unready_replica(
+        name, heartbeat.has_flag(Heartbeat::kCanForward) ? "" : kCauseInOwnStatus,
+        heartbeat.has_flag(Heartbeat::kHasImpairedPath) ? kCauseInOwnStatus : "",
+        heartbeat.has_flag(Heartbeat::kHasReplayLag),
+        heartbeat.synced_batch == 0 || heartbeat.has_flag(Heartbeat::kHasOlderFiles));
   if (!membership_.has_recent_echo(peer)) return explain_unreachable(peer);
   if (primary.get_sender().has_slow_link(peer)) return fmt::format("the log reaches {} too slowly", name);
   const bool has_restarted = heartbeat.state.admission_state < AdmissionState::kJoining;

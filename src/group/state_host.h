@@ -25,6 +25,8 @@ struct HostBacklog {
   bool has_fetch_outlasted_log = false;
   // True if the link has held the running fetch below 1 MB/s for seconds.
   bool is_fetch_slow = false;
+  // True until a snapshot has replaced the files of a migration, which no log extends.
+  bool has_older_files = false;
 };
 
 // The host's part of the answer to "could this node forward now?".

@@ -35,7 +35,7 @@ class Host final : public group::StateHost {
   [[nodiscard]] group::HostCondition check_condition(MonotonicNs now_ns) override;
   [[nodiscard]] group::HostBacklog get_backlog() const override {
     return {follower_.replay.has_excessive_lag(), audit_sink_ != nullptr && audit_sink_->lacks_records(),
-            fetcher_.has_outlasted_log(), fetcher_.is_slow()};
+            fetcher_.has_outlasted_log(), fetcher_.is_slow(), disk_log_.has_older_chain()};
   }
   void follow_primary(NodeIndex primary) override { fetcher_.set_primary(primary); }
   bool fetch_state(NodeIndex primary, LogPosition position) override;

@@ -63,6 +63,8 @@ class DiskStore {
   // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only when a
   // file is lost: see forget_missing_files().
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const;
+  // From adopt_older_files() until the next snapshot.
+  [[nodiscard]] bool has_older_chain() const { return has_older_chain_; }
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
   [[nodiscard]] bool has_log_gap() const { return get_gap_end_batch() != 0; }
   // The earliest cut of such a snapshot, or 0.
@@ -156,13 +158,13 @@ class DiskStore {
   std::unique_ptr<OutputFile> log_file_ GUARDED_BY(mutex_);  // The last log in stored_files_.
   std::uint64_t log_bytes_ GUARDED_BY(mutex_) = 0;
   LogRange log_range_ GUARDED_BY(mutex_);
-  bool has_older_chain_ GUARDED_BY(mutex_) = false;  // See adopt_older_files().
 
   // Written under mutex_, and read without it. Sequentially consistent: get_synced_batch() reads the batch
   // between two reads of the log ID.
   std::atomic<std::uint64_t> chain_log_id_{0};  // Of the snapshots that load() would use; 0 while it changes.
   std::atomic<BatchIndex> synced_batch_{0};
   std::atomic<BatchIndex> gap_end_batch_{0};
+  std::atomic<bool> has_older_chain_{false};
 
   // Owned by the thread that writes snapshots.
   bool is_original_ = saved_owner_.is_original;  // The directory has a true owner file now.

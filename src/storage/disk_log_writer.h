@@ -46,6 +46,7 @@ class DiskLogWriter final : public Task {
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const {
     return store_.get_synced_batch(log_id);
   }
+  [[nodiscard]] bool has_older_chain() const { return store_.has_older_chain(); }
   // The size of all batches that it has written.
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_.get(); }
   // How long the running write and sync have taken so far, or 0.

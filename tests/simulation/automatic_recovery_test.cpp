@@ -164,6 +164,26 @@ TEST_F(AutomaticRecoveryTest, ANodeThatHasSkippedItsRowsLoadsThemForARecovery) {
   EXPECT_GE(get_history(0).recoveries[0].origin.batch, synced_batch);
 }
 
+// The parameter is the node whose disk has only the files of a migration.
+class OlderFilesTest : public AutomaticRecoveryTest, public testing::WithParamInterface<NodeIndex> {};
+
+TEST_P(OlderFilesTest, TheGroupIsNotProtectedBeforeTheFirstSnapshot) {
+  for (const NodeIndex node : {0, 1, 2}) get_process(node).stop_cleanly();
+  for (const NodeIndex node : {0, 1, 2}) wait_for_exit(world_, node);
+  for (const NodeIndex node : {0, 1, 2}) world_.start_process(node);
+  get_process(GetParam()).get_components().disk_store.adopt_older_files();
+  get_process(GetParam()).stall_disk(2 * kSecondNs);
+  const auto is_protected = [this] {
+    return std::ranges::any_of(Nodes{0, 1, 2},
+                               [this](NodeIndex node) { return get_status(node).is_protected; });
+  };
+  EXPECT_FALSE(world_.run_until(is_protected, kSecondNs, kMillisecondNs));
+  EXPECT_NE(world_.find_primary(), nullptr);
+  EXPECT_TRUE(world_.run_until(is_protected, 3 * kSecondNs));
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, OlderFilesTest, testing::Values(0, 1, 2));
+
 // A reboot erases the run record, and a start and a stop from the rolled-back volume must not renew its
 // nonce.
 TEST_F(AutomaticRecoveryTest, ARolledBackVolumeGainsNoNonceByARebootAndACleanRestart) {
