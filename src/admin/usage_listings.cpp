@@ -100,15 +100,23 @@ nlohmann::json describe_subscriber_use(const nat::NatState& state, const nat::Po
   if (const nat::ClassPolicy& subscriber_class = state.find_class(policy, index);
       !subscriber_class.is_removed())
     row["class"] = policy.get_class_name(subscriber_class.index);
-  if (const std::uint32_t paired = state.subscribers.load(index).row.get_paired_index();
-      paired < policy.get_address_count())
-    row["external_address"] = to_string(policy.get_address(paired));
+  // A subscriber with a static address may be paired with another one, of which it uses no port.
+  const Ipv4Address inside_address = policy.get_numbering().get_address(index);
+  const std::uint32_t address_index =
+      policy.is_static_address(Side::kInside, inside_address)
+          ? policy.find_static_address_index(inside_address).value_or(nat::kNoIndex)
+          : state.subscribers.load(index).row.get_paired_index();
+  if (address_index < policy.get_address_count())
+    row["external_address"] = to_string(policy.get_address(address_index));
   return row;
 }
 
-// The subscribers that hold a port block of that address.
+// The subscribers that hold a port block, a static mapping, or a GRE or ESP connection of that address.
 std::vector<bool> mark_holders(NodeControl& node, std::uint32_t address_index) {
+  constexpr std::uint32_t kSlotStepCount = 16384;
   std::vector<bool> is_holder;
+  Ipv4Address address;
+  std::uint32_t end_slot = 0;
   node.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
     is_holder.resize(state.subscribers.get_slot_count());
     if (address_index >= policy.get_address_count()) return;
@@ -119,7 +127,24 @@ std::vector<bool> mark_holders(NodeControl& node, std::uint32_t address_index) {
           owner < is_holder.size() && !state.pool.is_spare(block))
         is_holder[owner] = true;
     }
+    address = policy.get_address(address_index);
+    for (const nat::StaticMapping& mapping : policy.get_static_mappings()) {
+      if (mapping.external.address != address) continue;
+      if (const auto index = policy.get_numbering().find_index(mapping.inside.address);
+          index && *index < is_holder.size())
+        is_holder[*index] = true;
+    }
+    if (state.pool.count_portless_connections(address_index) != 0) end_slot = state.get_connection_end_slot();
   });
+  scan_state(
+      node, [&](const nat::Policy& /*policy*/) { return end_slot; }, kSlotStepCount,
+      [&](const nat::NatState& state, const nat::Policy& /*policy*/, std::uint32_t slot) {
+        if (slot >= state.get_connection_end_slot()) return;  // A fetch has replaced the state.
+        const nat::Connection row = state.connections.load(slot).row;
+        if (row.kind == nat::ConnectionKind::kSharedPortless && row.subscriber < is_holder.size() &&
+            row.get_local_endpoint(Side::kOutside).address == address)
+          is_holder[row.subscriber] = true;
+      });
   return is_holder;
 }
 

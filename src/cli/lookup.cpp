@@ -305,6 +305,8 @@ int run_connection_lookup(const LookupArguments& options) {
 // Likewise.
 int run_lookup(const LookupArguments& options) {
   if (options.connection_request.contains("remote")) return run_connection_lookup(options);
+  if (!options.endpoint.empty() && !options.subscriber.empty())
+    throw InputError("--subscriber excludes EXTERNAL, except with --remote");
   const audit::LookupQuery query = audit::parse_lookup_query(options);
   const ShardResults results = look_up_in_trails(options, query);
   const audit::LookupResult result = combine_shard_results(results, query);
@@ -332,12 +334,9 @@ const CommandRegistration kLookupCommand([](CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "lookup", "Find the subscriber that held an external port, or reached a server, at a time");
   const auto options = std::make_shared<LookupArguments>();
-  CLI::Option* external =
-      command->add_option("EXTERNAL", options->endpoint, "ADDRESS:PORT, or ADDRESS for all of its ports");
-  command
-      ->add_option("--subscriber", options->subscriber,
-                   "List the ports of this inside address, or IPv6 prefix")
-      ->excludes(external);
+  command->add_option("EXTERNAL", options->endpoint, "ADDRESS:PORT, or ADDRESS for all of its ports");
+  command->add_option("--subscriber", options->subscriber,
+                      "List the ports of this inside address, or IPv6 prefix");
   command
       ->add_option("--at", options->time,
                    "A date and time with a zone, as in a mail or a log; Unix time; or now")

@@ -36,7 +36,7 @@ const CommandRegistration kSubscribersCommand([](CLI::App& app) {
       ->capture_default_str();
   command->add_option("--limit", options->limit, "List this many")->capture_default_str();
   command->add_option("--class", options->class_name, "Only those of this class");
-  command->add_option("--external", options->external, "Only those with a port block on this pool address");
+  command->add_option("--external", options->external, "Only those that use this pool address");
   add_admin_options(*command, options->common);
   command->callback([options] { list_subscribers(*options); });
 });

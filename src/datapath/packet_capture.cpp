@@ -67,11 +67,15 @@ ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* polic
   const packet::FlowKey& key = *observed.key;
   if (policy == nullptr) return observed;
   if (observed.side == Side::kOutside) {
-    observed.subscriber =
-        nat::find_endpoint_holder(state, *policy, key.protocol, {key.local_address, key.local_port});
+    // The key of an emitted frame has the other side.
+    observed.subscriber = nat::find_endpoint_holder(
+        state, *policy,
+        packet::make_flow_key({key.local_address, key.local_port}, {key.remote_address, key.remote_port},
+                              key.protocol, Side::kOutside));
   } else if (policy->is_external(key.remote_address)) {
-    observed.hairpin_peer =
-        nat::find_endpoint_holder(state, *policy, key.protocol, {key.remote_address, key.remote_port});
+    observed.hairpin_peer = nat::find_endpoint_holder(
+        state, *policy,
+        packet::make_flow_key({key.remote_address, key.remote_port}, {}, key.protocol, Side::kOutside));
   }
   return observed;
 }

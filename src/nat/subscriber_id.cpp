@@ -35,9 +35,14 @@ SubscriberId get_subscriber_id(const NatState& state, const Policy& policy, std:
 }
 
 std::optional<SubscriberId> find_endpoint_holder(const NatState& state, const Policy& policy,
-                                                 packet::Protocol protocol, Endpoint external) {
-  if (const auto mapping = policy.find_static_mapping(Side::kOutside, protocol, external))
+                                                 const packet::FlowKey& outside_key) {
+  const Endpoint external{outside_key.local_address, outside_key.local_port};
+  if (const auto mapping = policy.find_static_mapping(Side::kOutside, outside_key.protocol, external))
     return SubscriberId::from_address(mapping->inside.address);
+  if (packet::is_shareable_protocol(outside_key.protocol)) {
+    if (const auto [slot, version] = state.find_connection(outside_key); slot != kNoSlot)
+      return SubscriberId::from_address(version.row.get_local_endpoint(Side::kInside).address);
+  }
   const std::uint32_t block = policy.find_block(external);
   if (block == kNoIndex) {
     if (policy.is_inside(external.address)) return SubscriberId::from_address(external.address);

@@ -24,8 +24,9 @@ std::pair<SubscriberId, SubscriberId> parse_subscriber_range(const Policy& polic
 
 // The rest take no lock.
 SubscriberId get_subscriber_id(const NatState& state, const Policy& policy, std::uint32_t index);
-// The subscriber whose port block or static mapping has `external`, or whose own address that is.
+// The subscriber whose port block or static mapping has the local endpoint of outside_key, or whose own
+// address that is. For GRE and ESP on a shared address, the subscriber of that connection.
 std::optional<SubscriberId> find_endpoint_holder(const NatState& state, const Policy& policy,
-                                                 packet::Protocol protocol, Endpoint external);
+                                                 const packet::FlowKey& outside_key);
 
 }  // namespace ftnat::nat

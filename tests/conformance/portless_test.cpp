@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "nat/policy/policy_change.h"
+#include "nat/subscriber_id.h"
 #include "tests/conformance/fixture.h"
 
 namespace ftnat::test {
@@ -62,6 +63,22 @@ TEST_P(Portless, OneSubscriberOfAnAddressHasARemoteHostAtATime) {
               testing::ElementsAre(std::pair(nat::NatEventKind::kPortsAllocated, kSubscriberA.address),
                                    std::pair(nat::NatEventKind::kPortsReleased, kSubscriberA.address),
                                    std::pair(nat::NatEventKind::kPortsAllocated, kSubscriberB.address)));
+}
+
+TEST_P(Portless, DiagnosticsAttributeAnOutsideFrameByItsRemoteAddress) {
+  use_one_address();
+  deliver(make_esp(kSubscriberA, kServer));
+  deliver(make_esp(kSubscriberB, kOtherServer));
+  const auto find_holder = [&](packet::Protocol protocol, Endpoint remote) {
+    return nat::find_endpoint_holder(
+        get_state(), get_state().get_policy(),
+        packet::make_flow_key({kFirstExternal}, {remote.address}, protocol, Side::kOutside));
+  };
+  EXPECT_EQ(find_holder(packet::Protocol::kEsp, kServer),
+            nat::SubscriberId::from_address(kSubscriberA.address));
+  EXPECT_EQ(find_holder(packet::Protocol::kEsp, kOtherServer),
+            nat::SubscriberId::from_address(kSubscriberB.address));
+  EXPECT_EQ(find_holder(packet::Protocol::kGre, kServer), std::nullopt);
 }
 
 TEST_P(Portless, OnlyTheOpeningIsAConnectionRecord) {

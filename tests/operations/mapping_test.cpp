@@ -117,6 +117,10 @@ TEST_F(OperationsMappings, AStaticAddressReplacesItsSubscribersConnections) {
   const WallTimeMs static_ms = get_wall_time_ms();
   EXPECT_EQ(find_receiver(dynamic, false), std::nullopt);
   EXPECT_EQ(send_datagrams({{kForwardedEndpoint, kServer}}, Side::kInside).at(0).source, external);
+  const nlohmann::json holders = run_json_command({"subscribers", "--external", "198.51.100.5"}).at("items");
+  ASSERT_EQ(holders.size(), 1U);
+  EXPECT_EQ(holders[0].at("address"), "100.64.0.1");
+  EXPECT_EQ(holders[0].at("external_address"), "198.51.100.5");
   config_.nat.static_mappings[0].inside.address.value += 1;
   write_config();
   EXPECT_EQ(run_command({"reload"}).exit_code, 0);

@@ -121,6 +121,8 @@ def test_every_connection_has_a_record_through_crashes(network: Network) -> None
     syslog_directory = start_collector(network, 6514)
     for name in NODE_NAMES:
         assert not seen - look_up(group, start_s, end_s, f"--node {name}")
+    inside, _, external, external_port = connection = min(seen)
+    assert look_up(group, start_s, end_s, f"{external}:{external_port} --subscriber {inside}") == {connection}
     wait_until(lambda: seen <= read_ipfix(ipfix_directory), "IPFIX record of every connection")
     wait_until(lambda: seen <= read_syslog(syslog_directory), "syslog record of every connection")
     group.cut_power()
