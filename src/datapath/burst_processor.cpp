@@ -182,10 +182,12 @@ template <bool kIsIpv6>
   if (item.parse_error != packet::DropReason::kNone || !is_plain_packet(packet, frame.side) ||
       held_frames_.has_flow(item.hash) || policy_->is_external(input.key.remote_address))
     return false;
+  // Also if it has a connection, which was opened before PCP was enabled and must not be refreshed.
+  if (!kIsIpv6 && nat::is_pcp_request(*policy_, input.key)) return false;
   if (item.slot == nat::kNoSlot) {
     if (!nat::is_outbound_opening(input) ||
         !(kIsIpv6 ? policy_->get_settings().nat64.is_inside(packet::get_ipv6_source(frame, packet))
-                  : policy_->is_inside(input.key.local_address) && !nat::is_pcp_request(*policy_, input.key)))
+                  : policy_->is_inside(input.key.local_address)))
       return false;
     if (remaining_opening_count_ == 0) return !kIsIpv6 && refuse_opening(frame, item);
   } else {

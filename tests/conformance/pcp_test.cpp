@@ -188,6 +188,15 @@ TEST_P(Pcp, TheEpochRestartsOnlyWithARecovery) {
   EXPECT_EQ(exchange_message(announce).epoch_s, 7);
 }
 
+TEST_P(Pcp, ARequestDoesNotRefreshAConnectionFromBeforePcpWasEnabled) {
+  settings.pcp = false;
+  EXPECT_EQ(send(make_pcp_request({kSubscriberA})), "pass");
+  settings.pcp = true;
+  reload_settings();
+  pass_time(40);  // Until an eighth of the timeout has passed, the steady path forwards the request.
+  EXPECT_EQ(send_inbound(map_port({kSubscriberA})), "pass");
+}
+
 TEST_P(Pcp, TheClassDecidesAndAReloadChangesIt) {
   settings.pcp = false;
   EXPECT_EQ(send(make_pcp_request({{kSubscriberA.address}}).with(&PacketSpec::source, kSubscriberA)), "pass");
