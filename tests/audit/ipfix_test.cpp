@@ -79,8 +79,8 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
            "natQuotaExceededEvent : 1 maxSessionEntries : 900 natEvent : 13",
            "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 80 natEvent : 13",
            "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13",
-           "sourceIPv4Prefix : 100.64.0.1 postNATSourceIPv4Address : 203.0.113.1 portRangeStart : 1024 "
-           "portRangeEnd : 65535 portRangeNumPorts : 1008 natEvent : 14",
+           ("sourceIPv4Prefix : 100.64.0.1 postNATSourceIPv4Address : 203.0.113.1 portRangeStart : 1024 "
+            "portRangeEnd : 65535 portRangeNumPorts : 1008 natEvent : 14"),
            start + "destinationIPv4Address : 192.0.2.1 natEvent : 5 protocolIdentifier : 50",
            " 110 Data Records"}) {
     EXPECT_THAT(text, HasSubstr(expected));
