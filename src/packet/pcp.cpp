@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint8_t kPcpVersion = 2;
 constexpr std::uint8_t kPcpResponseBit = 0x80;
 constexpr std::uint8_t kPcpOptionalBit = 0x80;
+constexpr std::uint8_t kPcpPreferFailureOption = 2;
+constexpr std::size_t kPcpAddressBytes = 16;
 constexpr std::size_t kPcpHeaderBytes = 24;
 constexpr std::size_t kPcpOptionHeaderBytes = 4;
 constexpr std::size_t kMaxPcpMessageBytes = 1100;
@@ -50,15 +52,32 @@ Bytes get_udp_payload(const Frame& frame, const Packet& packet) {
   return Bytes(frame.data + packet.transport_offset, packet.get_transport_length()).subspan(kUdpHeaderBytes);
 }
 
-// No option is supported, so each must be one that a server may ignore. `options` is whole words.
-PcpResult check_pcp_options(Bytes options) {
+// No option is supported, so each must be one that a server may ignore. `options` is whole words. An error in
+// their structure takes precedence, and otherwise the first mandatory option decides.
+PcpResult check_pcp_options(PcpOpcode opcode, Bytes options) {
+  PcpResult result = PcpResult::kSuccess;
   while (!options.empty()) {
     const std::size_t size_bytes = kPcpOptionHeaderBytes + (load_be16(&options[2]) + 3) / 4 * 4;
     if (size_bytes > options.size()) return PcpResult::kMalformedOption;
-    if ((options[0] & kPcpOptionalBit) == 0) return PcpResult::kUnsupportedOption;
+    if (result == PcpResult::kSuccess && (options[0] & kPcpOptionalBit) == 0) {
+      const bool is_forbidden = opcode == PcpOpcode::kPeer && options[0] == kPcpPreferFailureOption;
+      result = is_forbidden ? PcpResult::kMalformedRequest : PcpResult::kUnsupportedOption;
+    }
     options = options.subspan(size_bytes);
   }
-  return PcpResult::kSuccess;
+  return result;
+}
+
+// An IPv6 address other than "::" becomes the broadcast address, which no mapping has either.
+Ipv4Address load_suggested_address(const std::uint8_t* field) {
+  const bool is_zero =
+      std::all_of(field, field + kPcpAddressBytes, [](std::uint8_t byte) { return byte == 0; });
+  return load_mapped_address(field).value_or(Ipv4Address{is_zero ? 0 : UINT32_MAX});
+}
+
+bool is_parse_error(PcpResult result) {
+  return result == PcpResult::kUnsupportedVersion || result == PcpResult::kMalformedRequest ||
+         result == PcpResult::kUnsupportedOpcode || result == PcpResult::kMalformedOption;
 }
 
 // `message` has a whole header.
@@ -68,17 +87,17 @@ PcpResult read_pcp_request(Bytes message, Ipv4Address source, PcpRequest& reques
   if (opcode >= kPcpMessageBytes.size()) return PcpResult::kUnsupportedOpcode;
   if (message.size() < kPcpMessageBytes[opcode]) return PcpResult::kMalformedRequest;
   if (load_mapped_address(&message[kPcpClientOffset]) != source) return PcpResult::kAddressMismatch;
-  if (const PcpResult result = check_pcp_options(message.subspan(kPcpMessageBytes[opcode]));
+  request.opcode = static_cast<PcpOpcode>(opcode);
+  if (const PcpResult result = check_pcp_options(request.opcode, message.subspan(kPcpMessageBytes[opcode]));
       result != PcpResult::kSuccess)
     return result;
-  request.opcode = static_cast<PcpOpcode>(opcode);
   if (request.opcode == PcpOpcode::kAnnounce) return PcpResult::kSuccess;
 
   request.lifetime_s = load_be32(&message[kPcpLifetimeOffset]);
   std::copy_n(&message[kPcpNonceOffset], request.nonce.size(), request.nonce.begin());
   request.protocol = static_cast<Protocol>(message[kPcpProtocolOffset]);
   request.internal_port = load_be16(&message[kPcpInternalPortOffset]);
-  request.suggested = {load_mapped_address(&message[kPcpExternalAddressOffset]).value_or(Ipv4Address{}),
+  request.suggested = {load_suggested_address(&message[kPcpExternalAddressOffset]),
                        load_be16(&message[kPcpExternalPortOffset])};
   const bool has_protocol = message[kPcpProtocolOffset] != 0;
   if (request.opcode == PcpOpcode::kPeer) {
@@ -92,7 +111,10 @@ PcpResult read_pcp_request(Bytes message, Ipv4Address source, PcpRequest& reques
   // Zero stands for all protocols or all ports, which a shared address cannot give.
   const bool is_supported = (request.protocol == Protocol::kTcp || request.protocol == Protocol::kUdp) &&
                             request.internal_port != 0;
-  return is_supported ? PcpResult::kSuccess : PcpResult::kUnsupportedProtocol;
+  if (is_supported) return PcpResult::kSuccess;
+  // No such mapping exists, so its deletion succeeds.
+  request.protocol = Protocol::kNone;
+  return request.is_deletion() ? PcpResult::kSuccess : PcpResult::kUnsupportedProtocol;
 }
 
 }  // namespace
@@ -136,13 +158,14 @@ void build_pcp_response(const Frame& frame, const Packet& packet, const PcpRespo
   store_be32(&message[kPcpLifetimeOffset], response.lifetime_s);
   store_be32(&message[kPcpEpochOffset], response.epoch_s);
   // Those of a request that could not be parsed let its sender match the response.
-  if (response.result != PcpResult::kUnsupportedVersion && response.result != PcpResult::kMalformedRequest)
-    std::fill(&message[kPcpReservedOffset], &message[kPcpHeaderBytes], 0);
+  if (!is_parse_error(response.result)) std::fill(&message[kPcpReservedOffset], &message[kPcpHeaderBytes], 0);
   if (is_success && size_bytes > kPcpHeaderBytes) {
     std::fill(&message[kPcpProtocolOffset + 1], &message[kPcpInternalPortOffset], 0);
-    store_be16(&message[kPcpExternalPortOffset], response.external.port);
-    store_be32(std::ranges::copy(kMappedAddressPrefix, &message[kPcpExternalAddressOffset]).out,
-               response.external.address.value);
+    if (response.external) {
+      store_be16(&message[kPcpExternalPortOffset], response.external->port);
+      store_be32(std::ranges::copy(kMappedAddressPrefix, &message[kPcpExternalAddressOffset]).out,
+                 response.external->address.value);
+    }
     if (size_bytes > kPcpRemotePortOffset) store_be16(&message[kPcpRemotePortOffset + 2], 0);
   }
   const std::uint16_t checksum = compute_udp_checksum(reply.data + packet.ip_offset, udp);

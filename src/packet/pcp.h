@@ -27,11 +27,13 @@ enum class PcpResult : std::uint8_t {
 };
 
 struct PcpRequest {
+  [[nodiscard]] bool is_deletion() const { return opcode == PcpOpcode::kMap && lifetime_s == 0; }
+
   PcpResult error = PcpResult::kSuccess;  // The message's own fault. The rest is valid only without one.
   PcpOpcode opcode = PcpOpcode::kAnnounce;
   std::uint32_t lifetime_s = 0;
   std::array<std::uint8_t, 12> nonce{};
-  Protocol protocol = Protocol::kNone;  // TCP or UDP.
+  Protocol protocol = Protocol::kNone;  // TCP or UDP. kNone if the request concerns no possible mapping.
   std::uint16_t internal_port = 0;
   Endpoint suggested;  // Each half is zero if the client has no preference.
   Endpoint remote;     // Of a PEER.
@@ -41,7 +43,7 @@ struct PcpResponse {
   PcpResult result = PcpResult::kSuccess;
   std::uint32_t lifetime_s = 0;
   std::uint32_t epoch_s = 0;
-  Endpoint external;  // With kSuccess.
+  std::optional<Endpoint> external;  // With kSuccess. Without it the response copies the suggestion.
 };
 
 // `packet` is an unfragmented UDP datagram. Empty if it must get no response.

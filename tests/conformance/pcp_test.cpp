@@ -10,6 +10,9 @@ namespace ftnat::test {
 namespace {
 
 constexpr std::uint32_t kNotAuthorized = 2;
+constexpr std::uint32_t kMalformedRequest = 3;
+constexpr std::uint32_t kUnsupportedOption = 5;
+constexpr std::uint32_t kMalformedOption = 6;
 constexpr std::uint32_t kNoResources = 8;
 constexpr std::uint32_t kUserExceededQuota = 10;
 constexpr std::uint32_t kCannotProvideExternal = 11;
@@ -297,6 +300,90 @@ TEST_P(Pcp, PeerFollowsASuggestionOrFails) {
   EXPECT_EQ(get_state().slots.get_used_count(), 1);
   EXPECT_EQ(map_port({.inside = kSubscriberA, .remote = kServer, .suggested = external}), external);
   EXPECT_EQ(send_request({.inside = kSubscriberB, .remote = external}).result, kNotAuthorized);
+}
+
+// RFC 6887, section 11.3.
+TEST_P(Pcp, ANonceMismatchInTheLastSecondHasAShortErrorLifetime) {
+  map_port({kSubscriberA});
+  pass_time(601.5);
+  const PcpReply reply = send_request({.inside = kSubscriberA, .last_nonce_byte = 2});
+  EXPECT_EQ(std::pair(reply.result, reply.lifetime_s), std::pair(kNotAuthorized, 1U));
+}
+
+// Section 12.3.
+TEST_P(Pcp, PeerIgnoresTheSuggestionForAnExistingConnection) {
+  const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
+  const PcpSpec peer{.inside = kSubscriberA,
+                     .remote = kServer,
+                     .suggested = {external.address, static_cast<std::uint16_t>(external.port ^ 1)}};
+  EXPECT_EQ(map_port(peer), external);
+  advance_seconds(400);  // The connection has expired, but its row remains.
+  EXPECT_EQ(send_request(peer).result, kCannotProvideExternal);
+}
+
+// Sections 11.3 and 12.1.
+TEST_P(Pcp, ASuggestedIpv6AddressFailsAPeerButNoMap) {
+  const auto send_ipv6_suggestion = [&](std::optional<Endpoint> remote) {
+    PacketSpec request = make_pcp_request({.inside = kSubscriberA, .remote = remote});
+    request.payload[44] = 0x20;
+    return exchange_message(request).result;
+  };
+  EXPECT_EQ(send_ipv6_suggestion(kServer), kCannotProvideExternal);
+  EXPECT_EQ(get_state().slots.get_used_count(), 0);
+  EXPECT_EQ(send_ipv6_suggestion(std::nullopt), 0);
+  EXPECT_EQ(send_ipv6_suggestion(kServer), kCannotProvideExternal);
+}
+
+// Section 15.1.
+TEST_P(Pcp, DeletingAnUnsupportedMappingSucceedsAndChangesNothing) {
+  const Endpoint external = map_port({kSubscriberA});
+  for (const auto& [protocol, port] : {std::pair<packet::Protocol, std::uint16_t>{packet::Protocol::kNone, 0},
+                                       {packet::Protocol::kUdp, 0},
+                                       {packet::Protocol::kGre, kSubscriberA.port}}) {
+    const PcpReply reply =
+        send_request({.inside = {kSubscriberA.address, port}, .protocol = protocol, .lifetime_s = 0});
+    EXPECT_EQ(std::tuple(reply.result, reply.lifetime_s, reply.inside_port, response[36]),
+              std::tuple(0, 0, port, static_cast<std::uint8_t>(protocol)));
+  }
+  EXPECT_EQ(
+      send_request({.inside = kSubscriberA, .protocol = packet::Protocol::kNone, .lifetime_s = 0}).result,
+      kMalformedRequest);
+  EXPECT_EQ(send_inbound(external), "pass");
+}
+
+// Section 15.1.
+TEST_P(Pcp, ADeletionsResponseCopiesTheSuggestion) {
+  map_port({kSubscriberA});
+  PacketSpec request = make_pcp_request({.inside = kSubscriberA, .lifetime_s = 0});
+  std::fill(request.payload.begin() + 44, request.payload.end(), 0);  // The IPv6 address "::".
+  EXPECT_EQ(exchange_message(request).result, 0);
+  EXPECT_TRUE(std::ranges::equal(Bytes(response).subspan(24), Bytes(request.payload).subspan(24)));
+}
+
+// Sections 7.3 and 12.1.
+TEST_P(Pcp, OptionsAreParsedBeforeTheyAreProcessed) {
+  const auto send_options = [&](std::optional<Endpoint> remote, const ByteVector& options) {
+    PacketSpec request = make_pcp_request({.inside = kSubscriberA, .remote = remote});
+    append_bytes(request.payload, options);
+    return exchange_message(request).result;
+  };
+  EXPECT_EQ(send_options(std::nullopt, {100, 0, 0, 0, 200, 0, 0, 1}), kMalformedOption);
+  EXPECT_EQ(send_options(kServer, {2, 0, 0, 0}), kMalformedRequest);  // PREFER_FAILURE.
+  EXPECT_EQ(send_options(kServer, {100, 0, 0, 0, 2, 0, 0, 0}), kUnsupportedOption);
+}
+
+// Section 7.2.
+TEST_P(Pcp, OnlyAnUnparsedRequestsClientAddressIsCopied) {
+  const auto get_reserved_word = [&](std::uint8_t opcode, const ByteVector& options) {
+    PacketSpec request = make_pcp_request({kSubscriberA});
+    request.payload[1] = opcode;
+    append_bytes(request.payload, options);
+    exchange_message(request);
+    return read_be(response, 20, 4);
+  };
+  EXPECT_EQ(get_reserved_word(100, {}), kSubscriberA.address.value);
+  EXPECT_EQ(get_reserved_word(1, {200, 0, 0, 1}), kSubscriberA.address.value);
+  EXPECT_EQ(get_reserved_word(1, {100, 0, 0, 0}), 0);
 }
 
 TEST_P(Pcp, EachFaultOfAMessageHasItsResult) {

@@ -111,9 +111,9 @@ class PcpDecider {
     if (decision.drop_reason == packet::DropReason::kNone ||
         decision.drop_reason == packet::DropReason::kDiskWait)
       return make_durable_route(decision, slot == kNoSlot ? BatchIndex{0} : version.batch);
-    // Another nonce has the mapping until then.
+    // Another nonce has the mapping until then. A lifetime_s of 0 would select the long error lifetime.
     const bool is_taken = decision.drop_reason == packet::DropReason::kPcpRefused && slot != kNoSlot;
-    return make_route(decision, is_taken ? get_remaining_s(version.row) : 0);
+    return make_route(decision, is_taken ? std::max<std::uint16_t>(get_remaining_s(version.row), 1) : 0);
   }
 
   // Only the present mapping of the inside endpoint can follow a suggestion.
@@ -140,13 +140,14 @@ class PcpDecider {
     // A hairpin's connection is judged with its peer, which only a packet finds.
     if (policy_.is_external(key_.remote_address) || is_own_destination(state_, key_))
       return make_route({.drop_reason = packet::DropReason::kPcpRefused});
-    if (!can_follow_suggestion()) {
-      Route route = make_route({.drop_reason = packet::DropReason::kPcpRefused}, kShortErrorLifetimeS);
-      route.pcp->result = PcpResult::kCannotProvideExternal;
-      return route;
-    }
     Decision decision = executor_.find(key_, now_ms_);
     if (decision.drop_reason != packet::DropReason::kNone) {
+      // Only a new connection depends on the suggestion (RFC 6887, section 12.3).
+      if (!can_follow_suggestion()) {
+        Route route = make_route({.drop_reason = packet::DropReason::kPcpRefused}, kShortErrorLifetimeS);
+        route.pcp->result = PcpResult::kCannotProvideExternal;
+        return route;
+      }
       // The host's own SYN replaces this initial sequence number.
       packet::FlowInput input{key_};
       if (key_.protocol == packet::Protocol::kTcp)
@@ -176,7 +177,7 @@ class PcpDecider {
 }  // namespace
 
 packet::FlowInput make_pcp_input(const packet::PcpRequest& message, Ipv4Address inside_address) {
-  if (message.error != PcpResult::kSuccess || message.opcode == PcpOpcode::kAnnounce)
+  if (message.error != PcpResult::kSuccess || message.protocol == packet::Protocol::kNone)
     return {packet::make_flow_key({inside_address}, {}, packet::Protocol::kUdp, Side::kInside)};
   PcpInput input{.opcode = message.opcode};
   if (message.opcode == PcpOpcode::kPeer) {
@@ -206,10 +207,9 @@ Route decide_pcp_route(Executor& executor, const RouteRequest& request, GroupTim
 
 packet::PcpResponse make_pcp_response(const packet::PcpRequest& message, const Route& route) {
   if (message.error != PcpResult::kSuccess) return {message.error, kLongErrorLifetimeS, route.pcp->epoch_s};
-  // The response to a deletion repeats the suggestion.
-  const bool is_deletion = message.opcode == PcpOpcode::kMap && message.lifetime_s == 0;
-  return {route.pcp->result, route.pcp->lifetime_s, route.pcp->epoch_s,
-          route.outbound && !is_deletion ? route.outbound->translated : message.suggested};
+  return {
+      route.pcp->result, route.pcp->lifetime_s, route.pcp->epoch_s,
+      route.outbound && !message.is_deletion() ? std::optional(route.outbound->translated) : std::nullopt};
 }
 
 }  // namespace ftnat::nat

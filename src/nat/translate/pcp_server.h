@@ -18,8 +18,8 @@ inline bool is_pcp_request(const Policy& policy, const packet::FlowKey& key) {
          key.remote_address == policy.get_settings().pcp_address;
 }
 
-// For a valid `message` from inside_address. An invalid one becomes an ANNOUNCE, since its response needs the
-// epoch.
+// For a valid `message` from inside_address. One that is invalid or has no protocol becomes an ANNOUNCE,
+// since its response needs only the epoch.
 packet::FlowInput make_pcp_input(const packet::PcpRequest& message, Ipv4Address inside_address);
 
 // Like decide_route(). Without Route::pcp the request gets no response, so that its client repeats it.
