@@ -37,3 +37,14 @@ Without deferral 3.6% were late.
 - **With a queue of their own, the openings need no limiter.** On one shared core that admitted the most: 290,000 a second, against 135,000 without deferral and 222,000 with the limiter at 0.4 ms.
   But most of a connection's work arrives a round trip later and cannot be deferred. In the model a limiter with a delay of 4 ms already lets that work oscillate.
 - **The limiter can keep measuring admissions.** It admits none while the deferred ones drain, so its rate collapsed, the overload ended, and it began again. It now measures requests.
+
+## Result
+
+`overload-crash.toml` on a quiet 32-vCPU machine, one run each. The last row also has the [changes to replay and to the sweeper](largest-loads.md#the-cause-replicas-on-the-primarys-cpus).
+
+| | Accepted each second | p99 of established packets |
+| --- | --- | --- |
+| Before, at 915d3a5c | 0.63M | 8.7 ms |
+| Deferral, with `busy_poll_us = 200` | 0.79M | About 3 ms |
+| The same with a weight of 4 and a limiter's delay of 4 ms | 0.80M | About 2 ms |
+| 5d4c9b1f | 0.99M | 1.0 to 1.5 ms |
