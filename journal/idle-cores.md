@@ -96,3 +96,5 @@ between rounds. That spin is the `clock_gettime` in every profile of a worker: 2
 
 **The outage of a crash is worse than with 0.4.0.** At half scale, six crashes had a median of 2.8 ms, and 2.7 with `busy_poll_us = 200`. At full scale and some commits later, twelve had 6.7 ms against 0.4.0's 2.9.
 Those runs also had a p99 of 2.7 ms outside the outages. That is about one time slice, and a rejoining node loads its state on the workers' CPUs, which the bench's nodes share. So a thread with input no longer yields its CPU.
+One run each after that had a p99 of 1.1 ms, and 2.6 ms with `busy_poll_us = 200`, which still yields. Their outages were 5.2 to 6.1 and 2.2 to 9.7 ms, with elections of 2.3 to 3.1 ms. So neither the pacing nor the election
+is the cause. An untested guess is that first packets wait for a disk after the takeover: without waiting entries over 1% of them take more than 1 ms even without a fault, and one slow packet extends an outage.
