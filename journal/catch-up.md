@@ -37,6 +37,11 @@ It loaded that state first, and then fetched anyway, since the log of a crashed 
 
 With an empty disk it took 3.3 s before and 4.0 s after, once each, and the second host withheld more CPU time. So the aim of 3 s is missed either way.
 
+Among planned changes, with a larger table and the index for a permissive filtering, six crashes took 5.7 to 9.9 s, and a seventh 20.6 s for an unknown reason.
+
+Those runs committed the memory and read the log on the workers' CPUs, which the bench's nodes share, and the serving node's packets were up to 290 ms late at each restart, against 29 ms before.
+Both are back on the service CPUs. That this removes the delay has not been measured.
+
 The node does not pretend to be empty: a recovery must know what its disk has. It is in the state of a replica whose replay has diverged, which the protocol already knew, so a recovery that needs its rows makes it load them.
 
 | Not built | Why |

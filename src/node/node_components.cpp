@@ -90,12 +90,10 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
   auto policy = nat::derive_policy(state, config.nat, environment.hash_key);
   if (const auto level = environment.initial_format_level)
     policy = policy->copy_with(state.layout, [&](nat::PolicyData& data) { data.format_level = *level; });
-  environment.load_threads.call_at_priority([&] {
-    state.prefault();
-    state.prefault_tables(*policy);
-    log.prefault();
-    sequencer.prefault();
-  });
+  state.prefault();
+  state.prefault_tables(*policy);
+  log.prefault();
+  sequencer.prefault();
   return policy;
 }
 
@@ -104,8 +102,12 @@ transfer::LogFollower::Options NodeComponents::load_state() {
     nat::check_format_level("the data directory", level, state.layout.format_level);
   check_migration_error();
   const bool skips_rows = environment.should_skip_rows() && !disk_store.has_clean_stop();
+  // Reading is mostly the kernel's work, which would delay a serving node that shares the workers' CPUs.
+  const recovery::ReplayOptions threads =
+      skips_rows ? recovery::ReplayOptions{.thread_count = environment.disk_load.thread_count}
+                 : environment.disk_load;
   const recovery::StatePosition start = storage::load_saved_state(
-      disk_store, state, log, recorder, environment.disk_load, [this] { return can_fetch_state(); },
+      disk_store, state, log, recorder, threads, [this] { return can_fetch_state(); },
       recovery::kSnapshotFormatVersion, std::bind_front(&NodeComponents::is_state_outvoted, this),
       skips_rows ? recovery::LoadScope::kSummary : recovery::LoadScope::kRows);
   // It would start a new group, and replace the files.
