@@ -118,7 +118,7 @@ grew from 48 to 56 bytes; that was not measured here.
 
 ## The changes since 3a8e7bf2
 
-A third model, which wrote none of the changes, read the diff from 3a8e7bf2 to 5d4c9b1f of every existing file in `tests`, `bench`, `workloads`, `scripts`, `.ci` and `model`, and three older changes.
+A third model, which wrote none of the changes, read the diff from 3a8e7bf2 to d6ccc8c9 of every existing file in `tests`, `bench`, `workloads`, `scripts`, `.ci` and `model`, and three older changes.
 It ran two temporary mutations, named below. Of the new test files it read four of the real clients' and `MappingTest`, and searched the rest for tests without an assertion and for skips. It found none that cannot fail.
 
 **Verdict.** No existing limit or seed was relaxed. The gap of the RSTs, above, is closed. Two checks became weaker for the same input: the planned changes' filtering, and the counts after a cut that never heals.
@@ -132,7 +132,9 @@ It ran two temporary mutations, named below. Of the new test files it read four 
 | The path MTU test without the clamp (69744f1b) | As strict | It restores the test's precondition, and still requires the learned MTU. The default clamp on a path of MTU 9000 has only unit tests |
 | A replaced process's clean stop in the simulator (a32ed507) | Narrower, and right | Changed after a failure. That disk is no longer in the group |
 | `TwoNodesThatDiffer...` | Replaced with its behavior | The third node is now unreachable instead of crashed. One that has fetched no longer settles the difference, and `CopiedRowTest` requires that |
-| `LinkPacerTest` | Replaced with its behavior | The old inputs, 90 MB/s, now poll. The cases use 2 MB/s, and cheap sleeps every 50 us instead of 25. So nothing bounds the link thread's CPU time under a busy log |
+| `LinkPacerTest` | Replaced with its behavior | The old inputs, 90 MB/s, now poll. The cases use 2 MB/s, and cheap sleeps every 50 us instead of 25. So nothing bounds the link thread's CPU time under a busy log. A later change is stricter: polling must end at 85 us instead of 250, and follow a busy log within 1 to 3 ms |
+| `CheckConfigAndReloadNameARuleThatCanNeverMatch` | As strict | Its old rule can match now. The new one cannot, and the assertions are unchanged |
+| The owner of a port block with `--ipv6` (de3df345) | Narrower, and right | Changed after every seed failed. A block belongs to the prefix, and each port is still bound to one host's endpoint. Without `--ipv6` nothing changes |
 | `OverloadControl` | As strict | The bounds are unchanged. The model of the worker now defers openings, as the worker does |
 | The migration's old files | As strict | It waits for their removal, which now follows the first snapshot. The two omitted keys are new |
 | `RuleWarnings`, `parse_test.cpp`, the `has_host_id` bit | Replaced with their behavior | Inbound rules on pool addresses, GRE and host IDs are now valid, and each has tests |
@@ -147,6 +149,8 @@ These changes can move a figure by themselves:
 | --- | --- |
 | The generator gets about half of the threads in a search for the connection rate, and replay gets a CPU for each 0.34M connections a second instead of 1M | The highest connection rate and the storms. An earlier release needs the same plan for a comparison |
 | `measure_routed.py` uses the middle of 1,000 prefixes instead of the last | It is the worst one only while both survivors write from opposite ends at one speed. No other prefix is measured |
+| The README's outage and latency come from runs with `prefill_waiting_entries = false`, and from 12 crashes instead of 30 | They are not those of the whole reference load. The README now says so |
+| The README's packet rate is one run of 10 s at a fixed rate | It is no highest rate, which must hold for 20 s. An earlier run of 20 s at that rate had a p99 of 8.4 ms, and `docs/performance.md` no longer lists it |
 | The planned changes use `"address_dependent"` and have six reloads | Their losses and memory |
 | `packet_path_benchmark` has 192 bytes for a buffer instead of 64, and a second prefetch | Its times, slightly |
 
@@ -156,14 +160,14 @@ The model compared the old README and the pages on guarantees, operations, deplo
 
 These sentences promised too much, and are corrected:
 
-- The README gave a median latency of 2.3 us, which was measured with `busy_poll_us = 200`. The default has 20 us.
+- The README gave a median latency of 2.3 us, which was measured with `busy_poll_us = 200`. The default has about 20 us.
 - It said that a second failure "translates nothing wrongly", that there is "no planned outage", and that a failure needs "no operator".
 - The guarantees had service resume after a crash during any restart, which holds only for a clean stop. They had one sync for the lost tail, which can be two.
 - Every exported event was to survive crashes, but refusals need not. An edited file was "never" to keep a crashed node out.
 - For a lookup near a stop or a recovery, the advice was to take the best answer. Another trail may have a better one.
 
 Restored: a fleet's upgrade from a release before 0.5.0, the exception for restoring a backup, what an interrupted `finalize` refuses, that a key which needs a stop refuses the whole reload, `recover` after an automatic recovery,
-two keys of the status, the routers' ICMP rate, the conditions of a priority, the cost of classes, and that there is no PCP.
+two keys of the status, the routers' ICMP rate, the conditions of a priority, the cost of classes, and that there was no PCP, which has been added since.
 
 | Where the manual promises less | At 3a8e7bf2 | Now |
 | --- | --- | --- |
@@ -174,5 +178,7 @@ two keys of the status, the routers' ICMP rate, the conditions of a priority, th
 | The start from a clean stop of 0.4.0 | Wrote the new snapshot first | Serves first. A power loss until that snapshot can need `ftnat recover` |
 | A power loss of all nodes | Lost one sync; two were a known issue | Up to two, as a limit |
 | Other known issues that are now limits, and so no longer due to be fixed | Defects | A deny rule that a connection escapes with `wait_for_disk`; a stray RST past a stale node; lost counts after a cut, and counts of fenced frames; the gap with a full `audit/reserve`; slight loss on a link; a stalled host; a replica's crash that loses packets; a subscriber with two addresses |
+| The median outage after a crash | 3.4 ms | 6.7 ms, against 2.9 for 0.4.0 in the same runs |
+| Storms | Could get more refusals than with 0.3.0 | More than with 0.4.0 |
 | A removed shard's ports | Released without their quarantine | The same, now stated as a limit |
-| The README's figures | Had the failed run of false alarms, the storm's losses and the DPDK port's long outage | Only `docs/performance.md` has them |
+| The README's figures | Had the failed run of false alarms, the storm's losses and the DPDK port's long outage | Only `docs/performance.md` has them. The README has the failed runs of `carrier.toml` |
