@@ -73,7 +73,7 @@ Nothing in the workers scales negatively: no lock or shared line showed in the p
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| A replica's workers helped with replay, and polled for 20 ms after each lane. In the bench they have the primary's CPUs | They did 0.1 to 0.2 cores of replay, polled for 0.5 to 0.7, and kept the primary's workers waiting for up to 3 ms at a time. Those pauses made bursts of log, which made replay lag again. Their polling was much of the clock's share in the earlier profile | A worker took a task of any replay round, asked or not. It now helps only while replay lags and has fewer CPUs than writer indexes |
+| A replica's workers helped with replay, and polled for 20 ms after each lane. In the bench they have the primary's CPUs | They did 0.1 to 0.2 cores of replay, polled for 0.5 to 0.7, and kept the primary's workers waiting for up to 3 ms at a time. Those pauses made bursts of log, which made replay lag again. Their polling was much of the clock's share in the earlier profile | The workers no longer replay. A lagging replica wakes threads of its own on `worker_cpus`, which sleep between rounds |
 | The generator had 15 CPUs, and replay and all service threads 6 | With 10 and 11, and a table of 20M entries, no worker helped. 112 Gbps and 1.0M a second passed with a p99 of 475 us | The CPU plan reserves a CPU for each 340,000 connections a second of each replica |
 | A new primary's sweeper started with a whole cycle of credit, and read 80M rows at once | The table's last column: it began an overload, with 303,000 refusals and an outage of 342 ms | It starts with no credit, and reads one page in a step that has time to spare, or else 4 pages a millisecond |
 
@@ -82,18 +82,22 @@ the replicas helped, and the time between steps rose from 0.5 to 1.3 of the 4 CP
 
 The storm's 342,000 packets that waited too long for the disk did not return: four runs on the disk dropped 0 to 11,000 that way, and 0.4.0 up to 24,000. Probably the guest kernel's first use of each page had stalled the disk's writers. That was not tested apart.
 
-### Replay threads on the workers' CPUs failed
+### No way to share the workers' CPUs passes the storm
 
-The first repair took the workers out of replay altogether. A lagging replica woke threads of its own on `worker_cpus`, for the kernel to put on idle CPUs (5d4c9b1f).
+The kernel was to put replay's further threads on idle CPUs (5d4c9b1f).
 But in `connection-storm.toml` the primary's 16 workers kept 13 to 15 of those CPUs busy. The replay threads ran for 4.0 cores and waited for 4.3 to 5.0, and the lag reached 70 ms.
 
 | Who helps replay | Refusals | Outage, ms |
 | --- | --- | --- |
-| Threads of its own | 2.9M, 2.2M, 0.13M | 1,009, 873, 6.8 |
+| **Threads of its own** | 2.9M, 2.2M, 0.13M | 1,009, 873, 6.8 |
 | 0.4.0's workers, alternated with those | 0.07M, 0.72M, 0.14M | 36, 50, 33 |
 | Any worker, with `busy_poll_us = 200`: on the disk, and on tmpfs | 0, 0.31M | 67, 27 |
+| Workers, only while replay lags (bf0d3821), on another machine | 5.3M, 4.1M, 4.0M | 2,342, 1,352, 1,860 |
 
-So the workers help again, on request. `carrier.toml`, `connection-rate.toml` and `overload-crash.toml` have enough replay CPUs on 32 vCPUs, so neither kind of help starts there.
+The last row kept the lag under 20 ms, but the workers waited for 14 to 17 cores, and established packets had a p99 of 114 to 382 ms, against 2 to 7 ms in the first. So it was taken back.
+It also has a later change to when a polling thread yields, and the two were not measured apart. Neither was the first row measured with that change, or with `busy_poll_us = 200`.
+The storm needs about 7 CPUs of workers and 6 for replay and the services, and the bench gives them 16 and 4. A run with `--workers 10` would show whether that division is the whole cause.
+`carrier.toml`, `connection-rate.toml` and `overload-crash.toml` have enough replay CPUs on 32 vCPUs, so neither kind of help starts there.
 
 ### What still fails in `carrier.toml`
 

@@ -29,10 +29,6 @@ class ThreadPool {
   // so a thread that gets no CPU delays nothing.
   void run_tasks(std::size_t task_count, std::size_t thread_count, std::span<const int> cpus,
                  const TaskFunction& run_task);
-  // Whether other threads than the pool's should call try_run_task(). They may have better uses for their
-  // CPUs.
-  void set_needs_help(bool needs_help) { needs_help_.set(needs_help); }
-  [[nodiscard]] bool needs_help() const { return needs_help_.get(); }
   // For any thread. Runs one task of the current run_tasks(), if one is left. Never blocks.
   bool try_run_task();
   // For any thread.
@@ -49,7 +45,6 @@ class ThreadPool {
   void serve_tasks(Event& wakeup, const std::stop_token& stop_token);
 
   const std::string thread_name_;
-  Relaxed<bool> needs_help_;
   // These three are sequentially consistent: they pass run_task_, and the tasks' data, between threads.
   alignas(kCacheLineBytes) std::atomic<std::size_t> unstarted_count_{0};
   std::atomic<std::size_t> unfinished_count_{0};

@@ -4,8 +4,6 @@ namespace ftnat::datapath {
 namespace {
 
 constexpr MonotonicNs kIdleWaitNs = 5 * kMillisecondNs;
-// Nothing wakes a worker for a replay lane, so it polls for this long after one.
-constexpr MonotonicNs kReplayPollNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kShortWaitNs = 50 * kMicrosecondNs;
 // The node has withdrawn. Frames that were in flight then have arrived after this long.
 constexpr MonotonicNs kDrainIdleTimeoutNs = 20 * kMillisecondNs;
@@ -31,7 +29,6 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
     : index_(index),
       state_(environment.state),
       gate_(environment.state.worker_gate),
-      replay_pool_(environment.state.replay_pool),
       permission_(environment.permission),
       clock_(environment.clock),
       link_feedback_(link_feedback),
@@ -85,10 +82,6 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
     is_drained_.set(!has_frames() && !has_fragment_work(now_ns) && !client_.has_counts() && !has_segments);
   }
   has_spare_time_ = has_short_queue && server_.get_backlog().is_empty();
-  if (has_spare_time_ && replay_pool_.needs_help() && replay_pool_.try_run_task()) {
-    replay_poll_end_ns_ = now_ns + kReplayPollNs;
-    has_worked = true;
-  }
   const Wait wait = has_worked ? Wait{} : choose_wait(now_ns);
   wait_reason_ = wait.reason;
   return now_ns + wait.timeout_ns;
@@ -239,12 +232,10 @@ void Worker::flush_output(MonotonicNs now_ns) {
 }
 
 Worker::Wait Worker::choose_wait(MonotonicNs now_ns) {
-  const bool awaits_replay = now_ns < replay_poll_end_ns_;
-  if (now_ns - last_input_ns_ < busy_poll_ns_ || (awaits_replay && busy_poll_ns_ > 0))
-    return {WaitReason::kBusyPoll};
+  if (now_ns - last_input_ns_ < busy_poll_ns_) return {WaitReason::kBusyPoll};
   is_asleep_ = true;
   if (inbox_.has_messages()) return {};
-  const bool is_waiting = awaits_replay || has_frames() || server_.has_waiting_requests() ||
+  const bool is_waiting = has_frames() || server_.has_waiting_requests() ||
                           !outbox_.get_unpublished().is_empty() || has_fragment_work(now_ns);
   return {may_receive(now_ns) ? WaitReason::kFrames : WaitReason::kCommand, is_waiting ? kShortWaitNs
                                                                             : client_.has_counts()

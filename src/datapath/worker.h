@@ -1,5 +1,5 @@
 // One worker, on any node. A step receives a burst, judges it, runs requests if the node is the primary, and
-// transmits what the EmitPermission allows. A replica's worker with time to spare helps a lagging replay.
+// transmits what the EmitPermission allows.
 //
 //   port --> LoadShedder --> BurstProcessor --steady--> OutputQueue --> port
 //                              |        ^
@@ -85,7 +85,6 @@ class Worker final : public PolledTask {
   const std::size_t index_;
   nat::NatState& state_;
   log::WorkerGate& gate_;
-  ThreadPool& replay_pool_;
   const EmitPermission& permission_;
   const Clock& clock_;
   LinkFeedback& link_feedback_;
@@ -112,7 +111,6 @@ class Worker final : public PolledTask {
   bool has_spare_time_ = false;
   MonotonicNs overflow_end_ns_ = 0;
   MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
-  MonotonicNs replay_poll_end_ns_ = 0;
   MonotonicNs last_frame_ns_ = 0;
   MonotonicNs queue_served_ns_ = 0;  // When the worker last took frames to judge, or found none.
   MonotonicNs last_pause_ns_ = 0;

@@ -53,6 +53,14 @@ recovery::ReplayOptions get_background_replay(const config::NodeConfig& node) {
           node.replay_cpus};
 }
 
+// The threads are not tied to one CPU each, so the kernel wakes each on an idle one.
+recovery::ReplayOptions get_lagging_replay(const config::NodeConfig& node) {
+  if (node.replay_cpus.empty()) return {count_available_cpus()};
+  std::set<int> cpus(node.replay_cpus.begin(), node.replay_cpus.end());
+  if (cpus.size() > 1) cpus.insert(node.worker_cpus.begin(), node.worker_cpus.end());
+  return {cpus.size(), std::vector(cpus.begin(), cpus.end())};
+}
+
 // A node that loads its state forwards nothing, so the load has the workers' CPUs too.
 recovery::ReplayOptions get_load_threads(const config::NodeConfig& node) {
   std::set<int> cpus(node.worker_cpus.begin(), node.worker_cpus.end());
@@ -155,6 +163,7 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                               .dispatch_bulk_request = std::bind_front(&Node::dispatch_bulk_request, this),
                               .takeover_replay = get_takeover_replay(config, config.nodes[self]),
                               .background_replay = get_background_replay(config.nodes[self]),
+                              .lagging_replay = get_lagging_replay(config.nodes[self]),
                               .load_threads = get_load_threads(config.nodes[self]),
                               .read_replay_cpu_ns = [this] { return replay_cpu_clock_.read_ns(); },
                               .read_operator_cpu_ns = [this] { return operator_cpu_clock_.read_ns(); },

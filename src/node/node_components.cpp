@@ -127,6 +127,7 @@ transfer::LogFollower::Options NodeComponents::load_state() {
                      .replay = config.replication.replay,
                      .takeover_replay = environment.takeover_replay,
                      .background_replay = environment.background_replay,
+                     .lagging_replay = environment.lagging_replay,
                      .read_cpu_time_ns = environment.read_replay_cpu_ns,
                      .prepare_promotion = [this](recovery::StatePosition end) { writer.prepare_epoch(end); },
                      .on_role_change = [this] { environment.network.wake(); }},

@@ -47,6 +47,7 @@ struct NodeEnvironment {
   // See ReplayDriver::Options.
   recovery::ReplayOptions takeover_replay;
   recovery::ReplayOptions background_replay;
+  recovery::ReplayOptions lagging_replay;
   recovery::ReplayOptions load_threads;  // For a state from a peer, and except in a migration from the disk.
   recovery::ReplayOptions disk_load = load_threads;
   std::function<MonotonicNs()> read_replay_cpu_ns;

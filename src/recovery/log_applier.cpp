@@ -137,7 +137,7 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   if (state_.share_policy() == nullptr) return false;
   const std::size_t thread_count =
       std::min({options.thread_count, state_.get_writer_count(), size_bytes / kMinBytesPerThread + 1});
-  const std::size_t lane_count = thread_count == 1 && !options.uses_idle_workers
+  const std::size_t lane_count = thread_count == 1 && !options.always_divides
                                      ? 1
                                      : std::clamp<std::size_t>(size_bytes / kMinBytesPerLane, 1,
                                                                state_.get_writer_count() * kLanesPerThread);
@@ -147,7 +147,6 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   const log::BatchHeader header = batches[0].get_header();
   may_execute_ = execute_record_ != nullptr && header.get_rules_id() == state_.rules_id;
   last_complete_batch_ = lane_count == 1 ? kMaxBatchIndex : header.position.batch - 1;
-  if (pool_.needs_help() != options.uses_idle_workers) pool_.set_needs_help(options.uses_idle_workers);
   std::atomic<bool> is_valid = true;  // The pool orders all other data.
   pool_.run_tasks(divisions.size(), thread_count, options.cpus,
                   [&](std::size_t index, std::size_t /*thread_index*/) {

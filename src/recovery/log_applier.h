@@ -17,10 +17,10 @@
 namespace ftnat::recovery {
 
 struct ReplayOptions {
-  std::size_t thread_count = 1;    // At most; a short log uses fewer.
-  std::vector<int> cpus;           // For the threads other than the caller's. Empty: not pinned.
-  bool uses_idle_workers = false;  // Asks them to help, and divides the work even for one thread.
-  bool has_low_priority = false;   // For a load on the workers' CPUs, which another node may share.
+  std::size_t thread_count = 1;   // At most; a short log uses fewer.
+  std::vector<int> cpus;          // For the threads other than the caller's. Empty: not pinned.
+  bool always_divides = false;    // Into lanes, even for one thread.
+  bool has_low_priority = false;  // For a load on the workers' CPUs, which another node may share.
 
   // Returns function(). With has_low_priority it runs on a thread that has that and `cpus`, which the threads
   // that it starts inherit.

@@ -8,9 +8,10 @@ namespace ftnat::replica {
 namespace {
 
 // A hot replica adds a thread for each of this many state records of lag: about 1 ms of work.
-// Then it adds the workers, for long enough that they do not fall asleep between two backlogs.
+// Beyond its own CPUs it takes the workers', and keeps them for a while, since a change pins each thread
+// again.
 constexpr std::size_t kLagRecordsPerThread = 2'500;
-constexpr MonotonicNs kMinWorkerUseNs = 50 * kMillisecondNs;
+constexpr MonotonicNs kMinWorkerCpuUseNs = 50 * kMillisecondNs;
 // About 1 ms of work. A takeover, a read barrier and the detection of an overload wait for the running step.
 constexpr std::size_t kStepBytesPerThread = std::size_t{160} << 10;
 constexpr std::size_t kColdStepBytes = std::size_t{32} << 20;
@@ -165,9 +166,9 @@ bool ReplayDriver::catch_up() {
   const MonotonicNs start_ns = clock_.get_monotonic_ns();
   const std::uint64_t start_count = replayer_.get_record_count();
   const BatchIndex committed_batch = dispatcher_.get_committed_batch();
-  recovery::ReplayOptions options = get_update_threads();
-  options.uses_idle_workers = start_ns < worker_use_end_ns_;
-  while (replay_batches(committed_batch, SIZE_MAX, options)) {
+  const bool is_lagging = options_.standby == config::Standby::kHot && start_ns < worker_cpu_use_end_ns_;
+  while (replay_batches(committed_batch, SIZE_MAX,
+                        is_lagging ? options_.lagging_replay : get_update_threads())) {
   }
   if (state_.get_applied_batch() < committed_batch) return false;
   // The rest may yet be lost. It is short, and takes one thread.
@@ -188,15 +189,15 @@ bool ReplayDriver::replay_hot(MonotonicNs now_ns) {
   // state records.
   const auto lag_records = static_cast<std::size_t>(
       static_cast<double>(log_.count_bytes_after(state_.get_applied_batch())) * records_per_byte_);
-  recovery::ReplayOptions options = options_.background_replay;
-  // With a thread for each writer index, a worker could only take the place of one.
-  if (options.thread_count > 1 && options.thread_count < rows_.get_writer_count() &&
-      lag_records >= options.thread_count * kLagRecordsPerThread)
-    worker_use_end_ns_ = now_ns + kMinWorkerUseNs;
-  options.uses_idle_workers = now_ns < worker_use_end_ns_;
-  options.thread_count = std::min(options.thread_count, 1 + lag_records / kLagRecordsPerThread);
+  const std::size_t useful_count = std::min(1 + lag_records / kLagRecordsPerThread, rows_.get_writer_count());
+  const std::size_t own_count = options_.background_replay.thread_count;
+  if (useful_count > own_count && options_.lagging_replay.thread_count > own_count)
+    worker_cpu_use_end_ns_ = now_ns + kMinWorkerCpuUseNs;
+  recovery::ReplayOptions options =
+      now_ns < worker_cpu_use_end_ns_ ? options_.lagging_replay : options_.background_replay;
+  options.thread_count = std::min(options.thread_count, useful_count);
   return replay_batches(dispatcher_.get_committed_batch(),
-                        options_.background_replay.thread_count * kStepBytesPerThread, options);
+                        std::max(own_count, options.thread_count) * kStepBytesPerThread, options);
 }
 
 bool ReplayDriver::replay_cold() {

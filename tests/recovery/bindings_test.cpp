@@ -37,8 +37,8 @@ TEST_P(BindingsTest, ReplayInLanesOrdersTheReuseOfSlots) {
   for (const ReplayMode mode : {ReplayMode::kApply, ReplayMode::kExecute}) {
     for (const std::size_t thread_count : {1, 4}) {
       nat::NatState replica(layout_, 4);
-      ASSERT_TRUE(Replayer(replica, mode)
-                      .replay(batches_, {.thread_count = thread_count, .uses_idle_workers = true}));
+      ASSERT_TRUE(
+          Replayer(replica, mode).replay(batches_, {.thread_count = thread_count, .always_divides = true}));
       EXPECT_EQ(replica.compute_digest(), primary_.state.compute_digest());
     }
   }

@@ -95,7 +95,7 @@ TEST_P(ReplayTest, FailsIfASlotsReuseDoesNotWaitForItsRemoval) {
   const mutants::ScopedMutant mutant("reuse_slot_before_removal");
   for (const ReplayMode mode : {ReplayMode::kExecute, ReplayMode::kApply}) {
     nat::NatState replica(primary_.state.layout, ConcurrentNat::kWorkerCount);
-    EXPECT_FALSE(Replayer(replica, mode).replay(batches_, {.uses_idle_workers = true}));
+    EXPECT_FALSE(Replayer(replica, mode).replay(batches_, {.always_divides = true}));
   }
 }
 
