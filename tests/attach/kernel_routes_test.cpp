@@ -2,6 +2,8 @@
 #include "attach/routed/kernel_routes.h"
 
 #include <gmock/gmock.h>
+#include <linux/rtnetlink.h>
+#include <netlink/netlink.h>
 
 #include "attach/routed/kernel_table.h"
 #include "tests/attach/network_namespace.h"
@@ -83,6 +85,21 @@ TEST_P(KernelRoutesTest, ARouteWithAnUnresolvedGatewayHidesAShorterPrefix) {
       "route add default via 198.51.100.2 table 102\nroute add 192.0.2.0/24 via 198.51.100.9 table 102");
   EXPECT_EQ(find_next_hop(), Ipv4Address{0xC6336409});
   EXPECT_EQ(routes_->get_routed_address_count(), std::uint64_t{1} << 32);
+}
+
+// A deletion without an event stands for one whose event the reader has handled too early.
+TEST_P(KernelRoutesTest, ADeletionThatTakesEffectAfterTheLastEventIsRead) {
+  RouteReader<Ipv4Prefix> reader(port::read_interface("outside"), 102);
+  const port::NetlinkPointer<nl_sock> socket = port::open_netlink_socket();
+  reader.ignore_route_writer(nl_socket_get_local_port(socket.get()));
+  run_shell("ip route add default via 198.51.100.2 table 102");
+  reader.update_routes(0);
+  ASSERT_TRUE(reader.has_routes());
+  rtmsg request{.rtm_family = AF_INET, .rtm_table = 102, .rtm_scope = RT_SCOPE_NOWHERE};
+  ASSERT_GT(nl_send_simple(socket.get(), RTM_DELROUTE, 0, &request, sizeof request), 0);
+  ASSERT_EQ(nl_wait_for_ack(socket.get()), 0);
+  reader.update_routes(kSecondNs);
+  EXPECT_FALSE(reader.has_routes());
 }
 
 TEST_P(KernelRoutesTest, FollowsNexthopObjects) {

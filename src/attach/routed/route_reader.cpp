@@ -86,8 +86,13 @@ void RouteReader<Prefix>::ignore_route_writer(std::uint32_t port_id) {
 
 template <class Prefix>
 void RouteReader<Prefix>::update_routes(MonotonicNs now_ns) {
-  are_routes_stale_ |= discard_events(
-      route_events_.get(), [this](nlmsghdr* event) { return can_change_kernel_table(event, table_); });
+  // The kernel reports a deletion before it unlinks the route, and a dump need not wait for that. So the
+  // table is read once more at the probe after its last event.
+  if (discard_events(route_events_.get(),
+                     [this](nlmsghdr* event) { return can_change_kernel_table(event, table_); }))
+    are_routes_stale_ = needs_second_read_ = true;
+  else if (now_ns >= next_probe_ns_ && std::exchange(needs_second_read_, false))
+    are_routes_stale_ = true;
   const bool should_probe = are_routes_stale_ || now_ns >= next_probe_ns_;
   if (should_probe) next_probe_ns_ = now_ns + kGatewayConfirmIntervalNs;
   if (discard_events(neighbour_events_.get(), [](nlmsghdr*) { return true; }) || should_probe) {

@@ -68,6 +68,7 @@ class RouteReader {
   std::map<Address, MonotonicNs> ready_times_ns_;  // By gateway: when it stops being new.
   std::optional<MonotonicNs> next_ready_ns_;
   bool are_routes_stale_ = true;
+  bool needs_second_read_ = false;
   MonotonicNs next_probe_ns_ = 0;
   SharedValue<std::shared_ptr<const Snapshot>> snapshot_;
   SharedValue<Ipv4Neighbours> ipv4_aliases_;
