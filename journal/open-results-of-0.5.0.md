@@ -4,6 +4,21 @@
 
 | Fault | Evidence |
 | --- | --- |
+| A crash's median outage is above that of 0.4.0, and the storm has more refusals | [Idle cores](idle-cores.md) and [the largest loads](largest-loads.md) |
+| One catch-up at the reference load took 20.6 s | The others took 5.5 to 9.9 s |
+| A routed group changed a MED four times in 75 s without a fault | Beside four other labs. Ten quiet minutes have not run since the survivors' wait was shortened |
+| A node that restarts under a running FRR is `protected` while the routers have none of its routes | Seen once with NAT64's test fixture, whose route copier had failed |
+| An uncertain listing had one release that the collector lacked | Seen once, before the export's reply was repaired |
+
+## Failed, and passed later without a fix
+
+| Test | Circumstances |
+| --- | --- |
+| `test_each_class_has_its_filtering_and_pool_and_a_moved_subscriber_keeps_its_connection` | Its one STUN request got no answer, at a load of about 180 on 32 CPUs |
+| `test_overload_refuses_new_connections_first_and_costs_no_node_its_state` | A count was 8,279 instead of over 10,000, at a load of about 130 |
+| `Operations.ListingReloadAndScrapeLoseNoPacket` under ThreadSanitizer | Two datagrams were lost, at a load of about 115 |
+| `tests/system/measure_connection_records.py` at a small scale | One of six runs lost 64 packets outside its outage |
+| Three simulator seeds that reported P1 | They pass with the checker's version from each record, but their schedules may have changed |
 
 `PathReportTest.ACommonFaultOfOneSideHidesNoFaultOfTheOther` failed with cold standbys at one commit, and passed at the next ones without a fix. During the target's replay of up to 300 ms the primary
 stopped counting it as caught up, gave up the switchover, and had not repeated it 700 ms later. The cause was not traced.
@@ -30,3 +45,6 @@ The links now [poll under a busy log](idle-cores.md#polling-under-a-busy-log), w
 
 - The simulator's mapping schedule does not check P3 for the dynamic ports of an endpoint that may have a static mapping.
   [The review](replaced-checks-0.5.0.md#the-changes-since-3a8e7bf2) has the rest.
+- The property tests of `tests/conformance` have no forwards, deterministic pools, GRE, ESP or PCP.
+- The simulator does not defer new connections under a backlog, and no test covers the replay threads on `worker_cpus`.
+- Nothing bounds the link thread's CPU time under a busy log.
