@@ -94,7 +94,48 @@ Rounds of 40 us gave 112 us and more cores, once, on a contended host.
 **Five cores are out of reach at that latency.** The links take 2.4, and replay, `dispatch`, the disks and the idle workers 1.5. The primary's workers have 2.1 cores of work, which needs three threads, and on A those spin
 between rounds. That spin is the `clock_gettime` in every profile of a worker: 22 to 29% at loads that leave time, and 1 to 2.5% in an overload. At 0.1 Mpps the links alone take 1.3 cores, mostly for heartbeats.
 
-**The outage of a crash is worse than with 0.4.0.** At half scale, six crashes had a median of 2.8 ms, and 2.7 with `busy_poll_us = 200`. At full scale and some commits later, twelve had 6.7 ms against 0.4.0's 2.9.
+**The outage of a crash measured worse than with 0.4.0.** At half scale, six crashes had a median of 2.8 ms, and 2.7 with `busy_poll_us = 200`. At full scale and some commits later, twelve had 6.7 ms against 0.4.0's 2.9.
 Those runs also had a p99 of 2.7 ms outside the outages. That is about one time slice, and a rejoining node loads its state on the workers' CPUs, which the bench's nodes share. So a thread with input no longer yields its CPU.
 One run each after that had a p99 of 1.1 ms, and 2.6 ms with `busy_poll_us = 200`, which still yields. Their outages were 5.2 to 6.1 and 2.2 to 9.7 ms, with elections of 2.3 to 3.1 ms. So neither the pacing nor the election
 is the cause. An untested guess is that first packets wait for a disk after the takeover: without waiting entries over 1% of them take more than 1 ms even without a fault, and one slow packet extends an outage.
+
+## The outage without waiting entries
+
+Those runs had `prefill_waiting_entries = false`, to shorten the warm-up. Eight runs of four crashes at d6ccc8c9, on a quiet machine with 32 vCPUs, varied that key, the disk and polling. None of them ran 0.4.0.
+
+| Setup | Outages, ms | Threshold, ms | Median outage plus threshold | Disk waits | Bins over 1 ms, of the 99 before the first crash |
+| --- | --- | --- | --- | --- | --- |
+| With waiting entries (the default) | 3.6, 3.2, 6.3, 3.5 | 1.0 | | 1,180 | 0 |
+| | 4.3, 3.5, 3.9, 4.6 | 1.0 | | 1,207 | 0 |
+| Without | 8.3, 5.9, 6.9, 9.7 | 7.2 | 14.8 | 52,236 | 82 |
+| | 9.8, 7.7, 7.1, 4.6 | 6.8 | 14.2 | 42,089 | 80 |
+| Without, on tmpfs | 9.8, 9.4, 8.6, 8.8 | 5.3 | 14.4 | 71,391 | 87 |
+| | 10.6, 11.2, 9.4, 9.1 | 4.9 | 14.8 | 51,727 | 81 |
+| Without, `busy_poll_us = 200` | 4.1, 5.4, 3.9, 1.6 | 10.1 | 14.0 | 61,262 | 86 |
+| Without, on tmpfs, `busy_poll_us = 200` | 8.7, 7.1, 7.0, 3.2 | 6.6 | 13.6 | 30,672 | 84 |
+
+The threshold is `slow_threshold_us`. Of the 32 elections, 28 took 2.1 to 2.8 ms and the others 3.1 to 5.5. The losses ended within 2.2 ms.
+
+**Measured:**
+
+- The workload as shipped has a median of 3.7 ms, against 7.4 without waiting entries. So half of the figure came from the shortened warm-up.
+- Without them, a connection is about 50 times as likely to wait for a disk. That is about two first packets in each millisecond, and most bins have a packet over 1 ms before any fault. The threshold therefore rises.
+- The outage falls as the threshold rises, and their sum is 13.6 to 14.8 ms in all six runs. The run with the shortest outages has the highest threshold, so it is no evidence that polling helps.
+- In 14 of the 24 crashes without waiting entries, no packet over 1 ms was delivered between 5 and 12 ms after the crash, although about 80% of the bins before the first crash had one. So no disk wait of over 1 ms ended then, and the workers were not behind. That speaks against the packing and the expiry schedule as the cause.
+
+**Inferred:** a constant sum means that some packets are held until about 14 ms after the crash, whenever they arrived. A bin is then disturbed if it is more than the threshold before that instant.
+They are probably the disk waits. The disk's speed is not what holds them, since tmpfs has the same sum.
+
+**A guess from the code, untested:** the `dispatch` thread feeds the disk log. After a step with nothing to read, `choose_poll_delay_ns()` makes it sleep for 10 ms, and `Host::set_committed_batch()` wakes it only with `wait_for_disk`.
+Nothing commits during an election, so both survivors' threads would begin that sleep 1 to 2 ms after the crash. The new primary's reservations then become durable after that sleep, a sync and a heartbeat, which is about 14 ms.
+The experiment is to wake an idle dispatcher at a commit, as `ReplayDriver::report_commit()` does for replay. The sum should then fall to about the election plus one ordinary disk wait.
+
+**Still unexplained:**
+
+- 0.4.0 has the same sleep, and had 2.9 ms without waiting entries. Either it had fewer disk waits or its threshold was higher. Neither was examined, so a regression is neither shown nor excluded. The next comparison should use the workload as shipped.
+- With waiting entries, five of the eight crashes had a second group of packets, 4.5 to 7.5 ms late, that was delivered 5 to 10 ms after the crash. One thread that waits for a time slice would look like that, which is a guess.
+- The p99.9 of established packets was 8 to 19 ms in every run, and the generator itself was up to 14 to 26 ms late.
+
+[The delay of 290 ms at a restart](catch-up.md) may be the shared disk's, and not the CPUs'. Here the slowest first packet took 227 to 284 ms in the five runs on the disk, and 24 to 36 ms in the three on tmpfs. No established packet took over 28 ms.
+
+All of these runs precede a13110cd, which moved replay's threads back to the workers' CPUs.
