@@ -70,10 +70,13 @@ struct WorkloadNat {
   std::uint32_t max_ports_per_subscriber = 4096;
   std::uint32_t port_block_size = 64;
   FilteringMode filtering = FilteringMode::kAddressAndPortDependent;
-  // See bench/group/large_policy.h. The first two include the default class and the rule for port 25.
+  // See bench/group/large_policy.h. The first three include the default class and pool, and the rule for
+  // port 25.
   std::uint32_t class_count = 1;
+  std::uint32_t pool_count = 1;
   std::uint32_t firewall_rule_count = 1;
   std::uint32_t exempt_prefix_count = 0;
+  bool log_connections = false;
   WorkloadTimeouts timeouts;
   bool operator==(const WorkloadNat&) const = default;
 };

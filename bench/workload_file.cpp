@@ -148,8 +148,10 @@ void bind_nat(config::TomlTable& table, WorkloadNat& nat) {
   table.bind_integer("max_ports_per_subscriber", nat.max_ports_per_subscriber, 1, 65'536);
   table.bind_integer("port_block_size", nat.port_block_size, 1, nat::kDynamicPortCount);
   table.bind_integer("class_count", nat.class_count, 1, nat::kMaxClassCount);
+  table.bind_integer("pool_count", nat.pool_count, 1, nat::kMaxPoolCount);
   table.bind_integer("firewall_rule_count", nat.firewall_rule_count, 1, nat::kMaxFirewallRuleCount);
   table.bind_integer("exempt_prefix_count", nat.exempt_prefix_count, 0, 65'536);
+  table.bind_bool("log_connections", nat.log_connections);
   table.bind_enum("filtering", nat.filtering,
                   {{"address_and_port_dependent", FilteringMode::kAddressAndPortDependent},
                    {"address_dependent", FilteringMode::kAddressDependent},

@@ -90,6 +90,7 @@ config::Config build_workload_config(const Workload& workload, const TrafficOpti
   config.nat.inside_prefixes = cover_addresses(traffic.addresses.first_subscriber, workload.subscriber_count);
   config.nat.port_block_size = nat.port_block_size;
   config.nat.filtering = convert_filtering(nat.filtering);
+  config.nat.log_connections = nat.log_connections;
   config.nat.external_prefixes =
       cover_addresses(traffic.addresses.first_external, nat.external_address_count);
   config.nat.max_ports_per_subscriber = nat.max_ports_per_subscriber;

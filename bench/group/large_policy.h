@@ -1,5 +1,5 @@
-// The classes, firewall rules and exempt prefixes that a workload can ask for. They cost the nodes their
-// look-ups, but change no verdict, so the checker need not know them.
+// The pools, classes, firewall rules and exempt prefixes that a workload can ask for. They cost the nodes
+// their look-ups, but change no verdict, so the checker need not know them.
 #pragma once
 
 #include "bench/traffic/traffic_run.h"

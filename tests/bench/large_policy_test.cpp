@@ -28,5 +28,21 @@ TEST(LargePolicyTest, HasTheRequestedSizeAndDeniesOnlyPort25) {
   }
 }
 
+TEST(LargePolicyTest, DividesTheAddressesAmongThePoolsAndIpv6SubscribersAmongTheClasses) {
+  Workload workload{.ipv6_share = 0.5};
+  workload.nat = {.external_address_count = 100, .class_count = 6, .pool_count = 3, .log_connections = true};
+  const nat::NatSettings settings = override_config(build_workload_config(workload, {}), {}).nat;
+  ASSERT_EQ(settings.pools.size(), 2U);
+  const Ipv4Address first = TrafficOptions().addresses.first_external;
+  EXPECT_EQ(nat::list_default_prefixes(settings), cover_addresses(first, 34));
+  EXPECT_EQ(settings.pools[1].prefixes, cover_addresses({first.value + 67}, 33));
+  EXPECT_EQ(settings.pools[0].port_block_size, 128U);
+  ASSERT_EQ(settings.classes.size(), 5U);
+  EXPECT_EQ(settings.classes[2].pool, "default");
+  EXPECT_EQ(settings.classes[4].pool, "pool2");
+  EXPECT_EQ(settings.classes[4].ipv6_subscribers.size(), settings.classes[4].subscribers.size());
+  EXPECT_TRUE(settings.classes[4].log_connections);
+}
+
 }  // namespace
 }  // namespace ftnat::bench
