@@ -20,7 +20,7 @@ RFC 6888 requires a protocol by which subscribers open ports. Any node can recei
 
 ## Checks
 
-The server was written without the RFC's text, and later compared with sections 7 to 9, 11, 12, 14 and 15, and with FILTER in section 13. [The conformance page](../docs/conformance.md#what-is-missing) lists what still differs. Two cases needed a decision:
+The server was written without the RFC's text, and later compared with sections 7 to 9, 11, 12, 14 and 15, and with FILTER in section 13. [The conformance page](../docs/internals/nat-rules.md#pcp) lists what still differs. Two cases needed a decision:
 
 - Section 12.1 fails a PEER whose suggestion cannot be honored, and section 12.3 ignores the suggestion of an existing connection's first PEER. Without a stored nonce no PEER is known to be the first, so every PEER of an existing connection reports its endpoint.
 - Section 15.1 refuses the deletion of a port that only outbound connections have. A deletion is repeated after its wait for the disks, when its row may be gone, so that rule could refuse a deletion that has succeeded. It is not implemented.
