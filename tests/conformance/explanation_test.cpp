@@ -69,6 +69,23 @@ TEST_P(Explanations, MatchTheFateOfEachNewConnectionAndChangeNothing) {
     EXPECT_TRUE(verdicts.contains(expected)) << expected;
 }
 
+// The outbound leg's row is that of the inbound leg too, so no inbound rule judges it.
+TEST_P(Explanations, FollowAPacketToItsSendersOwnExternalEndpoint) {
+  settings.firewall_rules = {{.direction = nat::RuleDirection::kInbound}};
+  for (const packet::Protocol protocol :
+       {packet::Protocol::kUdp, packet::Protocol::kTcp, packet::Protocol::kGre}) {
+    const Endpoint inside{kSubscriberA.address,
+                          packet::is_translated_protocol(protocol) ? kSubscriberA.port : std::uint16_t{0}};
+    const Endpoint external = deliver(make_request(protocol, inside, kServer)).source;
+    const nat::Explanation explanation = nat::Explainer().explain_packet(
+        get_state(), {packet::make_flow_key(inside, external, protocol, Side::kInside)}, get_time());
+    EXPECT_EQ(deliver(make_request(protocol, inside, external)).destination, inside);
+    EXPECT_EQ(packet::get_name(explanation.route.drop_reason), "none") << packet::get_name(protocol);
+    EXPECT_EQ(explanation.route.inbound.value_or(nat::Route::Leg()).translated, inside);
+    EXPECT_EQ(explanation.legs.size(), 2U);
+  }
+}
+
 TEST_P(Explanations, NameAPacketThatIsTooBigInEitherDirection) {
   constexpr Endpoint kForward = {kFirstExternal, 80};
   settings.inside_mtu = 1400;

@@ -15,6 +15,15 @@ Decision get_passing_decision(const Connection& connection, Side side, BatchInde
           required_batch};
 }
 
+// A hairpin to its sender's own external endpoint has one row for both legs, which a dry run has not stored.
+// Returns whether `key` is the inbound one of the last planned leg.
+[[gnu::noinline]] bool add_returning_leg(std::vector<PlannedLeg>& legs, const packet::FlowKey& key) {
+  if (legs.empty() || legs.back().connection.get_key(Side::kOutside) != key) return false;
+  legs.push_back(
+      {.subscriber = legs.back().subscriber, .connection = legs.back().connection, .is_open = true});
+  return true;
+}
+
 }  // namespace
 
 Decision Executor::find(const packet::FlowKey& key, GroupTimeMs now) const {
@@ -43,6 +52,8 @@ Decision Executor::process(const packet::FlowInput& input, GroupTimeMs now, bool
   StateRecord record{
       .subscriber = version.row.subscriber, .input = input, .predicted_slot = slot, .time_ms = now};
   if (slot == kNoSlot) {
+    if (planned_legs_ != nullptr && add_returning_leg(*planned_legs_, input.key))
+      return get_passing_decision(planned_legs_->back().connection, input.key.side, 0);
     const bool is_planned_host = planned_host_.subscriber != kNoIndex && input.key.side == Side::kInside;
     const Decision located = is_planned_host ? Decision{.subscriber = planned_host_.subscriber}
                                              : locate_subscriber(state_, input.key);
