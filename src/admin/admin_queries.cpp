@@ -187,6 +187,17 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
   return result;
 }
 
+std::optional<UnpooledState> find_unpooled_state(const nat::Policy& policy, std::uint32_t address_index) {
+  if (policy.get_pool(address_index) != nat::kNoPool) return std::nullopt;
+  if (policy.get_address_state(address_index) != nat::AddressState::kActive) return UnpooledState::kDraining;
+  const Ipv4Address address = policy.get_address(address_index);
+  if (policy.is_static_address(Side::kOutside, address)) return UnpooledState::kStatic;
+  return std::ranges::binary_search(policy.get_data().quarantined_blocks, Endpoint{address, 0}, {},
+                                    &nat::QuarantinedBlock::first_port)
+             ? UnpooledState::kQuarantined
+             : UnpooledState::kExcluded;
+}
+
 metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now) {
   const bool is_in_quarantine = policy.get_recovery().is_active(now);
   metrics::PoolStatus status;
@@ -214,7 +225,7 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
       add_count(index, &metrics::PoolCounts::total_blocks, policy.get_blocks().get_blocks_per_address(index));
       add_count(index, &metrics::PoolCounts::used_blocks, owned_count - spare_count);
     } else {
-      status.excluded_addresses += policy.get_address_state(index) == nat::AddressState::kActive ? 1 : 0;
+      status.excluded_addresses += find_unpooled_state(policy, index) == UnpooledState::kExcluded ? 1 : 0;
       status.draining_addresses +=
           owned_count != spare_count || state.pool.count_portless_connections(index) != 0 ? 1 : 0;
       status.draining_blocks += owned_count - spare_count;

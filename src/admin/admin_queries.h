@@ -66,6 +66,9 @@ std::string format_connection(const ListedConnection& connection, GroupTimeMs no
 // `address` is an IPv4 one, or an IPv6 address or prefix. Throws InputError if it is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
                                                 std::string_view address, GroupTimeMs now);
+// Why the address gives no port block to any pool, or nothing if it does.
+enum class UnpooledState : std::uint8_t { kDraining, kStatic, kQuarantined, kExcluded };
+std::optional<UnpooledState> find_unpooled_state(const nat::Policy& policy, std::uint32_t address_index);
 metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now);
 // By rule index, for the rules that have matched.
 metrics::NamedCounts get_firewall_hits(const nat::NatState& state, const nat::Policy& policy);

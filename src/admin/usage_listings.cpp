@@ -2,6 +2,7 @@
 
 #include <queue>
 
+#include "admin/admin_queries.h"
 #include "admin/drop_reports.h"
 #include "audit/request_members.h"
 #include "nat/records.h"
@@ -165,12 +166,13 @@ nlohmann::json describe_address_use(const nat::NatState& state, const nat::Polic
     port_count += state.pool.count_bound_ports(blocks, block);
   const std::uint32_t spare_count = state.pool.count_spare_blocks(index);
   const nat::PoolIndex pool = policy.get_pool(index);
+  constexpr std::array kUnpooledStateNames{"draining", "static", "quarantined", "excluded"};
+  const std::optional<UnpooledState> unpooled_state = find_unpooled_state(policy, index);
   // See PortPool::is_kept_for_others().
-  const char* const status = policy.get_address_state(index) != nat::AddressState::kActive ? "draining"
-                             : pool == nat::kNoPool                                        ? "excluded"
-                             : !state.pool.is_available(index) && spare_count == 0         ? "full"
-                             : used_count >= block_count - block_count / 16                ? "nearly_full"
-                                                                                           : "available";
+  const char* const status = unpooled_state ? kUnpooledStateNames[static_cast<std::size_t>(*unpooled_state)]
+                             : !state.pool.is_available(index) && spare_count == 0 ? "full"
+                             : used_count >= block_count - block_count / 16        ? "nearly_full"
+                                                                                   : "available";
   nlohmann::json row = {{"address", to_string(policy.get_address(index))},
                         {"state", status},
                         {"block_size", blocks.get_block_size(blocks.get_first_block(index))},

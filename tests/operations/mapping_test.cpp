@@ -130,5 +130,24 @@ TEST_F(OperationsMappings, AStaticAddressReplacesItsSubscribersConnections) {
   EXPECT_EQ(find_holder("198.51.100.5:40000", get_wall_time_ms()), "100.64.0.2");
 }
 
+TEST_F(OperationsMappings, ThePoolTellsAStaticAddressFromAnExcludedOne) {
+  const Ipv4Prefix prefix = parse_prefix("198.51.100.4/31").value();
+  config_.nat.external_prefixes.push_back(prefix);
+  config_.nat.excluded_addresses = {parse_prefix("198.51.100.5/32").value()};
+  config_.nat.static_mappings = {nat::make_static_address(kForwardedEndpoint.address, prefix.address)};
+  start_group();
+  const auto get_state = [&](const std::string& address) {
+    return run_json_command({"pool", address}).at("items").at(0).at("state").get<std::string>();
+  };
+  EXPECT_EQ(get_state("198.51.100.4"), "static");
+  EXPECT_EQ(get_state("198.51.100.5"), "excluded");
+  EXPECT_EQ(run_json_command({"status"}).at("pool").at("excluded_addresses"), 1);
+  config_.nat.static_mappings.clear();
+  write_config();
+  ASSERT_EQ(run_command({"reload"}).exit_code, 0);
+  EXPECT_EQ(get_state("198.51.100.4"), "quarantined");
+  EXPECT_EQ(run_json_command({"status"}).at("pool").at("excluded_addresses"), 1);
+}
+
 }  // namespace
 }  // namespace ftnat
