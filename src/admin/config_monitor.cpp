@@ -40,9 +40,11 @@ void ConfigMonitor::compare_file() {
   } catch (const std::exception& error) {
     mismatch = error.what();
   }
-  if (const auto policy = find_policy(node_); mismatch.empty() && policy &&
-                                              policy->get_batch() >= node_.get_last_policy_batch() &&
-                                              policy->get_settings() != file_settings_) {
+  const auto policy = find_policy(node_);
+  // A migrated policy lacks max_connections until the first primary logs it again.
+  const bool is_current = policy && policy->get_batch() >= node_.get_last_policy_batch() &&
+                          policy->get_settings().max_connections != 0;
+  if (mismatch.empty() && is_current && policy->get_settings() != file_settings_) {
     mismatch =
         fmt::format("[nat] and [firewall] of {} are not in force; correct the file, or run `ftnat reload`",
                     node_.get_config().path.string());

@@ -138,6 +138,19 @@ def test_a_node_alone_writes_the_events_of_its_old_log_to_its_audit_trail(versio
         assert group.look_up("b", endpoint, wall_time)[1] == answer[1] != []
 
 
+def test_the_file_matches_a_migrated_policy_before_the_first_election(tmp_path):
+    with create_group("version4/clean-stop", tmp_path) as group:
+        group.start_nodes(names="b")
+        wait_until(lambda: group.get_status("b").get("table_entries"), "loaded state")
+        # The end of this error shows that a comparison has seen the loaded state.
+        path = group.config_path
+        text = path.read_text()
+        path.write_text("[nat")
+        wait_until(lambda: group.get_status("b").get("config_mismatch"), "error of the file")
+        path.write_text(text)
+        wait_until(lambda: group.get_status("b").get("config_mismatch") == "", "match of the file")
+
+
 @pytest.mark.parametrize("version", VERSIONS)
 def test_a_read_only_disk_is_migrated_in_memory(version, tmp_path):
     fixture = f"{version}/clean-stop"
