@@ -71,7 +71,7 @@ class DirectorySearch {
       if (!search_block(reader, offset, header)) {
         errors.push_back(fmt::format("{} is damaged", (directory / name.format()).string()));
       } else if (header.batches.branch_id.get_value() < kMinUnconfirmedBranchId) {
-        spans.push_back({header.batches, header.time});
+        add_span({header.batches, header.time});
         if (header.unlogged_start_ms != 0 && header.unlogged_start_ms < query_.search_start_ms)
           logging_start_ms = std::max(logging_start_ms, header.time.first_ms);
       }
@@ -85,6 +85,16 @@ class DirectorySearch {
   WallTimeMs logging_start_ms = 0;  // No class was logged from the start of the search until then.
 
  private:
+  // Joins it to the span that follows it, since a month has 26 million blocks.
+  void add_span(const SearchedSpan& span) {
+    if (spans.empty() ||
+        spans.back().batches.get_first() != LogPosition{span.batches.branch_id, span.batches.last + 1})
+      return spans.push_back(span);
+    SearchedSpan& next = spans.back();
+    next.batches.first = span.batches.first;
+    next.time = {span.time.first_ms, std::max(span.time.last_ms, next.time.last_ms)};
+  }
+
   // Returns false if it is damaged.
   bool search_block(const ConnectionFileReader& reader, std::uint64_t offset,
                     const ConnectionBlockHeader& header) {
