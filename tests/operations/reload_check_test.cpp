@@ -57,6 +57,13 @@ class OperationsReloadCheck : public RunningGroup {
     ASSERT_TRUE(wait_until(knows_small_log));
   }
 
+  [[nodiscard]] bool wait_for_saved_small_log() const {
+    return wait_until([path = config_.nodes[0].data_directory / "peer-limits"] {
+      return std::filesystem::exists(path) &&
+             read_input_file(path, 1 << 16).find(R"("log_bytes":1048576,)") != std::string::npos;
+    });
+  }
+
   std::filesystem::path own_path_ = directory_.get_path() / "other-host.toml";
 };
 
@@ -147,11 +154,7 @@ TEST_F(OperationsReloadCheck, APeerThatDoesNotAnswerIsCheckedWithItsLastKnownLim
 
 TEST_F(OperationsReloadCheck, APeersLastKnownLimitsSurviveARestartOfTheOtherNodes) {
   ASSERT_NO_FATAL_FAILURE(start_group_with_small_last_log());
-  const auto is_saved = [path = config_.nodes[0].data_directory / "peer-limits"] {
-    return std::filesystem::exists(path) &&
-           read_input_file(path, 1 << 16).find(R"("log_bytes":1048576,)") != std::string::npos;
-  };
-  EXPECT_TRUE(wait_until(is_saved));
+  ASSERT_TRUE(wait_for_saved_small_log());
   for (auto& node : nodes_) node->send_signal(SIGTERM);
   for (auto& node : nodes_) ASSERT_TRUE(node->wait_for_exit(60'000));
   config_.replication.log_buffer_mb = 64;
@@ -167,6 +170,9 @@ TEST_F(OperationsReloadCheck, APeersLastKnownLimitsSurviveARestartOfTheOtherNode
 
 TEST_F(OperationsReloadCheck, SavedLimitsGiveWayToNewerOnesFromTheOtherPeer) {
   ASSERT_NO_FATAL_FAILURE(start_group_with_small_last_log());
+  ASSERT_TRUE(wait_for_saved_small_log());
+  // Node 1 may have saved either earlier size of node 2, so the new size differs from both.
+  constexpr int kNewLogSizeMb = 32;
   const auto knows_log_size = [&](NodeIndex node, int size_mb) {
     const std::filesystem::path& socket = config_.nodes[node].admin_socket;
     return admin::try_get_node_status(socket) &&
@@ -175,15 +181,15 @@ TEST_F(OperationsReloadCheck, SavedLimitsGiveWayToNewerOnesFromTheOtherPeer) {
   };
   for (auto& node : nodes_) node->send_signal(SIGTERM);
   for (auto& node : nodes_) ASSERT_TRUE(node->wait_for_exit(60'000));
-  config_.replication.log_buffer_mb = 64;
+  config_.replication.log_buffer_mb = kNewLogSizeMb;
   write_config();
   start_node(1);
   start_node(2);
-  ASSERT_TRUE(wait_until([&] { return knows_log_size(1, 64); }));
+  ASSERT_TRUE(wait_until([&] { return knows_log_size(1, kNewLogSizeMb); }));
   nodes_[2]->send_signal(SIGKILL);
   ASSERT_TRUE(nodes_[2]->wait_for_exit(60'000));
   start_node(0);
-  EXPECT_TRUE(wait_until([&] { return knows_log_size(0, 64); }));
+  EXPECT_TRUE(wait_until([&] { return knows_log_size(0, kNewLogSizeMb); }));
 }
 
 TEST_F(OperationsReloadCheck, AKeyThatNeedsAStopIsRefusedAndReported) {
