@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 from typing import Callable, Iterator, Optional, TypeVar
 
-from deadlines import DEFAULT_TIMEOUT_S
+from deadlines import DEFAULT_TIMEOUT_S, HANG_TIMEOUT_S, IS_QUIET_HOST
 
 NODE_NAMES = ("a", "b", "c")
 GATEWAY_NAMES = ("gateway", "spare")  # Wired like the nodes, for the tunnel port.
@@ -54,6 +54,18 @@ def wait_until(get_result: Callable[[], Optional[Result]], description: str,
             raise TimeoutError(f"no {description} within {timeout_s} s")
         time.sleep(0.02)
         poll_time = time.monotonic()
+    return result
+
+
+def repeat_exchange(exchange: Callable[[], Optional[Result]], description: str) -> Result:
+    """Returns the first true result of `exchange`, which sends packets once and is false if one is lost.
+
+    A stall can lose any packet. A quiet host allows one attempt.
+    """
+    if not IS_QUIET_HOST:
+        return wait_until(exchange, description)
+    result = exchange()
+    assert result, f"no {description}"
     return result
 
 
@@ -172,7 +184,7 @@ class Network(contextlib.ExitStack):
         """Returns the standard output of the command, which must succeed."""
         with self.enter(host):
             result = subprocess.run(shlex.split(command), input=input_text, capture_output=True, text=True,
-                                    timeout=60)
+                                    timeout=HANG_TIMEOUT_S + 60)
         if result.returncode != 0:
             raise RuntimeError(f"`{command}` on {host} exited with {result.returncode}:\n"
                                f"{result.stdout}{result.stderr}")

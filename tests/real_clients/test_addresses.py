@@ -3,14 +3,14 @@ import socket
 
 import pytest
 
-from deadlines import select_timeout_s
+from deadlines import DEFAULT_TIMEOUT_S, select_timeout_s
 from group import Group, GroupOptions
 from network import (BORDER_ADDRESS, EXTERNAL_PREFIX, FAR_ADDRESS, INSIDE_ADDRESS, NODE_NAMES,
                      OUTSIDE_ADDRESS, SERVER_ADDRESS, Network, get_peer_address, wait_until)
 from servers import FILE_CONTENTS, WebServer
 
 PPPOE_MTU = 1492
-CURL = "curl --silent --show-error --fail --noproxy * --max-time 20"
+CURL = f"curl --silent --show-error --fail --noproxy * --max-time {DEFAULT_TIMEOUT_S}"
 SHARED_SPACE_ROUTER_ADDRESS = "100.64.1.200"
 
 

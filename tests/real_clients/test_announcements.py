@@ -6,6 +6,7 @@ from ipaddress import ip_network
 
 import pytest
 
+from deadlines import DEFAULT_TIMEOUT_S
 from flows import Flows, open_connection
 from group import Group, GroupOptions
 from network import EXTERNAL_PREFIX, FAR_ADDRESS, SERVER_ADDRESS, wait_until
@@ -80,7 +81,7 @@ def test_a_node_drains_before_it_stops_and_returns_at_its_worst_metric(routed_ne
     routed_network.start("a", "ip monitor route", "routes")
     start_time = time.monotonic()
     group.processes["a"].terminate()
-    assert group.processes["a"].wait(20) == 0
+    assert group.processes["a"].wait(DEFAULT_TIMEOUT_S) == 0
     assert time.monotonic() - start_time > 0.9 * DRAIN_DURATION_S
     log_length = len(routed_network.read_log("routes"))
     routed_network.disconnect_machine("a")

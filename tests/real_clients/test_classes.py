@@ -12,7 +12,7 @@ from network import (EXTERNAL_PREFIX, FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS, NEAR_A
                      Network, wait_until)
 from servers import FILE_CONTENTS, WebServer
 from test_addresses import CURL, PPPOE_MTU
-from test_stun import FILTERING_NAMES, start_stun_server
+from test_stun import check_filtering, start_stun_server
 from test_tcp import SERVER_ENDPOINT, accept_connection, bind_socket, open_listener
 
 DEFAULT_POOL, BUSINESS_POOL = (str(half) for half in ipaddress.ip_network(EXTERNAL_PREFIX).subnets())
@@ -58,9 +58,7 @@ def test_each_class_has_its_filtering_and_pool_and_a_moved_subscriber_keeps_its_
     ports = itertools.count(41000)
 
     def check_class(host: str, address: str, filtering: str, pool: str) -> None:
-        output = network.run(host, f"turnutils_natdiscovery -f -L {address} -l {next(ports)}"
-                                   f" {SERVER_ADDRESS}")
-        assert f"NAT with {FILTERING_NAMES[filtering]} Filtering" in output, output
+        output = check_filtering(network, host, filtering, lambda: f"-L {address} -l {next(ports)}")
         assert is_in_pool(re.findall(r"reflexive addr: (\S+):", output)[0], pool), output
 
     old_client = bind_socket(network, "far", (FAR_ADDRESS, next(ports)))

@@ -13,11 +13,12 @@ from typing import Iterator
 
 import pytest
 
-from deadlines import DEFAULT_TIMEOUT_S, IS_QUIET_HOST, select_timeout_s
+from deadlines import DEFAULT_TIMEOUT_S, IS_QUIET_HOST, PING_ONCE, select_timeout_s
 from flows import open_connection, receive_messages
 from group import Group, GroupOptions
 from network import (EXTERNAL_PREFIX, FAR_ADDRESS, FAR_SMALL_MTU_ADDRESS, NEAR_ADDRESSES, NODE_NAMES,
-                     SERVER_ADDRESS, SERVER_SMALL_MTU_ADDRESS, SMALL_MTU, BORDER_ADDRESS, Network, wait_until)
+                     SERVER_ADDRESS, SERVER_SMALL_MTU_ADDRESS, SMALL_MTU, BORDER_ADDRESS, Network,
+                     repeat_exchange, wait_until)
 from servers import ECHO_PORT, FILE_CONTENTS, WebServer, raise_descriptor_limit, start_echo_server
 
 IDLE_CONNECTION_COUNT = 10_000
@@ -27,7 +28,7 @@ DATAGRAM_INTERVAL_S = 0.0005  # In each direction.
 MIN_DATAGRAM_COUNT = 6000
 IPERF_DURATION_S = 4
 IPERF_PORTS = {"upload": 5201, "download": 5202}
-CURL = "curl --silent --show-error --fail --noproxy * --max-time 55"
+CURL = f"curl --silent --show-error --fail --noproxy * --max-time {select_timeout_s(55)}"
 SUBSCRIBER_HOSTS = ("near", "far")
 
 
@@ -140,13 +141,22 @@ def run_iperf(network: Network, run_name: str) -> Iterator[None]:
         assert "has terminated" in network.read_log(log_name)
 
 
+def trace_hop(network: Network, host: str, method: str, ttl: int) -> str:
+    def send_probe() -> str:
+        output = network.run(host, f"traceroute -n -q 1 -w 3 -f {ttl} -m {ttl} {method} {SERVER_ADDRESS}")
+        # "!" marks an unreachable error, as from a router whose BFD session has expired in a stall.
+        return "" if "*" in output or "!" in output else output
+
+    return repeat_exchange(send_probe, f"reply from hop {ttl} to `traceroute {method}` on {host}")
+
+
 def check_traceroute(network: Network) -> None:
     # --tcp reads a raw socket, which gets every TCP segment of its host and overflows during a download.
     for host, method, inside_hops in (("far", "", ["100.64.1.1"]), ("far", "--icmp", ["100.64.1.1"]),
                                       ("access", "--tcp", [])):
         # One process for each hop. After an ICMP error, Linux can leave POLLERR set with an empty error
         # queue, and traceroute 2.1.2 then reads no further reply from that socket.
-        output = [network.run(host, f"traceroute -n -q 1 -w 3 -f {ttl} -m {ttl} {method} {SERVER_ADDRESS}")
+        output = [trace_hop(network, host, method, ttl)
                   for ttl in range(1, len(inside_hops) + (6 if network.is_routed else 4))]
         hops = [text.splitlines()[1].split()[1] for text in output]
         if network.is_routed:  # One of two routers precedes the NAT, and one of two follows it.
@@ -175,7 +185,7 @@ def check_path_mtu(network: Network) -> None:
 def check_new_connections(network: Network) -> None:
     check_traceroute(network)
     check_path_mtu(network)
-    network.run("near", f"ping -n -c 1 -W 3 -s 5000 {SERVER_ADDRESS}")  # Four fragments each way.
+    network.run("near", f"{PING_ONCE} -s 5000 {SERVER_ADDRESS}")  # Four fragments each way.
 
 
 def test_clients_survive_two_crashes(network: Network) -> None:

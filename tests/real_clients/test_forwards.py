@@ -1,11 +1,13 @@
 """Port forwards, one-to-one NAT, GRE and ESP, as Linux and curl see them."""
 import json
+import select
 import socket
 import time
 
+from deadlines import PING_ONCE, RETRANSMISSION_INTERVAL_S
 from group import Group, GroupOptions
 from network import (FAR_ADDRESS, NEAR_ADDRESSES, NODE_NAMES, SERVER_ADDRESS, Network, get_peer_address,
-                     wait_until)
+                     repeat_exchange, wait_until)
 from test_tcp import TIMEOUT_S, accept_connection, bind_socket, open_listener
 
 STATIC_ADDRESS = "203.0.113.7"
@@ -39,7 +41,11 @@ def open_raw_socket(network: Network, host: str, address: str, protocol: int) ->
 
 def pass_raw_packet(sender: socket.socket, receiver: socket.socket, destination: str, payload: bytes) -> str:
     """Returns the source address that the receiver sees."""
-    sender.sendto(payload, (destination, 0))
+    def send_packet() -> bool:
+        sender.sendto(payload, (destination, 0))
+        return bool(select.select([receiver], [], [], RETRANSMISSION_INTERVAL_S)[0])
+
+    repeat_exchange(send_packet, f"packet to {destination}")
     packet, (source, _) = receiver.recvfrom(65536)
     assert packet[20:] == payload
     return str(source)
@@ -83,7 +89,7 @@ def test_forwards_and_a_static_address_admit_clients_through_a_crash(network: Ne
             client.sendall(b"y")
             assert accepted.recv(1) == b"y"
         for host, size in (("server", 56), ("server", 4000), ("far", 56)):
-            network.run(host, f"ping -c 1 -w {TIMEOUT_S} -s {size} {STATIC_ADDRESS}")
+            network.run(host, f"{PING_ONCE} -s {size} {STATIC_ADDRESS}")
         assert pass_raw_packet(server, subscriber, STATIC_ADDRESS, b"in" * 2000) == SERVER_ADDRESS
         assert pass_raw_packet(subscriber, server, SERVER_ADDRESS, b"out" * 1000) == STATIC_ADDRESS
 
@@ -116,11 +122,13 @@ def test_gre_and_esp_pass_a_shared_address_through_a_crash_and_a_power_loss(netw
             group.start_machine(name)
         group.wait_for_protection()
 
+    def is_rival_refused() -> bool:
+        rival.sendto(b"of another subscriber", (SERVER_ADDRESS, 0))
+        return any(group.get_status(name).get("drops", {}).get("remote_in_use") for name in NODE_NAMES)
+
     for inject_fault in (lambda: group.restart_machine(group.crash_primary()), restore_power):
         inject_fault()
-        rival.sendto(b"of another subscriber", (SERVER_ADDRESS, 0))
-        wait_until(lambda: any(group.get_status(name).get("drops", {}).get("remote_in_use")
-                               for name in NODE_NAMES), "refusal")
+        wait_until(is_rival_refused, "refusal")
         for subscriber, server, header in pairs:
             for payload in (header + b"x" * 100, header + b"y" * 3000):
                 assert pass_raw_packet(server, subscriber, STATIC_ADDRESS, payload) == SERVER_ADDRESS

@@ -7,6 +7,7 @@ from typing import Iterator
 import pytest
 
 from conftest import run_network
+from deadlines import PING_ONCE
 from flows import FIRST_SERVER_PORT, Flow, create_socket
 from group import PAUSING_NODE, Group, GroupOptions
 from nat64_network import (NAT64_KEYS, NAT64_PREFIX, PHONE_ADDRESS, SERVER_NAME, SUBNETS, SUBSCRIBER_PREFIX,
@@ -52,7 +53,7 @@ def check_fragments(flow: Flow) -> None:
 
 
 def check_icmp_and_mtus(network: Nat64Network) -> None:
-    assert " 1 received" in run_on_phone(network, f"ping -n -c 1 -w 30 {SERVER_NAME}")
+    run_on_phone(network, f"{PING_ONCE} {SERVER_NAME}")
     hops = run_on_phone(network, f"traceroute -6 -n -w 10 {SERVER_NAME}").splitlines()[1:]
     assert len(hops) == 6 and embed_address(SERVER_ADDRESS) in hops[-1]
     assert embed_address("198.51.100.2") in hops[-2]

@@ -1,13 +1,15 @@
 """PCP mappings, as Linux sockets see them."""
 import json
 import os
+import select
 import socket
 import struct
 import time
 from typing import NamedTuple
 
+from deadlines import RETRANSMISSION_INTERVAL_S
 from group import Group, GroupOptions
-from network import FAR_ADDRESS, NODE_NAMES, SERVER_ADDRESS, Network
+from network import FAR_ADDRESS, NODE_NAMES, SERVER_ADDRESS, Network, repeat_exchange
 from test_tcp import TIMEOUT_S, accept_connection, bind_socket, open_listener
 
 PCP_SERVER = ("192.0.0.9", 5351)
@@ -39,7 +41,14 @@ class PcpClient:
                               pack_address("0.0.0.0"))
         if remote:
             request += struct.pack("!Hxx16s", remote[1], pack_address(remote[0]))
-        self.socket.send(request)
+
+        def send_once() -> bool:
+            self.socket.send(request)
+            return bool(select.select([self.socket], [], [], RETRANSMISSION_INTERVAL_S)[0])
+
+        while select.select([self.socket], [], [], 0)[0]:  # The reply to an earlier retransmission.
+            self.socket.recv(1100)
+        repeat_exchange(send_once, "PCP reply")
         result, epoch_s, nonce, external_port, address = struct.unpack_from("!3xB4xI12x12s6xH12x4s",
                                                                             self.socket.recv(1100))
         assert nonce == self.nonce
@@ -73,10 +82,12 @@ def test_a_pcp_mapping_admits_clients_through_a_crash_and_a_power_loss(network: 
 
     last_granted = owner.send_request(8081, 600)
     group.cut_power()
+    power_loss_s = time.monotonic()
     for name in NODE_NAMES:
         group.start_machine(name)
     group.wait_for_protection()
-    assert check_mapping().epoch_s < epoch_s
+    # The epoch has restarted. A slow start of the group may leave it above the earlier value.
+    assert check_mapping().epoch_s < max(epoch_s, time.monotonic() - power_loss_s)
     assert rival.send_request(8081, 600).result == 2
     assert owner.send_request(8081, 600).external == last_granted.external
     arguments = "{}:{} --at @{:.3f} --json".format(*granted.external, start_s)

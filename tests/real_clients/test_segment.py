@@ -1,6 +1,7 @@
 """A shared segment with three group addresses, a silent gateway, and interfaces that change."""
 import pytest
 
+from deadlines import DEFAULT_TIMEOUT_S
 from flows import Flows
 from group import Group, GroupOptions
 from network import BORDER_ADDRESS, NODE_NAMES, SERVER_ADDRESS, SIDES, Network, wait_until
@@ -48,7 +49,7 @@ def test_a_node_stops_for_a_restart_when_its_interface_changes(network: Network)
     flows = Flows(network, 4)
     name = group.wait_for_protection()
     network.configure(name, "link set outside address 02:00:00:00:02:01")
-    assert group.processes[name].wait(20) == 1  # The unit restarts after this exit code.
+    assert group.processes[name].wait(DEFAULT_TIMEOUT_S) == 1  # The unit restarts after this exit code.
     assert "interface outside was re-created, or" in network.read_log(f"node-{name}")
     flows.trace_paths()
     group.restart_machine(name)

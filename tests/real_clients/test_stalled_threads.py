@@ -11,7 +11,7 @@ from typing import Iterator
 import pytest
 
 from conftest import run_network
-from deadlines import IS_QUIET_HOST
+from deadlines import DEFAULT_TIMEOUT_S, IS_QUIET_HOST
 from group import Group, GroupOptions
 from network import EXTERNAL_PREFIX, NODE_NAMES, wait_until
 from routed_network import CONFIG_DIRECTORY, FENCE_TABLE, RoutedNetwork, get_link_address
@@ -174,7 +174,7 @@ def test_bgp_stays_blocked_after_a_stop_while_zebra_reads_no_events(routed_netwo
         events.bind((0, ZEBRA_NETLINK_GROUPS))
         group.wait_for_reason("a", "zebra is stalled")
         group.processes["a"].terminate()
-        assert group.processes["a"].wait(20) == 0
+        assert group.processes["a"].wait(DEFAULT_TIMEOUT_S) == 0
         router = get_link_address("a", "inside", "inside1")
         with routed_network.enter("a"), pytest.raises(OSError, match="Network is unreachable"):
             socket.create_connection((router, 179), timeout=5)

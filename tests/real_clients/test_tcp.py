@@ -7,6 +7,7 @@ from typing import Iterator
 
 import pytest
 
+from deadlines import select_timeout_s
 from group import Group, GroupOptions
 from network import FAR_ADDRESS, NEAR_ADDRESSES, SERVER_ADDRESS, SERVER_ALTERNATE_ADDRESS, Network, wait_until
 
@@ -14,7 +15,7 @@ Endpoint = tuple[str, int]
 
 SERVER_ENDPOINT = (SERVER_ADDRESS, 9000)
 CLIENT_ENDPOINT = (FAR_ADDRESS, 40000)
-TIMEOUT_S = 10
+TIMEOUT_S = select_timeout_s(10)
 LOSS_RULESET = """
     table ip loss {
         chain drop_some {
@@ -161,7 +162,7 @@ def test_retransmissions_pass_with_loss_on_both_sides(network: Network, group: G
         network.run(router, "nft --file -", LOSS_RULESET)
     clients = [network.start("far", f"iperf3 --client {SERVER_ADDRESS} --port {port} {option} --bytes 5M"
                                     " --congestion cubic", "iperf") for port, option in options.items()]
-    assert [client.wait(60) for client in clients] == [0, 0], network.read_log("iperf")
+    assert [client.wait(select_timeout_s(60)) for client in clients] == [0, 0], network.read_log("iperf")
     for host in ("far", "server"):
         assert "TcpRetransSegs" in network.run(host, "nstat --ignore --noupdate TcpRetransSegs")
 
