@@ -14,6 +14,7 @@ from bench_process import FTNAT, ROOT, SMALL_SCALE, BenchRun, wait_until
 from report_checks import IS_QUIET_HOST, get_median_loss_count
 
 IS_FULL_SCALE = os.environ.get("FTNAT_FULL_SCALE") == "1"
+MAX_DURATION_S = 120
 
 
 def format_rule(index):
@@ -34,10 +35,30 @@ def count_listed_connections(run):
     return count
 
 
+def run_under_load(run_operations, duration_s):
+    """Calls run_operations(run) in the measured period, and returns the report.
+
+    The bench stops the group after the period. If a slow host gets there first, a longer period follows.
+    """
+    scale, duration_s = ((), 45) if IS_FULL_SCALE else (SMALL_SCALE, duration_s)
+    for period_s in (duration_s, MAX_DURATION_S):
+        with BenchRun(ROOT / "workloads/kenmare.toml", "--duration", str(period_s), scale=scale) as run:
+            run.wait_for_output("measuring")
+            end_s = time.monotonic() + period_s
+            try:
+                run_operations(run)
+            except (AssertionError, OSError):
+                if IS_QUIET_HOST or period_s == MAX_DURATION_S or time.monotonic() < end_s - 1:
+                    raise
+                run.wait_for_report()
+            else:
+                return run.wait_for_report()
+
+
 def test_operations_lose_no_packet():
-    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "20")
-    with BenchRun(ROOT / "workloads/kenmare.toml", "--duration", duration_s, scale=scale) as run:
-        run.wait_for_output("measuring")
+    unprotected_times_s, listed_counts = [], []
+
+    def run_operations(run):
         nodes = tomllib.loads(run.config_path.read_text())["node"]
         start_s = time.monotonic()
         with open(run.config_path, "a") as config:
@@ -47,18 +68,18 @@ def test_operations_lose_no_packet():
         assert json.loads(result.stdout)[0]["is_applied"]
         reload_end_s = time.monotonic()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        unprotected_times_s = []
         for url in [f"http://{node['metrics_address']}/metrics" for node in nodes] * 3:
             if b"ftnat_protected 1" not in opener.open(url).read():
                 unprotected_times_s.append(time.time())
                 wait_until(lambda: b"ftnat_protected 1" in opener.open(url).read(),
                            timeout_s=3 if IS_QUIET_HOST else 120)
         scrape_end_s = time.monotonic()
-        count = count_listed_connections(run)
+        listed_counts.append(count_listed_connections(run))
         print(f"reload {reload_end_s - start_s:.2f} s, 9 scrapes {scrape_end_s - reload_end_s:.2f} s, "
-              f"{count} connections listed in {time.monotonic() - scrape_end_s:.1f} s")
-        report = run.wait_for_report()
-    assert count >= report["live_connections"] * 0.9
+              f"{listed_counts[-1]} connections listed in {time.monotonic() - scrape_end_s:.1f} s")
+
+    report = run_under_load(run_operations, 20)
+    assert listed_counts[-1] >= report["live_connections"] * 0.9
     assert get_median_loss_count(report) == 0
     if IS_QUIET_HOST:
         assert report["lost_packets"] == report["refused_connections"] == 0
@@ -69,9 +90,7 @@ def test_operations_lose_no_packet():
 
 
 def test_reloads_of_the_inside_prefixes_pools_and_classes_lose_no_packet():
-    scale, duration_s = ((), "45") if IS_FULL_SCALE else (SMALL_SCALE, "15")
-    with BenchRun(ROOT / "workloads/kenmare.toml", "--duration", duration_s, scale=scale) as run:
-        run.wait_for_output("measuring")
+    def run_operations(run):
         original_text = run.config_path.read_text()
         # The generator knows one pool and one filtering mode, so its subscribers change only their class.
         grown_text = original_text.replace("inside_prefixes = [", 'inside_prefixes = ["10.0.0.0/16", ') + """
@@ -94,7 +113,8 @@ def test_reloads_of_the_inside_prefixes_pools_and_classes_lose_no_packet():
             assert result.returncode == 0, result.stderr
             assert any(change["key"].startswith("nat.inside_prefixes")
                        for change in json.loads(result.stdout)[0]["changes"])
-        report = run.wait_for_report()
+
+    report = run_under_load(run_operations, 15)
     print(f"{report['lost_packets']} packets lost, {report['refused_connections']} connections refused")
     assert get_median_loss_count(report) == 0
     if IS_QUIET_HOST:
