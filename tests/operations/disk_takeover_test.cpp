@@ -46,12 +46,12 @@ TEST_F(OperationsDiskTakeover, WithWaitForDiskANodeServesBeforeItsFirstSnapshot)
   restart_with_hanging_snapshots(replica);
   for (const NodeIndex index : {primary, replica}) {
     EXPECT_TRUE(wait_until(
-        [&] { return get_status(index).reason.find("no snapshot on disk") != std::string::npos; }, 10));
+        [&] { return get_status(index).reason.find("no snapshot on disk") != std::string::npos; }));
     EXPECT_FALSE(get_status(index).is_protected);
   }
   switch_over(replica);
-  EXPECT_TRUE(wait_until(
-      [&] { return send_datagrams(make_requests(0, 100), Side::kInside, 500).size() == 100; }, 10));
+  EXPECT_TRUE(
+      wait_until([&] { return send_datagrams(make_requests(0, 100), Side::kInside, 500).size() == 100; }));
   EXPECT_TRUE(get_status(replica).is_serving);
   EXPECT_FALSE(get_status(replica).is_protected);
 }

@@ -89,7 +89,7 @@ TEST_P(OperationsForwarding, NoCommandFails) {
   ASSERT_EQ(send_datagrams(make_requests(0, 200), Side::kInside).size(), 200U);
   const std::jthread elections =
       start_elections([] { std::this_thread::sleep_for(std::chrono::milliseconds(20)); });
-  for (std::uint16_t round = 1; round <= 6; ++round) {
+  for (std::uint16_t round = 1; round <= 6 || (election_count_ <= 20 && round < 20); ++round) {
     config_.nat.firewall_rules.push_back({.destinations = {{{0xC6130100U + round}, 32}}});
     write_config();
     const std::string node = "--node=" + config_.nodes[round % kGroupSize].name;

@@ -69,7 +69,8 @@ TEST_F(OperationsPoolChange, AReloadReplacesAPeersOwnAddresses) {
   for (const bool is_own : {true, false}) {
     config_.nodes[peer].metrics_address = is_own ? to_string(kServer) : "";
     ASSERT_EQ(reload_config().exit_code, 0);
-    EXPECT_EQ(send_datagrams(make_requests(1, 1), Side::kInside, is_own ? 300 : 10'000).empty(), is_own);
+    EXPECT_EQ(send_datagrams(make_requests(1, 1), Side::kInside, is_own ? 300 : kEmitTimeoutMs).empty(),
+              is_own);
   }
 }
 

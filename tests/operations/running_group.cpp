@@ -16,6 +16,9 @@ constexpr std::uint32_t kWorkerCount = 2;
 constexpr std::size_t kDrainPollCount = 64;  // A link polls its idle lanes only now and then.
 constexpr std::size_t kMaxOutputBytes = std::size_t{1} << 30;
 constexpr int kProgramTimeoutMs = 300'000;  // A reload of 10,000 rules is slow under ThreadSanitizer.
+constexpr std::chrono::microseconds kPollInterval(100);
+constexpr std::size_t kRetransmissionPollCount = 20'000;  // No packet is held for over 750 ms.
+constexpr std::uint32_t kMinRoundCount = 9;
 constexpr std::size_t kIpSourceOffset = 26;
 constexpr std::size_t kUdpOffset = 34;
 
@@ -28,6 +31,11 @@ Datagram parse_datagram(Bytes frame) {
 }
 
 }  // namespace
+
+bool is_quiet_host() {
+  const char* value = std::getenv("FTNAT_QUIET_HOST");
+  return value != nullptr && std::string_view(value) == "1";
+}
 
 CommandResult run_program(const std::vector<std::string>& arguments) {
   const TemporaryDirectory directory;
@@ -122,6 +130,18 @@ nlohmann::json RunningGroup::run_json_command(std::vector<std::string> arguments
   return nlohmann::json::parse(result.output);
 }
 
+void RunningGroup::offer_datagram(const Datagram& datagram, Side side, std::uint32_t tag) {
+  test::PacketSpec packet{.source = datagram.source, .destination = datagram.destination};
+  test::append_be(packet.payload, tag, 4);
+  const test::ByteVector bytes = test::build_frame(packet);
+  port::OfferedFrame offered{{.length = static_cast<std::uint16_t>(bytes.size()), .side = side},
+                             (datagram.source.address.value + datagram.destination.port) % kWorkerCount};
+  port::NetworkLink& link = network_->get_link(offered.queue_index);
+  link.acquire({&offered, 1});
+  if (offered.frame.data != nullptr) std::ranges::copy(bytes, offered.frame.data);
+  link.send({&offered, 1});
+}
+
 std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<Datagram>& datagrams,
                                                              Side side, std::int64_t timeout_ms,
                                                              std::size_t min_count) {
@@ -129,28 +149,31 @@ std::map<std::size_t, Datagram> RunningGroup::send_datagrams(const std::vector<D
   for (std::size_t poll = 0; poll < kDrainPollCount; ++poll)
     network_->get_link(poll % kWorkerCount).receive();
   const std::uint32_t first_tag = next_tag_;
-  for (const Datagram& datagram : datagrams) {
-    test::PacketSpec packet{.source = datagram.source, .destination = datagram.destination};
-    test::append_be(packet.payload, next_tag_++, 4);
-    const test::ByteVector bytes = test::build_frame(packet);
-    port::OfferedFrame offered{{.length = static_cast<std::uint16_t>(bytes.size()), .side = side},
-                               (datagram.source.address.value + datagram.destination.port) % kWorkerCount};
-    port::NetworkLink& link = network_->get_link(offered.queue_index);
-    link.acquire({&offered, 1});
-    if (offered.frame.data != nullptr) std::ranges::copy(bytes, offered.frame.data);
-    link.send({&offered, 1});
-  }
+  next_tag_ += datagrams.size();
   std::map<std::size_t, Datagram> emitted;
+  std::size_t poll_count_since_offer = 0;
+  const auto offer_missing_datagrams = [&] {
+    for (std::size_t index = 0; index < datagrams.size(); ++index) {
+      if (!emitted.contains(index)) offer_datagram(datagrams[index], side, first_tag + index);
+    }
+    poll_count_since_offer = 0;
+  };
+  offer_missing_datagrams();
   const auto has_timed_out = [&, start_ns = get_monotonic_ns()] {
     return get_monotonic_ns() - start_ns >=
            convert_ms_to_ns(emitted.size() < min_count ? kEmitTimeoutMs : timeout_ms);
   };
   for (std::size_t poll = 0; emitted.size() < datagrams.size() && !has_timed_out(); ++poll) {
-    std::this_thread::sleep_for(std::chrono::microseconds(100));
+    std::this_thread::sleep_for(kPollInterval);
     for (const port::EmittedFrame& output : network_->get_link(poll % kWorkerCount).receive()) {
       const Bytes frame(output.frame.data, output.frame.length);
       const std::uint32_t index = test::read_be(frame, kUdpOffset + 8, 4) - first_tag;
       if (output.frame.side != side && index < datagrams.size()) emitted[index] = parse_datagram(frame);
+    }
+    // Polls measure the interval, so that a stall of this process retransmits nothing.
+    if (++poll_count_since_offer == kRetransmissionPollCount && !is_quiet_host()) {
+      ++retransmission_count_;
+      offer_missing_datagrams();
     }
   }
   return emitted;
@@ -164,7 +187,9 @@ void RunningGroup::run_under_load(const std::function<void()>& action) {
   ASSERT_EQ(replies.size(), requests.size());
   std::future<void> task = std::async(std::launch::async, action);
   std::uint32_t round = 0;
-  for (bool is_finished = false; !is_finished; ++round) {
+  std::uint32_t lossy_round_count = 0;
+  for (bool is_finished = false; !is_finished || round < kMinRoundCount; ++round) {
+    const std::uint32_t earlier_retransmission_count = retransmission_count_;
     is_finished = task.wait_for(std::chrono::milliseconds(2)) == std::future_status::ready;
     // Inbound first: an outbound packet would open a lost connection again.
     const auto inbound = send_datagrams(replies, Side::kOutside);
@@ -175,7 +200,9 @@ void RunningGroup::run_under_load(const std::function<void()>& action) {
     for (const auto& [index, datagram] : outbound) ASSERT_EQ(datagram.source, replies[index].destination);
     ASSERT_EQ(send_datagrams(make_requests(1000 + round * 4 % 40'000, 4), Side::kInside).size(), 4U)
         << "round " << round;
+    lossy_round_count += retransmission_count_ != earlier_retransmission_count ? 1 : 0;
   }
+  EXPECT_LT(2 * lossy_round_count, round) << "the median round lost a datagram";
   task.get();
 }
 

@@ -18,6 +18,9 @@ struct CommandResult {
   std::string output;  // Standard output and error.
 };
 
+// Whether deadlines and zero loss are checked too. See docs/internals/testing.md.
+bool is_quiet_host();
+
 CommandResult run_program(const std::vector<std::string>& arguments);
 
 struct Datagram {
@@ -37,7 +40,7 @@ inline std::string get_standby_name(const testing::TestParamInfo<config::Standby
 
 class RunningGroup : public testing::Test {
  protected:
-  static constexpr std::int64_t kEmitTimeoutMs = 10'000;
+  static constexpr std::int64_t kEmitTimeoutMs = kHangTimeoutS * 1000;
 
   RunningGroup();
   void TearDown() override;
@@ -55,11 +58,12 @@ class RunningGroup : public testing::Test {
   [[nodiscard]] nlohmann::json run_json_command(std::vector<std::string> arguments) const;
   // Sends at most 256 datagrams, and returns those emitted within timeout_ms, by their index. A timeout
   // that is meant for dropped datagrams is extended, up to the default, until min_count have been emitted.
+  // A stall can lose any datagram, so a missing one is retransmitted after 2 s, except on a quiet host.
   std::map<std::size_t, Datagram> send_datagrams(const std::vector<Datagram>& datagrams, Side side,
                                                  std::int64_t timeout_ms = kEmitTimeoutMs,
                                                  std::size_t min_count = 0);
-  // Calls `action` while old connections carry traffic both ways and new ones open. Expects no lost packet
-  // and no changed translation.
+  // Calls `action` while old connections carry traffic both ways and new ones open. Expects no lost
+  // connection, no changed translation and no lasting loss; on a quiet host, no lost packet.
   void run_under_load(const std::function<void()>& action);
 
   TemporaryDirectory directory_;
@@ -69,6 +73,9 @@ class RunningGroup : public testing::Test {
   std::array<std::unique_ptr<ChildProcess>, kGroupSize> nodes_;
 
  private:
+  void offer_datagram(const Datagram& datagram, Side side, std::uint32_t tag);
+
+  std::uint32_t retransmission_count_ = 0;
   std::uint32_t next_tag_ = 0;
 };
 

@@ -229,8 +229,8 @@ TEST_F(OperationsSyslog, TheExportCommandFillsACollectorWithTheNodesOwnEvents) {
   config_.telemetry.syslog_collectors = {collector.get_address()};
   start_group();
   allocate_blocks(0);
-  stop_group();
   ASSERT_TRUE(wait_until([&] { return find_missing_messages(collector).empty(); }));
+  stop_group();
   for (const std::vector<std::string>& selection :
        {std::vector<std::string>{"--holdings"}, {"--since", "2020-01-01T00:00Z"}}) {
     const RsyslogCollector new_collector;
