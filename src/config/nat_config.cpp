@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <sstream>
 
 #include "config/group_keys.h"
@@ -109,6 +110,7 @@ void bind_firewall_rule(TomlTable& table, nat::FirewallRule& rule) {
                    {"icmp", packet::Protocol::kIcmp},
                    {"gre", packet::Protocol::kGre},
                    {"esp", packet::Protocol::kEsp}});
+  if (!table.is_writing() || !rule.class_name.empty()) table.bind("class", rule.class_name, make_name_type());
   bind_rule_list(table, "sources", rule.sources, make_prefix_type());
   bind_rule_list(table, "destinations", rule.destinations, make_prefix_type());
   bind_rule_list(table, "source_ports", rule.source_ports, make_port_range_type());
@@ -135,6 +137,19 @@ void check_rule_names(const TomlTable& root, const std::vector<nat::FirewallRule
       root.reject(fmt::format("firewall.rule[{}].name", index),
                   fmt::format("firewall.rule[{}] already has the name \"{}\"", entry->second, entry->first));
     }
+  }
+}
+
+void check_rule_classes(const TomlTable& root, const nat::NatSettings& settings) {
+  std::set<std::string_view> class_names{nat::kDefaultName};
+  for (const nat::SubscriberClass& subscriber_class : settings.classes)
+    class_names.insert(subscriber_class.name);
+  for (std::size_t index = 0; index < settings.firewall_rules.size(); ++index) {
+    const std::string& name = settings.firewall_rules[index].class_name;
+    if (name.empty() || class_names.contains(name)) continue;
+    root.reject(fmt::format("firewall.rule[{}].class", index),
+                fmt::format(R"(expected the name of a class, one of "{}", found "{}")",
+                            fmt::join(class_names, R"(", ")"), name));
   }
 }
 
@@ -269,6 +284,7 @@ std::vector<std::string> validate_nat(const TomlTable& root, nat::NatSettings& s
   check_count(root, "firewall.rule", nat::count_rule_elements(settings.firewall_rules), 0,
               nat::kMaxFirewallElementCount, "prefixes and port ranges in all rules together");
   check_rule_names(root, settings.firewall_rules);
+  check_rule_classes(root, settings);
   check_static_mappings(root, settings);
   std::ranges::sort(settings.inside_prefixes);
   return validate_pools_and_classes(root, settings);

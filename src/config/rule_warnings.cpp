@@ -129,9 +129,9 @@ class RuleAnalyzer {
         pool_.overlaps(ranges.destinations) && !ranges.destinations.contains(inside_))
       return "";
     const bool has_pool_destinations = pool_.contains(ranges.destinations);
-    const std::vector<PacketClass> classes = list_classes(index);
-    if (!classes.empty()) {
-      if (std::string fault = describe_covering_rules(index, classes); !fault.empty()) return fault;
+    const std::vector<PacketKind> kinds = list_packet_kinds(index);
+    if (!kinds.empty()) {
+      if (std::string fault = describe_covering_rules(index, kinds); !fault.empty()) return fault;
       if (!has_pool_destinations || rule.direction != nat::RuleDirection::kBoth ||
           inside_.contains(ranges.sources))
         return "";
@@ -158,11 +158,11 @@ class RuleAnalyzer {
   }
 
  private:
-  using PacketClass = std::pair<Side, packet::Protocol>;
+  using PacketKind = std::pair<Side, packet::Protocol>;
 
   // The kinds of first packets that the rule can match. The subscriber's end is always an inside address.
-  [[nodiscard]] std::vector<PacketClass> list_classes(std::uint32_t index) const {
-    std::vector<PacketClass> classes;
+  [[nodiscard]] std::vector<PacketKind> list_packet_kinds(std::uint32_t index) const {
+    std::vector<PacketKind> kinds;
     for (const Side side : {Side::kInside, Side::kOutside}) {
       if (!inside_.overlaps(side == Side::kInside ? ranges_[index].sources : ranges_[index].destinations))
         continue;
@@ -170,20 +170,21 @@ class RuleAnalyzer {
         // Inbound, only a static address takes a protocol without ports.
         const bool can_open = protocol == packet::Protocol::kTcp || protocol == packet::Protocol::kUdp ||
                               has_static_address_ || side == Side::kInside;
-        if (can_open && nat::matches_class(rules_[index], side, protocol))
-          classes.emplace_back(side, protocol);
+        if (can_open && nat::matches_packet_kind(rules_[index], side, protocol))
+          kinds.emplace_back(side, protocol);
       }
     }
-    return classes;
+    return kinds;
   }
 
   // Comparing all pairs of rules would take quadratic time. So the candidates are the first rules that match
   // the lowest and the highest packet of this one.
   [[nodiscard]] std::optional<std::uint32_t> find_covering_rule(std::uint32_t index,
-                                                                PacketClass packet_class) const {
+                                                                PacketKind packet_kind) const {
     const RuleRanges& ranges = ranges_[index];
-    const Side side = packet_class.first;  // Clang 14 cannot capture a structured binding.
-    const packet::Protocol protocol = packet_class.second;
+    const Side side = packet_kind.first;  // Clang 14 cannot capture a structured binding.
+    const packet::Protocol protocol = packet_kind.second;
+    const std::uint16_t class_id = firewall_.find_class_id(rules_[index].class_name);
     for (const bool is_upper : {false, true}) {
       Ipv4Address source{inside_.round_down(ranges.subscribers[to_index(side)].get_bound(is_upper))};
       Ipv4Address destination{ranges.get_remote_hosts(side).get_bound(is_upper)};
@@ -191,7 +192,8 @@ class RuleAnalyzer {
       const auto find_first_rule = [&](bool is_ipv6) {
         return firewall_.find_rule(
             side, protocol, {source, static_cast<std::uint16_t>(ranges.source_ports.get_bound(is_upper))},
-            {destination, static_cast<std::uint16_t>(ranges.destination_ports.get_bound(is_upper))}, is_ipv6);
+            {destination, static_cast<std::uint16_t>(ranges.destination_ports.get_bound(is_upper))},
+            {class_id, is_ipv6});
       };
       const auto first = find_first_rule(/*is_ipv6=*/false);
       if (!first || *first >= index || !ranges_[*first].contains(ranges, side)) continue;
@@ -204,10 +206,10 @@ class RuleAnalyzer {
   }
 
   [[nodiscard]] std::string describe_covering_rules(std::uint32_t index,
-                                                    const std::vector<PacketClass>& classes) const {
+                                                    const std::vector<PacketKind>& kinds) const {
     std::set<std::uint32_t> covering_rules;
-    for (const PacketClass& packet_class : classes) {
-      const auto covering_rule = find_covering_rule(index, packet_class);
+    for (const PacketKind& packet_kind : kinds) {
+      const auto covering_rule = find_covering_rule(index, packet_kind);
       if (!covering_rule) return "";
       covering_rules.insert(*covering_rule);
     }

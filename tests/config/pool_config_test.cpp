@@ -36,6 +36,7 @@ class = [{name = "business", pool = "business", subscribers = "100.64.1.0/24", t
 [[firewall.rule]]
 name = "no-smtp"
 action = "reject"
+class = "business"
 )",
                                      "/f.toml");
   const nat::NatSettings& settings = config.nat;
@@ -46,8 +47,9 @@ action = "reject"
   EXPECT_EQ(settings.classes[0].protocol_quotas, settings.protocol_quotas);
   EXPECT_EQ(std::pair(settings.classes[0].timeouts.udp_ms, settings.classes[0].timeouts.icmp_ms),
             std::pair(90'000U, 10'000U));
-  EXPECT_THAT(settings.firewall_rules,
-              ElementsAre(nat::FirewallRule{.notifies_sender = true, .name = "no-smtp"}));
+  EXPECT_THAT(
+      settings.firewall_rules,
+      ElementsAre(nat::FirewallRule{.notifies_sender = true, .name = "no-smtp", .class_name = "business"}));
   EXPECT_THAT(config.warnings, testing::IsEmpty());
   EXPECT_EQ(parse_config(format_config(config), "/f.toml").nat, settings);
 }
@@ -68,6 +70,7 @@ TEST(PoolConfig, AnErrorNamesItsLine) {
        R"(one of "default", "business")"},
       {subscriber_class + "subscribers = '100.64.1.0/24'", 13, "nat.class[0] already has 100.64.1.0/24"},
       {"timeouts.port_block_quarantine = 1", 11, "unknown"},
+      {"[[firewall.rule]]\naction = 'deny'\nclass = 'busines'", 13, R"(one of "business", "default")"},
       {"[[firewall.rule]]\naction = 'deny'\nname = '7'", 13, "not a rule's number"},
       {"[[firewall.rule]]\naction = 'deny'\nname = 'a'\n[[firewall.rule]]\naction = 'deny'\nname = 'a'", 16,
        "firewall.rule[0] already has the name"}};

@@ -24,6 +24,13 @@ std::vector<std::string> list_warnings(std::vector<nat::FirewallRule> rules) {
                              .firewall_rules = std::move(rules)});
 }
 
+TEST(RuleWarnings, ARuleForOneClassCoversOnlyThatClass) {
+  EXPECT_THAT(
+      list_warnings({{.class_name = "a"}, {.class_name = "b"}, {.class_name = "a"}, {}, {.class_name = "c"}}),
+      ElementsAre(testing::MatchesRegex(R"(firewall.rule\[2\] .*rule\[0\] first)"),
+                  testing::MatchesRegex(R"(firewall.rule\[4\] .*rule\[3\] first)")));
+}
+
 TEST(RuleWarnings, NameARuleThatNoFirstPacketHas) {
   const std::pair<nat::FirewallRule, const char*> cases[] = {
       {{.sources = {kRemotePrefix}, .destinations = {kPoolPrefix}}, "never match: its destinations are pool"},

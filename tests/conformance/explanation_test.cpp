@@ -128,6 +128,21 @@ TEST_P(Nat64, ExplainsAHostAndItsSubscriberWithoutBindingEither) {
   EXPECT_EQ(get_state().bindings.get_used_hosts().get_count(), 1U);
 }
 
+TEST_P(Nat64, ExplainsANewSubscriberByTheRulesOfItsClass) {
+  nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+  keys.name = "business";
+  keys.ipv6_subscribers = {make_ipv6_prefix("2001:db8:100:a00::/56")};
+  settings.firewall_rules = {{.class_name = "business"}};
+  start_nat();
+  const auto get_reason = [&](Ipv6Address host) {
+    const packet::FlowKey key =
+        packet::make_flow_key({{}, kHostPort}, kServer, packet::Protocol::kUdp, Side::kInside);
+    return nat::Explainer().explain_packet(get_state(), {key, 0, host}, get_time()).legs.at(0).drop_reason;
+  };
+  EXPECT_EQ(get_reason(kHostA), packet::DropReason::kFirewallDenied);
+  EXPECT_EQ(get_reason(kHostB), packet::DropReason::kNone);
+}
+
 TEST_P(Nat64, ExplainsANewInboundConnectionToAHost) {
   settings.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external = deliver_from(kHostA).source;

@@ -231,6 +231,30 @@ TEST_P(Nat64, RuleWithSubscriberAddressesMatchesNoHost) {
             "firewall_rejected+reply");
 }
 
+TEST_P(Nat64, RuleWithAClassMatchesItsPresentSubscribersInBothDirections) {
+  settings.filtering = nat::Filtering::kEndpointIndependent;
+  nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+  keys.name = "business";
+  keys.ipv6_subscribers = {make_ipv6_prefix("2001:db8:100:a00::/56")};
+  settings.firewall_rules = {{.direction = nat::RuleDirection::kInbound, .class_name = "business"},
+                             {.destination_ports = {{25, 25}}, .class_name = "default"}};
+  const Endpoint external_a = deliver_from(kHostA).source;
+  const Endpoint external_b = deliver_from(kHostB).source;
+  EXPECT_EQ(send_to(kHostA, make_udp(kOtherServer, external_a)), "firewall_denied");
+  EXPECT_EQ(send_to(kHostB, make_udp(kOtherServer, external_b)), "pass");
+  EXPECT_EQ(send_from(kHostA, make_datagram({kServer.address, 25})), "pass");
+  EXPECT_EQ(send_from(kHostB, make_datagram({kServer.address, 25})), "firewall_denied");
+  EXPECT_EQ(send(make_udp(kSubscriberA, {kServer.address, 25})), "firewall_denied");
+
+  keys.ipv6_subscribers.clear();
+  keys.subscribers = {{kSubscriberA.address, 32}};
+  reload_settings();
+  EXPECT_EQ(send_to(kHostA, make_udp(kOtherServer, external_a)), "pass");
+  EXPECT_EQ(send_from(kHostA, make_datagram({kServer.address, 25})), "pass");  // It is open.
+  EXPECT_EQ(send_from(kHostA, make_datagram({kOtherServer.address, 25})), "firewall_denied");
+  EXPECT_EQ(send(make_udp(kSubscriberA, {kServer.address, 25})), "pass");
+}
+
 TEST_P(Nat64, EndedConnectionPassesNothing) {
   const PacketSpec translated = deliver_from(kHostA);
   end_connection(nat::resolve_host(

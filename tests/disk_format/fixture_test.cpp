@@ -13,6 +13,7 @@ namespace ftnat::nat {
 
 TimeoutTable build_timeout_table(const Timeouts& /*timeouts*/) { return {}; }
 Firewall::Firewall(std::span<const FirewallRule> /*rules*/) : chunk_count_(0) {}
+std::uint16_t Firewall::find_class_id(std::string_view /*class_name*/) const { return 0; }
 
 }  // namespace ftnat::nat
 

@@ -13,22 +13,24 @@ constexpr std::array kProtocols = {packet::Protocol::kIcmp, packet::Protocol::kT
                                    packet::Protocol::kNone};
 
 std::optional<std::uint32_t> scan_rules(std::span<const FirewallRule> rules, Side side,
-                                        packet::Protocol protocol, Endpoint source, Endpoint destination) {
+                                        packet::Protocol protocol, Endpoint source, Endpoint destination,
+                                        const std::string& class_name = "default") {
   const auto has_address = [](const std::vector<Ipv4Prefix>& prefixes, Ipv4Address address) {
     return prefixes.empty() ||
            std::ranges::any_of(prefixes, [&](Ipv4Prefix prefix) { return prefix.contains(address); });
   };
   const auto has_port = [&](const std::vector<PortRange>& ranges, std::uint16_t port) {
-    return ranges.empty() ||
-           (protocol != packet::Protocol::kIcmp && std::ranges::any_of(ranges, [&](PortRange range) {
-              return range.first <= port && port <= range.last;
-            }));
+    return ranges.empty() || ((protocol == packet::Protocol::kTcp || protocol == packet::Protocol::kUdp) &&
+                              std::ranges::any_of(ranges, [&](PortRange range) {
+                                return range.first <= port && port <= range.last;
+                              }));
   };
   const RuleDirection direction = side == Side::kInside ? RuleDirection::kOutbound : RuleDirection::kInbound;
   for (std::uint32_t index = 0; index < rules.size(); ++index) {
     const FirewallRule& rule = rules[index];
     if ((rule.direction == RuleDirection::kBoth || rule.direction == direction) &&
         (rule.protocol == packet::Protocol::kNone || rule.protocol == protocol) &&
+        (rule.class_name.empty() || rule.class_name == class_name) &&
         has_address(rule.sources, source.address) && has_address(rule.destinations, destination.address) &&
         has_port(rule.source_ports, source.port) && has_port(rule.destination_ports, destination.port)) {
       return index;
@@ -126,6 +128,34 @@ TEST(Firewall, FindsTheSameRuleAsALinearScanWithLongLists) {
       results.insert(expected);
     }
     EXPECT_GT(results.size(), 50U) << "the inputs must reach many rules";
+  }
+}
+
+TEST(Firewall, FindsTheSameRuleAsALinearScanWithClassesAndEveryProtocol) {
+  constexpr std::array<std::uint8_t, 8> kProtocolNumbers = {1, 6, 17, 47, 50, 2, 132, 255};
+  for (const std::uint32_t rule_count : {20U, 600U, 8000U}) {
+    RuleGenerator generator(rule_count, 4);
+    const std::uint32_t class_count = std::min(rule_count / 4, kMaxClassCount);
+    std::vector<FirewallRule> rules(rule_count);
+    for (FirewallRule& rule : rules) {
+      rule = generator.draw_rule();
+      if (generator.draw(class_count) != 0) rule.class_name = std::to_string(generator.draw(class_count));
+    }
+    const Firewall firewall(rules);
+    std::set<std::optional<std::uint32_t>> results;
+    for (int index = 0; index < 2000; ++index) {
+      const auto side = static_cast<Side>(generator.draw(2));
+      const packet::Protocol protocol{kProtocolNumbers[generator.draw(kProtocolNumbers.size())]};
+      const Endpoint source = generator.draw_endpoint();
+      const Endpoint destination = generator.draw_endpoint();
+      const std::string class_name = std::to_string(generator.draw(class_count + 1));
+      const auto expected = scan_rules(rules, side, protocol, source, destination, class_name);
+      ASSERT_EQ(firewall.find_rule(side, protocol, source, destination, {firewall.find_class_id(class_name)}),
+                expected)
+          << rule_count << " rules";
+      results.insert(expected);
+    }
+    EXPECT_GT(results.size(), class_count / 2) << "the inputs must reach many rules";
   }
 }
 

@@ -19,6 +19,15 @@ from test_crashes import CURL, get_digest, get_tcp_counter, run_downloads
 from test_fencing import PAUSE_MARKER
 
 NETWORK_TYPES = {"bird": Nat64Network, "frr": Nat64FrrNetwork, "dpdk": Nat64DpdkNetwork}
+REJECTED_PORT = 25
+PHONE_RULE = f"""[[nat.class]]
+name = "phones"
+subscribers = ["{SUBNETS['phone']}/64"]
+[[firewall.rule]]
+class = "phones"
+action = "reject"
+destination_ports = [{REJECTED_PORT}]
+"""
 
 
 @pytest.fixture
@@ -68,10 +77,19 @@ def check_icmp_and_mtus(network: Nat64Network) -> None:
     assert f"mtu {SMALL_MTU - 20}" in network.run("server", "ip -4 route show cache")
 
 
+def check_phone_rule(network: Network) -> None:
+    with network.enter("server"), socket.create_server((SERVER_ADDRESS, REJECTED_PORT)):
+        with network.enter("clat"):
+            socket.create_connection((SERVER_ADDRESS, REJECTED_PORT), timeout=120).close()
+        with network.enter("phone"), pytest.raises(ConnectionRefusedError):
+            socket.create_connection((embed_address(SERVER_ADDRESS), REJECTED_PORT), timeout=120)
+
+
 @pytest.mark.parametrize("nat64_network", NETWORK_TYPES, indirect=True)
 def test_ipv6_clients_keep_their_downloads_through_a_crash(nat64_network: Nat64Network) -> None:
     network = nat64_network
     group = Group(network, GroupOptions(nat64_keys=NAT64_KEYS))
+    group.reload_config("[replication]", PHONE_RULE + "[replication]")
     web_server = WebServer(network)
     endpoint = run_on_phone(network, f"{CURL} http://{SERVER_NAME}/endpoint").strip()
     assert ipaddress.ip_address(endpoint.split(":")[0]) in ipaddress.ip_network(EXTERNAL_PREFIX)
@@ -83,6 +101,7 @@ def test_ipv6_clients_keep_their_downloads_through_a_crash(nat64_network: Nat64N
         wait_until(lambda: not network.is_announcing_ipv6(name), "withdrawal of the NAT64 prefix")
         for flow in flows:
             flow.deliver_payload(b"after the crash")
+        check_phone_rule(network)
         group.restart_machine(name)
     assert f"{SUBNETS['phone']}/64" in group.run_command(f"lookup {endpoint} --at now")
     for host in SUBNETS:

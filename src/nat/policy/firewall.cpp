@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "base/errors.h"
 #include "base/threads.h"
@@ -16,10 +17,14 @@ constexpr std::size_t kMaxExactRangeCount = kMaxFirewallRuleCount;
 // Of a larger one, about this many boundaries are sampled. Each costs up to 4.3 KiB of bit vectors.
 constexpr std::size_t kSampleSize = 8192;
 
-// Side, protocol and the subscriber's family share a dimension.
-constexpr std::uint32_t kIpv6ClassBit = 1U << 9;
-std::uint32_t get_class_value(Side side, packet::Protocol protocol) {
-  return static_cast<std::uint32_t>(side) << 8 | static_cast<std::uint32_t>(protocol);
+// The side, the protocol and the subscriber share a dimension. The class has the lowest bits, so that a rule
+// for all classes is one range.
+std::uint32_t get_kind_value(Side side, packet::Protocol protocol, RuleSubscriber subscriber) {
+  // No rule tells the protocols without a name apart.
+  const bool is_named = std::ranges::find(packet::kNamedProtocols, protocol) != packet::kNamedProtocols.end();
+  return std::uint32_t{subscriber.is_ipv6} << 25 | static_cast<std::uint32_t>(side) << 24 |
+         static_cast<std::uint32_t>(is_named ? protocol : packet::Protocol::kNone) << 16 |
+         subscriber.class_id;
 }
 
 // An IPv6 host has no address in any shorter list than that of all.
@@ -28,9 +33,27 @@ bool matches_ipv6_hosts(const FirewallRule& rule, Side side) {
   return prefixes.empty() || std::ranges::count(prefixes, 0, &Ipv4Prefix::length) != 0;
 }
 
+// Calls visit(first, last) for each range of get_kind_value() that the rule matches.
+template <class Visitor>
+void visit_kind_ranges(const FirewallRule& rule, std::uint16_t class_id, Visitor visit) {
+  using enum packet::Protocol;
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    const auto visit_protocol = [&](packet::Protocol protocol, bool is_ipv6) {
+      if (!matches_packet_kind(rule, side, protocol)) return;
+      const std::uint32_t first = get_kind_value(side, protocol, {class_id, is_ipv6});
+      visit(first, class_id == 0 ? first + UINT16_MAX : first);
+    };
+    visit_protocol(kNone, false);
+    for (const packet::Protocol protocol : packet::kNamedProtocols) visit_protocol(protocol, false);
+    if (!matches_ipv6_hosts(rule, side)) continue;
+    for (const packet::Protocol protocol : {kIcmp, kTcp, kUdp}) visit_protocol(protocol, true);
+  }
+}
+
 // Calls visit(first, last, rule_index) for each range of one dimension, in the order of the rules.
 template <class Visitor>
-void visit_ranges(std::span<const FirewallRule* const> rules, std::size_t dimension_index, Visitor visit) {
+void visit_ranges(const Firewall& firewall, std::span<const FirewallRule* const> rules,
+                  std::size_t dimension_index, Visitor visit) {
   for (std::size_t rule_index = 0; rule_index < rules.size(); ++rule_index) {
     const FirewallRule& rule = *rules[rule_index];
     if (dimension_index < 2) {
@@ -43,35 +66,21 @@ void visit_ranges(std::span<const FirewallRule* const> rules, std::size_t dimens
       if (ranges.empty()) visit(0, UINT32_MAX, rule_index);
       for (const PortRange& range : ranges) visit(range.first, range.last, rule_index);
     } else {
-      for (const Side side : {Side::kInside, Side::kOutside}) {
-        for (const packet::Protocol protocol :
-             {packet::Protocol::kIcmp, packet::Protocol::kTcp, packet::Protocol::kUdp}) {
-          const std::uint32_t value = get_class_value(side, protocol) | kIpv6ClassBit;
-          if (matches_class(rule, side, protocol) && matches_ipv6_hosts(rule, side))
-            visit(value, value, rule_index);
-        }
-        if (rule.protocol == packet::Protocol::kNone && matches_class(rule, side, packet::Protocol::kIcmp)) {
-          visit(get_class_value(side, packet::Protocol{0}),
-                get_class_value(side, packet::Protocol{UINT8_MAX}), rule_index);
-          continue;
-        }
-        for (const packet::Protocol protocol : packet::kNamedProtocols) {
-          const std::uint32_t value = get_class_value(side, protocol);
-          if (matches_class(rule, side, protocol)) visit(value, value, rule_index);
-        }
-      }
+      visit_kind_ranges(rule, firewall.find_class_id(rule.class_name),
+                        [&](std::uint32_t first, std::uint32_t last) { visit(first, last, rule_index); });
     }
   }
 }
 
 // The sample affects only the speed of a look-up. Its gaps are random, since rules often repeat a pattern.
-std::vector<std::uint32_t> choose_interval_starts(std::span<const FirewallRule* const> rules,
+std::vector<std::uint32_t> choose_interval_starts(const Firewall& firewall,
+                                                  std::span<const FirewallRule* const> rules,
                                                   std::size_t dimension_index, std::size_t range_count) {
   const std::size_t max_gap = range_count <= kMaxExactRangeCount ? 1 : 4 * range_count / kSampleSize;
   std::minstd_rand random;
   std::vector<std::uint32_t> starts{0};
   std::size_t gap = 0;
-  visit_ranges(rules, dimension_index, [&](std::uint32_t first, std::uint32_t last, std::size_t) {
+  visit_ranges(firewall, rules, dimension_index, [&](std::uint32_t first, std::uint32_t last, std::size_t) {
     for (const std::uint32_t boundary : {first, last + 1}) {  // The end of the last value wraps to 0.
       if (gap-- > 0) continue;
       starts.push_back(boundary);
@@ -101,14 +110,14 @@ std::array<std::uint32_t, kCount> find_intervals(const std::vector<std::uint32_t
 }
 
 // The intervals of each range's first and last value, in the order of visit_ranges().
-std::vector<std::uint16_t> locate_ranges(std::span<const FirewallRule* const> rules,
+std::vector<std::uint16_t> locate_ranges(const Firewall& firewall, std::span<const FirewallRule* const> rules,
                                          std::size_t dimension_index, std::size_t range_count,
                                          const std::vector<std::uint32_t>& starts) {
   constexpr std::size_t kLaneCount = 8;
   std::vector<std::uint16_t> intervals(2 * range_count + kLaneCount);
   std::array<std::uint32_t, kLaneCount> values{};
   std::size_t count = 0;
-  visit_ranges(rules, dimension_index, [&](std::uint32_t first, std::uint32_t last, std::size_t) {
+  visit_ranges(firewall, rules, dimension_index, [&](std::uint32_t first, std::uint32_t last, std::size_t) {
     values[count++ % kLaneCount] = first;
     values[count++ % kLaneCount] = last;
     if (count % kLaneCount != 0 && count != 2 * range_count) return;
@@ -130,7 +139,7 @@ auto get_sort_key(const FirewallRule& rule) {
 
 }  // namespace
 
-bool matches_class(const FirewallRule& rule, Side side, packet::Protocol protocol) {
+bool matches_packet_kind(const FirewallRule& rule, Side side, packet::Protocol protocol) {
   const RuleDirection excluded = side == Side::kInside ? RuleDirection::kInbound : RuleDirection::kOutbound;
   const bool has_ports = !rule.source_ports.empty() || !rule.destination_ports.empty();
   return rule.direction != excluded &&
@@ -148,6 +157,9 @@ Firewall::Firewall(std::span<const FirewallRule> rules)
     : chunk_count_((rules.size() + kChunkRuleCount - 1) / kChunkRuleCount) {
   FTNAT_ASSERT(rules.size() <= kMaxFirewallRuleCount);
   const std::size_t thread_count = count_rule_elements(rules) > kMaxExactRangeCount ? kDimensionCount : 1;
+  std::set<std::string_view> class_names{""};
+  for (const FirewallRule& rule : rules) class_names.insert(rule.class_name);
+  class_names_.assign(class_names.begin(), class_names.end());
   assign_positions(rules);
   std::vector<const FirewallRule*> ordered_rules;
   for (const std::uint16_t rule_index : rule_indexes_) ordered_rules.push_back(&rules[rule_index]);
@@ -157,6 +169,11 @@ Firewall::Firewall(std::span<const FirewallRule> rules)
   });
   has_partial_ranges_ = std::ranges::any_of(
       dimensions_, [](const Dimension& dimension) { return !dimension.partial_ranges.is_empty(); });
+}
+
+std::uint16_t Firewall::find_class_id(std::string_view class_name) const {
+  const auto name = std::ranges::lower_bound(class_names_, class_name);
+  return name != class_names_.end() && *name == class_name ? name - class_names_.begin() : 0;
 }
 
 void Firewall::assign_positions(std::span<const FirewallRule> rules) {
@@ -175,10 +192,12 @@ void Firewall::assign_positions(std::span<const FirewallRule> rules) {
 void Firewall::build_dimension(std::span<const FirewallRule* const> rules, std::size_t dimension_index) {
   Dimension& dimension = dimensions_[dimension_index];
   std::size_t range_count = 0;
-  visit_ranges(rules, dimension_index, [&](std::uint32_t, std::uint32_t, std::size_t) { ++range_count; });
-  dimension.interval_starts = choose_interval_starts(rules, dimension_index, range_count);
+  visit_ranges(*this, rules, dimension_index,
+               [&](std::uint32_t, std::uint32_t, std::size_t) { ++range_count; });
+  dimension.interval_starts = choose_interval_starts(*this, rules, dimension_index, range_count);
   const std::vector<std::uint32_t>& starts = dimension.interval_starts;
-  const std::vector<std::uint16_t> intervals = locate_ranges(rules, dimension_index, range_count, starts);
+  const std::vector<std::uint16_t> intervals =
+      locate_ranges(*this, rules, dimension_index, range_count, starts);
   const auto get_last_value = [&](std::size_t interval) {
     return interval + 1 < starts.size() ? starts[interval + 1] - 1 : UINT32_MAX;
   };
@@ -187,7 +206,7 @@ void Firewall::build_dimension(std::span<const FirewallRule* const> rules, std::
   dimension.partial_ranges = IntervalLists<Range>(starts.size());
   const auto divide_ranges = [&](auto store) {
     auto next_interval = intervals.begin();
-    visit_ranges(rules, dimension_index,
+    visit_ranges(*this, rules, dimension_index,
                  [&](std::uint32_t first, std::uint32_t last, std::uint16_t position) {
                    const std::size_t low = *next_interval++;
                    const std::size_t high = *next_interval++;
@@ -245,37 +264,39 @@ void Firewall::build_bit_vectors(Dimension& dimension, const IntervalLists<Bound
 
 template <class Predicate>
 std::optional<std::uint32_t> Firewall::find_accepted_rule(Side side, packet::Protocol protocol,
-                                                          Endpoint source, Endpoint destination, bool is_ipv6,
+                                                          Endpoint source, Endpoint destination,
+                                                          RuleSubscriber subscriber,
                                                           Predicate is_accepted) const {
   const Values values = {source.address.value, destination.address.value, source.port, destination.port,
-                         get_class_value(side, protocol) | (is_ipv6 ? kIpv6ClassBit : 0)};
+                         get_kind_value(side, protocol, subscriber)};
   return has_partial_ranges_ ? find_first_match<true>(values, is_accepted)
                              : find_first_match<false>(values, is_accepted);
 }
 
 std::optional<std::uint32_t> Firewall::find_rule(Side side, packet::Protocol protocol, Endpoint source,
-                                                 Endpoint destination, bool is_ipv6) const {
-  return find_accepted_rule(side, protocol, source, destination, is_ipv6, [](std::uint32_t) { return true; });
+                                                 Endpoint destination, RuleSubscriber subscriber) const {
+  return find_accepted_rule(side, protocol, source, destination, subscriber,
+                            [](std::uint32_t) { return true; });
 }
 
 std::optional<std::uint32_t> Firewall::find_inbound_rule(std::span<const FirewallRule> rules,
                                                          packet::Protocol protocol, Endpoint source,
                                                          Endpoint external, Endpoint inside,
-                                                         bool is_ipv6) const {
+                                                         RuleSubscriber subscriber) const {
   const std::uint32_t inside_rule =
-      find_rule(Side::kOutside, protocol, source, inside, is_ipv6).value_or(UINT32_MAX);
+      find_rule(Side::kOutside, protocol, source, inside, subscriber).value_or(UINT32_MAX);
   const auto ends_search = [&](std::uint32_t index) {
     const FirewallRule& rule = rules[index];
     const auto has_inside_address = [&](const Ipv4Prefix& prefix) {
-      return is_ipv6 ? prefix.length == 0 : prefix.contains(inside.address);
+      return subscriber.is_ipv6 ? prefix.length == 0 : prefix.contains(inside.address);
     };
     return index >= inside_rule || (rule.direction == RuleDirection::kInbound && !rule.destinations.empty() &&
                                     std::ranges::none_of(rule.destinations, has_inside_address));
   };
-  const std::uint32_t rule =
-      std::min(inside_rule,
-               find_accepted_rule(Side::kOutside, protocol, source, external, /*is_ipv6=*/false, ends_search)
-                   .value_or(UINT32_MAX));
+  const std::uint32_t rule = std::min(
+      inside_rule,
+      find_accepted_rule(Side::kOutside, protocol, source, external, {subscriber.class_id}, ends_search)
+          .value_or(UINT32_MAX));
   return rule == UINT32_MAX ? std::nullopt : std::optional(rule);
 }
 

@@ -20,7 +20,13 @@
 namespace ftnat::nat {
 
 // Whether the direction and the protocol of `rule` match a packet that arrived on `side`.
-bool matches_class(const FirewallRule& rule, Side side, packet::Protocol protocol);
+bool matches_packet_kind(const FirewallRule& rule, Side side, packet::Protocol protocol);
+
+// What a rule can ask of the subscriber, apart from its endpoint.
+struct RuleSubscriber {
+  std::uint16_t class_id = 0;  // See Firewall::find_class_id().
+  bool is_ipv6 = false;
+};
 
 // Immutable, so any number of threads may call find_rule().
 class Firewall {
@@ -28,18 +34,20 @@ class Firewall {
   // At most kMaxFirewallRuleCount rules.
   explicit Firewall(std::span<const FirewallRule> rules);
 
+  // 0 for a subscriber class that no rule names.
+  [[nodiscard]] std::uint16_t find_class_id(std::string_view class_name) const;
   // The index of the first rule that matches a packet that arrived on `side`. A rule with a port range
   // matches only TCP and UDP.
-  // is_ipv6 says that the subscriber's end is an IPv6 host.
   [[nodiscard]] std::optional<std::uint32_t> find_rule(Side side, packet::Protocol protocol, Endpoint source,
-                                                       Endpoint destination, bool is_ipv6 = false) const;
+                                                       Endpoint destination,
+                                                       RuleSubscriber subscriber = {}) const;
   // The same for an inbound packet to `external`, which is translated to `inside`. `rules` are the
   // constructor's. A rule also matches by `external` if it is for inbound packets only, and its destinations
   // have that address but not the inside one.
   [[nodiscard]] std::optional<std::uint32_t> find_inbound_rule(std::span<const FirewallRule> rules,
                                                                packet::Protocol protocol, Endpoint source,
                                                                Endpoint external, Endpoint inside,
-                                                               bool is_ipv6 = false) const;
+                                                               RuleSubscriber subscriber) const;
 
  private:
   static constexpr std::size_t kChunkWordCount = 8;
@@ -105,11 +113,13 @@ class Firewall {
   template <class Predicate>
   [[nodiscard]] std::optional<std::uint32_t> find_accepted_rule(Side side, packet::Protocol protocol,
                                                                 Endpoint source, Endpoint destination,
-                                                                bool is_ipv6, Predicate is_accepted) const;
+                                                                RuleSubscriber subscriber,
+                                                                Predicate is_accepted) const;
   template <bool kHasPartialRanges, class Predicate>
   [[nodiscard]] std::optional<std::uint32_t> find_first_match(const Values& values,
                                                               Predicate is_accepted) const;
 
+  std::vector<std::string> class_names_;  // Sorted. The index is the ID, so the first is empty.
   bool has_partial_ranges_ = false;
   std::size_t chunk_count_;
   std::vector<std::uint16_t> rule_indexes_;        // By position. They ascend within each chunk.

@@ -110,6 +110,9 @@ Policy::Policy(const NatLayout& layout, PolicyData data, const Policy* previous)
     timeouts_[class_map_.get_classes()[number + 1].index] =
         build_timeout_table(data_.settings.classes[number].timeouts);
   }
+  for (const ClassPolicy& subscriber_class : class_map_.get_classes())
+    rule_class_ids_[subscriber_class.index] =
+        firewall_->find_class_id(get_class_name(subscriber_class.index));
   for (const PoolRange& range : data_.subscriber_ranges) subscribers_.add_range(range);
   if (!subscribers_.finish_ranges()) throw InputError("nat.inside_prefixes: an address is listed twice");
   std::uint64_t address_count = 0;

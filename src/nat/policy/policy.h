@@ -169,6 +169,9 @@ class Policy {
     return class_index == 0 ? kDefaultName : data_.class_names[class_index - 1];
   }
   [[nodiscard]] const Firewall& get_firewall() const { return *firewall_; }
+  [[nodiscard]] std::uint16_t get_rule_class_id(const ClassPolicy& subscriber_class) const {
+    return rule_class_ids_[subscriber_class.index];
+  }
   // The logged limit, within this node's capacity.
   [[nodiscard]] std::uint32_t get_max_connections() const { return max_connections_; }
   // The batch that installed this policy. Every output waits for it.
@@ -334,6 +337,7 @@ class Policy {
   BatchIndex default_mapping_batch_ = 0;
   std::shared_ptr<const MappingBatches> mapping_batches_;  // Those after the default. May be null.
   ClassTimeouts timeouts_;
+  std::array<std::uint16_t, kMaxClassCount> rule_class_ids_{};  // Firewall::find_class_id(), by class index.
   // The second word of a port's hash is a port, so these are not among those.
   TableHash sender_hash_{[this, index = 0]() mutable { return compute_keyed_hash(index++, UINT64_MAX); }};
 };

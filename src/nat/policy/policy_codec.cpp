@@ -236,15 +236,17 @@ void serialize(Archive& archive, FirewallRule& rule) {
   constexpr unsigned kIsAllowed = 1;
   constexpr unsigned kNotifiesSender = 2;
   constexpr unsigned kHasName = 4;
+  constexpr unsigned kHasClass = 8;
   std::uint8_t flags = (rule.is_allowed ? kIsAllowed : 0) | (rule.notifies_sender ? kNotifiesSender : 0) |
-                       (rule.name.empty() ? 0 : kHasName);
+                       (rule.name.empty() ? 0 : kHasName) | (rule.class_name.empty() ? 0 : kHasClass);
   archive(flags);
   if constexpr (Archive::is_loading::value) {
-    require(flags < 2 * kHasName);
+    require(flags < 2 * kHasClass);
     rule.is_allowed = (flags & kIsAllowed) != 0;
     rule.notifies_sender = (flags & kNotifiesSender) != 0;
   }
   if ((flags & kHasName) != 0) archive(Name{rule.name});
+  if ((flags & kHasClass) != 0) archive(Name{rule.class_name});
   archive(rule.direction, rule.protocol, List(rule.sources), List(rule.destinations), List(rule.source_ports),
           List(rule.destination_ports));
 }

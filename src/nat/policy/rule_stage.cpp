@@ -6,8 +6,8 @@ namespace ftnat::nat {
 namespace {
 
 constexpr std::size_t kMaxEncodingBytes = std::size_t{32} << 20;
-// A prefix takes 5 bytes, and a rule 19 more.
-static_assert(5 * kMaxFirewallElementCount + 20 * kMaxFirewallRuleCount < kMaxEncodingBytes);
+// A prefix takes 5 bytes, and a rule 19 more and two names of up to 65.
+static_assert(5 * kMaxFirewallElementCount + 150 * kMaxFirewallRuleCount < kMaxEncodingBytes);
 
 struct RuleBytesHeader {
   RecordType type = RecordType::kRuleBytes;

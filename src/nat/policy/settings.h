@@ -143,6 +143,7 @@ struct FirewallRule {
   std::vector<PortRange> destination_ports;
   bool notifies_sender = false;  // Of a packet that is not allowed, by a RST or an ICMP error.
   std::string name;              // Optional. Unique, and not a number.
+  std::string class_name;        // Of the subscriber. Empty matches every class.
   bool operator==(const FirewallRule&) const = default;
 };
 

@@ -33,18 +33,19 @@ inline bool admit_host(const Policy& policy, Connection& connection) {
 }
 
 // The first rule that matches `connection` with the endpoint `remote`, or kNoIndex. `opener` sent the first
-// packet.
-inline std::uint32_t find_firewall_rule(const Policy& policy, const Connection& connection, Side opener,
-                                        Endpoint remote) {
+// packet. subscriber_class is the subscriber's present one, since a row that opens again keeps its own.
+inline std::uint32_t find_firewall_rule(const Policy& policy, const ClassPolicy& subscriber_class,
+                                        const Connection& connection, Side opener, Endpoint remote) {
   if (policy.get_settings().firewall_rules.empty()) return kNoIndex;
   const Firewall& firewall = policy.get_firewall();
   const Endpoint inside = connection.get_local_endpoint(Side::kInside);
-  const bool is_ipv6 = connection.has_flag(Connection::kExtended);
+  const RuleSubscriber subscriber{policy.get_rule_class_id(subscriber_class),
+                                  connection.has_flag(Connection::kExtended)};
   if (opener == Side::kInside)
-    return firewall.find_rule(opener, connection.protocol, inside, remote, is_ipv6).value_or(kNoIndex);
+    return firewall.find_rule(opener, connection.protocol, inside, remote, subscriber).value_or(kNoIndex);
   return firewall
       .find_inbound_rule(policy.get_settings().firewall_rules, connection.protocol, remote,
-                         connection.get_local_endpoint(Side::kOutside), inside, is_ipv6)
+                         connection.get_local_endpoint(Side::kOutside), inside, subscriber)
       .value_or(kNoIndex);
 }
 

@@ -145,13 +145,14 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
       PlannedLeg{record.subscriber, state_.find_connection(record.input.key).version.row});
   leg.is_open = leg.connection.is_live(record.time_ms);
   if (leg.is_open) return get_passing_decision(leg.connection, side, 0);
-  if (planned_host_.is_new_subscriber && side == Side::kInside) {
+  if (planned_host_.new_subscriber_class != nullptr && side == Side::kInside) {
     // A Transaction would take its class from a row that does not exist yet.
     const packet::FlowKey& key = record.input.key;
     leg.is_new_subscriber = true;
     set_first_key(state_, leg.connection, key, record.subscriber);
     leg.connection.flags |= Connection::kExtended;
-    leg.rule = find_firewall_rule(get_policy(), leg.connection, side, {key.remote_address, key.remote_port});
+    leg.rule = find_firewall_rule(get_policy(), *planned_host_.new_subscriber_class, leg.connection, side,
+                                  {key.remote_address, key.remote_port});
     leg.drop_reason = get_rule_verdict(get_policy(), leg.rule);
     return {.drop_reason = leg.drop_reason, .subscriber = record.subscriber};
   }

@@ -36,7 +36,7 @@ struct PlannedLeg {
 struct PlannedHost {
   Ipv4Address id;
   std::uint32_t subscriber = kNoIndex;
-  bool is_new_subscriber = false;
+  const ClassPolicy* new_subscriber_class = nullptr;  // Null if the subscriber has a binding.
 };
 
 class Executor {

@@ -40,7 +40,9 @@ std::uint32_t bind_prefix(Executor& executor, const Ipv6Prefix& prefix, GroupTim
   if (used_slots.get_count() >= policy.get_settings().nat64.get_max_subscribers()) return kNoSlot;
   const std::uint32_t slot =
       used_slots.find_free_slot(state.bindings.prefix_cursor, policy.get_prefix_end_slot());
-  if (executor.is_dry_run()) executor.get_planned_host().is_new_subscriber = true;
+  if (executor.is_dry_run())
+    executor.get_planned_host().new_subscriber_class =
+        &policy.get_class_map().find_ipv6_class(prefix.address);
   if (slot == kNoSlot || executor.is_dry_run()) return slot;
   const std::uint32_t subscriber = policy.get_prefix_subscriber(slot);
   // The counts of the previous prefix ended before its last block's quarantine.

@@ -101,9 +101,10 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
       [[unlikely]]
     return false;
   connection.open(input, now_ms, policy.get_timeouts(connection));
-  opening.rule = find_firewall_rule(policy, connection, Side::kInside,
+  const ClassPolicy& subscriber_class = state_.find_class(prepared.subscriber);
+  opening.rule = find_firewall_rule(policy, subscriber_class, connection, Side::kInside,
                                     {input.key.remote_address, input.key.remote_port});
-  if (state_.find_class(prepared.subscriber).is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
+  if (subscriber_class.is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
       !is_within_connection_quota(state_, usage, connection, Side::kInside)) [[unlikely]]
     return false;
   opening.rate_arrival_us = 0;

@@ -259,14 +259,16 @@ packet::DropReason Transaction::admit_inbound() {
 
 packet::DropReason Transaction::check_policy(Side side) {
   const Connection& after = changes_.connection;
-  if (state_.find_class(record_.subscriber).is_removed())
+  const ClassPolicy& subscriber_class = state_.find_class(record_.subscriber);
+  if (subscriber_class.is_removed())
     return side == Side::kInside ? packet::DropReason::kSourceNotInside : packet::DropReason::kUnsolicited;
   // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
   if (mode_ == CreationMode::kReplay && policy_.is_external(after.remote_address))
     return packet::DropReason::kNone;
-  rule_ = find_firewall_rule(policy_, after, side, {after.remote_address, after.remote_port});
+  rule_ =
+      find_firewall_rule(policy_, subscriber_class, after, side, {after.remote_address, after.remote_port});
   if (hairpin_peer_ && !is_ipv6_id(hairpin_peer_->address))
-    rule_ = std::min(rule_, find_firewall_rule(policy_, after, side, *hairpin_peer_));
+    rule_ = std::min(rule_, find_firewall_rule(policy_, subscriber_class, after, side, *hairpin_peer_));
   return get_rule_verdict(policy_, rule_);
 }
 
