@@ -104,7 +104,9 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
         terminations.write_lines(count_line);
       }
       if (request.contains("limit")) request["limit"] = limit - line_count;
-      return run_on_target(request);
+      nlohmann::json reply = run_on_target(request);
+      if (!is_read_only && reply.contains("count")) reply["count"] = line_count;  // Of all attempts.
+      return reply;
     } catch (const NotPrimaryError& error) {
       record_interruption(dynamic_cast<const InterruptedError*>(&error) != nullptr);
       if (is_read_only && line_count > 0)

@@ -71,7 +71,8 @@ class ReplyWriter {
     text_ += line;
     if (text_.size() >= kResponsePartBytes) exchange_.write_response(kOk, std::exchange(text_, {}));
   }
-  void end_reply(unsigned status, const json& last_line) {
+  void end_reply(unsigned status, json last_line) {
+    if (!has_items_ && last_line.contains("count")) last_line["items"] = json::array();
     const std::string members = admin::format_admin_line(last_line);
     exchange_.write_response(status, (has_items_ ? text_ + "\n]," + members.substr(1) : members) + "\n");
   }
@@ -105,7 +106,6 @@ void run_command(HttpsExchange& exchange, const json& operation, const admin::Ad
   json last_line = admin::answer_admin_request(read_request, handler, write_line,
                                                [&] { return exchange.is_disconnected(); });
   if (!config_text.empty() && last_line.contains("ok")) last_line["text"] = config_text;
-  if (last_line.value("count", json()) == 0) last_line["items"] = json::array();
   const bool is_unavailable = last_line.contains("needs_primary") || last_line.contains("is_unavailable");
   writer.end_reply(last_line.contains("ok")               ? kOk
                    : last_line.contains("is_input_error") ? kBadRequest

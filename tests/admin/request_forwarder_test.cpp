@@ -74,6 +74,19 @@ TEST(RequestForwarder, RepeatsARequestForAsLongAsItWritesLines) {
   EXPECT_THROW(run_slow_termination(/*writes_lines=*/false), std::runtime_error);
 }
 
+TEST(RequestForwarder, CountsTheLinesOfAllAttempts) {
+  PrimaryNode node;
+  const auto run_attempt = [&](const nlohmann::json& /*request*/, const AdminLineSink& write_line) {
+    write_line("{}");
+    if (node.epoch++ < 3) throw NotPrimaryError("the epoch has ended");
+    return nlohmann::json{{"count", 1}};
+  };
+  const nlohmann::json reply = RequestForwarder(node, run_attempt, /*describe_state=*/{})
+                                   .run_request({{"command", "connections"}, {"end", true}},
+                                                /*is_read_only=*/false, [](std::string_view /*line*/) {});
+  EXPECT_EQ(reply.at("count"), 3);
+}
+
 TEST(RequestForwarder, ReportsAnAttemptThatAnElectionInterrupted) {
   for (const bool has_election : {false, true}) {
     PrimaryNode node;
