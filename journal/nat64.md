@@ -44,3 +44,6 @@ So vector code for the rewrite, estimated to save 160 instructions, was not writ
 
 - Two empty tables added two chunks to each snapshot, which broke two tests of fetch timing. The scanner now skips them.
 - Plain requests skipped the holder's check of the destination, so the primary bound a host for a packet that it then refused. It checks first now.
+- Five later attempts on the steady packet gained nothing. On a busy Xeon (Emerald Rapids), 60 alternated rounds of 256,000 packets had medians of 63.7 ns for IPv4 and 126.8 for IPv6. Confirming the hosts one step later
+  gave 125.7, prefetching the hosts' lines into the second-level cache 125.0, and the same for the connections' lines 127.7. Removing a mispredicted branch in `hash_hosts()` and a failed store forwarding in
+  `rewrite_packets()`, which had 5% and 3% of the samples, left two pairs of concurrent runs at 136 to 138 ns. None was kept. IPv6 needs 3.35 dependent lines for IPv4's 2, which alone bounds this ratio near 60%.
