@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from deadlines import IS_QUIET_HOST
 from flows import Flows, open_connection
 from frr_network import FrrNetwork
 from group import PAUSING_NODE, Group, GroupOptions
@@ -211,7 +212,8 @@ def test_a_node_that_is_killed_after_its_zebra_has_failed_has_no_routes(frr_netw
     assert "unreachable" in frr_network.run("a", "ip rule")
     group.start_node("a")
     group.wait_for_reason("a", "zebra is stalled or has ended")
-    assert frr_network.find_next_hops(FENCE_TABLE) == [{"b", "c"}] * len(ROUTER_NAMES)
+    assert "a" not in set().union(*frr_network.find_next_hops(FENCE_TABLE))
+    frr_network.wait_for_next_hops({"b", "c"}, FENCE_TABLE)
     frr_network.kill_daemon("a")
     frr_network.start_daemon("a")
     group.wait_for_protection()
@@ -231,19 +233,36 @@ def test_each_node_keeps_a_route_to_an_address_whose_prefix_is_split(frr_network
     network = frr_network
     group = Group(network, GroupOptions())
     address = open_connection(network)[0].source[0]
+    kept_prefix = "203.0.113.64/29"
+    both_prefixes = f'{EXTERNAL_PREFIX}", "{kept_prefix}'
     network.start("outside1", "ip -4 -oneline monitor route", "routes")
-    group.reload_pool("203.0.113.64/29")
+    group.reload_pool(both_prefixes)
 
-    def list_events() -> list[str]:
-        return [line for line in network.read_log("routes").splitlines() if f"table {FENCE_TABLE} " in line]
+    def list_events() -> list[tuple[str, set[str]]]:
+        """Each has a prefix and its new next hops."""
+        return [(line.removeprefix("Deleted ").split()[0],
+                 {name for name in NODE_NAMES if f"node-{name}" in line and "Deleted" not in line})
+                for line in network.read_log("routes").splitlines() if f"table {FENCE_TABLE} " in line]
 
-    wait_until(lambda: any(line.startswith(f"Deleted {EXTERNAL_PREFIX}") for line in list_events()),
-               "removal of the prefix")
+    def has_next_hops(prefix: str, names: set[str]) -> bool:
+        return dict(list_events()).get(prefix) == names
+
+    def list_settled_events() -> list[tuple[str, set[str]]]:
+        events = list_events()
+        return events if dict(events).get(kept_prefix) == set(NODE_NAMES) else []
+
+    first_index = len(wait_until(list_settled_events, "routes to the added prefix"))
+    group.reload_pool(kept_prefix, both_prefixes)
+    wait_until(lambda: has_next_hops(EXTERNAL_PREFIX, set()) and has_next_hops(address, set(NODE_NAMES)),
+               "replacement of the prefix")
+    events = wait_until(list_settled_events, "routes to the kept prefix")[first_index:]
+    # A stall can end a node's sessions. It then loses its route to kept_prefix too.
+    expected_names = set(NODE_NAMES).intersection(
+        *(names for prefix, names in events if prefix == kept_prefix and not IS_QUIET_HOST))
     next_hops = {EXTERNAL_PREFIX: set(NODE_NAMES), address: set()}
-    for line in list_events():
-        prefix = line.removeprefix("Deleted ").split()[0]
-        next_hops[prefix] = {name for name in NODE_NAMES if f"node-{name}" in line and "Deleted" not in line}
-        assert next_hops[EXTERNAL_PREFIX] | next_hops[address] == set(NODE_NAMES), list_events()
+    for prefix, names in events:
+        next_hops[prefix] = names
+        assert next_hops[EXTERNAL_PREFIX] | next_hops[address] >= expected_names, events
 
 
 def test_a_group_whose_router_has_no_bfd_is_never_protected(routed_network: RoutedNetwork) -> None:
