@@ -16,6 +16,7 @@ from traffic import ACTIVE_SUBSCRIBER_COUNT, INBOUND_PROBE_ADDRESS
 DISK_THREAD_NAMES = ("disk", "disk-log", "audit-writer")
 MAX_POWER_LOSS_ATTEMPTS = 50
 PROBE_S = 0.15  # For the traffic to probe a node in a state.
+MIN_PROBE_ROUND_COUNT = 5
 
 
 def list_peers(name):
@@ -162,7 +163,7 @@ class Faults:
         with self._isolate_node(name) as fields:
             time.sleep(max(0, pause_s + READ_LEASE_S - time.monotonic()))
             self._group.signal_nodes([name], SIGCONT)
-            time.sleep(PROBE_S)
+            self._wait_for_probes()
         return {**fields, "lease_end_s": pause_s, "last_check_s": pause_s}
 
     def stall_link_thread(self, primary, _):
@@ -189,7 +190,7 @@ class Faults:
         with self._isolate_node(name) as fields:
             self._group.start_node(name)
             wait_until(lambda: self._group.send_request(name, command="status"), f"status of node {name}")
-            time.sleep(PROBE_S)
+            self._wait_for_probes()
         return {**fields, "killed_nodes": [name], "lease_end_s": crash_s, "last_check_s": crash_s}
 
     def stop_primary(self, primary, _):
@@ -291,6 +292,12 @@ class Faults:
         self._end_connections(NODE_NAMES, self._traffic.get_active_subscriber(offset))
         return self.pause_primary(primary, replicas)
 
+    def _wait_for_probes(self):
+        """A stall of the traffic's thread or of the wire can last for all of PROBE_S."""
+        end_count = self._traffic.probe_round_count + MIN_PROBE_ROUND_COUNT
+        time.sleep(PROBE_S)
+        wait_until(lambda: self._traffic.probe_round_count >= end_count, "probes of the nodes")
+
     def _change_without_node(self, apply_change):
         """Calls apply_change(peers) while one node is cut off, and in half of the cases also paused."""
         name = self._choose_node()
@@ -299,7 +306,7 @@ class Faults:
             self._group.signal_nodes(paused_names, SIGSTOP)
             apply_change(list_peers(name))
             self._group.signal_nodes(paused_names, SIGCONT)
-            time.sleep(PROBE_S)
+            self._wait_for_probes()
         return fields
 
     def reload_without_node(self, *_):

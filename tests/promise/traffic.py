@@ -64,6 +64,8 @@ class Traffic:
                  is_closed_loop=True) for index in CLOSED_LOOP_SUBSCRIBERS]
         self._can_pin = options.port == "ring"
         self._node_probe_s = 0
+        self._has_received_since_probe = False
+        self.probe_round_count = 0  # Only those between which the wire returned a frame.
         self._inbound_probe_flow, self._mtu_probe_flow = (
             Flow(UDP, (address, 999), (settings.REMOTE_BASE + address % 256, 999), 0)
             for address in (INBOUND_PROBE_ADDRESS, MTU_PROBE_ADDRESS))
@@ -98,6 +100,7 @@ class Traffic:
             time.sleep(0.001)
             previous_s, self._now_s = self._now_s, time.monotonic()
             entries, remainder = split_entries(remainder + (self._wire.stdout.read() or b""))
+            self._has_received_since_probe |= bool(entries)
             for *_, frame in entries:
                 if get_fragment_field(frame) != LAST_FRAGMENT:
                     self._receive_packet(parse_frame(frame))
@@ -169,6 +172,8 @@ class Traffic:
         if self._now_s > self._node_probe_s:
             self._node_probe_s = self._now_s + NODE_PROBE_INTERVAL_S
             self._probe_nodes()
+            self.probe_round_count += self._has_received_since_probe
+            self._has_received_since_probe = False
 
     def _probe_nodes(self):
         """Sends each node two packets that it could pass alone, one of them only by the previous policy."""
