@@ -1,10 +1,13 @@
 // Simulated time and the only source of randomness. One thread runs all events, so a seed replays exactly.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <functional>
 #include <map>
 #include <stdexcept>
+#include <utility>
+#include <vector>
 
 #include "base/hash.h"
 #include "group/context.h"
@@ -21,23 +24,43 @@ class Violation : public std::logic_error {
 
 class Scheduler {
  public:
-  using EventId = std::multimap<MonotonicNs, std::function<void()>>::iterator;
+  using EventId = std::uint32_t;  // An index of callbacks_.
 
   explicit Scheduler(std::uint64_t seed) : random_state_(seed) {}
 
   [[nodiscard]] MonotonicNs get_time_ns() const { return time_ns_; }
-  EventId schedule(MonotonicNs delay_ns, std::function<void()> event) {
-    return events_.emplace(time_ns_ + std::max<MonotonicNs>(delay_ns, 0), std::move(event));
+  // Events with the same time run in the order of these calls.
+  template <class Callback>
+  EventId schedule(MonotonicNs delay_ns, Callback&& callback) {
+    if (free_ids_.empty()) {
+      free_ids_.push_back(callbacks_.size());
+      callbacks_.emplace_back();
+    }
+    const Event event{time_ns_ + std::max<MonotonicNs>(delay_ns, 0), free_ids_.back()};
+    free_ids_.pop_back();
+    callbacks_[event.id] = std::forward<Callback>(callback);
+    std::size_t index = events_.size();
+    events_.emplace_back();
+    for (; index > 0 && events_[index - 1].time_ns <= event.time_ns; --index)
+      events_[index] = events_[index - 1];
+    events_[index] = event;
+    return event.id;
   }
   // The event has not begun.
-  void cancel(EventId id) { events_.erase(id); }
+  void cancel(EventId id) {
+    const auto event =
+        std::find_if(events_.rbegin(), events_.rend(), [id](const Event& other) { return other.id == id; });
+    events_.erase(std::next(event).base());
+    take_callback(id);
+  }
   void run_for(MonotonicNs duration_ns) {
     const MonotonicNs end_ns = time_ns_ + duration_ns;
-    while (!events_.empty() && events_.begin()->first <= end_ns) {
+    while (!events_.empty() && events_.back().time_ns <= end_ns) {
       if (++event_count_ > kMaxEventCount) throw Violation("the nodes send messages without end");
-      const auto event = events_.extract(events_.begin());
-      time_ns_ = event.key();
-      event.mapped()();
+      const Event event = events_.back();
+      events_.pop_back();
+      time_ns_ = event.time_ns;
+      take_callback(event.id)();
     }
     time_ns_ = std::max(time_ns_, end_ns);
   }
@@ -64,12 +87,25 @@ class Scheduler {
   }
 
  private:
+  struct Event {
+    MonotonicNs time_ns;
+    EventId id;
+  };
+
   static constexpr std::uint64_t kMaxEventCount = 20'000'000;
+
+  std::function<void()> take_callback(EventId id) {
+    free_ids_.push_back(id);
+    return std::exchange(callbacks_[id], nullptr);
+  }
 
   std::uint64_t random_state_;
   std::uint64_t event_count_ = 0;
   MonotonicNs time_ns_ = 0;
-  std::multimap<MonotonicNs, std::function<void()>> events_;
+  // Sorted, with the next event last. Few are pending and most are due soon, so this is faster than a tree.
+  std::vector<Event> events_;
+  std::vector<std::function<void()>> callbacks_;
+  std::vector<EventId> free_ids_;
 };
 
 }  // namespace ftnat::simulation
