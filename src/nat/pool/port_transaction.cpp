@@ -135,6 +135,8 @@ void PortTransaction::drop_surplus_reservations() {
   if (set.bits == 0 || pool_.is_allocated(pool_.get_block(set.group)) ||
       pool_.get_block(set.group) == assigned_block_)
     return;
+  // The assigned block can be returned before a spare overflow block. All of its ports are free then.
+  if (assigned_block_ != kNoIndex && pool_.get_owner(assigned_block_) == kNoIndex) return drop_reservations();
   for (const GroupPorts ports : {GroupPorts{next_set.group, next_set.bits}, find_free_ports(0, 1)}) {
     if (ports.bits != 0 && pool_.is_allocated(pool_.get_block(ports.group))) drop_reservations();
   }
