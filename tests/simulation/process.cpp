@@ -51,7 +51,8 @@ Process::Process(World& world, NodeIndex self, bool bootstrap)
           world.scheduler, clock_, [this] { handle_thread_switch(); }, [this] { reach_fault_point(); },
           [this] {
             if (world_.settings.are_hosts_observed) host_->prepare_for_record();
-          }),
+          },
+          [this] { return components_->log.get_appended_bytes(); }),
       disk_(world.machines[self].disk, [this](bool is_sync) { begin_disk_write(is_sync); }),
       audit_([this](LogPosition position) {
         if (!has_exited() && world_.settings.are_hosts_observed)

@@ -78,6 +78,11 @@ TEST(SingleSeed, DisksThatAreLostAfterALongDrainGetTheirRecovery) {
 // A link thread stalls for 1.5 s between creating a steering heartbeat and sending it.
 TEST(SingleSeed, AStaleHeartbeatAttractsNoPacket) { EXPECT_EQ(run_seed(77300345).violation, ""); }
 
+// A joining node's log grows by over 4 MB/s for 40 ms.
+TEST(SingleSeed, PollingUnderABusyLogIsNoSpin) {
+  EXPECT_EQ(run_seed(200002555, {}, TraceLevel::kNone, /*has_ipv6=*/true).violation, "");
+}
+
 std::string get_schedule_name(const testing::TestParamInfo<Schedule>& test) {
   return std::array{"SingleFaults", "OverlappingFaults", "PartitionRounds", "ScriptedFaults", "PowerLosses"}
       .at(test.index);

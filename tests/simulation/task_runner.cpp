@@ -15,7 +15,9 @@ constexpr MonotonicNs kMaxWaitNs = 3600 * kSecondNs;
 constexpr std::uint32_t kPollingStepCount = 100;
 constexpr MonotonicNs kPollingStepNs = 50 * kMicrosecondNs;
 constexpr MonotonicNs kMaxSpinNs = 2 * kSecondNs;
-constexpr std::uint32_t kMaxBusyLinkStepCount = 1000;
+constexpr std::uint32_t kMaxBusyLinkStepCount = 1000;  // 45 ms or more.
+// LinkPacer polls while the log grows by this much in every 8 ms, and for up to 32 ms afterwards.
+constexpr std::uint64_t kBusyLogBytes = 32'000;
 
 const std::thread::id kSchedulerThread = std::this_thread::get_id();
 thread_local TaskRunner* active_runner = nullptr;  // Whose thread is running.
@@ -112,9 +114,21 @@ void TaskRunner::run_task_until(Task& task, const std::function<bool()>& is_fini
       thread.idle_task = nullptr;
       continue;
     }
-    if (++thread.busy_step_count == kMaxBusyLinkStepCount && thread.name == "link")
-      throw Violation("the link thread spins");
+    if (++thread.busy_step_count % kPollingStepCount == 0 && thread.name == "link") check_link_spin(thread);
     sleep_for(thread.busy_step_count < kPollingStepCount ? draw_switch_ns() : kPollingStepNs);
+  }
+}
+
+void TaskRunner::check_link_spin(Thread& thread) {
+  const std::uint64_t log_bytes = get_log_bytes_();
+  if (thread.busy_step_count == kPollingStepCount) {
+    thread.spin_start_step = 0;
+    thread.spin_start_log_bytes = log_bytes;
+  } else if (log_bytes >= thread.spin_start_log_bytes + kBusyLogBytes) {
+    thread.spin_start_step = thread.busy_step_count;
+    thread.spin_start_log_bytes = log_bytes;
+  } else if (thread.busy_step_count - thread.spin_start_step >= kMaxBusyLinkStepCount) {
+    throw Violation("the link thread spins");
   }
 }
 

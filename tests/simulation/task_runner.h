@@ -16,14 +16,16 @@ namespace ftnat::simulation {
 class TaskRunner {
  public:
   // after_run() is called whenever a thread gives up the CPU, and at_lock() before it locks a mutex and after
-  // it unlocks one.
+  // it unlocks one. get_log_bytes() returns the process's BatchLog::get_appended_bytes().
   TaskRunner(Scheduler& scheduler, const SimulatedClock& clock, std::function<void()> after_run,
-             std::function<void()> at_lock, std::function<void()> before_record)
+             std::function<void()> at_lock, std::function<void()> before_record,
+             std::function<std::uint64_t()> get_log_bytes)
       : scheduler_(scheduler),
         clock_(clock),
         after_run_(std::move(after_run)),
         at_lock_(std::move(at_lock)),
-        before_record_(std::move(before_record)) {}
+        before_record_(std::move(before_record)),
+        get_log_bytes_(std::move(get_log_bytes)) {}
 
   // Steps `task` as node::start_task_thread() does.
   void start_task(std::string name, Task& task);
@@ -77,10 +79,14 @@ class TaskRunner {
     MonotonicNs stall_end_ns = 0;
     MonotonicNs last_reading_ns = 0;
     std::uint32_t busy_step_count = 0;  // Since it last blocked.
+    // These two are from the last time that it blocked, or that the log was seen to be busy.
+    std::uint32_t spin_start_step = 0;
+    std::uint64_t spin_start_log_bytes = 0;
   };
 
   void schedule_thread(Thread& thread, MonotonicNs delay_ns);
   void run_thread(Thread& thread);
+  void check_link_spin(Thread& thread);
   [[nodiscard]] MonotonicNs draw_switch_ns();
 
   Scheduler& scheduler_;
@@ -88,6 +94,7 @@ class TaskRunner {
   std::function<void()> after_run_;
   std::function<void()> at_lock_;
   std::function<void()> before_record_;
+  std::function<std::uint64_t()> get_log_bytes_;
   std::list<Thread> threads_;
   Thread* current_thread_ = nullptr;
   std::size_t lock_waiter_count_ = 0;
