@@ -181,8 +181,10 @@ void ObservedHost::delay_cold_replay() {
   if (components.follower.replay.is_hot(process_.get_clock().peek_ns()) ||
       get_applied_batch() == components.log.get_last_batch())
     return;
-  process_.get_runner().stall_threads(
-      "replay", world_.scheduler.draw_between(world_.settings.min_replay_ns, world_.settings.max_replay_ns));
+  const MonotonicNs replay_ns =
+      world_.scheduler.draw_between(world_.settings.min_replay_ns, world_.settings.max_replay_ns);
+  cold_replay_end_ns_ = std::max(cold_replay_end_ns_, world_.scheduler.get_time_ns() + replay_ns);
+  process_.get_runner().stall_threads("replay", replay_ns);
 }
 
 void ObservedHost::prepare_takeover() {

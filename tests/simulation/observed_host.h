@@ -24,6 +24,10 @@ class ObservedHost final : public group::StateHost {
   void check_lease(MonotonicNs time_ns);
 
   [[nodiscard]] bool has_lease() const;
+  // Whether the simulated replay time of a cold standby is running.
+  [[nodiscard]] bool is_in_cold_replay() const {
+    return world_.scheduler.get_time_ns() < cold_replay_end_ns_;
+  }
   // The group clock, or 0 on a replica.
   [[nodiscard]] GroupTimeMs get_primary_time_ms() const;
   // 0 unless the workers may run requests.
@@ -98,6 +102,7 @@ class ObservedHost final : public group::StateHost {
   Epoch reported_epoch_ = 0;  // The last one that this node has begun.
   BatchIndex committed_batch_ = 0;
   BatchIndex durable_batch_ = 0;
+  MonotonicNs cold_replay_end_ns_ = 0;
   MonotonicNs caught_up_ns_ = 0;  // The rows have had every batch that was committed before this time.
   std::vector<nat::Connection> connections_;  // By slot, as the ConnectionChecker knows them.
   std::uint64_t appended_bytes_ = 0;          // Of all streams, when connections_ was compared.

@@ -53,7 +53,7 @@ class OverlappingFaults {
     for (Machine& machine : world_.machines) {
       if (machine.replaced) machine.replaced->crash();
     }
-    wait_for_stops();
+    wait_for_clean_stops(world_);  // The fault of restart_node() ends only after the node's drain.
     restore_service(world_, result_, has_lost_memory_ || result_.recovery_count > 0);
   }
 
@@ -66,15 +66,6 @@ class OverlappingFaults {
     ++result_.fault_count;
     (this->*faults_[scheduler_.draw_below(faults_.size())])(
         node, *process, scheduler_.draw_scale(4 * kMillisecondNs, kMaxFaultNs));
-  }
-
-  // The fault of restart_node() ends only after the node's drain, which can take the hold limit.
-  void wait_for_stops() {
-    const auto is_stopping = [](const Machine& machine) {
-      return machine.process && machine.process->has_stop_signal();
-    };
-    if (!world_.run_until([&] { return std::ranges::none_of(world_.machines, is_stopping); }, kSecondNs))
-      throw Violation("a node does not stop:" + world_.describe_nodes());
   }
 
   // As a service manager would.

@@ -160,6 +160,37 @@ void wait_for_exit(World& world, NodeIndex node) {
   }
 }
 
+void wait_for_clean_stops(World& world) {
+  constexpr MonotonicNs kIntervalNs = 2 * kMillisecondNs;
+  const auto has_process = [&](const auto& predicate) {
+    return std::ranges::any_of(world.machines, [&](const Machine& machine) {
+      return machine.process && predicate(*machine.process);
+    });
+  };
+  const auto is_stopping = [](Process& process) { return process.has_stop_signal(); };
+  const auto is_stopping_primary = [](Process& process) {
+    return process.has_stop_signal() && process.get_status().role == group::Role::kPrimary;
+  };
+  const auto is_replaying = [](Process& process) { return process.get_host().is_in_cold_replay(); };
+  const auto is_fetching = [](Process& process) {
+    return process.get_host().get_state_status() == group::StateStatus::kLoading;
+  };
+  MonotonicNs remaining_handover_ns = 6 * kSecondNs;
+  MonotonicNs remaining_fetch_ns = 20 * kSecondNs;
+  MonotonicNs remaining_ns = kSecondNs;
+  for (; has_process(is_stopping); world.scheduler.run_for(kIntervalNs)) {
+    if (remaining_handover_ns > 0 && has_process(is_replaying) && has_process(is_stopping_primary)) {
+      remaining_handover_ns -= kIntervalNs;
+    } else if (remaining_fetch_ns > 0 && has_process(is_fetching)) {
+      remaining_fetch_ns -= kIntervalNs;
+    } else if (remaining_ns > 0) {
+      remaining_ns -= kIntervalNs;
+    } else {
+      throw Violation("a node does not stop:" + world.describe_nodes());
+    }
+  }
+}
+
 void force_election(World& world, NodeIndex primary) {
   world.trace("node {} is deposed", primary);
   world.change_links(primary, true, false, [](Link& link) { link.drops_datagrams = true; });

@@ -108,7 +108,11 @@ std::string draw_task_name(Scheduler& scheduler, Process& process);
 // The disk of `process` hangs, is full or fails now and then, for duration_ns.
 void inject_disk_fault(World& world, Process& process, MonotonicNs duration_ns);
 
+// Throws Violation after 1 s.
 void wait_for_exit(World& world, NodeIndex node);
+// The same for every node that was asked to stop. That second omits up to 6 s in which a cold standby replays
+// for a stopping primary, and up to 20 s in which a node fetches the state: a stop waits for both.
+void wait_for_clean_stops(World& world);
 // The replicas of `primary` miss its heartbeats until another node has won an election, or for kMaxOutageNs.
 void force_election(World& world, NodeIndex primary);
 

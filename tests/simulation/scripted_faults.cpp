@@ -367,7 +367,7 @@ class ScriptedFaults {
 
   void restart_cleanly(NodeIndex node, const DiskImage* disk = nullptr) {
     get_process(node).stop_cleanly();
-    wait_for_exit(world_, node);
+    wait_for_clean_stops(world_);
     if (disk != nullptr) world_.machines[node].disk = *disk;
     world_.start_process(node);
   }

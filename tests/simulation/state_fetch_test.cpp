@@ -70,6 +70,39 @@ TEST_F(StateFetchTest, AStoppingPrimaryWaitsForIt) {
   wait_for_exit(world_, 0);
 }
 
+TEST_F(StateFetchTest, AStopEndsWithinASecondOfIt) {
+  start_group({.log_bytes = 1 << 20});
+  start_slow_fetch(1500 * kMillisecondNs);
+  get_process(1).stop_cleanly();
+  EXPECT_THROW(wait_for_exit(world_, 1), Violation);
+  wait_for_clean_stops(world_);
+}
+
+// With the smaller log, the successor runs out of space during its replay. The primary then asks the other
+// replica, and so on.
+TEST_F(MemberTest, AStopEndsAfterTheReplayOfAColdSuccessorOrItsLastAttempt) {
+  for (const std::size_t log_bytes : {1 << 20, 32 << 10}) {
+    World world(1);
+    world.start({.min_replay_ns = 1200 * kMillisecondNs,
+                 .max_replay_ns = 1200 * kMillisecondNs,
+                 .log_bytes = log_bytes});
+    bootstrap_group(world);
+    const NodeIndex primary = world.find_primary()->get_node();
+    const MonotonicNs start_ns = world.scheduler.get_time_ns();
+    world.machines[primary].process->stop_cleanly();
+    EXPECT_THROW(wait_for_exit(world, primary), Violation);
+    wait_for_clean_stops(world);
+    EXPECT_LT(world.scheduler.get_time_ns() - start_ns, (log_bytes == 1 << 20 ? 2 : 7) * kSecondNs);
+  }
+}
+
+TEST_F(MemberTest, TheSimulatorAllowsAStopWithoutAFetchOrAReplayOneSecond) {
+  start_group();
+  get_process(0).stall_tasks("link", 1100 * kMillisecondNs);
+  get_process(0).stop_cleanly();
+  EXPECT_THROW(wait_for_clean_stops(world_), Violation);
+}
+
 TEST_F(StateFetchTest, ExpectedFailureASecondCrashStopsTheCommitsUntilItEnds) {
   start_group({.log_bytes = 1 << 20});
   start_slow_fetch(1500 * kMillisecondNs);

@@ -121,7 +121,7 @@ class UpgradeFaults {
     world_.trace("node {} {}", node, is_crash ? "crashes" : "stops");
     is_crash ? world_.machines[node].process->crash_at_any_step()
              : world_.machines[node].process->stop_cleanly();
-    wait_for_exit(world_, node);
+    is_crash ? wait_for_exit(world_, node) : wait_for_clean_stops(world_);
   }
 
   void restart_node(NodeIndex node, nat::FormatLevel newest_level) {
