@@ -78,7 +78,7 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
     return forwarder_.run_request(request, /*is_read_only=*/command != "explain", write_line);
   if (command == "add_mapping" || command == "remove_mapping") return request_mapping_change(request);
   const bool is_read_only = command == "subscriber" || command == "config" || command == "mappings" ||
-                            command == "deterministic" ||
+                            command == "deterministic" || command == "counters" ||
                             (command == "connections" && !request.value("end", false));
   if (request.value("should_forward", false) &&
       (is_read_only || command == "connections" || command == "switchover" ||
@@ -94,7 +94,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "connections" || command == "subscriber") node_.wait_for_read_barrier();
   if (command == "connections") return list_connections(node_, request, write_line);
   if (command == "end_connections") return end_announced_connections(node_, request);
-  if (command == "counters") return list_counters(write_line);
+  if (command == "counters") return list_counters(request, write_line);
   if (command == "subscriber") return show_subscriber(request);
   if (command == "config") return show_config(write_line);
   if (command == "subscribers") return list_subscribers(node_, request, write_line);

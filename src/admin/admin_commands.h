@@ -47,7 +47,7 @@ class AdminCommands {
   nlohmann::json run_local_request(const nlohmann::json& request, const AdminLineSink& write_line);
   // Waits briefly for a running election to end, since that interrupts no service.
   group::MemberStatus wait_for_settled_status();
-  nlohmann::json list_counters(const AdminLineSink& write_line);
+  nlohmann::json list_counters(const nlohmann::json& request, const AdminLineSink& write_line);
   nlohmann::json show_subscriber(const nlohmann::json& request);
   // The caller holds reload_mutex_. The result is that of pending_file_.
   const config::Config& parse_file(const std::string& text);

@@ -33,10 +33,12 @@ std::vector<SubscriberCounters> read_counters(const nat::NatState& state, const 
 }  // namespace
 
 // Not a snapshot: each subscriber's counters are read at a different time.
-nlohmann::json AdminCommands::list_counters(const AdminLineSink& write_line) {
-  // A cold replica has no lease, and answers as far as it has replayed.
+nlohmann::json AdminCommands::list_counters(const nlohmann::json& request, const AdminLineSink& write_line) {
+  // Without should_forward, the client asks for this node's counters: a replica answers as far as it has
+  // replayed.
   const group::MemberStatus status = node_.get_member_status();
-  if (status.role != group::Role::kReplica || !status.peers[status.primary].is_reachable)
+  if (request.value("should_forward", false) || status.role != group::Role::kReplica ||
+      !status.peers[status.primary].is_reachable)
     node_.wait_for_read_barrier();
   std::uint64_t count = 0;
   fmt::memory_buffer line;

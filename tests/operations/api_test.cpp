@@ -115,6 +115,19 @@ TEST_F(OperationsApi, AnswersOnEveryNodeThroughACrash) {
   EXPECT_EQ(post_command(survivor, "connections").at("count"), 799);
 }
 
+TEST_F(OperationsApi, AReplicaThatHasNotReplayedTheCountsAnswersWithThoseOfTheGroup) {
+  config_.replication.standby = config::Standby::kCold;
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  for (NodeIndex node = 0; node < kGroupSize; ++node) wait_for_api(node);
+  send_datagrams(make_requests(0, 100), Side::kInside);
+  const auto count_subscribers = [&](NodeIndex node) {
+    return post_command(node, "counters").at("items").size();
+  };
+  ASSERT_TRUE(wait_until([&] { return count_subscribers(primary) == 100; }));
+  for (NodeIndex node = 0; node < kGroupSize; ++node) EXPECT_EQ(count_subscribers(node), 100U);
+}
+
 TEST_F(OperationsApi, ReloadsTheTextThatItReturned) {
   config_.nat.max_connections_per_subscriber = 4321;
   start_group();
