@@ -167,10 +167,18 @@ def parse_connection_key(row):
 
 
 def get_service_time(record, start_s, end_s):
-    """A lower bound on the group clock's advance. It stands still in a gap and up to 0.1 s before it."""
-    return end_s - start_s - sum(min(end_s, gap_end_s) - max(start_s, gap_start_s - 0.1)
-                                 for gap_start_s, gap_end_s in record.gaps
-                                 if gap_start_s - 0.1 < end_s and start_s < gap_end_s)
+    """A lower bound on the group clock's advance. It stands still in a gap and up to 0.1 s before it.
+
+    A recovery continues it from the last batch, although a survivor may have forwarded for a read lease more.
+    """
+    stops = [(gap_start_s - 0.1, gap_end_s) for gap_start_s, gap_end_s in record.gaps]
+    stops += [(get_complete_time(recovery), recovery["request_s"])
+              for recovery in record.find_events("lacks_primary_memory")]
+    service_s = 0
+    for stop_start_s, stop_end_s in [*sorted(stops), (end_s, end_s)]:
+        service_s += max(0, min(stop_start_s, end_s) - start_s)
+        start_s = max(start_s, stop_end_s)
+    return service_s
 
 
 def get_last_processing_time(record, delays, transit):

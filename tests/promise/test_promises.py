@@ -6,11 +6,12 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 import settings
-from checks import CHECKS
+from checks import CHECKS, get_service_time
 from frames import ACK, INSIDE, OUTSIDE, TCP, UDP
 from lookups import find_use_boundaries
 from record import Record, get_complete_time
@@ -391,6 +392,15 @@ def test_a_lost_tail_explains_a_direction_that_never_passes_again(record):
 def test_a_right_answer_may_be_uncertain_just_before_a_recovery(record):
     lose_audit_record(record, [{"subscriber": "100.64.0.200"}])
     assert not list(CHECKS["lookups"](record))
+
+
+@pytest.mark.parametrize("start_s, end_s, expected_s", [(9, 10, 0.995), (9, 12, 1.995), (10.2, 10.9, 0),
+                                                        (11, 15, 3.6), (15, 14, 0)])
+def test_service_time_omits_each_stop_of_the_group_clock_once(start_s, end_s, expected_s):
+    """A survivor forwards until 10.6, but the recovery continues the clock from 10."""
+    recovery = {"start_s": 10.02, "complete_until_s": 10, "request_s": 10.95}
+    record = SimpleNamespace(gaps=[(10.6, 11), (13, 13.2), (13.25, 13.3)], find_events=lambda _: [recovery])
+    assert get_service_time(record, start_s, end_s) == pytest.approx(expected_s)
 
 
 def test_an_imported_recovery_spans_its_outage(record):
