@@ -140,13 +140,15 @@ def test_quiet_period(routed_network: RoutedNetwork) -> None:
     Group(routed_network, DEFAULT_OPTIONS)
     flows = Flows(routed_network, CONNECTION_COUNT)
     time.sleep(SETTLE_TIME_S)
-    results: list[tuple[float, int]] = []
+    interval_results = []
     with contextlib.ExitStack() as stack:
         records = [stack.enter_context(record_routes(routed_network, name)) for name in NODE_NAMES]
         end_time = time.monotonic() + QUIET_DURATION_S
         while time.monotonic() < end_time:
-            results += flows.measure_gaps(lambda: None)
+            interval_results.append(flows.measure_gaps(lambda: None))
     change_counts = [sum("ftnat" in route for _, route in routes) for routes in records]
+    gaps_ms = sorted((1000 * max(results)[0] for results in interval_results), reverse=True)
     print(f"\n{QUIET_DURATION_S} s without a fault: MED changes {change_counts}; lost"
-          f" {sum(count for _, count in results)}; longest gap {1000 * max(results)[0]:.1f} ms")
+          f" {sum(count for results in interval_results for _, count in results)}; longest gaps in ms:",
+          *(f"{gap_ms:.1f}" for gap_ms in gaps_ms[:12]))
     assert not any(change_counts)
