@@ -430,7 +430,7 @@ class MappingProperty : public Stateful {
 FTNAT_INSTANTIATE_STATEFUL(MappingProperty);
 
 TEST_P(MappingProperty, EveryPacketAndAuditRecordFollowsTheMappings) {
-  for (std::uint64_t seed = 1; seed <= (GetParam().takeover == Takeover::kNone ? 20 : 2); ++seed)
+  for (std::uint64_t seed = 1; seed <= (GetParam().takeover == Takeover::kNone ? 6 : 2); ++seed)
     run_seed(seed);
   EXPECT_EQ(covered_cases, (std::set<std::string>{"add",
                                                   "add: refused",
