@@ -62,8 +62,14 @@ CpuPlan divide_cpus(const BenchOptions& options, TrafficPlan& plan, const config
                                demand.worker_count, divided_count));
     demand.worker_count = divided_count;
   }
-  workload.nat.worker_count = demand.worker_count;
   demand.allows_pinning = !options.is_pinning_disabled;
+  if (const std::size_t count = fit_worker_count(get_allowed_cpus(), demand);
+      !is_count_explicit && count != demand.worker_count) {
+    print_progress(fmt::format("{} workers leave replay too few CPUs on this host, so each node gets {}",
+                               demand.worker_count, count));
+    demand.worker_count = count;
+  }
+  workload.nat.worker_count = demand.worker_count;
   CpuPlan cpus = plan_demand(demand);
   if (options.replay_cpu_count > 0 && !cpus.is_pinned())
     throw InputError("--replay-cpus needs a CPU for every busy thread, and excludes --no-pin");

@@ -31,6 +31,12 @@ constexpr double kMaxGeneratorThreadRatePps = 1.5e6;  // If replay needs the CPU
 constexpr double kReplayCpuConnectionRate = 0.34e6;
 // From this many new connections for each packet, half as many generator threads saturate a worker.
 constexpr double kMinCostlyConnectionShare = 0.1;
+// What the CPUs that replay shares with the service threads carry of one replica, with time to spare.
+constexpr double kMaxSharedCpuConnectionRate = 0.4e6;
+// A worker's time for a packet, and for a connection beyond its packets (journal/largest-loads.md).
+constexpr double kPacketCostS = 0.19e-6;
+constexpr double kConnectionCostS = 2e-6;
+constexpr double kMaxWorkerLoad = 0.65;
 
 std::size_t count_useful_generator_threads(const CpuDemand& demand) {
   const std::size_t saturating_count =
@@ -149,6 +155,21 @@ CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand)
   }
   plan.generator_cpus = take_cpus(generator_count);
   return plan;
+}
+
+std::size_t fit_worker_count(const std::vector<int>& allowed_cpus, CpuDemand demand) {
+  if (!demand.peak_rate_pps || demand.replay_cpu_count > 0 || demand.forwarding_node_count > 1 ||
+      !plan_cpus(allowed_cpus, demand).is_pinned())
+    return demand.worker_count;
+  const double min_worker_count =
+      (*demand.peak_rate_pps * kPacketCostS + demand.peak_connection_rate * kConnectionCostS) /
+      kMaxWorkerLoad;
+  const double replay_cpu_count =
+      (kGroupSize - 1) * demand.peak_connection_rate / kMaxSharedCpuConnectionRate;
+  while (demand.worker_count > 1 && static_cast<double>(demand.worker_count - 1) >= min_worker_count &&
+         static_cast<double>(plan_cpus(allowed_cpus, demand).replay_cpus[0].size()) < replay_cpu_count)
+    --demand.worker_count;
+  return demand.worker_count;
 }
 
 CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand) {

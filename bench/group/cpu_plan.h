@@ -50,7 +50,11 @@ std::vector<int> get_allowed_cpus();
 // Pins only if every worker, link thread and generator thread can have a CPU of its own.
 CpuPlan plan_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand);
 
-// The same with a gateway, which gets as many CPUs as the generator.
+// demand.worker_count, or fewer if replay would otherwise need the workers' CPUs and fewer carry the load.
+// Three machines have no such conflict: there a replica's workers leave their CPUs idle.
+std::size_t fit_worker_count(const std::vector<int>& allowed_cpus, CpuDemand demand);
+
+// The same as plan_cpus() with a gateway, which gets as many CPUs as the generator.
 CpuPlan plan_tunnel_cpus(const std::vector<int>& allowed_cpus, const CpuDemand& demand);
 
 std::string to_string(const CpuPlan& plan);

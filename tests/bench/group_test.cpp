@@ -57,6 +57,21 @@ TEST(CpuPlan, ReplayGetsGeneratorCpusInAStorm) {
   EXPECT_EQ(plan.generator_thread_count, 12);
 }
 
+TEST(CpuPlan, ReplayGetsTheCpusOfWorkersThatAStormDoesNotNeed) {
+  CpuDemand storm{.worker_count = 16, .peak_rate_pps = 12.2e6, .peak_connection_rate = 2e6};
+  EXPECT_EQ(fit_worker_count(list_cpus(64), storm), 16);
+  EXPECT_EQ(fit_worker_count(list_cpus(16), storm), 16);  // Nothing is pinned.
+  storm.worker_count = fit_worker_count(list_cpus(32), storm);
+  EXPECT_EQ(to_string(plan_cpus(list_cpus(32), storm)),
+            "workers on 13-22, link threads on 10-12, replay on 0-9, other node threads on 0-4, generator on "
+            "23-31");
+  for (const CpuDemand& demand :
+       {CpuDemand{.worker_count = 16, .peak_rate_pps = 5e6, .peak_connection_rate = 0.2e6},
+        {.worker_count = 8, .peak_rate_pps = 15e6, .peak_connection_rate = 1e6},
+        {.worker_count = 10, .peak_rate_pps = 24e6, .peak_connection_rate = 5e6}})
+    EXPECT_EQ(fit_worker_count(list_cpus(32), demand), demand.worker_count);
+}
+
 TEST(CpuPlan, ASearchForTheConnectionRateNeedsFewerGeneratorThreads) {
   EXPECT_EQ(plan_cpus(list_cpus(32), {.worker_count = 4}).generator_thread_count, 13);
   EXPECT_EQ(
