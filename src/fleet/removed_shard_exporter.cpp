@@ -7,6 +7,7 @@
 #include "fleet/member_config.h"
 #include "fleet/other_fleet_archive.h"
 #include "nat/records.h"
+#include "recovery/log_file.h"
 #include "recovery/migration/version4_rows.h"
 #include "recovery/state_files.h"
 
@@ -44,12 +45,11 @@ void append_logged_events(const std::filesystem::path& state_directory, const co
   const audit::QuotaLimits limits{config.layout.max_connections, config.nat.max_ports_per_subscriber,
                                   config.nat.max_connections_per_subscriber};
   const auto append_file = [&](Bytes bytes) {
-    for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
-      const log::BatchHeader header = batch->get_header();
+    for (const recovery::ParsedLog parsed(bytes); const log::BatchView batch : parsed.get_batches()) {
+      const log::BatchHeader header = batch.get_header();
       if (header.version < recovery::version4::kVersion) return;
-      bytes = bytes.subspan(header.size_bytes);
       std::vector<nat::NatEvent> events;
-      nat::extract_events(*batch, events);
+      nat::extract_events(batch, events);
       exporter.append(audit::get_trail_position(header.position, header.get_branch_id()), events, limits);
     }
   };

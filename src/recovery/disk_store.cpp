@@ -130,7 +130,7 @@ void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_
     log_bytes_ = 0;
   }
   get_last_log().last_batch = last_batch;
-  file->append(batches);
+  file->append(log_packer_.pack_batches(batches));
   log_bytes_ += batches.size();
   log_file_ = std::move(file);
   range.last_batch = last_batch;

@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "recovery/log_file.h"
 #include "recovery/state_files.h"
 #include "recovery/state_loader.h"
 #include "recovery/state_owner.h"
@@ -156,7 +157,8 @@ class DiskStore {
   std::vector<StoredFile> stored_files_ GUARDED_BY(mutex_);
   std::uint64_t next_sequence_ GUARDED_BY(mutex_) = 1;
   std::unique_ptr<OutputFile> log_file_ GUARDED_BY(mutex_);  // The last log in stored_files_.
-  std::uint64_t log_bytes_ GUARDED_BY(mutex_) = 0;
+  std::uint64_t log_bytes_ GUARDED_BY(mutex_) = 0;           // Of its batches, before they were packed.
+  LogPacker log_packer_ GUARDED_BY(mutex_);
   LogRange log_range_ GUARDED_BY(mutex_);
 
   // Written under mutex_, and read without it. Sequentially consistent: get_synced_batch() reads the batch

@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "base/ordered_stage.h"
 #include "recovery/counter_folder.h"
+#include "recovery/log_file.h"
 #include "recovery/migration/version4_rows.h"
 #include "recovery/snapshot_loader.h"
 #include "recovery/state_copy.h"
@@ -21,22 +22,6 @@ std::optional<nat::PolicyData> read_policy(Bytes encoded_policy, const nat::NatL
   const nat::FormatLevel level = policy ? policy->format_level : nat::decode_format_level(encoded_policy);
   if (policy || level != 0) nat::check_format_level("the saved state", level, layout.format_level);
   return policy;
-}
-
-// A log file ends at its first torn or corrupt batch.
-struct ParsedLog {
-  std::vector<log::BatchView> batches;
-  Bytes invalid_bytes;
-};
-
-ParsedLog parse_log(Bytes bytes) {
-  ParsedLog parsed;
-  for (auto batch = log::BatchView::parse(bytes); batch; batch = log::BatchView::parse(bytes)) {
-    parsed.batches.push_back(*batch);
-    bytes = bytes.subspan(batch->get_header().size_bytes);
-  }
-  parsed.invalid_bytes = bytes;
-  return parsed;
 }
 
 class StateLoader {
@@ -131,10 +116,8 @@ class StateLoader {
       if (const auto data = nat::decode_policy(get_policy_bytes(*chunk))) error.history = data->history;
     };
     const auto read_batch_times = [&](Bytes bytes) {
-      while (const auto batch = log::BatchView::parse(bytes)) {
-        time_ms = std::max<WallTimeMs>(time_ms, batch->get_header().wall_time_ms);
-        bytes = bytes.subspan(batch->get_header().size_bytes);
-      }
+      for (const ParsedLog parsed(bytes); const log::BatchView batch : parsed.get_batches())
+        time_ms = std::max<WallTimeMs>(time_ms, batch.get_header().wall_time_ms);
     };
     try {
       files_.read_file(chain_[0].file.name, read_history);
@@ -226,7 +209,7 @@ class StateLoader {
     OrderedStage counter_stage;
     OrderedStage visitor_stage;
     const auto load_file = [&](std::size_t index, Bytes bytes, const std::string& read_error) {
-      const ParsedLog parsed = parse_log(bytes);
+      const ParsedLog parsed(bytes);
       LogPosition predecessor;
       std::vector<log::BatchView> applied_batches;
       row_stage.run_item(index, [&] {
@@ -266,7 +249,7 @@ class StateLoader {
   std::vector<log::BatchView> select_next_batches(const ParsedLog& parsed, const nat::NatLayout& layout,
                                                   StatePosition& end) {
     std::vector<log::BatchView> batches;
-    for (const log::BatchView batch : parsed.batches) {
+    for (const log::BatchView batch : parsed.get_batches()) {
       const log::BatchHeader header = batch.get_header();
       last_seen_batch_ = std::max(last_seen_batch_, header.position.batch);
       if (header.position.batch != end.position.batch + 1 || header.position.epoch < end.position.epoch)
@@ -280,11 +263,11 @@ class StateLoader {
       batches.push_back(batch);
       end = {header.position, header.group_time_ms};
     }
-    find_later_batch(parsed.invalid_bytes, end.position.batch);
+    find_later_batch(parsed.get_invalid_bytes(), end.position.batch);
     return batches;
   }
 
-  // `bytes` begin with an invalid batch. It is no torn last write if an intact batch follows it.
+  // `bytes` begin with an invalid unit. It is no torn last write if an intact batch follows it.
   void find_later_batch(Bytes bytes, BatchIndex end_batch) {
     constexpr std::uint64_t kMaxGapBatchCount = 1 << 24;  // So that little else needs a checksum.
     for (; bytes.size() >= sizeof(log::BatchHeader); bytes = bytes.subspan(log::kLogWordBytes)) {
