@@ -62,6 +62,15 @@ bool is_plain_outbound_syn(const Frame& frame) {
          !packet::is_ip_fragment(ip) & (flags == packet::kTcpSyn);
 }
 
+packet::FlowKey read_plain_syn_key(const Frame& frame) {
+  const std::uint8_t* ip = frame.data + packet::kEthernetHeaderBytes;
+  const std::uint8_t* ports = ip + packet::kIpHeaderBytes;
+  return packet::make_flow_key(
+      {{packet::load_be32(ip + packet::kIpSourceOffset)}, packet::load_be16(ports)},
+      {{packet::load_be32(ip + packet::kIpDestinationOffset)}, packet::load_be16(ports + 2)},
+      packet::Protocol::kTcp, Side::kInside);
+}
+
 }  // namespace
 
 LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state,
@@ -284,15 +293,26 @@ std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSo
   return drop_marked_frames(frames, is_dropped);
 }
 
-// Clients repeat a refused SYN several times, so its refusal must cost far less than a look-up.
+// Clients repeat a refused SYN several times, so its refusal must cost far less than a verdict. It reads only
+// the tags of the flow index, which spare a SYN whose connection was admitted and whose SYN-ACK was lost.
 std::size_t LoadShedder::drop_excess_syns(std::span<Frame> frames, std::size_t max_count) {
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
-  std::array<bool, kMaxBurstSize> is_dropped;
+  std::array<std::uint16_t, kMaxBurstSize> syn_indexes;
   std::size_t syn_count = 0;
   for (std::size_t index = 0; index < frames.size(); ++index) {
-    const bool is_syn = is_plain_outbound_syn(frames[index]);
-    syn_count += is_syn ? 1 : 0;
-    is_dropped[index] = is_syn & (syn_count > max_count);
+    syn_indexes[syn_count] = index;
+    syn_count += is_plain_outbound_syn(frames[index]) ? 1 : 0;
+  }
+  const nat::FlowIndex& flow_index = state_.flow_index;
+  std::array<std::uint64_t, kMaxBurstSize> hashes;
+  for (std::size_t syn = max_count; syn < syn_count; ++syn) {
+    hashes[syn] = flow_index.compute_hash(read_plain_syn_key(frames[syn_indexes[syn]]));
+    prefetch_for_read(flow_index.locate(hashes[syn]));
+  }
+  std::array<bool, kMaxBurstSize> is_dropped{};
+  for (std::size_t syn = max_count; syn < syn_count; ++syn) {
+    is_dropped[syn_indexes[syn]] =
+        flow_index.find(hashes[syn], [](std::uint32_t /*slot*/) { return true; }) == nat::kNoSlot;
   }
   return drop_marked_frames(frames, is_dropped);
 }

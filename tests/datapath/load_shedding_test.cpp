@@ -560,6 +560,27 @@ TEST_F(LoadShedding, AnOverloadOfOpeningsLosesOnlyTheExcess) {
   EXPECT_EQ(get_loss(kEstablished), 0);
 }
 
+// A client repeats the SYN of an admitted connection if the SYN-ACK was lost, as it may be in a crash.
+TEST_F(LoadShedding, AnOverloadOfOpeningsRefusesNoRepeatedSyn) {
+  const auto make_syn = [](std::uint32_t index, std::uint16_t port, Traffic traffic) {
+    const PacketSpec spec{
+        .protocol = packet::Protocol::kTcp, .source = {{kInsideBase + index}, port}, .destination = kServer};
+    return Arrival{build_frame(spec), Side::kInside, traffic};
+  };
+  for (std::uint32_t index = 0; index < kQuietSubscriberCount; ++index)
+    port_.add_arrival(make_syn(index, 999, kSetup));
+  run_worker({}, 0, {});
+  const auto make_arrival = [&] {
+    return random_() % 20 == 0 ? make_syn(random_() % kQuietSubscriberCount, 999, kEstablished)
+                               : make_syn(random_() % 50'000, draw_port(), kHeavy);
+  };
+  run_worker({.quiet_rate = 0, .heavy_rate = 1.6}, 40'000, make_arrival);
+  port_.sent_counts = port_.emitted_counts = {};
+  run_worker({.quiet_rate = 0, .heavy_rate = 1.6}, 60'000, make_arrival);
+  EXPECT_GT(get_loss(kHeavy), 0.4);
+  EXPECT_EQ(get_loss(kEstablished), 0);
+}
+
 // The burst is too short to be an overload, and leaves 3 ms of backlog.
 TEST_F(LoadShedding, ABurstOfOpeningsDelaysNoEstablishedPacketAndLosesNothing) {
   run_worker({.quiet_rate = 0.1, .heavy_rate = 1.3}, 7500, [&] {
