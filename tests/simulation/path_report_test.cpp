@@ -15,7 +15,8 @@ constexpr PathMeasurement kSilentLink{.lost_count = 350};
 class PathReportTest : public MemberTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
-    start_group({.max_replay_ns = GetParam() ? 300 * kMillisecondNs : MonotonicNs{0}});
+    // A cold replay can outlast the default log of 64 KiB, and its link then counts as slow for a second.
+    start_group({.max_replay_ns = GetParam() ? 300 * kMillisecondNs : MonotonicNs{0}, .log_bytes = 4 << 20});
     measured_.fill({kIntactLink, kIntactLink});
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       get_process(node).get_port().judge_paths = [this, node, judge = port::PathJudge(attach::describe_link)](
