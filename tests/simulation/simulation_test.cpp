@@ -106,7 +106,7 @@ class MutantTest : public testing::TestWithParam<Mutant> {};
 
 TEST_P(MutantTest, BreaksAPromiseThatTheRuleKeeps) {
   const auto [name, seeds, promise] = GetParam();
-  for (std::uint64_t index = 0; index < 300; ++index) {
+  for (std::uint64_t index = 0; index < 1000; ++index) {
     const std::uint64_t seed = seeds.get_seed(index);
     if (!run_seed(seed, name).violation.starts_with(promise)) continue;
     EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
