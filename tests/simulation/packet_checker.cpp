@@ -107,7 +107,7 @@ std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_c
   const auto add_use = [&](Side side, const Flow& flow, Endpoint external) {
     parsed.flow.key.side = side;
     uses.push_back({flow, external, parsed.flow, record.outcome.arrival_ns, record.earliest_ms});
-    if (is_current && check_static_mapping(id, flow, external)) return;
+    if (is_current && check_static_mapping(id, flow, external, time)) return;
     if (is_current) check_bindings(flow, external, time);
     if (is_current && side == Side::kInside) check_flow(flow, external, time);
   };
@@ -124,7 +124,7 @@ std::vector<ConnectionUse> PacketChecker::record_emission(Frame frame, bool is_c
   return uses;
 }
 
-bool PacketChecker::check_static_mapping(PacketId id, const Flow& flow, Endpoint external) {
+bool PacketChecker::check_static_mapping(PacketId id, const Flow& flow, Endpoint external, TimeRange time) {
   const auto entry = expected_mappings_.find(flow.inside.address);
   if (entry == expected_mappings_.end()) return false;
   const nat::StaticMapping mapping = get_optional_mapping(flow.inside.address);
@@ -136,6 +136,8 @@ bool PacketChecker::check_static_mapping(PacketId id, const Flow& flow, Endpoint
                                 to_string(external)));
   if (const auto [is_in_force, first_id] = entry->second; id >= first_id && is_in_force == !is_static)
     throw Violation(fmt::format("P2: packet {} ignores a confirmed change of a static mapping", id));
+  // It gets no binding of its own, since a change of the mapping ends its connections early.
+  if (!is_static) check_bindings(flow, external, time);
   return true;
 }
 

@@ -103,7 +103,7 @@ class PacketChecker {
   test::PacketSpec check_frame(PacketId id, Frame frame);
   void resolve_packet(PacketId id);
   // Returns whether the flow's inside endpoint may have a static mapping, whose changes end its connections.
-  bool check_static_mapping(PacketId id, const Flow& flow, Endpoint external);
+  bool check_static_mapping(PacketId id, const Flow& flow, Endpoint external, TimeRange time);
   void check_flow(const Flow& key, Endpoint external, TimeRange time);
   void check_bindings(const Flow& flow, Endpoint external, TimeRange time);
   // Those of the port and of its block, each with what `flow` binds it to.
