@@ -39,6 +39,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Disks, recovery and upgrades
 
 - [A log on disk that needs no rules](disk-log-of-rows.md)
+- [Packing the log on disk](packed-log.md)
 - [What the durable batch promises](disk-writers.md)
 - [Power loss on all three nodes](power-loss.md)
 - [Reserved ports](port-reservations.md)
