@@ -101,7 +101,8 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == "pool") return list_pool_addresses(node_, forwarder_, request, write_line);
   if (command == "explain") return explain_connection(node_, request);
   if (command == kNodeDropsCommand) return list_node_drops(node_, request);
-  if (command == kNodeConnectionsCommand) return search_node_connections(node_, request, write_line);
+  if (command == kNodeConnectionsCommand)
+    return search_node_connections(node_, forwarder_, request, write_line);
   if (command == kNodeCaptureCommand) return capture_on_node(node_, forwarder_, request, write_line);
   if (command == "mappings") return list_mappings(*read_committed_policy(node_), request, write_line);
   if (command == "deterministic")

@@ -14,7 +14,7 @@ nlohmann::json look_up_connections(NodeControl& node, RequestForwarder& forwarde
                                    const nlohmann::json& request);
 // A peer's part of that: a line for each connection, and then the rest of audit::search_connection_files().
 constexpr std::string_view kNodeConnectionsCommand = "node_connection_records";
-nlohmann::json search_node_connections(const NodeControl& node, const nlohmann::json& request,
-                                       const AdminLineSink& write_line);
+nlohmann::json search_node_connections(const NodeControl& node, const RequestForwarder& forwarder,
+                                       const nlohmann::json& request, const AdminLineSink& write_line);
 
 }  // namespace ftnat::admin

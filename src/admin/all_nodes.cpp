@@ -3,7 +3,8 @@
 namespace ftnat::admin {
 
 NodeReplies ask_all_nodes(NodeControl& node, const std::function<nlohmann::json()>& ask_self,
-                          const std::function<nlohmann::json(NodeIndex)>& ask_peer) {
+                          const std::function<nlohmann::json(NodeIndex)>& ask_peer,
+                          const std::function<void()>& check_request) {
   const config::Config& config = node.get_config();
   const group::MemberStatus status = node.get_member_status();
   NodeReplies result;
@@ -19,6 +20,7 @@ NodeReplies ask_all_nodes(NodeControl& node, const std::function<nlohmann::json(
   }
   result.replies.emplace_back(config.nodes[node.get_index()].name, ask_self());
   for (auto& [name, request] : requests) {
+    wait_with_checks(request, check_request);
     try {
       result.replies.emplace_back(name, request.get());
     } catch (const std::runtime_error& error) {

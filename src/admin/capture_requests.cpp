@@ -10,7 +10,6 @@
 namespace ftnat::admin {
 namespace {
 
-constexpr std::string_view kKeepaliveLine = "{}";
 constexpr std::chrono::milliseconds kCapturePollInterval(5);
 constexpr int kPollsPerKeepalive = 10;
 

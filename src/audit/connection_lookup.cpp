@@ -165,7 +165,8 @@ bool ConnectionQuery::matches(const nat::ConnectionEvent& event) const {
          (!ipv6_subscriber || (event.is_ipv6() && ipv6_subscriber->contains(event.ipv6_host)));
 }
 
-nlohmann::json search_connection_files(const std::filesystem::path& directory, const ConnectionQuery& query) {
+nlohmann::json search_connection_files(const std::filesystem::path& directory, const ConnectionQuery& query,
+                                       const std::stop_token& stop_token) {
   DirectorySearch search(query);
   const auto report_errors = [&](const std::function<void()>& read) {
     try {
@@ -179,6 +180,7 @@ nlohmann::json search_connection_files(const std::filesystem::path& directory, c
   const WallTimeRange time{query.search_start_ms - kNeighbourFileMarginMs,
                            query.time.last_ms + kNeighbourFileMarginMs};
   for (auto name = names.rbegin(); name != names.rend() && !search.is_full(); ++name) {
+    if (stop_token.stop_requested()) throw std::runtime_error("the search was abandoned");
     if (time.overlaps({name->start_ms, name->start_ms + kConnectionFileDurationMs}))
       report_errors([&] { search.search_file(directory, *name); });
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <stop_token>
 
 #include "audit/connection_file.h"
 #include "base/endpoint_filter.h"
@@ -29,8 +30,10 @@ struct ConnectionQuery {
 };
 
 // What one directory has, in the form in which nodes exchange it: "connections", newest first and at most one
-// more than the limit; "spans", the batches that were searched; "logging_start_ms" and "errors".
-nlohmann::json search_connection_files(const std::filesystem::path& directory, const ConnectionQuery& query);
+// more than the limit; "spans", the batches that were searched; "logging_start_ms" and "errors". Throws
+// std::runtime_error before the next file once stop_token has a stop request.
+nlohmann::json search_connection_files(const std::filesystem::path& directory, const ConnectionQuery& query,
+                                       const std::stop_token& stop_token = {});
 
 // The answer from such results: "connections", oldest first, "is_certain", "warnings" and the times.
 nlohmann::json merge_connection_results(const std::vector<nlohmann::json>& results,
