@@ -119,13 +119,12 @@ std::vector<std::uint64_t> count_class_subscribers(const nat::NatSettings& setti
   const std::vector<nat::ClassInterval> intervals = nat::list_class_intervals(settings);
   std::vector<std::uint64_t> counts(settings.classes.size() + 1);
   for (const Ipv4Prefix& prefix : settings.inside_prefixes) {
-    auto next =
-        std::ranges::upper_bound(intervals, prefix.address.value, {}, &nat::ClassInterval::first_address);
+    auto next = std::ranges::upper_bound(intervals, prefix.address.value, {}, &nat::ClassInterval::first_key);
     const std::uint64_t end = prefix.address.value + prefix.get_address_count();
     for (std::uint64_t first = prefix.address.value; first < end;) {
       const std::uint32_t class_number = std::prev(next)->class_number;
       const std::uint64_t part_end =
-          next == intervals.end() ? end : std::min<std::uint64_t>(end, (next++)->first_address);
+          next == intervals.end() ? end : std::min<std::uint64_t>(end, (next++)->first_key);
       counts[class_number] += part_end - std::exchange(first, part_end);
     }
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/errors.h"
 
@@ -20,6 +21,50 @@ ClassPolicy compile_class(const auto& keys, std::size_t index, PoolIndex pool) {
           .logs_connections = keys.log_connections,
           .allows_pcp = keys.pcp,
           .protocol_quotas = resolve_protocol_quotas(keys.protocol_quotas, quota)};
+}
+
+template <class Key>
+struct KeyPrefix {
+  Key first_key;
+  std::uint8_t length;
+  std::uint32_t class_number;
+  auto operator<=>(const KeyPrefix&) const = default;
+};
+
+// Gives each key the class of its longest prefix.
+template <class Key>
+std::vector<BasicClassInterval<Key>> flatten_prefixes(std::vector<KeyPrefix<Key>> prefixes) {
+  constexpr Key kMaxKey = std::numeric_limits<Key>::max();
+  std::ranges::sort(prefixes);  // A prefix precedes those that it contains.
+  std::vector<BasicClassInterval<Key>> intervals(1);
+  const auto start_interval = [&](Key key, std::uint32_t class_number) {
+    if (intervals.back().first_key != key) intervals.push_back({key});
+    intervals.back().class_number = class_number;
+  };
+  // The last key and the class of each prefix that contains the current key, the longest last.
+  std::vector<std::pair<Key, std::uint32_t>> open_prefixes = {{kMaxKey, 0}};
+  const auto close_prefixes = [&](Key key) {
+    while (open_prefixes.back().first < key) {
+      const Key next_key = open_prefixes.back().first + 1;
+      open_prefixes.pop_back();
+      start_interval(next_key, open_prefixes.back().second);
+    }
+  };
+  for (const auto& [first_key, length, class_number] : prefixes) {
+    close_prefixes(first_key);
+    open_prefixes.emplace_back(first_key | (length < 8 * sizeof(Key) ? kMaxKey >> length : 0), class_number);
+    start_interval(first_key, class_number);
+  }
+  close_prefixes(kMaxKey);
+  return intervals;
+}
+
+// A class has whole subscribers, so none of its prefixes is longer than 64 bits.
+std::vector<BasicClassInterval<std::uint64_t>> list_ipv6_class_intervals(const NatSettings& settings) {
+  std::vector<KeyPrefix<std::uint64_t>> prefixes;
+  for (const auto& [prefix, class_number] : list_ipv6_class_prefixes(settings))
+    prefixes.push_back({prefix.address.high, prefix.length, class_number});
+  return flatten_prefixes(std::move(prefixes));
 }
 
 }  // namespace
@@ -40,34 +85,12 @@ ProtocolQuotas resolve_protocol_quotas(ProtocolQuotas quotas, Quota total) {
 }
 
 std::vector<ClassInterval> list_class_intervals(const NatSettings& settings) {
-  std::vector<std::pair<Ipv4Prefix, std::uint32_t>> prefixes;
+  std::vector<KeyPrefix<std::uint32_t>> prefixes;
   for (std::uint32_t index = 0; index < settings.classes.size(); ++index) {
     for (const Ipv4Prefix& prefix : settings.classes[index].subscribers)
-      prefixes.emplace_back(prefix, index + 1);
+      prefixes.push_back({prefix.address.value, prefix.length, index + 1});
   }
-  std::ranges::sort(prefixes);  // A prefix precedes those that it contains.
-  std::vector<ClassInterval> intervals(1);
-  const auto start_interval = [&](std::uint64_t address, std::uint32_t class_number) {
-    if (address > UINT32_MAX) return;
-    if (intervals.back().first_address != address) intervals.push_back({static_cast<std::uint32_t>(address)});
-    intervals.back().class_number = class_number;
-  };
-  // The end and the class of each prefix that contains the current address, the longest last.
-  std::vector<std::pair<std::uint64_t, std::uint32_t>> open_prefixes = {{UINT64_MAX, 0}};
-  const auto close_prefixes = [&](std::uint64_t address) {
-    while (open_prefixes.back().first <= address) {
-      const std::uint64_t end = open_prefixes.back().first;
-      open_prefixes.pop_back();
-      start_interval(end, open_prefixes.back().second);
-    }
-  };
-  for (const auto& [prefix, class_number] : prefixes) {
-    close_prefixes(prefix.address.value);
-    open_prefixes.emplace_back(prefix.address.value + prefix.get_address_count(), class_number);
-    start_interval(prefix.address.value, class_number);
-  }
-  close_prefixes(UINT32_MAX);
-  return intervals;
+  return flatten_prefixes(std::move(prefixes));
 }
 
 std::vector<ClassPrefix> list_ipv6_class_prefixes(const NatSettings& settings) {
@@ -83,7 +106,8 @@ ClassMap::ClassMap(const NatSettings& settings, std::span<const std::string> cla
                    std::span<const PoolRange> subscriber_ranges)
     : has_permissions_(nat::has_permissions(settings)),
       has_pcp_(settings.pcp || std::ranges::any_of(settings.classes, &SubscriberClass::pcp)),
-      classes_{compile_class(settings, 0, 0)} {
+      classes_{compile_class(settings, 0, 0)},
+      ipv6_intervals_(list_ipv6_class_intervals(settings)) {
   for (const SubscriberClass& keys : settings.classes) {
     const auto name = std::ranges::find(class_names, keys.name);
     const auto pool = std::ranges::find(settings.pools, keys.pool, &AddressPool::name);
@@ -97,46 +121,28 @@ ClassMap::ClassMap(const NatSettings& settings, std::span<const std::string> cla
   classes_.back().filtering = Filtering::kAddressAndPortDependent;
   classes_.push_back(classes_.back());
   classes_.back().is_by_prefix = true;
-  add_ipv6_prefixes(settings);
 
   const std::vector<ClassInterval> intervals = list_class_intervals(settings);
   std::uint32_t first_subscriber = 0;
   for (const PoolRange& range : subscriber_ranges) {
-    auto next = std::ranges::upper_bound(intervals, range.first.value, {}, &ClassInterval::first_address);
+    auto next = std::ranges::upper_bound(intervals, range.first.value, {}, &ClassInterval::first_key);
     const bool is_active = range.state == AddressState::kActive;
     const std::uint32_t inactive_number = removed_number + (range.state == AddressState::kPrefixIds ? 1 : 0);
     append_range({first_subscriber, is_active ? std::prev(next)->class_number : inactive_number});
-    for (; is_active && next != intervals.end() && next->first_address - range.first.value < range.count;
-         ++next)
-      append_range({first_subscriber + (next->first_address - range.first.value), next->class_number});
+    for (; is_active && next != intervals.end() && next->first_key - range.first.value < range.count; ++next)
+      append_range({first_subscriber + (next->first_key - range.first.value), next->class_number});
     first_subscriber += range.count;
   }
   last_class_ = classes_[last_range_.class_number];
 }
 
-void ClassMap::add_ipv6_prefixes(const NatSettings& settings) {
-  ipv6_prefixes_ = list_ipv6_class_prefixes(settings);
-  ipv6_prefixes_.emplace_back();
-  std::ranges::sort(ipv6_prefixes_);  // A prefix precedes those that it contains.
-  parent_indexes_.resize(ipv6_prefixes_.size());
-  for (std::uint32_t index = 1; index < ipv6_prefixes_.size(); ++index) {
-    std::uint32_t& parent = parent_indexes_[index] = index - 1;
-    while (!ipv6_prefixes_[parent].prefix.contains(ipv6_prefixes_[index].prefix.address))
-      parent = parent_indexes_[parent];
-  }
-}
-
 const ClassPolicy& ClassMap::find_ipv6_class(Ipv6Address address) const {
-  const auto get_address = [](const ClassPrefix& entry) { return entry.prefix.address; };
-  std::size_t index =
-      std::ranges::upper_bound(ipv6_prefixes_, address, {}, get_address) - ipv6_prefixes_.begin() - 1;
-  while (!ipv6_prefixes_[index].prefix.contains(address)) index = parent_indexes_[index];
-  return classes_[ipv6_prefixes_[index].class_number];
+  return classes_[find_class_number(ipv6_intervals_, address.high)];
 }
 
-void ClassMap::append_range(Range range) {
+void ClassMap::append_range(ClassInterval range) {
   if (range.class_number == last_range_.class_number) return;
-  if (range.first_subscriber != last_range_.first_subscriber) earlier_ranges_.push_back(last_range_);
+  if (range.first_key != last_range_.first_key) earlier_ranges_.push_back(last_range_);
   last_range_ = range;
 }
 

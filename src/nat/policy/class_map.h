@@ -39,19 +39,32 @@ struct ClassPolicy {
 // What ProtocolQuotas with zeros mean under the quota `total`.
 ProtocolQuotas resolve_protocol_quotas(ProtocolQuotas quotas, Quota total);
 
-// The addresses whose longest prefix is of one class.
-struct ClassInterval {
-  std::uint32_t first_address = 0;  // It ends where the next one starts.
-  std::uint32_t class_number = 0;   // 0: the default class. Otherwise 1 + an index in NatSettings::classes.
+// Consecutive keys of one class: IPv4 addresses, subscribers' indexes, or the first 64 bits of IPv6
+// addresses.
+template <class Key>
+struct BasicClassInterval {
+  Key first_key = 0;               // It ends where the next one starts.
+  std::uint32_t class_number = 0;  // 0: the default class. Otherwise 1 + an index in NatSettings::classes.
 };
+using ClassInterval = BasicClassInterval<std::uint32_t>;
 
-// Sorted, from address 0.
+// `intervals` are sorted, from key 0. The keys come at random, so it takes no branch on them.
+template <class Key>
+[[gnu::always_inline]] inline std::uint32_t find_class_number(
+    const std::vector<BasicClassInterval<Key>>& intervals, Key key) {
+  const BasicClassInterval<Key>* first = intervals.data();
+  for (std::size_t count = intervals.size(); count > 1; count -= count / 2)
+    first += first[count / 2].first_key <= key ? count / 2 : 0;
+  return first->class_number;
+}
+
+// By the longest prefix of each IPv4 address. Sorted, from address 0.
 std::vector<ClassInterval> list_class_intervals(const NatSettings& settings);
 
 struct ClassPrefix {
   Ipv6Prefix prefix;
   std::uint32_t class_number = 0;  // As in ClassInterval.
-  auto operator<=>(const ClassPrefix&) const = default;
+  bool operator==(const ClassPrefix&) const = default;
 };
 
 // In the order of the settings.
@@ -65,12 +78,9 @@ class ClassMap {
            std::span<const PoolRange> subscriber_ranges);
 
   [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(std::uint32_t subscriber) const {
-    if (subscriber >= last_range_.first_subscriber) [[likely]]
+    if (subscriber >= last_range_.first_key) [[likely]]
       return last_class_;
-    const Range* first = earlier_ranges_.data();
-    for (std::size_t count = earlier_ranges_.size(); count > 1; count -= count / 2)
-      first += first[count / 2].first_subscriber <= subscriber ? count / 2 : 0;
-    return classes_[first->class_number];
+    return classes_[find_class_number(earlier_ranges_, subscriber)];
   }
   // For the IPv6 subscriber that has `address`, which is inside.
   [[nodiscard]] const ClassPolicy& find_ipv6_class(Ipv6Address address) const;
@@ -82,22 +92,15 @@ class ClassMap {
   [[nodiscard]] bool has_pcp() const { return has_pcp_; }
 
  private:
-  struct Range {
-    std::uint32_t first_subscriber = 0;
-    std::uint32_t class_number = 0;
-  };
+  void append_range(ClassInterval range);
 
-  void append_range(Range range);
-  void add_ipv6_prefixes(const NatSettings& settings);
-
-  Range last_range_;
+  ClassInterval last_range_;  // It and earlier_ranges_ have subscribers' indexes.
   ClassPolicy last_class_;
   bool has_permissions_;
   bool has_pcp_;
-  std::vector<Range> earlier_ranges_;
+  std::vector<ClassInterval> earlier_ranges_;
   std::vector<ClassPolicy> classes_;
-  std::vector<ClassPrefix> ipv6_prefixes_;     // Sorted, after ::/0 of the default class.
-  std::vector<std::uint32_t> parent_indexes_;  // For each of them, the longest other one that contains it.
+  std::vector<BasicClassInterval<std::uint64_t>> ipv6_intervals_;
 };
 
 }  // namespace ftnat::nat
