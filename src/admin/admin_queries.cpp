@@ -70,6 +70,14 @@ std::uint32_t find_named_subscriber(const nat::NatState& state, const nat::Polic
                        : fmt::format("{} is not in nat64.inside_prefixes", text));
 }
 
+nlohmann::json describe_use(std::uint32_t connection_count, std::uint32_t port_count,
+                            const nat::Quota& quota) {
+  return {{"connections", connection_count},
+          {"max_connections", quota.max_connections},
+          {"ports", port_count},
+          {"max_ports", quota.max_ports}};
+}
+
 }  // namespace
 
 InsideFilter InsideFilter::parse(std::string_view text) {
@@ -139,6 +147,22 @@ std::string format_connection(const ListedConnection& connection, GroupTimeMs no
       get_seconds_until(GroupTimeMs{connection.deadline_ms}, now));
 }
 
+nlohmann::json describe_quota_use(const nat::Policy& policy, const nat::ClassPolicy& subscriber_class,
+                                  const nat::SubscriberUsage& usage) {
+  nlohmann::json use =
+      describe_use(usage.connection_count.get(), usage.port_count.get(), subscriber_class.quota);
+  if (subscriber_class.is_removed()) return use;
+  use["class"] = policy.get_class_name(subscriber_class.index);
+  use["pool"] = policy.get_pool_name(subscriber_class.pool);
+  return use;
+}
+
+nlohmann::json describe_protocol_use(const nat::ClassPolicy& subscriber_class,
+                                     const nat::SubscriberUsage& usage, packet::Protocol protocol) {
+  return describe_use(usage.verified_count.get(protocol), usage.port_count.get(protocol),
+                      subscriber_class.get_quota(protocol));
+}
+
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
                                                 std::string_view address, GroupTimeMs now) {
   const std::uint32_t index = find_named_subscriber(state, policy, address);
@@ -146,27 +170,16 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
   const nat::ClassPolicy& subscriber_class = state.find_class(policy, index);
   QueryResult<nlohmann::json> result{{{"address", state.format_subscriber(policy, index)},
                                       {"is_draining", subscriber_class.is_removed()},
-                                      {"connections", usage.connection_count.get()},
-                                      {"max_connections", subscriber_class.quota.max_connections},
-                                      {"ports", usage.port_count.get()},
-                                      {"max_ports", subscriber_class.quota.max_ports},
                                       {"blocks", nlohmann::json::array()},
                                       {"spare_blocks", nlohmann::json::array()}}};
+  result.value.update(describe_quota_use(policy, subscriber_class, usage));
   if (const std::uint32_t slot = policy.find_prefix_slot(index); slot != nat::kNoSlot) {
     result.value["hosts"] = state.bindings.prefixes.get_derived(slot).host_count.get();
     result.value["max_hosts"] = policy.get_settings().nat64.max_hosts_per_subscriber;
   }
-  if (!subscriber_class.is_removed()) {
-    result.value["class"] = policy.get_class_name(subscriber_class.index);
-    result.value["pool"] = policy.get_pool_name(subscriber_class.pool);
-  }
   for (const auto protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp, packet::Protocol::kIcmp}) {
-    const nat::Quota& quota = subscriber_class.get_quota(protocol);
-    result.value["protocols"][std::string(packet::get_name(protocol))] = {
-        {"connections", usage.verified_count.get(protocol)},
-        {"max_connections", quota.max_connections},
-        {"ports", usage.port_count.get(protocol)},
-        {"max_ports", quota.max_ports}};
+    result.value["protocols"][std::string(packet::get_name(protocol))] =
+        describe_protocol_use(subscriber_class, usage, protocol);
   }
   for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
     const nat::CounterRow counter = state.load_traffic(policy, index, side);

@@ -63,6 +63,12 @@ QueryResult<std::vector<ListedConnection>> find_connections(const nat::NatState&
 // A JSON object.
 std::string format_connection(const ListedConnection& connection, GroupTimeMs now);
 
+// The subscriber's connections and ports with their quotas, and its class and pool unless it is removed.
+nlohmann::json describe_quota_use(const nat::Policy& policy, const nat::ClassPolicy& subscriber_class,
+                                  const nat::SubscriberUsage& usage);
+// The counts and quotas of one protocol.
+nlohmann::json describe_protocol_use(const nat::ClassPolicy& subscriber_class,
+                                     const nat::SubscriberUsage& usage, packet::Protocol protocol);
 // `address` is an IPv4 one, or an IPv6 address or prefix. Throws InputError if it is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
                                                 std::string_view address, GroupTimeMs now);

@@ -1,20 +1,11 @@
-
-#include <fstream>
-
 #include "admin/admin_commands.h"
 #include "admin/admin_queries.h"
 #include "base/logging.h"
 #include "base/logging/service_logger.h"
+#include "base/resident_bytes.h"
 
 namespace ftnat::admin {
 namespace {
-
-std::uint64_t read_resident_bytes() {
-  std::uint64_t virtual_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
 
 // A primary that runs no request is never protected.
 group::RoleStatus describe_role(group::RoleStatus status) {

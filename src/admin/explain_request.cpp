@@ -1,5 +1,6 @@
 #include "admin/explain_request.h"
 
+#include "admin/admin_queries.h"
 #include "audit/request_members.h"
 #include "nat/translate/explanation.h"
 
@@ -94,25 +95,13 @@ nlohmann::json describe_leg(const nat::NatState& state, const nat::PlannedLeg& l
                                                  ? policy.get_class_map().find_ipv6_class(*host)
                                                  : state.find_class(leg.subscriber);
   const nat::SubscriberUsage& usage = state.subscribers.get_derived(leg.subscriber);
-  const nat::Quota& quota = subscriber_class.get_quota(protocol);
   nlohmann::json description = {
       {"subscriber", host ? to_string(policy.get_settings().nat64.get_subscriber_prefix(*host))
                           : state.format_subscriber(policy, leg.subscriber)},
       {"is_new_subscriber", leg.is_new_subscriber},
       {"is_open", leg.is_open},
-      {"connections", usage.connection_count.get()},
-      {"max_connections", subscriber_class.quota.max_connections},
-      {"ports", usage.port_count.get()},
-      {"max_ports", subscriber_class.quota.max_ports},
-      {"protocol_use",
-       {{"connections", usage.verified_count.get(protocol)},
-        {"max_connections", quota.max_connections},
-        {"ports", usage.port_count.get(protocol)},
-        {"max_ports", quota.max_ports}}}};
-  if (!subscriber_class.is_removed()) {
-    description["class"] = policy.get_class_name(subscriber_class.index);
-    description["pool"] = policy.get_pool_name(subscriber_class.pool);
-  }
+      {"protocol_use", describe_protocol_use(subscriber_class, usage, protocol)}};
+  description.update(describe_quota_use(policy, subscriber_class, usage));
   if (leg.rule != nat::kNoIndex) {
     const nat::FirewallRule& rule = policy.get_settings().firewall_rules[leg.rule];
     description["rule"] = rule.name.empty() ? std::to_string(leg.rule) : rule.name;

@@ -1,15 +1,9 @@
-#include "base/files.h"
+#include "base/resident_bytes.h"
 #include "nat/policy/policy_change.h"
 #include "tests/nat/pool_fixture.h"
 
 namespace ftnat::nat::pool_test {
 namespace {
-
-std::int64_t read_resident_bytes() {
-  std::int64_t page_count = 0;
-  std::istringstream(read_input_file("/proc/self/statm", 4096)) >> page_count >> page_count;
-  return page_count * 4096;
-}
 
 TEST(RetiredAddresses, TakeNoMemoryInALoadedState) {
   constexpr std::uint32_t kRetiredCount = 8192;  // 300 MB.
@@ -17,10 +11,10 @@ TEST(RetiredAddresses, TakeNoMemoryInALoadedState) {
   const auto policy = std::make_shared<Policy>(
       state.layout, PolicyData{.address_ranges = {{{kFirstExternal}, kRetiredCount, AddressState::kRetired},
                                                   {{kFirstExternal + kRetiredCount}, 1}}});
-  const std::int64_t start_bytes = read_resident_bytes();
+  const std::uint64_t start_bytes = read_resident_bytes();
   state.install_policy(policy);
   state.prefault_tables(*policy);
-  EXPECT_LT(read_resident_bytes() - start_bytes, std::int64_t{64} << 20);
+  EXPECT_LT(read_resident_bytes(), start_bytes + (64U << 20));
 }
 
 }  // namespace

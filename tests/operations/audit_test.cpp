@@ -177,6 +177,16 @@ class OperationsAudit : public RunningGroup {
   [[nodiscard]] std::filesystem::path get_audit_directory(NodeIndex index) const {
     return config_.nodes[index].data_directory / audit::kAuditDirectoryName;
   }
+  // A regular file has the path of each one.
+  void start_without_audit_directories() {
+    start_group();
+    discard_group();
+    for (NodeIndex index = 0; index < kGroupSize; ++index) {
+      std::filesystem::remove_all(get_audit_directory(index));
+      std::ofstream(get_audit_directory(index)) << "not a directory";
+      start_node(index);
+    }
+  }
 
   std::vector<Observation> observations_;
   std::uint32_t next_subscriber_ = 0;
@@ -456,13 +466,7 @@ TEST_F(OperationsAudit, UnreadableFileHasItsOwnExitCode) {
 }
 
 TEST_F(OperationsAudit, AStartRestoresTheRecordsOfARetainedLog) {
-  start_group();
-  discard_group();
-  for (NodeIndex index = 0; index < kGroupSize; ++index) {
-    std::filesystem::remove_all(get_audit_directory(index));
-    std::ofstream(get_audit_directory(index)) << "not a directory";
-    start_node(index);
-  }
+  start_without_audit_directories();
   observe_packets(1000);
   stop_group();
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
@@ -475,13 +479,7 @@ TEST_F(OperationsAudit, AStartRestoresTheRecordsOfARetainedLog) {
 }
 
 TEST_F(OperationsAudit, FailedDiskAtAStartDoesNotStopServiceAndItsBacklogIsWritten) {
-  start_group();
-  discard_group();
-  for (NodeIndex index = 0; index < kGroupSize; ++index) {
-    std::filesystem::remove_all(get_audit_directory(index));
-    std::ofstream(get_audit_directory(index)) << "not a directory";
-    start_node(index);
-  }
+  start_without_audit_directories();
   observe_packets(1000);
   EXPECT_TRUE(
       wait_until([&] { return run_command({"status"}).output.find("degraded") != std::string::npos; }));

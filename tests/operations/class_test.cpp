@@ -53,14 +53,6 @@ class OperationsClasses : public RunningGroup {
     start_node(primary);
     wait_until_protected();
   }
-  void recover_from_power_loss() {
-    for (const auto& node : nodes_) node->send_signal(SIGKILL);
-    nodes_ = {};
-    for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-    ASSERT_TRUE(wait_until(
-        [&] { return run_command({"recover"}).exit_code == 0 || run_command({"status"}).exit_code == 0; }));
-    wait_until_protected();
-  }
 };
 
 TEST_F(OperationsClasses, NoReloadLosesAPacket) {

@@ -198,12 +198,17 @@ TEST_F(Operations, UpStartsStopsAndResumesGroup) {
   }
 }
 
-TEST(AlertRules, OneNodesLackOfProtectionFires) {
+// `members` are those of one of promtool's test groups, whose samples are 15 s apart.
+void run_alert_test(const std::string& members) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "test.yml";
-  replace_file(path, "rule_files: [" FTNAT_ALERTS_FILE R"(]
-tests:
-  - interval: 15s
+  replace_file(path, "rule_files: [" FTNAT_ALERTS_FILE "]\ntests:\n  - interval: 15s" + members);
+  const CommandResult result = run_program({"promtool", "test", "rules", path.string()});
+  EXPECT_EQ(result.exit_code, 0) << result.output;
+}
+
+TEST(AlertRules, OneNodesLackOfProtectionFires) {
+  run_alert_test(R"(
     input_series:
       - {series: 'ftnat_forwarding{job="ftnat", instance="a"}', values: 1x20}
       - {series: 'ftnat_protected{job="ftnat", instance="a"}', values: 1 0 1 1 0x16}
@@ -215,17 +220,11 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: "{}", value: 1}]
 )");
-  const CommandResult result = run_program({"promtool", "test", "rules", path.string()});
-  EXPECT_EQ(result.exit_code, 0) << result.output;
 }
 
 // All nodes of `south` end after a minute. The slot m7 is a spare.
 TEST(AlertRules, NameTheShardOfAFleet) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "test.yml";
-  replace_file(path, "rule_files: [" FTNAT_ALERTS_FILE R"(]
-tests:
-  - interval: 15s
+  run_alert_test(R"(
     input_series:
       - {series: 'up{job="ftnat", fleet="f", instance="m1"}', values: 1x20}
       - {series: 'up{job="ftnat", fleet="f", instance="m7"}', values: 0x20}
@@ -243,16 +242,10 @@ tests:
           - exp_labels: {job: ftnat, shard: south, severity: critical}
             exp_annotations: {summary: "No node of south forwards traffic. `ftnat status` gives the reason."}
 )");
-  const CommandResult result = run_program({"promtool", "test", "rules", path.string()});
-  EXPECT_EQ(result.exit_code, 0) << result.output;
 }
 
 TEST(AlertRules, OneDifferingRowOrOneRepairFires) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "test.yml";
-  replace_file(path, "rule_files: [" FTNAT_ALERTS_FILE R"(]
-tests:
-  - interval: 15s
+  run_alert_test(R"(
     input_series:
       - {series: 'ftnat_differing_rows_total{job="ftnat", instance="a"}', values: 0x4 1x16}
       - {series: 'ftnat_state_divergences_total{job="ftnat", instance="b"}', values: 0x4 1x16}
@@ -262,8 +255,6 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: "{}", value: 2}]
 )");
-  const CommandResult result = run_program({"promtool", "test", "rules", path.string()});
-  EXPECT_EQ(result.exit_code, 0) << result.output;
 }
 
 TEST(AlertRules, PromtoolAcceptsThem) {

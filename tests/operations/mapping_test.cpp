@@ -95,12 +95,7 @@ TEST_F(OperationsMappings, ConcurrentForwardsLoseNoPacketAndSurviveAPowerLoss) {
       externals.push_back(
           parse_endpoint(reply.get().at("mapping").at("external").get<std::string>()).value());
   });
-  for (const auto& node : nodes_) node->send_signal(SIGKILL);
-  nodes_ = {};
-  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  ASSERT_TRUE(wait_until(
-      [&] { return run_command({"recover"}).exit_code == 0 || run_command({"status"}).exit_code == 0; }));
-  wait_until_protected();
+  ASSERT_NO_FATAL_FAILURE(recover_from_power_loss());
   for (std::uint32_t index = 0; index < kForwardCount; ++index)
     EXPECT_EQ(find_receiver(externals.at(index), true), (Endpoint{{0x64400000 + index}, 80}));
 }

@@ -79,8 +79,7 @@ TEST_F(OperationsPowerLoss, ACrowdedAddressBindsNoLostPortAgainAndLosesNoAuditRe
   const auto new_holders = lost;
   for (std::uint16_t port = 6000; port < 6006; ++port) lost.merge(open_connections(0, 250, port));
   const WallTimeMs lost_time_ms = get_wall_time_ms();
-  for (const auto& node : nodes_) node->send_signal(SIGKILL);
-  nodes_ = {};
+  kill_group();
 
   EXPECT_THAT(
       restart_and_recover(),
@@ -118,8 +117,7 @@ TEST_F(OperationsPowerLoss, TheGroupRecoversByItselfAndBindsNoLostPortAgain) {
   std::map<Endpoint, Endpoint> lost = open_connections(900, 100, 5000);
   ASSERT_EQ(look_up(kept.begin()->first, get_wall_time_ms() + 1500).exit_code, 0);  // Waits until that time.
   for (std::uint16_t port = 6000; port < 6006; ++port) lost.merge(open_connections(0, 250, port));
-  for (const auto& node : nodes_) node->send_signal(SIGKILL);
-  nodes_ = {};
+  kill_group();
   for (NodeIndex index = 0; index < kGroupSize; ++index) {
     std::filesystem::remove(node::RunRecordFile::get_path(config_.nodes[index].data_directory));
     start_node(index);
@@ -152,8 +150,7 @@ TEST_F(OperationsPowerLoss, LookupNamesASpareBlocksSubscriberOnlyForTheLostTail)
     EXPECT_EQ(look_up({config_.nat.external_prefixes[0].address, port}, idle_time_ms).exit_code, 1);
   const auto [external, inside] = *open_connections(0, 1, 5000).begin();
   const WallTimeMs lost_time_ms = get_wall_time_ms();
-  for (const auto& node : nodes_) node->send_signal(SIGKILL);
-  nodes_ = {};
+  kill_group();
   restart_and_recover();
   const CommandResult result = look_up(external, lost_time_ms);
   EXPECT_EQ(result.exit_code, 3);
@@ -169,8 +166,7 @@ TEST_F(OperationsPowerLoss, WaitForDiskKeepsEveryConnection) {
     ASSERT_TRUE(
         wait_until([&] { return !send_datagrams(make_requests(300, 1), Side::kInside, 50).empty(); }));
     const auto mappings = open_connections(0, 200, port);
-    for (const auto& node : nodes_) node->send_signal(SIGKILL);
-    nodes_ = {};
+    kill_group();
     restart_and_recover();
     check_replies(mappings);
   }

@@ -234,15 +234,7 @@ TEST_F(OperationsReloadCheck, ThePoolMetricCountsBlocksThatNoSubscriberCanTake) 
   ASSERT_TRUE(wait_until(read_pool));
   EXPECT_EQ(status.pool.value().unavailable_blocks, 2U);
   ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(10, 1), Side::kInside, 200).empty(); }));
-  for (const auto& node : nodes_) node->send_signal(SIGKILL);
-  for (auto& node : nodes_) node.reset();
-  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  const auto is_running = [](const config::NodeConfig& node) {
-    return admin::try_get_node_status(node.admin_socket).has_value();
-  };
-  ASSERT_TRUE(wait_until([&] {
-    return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
-  }));
+  ASSERT_TRUE(crash_and_recover_group());
   ASSERT_TRUE(wait_until(read_pool));
   const metrics::PoolStatus& pool = status.pool.value();
   EXPECT_THAT(metrics::format_metrics(status),

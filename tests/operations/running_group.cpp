@@ -94,6 +94,30 @@ void RunningGroup::start_group() {
   wait_until_protected();
 }
 
+void RunningGroup::kill_group() {
+  for (const auto& node : nodes_) node->send_signal(SIGKILL);
+  nodes_ = {};
+}
+
+bool RunningGroup::crash_and_recover_group() {
+  kill_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  const auto is_running = [](const config::NodeConfig& node) {
+    return admin::try_get_node_status(node.admin_socket).has_value();
+  };
+  return wait_until([&] {
+    return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
+  });
+}
+
+void RunningGroup::recover_from_power_loss() {
+  kill_group();
+  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
+  ASSERT_TRUE(wait_until(
+      [&] { return run_command({"recover"}).exit_code == 0 || run_command({"status"}).exit_code == 0; }));
+  wait_until_protected();
+}
+
 void RunningGroup::start_node(NodeIndex index) {
   nodes_[index] = std::make_unique<ChildProcess>(
       std::vector<std::string>{FTNAT_PROGRAM, "run", "--config", config_.path, "--node",

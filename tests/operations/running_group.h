@@ -50,6 +50,12 @@ class RunningGroup : public testing::Test {
   void create_ring();
   void start_group();
   void start_node(NodeIndex index);
+  void kill_group();
+  // Kills all nodes and starts them again. Returns whether `ftnat recover` has then succeeded, with all
+  // running.
+  [[nodiscard]] bool crash_and_recover_group();
+  // The same, but the group may also recover by itself. Returns once it is protected.
+  void recover_from_power_loss();
   // Returns the primary, once both replicas are caught up.
   NodeIndex wait_until_protected();
   // Runs `ftnat ARGUMENTS --config FILE`.

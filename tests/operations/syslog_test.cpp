@@ -88,15 +88,7 @@ TEST_F(OperationsSyslog, ARecoveryExportsEveryAllocationInForceAgain) {
   config_.replication.wait_for_disk = true;
   start_group();
   allocate_blocks(0);
-  for (const auto& node : nodes_) node->send_signal(SIGKILL);
-  for (auto& node : nodes_) node.reset();
-  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  const auto is_running = [](const config::NodeConfig& node) {
-    return admin::try_get_node_status(node.admin_socket).has_value();
-  };
-  ASSERT_TRUE(wait_until([&] {
-    return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
-  }));
+  ASSERT_TRUE(crash_and_recover_group());
   // Duplicates have the same time, and are one record.
   wait_until([&] { return collector.read_records().size() >= 2 * expected_messages_.size(); });
   const std::set<std::string> records = collector.read_records();
@@ -129,15 +121,7 @@ TEST_F(OperationsSyslog, WithoutATrailDueEventsOutliveASnapshotAndACrashOfAllNod
     return elapsed_s > 2 + (status.disk_error.empty() ? status.snapshot_age_s.value_or(elapsed_s) : 0);
   };
   ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(config_.nodes, has_attempted_snapshot); }));
-  for (const auto& node : nodes_) node->send_signal(SIGKILL);
-  for (auto& node : nodes_) node.reset();
-  for (NodeIndex index = 0; index < kGroupSize; ++index) start_node(index);
-  const auto is_running = [](const config::NodeConfig& node) {
-    return admin::try_get_node_status(node.admin_socket).has_value();
-  };
-  ASSERT_TRUE(wait_until([&] {
-    return std::ranges::all_of(config_.nodes, is_running) && run_command({"recover"}).exit_code == 0;
-  }));
+  ASSERT_TRUE(crash_and_recover_group());
   // The recovery exports each allocation again, with its own time.
   const RsyslogCollector collector(address);
   const auto count_allocations = [&] { return count_records(collector, "BLOCK_ALLOCATED"); };

@@ -1,15 +1,9 @@
-#include "base/files.h"
+#include "base/resident_bytes.h"
 #include "recovery/replayer.h"
 #include "tests/nat/pool_fixture.h"
 
 namespace ftnat::nat::pool_test {
 namespace {
-
-std::int64_t read_resident_bytes() {
-  std::int64_t page_count = 0;
-  std::istringstream(read_input_file("/proc/self/statm", 4096)) >> page_count >> page_count;
-  return page_count * 4096;
-}
 
 using AddedAddresses = PoolTest;
 
@@ -28,9 +22,9 @@ TEST_F(AddedAddresses, ReplayDoesNotCommitTheirMemory) {
   replay_log();
   settings_.external_prefixes.push_back({Ipv4Address{0x2C000000}, 19});  // 300 MB.
   nat_->reload(settings_);
-  const std::int64_t start_bytes = read_resident_bytes();
+  const std::uint64_t start_bytes = read_resident_bytes();
   replay_log();
-  EXPECT_LT(read_resident_bytes() - start_bytes, std::int64_t{128} << 20);
+  EXPECT_LT(read_resident_bytes(), start_bytes + (128U << 20));
   EXPECT_EQ(replica.get_state().pool.get_address_count(), 8 + 8192);
 }
 
