@@ -37,6 +37,11 @@ class PortTransaction {
   bool plan_release();  // Also chooses between the two record types.
   bool plan_quarantine_end();
 
+  // Searches at most once, since the subscriber's lock keeps an IPv6 one's prefix.
+  [[nodiscard]] const ClassPolicy& get_class() const {
+    if (class_ == nullptr) class_ = &state_.find_class(record_.subscriber);
+    return *class_;
+  }
   [[nodiscard]] bool has_bound_port() const { return bound_block_ != kNoIndex; }
   // The block of the pool access, or kNoIndex.
   [[nodiscard]] std::uint32_t get_accessed_block() const { return block_; }
@@ -79,7 +84,6 @@ class PortTransaction {
         pool_.get_first_block(index) + (needs_upper_half ? pool_.get_lower_block_count(index) : 0),
         pool_.get_first_block(index + 1), flag, predicate...);
   }
-  [[nodiscard]] const ClassPolicy& get_class() const { return state_.find_class(record_.subscriber); }
   [[nodiscard]] bool is_usable(std::uint32_t address_index) const {
     return get_policy().is_usable(address_index, get_class());
   }
@@ -126,6 +130,7 @@ class PortTransaction {
   StateRecord& record_;
   RowChanges& changes_;
   BatchIndex& dependency_;
+  mutable const ClassPolicy* class_ = nullptr;
   std::unique_lock<SpinLock> address_guard_;
   AddressRow address_{};
   std::uint32_t block_ = kNoIndex;  // The one of the pool access.

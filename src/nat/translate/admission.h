@@ -9,10 +9,9 @@ namespace ftnat::nat {
 
 // Fills in what the key of the first packet tells about `connection`. A new row also gets its subscriber's
 // class, which it keeps.
-inline void set_first_key(const NatState& state, Connection& connection, const packet::FlowKey& key,
-                          std::uint32_t subscriber) {
+inline void set_first_key(Connection& connection, const packet::FlowKey& key, std::uint32_t subscriber,
+                          const ClassPolicy& subscriber_class) {
   if (connection.protocol == packet::Protocol::kNone) {
-    const ClassPolicy& subscriber_class = state.find_class(subscriber);
     connection.class_index = subscriber_class.index;
     connection.is_logged = subscriber_class.logs_connections;
     connection.filtering = static_cast<std::uint8_t>(subscriber_class.filtering);
@@ -59,11 +58,6 @@ inline packet::DropReason get_rule_verdict(const Policy& policy, std::uint32_t r
                                                                     : packet::DropReason::kFirewallDenied;
 }
 
-// In connections a second. 0: no limit.
-inline std::uint32_t get_connection_rate_limit(const NatState& state, std::uint32_t subscriber) {
-  return state.find_class(subscriber).max_connection_rate;
-}
-
 // RFC 6888 REQ-5, by the generic cell rate algorithm with a burst of one second. Each direction has the
 // whole rate, so that remote hosts cannot use up the subscriber's. Beyond the rate it changes nothing.
 inline bool try_charge_arrival(RateArrivals& arrivals_us, Side opener, std::uint64_t rate,
@@ -81,9 +75,8 @@ inline bool try_charge_arrival(RateArrivals& arrivals_us, Side opener, std::uint
 }
 
 // Unverified connections count only against further inbound ones, so a flood leaves the subscriber its quota.
-inline bool is_within_connection_quota(const NatState& state, const SubscriberUsage& usage,
+inline bool is_within_connection_quota(const ClassPolicy& subscriber_class, const SubscriberUsage& usage,
                                        const Connection& connection, Side opener) {
-  const ClassPolicy& subscriber_class = state.find_class(connection.subscriber);
   if (usage.verified_count.get(connection.protocol) >=
       subscriber_class.get_quota(connection.protocol).max_connections)
     return false;
@@ -95,9 +88,8 @@ inline bool is_within_connection_quota(const NatState& state, const SubscriberUs
 }
 
 // For a connection that needs a new mapping.
-inline bool is_within_port_quota(const NatState& state, const SubscriberUsage& usage,
+inline bool is_within_port_quota(const ClassPolicy& subscriber_class, const SubscriberUsage& usage,
                                  const Connection& connection) {
-  const ClassPolicy& subscriber_class = state.find_class(connection.subscriber);
   return usage.port_count.get() < subscriber_class.quota.max_ports &&
          usage.port_count.get(connection.protocol) <
              subscriber_class.get_quota(connection.protocol).max_ports;

@@ -149,7 +149,7 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
     // A Transaction would take its class from a row that does not exist yet.
     const packet::FlowKey& key = record.input.key;
     leg.is_new_subscriber = true;
-    set_first_key(state_, leg.connection, key, record.subscriber);
+    set_first_key(leg.connection, key, record.subscriber, *planned_host_.new_subscriber_class);
     leg.connection.flags |= Connection::kExtended;
     leg.rule = find_firewall_rule(get_policy(), *planned_host_.new_subscriber_class, leg.connection, side,
                                   {key.remote_address, key.remote_port});

@@ -127,7 +127,7 @@ class PcpDecider {
       external = mapping->external;
     } else {
       Connection row{};
-      set_first_key(state_, row, key_, subscriber_);
+      set_first_key(row, key_, subscriber_, state_.find_class(subscriber_));
       const std::lock_guard guard(state_.subscribers.get_derived(subscriber_).lock);
       external = state_.mappings.find(get_mapping_key(row));
     }

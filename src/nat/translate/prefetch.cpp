@@ -1,6 +1,5 @@
 #include "nat/translate/prefetch.h"
 
-#include "nat/translate/admission.h"
 #include "nat/translate/executor.h"
 
 namespace ftnat::nat {
@@ -76,7 +75,7 @@ void TransactionPrefetcher::add_port_prefetches(PreparedInput& input) {
   list_.add_write(state_.subscriber_details.locate(input.subscriber),
                   ((set.bits & (set.bits - 1)) == 0) | !subscriber.has_second_set |
                       (pool.get_quarantined_group_count() != 0) |
-                      (get_connection_rate_limit(state_, input.subscriber) != 0));
+                      (state_.find_class(input.subscriber).max_connection_rate != 0));
   const std::uint32_t block = pool.get_block(set.group);
   const std::uint32_t root_block = usage.root_block.get();
   if (root_block != kNoIndex) list_.add_write(pool.blocks.locate(root_block));

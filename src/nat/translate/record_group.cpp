@@ -95,21 +95,21 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
       [[unlikely]]
     return false;
   Connection& connection = opening.connection = {};
-  set_first_key(state_, connection, input.key, prepared.subscriber);
+  const ClassPolicy& subscriber_class = state_.find_class(prepared.subscriber);
+  set_first_key(connection, input.key, prepared.subscriber, subscriber_class);
   // The record of an IPv6 host's logged connection has an Ipv6Identity.
   if (!admit_host(policy, connection) || (connection.has_flag(Connection::kExtended) && connection.is_logged))
       [[unlikely]]
     return false;
   connection.open(input, now_ms, policy.get_timeouts(connection));
-  const ClassPolicy& subscriber_class = state_.find_class(prepared.subscriber);
   opening.rule = find_firewall_rule(policy, subscriber_class, connection, Side::kInside,
                                     {input.key.remote_address, input.key.remote_port});
   if (subscriber_class.is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
-      !is_within_connection_quota(state_, usage, connection, Side::kInside)) [[unlikely]]
+      !is_within_connection_quota(subscriber_class, usage, connection, Side::kInside)) [[unlikely]]
     return false;
   opening.rate_arrival_us = 0;
   opening.takes_reserved_port = opening.needs_reservation = opening.changes_details = false;
-  if (const std::uint32_t rate = get_connection_rate_limit(state_, prepared.subscriber); rate != 0) {
+  if (const std::uint32_t rate = subscriber_class.max_connection_rate; rate != 0) {
     RateArrivals& arrivals_us = edit_details(opening).rate_arrivals_us;
     const RateArrivals old_arrivals_us = arrivals_us;
     if (!try_charge_arrival(arrivals_us, Side::kInside, rate, now_ms)) [[unlikely]]
@@ -122,8 +122,9 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
     if (state_.subscriber_details.load(prepared.subscriber).row.unsynced_batch >
         executor_.get_durable_batch()) [[unlikely]]
       return false;
-  } else if (state_.closed_mappings.is_active() || !is_within_port_quota(state_, usage, connection) ||
-             !plan_binding(prepared, now_ms, opening)) [[unlikely]] {
+  } else if (state_.closed_mappings.is_active() ||
+             !is_within_port_quota(subscriber_class, usage, connection) ||
+             !plan_binding(prepared, subscriber_class, now_ms, opening)) [[unlikely]] {
     return false;
   }
   const BatchIndex open_batch = stream_.get_open_batch();
@@ -136,7 +137,8 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
   return true;
 }
 
-bool RecordGroup::plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms, Opening& opening) {
+bool RecordGroup::plan_binding(const PreparedInput& prepared, const ClassPolicy& subscriber_class,
+                               GroupTimeMs now_ms, Opening& opening) {
   const PortPool& pool = state_.pool;
   const Policy& policy = state_.get_policy();
   SubscriberUsage& usage = state_.subscribers.get_derived(prepared.subscriber);
@@ -146,7 +148,7 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms
   const Endpoint inside = opening.connection.get_local_endpoint(Side::kInside);
   if (set.bits == 0 ||
       set.get_batch(state_.subscribers.get_batch(prepared.subscriber)) > executor_.get_durable_batch() ||
-      !policy.is_usable(address_index, state_.find_class(prepared.subscriber)) ||
+      !policy.is_usable(address_index, subscriber_class) ||
       !is_first_set_ready(state_, prepared.subscriber, row, now_ms)) [[unlikely]]
     return false;
   if (usage.port_count.get() == 0 ? may_prefer_other_address(state_, inside.address, address_index)

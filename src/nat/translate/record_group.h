@@ -70,7 +70,8 @@ class RecordGroup {
   // These three need the subscriber's lock, and the last one the row's too.
   bool plan_opening(const packet::FlowInput& input, const PreparedInput& prepared, GroupTimeMs now_ms,
                     Opening& opening);
-  bool plan_binding(const PreparedInput& prepared, GroupTimeMs now_ms, Opening& opening);
+  bool plan_binding(const PreparedInput& prepared, const ClassPolicy& subscriber_class, GroupTimeMs now_ms,
+                    Opening& opening);
   bool plan_expiry(std::uint32_t subscriber, GroupTimeMs time_ms, BatchIndex reclaimable_batch,
                    Expiry& expiry);
   SubscriberDetailRow& edit_details(Opening& opening) const;

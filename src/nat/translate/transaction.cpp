@@ -173,7 +173,7 @@ ConnectionChange Transaction::plan_reopening() {
 packet::DropReason Transaction::plan_opening() {
   Connection& after = changes_.connection;
   const packet::FlowInput& input = record_.input;
-  set_first_key(state_, after, input.key, record_.subscriber);
+  set_first_key(after, input.key, record_.subscriber, ports_.get_class());
   const packet::DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
   if (reason != packet::DropReason::kNone) return reason;
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
@@ -191,13 +191,12 @@ bool Transaction::would_keep_address_from_draining() const {
   if (const Connection& row = changes_.connection; !packet::is_translated_protocol(row.protocol)) {
     return row.has_flag(Connection::kTerminated) &&
            policy_.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
-                                       state_.find_class(record_.subscriber));
+                                       ports_.get_class());
   }
   const MappingKey key = get_mapping_key(changes_.connection);
   const auto external = state_.mappings.find(key);
   return external && state_.mappings.count_terminated(key) != 0 &&
-         policy_.is_draining_mapping(changes_.connection, external->address,
-                                     state_.find_class(record_.subscriber));
+         policy_.is_draining_mapping(changes_.connection, external->address, ports_.get_class());
 }
 
 bool Transaction::is_mapping_closed() const {
@@ -210,7 +209,7 @@ bool Transaction::takes_closed_block() const {
 
 packet::DropReason Transaction::judge_first_packet() {
   if (mode_ == CreationMode::kRefused) return packet::DropReason::kOverload;
-  changes_.is_connection_event = state_.find_class(record_.subscriber).logs_connections;
+  changes_.is_connection_event = ports_.get_class().logs_connections;
   changes_.connection.is_logged = changes_.is_connection_event;
   const packet::DropReason reason = check_policy(record_.input.key.side);
   return reason != packet::DropReason::kNone ? reason : charge_connection_rate();
@@ -259,7 +258,7 @@ packet::DropReason Transaction::admit_inbound() {
 
 packet::DropReason Transaction::check_policy(Side side) {
   const Connection& after = changes_.connection;
-  const ClassPolicy& subscriber_class = state_.find_class(record_.subscriber);
+  const ClassPolicy& subscriber_class = ports_.get_class();
   if (subscriber_class.is_removed())
     return side == Side::kInside ? packet::DropReason::kSourceNotInside : packet::DropReason::kUnsolicited;
   // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
@@ -273,7 +272,7 @@ packet::DropReason Transaction::check_policy(Side side) {
 }
 
 packet::DropReason Transaction::charge_connection_rate() {
-  const std::uint32_t rate = get_connection_rate_limit(state_, record_.subscriber);
+  const std::uint32_t rate = ports_.get_class().max_connection_rate;
   if (rate == 0) return packet::DropReason::kNone;
   changes_.rate_arrivals_us = changes_.old_rate_arrivals_us =
       state_.subscriber_details.load(record_.subscriber).row.rate_arrivals_us;
@@ -302,7 +301,7 @@ bool Transaction::is_within_inbound_limit() const {
 
 // RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
 packet::DropReason Transaction::plan_insertion() {
-  if (!is_within_connection_quota(state_, usage_, changes_.connection, record_.input.key.side))
+  if (!is_within_connection_quota(ports_.get_class(), usage_, changes_.connection, record_.input.key.side))
     return packet::DropReason::kConnectionQuota;
   if (!is_within_inbound_limit()) return packet::DropReason::kInboundLimit;
   if (record_.input.key.side == Side::kInside && !changes_.connection.has_flag(Connection::kExempt)) {
@@ -349,7 +348,7 @@ packet::DropReason Transaction::plan_mapping() {
   if (mode_ != CreationMode::kReplay &&
       state_.closed_mappings.has_added_endpoint(key.protocol, get_local_endpoint(key)))
     return packet::DropReason::kMappingRemoved;
-  if (!is_within_port_quota(state_, usage_, after)) return packet::DropReason::kPortQuota;
+  if (!is_within_port_quota(ports_.get_class(), usage_, after)) return packet::DropReason::kPortQuota;
   const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
   after.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
   return reason == packet::DropReason::kNone && takes_closed_block() ? packet::DropReason::kMappingRemoved
@@ -407,7 +406,7 @@ ConnectionChange Transaction::plan_termination() {
   } else if (changes_.connection.kind == ConnectionKind::kFlow &&
              !policy_.is_draining_mapping(changes_.connection,
                                           changes_.connection.get_local_endpoint(Side::kOutside).address,
-                                          state_.find_class(record_.subscriber))) {
+                                          ports_.get_class())) {
     return ConnectionChange::kNone;  // Only with a draining mapping must an expired row not be revived.
   }
   changes_.connection.flags |= Connection::kTerminated;
@@ -436,10 +435,9 @@ ConnectionChange Transaction::plan_pcp_map() {
     return ConnectionChange::kNone;
 
   if (!is_live && mode_ == CreationMode::kRefused) return refuse(packet::DropReason::kOverload);
-  set_first_key(state_, after, record_.input.key, record_.subscriber);
+  set_first_key(after, record_.input.key, record_.subscriber, ports_.get_class());
   if (const auto external = state_.mappings.find(get_mapping_key(after));
-      external &&
-      policy_.is_draining_mapping(after, external->address, state_.find_class(record_.subscriber)))
+      external && policy_.is_draining_mapping(after, external->address, ports_.get_class()))
     return refuse(packet::DropReason::kAddressDraining);
   if (is_mapping_closed()) return refuse(packet::DropReason::kMappingRemoved);
   after.kind = ConnectionKind::kPcpMapping;
