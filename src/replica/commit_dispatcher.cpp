@@ -26,6 +26,7 @@ CommitDispatcher::CommitDispatcher(nat::CounterTable& counters, log::BatchLog& l
 
 MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
   std::unique_lock lock(mutex_);
+  const BatchIndex committed_batch = get_committed_batch();
   const BatchIndex last_batch = log_.get_last_batch();
   // Replay lags behind the delivery, which replaces the index.
   std::size_t size_bytes = fold_batches(get_delivered_batch());
@@ -42,6 +43,8 @@ MonotonicNs CommitDispatcher::step(MonotonicNs /*now_ns*/) {
   lock.unlock();
   const MonotonicNs end_ns = clock_.get_monotonic_ns();
   backpressure_.update(end_ns, served, size_bytes >= kStepBytes && fill > kMinBacklogFill, fill);
+  is_idle_ = size_bytes == 0;
+  if (size_bytes == 0 && get_committed_batch() != committed_batch) return end_ns;
   return end_ns + choose_poll_delay_ns(size_bytes, mutex_);
 }
 

@@ -30,8 +30,12 @@ class CommitDispatcher final : public Task {
   // commit those without reading them again.
   void dispatch_to_end();
 
-  // Only the link task calls it.
-  void set_committed_batch(BatchIndex batch) { committed_batch_ = batch; }
+  // Only the link task calls it. It wakes the task if that is idle, as it is after an election: the next
+  // reservations of ports must reach the disks before the subscribers have used up their last ones.
+  void set_committed_batch(BatchIndex batch) {
+    committed_batch_ = batch;
+    if (is_idle_ && is_idle_.exchange(false)) wake();
+  }
 
   // For a promotion; see EventRecorder.
   void prepare_epoch(Epoch epoch, bool is_recovery, const log::History& history) {
@@ -90,6 +94,8 @@ class CommitDispatcher final : public Task {
   std::atomic<BatchIndex> folded_batch_;
   std::atomic<BatchIndex> delivered_batch_;
   alignas(kCacheLineBytes) std::atomic<BatchIndex> committed_batch_{0};
+  // Sequentially consistent: either the link task sees it set, or the step sees the new commit index.
+  std::atomic<bool> is_idle_{false};
 };
 
 }  // namespace ftnat::replica

@@ -36,6 +36,15 @@ TEST_F(CommitDispatcherTest, DeliversEachCommittedBatchOnce) {
   EXPECT_EQ(replica_.recorder.get_last_policy_batch(), 1);
 }
 
+TEST_F(CommitDispatcherTest, ACommitWakesTheTaskOnlyIfItIsIdle) {
+  replica_.step_follower();
+  dispatcher_.set_committed_batch(1);
+  EXPECT_TRUE(dispatcher_.get_wakeup().take_signal());
+  EXPECT_LT(replica_.step_task(dispatcher_), kIdlePollDelayNs);
+  dispatcher_.set_committed_batch(2);
+  EXPECT_FALSE(dispatcher_.get_wakeup().take_signal());
+}
+
 TEST_F(CommitDispatcherTest, DeliversButRetainsBatchesThatAreNotReplayed) {
   replica_.commit_log();
   replica_.step_task(dispatcher_);
