@@ -86,7 +86,7 @@ bool DiskWriter::run_phase(MonotonicNs now_ns) try {
     case Phase::kScanning:
       return scan_chunk();
     case Phase::kCopying:
-      return copy_fetched_chunk();
+      return copy_fetched_segment();
     case Phase::kWritingBuffer:
       write_buffered_chunk();
       return true;
@@ -239,12 +239,13 @@ bool DiskWriter::start_copy() {
   return true;
 }
 
-bool DiskWriter::copy_fetched_chunk() {
+bool DiskWriter::copy_fetched_segment() {
   check_log_id();
-  if (!fetched_snapshot_.take_chunk(copied_chunk_)) return false;
-  attempt_bytes_ += copied_chunk_.size();
-  store_.append_snapshot_chunk(copied_chunk_);
-  if (load_unaligned<recovery::ChunkHeader>(copied_chunk_.data()).kind == recovery::ChunkKind::kEnd) {
+  if (!fetched_snapshot_.take_segment(copied_segment_)) return false;
+  attempt_bytes_ += copied_segment_->size_bytes;
+  store_.append_snapshot_chunk(copied_segment_->get_bytes());
+  if (copied_segment_->is_last) {
+    copied_segment_.reset();
     fetched_snapshot_.release_claim();
     phase_ = Phase::kAwaitingCommit;
   }
@@ -356,6 +357,7 @@ void DiskWriter::abandon_attempt() {
   audit_flush_.reset();
   scan_.reset();
   buffered_chunks_.clear();
+  copied_segment_.reset();
   fetched_snapshot_.release_claim();
 }
 

@@ -83,7 +83,7 @@ class DiskWriter final : public Task {
   bool flush_audit(MonotonicNs now_ns);
   bool resume_log(MonotonicNs now_ns);
   bool scan_chunk();
-  bool copy_fetched_chunk();
+  bool copy_fetched_segment();
   void write_buffered_chunk();
   bool await_commit();
   bool finish_snapshot(MonotonicNs now_ns);
@@ -147,7 +147,7 @@ class DiskWriter final : public Task {
   bool buffers_chunks_ = false;
   std::deque<std::vector<std::uint8_t>> buffered_chunks_;
   bool is_copy_ = false;  // Of fetched_snapshot_.
-  transfer::FetchedSnapshot::Chunk copied_chunk_;
+  std::unique_ptr<transfer::FetchedSnapshot::Segment> copied_segment_;
 
   // Shared with the DiskLogWriter's steps and with other threads.
   mutable std::mutex error_mutex_;

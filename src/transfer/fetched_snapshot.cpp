@@ -1,19 +1,21 @@
 #include "transfer/fetched_snapshot.h"
 
+#include "base/copy_bytes.h"
+
 namespace ftnat::transfer {
 
 void FetchedSnapshot::start_copy(std::uint64_t log_id, const recovery::SnapshotInfo& info,
                                  Bytes start_chunk) {
   cancel_copy();
-  Chunk chunk(start_chunk.begin(), start_chunk.end());
+  std::vector<std::uint8_t> chunk(start_chunk.begin(), start_chunk.end());
   std::ranges::copy(get_object_bytes(info), &chunk[sizeof(recovery::ChunkHeader)]);
   recovery::finish_chunk(recovery::ChunkKind::kStart, 0, chunk);
   const std::lock_guard guard(mutex_);
   phase_ = Phase::kOffered;
   log_id_ = log_id;
   info_ = info;
-  queued_bytes_ = chunk.size();
-  queued_chunks_.push_back(std::move(chunk));
+  queued_bytes_ = 0;
+  append_bytes(chunk);
 }
 
 void FetchedSnapshot::add_chunk(Bytes chunk) {
@@ -23,26 +25,36 @@ void FetchedSnapshot::add_chunk(Bytes chunk) {
     lock.unlock();
     return cancel_copy();
   }
-  Chunk copy;
-  if (!spare_chunks_.empty()) {
-    copy = std::move(spare_chunks_.back());
-    spare_chunks_.pop_back();
+  append_bytes(chunk);
+  queued_segments_.back()->is_last =
+      load_unaligned<recovery::ChunkHeader>(chunk.data()).kind == recovery::ChunkKind::kEnd;
+}
+
+void FetchedSnapshot::append_bytes(Bytes bytes) {
+  queued_bytes_ += bytes.size();
+  while (!bytes.empty()) {
+    if (queued_segments_.empty() || queued_segments_.back()->size_bytes == kSegmentBytes) {
+      if (spare_segments_.empty())
+        spare_segments_.emplace_back(std::make_unique<Segment>())->memory.prefault(kSegmentBytes);
+      queued_segments_.emplace_back(std::move(spare_segments_.back()))->size_bytes = 0;
+      spare_segments_.pop_back();
+    }
+    Segment& segment = *queued_segments_.back();
+    const Bytes part = bytes.first(std::min(bytes.size(), kSegmentBytes - segment.size_bytes));
+    copy_bytes(part, segment.memory.data() + segment.size_bytes);
+    segment.size_bytes += part.size();
+    segment.is_last = false;
+    bytes = bytes.subspan(part.size());
   }
-  lock.unlock();
-  copy.assign(chunk.begin(), chunk.end());
-  lock.lock();
-  if (phase_ == Phase::kCancelled) return;
-  queued_bytes_ += copy.size();
-  queued_chunks_.push_back(std::move(copy));
 }
 
 void FetchedSnapshot::cancel_copy() {
-  std::deque<Chunk> queued_chunks;  // These two are freed outside the lock.
-  std::vector<Chunk> spare_chunks;
+  std::deque<std::unique_ptr<Segment>> queued_segments;  // These two are freed outside the lock.
+  std::vector<std::unique_ptr<Segment>> spare_segments;
   const std::lock_guard guard(mutex_);
   phase_ = Phase::kCancelled;
-  queued_chunks.swap(queued_chunks_);
-  spare_chunks.swap(spare_chunks_);
+  queued_segments.swap(queued_segments_);
+  spare_segments.swap(spare_segments_);
 }
 
 std::optional<recovery::SnapshotInfo> FetchedSnapshot::claim_copy(std::uint64_t log_id) {
@@ -52,13 +64,14 @@ std::optional<recovery::SnapshotInfo> FetchedSnapshot::claim_copy(std::uint64_t 
   return info_;
 }
 
-bool FetchedSnapshot::take_chunk(Chunk& chunk) {
+bool FetchedSnapshot::take_segment(std::unique_ptr<Segment>& segment) {
   const std::lock_guard guard(mutex_);
   if (phase_ != Phase::kClaimed) throw recovery::SnapshotError("the copy of the fetched state was cancelled");
-  if (queued_chunks_.empty()) return false;
-  spare_chunks_.push_back(std::exchange(chunk, std::move(queued_chunks_.front())));
-  queued_chunks_.pop_front();
-  queued_bytes_ -= chunk.size();
+  if (queued_segments_.empty()) return false;
+  if (segment) spare_segments_.push_back(std::move(segment));
+  segment = std::move(queued_segments_.front());
+  queued_segments_.pop_front();
+  queued_bytes_ -= segment->size_bytes;
   return true;
 }
 

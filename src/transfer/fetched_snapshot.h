@@ -3,18 +3,31 @@
 //
 // The download never waits for the disk. If that falls too far behind, or anything else intervenes, the copy
 // is cancelled, and the DiskWriter scans the state as after any other gap.
+//
+// The queue holds the bytes in segments of one huge page. So it grows without a page fault for each 4 KiB,
+// and a disk that is behind gets long writes.
 #pragma once
 
 #include <deque>
 #include <mutex>
 
+#include "base/memory.h"
 #include "recovery/snapshot_scanner.h"
 
 namespace ftnat::transfer {
 
 class FetchedSnapshot {
  public:
-  using Chunk = std::vector<std::uint8_t>;
+  static constexpr std::size_t kSegmentBytes = std::size_t{2} << 20;
+
+  // Consecutive bytes of the snapshot. A chunk may continue in the next segment.
+  struct Segment {
+    MemoryRegion memory{kSegmentBytes};
+    std::size_t size_bytes = 0;
+    bool is_last = false;
+
+    [[nodiscard]] Bytes get_bytes() const { return {memory.data(), size_bytes}; }
+  };
 
   explicit FetchedSnapshot(std::size_t max_queued_bytes) : max_queued_bytes_(max_queued_bytes) {}
 
@@ -29,23 +42,26 @@ class FetchedSnapshot {
 
   // For the DiskWriter. Returns the SnapshotInfo of a copy for log_id, once.
   std::optional<recovery::SnapshotInfo> claim_copy(std::uint64_t log_id);
-  // Exchanges `chunk`, whose memory is used again, for the next one. Returns false if none is waiting. Throws
-  // SnapshotError if the claimed copy has been cancelled.
-  bool take_chunk(Chunk& chunk);
+  // Exchanges `segment`, which may be null and is used again, for the next one. Returns false if no byte is
+  // waiting. Throws SnapshotError if the claimed copy has been cancelled.
+  bool take_segment(std::unique_ptr<Segment>& segment);
   // Cancels the claimed copy, but not a later one.
   void release_claim();
 
  private:
   enum class Phase : std::uint8_t { kCancelled, kOffered, kClaimed };
 
+  // The caller holds mutex_.
+  void append_bytes(Bytes bytes);
+
   const std::size_t max_queued_bytes_;
   std::mutex mutex_;
   Phase phase_ GUARDED_BY(mutex_) = Phase::kCancelled;
   std::uint64_t log_id_ GUARDED_BY(mutex_) = 0;
   recovery::SnapshotInfo info_ GUARDED_BY(mutex_);
-  std::deque<Chunk> queued_chunks_ GUARDED_BY(mutex_);
+  std::deque<std::unique_ptr<Segment>> queued_segments_ GUARDED_BY(mutex_);
   std::size_t queued_bytes_ GUARDED_BY(mutex_) = 0;
-  std::vector<Chunk> spare_chunks_ GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<Segment>> spare_segments_ GUARDED_BY(mutex_);
 };
 
 }  // namespace ftnat::transfer
