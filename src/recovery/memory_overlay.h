@@ -42,10 +42,13 @@ class MemoryOverlay final : public FileSystem {
   }
 
  private:
+  class Contents;
+  class File;
+
   const std::unique_ptr<FileSystem> disk_;
   std::size_t reserved_file_bytes_ = 0;
   // By name. Null for a removed file.
-  std::optional<std::map<std::string, std::shared_ptr<std::vector<std::uint8_t>>>> files_;
+  std::optional<std::map<std::string, std::shared_ptr<Contents>>> files_;
 };
 
 }  // namespace ftnat::recovery
