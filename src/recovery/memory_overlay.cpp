@@ -24,8 +24,9 @@ class MemoryOverlay::Contents {
       committed_bytes_ = end_offset;
     }
     if (end_offset > committed_bytes_) {
-      const std::size_t offset = std::exchange(
-          committed_bytes_, std::min(memory_.size(), end_offset + std::min(end_offset, kMaxCommitAheadBytes)));
+      const std::size_t offset =
+          std::exchange(committed_bytes_,
+                        std::min(memory_.size(), end_offset + std::min(end_offset, kMaxCommitAheadBytes)));
       memory_.prefault(committed_bytes_, offset);
     }
     copy_bytes(bytes, memory_.data() + std::exchange(size_bytes_, end_offset));

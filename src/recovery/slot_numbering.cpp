@@ -45,8 +45,12 @@ void renumber_slots(nat::NatState& state, LogPosition position, const ReplayOpti
   };
   const auto add_prefetch = [&](std::uint32_t slot, PrefetchList& list) {
     const std::uint32_t subscriber = state.connections.load(slot).row.subscriber;
-    if (subscriber < offsets.size())
-      list.add_write(&rows[offsets[subscriber].load(std::memory_order_relaxed)]);
+    if (subscriber >= offsets.size()) return;
+    // Every second row spans two cache lines, and the next fetch_add() waits for the store to both.
+    const Bytes destination = get_object_bytes(rows[offsets[subscriber].load(std::memory_order_relaxed)]);
+    list.add_write(&destination.front());
+    list.add_write(&destination.back());
+    list.add_write(&offsets[subscriber]);
   };
   nat::process_in_parallel(0, state.get_connection_end_slot(), options.thread_count, options.cpus,
                            add_prefetch, move_row);

@@ -32,6 +32,8 @@ void SnapshotLoader::load_start(Bytes bytes) {
   state_.counters.reset_rule_counters();  // A snapshot leaves out the counters that are zero.
   state_.rule_stage.set_rules(read_staged_rules(bytes));
   state_.install_policy(policy);
+  // A migration has not committed the tables that depend on the policy.
+  if (version_ <= version4::kVersion) state_.prefault_tables(*policy);
   state_.slots.extend_to(info_.connection_end_slot);
 }
 

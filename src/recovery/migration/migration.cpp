@@ -152,6 +152,7 @@ void write_migrated_snapshot(FileSystem& files, nat::NatState& state, const Load
   renumber_slots(state, end.position, {.thread_count = options.thread_count});
   DiskStore store(files);
   store.release_retained_states();  // Their events have been flushed too.
+  state.counters.prefault_copy(0);
   SnapshotScanner scanner(state, 0, info);
   try {
     store.begin_snapshot();
