@@ -30,7 +30,10 @@ void DiskLogWriter::queue_batches(std::span<const log::BatchView> batches, std::
         queued_bytes_.size() < std::min(kMaxQueuedBytesWithCounts, options_.max_queued_bytes / 8);
     is_awaited_ |=
         nat::append_disk_batch(batch, queued_bytes_, options_.keeps_counts || has_room_for_counts, index);
-    queued_last_batch_ = batch.get_header().position.batch;
+    const LogPosition position = batch.get_header().position;
+    // Until a disk has a batch of a new epoch, only the fence knows that epoch, and a power loss would need
+    // the operator.
+    is_awaited_ |= std::exchange(queued_last_position_, position).epoch != position.epoch;
   }
   is_awaited_ |= options_.sync_interval_ns != 0 && are_syncs_awaited_.get();
   const bool needs_step = was_empty || is_awaited_;
@@ -45,7 +48,7 @@ MonotonicNs DiskLogWriter::step(MonotonicNs now_ns) {
   written_bytes_.clear();
   written_bytes_.swap(queued_bytes_);
   const std::uint64_t log_id = queued_log_id_;
-  const BatchIndex last_batch = queued_last_batch_;
+  const BatchIndex last_batch = queued_last_position_.batch;
   lock.unlock();
 
   next_sync_ns_ = now_ns + options_.sync_interval_ns;

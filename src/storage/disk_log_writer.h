@@ -14,8 +14,8 @@ class DiskLogWriter final : public Task {
   static constexpr std::size_t kDefaultMaxQueuedBytes = std::size_t{96} << 20;
 
   struct Options {
-    // The least time between the starts of two syncs, unless a packet waits for a queued batch. A longer one
-    // saves I/O, and a power loss loses more.
+    // The least time between the starts of two syncs, unless a packet waits for a queued batch or one
+    // starts an epoch. A longer one saves I/O, and a power loss loses more.
     MonotonicNs sync_interval_ns = 0;
     // step() calls on_sync after each sync, and on_error if the write or the sync fails.
     std::function<void()> on_sync;
@@ -63,8 +63,8 @@ class DiskLogWriter final : public Task {
   std::mutex mutex_;
   std::vector<std::uint8_t> queued_bytes_ GUARDED_BY(mutex_);
   std::uint64_t queued_log_id_ GUARDED_BY(mutex_) = 0;
-  BatchIndex queued_last_batch_ GUARDED_BY(mutex_) = 0;
-  bool is_awaited_ GUARDED_BY(mutex_) = false;  // A packet waits for a queued batch.
+  LogPosition queued_last_position_ GUARDED_BY(mutex_);
+  bool is_awaited_ GUARDED_BY(mutex_) = false;  // A packet waits for a queued batch, or one starts an epoch.
 
   std::vector<std::uint8_t> written_bytes_;
   MonotonicNs next_sync_ns_ = 0;

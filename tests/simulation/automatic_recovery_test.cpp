@@ -59,6 +59,28 @@ TEST_F(AutomaticRecoveryTest, ThreeNodesResumeAfterAPowerLoss) {
   EXPECT_FALSE(has_unknown_ports(1));
 }
 
+// The parameter, in ms, varies the phase of the tasks' timers.
+class StaggeredPowerLossTest : public AutomaticRecoveryTest, public testing::WithParamInterface<int> {};
+
+// The fence has seen the new epoch, so a disk must have it too.
+TEST_P(StaggeredPowerLossTest, ThreeNodesResumeIfTheSurvivorsFailShortlyAfterTheirTakeover) {
+  const auto run_for = [this](MonotonicNs duration_ns) {
+    world_.run_until([] { return false; }, duration_ns, 100 * kMicrosecondNs);
+  };
+  run_for(GetParam() * kMillisecondNs);
+  const NodeIndex primary = world_.find_primary()->get_node();
+  cut_power({primary});
+  ASSERT_TRUE(
+      world_.run_until([&] { return world_.find_primary() != nullptr; }, kSecondNs, 100 * kMicrosecondNs));
+  run_for(2 * kMillisecondNs);
+  cut_power({(primary + 1) % kGroupSize, (primary + 2) % kGroupSize});
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  EXPECT_EQ(count_recoveries(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, StaggeredPowerLossTest, testing::Range(0, 10));
+
 TEST_F(AutomaticRecoveryTest, TwoNodesWaitForTheThirdWithoutATimeLimit) {
   cut_power({0, 1, 2});
   start_nodes({0, 1});
