@@ -352,14 +352,16 @@ TEST_F(DurabilityTest, APauseOfAllNodesIsNotADiskFailure) {
 
 TEST_F(DurabilityTest, SurvivesATakeover) {
   start_group();
-  const BatchIndex durable_batch = get_host(1).get_durable_batch();
-  ASSERT_GT(durable_batch, 0);
+  const auto [min_batch, max_batch] =
+      std::minmax({get_host(1).get_durable_batch(), get_host(2).get_durable_batch()});
+  ASSERT_GT(min_batch, 0);
   get_process(0).crash();
   run_rounds(2);
-  ASSERT_TRUE(get_status(1).is_serving);
-  EXPECT_GE(get_host(1).get_durable_batch(), durable_batch);
+  const NodeIndex winner = get_status(1).is_serving ? 1 : 2;  // Either may have the longer log.
+  ASSERT_TRUE(get_status(winner).is_serving);
+  EXPECT_GE(get_host(winner).get_durable_batch(), max_batch);
   run_ms(200);
-  expect_progress(1, 300, 2);
+  expect_progress(winner, 300, 2);
 }
 
 // A node that has just fetched the state reports no synced batch until its first snapshot is on its disk.

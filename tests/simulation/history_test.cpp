@@ -210,10 +210,14 @@ TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
   const std::array disks = {world_.machines[0].disk, world_.machines[1].disk, world_.machines[2].disk};
   const auto recovers_with_unknown_ports = [&](Nodes nodes, NodeIndex damaged_node, bool is_torn) {
     for (const NodeIndex node : nodes) world_.machines[node].disk = disks[node];
+    // Only the last write can be torn.
+    std::uint8_t* last_byte = nullptr;
     for (auto& [name, file] : world_.machines[damaged_node].disk) {
       if (!name.ends_with(".log") || file.bytes.empty()) continue;
-      file.bytes[is_torn ? file.bytes.size() - 1 : file.bytes.size() / 2] ^= 1;
+      last_byte = &file.bytes.back();
+      if (!is_torn) file.bytes[file.bytes.size() / 2] ^= 1;
     }
+    if (is_torn && last_byte != nullptr) *last_byte ^= 1;
     start_nodes(nodes);
     const bool result = has_unknown_ports(recover_on(0));
     crash_nodes(nodes);

@@ -32,6 +32,13 @@ TEST_F(RejoinTest, AShortSilenceDoesNotEndAStopsWaitForAFetch) {
 // Node 0 loses two reloads, which it cannot undo. The winner's first batch reaches nobody.
 TEST_F(RejoinTest, AFetchingNodeDoesNotVoteByTheBatchesThatItHasLost) {
   start_group({.log_bytes = 1 << 20});
+  // Node 0 rightly gives no vote to a replica that lacks a batch of the winner's log.
+  const auto has_whole_log = [&](NodeIndex node) {
+    return get_process(node).get_components().log.get_position() ==
+           get_process(0).get_components().log.get_position();
+  };
+  ASSERT_TRUE(
+      world_.run_until([&] { return has_whole_log(1) && has_whole_log(2); }, kSecondNs, 10 * kMicrosecondNs));
   for (int count = 0; count < 2; ++count)
     get_process(0).change_settings(create_nat_settings(1), [](const Process::Refusal&) {});
   world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
