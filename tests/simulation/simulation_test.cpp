@@ -144,7 +144,7 @@ std::vector<Mutant> list_mutants() {
       {"admit_without_nonce", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"forget_adopted_epoch", get_script_seeds("restart_beside_old_primary"), "P6"},
       {"catch_up_from_old_primary", get_script_seeds("restart_beside_old_primary"), "P6"},
-      {"vote_before_catch_up", get_script_seeds("restart_beside_old_primary"), "P2"},
+      {"vote_before_catch_up", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"trust_stale_disk", get_script_seeds("lose_acknowledged_batches"), "P2"},
       {"accept_any_witness", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
       {"trust_witness_without_memory", get_script_seeds("restore_disk_from_before_unseen_run"), "P2"},
