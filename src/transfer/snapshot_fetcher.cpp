@@ -170,7 +170,8 @@ void SnapshotFetcher::start_download(MonotonicNs now_ns) {
   SnapshotRequest request{.receiver = options_.self};
   if (!job_.is_increment) {
     // Before the primary starts to queue pre-images.
-    if (!loaded_base_) write_rows([this] { rows_.clear(); });
+    if (!loaded_base_)
+      write_rows([this] { options_.rebuild_threads.call_at_priority([this] { rows_.clear(); }); });
     loader_ = std::make_unique<recovery::SnapshotLoader>(rows_);
     request.needs_audit_cursor = 1;
     audit_cursor_.clear();
