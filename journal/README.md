@@ -35,6 +35,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Snapshots that do not stop the workers](snapshots.md)
 - [Snapshot transfer and the disk writers as tasks](transfer-tasks.md)
 - [The time until a restarted node is protected](catch-up.md)
+- [The time that a takeover and a restart cost](takeover-and-restart.md)
 
 ## Disks, recovery and upgrades
 

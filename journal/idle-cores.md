@@ -129,6 +129,7 @@ They are probably the disk waits. The disk's speed is not what holds them, since
 **A guess from the code, untested:** the `dispatch` thread feeds the disk log. After a step with nothing to read, `choose_poll_delay_ns()` makes it sleep for 10 ms, and `Host::set_committed_batch()` wakes it only with `wait_for_disk`.
 Nothing commits during an election, so both survivors' threads would begin that sleep 1 to 2 ms after the crash. The new primary's reservations then become durable after that sleep, a sync and a heartbeat, which is about 14 ms.
 The experiment is to wake an idle dispatcher at a commit, as `ReplayDriver::report_commit()` does for replay. The sum should then fall to about the election plus one ordinary disk wait.
+[It did](takeover-and-restart.md).
 
 **Still unexplained:**
 
