@@ -21,10 +21,13 @@ TEST_P(OperationsRecoverFromDisk, TheFetchingNodeLoadsItsDiskAndWins) {
   for (const NodeIndex node : {0, 2}) nodes_[node].reset();
   std::filesystem::remove_all(config_.nodes[2].data_directory / "state");
   start_node(2);
-  ASSERT_TRUE(wait_until([&] {
-    const auto status = admin::try_get_node_status(config_.nodes[GetParam()].admin_socket);
-    return status && status->reason.find("ftnat recover") != std::string::npos;
-  }));
+  // Node 1 also asks for a recovery before node 2 has started, and the command then fails.
+  const auto awaits_recovery_with_peer = [&](NodeIndex node) {
+    const auto status = admin::try_get_node_status(config_.nodes[node].admin_socket);
+    return status && status->reason.find("ftnat recover") != std::string::npos &&
+           status->peers[1].is_reachable;  // The first is node 0.
+  };
+  ASSERT_TRUE(wait_until([&] { return awaits_recovery_with_peer(2) && awaits_recovery_with_peer(1); }));
   EXPECT_EQ(run_json_command({"recover", "--node", config_.nodes[GetParam()].name})["primary"], "b");
   EXPECT_TRUE(wait_until([&] { return send_datagrams({reply}, Side::kOutside, 100).size() == 1; }));
 }
