@@ -146,6 +146,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The conformance suite on the fast path](burst-conformance.md)
 - [Checks that can fail, on a host that stalls](checks-that-can-fail.md)
 - [The time of CI](ci-time.md)
+- [The flaky tests of 0.5.0](flaky-tests-of-0.5.0.md)
 - [Tests that failed at random](flaky-tests.md)
 - [ASan and UBSan in CI](sanitizers.md)
 - [Two programs, and a typed status](two-programs.md)

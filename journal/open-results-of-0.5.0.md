@@ -14,14 +14,10 @@
 
 | Test | Circumstances |
 | --- | --- |
-| `test_each_class_has_its_filtering_and_pool_and_a_moved_subscriber_keeps_its_connection` | Its one STUN request got no answer, at a load of about 180 on 32 CPUs |
-| `test_overload_refuses_new_connections_first_and_costs_no_node_its_state` | A count was 8,279 instead of over 10,000, at a load of about 130 |
-| `Operations.ListingReloadAndScrapeLoseNoPacket` under ThreadSanitizer | Two datagrams were lost, at a load of about 115 |
 | `tests/system/measure_connection_records.py` at a small scale | One of six runs lost 64 packets outside its outage |
 | Three simulator seeds that reported P1 | They pass with the checker's version from each record, but their schedules may have changed |
 
-`PathReportTest.ACommonFaultOfOneSideHidesNoFaultOfTheOther` failed with cold standbys at one commit, and passed at the next ones without a fix. During the target's replay of up to 300 ms the primary
-stopped counting it as caught up, gave up the switchover, and had not repeated it 700 ms later. The cause was not traced.
+The tests of `.ci/run` that were listed here have [their own entry](flaky-tests-of-0.5.0.md).
 
 ## Seed 21778 is a false report of P1
 
