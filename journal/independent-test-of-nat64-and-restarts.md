@@ -35,7 +35,7 @@ None gave a wrong translation or lookup.
 | `check-config` said that a final `deny` can never match after an `allow` for the IPv4 subscribers, although it blocks every IPv6 one | The comparison knew only `nat.inside_prefixes` | Fixed |
 | The first example of the NAT64 page, `64:ff9b::192.0.2.9`, is dropped as `invalid_destination` | The well-known prefix excludes the documentation ranges | The page is corrected |
 | After a migration from a clean stop, the status said `protected` while no node had written its snapshot. A power loss 0.3 s later lost all 200 new connections, against none after 1.5 s or after a stop of 0.5.0. No port was bound twice, and the lookups were right | The older files count as a synced disk, and by the code a disk lags only after 0.5 s | Fixed: a node announces its older files until its first snapshot (`OlderFilesTest`) |
-| Between its migration and the first election, a node warns that its file's `[nat]` is not in force | Not traced | Open. The warning ends by itself |
+| Between its migration and the first election, a node warns that its file's `[nat]` is not in force | The migrated policy lacks `max_connections` | [Fixed](design-review-of-0.5.0.md) |
 | After `ip link set down` and `up` on a node's inside, BIRD exchanged no IPv6 route, even 120 s after the address was added again. The status said so, and the other nodes forwarded | Linux removes the IPv6 address, and BIRD chooses its next hop when the session starts | With `keep_addr_on_down` it passed. The page names that setting |
 
 ## Not tested
