@@ -72,7 +72,7 @@ So the local losses of `evening-peak` did not recur with enough CPUs. They were 
 - **CPU, fixed.** In `ipv6-carrier` at `--scale 0.1` on one node, finding the class was the worker's most costly function. In two alternated profiles of each program, the two fixes together cut it from 5.0 and 5.2% of the worker's samples
   to 1.5 and 1.7%. The worker's total varied by more than that. The other two workloads had no function that stood out from the reference load's profile.
 - **Disk waits of IPv6 subscribers, open.** At `--scale 0.33` and 5,000 connections a second, 8,721 of 98,702 first packets waited for the disks, against 1 of 98,471 with the reference load.
-  An IPv6 subscriber has no reserved ports before its first connection, and an idle one loses them once 7/8 of `nat64.max_subscribers` are in use. The bench sets that key to the number of subscribers.
+  An IPv6 subscriber has no reserved ports before its first connection, and an idle one loses them once 7/8 of `nat64.max_subscribers` are in use. The bench then set that key to the number of subscribers.
 - **The bench's warm-up, open.** It slows down when a quota refuses connections: `ipv6-carrier` took 63 s at full scale. At `--scale 0.1` it took about 24 s, and 10 s with a quota that refuses nothing.
-- **The bench's check of IPv6 counters, open.** A removed idle subscriber's counters restart at 0, as the manual says, and the bench then reports missing packets after reading all counters six times. That probably kept `ipv6-carrier` from ending.
-  At `--scale 0.005` with timeouts of 1 to 5 s, the check missed 1,220 packets, and none with 8/7 as many `nat64.max_subscribers`. For the full scale, add `--set nat64.max_subscribers=2500000`.
+- **The bench's check of IPv6 counters, fixed.** A removed idle subscriber's counters restart at 0, as the manual says, and the bench then reported missing packets after reading all counters six times. That probably kept `ipv6-carrier` from ending.
+  At `--scale 0.005` with timeouts of 1 to 5 s, the check missed 1,220 packets, and none with 8/7 as many `nat64.max_subscribers`. The bench now sets that, but has not run at full scale since.

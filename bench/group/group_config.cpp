@@ -63,8 +63,9 @@ void add_nat64(nat::NatSettings& settings, const Workload& workload) {
   nat64.prefix = Ipv6Plan::kNat64Prefix;
   std::ranges::transform(settings.inside_prefixes, std::back_inserter(nat64.inside_prefixes),
                          Ipv6Plan::get_prefix);
-  nat64.max_subscribers = std::lround(workload.ipv6_share * workload.subscriber_count) + kMaxShareErrorCount;
-  nat64.max_hosts = nat64.max_subscribers;
+  nat64.max_hosts = std::lround(workload.ipv6_share * workload.subscriber_count) + kMaxShareErrorCount;
+  // Above 7/8 of it, the nodes remove idle subscribers with their counters.
+  nat64.max_subscribers = (nat64.max_hosts * 8 + 6) / 7;
   nat64.lowest_ipv6_mtu = settings.inside_mtu = Ipv6Plan::kInsideMtu;
 }
 
