@@ -139,3 +139,18 @@ Untested guesses, for the next attempt:
   That would explain 15 cores against the ring's 6.5.
 - **Too few generator threads.** The bench plans 0.8 Mpps for each, which is all that one delivered here, so a delay drains slowly. `--workers 8` or `--generator-threads 9` would tell.
 - **Sleeping nodes.** A standby's 16 workers each poll every 500 us, on the CPUs of the primary's workers. `--set datapath.busy_poll_us=200` would tell.
+
+## More threads for the switch gain nothing
+
+Single runs on a quiet machine with 32 vCPUs (AMD EPYC), after [the log was packed](packed-log.md). The first three are `crashes.toml`, and passed with no refusal.
+
+| Workers, generator threads | Outages, ms | `slow_threshold_us` | p99, us |
+| --- | --- | --- | --- |
+| **16, 7: the default** | 4.8, 3.3, 7.4, 5.6, 4.0 | 1,000 | 557 |
+| 11, 12 | 3.5, 4.7, 2.4, 4.3, 7.1 | 4,920 | 614 |
+| 8, 12, on another machine | 6.0, 6.5, 9.8 | 1,764 | 548 |
+
+So neither the number of rings nor that of generator threads explains the earlier median of 10.5 ms, and a CPU plan for DPDK was not kept. What ended the earlier refusals is unknown. The median of 4.8 ms still **misses** the 4.
+
+`carrier.toml --duration 13 --workers 10 --generator-threads 13` **failed** with 87 Gbps and 0.56M connections a second. Workers and generator were saturated from the first half second.
+At the costs above, 15 Mpps and 1M connections a second need 12 workers and 19 generator threads. With three link threads and six CPUs for replay and the services, that is 40 of the 32 vCPUs.

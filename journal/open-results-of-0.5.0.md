@@ -4,7 +4,7 @@
 
 | Fault | Evidence |
 | --- | --- |
-| After a short warm-up, a crash's median outage is above that of 0.4.0. The storm has more refusals than with it | [Idle cores](idle-cores.md) and [the largest loads](largest-loads.md) |
+| After a short warm-up, a crash's median outage is above that of 0.4.0 | [Idle cores](idle-cores.md) |
 | One catch-up at the reference load took 20.6 s | The others took 5.5 to 9.9 s |
 | A routed group changed a MED four times in 75 s without a fault | Beside four other labs. Ten quiet minutes have not run since the survivors' wait was shortened |
 | A node that restarts under a running FRR is `protected` while the routers have none of its routes | Seen once with NAT64's test fixture, whose route copier had failed |

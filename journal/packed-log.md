@@ -36,7 +36,7 @@ Single runs on a quiet machine with 32 vCPUs (AMD EPYC), of one build with a tem
 | The same at 1.15M | Yes | 253 to 293 | 0.9 | No loss. 7.5 ms |
 | The same at 1.25M | Yes | 273 to 324 | 1.0 | No loss. 11 ms, and a p99 of 688 us |
 | `connection-storm.toml`, strict, on 10 workers | No | 423 to 914 in the storm | 0.5 | **Failed:** 23,495 packets dropped as `hold_timeout`. Two nodes began a snapshot in the storm |
-| The same, twice | Yes | 290 to 463 | 1.3, 0.8 | Passed |
+| The same, three times | Yes | 234 to 463 | 1.3, 0.8, 1.0 | Passed |
 | `carrier.toml --duration 15` | Yes | 265 to 320 before the crash | 0.9 | Passed |
 
 So the disks get 0.45 of the bytes, for about 0.5 us more CPU time for each connection over the three nodes. No packet's path has that work.
@@ -46,4 +46,4 @@ those of 256 KiB 0.43, and those of 4 MiB 0.36. So the ratio improves as a disk 
 
 Joining the bits of two or four items for each store packed 0.92 to 1.08 GB/s against 0.76 to 1.06, alternated three times on two logs. That is within the noise, and was not kept.
 
-The storm's p99 was 2.8 and 1.5 ms with packing, and 0.9 ms in the one run without. The disk logs share five CPUs with `dispatch` and replay there. Whether that is the cause was not tested.
+The storm's p99 was 2.8, 1.5 and 0.9 ms with packing, and 0.9 ms in the one run without. The disk logs share five CPUs with `dispatch` and replay there. Whether that is the cause was not tested.
