@@ -1,6 +1,6 @@
 # Are the replaced checks of 0.5.0 as strict?
 
-Two models that wrote none of the changes did this review, and a third one [that of the later changes](#the-changes-since-3a8e7bf2). The first read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and ran the two `lose_counts` mutants once each.
+Two models that wrote none of the changes did this review, a third one [that of the later changes](#the-changes-since-3a8e7bf2), and a fourth [that of the last ones](#the-changes-since-08320be3). The first read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and ran the two `lose_counts` mutants once each.
 The second read the diff from 6b63455a to 3714007b and the earlier changes of the packet checker and of `wait_for_sole_claim`, and ran nothing.
 In the tests, both read the hunks that delete or change a line, and few of the new tests. The first did not compare each deleted test of the probers or of the export queue with a successor.
 
@@ -182,3 +182,38 @@ two keys of the status, the routers' ICMP rate, the conditions of a priority, th
 | Storms | Could get more refusals than with 0.3.0 | More than with 0.4.0 |
 | A removed shard's ports | Released without their quarantine | The same, now stated as a limit |
 | The README's figures | Had the failed run of false alarms, the storm's losses and the DPDK port's long outage | Only `docs/performance.md` has them. The README has the failed runs of `carrier.toml` |
+
+## The changes since 08320be3
+
+A fourth model, which wrote none of the changes, read the diff from 08320be3 to a8d1ca97 of the existing tests and checkers, and of `.ci`. It built nothing, and ran only the five cases of `test_service_time_omits_each_stop_of_the_group_clock_once`, which passed.
+So each verdict comes from reading, and none from a mutation.
+
+**Verdict.** No change hides a wrong answer or lost data. Five let `.ci/run` pass a fault that it used to fail. The model found no way to tighten them that a stalled host could not fail, and saw no run of `.ci/full`.
+
+| Check | Verdict | What now passes wrongly | What still catches it |
+| --- | --- | --- | --- |
+| The operations tests' datagrams (c1f427ef) | Weaker in `.ci/run` | A packet lost at a reload or a switchover, in under half of the rounds; outside `run_under_load()`, any packet whose retransmission passes; an election caused by the largest reload | The new part `commands` of `.ci/full`, and the simulator for the protocol's losses. Lost connections and changed translations still fail |
+| The syslog export test (c1f427ef) | Narrower, and right | A stop that sends no queued event. That is not promised | `OperationsSyslogRestart` requires them after the restart |
+| The clients' single datagrams (0fef4e62) | Weaker in `.ci/run` | A lost first ping, traceroute probe, STUN, PCP, GRE or ESP packet | `.ci/full`, with one attempt. Too permissive a filter fails in both |
+| PCP's epoch after a power loss (0fef4e62) | Weaker in both, after a slow start | An epoch that did not restart, if the recovery takes longer than that epoch's 3 s or more | Nothing. The simulator only forbids a restart without a recovery, and should also require one with it |
+| A split prefix's routes (8bf25fc4) | Weaker in `.ci/run` | A reload that withdraws all of a node's routes before it adds the new ones | `.ci/full`. The test of a failed zebra is as strict |
+| The overload's 10,000 losses (13feb700) | Weaker in `.ci/run` | A burst that overloads only slightly. The count is a precondition, and the invariants are unchanged | `.ci/full` |
+| Operations under load (7615ef4c) | Weaker in `.ci/run` | An operation that outlasts the first period of 15 or 20 s, or that fails only at its end. The first run's invariants still count | `.ci/full`, with one period |
+| A simulated stop's second (886f8dca) | Weaker in three schedules, and right | A stop that waits needlessly while any node fetches, for up to 20 s, or while a cold standby replays, for up to 6 s | The other schedules and the scripted tests. A new control fails a stall of 1.1 s |
+| The link thread's spin (d6e769d7) | Narrower, and right | A spin while the log grows by over about 0.7 MB/s. The pacer may poll there if the log comes in bursts | `LinkPacerTest`, for the pacer alone |
+| The promise check's idle time (36d2a857) | Narrower, and right | A connection that outlives its timeout by the time from a recovery's last batch to its command | Overlapping stops now count once, which is stricter |
+| `PathReportTest`'s log of 4 MiB (46148df6) | As strict, on an easier workload | It avoids a real delay: a switchover takes a second longer if a cold target's log fills during its replay | `AStopEndsAfterTheReplayOfAColdSuccessorOrItsLastAttempt` bounds that case for a stop |
+| The lowered `max_connections` (0eb76e08) | As strict, on a chosen node | It avoids a real inexactness: refusals can start a thousandth of the node's *capacity* below the limit, which matters only for a limit far below the capacity | Nothing bounds it there |
+| `MappingProperty` (93da2ed4) | Weaker than its first version, which no release had | A fault that only seeds 7 to 20 reach | It still requires every case to occur |
+| The mutants' seeds (8ffbf640, 191d43b3) | As strict | Each must still break the same promise, and the product must keep it with that seed. `restart_beside_old_primary` no longer exposes `vote_before_catch_up` | `lose_acknowledged_batches` does |
+| Three simulator tests' order of events (1d377e6a) | As strict or stricter | The winner must now have the higher of both durable batches. Only the last log is torn, as in a real crash | |
+| Waits for a precondition (1414cb63, 7147761e, 2f0f599d) | As strict or stricter | The assertions are unchanged, and the probes of a cut node are now counted | |
+| Dynamic ports of endpoints that may be forwarded (7053b862) | Stricter | They are now checked against other bindings, though not against each other | |
+| Shared helpers (88ba6fed) | As strict | The bounds are unchanged | |
+| The bench's `nat64.max_subscribers` (a8d1ca97) | As strict, on an easier workload | The bench now follows the manual's 8/7, so no load run removes idle IPv6 subscribers for lack of room. That can lower the disk waits of workloads with `ipv6_share` | |
+
+The model also read nearly all of that range's diff of `src`: the early sync, the dispatcher's wake-up, the packed log, the fetch's segments, the migration, the repeated SYN, the classes in rules and their look-up, and the admin requests.
+It found no sequence that gives a wrong translation or loses data, no data race and no unbounded resource.
+
+One gap remains in 388de2e0. The read barrier waits for replay, but not for the dispatcher, which folds the counters afterwards. So two readings of `counters` on different nodes can still decrease,
+if the time between them is less than the second node's dispatcher lags. That lag is about 10 ms at most without a backlog. This was not reproduced.
