@@ -188,7 +188,7 @@ two keys of the status, the routers' ICMP rate, the conditions of a priority, th
 A fourth model, which wrote none of the changes, read the diff from 08320be3 to a8d1ca97 of the existing tests and checkers, and of `.ci`. It built nothing, and ran only the five cases of `test_service_time_omits_each_stop_of_the_group_clock_once`, which passed.
 So each verdict comes from reading, and none from a mutation.
 
-**Verdict.** No change hides a wrong answer or lost data. Five let `.ci/run` pass a fault that it used to fail. The model found no way to tighten them that a stalled host could not fail, and saw no run of `.ci/full`.
+**Verdict.** No change hides a wrong answer or lost data. Five commits move a check from `.ci/run` to `.ci/full`. The model found no way to tighten those that a stalled host could not fail, and saw no run of `.ci/full`.
 
 | Check | Verdict | What now passes wrongly | What still catches it |
 | --- | --- | --- | --- |
