@@ -4,7 +4,7 @@ One test failed a whole run of `.ci/run` on a new machine, and six others had fa
 
 ## Method
 
-The tests with real processes ran repeatedly on 14 CPUs of a host whose load was 70 to 170 on 32. That alone found two failures.
+The tests with real processes ran repeatedly on 14 CPUs of a host whose load was 70 to 220 on 32. That alone found three failures.
 More came from a script that stopped a random process of the test for 150 to 600 ms, every 10 to 40 s for each process. Its `SIGCONT` also ends a test's own pause, which caused two false reports.
 
 ## Causes
@@ -14,6 +14,7 @@ More came from a script that stopped a random process of the test for 150 to 600
 | `SavedLimitsGiveWayToNewerOnesFromTheOtherPeer` | CI | Node c's log was 64 MB, then 1, then 64 again. Node b had not saved the second size, so the test took the first for the third, and killed c too early. Node a rightly kept its newer entry. With b's file made unwritable, the old test fails and the new one passes | The third size is 32 MB, and node a must have saved the second |
 | `TheFetchingNodeLoadsItsDiskAndWins`, TSan | Load | Node b names `ftnat recover` before node c has restarted | It waits until both reach each other |
 | `test_clients_survive_two_crashes` | Load | One traceroute probe to the access router, before the NAT, got no reply. Not traced | A probe is repeated |
+| `test_a_restart_waits_for_a_running_move` | Load | After the move, a replica missed its gateway's answers, and `apply --restart` refused the degraded shard | The command must still run while the move is blocked. It is repeated after that refusal |
 | The class test's STUN request | Earlier | coturn's client sends each request once. So did the tests of ping, PCP, GRE, ESP and SCTP | `repeat_exchange`. A mode that is too permissive fails at once |
 | `ListingReloadAndScrapeLoseNoPacket`, TSan; `AListingFailsIfASnapshotMayHaveMovedItsConnections` | Earlier; stalls | They asserted zero loss in real time | `send_datagrams` retransmits, and the median round must lose nothing |
 | `AReloadLosesNoPacketAndSurvivesACrash` | Stalls | It forbade any election for up to a minute | Only on a quiet host |
