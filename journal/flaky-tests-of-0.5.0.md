@@ -4,7 +4,7 @@ One test failed a whole run of `.ci/run` on a new machine, and six others had fa
 
 ## Method
 
-The tests with real processes ran repeatedly on 14 CPUs of a host whose load was 70 to 220 on 32. That alone found three failures.
+The tests with real processes ran repeatedly on 14 CPUs of a host whose load was 70 to 220 on 32. That alone caused the failures marked Load.
 More came from a script that stopped a random process of the test for 150 to 600 ms, every 10 to 40 s for each process. Its `SIGCONT` also ends a test's own pause, which caused two false reports.
 
 ## Causes
@@ -15,6 +15,7 @@ More came from a script that stopped a random process of the test for 150 to 600
 | `TheFetchingNodeLoadsItsDiskAndWins`, TSan | Load | Node b names `ftnat recover` before node c has restarted | It waits until both reach each other |
 | `test_clients_survive_two_crashes` | Load | One traceroute probe to the access router, before the NAT, got no reply. Not traced | A probe is repeated |
 | `test_a_restart_waits_for_a_running_move` | Load | After the move, a replica missed its gateway's answers, and `apply --restart` refused the degraded shard | The command must still run while the move is blocked. It is repeated after that refusal |
+| Three tests of `OperationsLargePolicy`, and `ARecoverySucceedsWithAFileWhoseLogIsTooSmall...`, ASan | Both sanitizers' tests on 8 CPUs, at a load of 220 | A reload took over 120 s. In the recovery test the audit backfill had not ended after 120 s; presumably its peers missed the flush timeout of 500 ms, which was not traced | Their timeouts are 400 s |
 | The class test's STUN request | Earlier | coturn's client sends each request once. So did the tests of ping, PCP, GRE, ESP and SCTP | `repeat_exchange`. A mode that is too permissive fails at once |
 | `ListingReloadAndScrapeLoseNoPacket`, TSan; `AListingFailsIfASnapshotMayHaveMovedItsConnections` | Earlier; stalls | They asserted zero loss in real time | `send_datagrams` retransmits, and the median round must lose nothing |
 | `AReloadLosesNoPacketAndSurvivesACrash` | Stalls | It forbade any election for up to a minute | Only on a quiet host |

@@ -15,13 +15,14 @@ constexpr std::size_t kLosslessElementCount = 12;
 constexpr std::size_t kLosslessElementCount = 80;
 #endif
 
+// Under a sanitizer on a busy host, a reload has taken over kHangTimeoutS.
+constexpr std::int64_t kReloadTimeoutS = 400;
+
 class OperationsLargePolicy : public RunningGroup, public testing::WithParamInterface<config::Standby> {
  protected:
   OperationsLargePolicy() {
     config_.replication.standby = GetParam();
-#ifdef FTNAT_HAS_TSAN
-    protection_timeout_s_ = 300;  // Parsing and compiling the rules alone take 20 s.
-#endif
+    protection_timeout_s_ = kReloadTimeoutS;
     // For the nodes. The thread that fills ASan's quarantine empties it, which after so large a file takes
     // longer than the election timeout.
     if (const char* options = std::getenv("ASAN_OPTIONS"))
@@ -35,7 +36,8 @@ class OperationsLargePolicy : public RunningGroup, public testing::WithParamInte
 
   void reload_node(NodeIndex node) const {
     const nlohmann::json request = {{"command", "reload"}, {"should_forward", true}};
-    EXPECT_EQ(admin::send_admin_request(config_.nodes[node].admin_socket, request, 120'000)["is_applied"],
+    EXPECT_EQ(admin::send_admin_request(config_.nodes[node].admin_socket, request,
+                                        kReloadTimeoutS * 1000)["is_applied"],
               true);
   }
 
@@ -71,9 +73,10 @@ TEST_P(OperationsLargePolicy, ACrashWhileTheRulesTravelAppliesNothingAndTheReloa
   config_.nat.firewall_rules = make_large_rules(RuleShape::kPorts, nat::kMaxFirewallRuleCount, 80);
   write_config();
   auto reload = std::async(std::launch::async, [&] {
-    admin::send_admin_request(socket, {{"command", "reload"}}, 120'000);
+    admin::send_admin_request(socket, {{"command", "reload"}}, kReloadTimeoutS * 1000);
   });
-  ASSERT_TRUE(wait_until([&] { return admin::get_node_status(socket).log_bytes > 2'000'000; }));
+  ASSERT_TRUE(
+      wait_until([&] { return admin::get_node_status(socket).log_bytes > 2'000'000; }, kReloadTimeoutS));
   nodes_[primary].reset();
   EXPECT_THROW(reload.get(), std::runtime_error);
   EXPECT_TRUE(

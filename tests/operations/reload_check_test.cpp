@@ -123,6 +123,7 @@ TEST_F(OperationsReloadCheck, ReloadRefusesAPolicyThatExceedsTheLogOfAPeer) {
 }
 
 TEST_F(OperationsReloadCheck, ARecoverySucceedsWithAFileWhoseLogIsTooSmallForTheSavedPolicy) {
+  protection_timeout_s_ = 400;  // Under a sanitizer, a pass of the audit backfill has taken 20 s.
   config_.replication.log_buffer_mb = 64;
   add_static_mappings(60'000);
   for (std::uint32_t index = 0; index < 60'000; ++index)
