@@ -178,3 +178,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [An independent test of NAT64, restarts and the migration](independent-test-of-nat64-and-restarts.md)
 - [An independent test of the real networks](independent-test-of-the-networks.md)
 - [An independent test of forwards, connection records and diagnostics](independent-test-of-forwards-and-records.md)
+- [The promise test of 0.5.0](promise-test-of-0.5.0.md)
