@@ -4,20 +4,15 @@
 
 | Fault | Evidence |
 | --- | --- |
-| After a short warm-up, a crash's median outage is above that of 0.4.0 | [Idle cores](idle-cores.md) |
+| The p99.9 of established packets is 10 to 29 ms in `crashes.toml` | [Every variant had it](takeover-and-restart.md#the-outage-which-is-still-missed). The longer outage after a short warm-up was [a sleeping dispatcher](takeover-and-restart.md#the-first-sync-after-an-election), and is fixed |
 | One catch-up at the reference load took 20.6 s | The others took 5.5 to 9.9 s |
-| A routed group changed a MED four times in 75 s without a fault | Beside four other labs. Ten quiet minutes have not run since the survivors' wait was shortened |
+| A routed group changed a MED four times in 75 s without a fault, and 26 times in ten minutes | Both ran beside other tests, with stalls of up to 12.5 ms. [The targets](targets-of-0.5.0.md#real-networks) have the latest run |
 | A node that restarts under a running FRR is `protected` while the routers have none of its routes | Seen once with NAT64's test fixture, whose route copier had failed |
 | An uncertain listing had one release that the collector lacked | Seen once, before the export's reply was repaired |
 
 ## Failed, and passed later without a fix
 
-| Test | Circumstances |
-| --- | --- |
-| `tests/system/measure_connection_records.py` at a small scale | One of six runs lost 64 packets outside its outage |
-| Three simulator seeds that reported P1 | They pass with the checker's version from each record, but their schedules may have changed |
-
-The tests of `.ci/run` that were listed here have [their own entry](flaky-tests-of-0.5.0.md).
+[The targets](targets-of-0.5.0.md#failures-that-passed-later-without-a-fix) list them all, by whether their cause is known.
 
 ## Seed 21778 is a false report of P1
 
@@ -28,7 +23,7 @@ The checker now also compares them before each record (`tests/simulation/observe
 ## Stops of over a second
 
 Three of about 50,000 new seeds failed because a node had not stopped after 1 s. In two, the primary was handing over to a cold standby whose replay takes 570 ms, for which the product allows 6 s. In the third, a replica
-waited for a peer's fetch, for which it allows 20 s, and then for its held frames. The limit of the check is unchanged, and no run has shown that the last two would have ended.
+waited for a peer's fetch, for which it allows 20 s, and then for its held frames. No run has shown that the last two would have ended. The check [now omits those two waits](replaced-checks-0.5.0.md#the-changes-since-08320be3) from its second, and bounds each.
 
 Two other seeds were faults of the checkers. One required a policy that the primary had logged by itself before it confirmed a reload. The other required a batch that only a replaced machine's disk had.
 
@@ -39,8 +34,8 @@ The links now [poll under a busy log](idle-cores.md#polling-under-a-busy-log), w
 
 ## Checks to repair or review
 
-- The simulator's mapping schedule does not check P3 for the dynamic ports of an endpoint that may have a static mapping.
-  [The review](replaced-checks-0.5.0.md#the-changes-since-3a8e7bf2) has the rest.
-- The property tests of `tests/conformance` have no forwards, deterministic pools, GRE, ESP or PCP.
+- The simulator checks the dynamic ports of an endpoint that may have a static mapping against other bindings, but not against each other.
+  [The review](replaced-checks-0.5.0.md) has the rest.
+- Nothing requires PCP's epoch to restart after a slow recovery.
 - The simulator does not defer new connections under a backlog, and no test covers the replay threads on `worker_cpus`.
 - Nothing bounds the link thread's CPU time under a busy log.

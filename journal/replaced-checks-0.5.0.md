@@ -1,6 +1,6 @@
 # Are the replaced checks of 0.5.0 as strict?
 
-Two models that wrote none of the changes did this review, a third one [that of the later changes](#the-changes-since-3a8e7bf2), and a fourth [that of the last ones](#the-changes-since-08320be3). The first read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and ran the two `lose_counts` mutants once each.
+Two models that wrote none of the changes did this review, a third one [that of the later changes](#the-changes-since-3a8e7bf2), a fourth [that of the next ones](#the-changes-since-08320be3), and a fifth [that of the last two](#the-last-two-changes). The first read the diff from 2a8fb0b0 (0.4.0) to 8fa0400f, and ran the two `lose_counts` mutants once each.
 The second read the diff from 6b63455a to 3714007b and the earlier changes of the packet checker and of `wait_for_sole_claim`, and ran nothing.
 In the tests, both read the hunks that delete or change a line, and few of the new tests. The first did not compare each deleted test of the probers or of the export queue with a successor.
 
@@ -217,3 +217,15 @@ It found no sequence that gives a wrong translation or loses data, no data race 
 
 One gap remains in 388de2e0. The read barrier waits for replay, but not for the dispatcher, which folds the counters afterwards. So two readings of `counters` on different nodes can still decrease,
 if the time between them is less than the second node's dispatcher lags. That lag is about 10 ms at most without a backlog. This was not reproduced.
+
+## The last two changes
+
+A fifth model, which wrote neither, read both changes and `src/fleet/apply.cpp`. It ran nothing. Neither hides a wrong answer or lost data.
+
+| Check | Verdict | What now passes wrongly | What still catches it |
+| --- | --- | --- | --- |
+| `test_a_restart_waits_for_a_running_move` (a6f6430e) | Weaker in `.ci/run`, and stricter in `.ci/full` | Any refusal with "repair it first" is repeated, up to ten times. So a command that waits for the move but not for the protection after it passes. One that never waits passes too, if it needs over 0.5 s to refuse | `.ci/full`, with one attempt. The new assertion fails a command that ends within those 0.5 s, with any exit code |
+| The timeouts of `OperationsLargePolicy` and of one recovery test (208457b0) | As strict in its assertions, and slower to detect a hang | A reload, a start or an audit backfill that takes 120 to 400 s, in every build and in `.ci/full` too | Nothing. The 120 s bounded no promise either: such a reload takes up to 6 s in a release build. CTest still ends a test after 900 s |
+
+The first change avoids a real inconsistency. The command waits until `ShardHealth` is protected, which ignores a missing gateway, and then refuses by the fleet's status, which does not. An operator can get the same
+refusal, with nothing stored. Repeating only a refusal that names the gateway would restore the check. The second change leaves the slow backfill untraced.
