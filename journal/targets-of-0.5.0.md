@@ -219,7 +219,7 @@ All five steps exist. These parts are absent or unmeasured:
 | The unit has `Type=notify`, `ExecReload` and an order after the daemon | Met | `packaging/ftnat@.service`. `scripts/test-vm` passed 7 of 7, outside CI |
 | A design review of what is new, with its worst findings fixed and duplicates removed | **Not tried** in full | [The review](design-review-of-0.5.0.md) fixed seven findings. It did not read DPDK, the vector stages, the path meter or the fleet |
 | Three new workloads, with the worst gap fixed | **Not tried** in full | Two passed at full scale. `ipv6-carrier` gave no verdict there, and its disk waits are open (PENDING) |
-| An independent test after the last change to `src/` | **Not tried** | The seven [independent tests](README.md#results-and-reviews) precede 3a25bb05 (PENDING) |
+| An independent test after the last change to `src/` | Met | [The promise test](promise-test-of-0.5.0.md) of 3a25bb05 found no violation in 400 faults. Its load was light, and it did not judge the traffic counters |
 | `.ci/full` on the final code | **Not tried** in full | It takes about two hours. At 08320be3, `fleet` and `regressions` passed, `clients` passed 149 of 150, and `routed` and `promises` failed (PENDING) |
 | 100,000 new seeds on the final code | **Not tried** in full | 29,100, with no failure (PENDING) |
 | The reproductions on the final code, with each failure listed | Met | [159 of 174](reproductions-of-0.5.0.md) at 3a25bb05 (PENDING) |
