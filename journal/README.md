@@ -169,6 +169,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The promises of 0.3.0, compared with 0.5.0](promises-of-0.5.0.md)
 - [The manual of 0.5.0, and trying its procedures](manual-of-0.5.0.md)
 - [The reproductions of earlier bugs](reproductions-of-0.5.0.md)
+- [The full check before 0.5.0](full-check-of-0.5.0.md)
 - [The design review of 0.5.0, and three new workloads](design-review-of-0.5.0.md)
 - [The targets of 0.5.0: met, missed or not tried](targets-of-0.5.0.md)
 - [Open results after the speed work, the upgrades and the automatic recovery](open-results-of-0.5.0.md)

@@ -1,0 +1,38 @@
+# The full check before 0.5.0
+
+`.ci/full` has never run whole: its parts take about two hours one after another, and the quiet machine was free for 20 and then 30 minutes. So the parts' commands ran separately, many side by side,
+which makes a deadline harder to meet than `.ci/full` does. All ran with `FTNAT_QUIET_HOST=1`, except `promises` and `regressions` on the busy machine, which do not read it.
+
+| Run | Commit | Machine |
+| --- | --- | --- |
+| First | 08320be3 | A quiet 32-vCPU AMD EPYC. Up to three parts at once, on disjoint vCPUs |
+| Busy | 3a25bb05 | 32 vCPUs that other work kept at a load of 120 to 170 |
+| Last | Still to run | The quiet machine again |
+
+| Part | First | Busy | Last |
+| --- | --- | --- | --- |
+| `regressions` | Passed: 29 scripts, 129 s | Passed: 33 scripts, 134 s | Not run |
+| `promises` | **Failed;** see below | Passed: ten configurations, 588 s | Not run |
+| `fleet` | Passed, 403 s | Passed, two tests at once, 239 s | Not run |
+| `clients` | **Failed:** 1 of 152, 239 s | **Failed:** 2 of 152, 375 s | Not run |
+| `link-faults` | Not run | **Failed:** 1 of 133, 271 s. The longest disruption was 804 ms | Not run |
+| `system` | CTest failed at its start, beside another CTest in the same directory | Not run | Not run |
+| `commands` | Did not exist | Not run | Not run |
+| `routed` | **Failed** beside other parts, and was cut off after two tests | Not run | Not run |
+| `failover` | Not run | Not run | Not run |
+| `operations` | Not run | Not run | Not run |
+| `load-dependency-hot` | Cut off after 270 s, before its verdict | Not run | Not run |
+| `load-overload` | Not run | Not run | Not run |
+| `load-crashes` | Not run | Not run | Not run |
+| `load-dependency-cold`, `load-all-hot`, `load-all-cold`, `load-spread`, `load-wait-for-disk`, `load-random` | Not run | Not run | Not run |
+
+## Failures
+
+| Check | Result | Cause |
+| --- | --- | --- |
+| `promises`, first run | The failing configuration's output was lost. A repetition of the last four configurations failed in `wait-for-disk`: `unsolicited` reported a segment after 3.3 s of idle time | A false report. After two crashes the survivor forwarded for 0.58 s, but the recovery continued the group clock from the last batch. The checker now omits that time (36d2a857). Whether the first failure was the same is unknown |
+| `clients`: `test_control_a_slow_promotion_exceeds_the_bounds_on_the_delay` | Failed in all 8 runs with `FTNAT_QUIET_HOST=1` | A fault of the test, not fixed. Its mutant stalls each winner for 250 ms, so the peers elect again, and the role can return to the old primary. On a quiet host `switch_over` allows no repetition |
+| `clients`: `test_clients_behind_routers_survive_planned_changes[False]` | Lost 117 of 86,256 datagrams on the busy machine. It passed in the first run | Not traced |
+| `link-faults`: `segment-outside-throttled-tx-cold` | Failed in 5 of 27 runs on the busy machine | In the three logs that were read, the primary handed over, but its status said that the link `loses packets`, where the test expects `delays packets` |
+| `routed`, first run: ten quiet minutes | The nodes changed their MED 11, 9 and 6 times. No packet was lost, and the longest gap was 12.5 ms | Probably stalls of the host beside the other parts. A stall of 12.5 ms also exceeds the wait from before 682bedfd, which was at most 1 ms longer |
+| `routed`, first run: crashes with BIRD | A median of 12.6 ms, where 10 is allowed, and at worst 19.8 | It ran beside the promise check |
