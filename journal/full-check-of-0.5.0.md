@@ -31,7 +31,7 @@ which makes a deadline harder to meet than `.ci/full` does. All ran with `FTNAT_
 | Check | Result | Cause |
 | --- | --- | --- |
 | `promises`, first run | The failing configuration's output was lost. A repetition of the last four configurations failed in `wait-for-disk`: `unsolicited` reported a segment after 3.3 s of idle time | A false report. After two crashes the survivor forwarded for 0.58 s, but the recovery continued the group clock from the last batch. The checker now omits that time (36d2a857). Whether the first failure was the same is unknown |
-| `clients`: `test_control_a_slow_promotion_exceeds_the_bounds_on_the_delay` | Failed in all 8 runs with `FTNAT_QUIET_HOST=1` | A fault of the test, not fixed. Its mutant stalls each winner for 250 ms, so the peers elect again, and the role can return to the old primary. On a quiet host `switch_over` allows no repetition |
+| `clients`: `test_control_a_slow_promotion_exceeds_the_bounds_on_the_delay` | Failed in all 8 runs with `FTNAT_QUIET_HOST=1` | Not fixed. Its mutant stalls each winner for 250 ms. The logs then show several elections within half a second, after which the old primary has the role again, and on a quiet host `switch_over` allows no repetition. What starts those elections was not traced |
 | `clients`: `test_clients_behind_routers_survive_planned_changes[False]` | Lost 117 of 86,256 datagrams on the busy machine. It passed in the first run | Not traced |
 | `link-faults`: `segment-outside-throttled-tx-cold` | Failed in 5 of 27 runs on the busy machine | In the three logs that were read, the primary handed over, but its status said that the link `loses packets`, where the test expects `delays packets` |
 | `routed`, first run: ten quiet minutes | The nodes changed their MED 11, 9 and 6 times. No packet was lost, and the longest gap was 12.5 ms | Probably stalls of the host beside the other parts. A stall of 12.5 ms also exceeds the wait from before 682bedfd, which was at most 1 ms longer |
