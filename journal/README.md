@@ -161,6 +161,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Figures up to 0.2.0](figures-0.2.0.md)
 - [Runs on the way to 0.3.0](figures-0.3.0.md)
+- [Runs from 0.3.0 until shortly before 0.5.0](figures-before-0.5.0.md)
+- [The figures of 0.5.0](figures-0.5.0.md)
 - [New simulator seeds with the restored checks](seeds-of-0.4.0.md)
 - [Verdicts on the loosened checks](loosened-checks.md)
 - [A second reading of the checkers and the protocol](second-reading.md)

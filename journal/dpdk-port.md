@@ -59,7 +59,7 @@ One never resumed: the switch had logged `memif_connect(): mmap failed`, and wen
 
 ## At the reference load
 
-[Performance](../docs/performance.md#dpdk) has the runs at 4bff0c8c. Cores by `perf record -a`, polling included:
+[Performance](figures-before-0.5.0.md#dpdk) has the runs at 4bff0c8c. Cores by `perf record -a`, polling included:
 
 | Load | Generator: memif | Generator: the rest | Workers: memif | Workers: the rest |
 | --- | --- | --- | --- | --- |
@@ -104,7 +104,7 @@ A frame with an expired token was dropped if it did not fit into the ring at the
 
 ## On 32 cores
 
-[Performance](../docs/performance.md#dpdk) has the runs. `crashes.toml` no longer has outages of seconds, which supports the guess that DPDK's driver in the switch caused them. Its median of 10.5 ms is still a miss.
+[Performance](figures-before-0.5.0.md#dpdk) has the runs. `crashes.toml` no longer has outages of seconds, which supports the guess that DPDK's driver in the switch caused them. Its median of 10.5 ms is still a miss.
 An election takes 3 ms and the loss lasts 1.5, so the rest is delay. The runs at 4bff0c8c, whose nodes never slept, had 2-4 ms.
 
 Single runs of `carrier.toml` at 15 Mpps, with 0.25M connections a second and 3M live ones:

@@ -2,7 +2,7 @@
 
 The targets are 2M connections a second on four workers, 5M through a crash, and 100 Gbps with 1M a second on the ring and on DPDK. The first part is the first attempt, which missed all of them, and [the second](#the-cause-replicas-on-the-primarys-cpus) found why.
 [The third](#cpus-of-its-own-for-replay) passes the storm and `carrier.toml`.
-[Performance](../docs/performance.md#connection-storm) has the results. These are single runs at 915d3a5c on a quiet 32-core AMD machine, not alternated with an older commit.
+[Performance](figures-before-0.5.0.md#connection-storm) has the results. These are single runs at 915d3a5c on a quiet 32-core AMD machine, not alternated with an older commit.
 The runs of `overload-crash.toml`, `reconnect-storm.toml` and `carrier.toml` include 1.5 s of `perf record`. An earlier set at 863af532 says little, since its host withheld up to five cores.
 
 ## Where the time goes

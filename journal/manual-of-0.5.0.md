@@ -8,7 +8,7 @@ The pages for operators had 28,000 words by `wc`, without the internals and the 
 | --- | --- |
 | Compress the sentences | Rejected. That had made the manual of 0.4.0 unreadable |
 | Move the tables of keys, metrics and drop reasons to the internals | Rejected. It would meet the target of 18,000 words, but operators need those tables |
-| Move the edge cases and the exact rules to the internals, and state each fact once | Chosen. It leaves about 20,300 words by `wc`, or 17,700 without the tables' markup. The performance page comes on top, so the target is **missed** |
+| Move the edge cases and the exact rules to the internals, and state each fact once | Chosen. It leaves about 20,400 words by `wc`, or 17,800 without the tables' markup. The performance page adds 1,900 or 1,500, so the target is **missed** |
 
 A script compared the identifiers and numbers of the old and the new pages, to find facts that the move had lost. The changelog went from 10,200 to 3,300 words. Its list of fixes for 0.4.0 had hidden about fifteen upgrade steps, which now have a table.
 

@@ -13,7 +13,7 @@ Behind BGP routers a crash cost about 290 ms, against 4 ms on a segment: the rou
 | With 5 ms, and the third node follows (chosen) | Medians of 9.6-10.5 ms, at worst 14.2, in 60 crashes | One byte of the heartbeat. A cut gives one node all traffic for at most 0.9 ms |
 | Keep MED 5 for as long as the peer is silent | Not built | It would also cover routes that never lapse, but after a lasting cut no node could be outranked again |
 
-[Performance](../docs/performance.md#routed-takeover) has every run.
+[Performance](figures-before-0.5.0.md#routed-takeover) has every run.
 
 ## The rule
 
