@@ -1,7 +1,7 @@
 # The targets of 0.5.0
 
 A model that wrote none of the code compared each target of this release with its evidence. It built and ran nothing. It read the journal, [Performance](../docs/performance.md), most of the cited tests with real clients,
-and a dozen of the C++ tests; it identified the others by name.
+and a dozen of the C++ tests; it identified the others by name. Another model entered the results of the last runs.
 
 **Met** needs the target's own load, settings and number of runs, and the row names any deviation. **Missed** means that a run contradicts the target. **Not tried** means that no run had its conditions, and the row names what ran instead.
 A test without a further remark is part of `.ci/run`. The *reference load* is `kenmare.toml`. On one host, an outage meets its target only if `slow_threshold_us` is 1,000.
@@ -12,11 +12,11 @@ A test without a further remark is part of `.ci/run`. The *reference load* is `k
 | [Checks and CI](#checks-and-ci) | No | The time of CI, the run beside 16 busy loops, and some weaker checks |
 | [Real networks](#real-networks) | No | Ten quiet minutes, DPDK's median outage, and 100 Gbps on DPDK |
 | [Planned changes](#planned-changes) | No | The last stop's time, reloads behind routers, random crashes at the reference load, and the number of seeds |
-| [The connection rate](#the-connection-rate) | No | All but a first packet's latency |
+| [The connection rate](#the-connection-rate) | No | All but a first packet's latency and the repair of a row |
 | [The packet rate](#the-packet-rate) | No | Every row |
 | [Power loss and sites](#power-loss-and-sites) | No | A machine's loss among 48, and the number of seeds |
 | [Pools, classes and forwards](#pools-classes-and-forwards) | Yes | |
-| [Diagnostics and connection records](#diagnostics-and-connection-records) | No | The records' cost |
+| [Diagnostics and connection records](#diagnostics-and-connection-records) | Yes |  |
 | [NAT64](#nat64) | No | The packet rate |
 | [The release](#the-release) | No | The manual's length, a whole run of `.ci/full`, alternated figures, and a review of all new code |
 
@@ -64,7 +64,7 @@ Each case was to pass, with a deterministic test in CI that fails without the fi
 | Each case passes, with a test in CI | Met | The first table. The tests with real processes wait for events, and are not deterministic in the simulator's sense |
 | Each test fails without its fix | **Not tried** in full | The journal records it for four routed tests, the paths and the fleet's reports. For the other tests it has only the failure of the original script or case with 0.4.0 |
 | An independent test tried to break the fixes | Met, with gaps | [Packets and reloads](independent-test-of-packets-and-reloads.md), [exports and disks](independent-test-of-exports-and-disks.md) and [the networks](independent-test-of-the-networks.md) made 15 finds, all fixed since. None covered hanging reads, FRR's two cases or the tunnel's gateways |
-| The reproductions are no worse than at 2a8fb0b0 | **Missed** in the one whole run | 159 of 174 passed at 3a25bb05, against 155. But of the 161 older ones 146 passed, against 155. Five passed in a second run, six more are outdated, and two are fixed. The host's load was 120 to 220 (PENDING) |
+| The reproductions are no worse than at 2a8fb0b0 | **Missed** in the one whole run | 159 of 174 passed at 3a25bb05, against 155. But of the 161 older ones 146 passed, against 155. Five passed in a second run, six more are outdated, and two are fixed. The host's load was 120 to 220 |
 | An outdated script is replaced by one as strict | Met | [All eight](reproductions-of-0.5.0.md) have a replacement. Four of those run only in `.ci/full`, and one was not seen to fail |
 
 Of the bugs that other work was to fix, `service_stops_until_recover` and both of the pools are fixed. `fleet_rollback_waits_for_fetch`, `crash_in_storm_is_slow` and `scripts/fault-suite` are still [known issues](../docs/known-issues.md).
@@ -90,9 +90,9 @@ Of the bugs that other work was to fix, `service_stops_until_recover` and both o
 | False alarms lose nothing | Met | 8 pauses at 2f9b5692, before the survivors' wait was shortened (PENDING) |
 | Ten quiet minutes change no MED | **Missed** | 26 changes at 08320be3, beside other tests. None at 9a842146, whose nodes polled and waited 1 ms longer (PENDING) |
 | No cut gives one node all traffic for over 10 ms | Met | At most 1.6 ms in 10 cuts. `RoutedMetricTest.NoCutGivesOneNodeAllTrafficForOver10Ms` |
-| DPDK, `crashes.toml` three times: a median of 4 ms and a worst of 20 | **Missed** | [One run of five crashes](dpdk-port.md#more-threads-for-the-switch-gain-nothing): 4.8 and 7.4 ms (PENDING) |
+| DPDK, `crashes.toml` three times: a median of 4 ms and a worst of 20 | **Missed** | [One run of five crashes](dpdk-port.md#more-threads-for-the-switch-gain-nothing): 4.8 and 7.4 ms |
 | DPDK, `single-faults.toml` passes | Met | One run at 915d3a5c, with a `slow_threshold_us` of 1,455 |
-| DPDK, `carrier.toml`: 100 Gbps and 1M connections a second through a crash | **Missed** | 87 Gbps and 0.56M a second. It would need about 40 vCPUs (PENDING) |
+| DPDK, `carrier.toml`: 100 Gbps and 1M connections a second through a crash | **Missed** | 87 Gbps and 0.56M a second. It would need about 40 vCPUs |
 | Real clients pass through DPDK behind BIRD, with the fence | Met | `tests/real_clients/test_dpdk.py`, on af_packet devices and with `lease_ms = 200` |
 | `dpdk-testpmd` drives a node | Met | `test_testpmd_drives_jumbo_frames_through_a_node_which_ends_when_its_peer_does` |
 | A missed row has its profile, roofline and attempts | Met | [The DPDK port](dpdk-port.md), [the survivors' MED](survivor-med.md) |
@@ -109,39 +109,39 @@ Of the bugs that other work was to fix, `service_stops_until_recover` and both o
 | It passes 100,000 new seeds | **Not tried** in full | 29,100 at 3a25bb05, with no failure (PENDING) |
 | No key of `[nat]` needs a stop or a new group | Met | [Configuration](../docs/configuration.md#when-a-change-takes-effect) |
 | The data of all four releases opens whole | Met | `test_directories_open_whole`, after a clean stop and after a crash |
-| The last stop takes under 10 s with 20M entries | **Missed** | 11.3 s with 19.4M: 5.5 s to stop 0.4.0, and 5.8 to start. [Later changes](takeover-and-restart.md#the-start-from-040) cut a start with 9.7M from 6.3 to 4.2 s (PENDING) |
+| The last stop takes under 10 s with 20M entries | **Missed** | 11.3 s with 19.4M: 5.5 s to stop 0.4.0, and 5.8 to start. [Later changes](takeover-and-restart.md#the-start-from-040) cut a start with 9.7M from 6.3 to 4.2 s |
 
 ## The connection rate
 
-Each row needed three runs, alternated with 2a8fb0b0. Only the first packet's latency has that at its present value. [The largest loads](largest-loads.md) has the profiles, the rooflines and the attempts.
+Each row needed three runs, alternated with 2a8fb0b0. [The storm, the crashes and the latency](figures-0.5.0.md) have that. [The largest loads](largest-loads.md) has the profiles, the rooflines and the attempts.
 
 | Target | Verdict | Evidence |
 | --- | --- | --- |
-| The search holds 2M a second on four workers | **Missed** | The best search held 0.96M. A fixed rate of 1.25M held for 20 s (PENDING) |
+| The search holds 2M a second on four workers | **Missed** | 0.49M on a contended host, 1.03M and 1.05M; 0.4.0 held 0.53M and 0.83M. A fixed rate of 1.25M held for 20 s |
 | 3M with the best CPU plan | **Not tried** | No search had more workers. Ten carried the storm's 2M for 5 s |
-| At most 4 us of CPU for each connection | **Missed** | About 9 us at 1.25M a second (PENDING) |
-| The storm, ten runs in a row: no refusal, and 10 ms | **Not tried** in full | Three runs of 12 s refused nothing, with 10 workers instead of the workload's 16. They took 6.9, 3.7 and 4.4 ms, but only the last had a threshold of 1,000. With 16 workers it fails (PENDING) |
+| At most 4 us of CPU for each connection | **Missed** | 10.5 and 9.9 us, against 12.8 with 0.4.0 |
+| The storm, ten runs in a row: no refusal, and 10 ms | **Missed** | Five of six runs refused nothing, and one 205,234 packets; 0.4.0 failed all of its three. Outages took 3.7 to 11.8 ms, mostly at thresholds of 5 to 6 ms. They had 10 workers instead of the workload's 16, with which it fails |
 | `reconnect-storm.toml`: no refusal, and 20 ms | **Missed** | 61M refusals and 804 ms. It would need about 49 vCPUs |
-| `carrier.toml` on the ring passes, in 10 ms | **Missed** | One run of 15 s passed, with 110 Gbps and 12.8 ms at a threshold of 1,527 (PENDING) |
-| At twice the capacity, established packets keep a p99 under 1 ms | **Missed** | 1.1 to 1.5 ms in five runs of `overload-crash.toml` (PENDING) |
+| `carrier.toml` on the ring passes, in 10 ms | **Missed** | Two runs passed without a refusal, the whole one with 111 Gbps, 1.0M connections a second and 84M entries. Their outages took 12.8 and 21.8 ms |
+| At twice the capacity, established packets keep a p99 under 1 ms | **Missed** | 1.1 to 1.5 ms in five runs of `overload-crash.toml` |
 | 85% of the capacity is accepted then | **Not tried** in full | Two workers accepted 0.82M and 0.91M of 1.6M a second. Their capacity was not measured. A model accepts 94% |
 | Under 80% of the capacity, nothing is refused | **Not tried** in full | Only in the model: `OverloadControl.ATakeoverAtFourFifthsOfTheCapacityRefusesNothing`. Real runs on contended hosts refused below it |
-| A restarted node is protected in 3 s | **Missed** | [3.7 to 6.4 s](takeover-and-restart.md#the-copy-of-a-fetched-state) (PENDING) |
-| The same in 15 s with `carrier.toml` | **Not tried** | (PENDING) |
-| A corrupted row is found within 60 s, and repaired | **Not tried** in full | `OperationsRowCheck.ACorruptedRowIsFoundAndRepaired` has ten rows and an interval of 200 ms. The default of 25 s allows two passes in a minute, but no run with it is recorded |
-| The median outage of `crashes.toml` stays under 3 ms | **Missed** | 3.7 ms in eight crashes (PENDING) |
-| A first packet's median stays under 100 us | Met | 80, 77 and 74 us, alternated, in runs of 5 s without waiting entries (PENDING) |
+| A restarted node is protected in 3 s | **Missed** | Medians of 5.0 to 6.1 s, against 21 to 23 s with 0.4.0 |
+| The same in 15 s with `carrier.toml` | **Not tried** | That workload does not restart its node |
+| A corrupted row is found within 60 s, and repaired | Met with ten rows | With `FTNAT_DEFAULT_ROW_CHECK=1`, which keeps the default interval, both cases of `OperationsRowCheck.ACorruptedRowIsFoundAndRepaired` ended after 52 s, on a busy host. No large table was tried |
+| The median outage of `crashes.toml` stays under 3 ms | **Missed** | 5.7, 11.5 and 6.6 ms, against 8.7, 4.5 and 4.2 with 0.4.0, on a contended host that disturbed 0.4.0 more. So a regression is not excluded. A quiet host had 3.7 ms at d6ccc8c9 |
+| A first packet's median stays under 100 us | Met | 99, 75 and 70 us, against 49 to 51 with 0.4.0 |
 
 ## The packet rate
 
 | Target | Verdict | Evidence |
 | --- | --- | --- |
-| The search holds 40 Mpps on at most 8 cores | **Missed** | One search held 7.9 Mpps. A fixed rate of 16 Mpps passed for 10 s on 8.2 cores (PENDING) |
+| The search holds 40 Mpps on at most 8 cores | **Missed** | One search held 13.8 Mpps on 8.6 cores of a contended host, and 0.4.0 13.3 on 8.1 of a quiet one |
 | Twice VPP's rate for each core | **Missed** | 0.7 to 0.9 times, with one worker and 2M connections on a loaded machine |
 | Both are reported through memif under one generator | **Not tried** | |
-| The reference load on at most 5 cores | **Missed** | 7.3, 7.1 and 8.0, against 20.7 to 20.9 with 0.4.0 (PENDING) |
-| 0.1 Mpps on at most 1.5 cores | **Missed** | 2.5, 2.6 and 2.2, against 14.7 to 14.8 (PENDING) |
-| A large policy costs at most 10% of the packet rate and 25% of the connection rate | **Not tried** in full | [Single trials at fixed rates](large-policy-cost.md#in-a-running-group) show no cost above their noise. No search has run (PENDING) |
+| The reference load on at most 5 cores | **Missed** | 8.4, 7.2 and 7.1, against 20.5 with 0.4.0 |
+| 0.1 Mpps on at most 1.5 cores | **Missed** | 2.5, 2.1 and 2.2, against 14.8 |
+| A large policy costs at most 10% of the packet rate and 25% of the connection rate | **Not tried** in full | [Single trials at fixed rates](large-policy-cost.md#in-a-running-group) show no cost above their noise. No search has run |
 | Find why the rate that holds is far below the trials | Met | [Three causes](rate-that-holds.md) |
 | A missed row has its profile, roofline and attempts | Met | [The vector path](vector-path.md), [idle cores](idle-cores.md) |
 
@@ -149,7 +149,7 @@ Each row needed three runs, alternated with 2a8fb0b0. Only the first packet's la
 
 | Target | Verdict | Evidence |
 | --- | --- | --- |
-| Service within 15 s of a power loss at the reference load, with no port bound twice | Met in one run | [13.0 s for established connections and 13.4 s for new ones](takeover-and-restart.md#the-copy-of-a-fetched-state), by the nodes' logs. No port was bound twice in four earlier runs (PENDING) |
+| Service within 15 s of a power loss at the reference load, with no port bound twice | **Missed** for new connections | [The group was protected after 13.8 s](figures-0.5.0.md#the-power-loss), and no port was bound twice. But new connections were refused until 23.1 s |
 | 100,000 new seeds with automatic recovery, cuts and stale disks | **Not tried** in full | 29,100 of all schedules together at 3a25bb05, with no failure (PENDING) |
 | No single fault triggers a recovery | Met | `RecoveryChecker` runs in every schedule |
 | Sites 20 ms apart: a loss costs established flows 20 ms and new ones 80 | Met | Three medians of five: 16.7 to 17.4 ms, and 74.9 to 76.0 ms until the new primary serves. They ran at `--scale 0.1` |
@@ -185,7 +185,7 @@ All six steps exist: pools and classes, the defaults, forwards with the API, det
 | One command names a deny rule, a quota, a full address and an MTU fault | Met | `test_one_command_names_each_fault` |
 | tshark reads the capture | Met | The same test, with both sides and the drop's comment |
 | ipfixDump has a record for every connection, through a crash at the reference load | Met | None of the measured period's 4,990,043 was missing, in one run at d6ccc8c9. `test_every_connection_has_a_record_through_crashes` |
-| The records cost at most 15% of the highest connection rate | **Not tried** in full | [No pair of searches had a quiet host](largest-loads.md#the-highest-connection-rate). The held rates give 5%, the short trials 14 to 30%, and the fixed rates over 12% (PENDING) |
+| The records cost at most 15% of the highest connection rate | Met, within wide noise | In three pairs of searches, the rate with records was 95%, 90% and 107% of that without. Only the last pair had a quiet host. [Short trials and fixed rates](largest-loads.md#the-highest-connection-rate), which are not this figure, gave costs of up to 30% |
 | Each command answers within a second at the reference load | Met | One run: 0.02 to 0.46 s, and 0.99 s for `counters`, which took 1.5 s on a busy host |
 
 All five steps exist. These parts are absent or unmeasured:
@@ -201,30 +201,30 @@ All five steps exist. These parts are absent or unmeasured:
 | --- | --- | --- |
 | An IPv6 client behind unbound and an IPv4 one behind tayga keep their downloads through a crash | Met | `test_ipv6_clients_keep_their_downloads_through_a_crash`, with BIRD, FRR and DPDK |
 | The headers agree with tayga's, or the RFC is cited | Met | `TaygaTest.*`, and [five differences](nat64-packets.md#against-tayga-092) |
-| `kenmare-failover.toml` passes with half of the subscribers on IPv6 | Met | One run at d6ccc8c9 checked 351M packets (PENDING) |
+| `kenmare-failover.toml` passes with half of the subscribers on IPv6 | Met | One run at d6ccc8c9 checked 351M packets |
 | The simulator has IPv6 subscribers that change their addresses | Met | `SimulationTest.KeepsEveryPromiseWithIpv6Subscribers` |
 | The parser is fuzzed | Met | `ipv6_packet_fuzzer` found two faults, and then passed 702,616 inputs |
 | An IPv4 packet costs at most 2% more instructions | Met | 270 against 269 |
-| NAT64 holds 70% of IPv4's packet rate | **Missed** | About 50% on one thread. [Five attempts](nat64.md#what-failed) gained nothing. Saturated nodes were not compared (PENDING) |
+| NAT64 holds 70% of IPv4's packet rate | **Missed** | One search held 8.5 Mpps, which is 62% of a disturbed search with IPv4. One thread has about 50%. [Five attempts](nat64.md#what-failed) gained nothing |
 
 ## The release
 
 | Target | Verdict | Evidence |
 | --- | --- | --- |
-| A README of about 700 words; the other known issues and the limits on their own pages | Met | About 740 words. Its figures are of earlier commits (PENDING) |
+| A README of about 700 words; the other known issues and the limits on their own pages | Met | About 740 words. Its routed figures are of earlier commits |
 | The manual is ordered by task, with 18,000 words outside the internals | **Missed** | [About 20,300](manual-of-0.5.0.md#length) without the performance page. The order is done |
 | Seven procedures, each tried | Met | [The trials](manual-of-0.5.0.md#the-procedures). The sizing's disk figures were not tried |
 | The packaged manual has no dead link | Met | `test_links_lead_to_packaged_files` |
 | The journal has an index and `bugs/`; the changelog has the gains and the steps | Met | [The index](README.md), [the changelog](../CHANGELOG.md) |
 | The unit has `Type=notify`, `ExecReload` and an order after the daemon | Met | `packaging/ftnat@.service`. `scripts/test-vm` passed 7 of 7, outside CI |
 | A design review of what is new, with its worst findings fixed and duplicates removed | **Not tried** in full | [The review](design-review-of-0.5.0.md) fixed seven findings. It did not read DPDK, the vector stages, the path meter or the fleet |
-| Three new workloads, with the worst gap fixed | **Not tried** in full | Two passed at full scale. `ipv6-carrier` gave no verdict there, and its disk waits are open (PENDING) |
+| Three new workloads, with the worst gap fixed | **Not tried** in full | Two passed at full scale. `ipv6-carrier` gave no verdict there, and its disk waits are open |
 | An independent test after the last change to `src/` | Met | [The promise test](promise-test-of-0.5.0.md) of 3a25bb05 found no violation in 400 faults. Its load was light, and it did not judge the traffic counters |
 | `.ci/full` on the final code | **Not tried** in full | It takes about two hours. At 08320be3, `fleet` and `regressions` passed, `clients` passed 149 of 150, and `routed` and `promises` failed (PENDING) |
 | 100,000 new seeds on the final code | **Not tried** in full | 29,100, with no failure (PENDING) |
-| The reproductions on the final code, with each failure listed | Met | [159 of 174](reproductions-of-0.5.0.md) at 3a25bb05 (PENDING) |
+| The reproductions on the final code, with each failure listed | Met | [159 of 174](reproductions-of-0.5.0.md) at 3a25bb05 |
 | The README's commands pass in a fresh clone, and the package runs a failover outside it | **Not tried** | Not on the final code (PENDING) |
-| `docs/performance.md` has each target once, with every run, alternated with 2a8fb0b0 | **Missed** | Most rows are single runs of different commits (PENDING) |
+| `docs/performance.md` has each target once, with every run, alternated with 2a8fb0b0 | **Missed** in part | Each target stands once. The storm, the crashes and the CPU time have three alternated runs, and the searches one to three. The other rows are runs of earlier commits, or were not alternated |
 | The changelog names each release's commit | Met | For 0.1.0 to 0.4.0. The entry of 0.5.0 cannot name the commit that contains it |
 
 ## Failures that passed later without a fix
@@ -257,7 +257,7 @@ All five steps exist. These parts are absent or unmeasured:
 | Two simulated stops took over 1 s | [A cold replay and a fetch](open-results-of-0.5.0.md#stops-of-over-a-second) | The check omits those waits |
 | Two routed link faults took 1,714 and 1,788 ms, and 38 repetitions at most 560 | [A late BGP update](one-way-to-judge-a-path.md#what-failed) behind the probes' queue | The probes yield |
 | Tunnel cases of `measure_link_faults.py`, and six fleets at once | Saturated CPUs | They passed two at a time |
-| `ipv6-carrier.toml` timed out twice | The bench's check of removed subscribers' counters | The bench is fixed, but the workload has not passed at full scale (PENDING) |
+| `ipv6-carrier.toml` timed out twice | The bench's check of removed subscribers' counters | The bench is fixed, but the workload has not passed at full scale |
 | The storm dropped 342,000 packets that waited for the disk | [The guest's first use of its memory](largest-loads.md#the-cause-replicas-on-the-primarys-cpus) | Runs touch the memory first |
 | Two searches for the connection rate held no rate | The host withheld 65 and 148 s of CPU time | Searches on quieter hosts held one |
 | `fetch_never_ends_on_slow_link` was not protected after 60 s | The host's load: 2a8fb0b0 failed under it too | Three other runs took 27 to 35 s |
