@@ -164,6 +164,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Runs from 0.3.0 until shortly before 0.5.0](figures-before-0.5.0.md)
 - [The figures of 0.5.0](figures-0.5.0.md)
 - [New simulator seeds with the restored checks](seeds-of-0.4.0.md)
+- [New simulator seeds for 0.5.0](seeds-of-0.5.0.md)
 - [Verdicts on the loosened checks](loosened-checks.md)
 - [A second reading of the checkers and the protocol](second-reading.md)
 - [Open bugs found during the work on 0.4.0](open-finds.md)

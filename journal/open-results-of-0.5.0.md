@@ -23,7 +23,7 @@ The checker now also compares them before each record (`tests/simulation/observe
 ## Stops of over a second
 
 Three of about 50,000 new seeds failed because a node had not stopped after 1 s. In two, the primary was handing over to a cold standby whose replay takes 570 ms, for which the product allows 6 s. In the third, a replica
-waited for a peer's fetch, for which it allows 20 s, and then for its held frames. No run has shown that the last two would have ended. The check [now omits those two waits](replaced-checks-0.5.0.md#the-changes-since-08320be3) from its second, and bounds each.
+waited for a peer's fetch, for which it allows 20 s, and then for its held frames. [Such stops end](seeds-of-0.5.0.md#before-that-run). The check [now omits those two waits](replaced-checks-0.5.0.md#the-changes-since-08320be3) from its second, and bounds each.
 
 Two other seeds were faults of the checkers. One required a policy that the primary had logged by itself before it confirmed a reload. The other required a batch that only a replaced machine's disk had.
 
@@ -36,6 +36,7 @@ The links now [poll under a busy log](idle-cores.md#polling-under-a-busy-log), w
 
 - The simulator checks the dynamic ports of an endpoint that may have a static mapping against other bindings, but not against each other.
   [The review](replaced-checks-0.5.0.md) has the rest.
+- [Two simulator seeds fail](seeds-of-0.5.0.md). One checker misses a replaced machine's stale disk, and another expects a hairpin to a retired address.
 - Nothing requires PCP's epoch to restart after a slow recovery.
 - The simulator does not defer new connections under a backlog, and no test covers the replay threads on `worker_cpus`.
 - Nothing bounds the link thread's CPU time under a busy log.
