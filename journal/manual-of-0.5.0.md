@@ -27,3 +27,19 @@ The trials ran on a busy machine, so their times are no measurements.
 | etcd's upkeep | A trial with two shards under load, and a quota of 8 MB | Over its quota, the status stayed `protected`, and a due switchover came only after the three commands. After etcd had restarted empty, the agents restored the fleet, and `apply` worked. No connection broke |
 | A fleet on one host | The page's commands | Three shards passed |
 | The systemd unit | `sudo scripts/test-vm`, which starts it with `Type=notify`, reloads it, and reboots with BIRD | 7 of 7 passed |
+
+## A fresh clone, and the package
+
+These ran in a fresh clone of 3a25bb05, with a compiler cache, on a machine with 32 CPUs. The package was unpacked elsewhere, and the clone deleted, before the packaged program ran.
+The *failover* is `ftnat bench kenmare-failover.toml --scale 0.01 --workers 2`. No run had a violation or a broken connection.
+
+| Command | The host's load average | Result |
+| --- | --- | --- |
+| `scripts/demo` | 102 | Passed, with an outage of 4.9 ms. The README shows this run |
+| `check-config` of the example file | | Valid |
+| `scripts/package` | | The package and its program say 0.5.0. None of the 1,074 links in its pages is dead |
+| The README's failover, which pins its threads | 113 | **Failed** `counters`: 563 packets were missing, and 470 allowed. It had ten takeovers without a fault |
+| The packaged failover, with `--no-pin` | 322 | **Failed** `loss`: 309 of 2,984,500 packets were lost, as `hold_timeout`. None belonged to an established connection |
+| The packaged failover again, with `--no-pin` and without | At most 10 runnable threads at the start | Both passed, with outages of 2.8 ms |
+
+The two failures passed later without a fix, in one repetition each. The overloaded host is the presumed cause, which was not traced.
