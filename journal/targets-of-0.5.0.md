@@ -11,10 +11,10 @@ A test without a further remark is part of `.ci/run`. The *reference load* is `k
 | [The wrong answers of 0.4.0](#the-wrong-answers-of-040) | No | Every case is fixed. Few tests were recorded as failing without their fix, one lead was not measured, and five reproductions needed a second run |
 | [Checks and CI](#checks-and-ci) | No | The time of CI, the run beside 16 busy loops, and some weaker checks |
 | [Real networks](#real-networks) | No | Ten quiet minutes, DPDK's median outage, and 100 Gbps on DPDK |
-| [Planned changes](#planned-changes) | No | The last stop's time, reloads behind routers, random crashes at the reference load, and the number of seeds |
+| [Planned changes](#planned-changes) | No | The last stop's time, reloads behind routers, random crashes at the reference load, and two seeds |
 | [The connection rate](#the-connection-rate) | No | All but a first packet's latency and the repair of a row |
 | [The packet rate](#the-packet-rate) | No | Every row |
-| [Power loss and sites](#power-loss-and-sites) | No | A machine's loss among 48, and the number of seeds |
+| [Power loss and sites](#power-loss-and-sites) | No | New connections after a power loss, a machine's loss among 48, and one seed |
 | [Pools, classes and forwards](#pools-classes-and-forwards) | Yes | |
 | [Diagnostics and connection records](#diagnostics-and-connection-records) | Yes |  |
 | [NAT64](#nat64) | No | The packet rate |
@@ -74,9 +74,9 @@ Of the bugs that other work was to fix, `service_stops_until_recover` and both o
 | Target | Verdict | Evidence |
 | --- | --- | --- |
 | `.ci/run` passes twice in a row in about 15 minutes, at most 20, on 32 idle cores | **Missed** | It takes [25 minutes](flaky-tests-of-0.5.0.md#the-time-of-ci). One run took about 15 at 81702bf2, about 250 commits earlier. No two runs in a row are recorded (PENDING) |
-| It passes beside 16 busy loops | **Not tried** | Its release, client and TSan steps have passed on a host whose other work kept the load above 100 (PENDING) |
+| It passes beside 16 busy loops | **Not tried** as stated | The whole run passed at 3a25bb05 in 54 minutes, beside other work that kept the load at 85 to 320 |
 | The slow controls fail on idle cores | Met | They are tests of `.ci/run`: `test_control_*` in both `test_real_time.py`. [Their figures](checks-that-can-fail.md#the-medians) |
-| They fail beside 16 busy loops | **Not tried** | They did on six shared CPUs at a load of 10 to 40, and in the run above (PENDING) |
+| They fail beside 16 busy loops | **Not tried** as stated | They did on six shared CPUs at a load of 10 to 40, and in the run above |
 | Each of 41 regression scripts runs, or has an equal | Met | 27 run in `.ci/full`, and 14 became tests of `tests/paths` |
 | Instructions are bounded; the bench's verdict counts refusals | Met | `tests/datapath/test_instructions.py`, `Verdict.*` |
 | Someone else confirms that each replacement is as strict | **Missed** | [The review](replaced-checks-0.5.0.md) was made, and lists checks that are weaker in both scripts |
@@ -106,7 +106,7 @@ Of the bugs that other work was to fix, `service_stops_until_recover` and both o
 | With real clients behind routers: the upgrade, the rollback, a larger table and the key | Met | `test_clients_behind_routers_survive_planned_changes`, whose crashes are at fixed points. It asserts zero loss only in `.ci/full` |
 | The same for reloads of inside prefixes, `filtering` and the block size | **Not tried** | No routed test has them. `tests/real_clients/test_classes.py` reloads classes and a block size on a segment |
 | The simulator has mixed releases and those reloads | Met | `UpgradeTest.MixedReleasesRollbacksAndResizesKeepEveryPromise`. The prefix that its reloads add and remove has no traffic |
-| It passes 100,000 new seeds | **Not tried** in full | 29,100 at 3a25bb05, with no failure (PENDING) |
+| It passes 100,000 new seeds | **Missed** | [104,200 ran at 3a25bb05, and two failed](seeds-of-0.5.0.md): a false report, and a port block bound twice after three faults |
 | No key of `[nat]` needs a stop or a new group | Met | [Configuration](../docs/configuration.md#when-a-change-takes-effect) |
 | The data of all four releases opens whole | Met | `test_directories_open_whole`, after a clean stop and after a crash |
 | The last stop takes under 10 s with 20M entries | **Missed** | 11.3 s with 19.4M: 5.5 s to stop 0.4.0, and 5.8 to start. [Later changes](takeover-and-restart.md#the-start-from-040) cut a start with 9.7M from 6.3 to 4.2 s |
@@ -150,7 +150,7 @@ Each row needed three runs, alternated with 2a8fb0b0. [The storm, the crashes an
 | Target | Verdict | Evidence |
 | --- | --- | --- |
 | Service within 15 s of a power loss at the reference load, with no port bound twice | **Missed** for new connections | [The group was protected after 13.8 s](figures-0.5.0.md#the-power-loss), and no port was bound twice. But new connections were refused until 23.1 s |
-| 100,000 new seeds with automatic recovery, cuts and stale disks | **Not tried** in full | 29,100 of all schedules together at 3a25bb05, with no failure (PENDING) |
+| 100,000 new seeds with automatic recovery, cuts and stale disks | **Missed** | The same 104,200, of all schedules together. The double binding followed an automatic recovery with one stale and one empty disk |
 | No single fault triggers a recovery | Met | `RecoveryChecker` runs in every schedule |
 | Sites 20 ms apart: a loss costs established flows 20 ms and new ones 80 | Met | Three medians of five: 16.7 to 17.4 ms, and 74.9 to 76.0 ms until the new primary serves. They ran at `--scale 0.1` |
 | A restarted node catches up there in 30 s at the reference load | Met | 8.9 s, in one run |
@@ -169,7 +169,7 @@ The tests with real clients use a shared segment and `lease_ms = 200`, and each 
 | Forwards by the command, by curl and by PCP admit a real client | Met | `test_forwards_and_a_static_address_admit_clients_through_a_crash`, `test_a_pcp_mapping_admits_clients_through_a_crash_and_a_power_loss`. The PCP client is the test's own |
 | `lookup` is right for each kind of pool, also before a reload | Met | The class test, and `test_ports_follow_the_formula_of_their_time_through_a_crash` |
 | GRE and ESP pass | Met | `test_gre_and_esp_pass_a_shared_address_through_a_crash_and_a_power_loss`, with raw sockets and no tunnel |
-| The simulator and the property tests have the new state | Met | `MappingTest.ConfirmedForwardsAndStaticAddressesSurviveEveryFault`, `MappingProperty.EveryPacketAndAuditRecordFollowsTheMappings`. The simulator's reloads of classes make only changes that its checkers cannot tell apart |
+| The simulator and the property tests have the new state | Met | `MappingTest.ConfirmedForwardsAndStaticAddressesSurviveEveryFault`, `MappingProperty.EveryPacketAndAuditRecordFollowsTheMappings`. `BurstProperty` [lacks that state](seeds-of-0.5.0.md#the-property-test-of-forwards-deterministic-pools-gre-esp-and-pcp). The simulator's reloads of classes make only changes that its checkers cannot tell apart |
 | `docs/conformance.md` is true | Met, by reading | [The promises](promises-of-0.5.0.md) were compared with the manual and the constants, and [PCP](pcp.md#checks) with its RFC. `tests/conformance` checks the behavior |
 
 All six steps exist: pools and classes, the defaults, forwards with the API, deterministic pools, GRE and ESP, and PCP. These parts are absent:
@@ -221,9 +221,9 @@ All five steps exist. These parts are absent or unmeasured:
 | Three new workloads, with the worst gap fixed | **Not tried** in full | Two passed at full scale. `ipv6-carrier` gave no verdict there, and its disk waits are open |
 | An independent test after the last change to `src/` | Met | [The promise test](promise-test-of-0.5.0.md) of 3a25bb05 found no violation in 400 faults. Its load was light, and it did not judge the traffic counters |
 | `.ci/full` on the final code | **Not tried** in full | It takes about two hours. At 08320be3, `fleet` and `regressions` passed, `clients` passed 149 of 150, and `routed` and `promises` failed (PENDING) |
-| 100,000 new seeds on the final code | **Not tried** in full | 29,100, with no failure (PENDING) |
+| 100,000 new seeds on the final code | Met, with each failure listed | [104,200 ran at 3a25bb05, and two failed](seeds-of-0.5.0.md): a false report, and a port block bound twice after three faults |
 | The reproductions on the final code, with each failure listed | Met | [159 of 174](reproductions-of-0.5.0.md) at 3a25bb05 |
-| The README's commands pass in a fresh clone, and the package runs a failover outside it | **Not tried** | Not on the final code (PENDING) |
+| The README's commands pass in a fresh clone, and the package runs a failover outside it | Met on an idle host | [The demo passed, and so did `scripts/test` within CI](manual-of-0.5.0.md#a-fresh-clone-and-the-package). The packaged failover failed at a load of 322, and passed twice on the idle host |
 | `docs/performance.md` has each target once, with every run, alternated with 2a8fb0b0 | **Missed** in part | Each target stands once. The storm, the crashes and the CPU time have three alternated runs, and the searches one to three. The other rows are runs of earlier commits, or were not alternated |
 | The changelog names each release's commit | Met | For 0.1.0 to 0.4.0. The entry of 0.5.0 cannot name the commit that contains it |
 
@@ -239,6 +239,7 @@ All five steps exist. These parts are absent or unmeasured:
 | Three runs of `crashes.toml` with 500,000 subscribers | They failed `loss`, and [their reports were not kept](takeover-and-restart.md#the-outage-which-is-still-missed). The port quota may be the cause. Only the full workload passed later |
 | The storm with nine workers | The generator was 332 ms late, and 0.22M packets were refused. Ten workers passed |
 | One test of `.ci/full`'s part `clients` at 08320be3 | An election undid a switchover, beside ten other groups. It passes in `.ci/run` (PENDING) |
+| One of six storms on ten workers | It refused 205,234 packets on a quiet host |
 | One catch-up at the reference load | It took 20.6 s, against 5.5 to 9.9 s for the others |
 | Three of 40 routed crashes with FRR | They took 101, 188 and 512 ms, against 62 |
 | Simulator seed 210110, with a forced lossy link | [Traffic returned to the faulty node](lossy-primary-delays-a-replica.md). 8,100 later faults did not repeat it. It is a known issue |
@@ -257,6 +258,7 @@ All five steps exist. These parts are absent or unmeasured:
 | Two simulated stops took over 1 s | [A cold replay and a fetch](open-results-of-0.5.0.md#stops-of-over-a-second) | The check omits those waits |
 | Two routed link faults took 1,714 and 1,788 ms, and 38 repetitions at most 560 | [A late BGP update](one-way-to-judge-a-path.md#what-failed) behind the probes' queue | The probes yield |
 | Tunnel cases of `measure_link_faults.py`, and six fleets at once | Saturated CPUs | They passed two at a time |
+| The README's failover failed `counters`, and the packaged one `loss` | [Loads of 113 and 322](manual-of-0.5.0.md#a-fresh-clone-and-the-package) | The packaged one passed twice on the idle host |
 | `ipv6-carrier.toml` timed out twice | The bench's check of removed subscribers' counters | The bench is fixed, but the workload has not passed at full scale |
 | The storm dropped 342,000 packets that waited for the disk | [The guest's first use of its memory](largest-loads.md#the-cause-replicas-on-the-primarys-cpus) | Runs touch the memory first |
 | Two searches for the connection rate held no rate | The host withheld 65 and 148 s of CPU time | Searches on quieter hosts held one |
