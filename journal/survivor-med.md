@@ -54,7 +54,7 @@ Each then has half of the prefixes alone until the other's updates arrive. On fo
 - **BIRD met the target only on an otherwise idle machine.** With 5 ms of suspicion, three runs had 9.6 to 10.5. With 4 ms, two had 10.4 and 10.5, but they shared the machine with four other groups, and idle nodes now sleep.
   In the same run a pause took 9.0 ms, as it did before, so the adaptive election timeout was probably 1 ms higher. The wait now shrinks to 3 ms as that timeout rises.
   One run of that, alone on the machine, had a median of 8.7 and a worst of 12.4. How much of the gain is the change's is unknown.
-- **That run changed MEDs without a fault,** four times in 75 s, after stalls of up to 9.8 ms that the old wait would not have covered either. Ten quiet minutes have not run with the shorter wait.
+- **That run changed MEDs without a fault,** four times in 75 s, after stalls of up to 9.8 ms that the old wait would not have covered either. With the shorter wait, [ten quiet minutes](full-check-of-0.5.0.md) later changed none.
 - **FRR takes 62 ms.** `zebra work-queue 0` removed zebra's hold time: 74-114 ms before and 62-65 ms after, in four crashes each on a busy host. The rest is `process_queue->spec.hold = 50`, a constant in bgpd.
   A node could start that timer early with a dummy route at each suspicion, which would gain 4 ms; that was not built. Of 40 crashes, three took 101, 188 and 512 ms, for unknown reasons.
 - **1,000 prefixes take 54 ms,** down from 225. A longer prefix outranks any MED, so no aggregate can stand for them, and a router rewrites each. All namespaces of the test share the kernel's routing lock, which separate machines do not.
