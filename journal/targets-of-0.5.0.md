@@ -10,7 +10,7 @@ A test without a further remark is part of `.ci/run`. The *reference load* is `k
 | --- | --- | --- |
 | [The wrong answers of 0.4.0](#the-wrong-answers-of-040) | No | Every case is fixed. Few tests were recorded as failing without their fix, one lead was not measured, and five reproductions needed a second run |
 | [Checks and CI](#checks-and-ci) | No | The time of CI, the run beside 16 busy loops, and some weaker checks |
-| [Real networks](#real-networks) | No | Ten quiet minutes, DPDK's median outage, and 100 Gbps on DPDK |
+| [Real networks](#real-networks) | No | DPDK's median outage, and 100 Gbps on DPDK |
 | [Planned changes](#planned-changes) | No | The last stop's time, reloads behind routers, random crashes at the reference load, and two seeds |
 | [The connection rate](#the-connection-rate) | No | All but a first packet's latency and the repair of a row |
 | [The packet rate](#the-packet-rate) | No | Every row |
@@ -73,7 +73,7 @@ Of the bugs that other work was to fix, `service_stops_until_recover` and both o
 
 | Target | Verdict | Evidence |
 | --- | --- | --- |
-| `.ci/run` passes twice in a row in about 15 minutes, at most 20, on 32 idle cores | **Missed** | It takes [25 minutes](flaky-tests-of-0.5.0.md#the-time-of-ci). One run took about 15 at 81702bf2, about 250 commits earlier. No two runs in a row are recorded (PENDING) |
+| `.ci/run` passes twice in a row in about 15 minutes, at most 20, on 32 idle cores | **Missed** on a new machine | It takes [25 minutes](flaky-tests-of-0.5.0.md#the-time-of-ci) there. With a filled compiler cache it passed in 18.4 minutes at 59eaf27c |
 | It passes beside 16 busy loops | **Not tried** as stated | The whole run passed at 3a25bb05 in 54 minutes, beside other work that kept the load at 85 to 320 |
 | The slow controls fail on idle cores | Met | They are tests of `.ci/run`: `test_control_*` in both `test_real_time.py`. [Their figures](checks-that-can-fail.md#the-medians) |
 | They fail beside 16 busy loops | **Not tried** as stated | They did on six shared CPUs at a load of 10 to 40, and in the run above |
@@ -85,10 +85,10 @@ Of the bugs that other work was to fix, `service_stops_until_recover` and both o
 
 | Target | Verdict | Evidence |
 | --- | --- | --- |
-| Routed, 20 silent crashes: a median of 10 ms and a worst of 25 | Met in one run | 8.7 and 12.4 ms at 682bedfd, alone on the machine. Beside other tests, the median was 12.6 ms at 08320be3 (PENDING) |
-| That is reported with FRR and with 1,000 prefixes | Met, with fewer crashes | 63.6 and 188 ms in 10 crashes; 54.3 and 68 ms in 8 (PENDING) |
-| False alarms lose nothing | Met | 8 pauses at 2f9b5692, before the survivors' wait was shortened (PENDING) |
-| Ten quiet minutes change no MED | **Missed** | 26 changes at 08320be3, beside other tests. None at 9a842146, whose nodes polled and waited 1 ms longer (PENDING) |
+| Routed, 20 silent crashes: a median of 10 ms and a worst of 25 | Met on a quiet host | 8.5 and 10.3 ms at d22c93bd, and 8.7 and 12.4 at 682bedfd, each alone on the machine. Beside other tests, the median was 12.6 ms at 08320be3 |
+| That is reported with FRR and with 1,000 prefixes | Met, with fewer crashes | 63.6 and 188 ms in 10 crashes; 54.3 and 68 ms in 8 |
+| False alarms lose nothing | Met | 8 pauses at 2f9b5692, before the survivors' wait was shortened |
+| Ten quiet minutes change no MED | Met on a quiet host | None at d22c93bd, alone on the machine. 26 changes at 08320be3, beside other tests |
 | No cut gives one node all traffic for over 10 ms | Met | At most 1.6 ms in 10 cuts. `RoutedMetricTest.NoCutGivesOneNodeAllTrafficForOver10Ms` |
 | DPDK, `crashes.toml` three times: a median of 4 ms and a worst of 20 | **Missed** | [One run of five crashes](dpdk-port.md#more-threads-for-the-switch-gain-nothing): 4.8 and 7.4 ms |
 | DPDK, `single-faults.toml` passes | Met | One run at 915d3a5c, with a `slow_threshold_us` of 1,455 |
@@ -220,7 +220,7 @@ All five steps exist. These parts are absent or unmeasured:
 | A design review of what is new, with its worst findings fixed and duplicates removed | **Not tried** in full | [The review](design-review-of-0.5.0.md) fixed seven findings. It did not read DPDK, the vector stages, the path meter or the fleet |
 | Three new workloads, with the worst gap fixed | **Not tried** in full | Two passed at full scale. `ipv6-carrier` gave no verdict there, and its disk waits are open |
 | An independent test after the last change to `src/` | Met | [The promise test](promise-test-of-0.5.0.md) of 3a25bb05 found no violation in 400 faults. Its load was light, and it did not judge the traffic counters |
-| `.ci/full` on the final code | **Not tried** in full | It takes about two hours. At 08320be3, `fleet` and `regressions` passed, `clients` passed 149 of 150, and `routed` and `promises` failed (PENDING) |
+| `.ci/full` on the final code | **Missed** | It takes about two hours, so [its parts ran separately](full-check-of-0.5.0.md). `load-dependency-hot`, `clients` and `link-faults` fail. Six parts of the fault suite did not run, and four routed tests had no result |
 | 100,000 new seeds on the final code | Met, with each failure listed | [104,200 ran at 3a25bb05, and two failed](seeds-of-0.5.0.md): a false report, and a port block bound twice after three faults |
 | The reproductions on the final code, with each failure listed | Met | [159 of 174](reproductions-of-0.5.0.md) at 3a25bb05 |
 | The README's commands pass in a fresh clone, and the package runs a failover outside it | Met on an idle host | [The demo passed, and so did `scripts/test` within CI](manual-of-0.5.0.md#a-fresh-clone-and-the-package). The packaged failover failed at a load of 322, and passed twice on the idle host |
@@ -238,8 +238,9 @@ All five steps exist. These parts are absent or unmeasured:
 | `crashes.toml --port dpdk` at 2f9b5692 | It refused 3,686 first packets, with a median of 10.5 ms. [What ended that is unknown](dpdk-port.md#more-threads-for-the-switch-gain-nothing) |
 | Three runs of `crashes.toml` with 500,000 subscribers | They failed `loss`, and [their reports were not kept](takeover-and-restart.md#the-outage-which-is-still-missed). The port quota may be the cause. Only the full workload passed later |
 | The storm with nine workers | The generator was 332 ms late, and 0.22M packets were refused. Ten workers passed |
-| One test of `.ci/full`'s part `clients` at 08320be3 | An election undid a switchover, beside ten other groups. It passes in `.ci/run` (PENDING) |
+| One test of `.ci/full`'s part `clients` at 08320be3 | An election undid a switchover, beside ten other groups. It passes in `.ci/run` |
 | One of six storms on ten workers | It refused 205,234 packets on a quiet host |
+| `test_clients_behind_routers_survive_planned_changes` with `FTNAT_QUIET_HOST=1` | It lost 117 of 86,256 datagrams once, on a busy host |
 | One catch-up at the reference load | It took 20.6 s, against 5.5 to 9.9 s for the others |
 | Three of 40 routed crashes with FRR | They took 101, 188 and 512 ms, against 62 |
 | Simulator seed 210110, with a forced lossy link | [Traffic returned to the faulty node](lossy-primary-delays-a-replica.md). 8,100 later faults did not repeat it. It is a known issue |
