@@ -73,7 +73,7 @@ Of the bugs that other work was to fix, `service_stops_until_recover` and both o
 
 | Target | Verdict | Evidence |
 | --- | --- | --- |
-| `.ci/run` passes twice in a row in about 15 minutes, at most 20, on 32 idle cores | **Missed** on a new machine | It takes [25 minutes](flaky-tests-of-0.5.0.md#the-time-of-ci) there. With a filled compiler cache it passed in 18.4 minutes at 59eaf27c |
+| `.ci/run` passes twice in a row in about 15 minutes, at most 20, on 32 idle cores | **Missed** on a new machine | It takes [25 minutes](flaky-tests-of-0.5.0.md#the-time-of-ci) there. With a filled compiler cache it passed twice in a row, in 18.4 and 19.0 minutes, at 59eaf27c and 1efa07bf |
 | It passes beside 16 busy loops | **Not tried** as stated | The whole run passed at 3a25bb05 in 54 minutes, beside other work that kept the load at 85 to 320 |
 | The slow controls fail on idle cores | Met | They are tests of `.ci/run`: `test_control_*` in both `test_real_time.py`. [Their figures](checks-that-can-fail.md#the-medians) |
 | They fail beside 16 busy loops | **Not tried** as stated | They did on six shared CPUs at a load of 10 to 40, and in the run above |
