@@ -43,23 +43,23 @@ TEST_F(OperationsUpgrade, FinalizeNeedsEveryNodeAndEndsTheTimeForARollback) {
   start_group();
   const Datagram reply{kServer, send_datagrams(make_requests(0, 1), Side::kInside).at(0).source};
   EXPECT_EQ(get_state(), "final");
-  EXPECT_EQ(run_json_command({"upgrade", "finalize"})["format_level"], 0);
+  EXPECT_EQ(run_json_command({"upgrade", "finalize"})["format_level"], 1);
   upgrade_node(0);
   upgrade_node(1);
   EXPECT_EQ(get_state(), "mixed");
   EXPECT_THAT(run_command({"upgrade", "finalize"}).output,
-              HasSubstr("node c does not support format level 1"));
+              HasSubstr("node c does not support format level 2"));
   stop_node(2);
   EXPECT_THAT(run_command({"upgrade", "finalize"}).output, HasSubstr("node c cannot"));
   start_next_release(2);
   EXPECT_EQ(get_state(), "ready");
-  EXPECT_THAT(reload_with_new_key().output, HasSubstr("needs format level 1"));
+  EXPECT_THAT(reload_with_new_key().output, HasSubstr("needs format level 2"));
 
   stop_node(0);  // The refused commands have left the rollback possible.
   start_node(0);
   wait_until_protected();
   upgrade_node(0);
-  EXPECT_EQ(run_json_command({"upgrade", "finalize"})["format_level"], 1);
+  EXPECT_EQ(run_json_command({"upgrade", "finalize"})["format_level"], 2);
   EXPECT_EQ(get_state(), "final");
   EXPECT_EQ(reload_with_new_key().exit_code, 0);
   EXPECT_EQ(run_command({"reload"}).exit_code, 0);
@@ -69,7 +69,7 @@ TEST_F(OperationsUpgrade, FinalizeNeedsEveryNodeAndEndsTheTimeForARollback) {
     const CommandResult result = run_command({"run", "--node", "a"});
     EXPECT_EQ(result.exit_code, 2);
     EXPECT_THAT(result.output, HasSubstr(std::string(subject) +
-                                         " has format level 1, and this release supports levels up to 0"));
+                                         " has format level 2, and this release supports levels up to 1"));
     const std::filesystem::path state_directory = config_.nodes[0].data_directory / "state";
     if (!std::filesystem::remove(state_directory / "minimum-level"))
       std::filesystem::remove_all(state_directory);

@@ -74,7 +74,7 @@ def test_clients_behind_routers_survive_planned_changes(routed_network: RoutedNe
         group.edit_config("max_connections = 100_000", "max_connections = 200_000")
         replace_key(group, routed_network)
         restart_nodes(NODE_NAMES, FTNAT_NEXT)
-        assert json.loads(group.run_command("upgrade finalize --json"))["format_level"] == 1
+        assert json.loads(group.run_command("upgrade finalize --json"))["format_level"] == 2
         wait_until(lambda: group.wait_for_status("a")["table_capacity"] == 200_000, "higher limit")
         group.edit_config('accepted_key_files = ["ftnat.key"]', "")
         restart_nodes(NODE_NAMES, FTNAT_NEXT)

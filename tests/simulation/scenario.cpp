@@ -334,6 +334,9 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     settings.is_traced = is_traced;
     settings.has_ipv6 = has_ipv6;
     settings.are_packets_traced = trace_level >= TraceLevel::kPackets;
+    if (seed % 109 < 36 || (seed >= kFirstUpgradeSeed && seed < kFirstMappingSeed)) {
+      for (Machine& machine : world.machines) machine.newest_level = 0;
+    }
     world.start(settings);
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,

@@ -76,7 +76,7 @@ struct Machine {
   DiskImage last_disk;                     // As the last process left it.
   std::shared_ptr<group::RunRecord> run_record = std::make_shared<group::RunRecord>();
   // These two are for its next process. A release with a higher level also has other rules.
-  nat::FormatLevel newest_level = 0;
+  nat::FormatLevel newest_level = nat::get_release_format_level();
   std::uint32_t capacity = 512;
 };
 

@@ -57,22 +57,22 @@ def test_a_fleet_changes_its_release_and_its_key_one_machine_at_a_time():
             fleet.start_generator(shard)  # Its gateway keeps the first release and the first key.
         edit_file(fleet, "[fleet]\n", '[fleet]\nkey_file = "new.key"\naccepted_key_files = ["fleet.key"]\n')
         restart_agent("m0", FTNAT_NEXT)
-        assert "m1, m2 do not support format level 1" in run_failing_command(fleet, "upgrade", "finalize")
+        assert "m1, m2 do not support format level 2" in run_failing_command(fleet, "upgrade", "finalize")
         restart_agent("m0", FTNAT)
         for machine in agents:
             restart_agent(machine, FTNAT_NEXT)
-        wait_until(lambda: {row.get("newest_level") for row in read_upgrade_status(fleet)["machines"]} == {1})
+        wait_until(lambda: {row.get("newest_level") for row in read_upgrade_status(fleet)["machines"]} == {2})
         subprocess.run([FTNAT_NEXT, "fleet", "upgrade", "finalize", "--wait", "80", "--config", "fleet.toml"],
                        cwd=fleet.directory, check=True)
         for shard in SHARDS:
             socket_path = fleet.data_directory / "m0" / shard / "admin.sock"
             status = json.loads(fleet.run_ftnat("upgrade", "status", "--json", "--socket", socket_path))
-            assert (status["format_level"], status["state"]) == (1, "final")
+            assert (status["format_level"], status["state"]) == (2, "final")
 
         agents["m0"].terminate()
         agents["m0"].wait(60)
         assert fleet.start_agent("m0").wait(60) == 2
-        assert "the fleet has format level 1" in (fleet.directory / "m0.log").read_text()
+        assert "the fleet has format level 2" in (fleet.directory / "m0.log").read_text()
         edit_file(fleet, 'accepted_key_files = ["fleet.key"]\n', "")
         fleet.start_agent("m0", program=FTNAT_NEXT)
         wait_until(lambda: all(fleet.get_node_status("m0", shard).get("role") == "replica"

@@ -4,7 +4,7 @@
 
 namespace ftnat::nat {
 
-FormatLevel get_release_format_level() { return 0; }
+FormatLevel get_release_format_level() { return 1; }
 
 void check_format_level(std::string_view subject, FormatLevel level, FormatLevel newest_level) {
   if (level > newest_level) {

@@ -28,7 +28,7 @@ constexpr std::size_t kPrefetchGroupSize = 64;
 
 // Identifies the rules that turn an input into its logged result. A release that changes any result takes the
 // next value, modulo BatchHeader::kRulesIdCount. A replica stores the logged rows of other rules.
-constexpr unsigned kRulesId = 0;
+constexpr unsigned kRulesId = 1;
 
 // The result of a look-up. `slot` is kNoSlot after a miss.
 struct FoundConnection {
