@@ -195,11 +195,18 @@ void run_file_operations(std::size_t count, const std::function<void(std::size_t
   for (std::future<void>& task : tasks) task.get();
 }
 
-std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses) {
+void check_search_stop(const std::stop_token& stop_token) {
+  if (stop_token.stop_requested()) throw std::runtime_error("the search was stopped");
+}
+
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses,
+                                            const std::stop_token& stop_token) {
   const std::vector<std::filesystem::path> paths = list_audit_files(directory);
   std::vector<AuditFile> files(paths.size());
-  run_file_operations(paths.size(),
-                      [&](std::size_t index) { files[index] = read_audit_file(paths[index], addresses); });
+  run_file_operations(paths.size(), [&](std::size_t index) {
+    check_search_stop(stop_token);
+    files[index] = read_audit_file(paths[index], addresses);
+  });
   return files;
 }
 

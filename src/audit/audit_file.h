@@ -9,6 +9,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <stop_token>
 
 #include "audit/audit_coverage.h"
 #include "audit/audit_group.h"
@@ -53,7 +54,10 @@ std::size_t find_journal_end(const std::filesystem::path& path);
 // In the order of their names. A missing directory has no files.
 std::vector<std::filesystem::path> list_audit_files(const std::filesystem::path& directory);
 std::vector<std::filesystem::path> list_damaged_files(const std::filesystem::path& directory);
-std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses);
+// These throw std::runtime_error after a stop request.
+void check_search_stop(const std::stop_token& stop_token);
+std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses,
+                                            const std::stop_token& stop_token = {});
 std::vector<AuditSpan> collect_spans(const std::vector<AuditFile>& files);
 AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
 

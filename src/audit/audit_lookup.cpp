@@ -24,6 +24,7 @@ struct GroupTrail {
 // The files that a lookup reads.
 struct TrailSource {
   std::filesystem::path directory;
+  std::stop_token stop_token;
   WallTimeMs max_baseline_end_ms{INT64_MAX};  // It ignores the baselines that end later.
   // Results of the reads so far.
   std::vector<AuditFile> defective_files;
@@ -224,7 +225,7 @@ std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& fi
   const std::vector<std::filesystem::path> directories = list_group_directories(source.directory);
   for (const std::filesystem::path& path : directories) {
     GroupTrail& trail = trails.emplace_back();
-    trail.files = read_audit_directory(path, filter);
+    trail.files = read_audit_directory(path, filter, source.stop_token);
     for (AuditFile& file : trail.files) {
       split_assignments(filter, file.records);
       if (file.defect != FileDefect::kNone &&
@@ -361,6 +362,7 @@ LookupResult list_holdings(TrailSource& source, LookupQuery query) {
     query.external.address = address;
     const std::vector<GroupTrail> trails = read_trails(source, {address, address});
     for (const std::uint16_t port : select_representative_ports(trails, query)) {
+      check_search_stop(query.stop_token);
       query.external.port = port;
       add_to_listing(find_port_holdings(trails, query), query, listing);
     }
@@ -380,7 +382,7 @@ LookupResult look_up_in_source(TrailSource& source, const LookupQuery& query) {
 }  // namespace
 
 LookupResult look_up_port(const std::filesystem::path& directory, const LookupQuery& query) {
-  TrailSource source{directory};
+  TrailSource source{directory, query.stop_token};
   LookupResult result = look_up_in_source(source, query);
   // A backup may still have the files that a baseline has replaced.
   source.max_baseline_end_ms = query.time.first_ms - kMaxStampLeadMs - kMaxEmissionDelayMs;

@@ -1,6 +1,8 @@
 // Answers "which subscriber held this external port at this time" from the files of an audit directory.
 #pragma once
 
+#include <stop_token>
+
 #include "audit/audit_group.h"
 #include "audit/audit_holdings.h"
 #include "audit/wall_time.h"
@@ -20,6 +22,7 @@ struct LookupQuery {
   WallTimeRange time;
   LookupScope scope = LookupScope::kHolder;
   nat::SubscriberName subscriber;  // An IPv6 prefix stands for every subscriber that it overlaps.
+  std::stop_token stop_token;      // After a stop request, the search throws std::runtime_error.
 
   [[nodiscard]] bool is_listing() const { return scope != LookupScope::kHolder; }
 };

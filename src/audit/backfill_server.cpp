@@ -4,7 +4,7 @@
 
 namespace ftnat::audit {
 
-void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel, Bytes request) {
+void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel, Bytes request) try {
   const bool is_for_trail = request[0] == kAuditChannelTag || request[0] == kSpoolChannelTag;
   if (!is_for_trail && (request[0] != kExportChannelTag || exporter_ == nullptr)) return;
   std::erase_if(transfers_, [](const std::future<void>& transfer) {
@@ -21,6 +21,8 @@ void BackfillServer::start_transfer(std::unique_ptr<group::BulkChannel> channel,
           log_warning("a transfer to a peer failed: {}", error.what());
         }
       }));
+} catch (const std::system_error& error) {
+  log_warning("cannot create a thread for a transfer to a peer: {}", error.what());
 }
 
 }  // namespace ftnat::audit
