@@ -30,6 +30,8 @@ class EmitPermission {
   // A policy of no later batch is committed, and so in force. With wait_for_disk it need not be released: see
   // BurstProcessor::judge_packet().
   [[nodiscard]] BatchIndex get_enforced_batch() const { return load(enforced_batch_); }
+  // Of any epoch. 0 while the node has no state.
+  [[nodiscard]] BatchIndex get_released_batch() const { return load(released_batch_); }
   // The last batch of `epoch` that is released. 0 once a batch of another epoch is.
   [[nodiscard]] BatchIndex get_released_batch(Epoch epoch) const {
     const BatchIndex batch = load(released_batch_);  // First: the controller stores the epoch first.

@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "base/tagged_parts.h"
 #include "nat/translate/route_request.h"
 
 namespace ftnat::datapath {
@@ -31,10 +32,24 @@ enum class MessageKind : std::uint16_t {
   kFragments,  // The body is nat::FragmentReports, from any node to both others. It has no answer.
   kAnswers,    // The body is Answers.
   kEpoch,      // The body is an EpochNotice.
-  // The body is tagged parts about the holder's next message. A primary skips them, so that a later release
-  // can add some.
+  // The body is tagged parts about the holder's next message. A primary skips those that it does not know.
   kTaggedParts,
 };
+
+enum class MessageTag : std::uint8_t {
+  kCountBatch = 1,  // Of kCounts, in a group with NAT64. See datapath/late_count_filter.h.
+};
+
+// `body` is that of kTaggedParts.
+inline std::optional<BatchIndex> find_count_batch(Bytes body) {
+  std::optional<BatchIndex> batch;
+  visit_tagged_parts<MessageTag>(body, [&](MessageTag tag, Bytes value) {
+    if (tag == MessageTag::kCountBatch && value.size() == sizeof(BatchIndex))
+      batch = load_unaligned<BatchIndex>(value.data());
+    return true;
+  });
+  return batch;
+}
 
 struct MessageHeader {
   MessageKind kind = MessageKind::kPackets;
@@ -43,7 +58,7 @@ struct MessageHeader {
   std::uint32_t body_bytes = 0;
   Epoch epoch = 0;               // Only its primary may run the request.
   std::uint32_t generation = 0;  // Of the kEpoch message that the holder last had.
-  RequestSequence sequence = 0;  // Of kCounts.
+  RequestSequence sequence = 0;  // Of kCounts, and of its kTaggedParts.
   Holder holder;
 };
 
@@ -150,7 +165,7 @@ class MessageQueue {
   // Those that find the queue full are left to expire too.
   void push_request(const MessageHeader& header, Bytes body) {
     const std::size_t capacity_bytes = is_stalled_ ? std::size_t{128} << 10 : std::size_t{16} << 20;
-    if (header.kind == MessageKind::kCounts || get_bytes().size() < capacity_bytes)
+    if (header.kind != MessageKind::kPackets || get_bytes().size() < capacity_bytes)
       push_message(header, body);
   }
   // While the consumer is stalled, most requests would outlive their frames, so the queue takes few.

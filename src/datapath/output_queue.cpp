@@ -60,9 +60,13 @@ void OutputQueue::expire_frames(MonotonicNs min_arrival_ns) {
   for (; !counted_frames_.empty() && counted_frames_.front().arrival_ns < min_arrival_ns;
        counted_frames_.pop_front())
     drop_translated(counted_frames_.front().frame, packet::DropReason::kHoldTimeout);
-  if (!has_ready_frames() || ready_.oldest_arrival_ns >= min_arrival_ns) return;
+  expire_old_frames(ready_, min_arrival_ns);
+}
+
+void OutputQueue::expire_old_frames(FrameGroup& group, MonotonicNs min_arrival_ns) {
+  if (group.frames.empty() || group.oldest_arrival_ns >= min_arrival_ns) return;
   expire_group(
-      ready_, [&](Frame /*frame*/, MonotonicNs arrival_ns) { return arrival_ns < min_arrival_ns; },
+      group, [&](Frame /*frame*/, MonotonicNs arrival_ns) { return arrival_ns < min_arrival_ns; },
       packet::DropReason::kHoldTimeout);
 }
 

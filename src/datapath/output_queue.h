@@ -63,6 +63,10 @@ class OutputQueue final : public nat::FrameSink {
   bool prepare_frames(MonotonicNs now_ns);
   // Drops the frames that arrived before min_arrival_ns.
   void expire_frames(MonotonicNs min_arrival_ns);
+  // The same for those that have not been counted yet.
+  void expire_translated_frames(MonotonicNs min_arrival_ns) {
+    expire_old_frames(translated_, min_arrival_ns);
+  }
   // Drops each frame for which is_expired(frame, arrival_ns) is true.
   using FramePredicate = std::function<bool(Frame, MonotonicNs)>;
   void expire_frames_if(const FramePredicate& is_expired,
@@ -123,6 +127,7 @@ class OutputQueue final : public nat::FrameSink {
   };
 
   void drop_translated(Frame frame, packet::DropReason reason);
+  void expire_old_frames(FrameGroup& group, MonotonicNs min_arrival_ns);
   void expire_group(FrameGroup& group, const FramePredicate& is_expired, packet::DropReason reason);
   void submit_counts(std::size_t frame_count, MonotonicNs now_ns);
   void hold_until_counted(MonotonicNs now_ns);

@@ -25,9 +25,10 @@ void RequestClient::send_excess_counts(MonotonicNs now_ns) {
   next_excess_ns_ = now_ns + kMillisecondNs;
   if (get_unanswered_count_bytes() > kMaxCountBytes / 8) return;
   for (int count = 0; count < kMessagesPerMs && excess_counts_; ++count) {
-    excess_counts_->fill_record(open_counts_);
+    nat::TrafficRecord record;
+    const BatchIndex count_batch = excess_counts_->fill_record(record);
     if (excess_counts_->is_empty()) excess_counts_.reset();
-    send_counts(now_ns);
+    queue_counts(record.get_entries(), count_batch, now_ns);
   }
 }
 
@@ -46,16 +47,32 @@ void RequestClient::send_packets() {
 RequestSequence RequestClient::send_counts(MonotonicNs now_ns) {
   const RequestSequence sequence = get_next_count_sequence();
   if (!has_too_many_counts()) {
-    sent_counts_.push_message({.sequence = sequence}, open_counts_.get_entries());
-    count_times_ns_.push_back(now_ns);
-    send_message(MessageKind::kCounts, sequence, open_counts_.get_entries());
+    queue_counts(open_counts_.get_entries(), count_batch_, now_ns);
   } else if (!waits_for_counts_ && !open_counts_.is_empty()) {
     if (!excess_counts_) excess_counts_.emplace();
-    excess_counts_->add_record(open_counts_);
+    excess_counts_->add_record(open_counts_, count_batch_);
   }
   open_counts_.clear();
   next_counts_ns_ = (now_ns / kMillisecondNs + 1) * kMillisecondNs;  // All workers' counts share a batch.
   return sequence;
+}
+
+void RequestClient::queue_counts(Bytes entries, BatchIndex count_batch, MonotonicNs now_ns) {
+  const RequestSequence sequence = get_next_count_sequence();
+  sent_counts_.push_message({.sequence = sequence}, entries);
+  count_times_ns_.push_back(now_ns);
+  count_batches_.push_back(count_batch);
+  send_count_message(sequence, entries);
+}
+
+void RequestClient::send_count_message(RequestSequence sequence, Bytes entries) {
+  if (const BatchIndex batch = count_batches_[sequence - first_count_sequence_];
+      batch != 0 && !entries.empty()) {
+    tagged_parts_.clear();
+    append_tagged_part(tagged_parts_, MessageTag::kCountBatch, get_object_bytes(batch));
+    send_message(MessageKind::kTaggedParts, sequence, tagged_parts_);
+  }
+  send_message(MessageKind::kCounts, sequence, entries);
 }
 
 void RequestClient::send_message(MessageKind kind, RequestSequence sequence, Bytes body) {
@@ -96,6 +113,7 @@ void RequestClient::handle_answers(Bytes answers) {
     if (answer.value != 0) primary_overload_end_ns_ = count_times_ns_.front() + kSecondNs;
     sent_counts_.pop_message();
     count_times_ns_.pop_front();
+    count_batches_.pop_front();
     if (skipped_message_count_ > 0) --skipped_message_count_;
   }
 }
@@ -132,6 +150,7 @@ void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice&
     const RequestSequence sequence = get_next_count_sequence();
     sent_counts_.push_message({.sequence = sequence}, {});
     count_times_ns_.push_back(count_times_ns_.back());
+    count_batches_.emplace_back();
     skipped_message_count_ = count_times_ns_.size();
   }
   header_.epoch = header.epoch;
@@ -146,7 +165,7 @@ void RequestClient::handle_epoch(const MessageHeader& header, const EpochNotice&
   while (const auto message = MessageQueue::parse_message(counts)) {
     const RequestSequence sequence = message->header.sequence;
     const bool is_valid = !is_after(first_valid_sequence.value_or(sequence), sequence);
-    send_message(MessageKind::kCounts, sequence, is_valid ? message->body : Bytes());
+    send_count_message(sequence, is_valid ? message->body : Bytes());
   }
 }
 

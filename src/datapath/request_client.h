@@ -34,6 +34,11 @@ class RequestClient {
     request.set_segment_time(group_time_ns);
     append_request() = request;
   }
+  // The count batch (datapath/late_count_filter.h) of the next counts, which was read before now_ns.
+  void set_count_batch(BatchIndex batch, MonotonicNs now_ns) {
+    if (now_ns >= next_counts_ns_ && !open_counts_.is_empty()) send_counts(now_ns);
+    count_batch_ = batch;
+  }
   // Each Count has `counter` and ip_length.
   template <class Count>
   void add_counts(std::span<const Count> counts, MonotonicNs now_ns) {
@@ -117,6 +122,9 @@ class RequestClient {
   static bool add_answer_part(const Answer& answer, HeldFrame& held);
   void send_packets();
   void send_excess_counts(MonotonicNs now_ns);
+  // Keeps the counts until they are answered, and sends them.
+  void queue_counts(Bytes entries, BatchIndex count_batch, MonotonicNs now_ns);
+  void send_count_message(RequestSequence sequence, Bytes entries);
   void send_message(MessageKind kind, RequestSequence sequence, Bytes body);
   void pop_answered_requests();
 
@@ -132,12 +140,15 @@ class RequestClient {
   RequestSequence first_request_sequence_ = 0;
 
   nat::TrafficRecord open_counts_;
+  BatchIndex count_batch_ = 0;                // Of open_counts_. 0 if none is sent.
+  std::vector<std::uint8_t> tagged_parts_;    // Only for send_count_message().
   std::optional<CountTotals> excess_counts_;  // Never empty.
   MonotonicNs next_excess_ns_ = 0;
   MonotonicNs next_counts_ns_ = 0;
   MonotonicNs primary_overload_end_ns_ = 0;
   MessageQueue sent_counts_;                // From first_count_sequence_ on. They are answered in order.
   std::deque<MonotonicNs> count_times_ns_;  // When each of them was first sent.
+  std::deque<BatchIndex> count_batches_;    // Of each of them.
   RequestSequence first_count_sequence_ = 0;
   // The first so many of them were unanswered when the node skipped batches.
   std::size_t skipped_message_count_ = 0;

@@ -21,6 +21,7 @@ void raise_sequence(auto& sequences, std::pair<std::uint64_t, std::uint16_t> hol
 }
 
 bool is_valid_request(NodeIndex peer, const MessageHeader& header) {
+  if (header.kind == MessageKind::kTaggedParts) return header.holder.node == peer;
   const std::size_t max_bytes = header.kind == MessageKind::kPackets
                                     ? kMaxRequestsPerMessage * sizeof(Request)
                                     : nat::kMaxTrafficEntryCount * nat::kTrafficEntryBytes;
@@ -180,7 +181,8 @@ MessageHeader RequestRelay::add_epoch_distance(MessageHeader header) const {
 void RequestRelay::handle_requests(NodeIndex peer, Bytes messages) {
   while (!messages.empty() && !discards_requests_[peer]) {
     const auto message = MessageQueue::parse_message(messages);
-    if (message && message->header.kind == MessageKind::kTaggedParts) continue;
+    if (message && message->header.kind == MessageKind::kTaggedParts && !find_count_batch(message->body))
+      continue;
     MessageQueue& inbox =
         get_inbox(message ? message->header.holder.worker % workers_.get_worker_count() : 0);
     if (message && is_valid_request(peer, message->header) && inbox.get_bytes().size() < kMaxInboxBytes) {

@@ -4,6 +4,7 @@
 #include "config/log_size.h"
 #include "datapath/request_client.h"
 #include "nat/translate/ipv6_route.h"
+#include "nat/translate/pcp_server.h"
 
 namespace ftnat::datapath {
 namespace {
@@ -47,13 +48,13 @@ bool accept_sequence(RequestSequence sequence, std::optional<RequestSequence>& l
 RequestServer::RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
                              ResetTimes& reset_times, std::size_t worker_index)
     : self_(environment.self),
-      max_disk_wait_count_(environment.queues.get_queue(worker_index).get_buffer_count() / 4),
       waits_for_disk_(environment.config.replication.wait_for_disk),
       hold_limit_ns_(environment.limits.hold_limit_ns),
       permission_(environment.permission),
       group_clock_(environment.group_clock),
       identifications_(identifications),
       reset_times_(reset_times),
+      disk_waits_(environment.queues.get_queue(worker_index).get_buffer_count() / 4),
       executor_(environment.state, environment.sequencer.get_stream(worker_index), worker_index),
       sweeper_(executor_, worker_index, environment.config.datapath.worker_count,
                GroupTimeMs{convert_to_whole_ms(environment.limits.get_max_emit_delay_ns())}, true),
@@ -78,6 +79,7 @@ bool RequestServer::run_step(MonotonicNs now_ns, WorkerLoad load) {
   awaits_release_ = waits_for_disk_ && group_clock_.awaits_release(now_ns);
   backlog_.set_stalled(awaits_release_);
   record_backlog_arrival();
+  late_counts_.record_open_batch(executor_.get_stream().get_open_batch(), now_ns);
   const std::uint64_t popped_bytes = backlog_.get_popped_bytes();
   const bool has_worked = run_waiting_requests(now_ms);
   const double served = static_cast<double>(backlog_.get_popped_bytes() - popped_bytes) / kMaxBacklogBytes;
@@ -128,11 +130,16 @@ bool RequestServer::run_background_work(GroupTimeMs now_ms, WorkerLoad load) {
 // These go before the backlog, which may have later packets of their connections.
 bool RequestServer::run_disk_waits(GroupTimeMs now_ms) {
   std::size_t request_count = 0;
-  for (; request_count < kMaxRequestsPerMessage && !disk_waits_.empty() &&
-         disk_waits_.begin()->first <= executor_.get_durable_batch() && has_space();
+  for (; request_count < kMaxRequestsPerMessage &&
+         disk_waits_.has_durable_wait(executor_.get_durable_batch()) && has_space();
        ++request_count) {
-    const DiskWait wait = disk_waits_.extract(disk_waits_.begin()).mapped();
-    --disk_wait_counts_.at(wait.holder.node);
+    const DiskWait wait = disk_waits_.take_wait();
+    if (wait.decided_route) {
+      if (step_ns_ - wait.arrival_ns > hold_limit_ns_) continue;
+      add_answer(wait.request.sequence, *wait.decided_route);
+      log_answers(wait.holder, {}, wait.decided_route->required_batch);
+      continue;
+    }
     requests_ = {wait.request};
     hosts_.assign(has_host(wait.request) ? 1 : 0, wait.host);
     if (has_host(wait.request)) requests_[0].route_request.input.key.local_address = {0};
@@ -148,13 +155,14 @@ bool RequestServer::run_backlog(GroupTimeMs now_ms) {
     if (header.epoch > epoch_) break;
     size_bytes += sizeof header + body.size();
     if (header.epoch < epoch_) continue;
-    std::optional<RequestSequence>& last_sequence =
-        last_sequences_[{header.holder.node_id, header.holder.worker}].at(
-            static_cast<std::size_t>(header.kind));
+    HolderProgress& progress = holders_[{header.holder.node_id, header.holder.worker}];
     if (header.kind == MessageKind::kPackets) {
-      run_packets(header.holder, body, last_sequence, now_ms);
-    } else if (accept_sequence(header.sequence, last_sequence)) {
-      run_counts(header, body);
+      run_packets(header.holder, body, progress.last_request_sequence, now_ms);
+    } else if (header.kind == MessageKind::kTaggedParts) {
+      progress.count_batch = find_count_batch(body);
+      progress.tagged_sequence = header.sequence;
+    } else if (accept_sequence(header.sequence, progress.last_count_sequence)) {
+      run_counts(header, body, progress, now_ms);
     }
   }
   return size_bytes > 0;
@@ -295,8 +303,12 @@ BatchIndex RequestServer::run_request(const Holder& holder, const Request& reque
                                       GroupTimeMs now_ms) {
   if (request.route_request.has_flag(nat::RouteRequest::kMayUndoReset) && !may_follow_reset(request))
     return 0;
-  const nat::Route route = nat::decide_any_route(executor_, identifications_, request.route_request,
-                                                 get_host(request), now_ms, predicted_slot);
+  std::optional<nat::Route> durable_route;
+  const nat::Route route =
+      request.route_request.has_flag(nat::RouteRequest::kIsPcp) && !has_host(request)
+          ? nat::decide_pcp_route(executor_, request.route_request, now_ms, &durable_route)
+          : nat::decide_any_route(executor_, identifications_, request.route_request, get_host(request),
+                                  now_ms, predicted_slot);
   if (is_hint(request)) return 0;
   const packet::FlowInput& input = request.route_request.input;
   if (request.route_request.is_effective_reset() && route.drop_reason == packet::DropReason::kNone)
@@ -304,24 +316,34 @@ BatchIndex RequestServer::run_request(const Holder& holder, const Request& reque
         executor_.get_state().find_connection(get_key(request), predicted_slot).slot, input,
         step_group_time_ns_);
   if (route.drop_reason == packet::DropReason::kDiskWait &&
-      disk_wait_counts_.at(holder.node) < max_disk_wait_count_) {
-    ++disk_wait_counts_.at(holder.node);
-    DiskWait wait{holder, request, get_host(request), arrival_ns};
-    if (is_outbound(request) && nat::is_host_id(input.key.local_address)) {  // The wait outlasts the pin.
-      wait.host =
-          executor_.get_state().bindings.hosts.load(nat::get_host_slot(input.key.local_address)).row.address;
-      wait.request.route_request.flags |= nat::RouteRequest::kHasHost;
-    }
-    disk_waits_.emplace(route.required_batch, wait);
+      add_disk_wait({holder, request, get_host(request), arrival_ns, durable_route}, route.required_batch))
     return 0;
-  }
   add_answer(request.sequence, route);
   return route.required_batch;
 }
 
-void RequestServer::run_counts(const MessageHeader& header, Bytes entries) {
+bool RequestServer::add_disk_wait(DiskWait wait, BatchIndex required_batch) {
+  const nat::NatState& state = executor_.get_state();
+  const packet::FlowKey key = get_key(wait.request);
+  const auto [slot, version] = state.find_connection(key);
+  wait.subscriber =
+      slot != nat::kNoSlot ? version.row.subscriber : nat::locate_subscriber(state, key).subscriber;
+  // The wait outlasts the pin.
+  if (is_outbound(wait.request) && !has_host(wait.request) && nat::is_host_id(key.local_address)) {
+    wait.host = state.bindings.hosts.load(nat::get_host_slot(key.local_address)).row.address;
+    wait.request.route_request.flags |= nat::RouteRequest::kHasHost;
+  }
+  return disk_waits_.add_wait(required_batch, wait);
+}
+
+void RequestServer::run_counts(const MessageHeader& header, Bytes entries, const HolderProgress& progress,
+                               GroupTimeMs now_ms) {
   nat::TrafficRecord record;
-  record.set_entries(entries);
+  if (progress.count_batch && progress.tagged_sequence == header.sequence) {
+    late_counts_.fill_record(executor_.get_state(), entries, *progress.count_batch, now_ms, record);
+  } else {
+    record.set_entries(entries);
+  }
   if (has_outbound_count(entries)) outbound_message_count_.add();
   answers_.push_back(
       Answer{.sequence = header.sequence, .value = is_overloaded_, .part = Answer::Part::kCounts});
@@ -402,8 +424,8 @@ void RequestServer::handle_epoch(Epoch epoch, const EpochNotice& notice, Request
   own_answers_.clear();
   own_answer_batches_.clear();
   disk_waits_.clear();
-  disk_wait_counts_ = {};
-  last_sequences_.clear();
+  holders_.clear();
+  late_counts_ = {};
   detector_.reset_state();
   refuses_connections_ = is_overloaded_ = false;
   while (!backlog_.is_empty() && backlog_.get_first().header.epoch < epoch) backlog_.pop_message();

@@ -14,6 +14,8 @@
 
 #include "base/overload_detector.h"
 #include "base/ring_queue.h"
+#include "datapath/disk_wait_queue.h"
+#include "datapath/late_count_filter.h"
 #include "datapath/messages.h"
 #include "datapath/reset_times.h"
 #include "datapath/worker_environment.h"
@@ -37,7 +39,7 @@ class RequestServer {
   RequestServer(const WorkerEnvironment& environment, nat::IdentificationTable& identifications,
                 ResetTimes& reset_times, std::size_t worker_index);
 
-  // The kPackets and kCounts messages that have not run yet.
+  // The kPackets, kCounts and kTaggedParts messages that have not run yet.
   [[nodiscard]] MessageQueue& get_backlog() { return backlog_; }
   // Whether run_step() could have anything to do.
   [[nodiscard]] bool is_active() const { return is_writing_ || permission_.get_writable_epoch() != 0; }
@@ -49,7 +51,7 @@ class RequestServer {
   bool deliver_own_answers(RequestClient& client);
   // `epoch` has begun, or its link was reset. Settles what earlier epochs have left.
   void handle_epoch(Epoch epoch, const EpochNotice& notice, RequestClient& client);
-  [[nodiscard]] bool has_waiting_requests() const { return !backlog_.is_empty() || !disk_waits_.empty(); }
+  [[nodiscard]] bool has_waiting_requests() const { return !backlog_.is_empty() || !disk_waits_.is_empty(); }
 
   [[nodiscard]] bool refuses_connections() const { return is_writing_ && refuses_connections_; }
   [[nodiscard]] nat::Executor& get_executor() { return executor_; }
@@ -60,19 +62,19 @@ class RequestServer {
   [[nodiscard]] std::uint64_t get_outbound_message_count() const { return outbound_message_count_.get(); }
 
  private:
-  struct DiskWait {
-    Holder holder;
-    Request request;
-    Ipv6Address host;
-    MonotonicNs arrival_ns;
-  };
   // The first run_step() that found backlog_'s messages up to end_offset, which counts the popped bytes too.
   struct BacklogArrival {
     std::uint64_t end_offset;
     MonotonicNs time_ns;
   };
-  // What a holder has had run in this epoch, by MessageKind.
-  using LastSequences = std::array<std::optional<RequestSequence>, 2>;
+  // What a holder has had run in this epoch.
+  struct HolderProgress {
+    std::optional<RequestSequence> last_request_sequence;
+    std::optional<RequestSequence> last_count_sequence;
+    // From its last kTaggedParts, which was about the counts with tagged_sequence.
+    std::optional<BatchIndex> count_batch;
+    RequestSequence tagged_sequence = 0;
+  };
 
   [[nodiscard]] bool has_space();
   // Each of these three returns whether there was work.
@@ -99,7 +101,10 @@ class RequestServer {
   // For one that the RecordGroup does not take. Returns the batch that its answer needs, or 0.
   BatchIndex run_request(const Holder& holder, const Request& request, std::uint32_t predicted_slot,
                          MonotonicNs arrival_ns, GroupTimeMs now_ms);
-  void run_counts(const MessageHeader& header, Bytes entries);
+  // For an element of requests_. Returns false if it may not wait.
+  bool add_disk_wait(DiskWait wait, BatchIndex required_batch);
+  void run_counts(const MessageHeader& header, Bytes entries, const HolderProgress& progress,
+                  GroupTimeMs now_ms);
   void add_answer(RequestSequence sequence, const nat::Route& route);
   // Gives answers_ a batch at or after `dependency` that was open after their requests arrived. `record`, if
   // it is not empty, enters the same batch.
@@ -108,19 +113,20 @@ class RequestServer {
   bool deliver_answers_up_to(BatchIndex batch, RequestClient& client);
 
   const NodeIndex self_;
-  // For each node: half of a HoldQueue, so that slow disks leave room for the other requests.
-  const std::size_t max_disk_wait_count_;
   const bool waits_for_disk_;
   const MonotonicNs hold_limit_ns_;
   const EmitPermission& permission_;
   const GroupClock& group_clock_;
   nat::IdentificationTable& identifications_;
   ResetTimes& reset_times_;
+  // For each node half of a HoldQueue, so that slow disks leave room for the other requests.
+  DiskWaitQueue disk_waits_;
   nat::Executor executor_;
   nat::Sweeper sweeper_;
   nat::IdleReserver reserver_;
   nat::TransactionPrefetcher prefetcher_{executor_.get_state(), executor_.get_writer()};
   nat::RecordGroup records_{executor_};
+  LateCountFilter late_counts_;
   Counter remote_request_count_;
   Counter outbound_message_count_;
 
@@ -135,9 +141,7 @@ class RequestServer {
   OverloadDetector detector_;
   bool refuses_connections_ = false;
   bool is_overloaded_ = false;
-  std::map<std::pair<std::uint64_t, std::uint16_t>, LastSequences> last_sequences_;  // By node ID and worker.
-  std::multimap<BatchIndex, DiskWait> disk_waits_;  // By the batch that must be durable, then by arrival.
-  std::array<std::size_t, kGroupSize> disk_wait_counts_{};
+  std::map<std::pair<std::uint64_t, std::uint16_t>, HolderProgress> holders_;  // By node ID and worker.
   // The answers to this worker's requests, as a message for each element of own_answer_batches_.
   MessageQueue own_answers_;
   RingQueue<BatchIndex> own_answer_batches_;

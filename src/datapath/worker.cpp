@@ -169,6 +169,7 @@ bool Worker::run_burst(MonotonicNs now_ns) {
   if (now_ns < lease_end_ns &&
       (has_frames() || processor_.has_fragment_work() || processor_.has_segment_work()) &&
       processor_.begin_burst(now_ns, lease_end_ns)) {
+    has_prefix_slots_ = state_.get_policy().get_prefix_end_slot() != 0;
     observer_.set_policy(&state_.get_policy());
     if (observer_.is_capturing())
       observer_.capture_frames(std::span(frames_).first(unjudged_count_), /*is_received=*/true);
@@ -216,7 +217,16 @@ void Worker::notify_link_task() {
   if (outbox_.publish_messages() || has_records) link_feedback_.report_work();
 }
 
+// The clock is read second, so no frame is counted under a batch from after its hold limit.
+void Worker::update_count_batch() {
+  const BatchIndex batch = permission_.get_released_batch();
+  const MonotonicNs now_ns = clock_.get_monotonic_ns();
+  output_.expire_translated_frames(now_ns - hold_limit_ns_);
+  if (batch != 0) client_.set_count_batch(batch, now_ns);
+}
+
 void Worker::flush_output(MonotonicNs now_ns) {
+  if (has_prefix_slots_ && output_.has_translated_frames()) update_count_batch();
   if (!held_frames_.is_empty()) processor_.expire_frames(now_ns - hold_limit_ns_);
   if (!output_.prepare_frames(now_ns)) return output_.expire_frames(now_ns - hold_limit_ns_);
   // If the thread is paused after the checks below, the fence refuses what it transmits with this token.

@@ -79,6 +79,7 @@ class Worker final : public PolledTask {
   void run_queries();
   void capture_ready_frames(MonotonicNs now_ns);
   void notify_link_task();
+  void update_count_batch();
   void flush_output(MonotonicNs now_ns);
   Wait choose_wait(MonotonicNs now_ns);
 
@@ -109,6 +110,7 @@ class Worker final : public PolledTask {
   std::size_t unjudged_count_ = 0;  // Of frames_.
   WaitReason wait_reason_ = WaitReason::kNone;
   bool has_spare_time_ = false;
+  bool has_prefix_slots_ = false;  // As of the last burst.
   MonotonicNs overflow_end_ns_ = 0;
   MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
   MonotonicNs last_frame_ns_ = 0;

@@ -33,6 +33,8 @@ static_assert(sizeof(PrefixRow) == 48);
 
 struct PrefixUsage {
   Relaxed<std::uint32_t> host_count;  // Under the subscriber's lock.
+  // Likewise. The primary keeps the slot until then, so that a late traffic count precedes the next binding.
+  Relaxed<std::uint32_t> retention_end_tick;
 };
 
 struct HostRow {

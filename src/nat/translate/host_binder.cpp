@@ -196,7 +196,8 @@ bool BindingSweeper::visit_prefix(std::uint32_t slot, GroupTimeMs now_ms) {
   }
   const std::lock_guard guard(bindings.lock);
   const std::lock_guard subscriber_guard(usage.lock);
-  if (bindings.prefixes.load(slot).row.is_used() && state_.is_idle_prefix(subscriber))
+  if (bindings.prefixes.load(slot).row.is_used() && state_.is_idle_prefix(subscriber) &&
+      get_current_tick(now_ms) >= bindings.prefixes.get_derived(slot).retention_end_tick.get())
     log_binding_change<PrefixRow>(executor_, {subscriber, slot, {}}, now_ms);
   return true;
 }

@@ -56,6 +56,7 @@ class PcpDecider {
     if (input_.opcode == PcpOpcode::kAnnounce) return make_route({});
     return input_.opcode == PcpOpcode::kMap ? decide_map() : decide_peer();
   }
+  [[nodiscard]] const std::optional<Route>& get_durable_route() const { return durable_route_; }
 
  private:
   [[nodiscard]] std::optional<StaticMapping> find_static_mapping() const {
@@ -89,11 +90,12 @@ class PcpDecider {
   }
 
   // A client relies on a success for its whole lifetime, so it must survive a power loss.
-  [[nodiscard]] Route make_durable_route(Decision decision, BatchIndex batch) const {
-    if (batch > executor_.get_durable_batch())
-      return make_route({.drop_reason = packet::DropReason::kDiskWait, .required_batch = batch});
+  Route make_durable_route(Decision decision, BatchIndex batch) {
     decision.drop_reason = packet::DropReason::kNone;
-    return make_route(decision, input_.lifetime_s);
+    const Route route = make_route(decision, input_.lifetime_s);
+    if (batch <= executor_.get_durable_batch()) return route;
+    durable_route_ = route;
+    return make_route({.drop_reason = packet::DropReason::kDiskWait, .required_batch = batch});
   }
 
   Route decide_map() {
@@ -172,6 +174,7 @@ class PcpDecider {
   bool may_create_;
   std::uint32_t subscriber_;
   GroupTimeMs now_ms_;
+  std::optional<Route> durable_route_;
 };
 
 }  // namespace
@@ -194,7 +197,8 @@ packet::FlowInput make_pcp_input(const packet::PcpRequest& message, Ipv4Address 
           std::bit_cast<packet::TcpSegment>(input)};
 }
 
-Route decide_pcp_route(Executor& executor, const RouteRequest& request, GroupTimeMs now_ms) {
+Route decide_pcp_route(Executor& executor, const RouteRequest& request, GroupTimeMs now_ms,
+                       std::optional<Route>* durable_route) {
   const packet::FlowKey& key = request.input.key;
   const bool is_valid = key.side == Side::kInside && !is_host_id(key.local_address) &&
                         (key.protocol == packet::Protocol::kTcp || key.protocol == packet::Protocol::kUdp);
@@ -202,7 +206,10 @@ Route decide_pcp_route(Executor& executor, const RouteRequest& request, GroupTim
   if (!subscriber || executor.get_state().find_class(*subscriber).is_removed())
     return {.drop_reason = packet::DropReason::kSourceNotInside,
             .required_batch = executor.get_policy().get_batch()};
-  return PcpDecider(executor, request, *subscriber, now_ms).decide();
+  PcpDecider decider(executor, request, *subscriber, now_ms);
+  const Route route = decider.decide();
+  if (durable_route != nullptr) *durable_route = decider.get_durable_route();
+  return route;
 }
 
 packet::PcpResponse make_pcp_response(const packet::PcpRequest& message, const Route& route) {

@@ -23,7 +23,10 @@ inline bool is_pcp_request(const Policy& policy, const packet::FlowKey& key) {
 packet::FlowInput make_pcp_input(const packet::PcpRequest& message, Ipv4Address inside_address);
 
 // Like decide_route(). Without Route::pcp the request gets no response, so that its client repeats it.
-Route decide_pcp_route(Executor& executor, const RouteRequest& request, GroupTimeMs now_ms);
+// A MAP with DropReason::kDiskWait also sets *durable_route, which applies once the result's required_batch
+// is durable. Running that MAP again would undo a later one for the same port.
+Route decide_pcp_route(Executor& executor, const RouteRequest& request, GroupTimeMs now_ms,
+                       std::optional<Route>* durable_route = nullptr);
 
 // The response to `message`, whose route has `pcp`.
 packet::PcpResponse make_pcp_response(const packet::PcpRequest& message, const Route& route);

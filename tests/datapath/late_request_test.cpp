@@ -1,0 +1,198 @@
+// Counts and requests that a primary's worker serves long after their packets arrived.
+#include <gtest/gtest.h>
+
+#include "nat/policy/policy_change.h"
+#include "recovery/counter_folder.h"
+#include "tests/base/manual_clock.h"
+#include "tests/datapath/worker_node.h"
+#include "tests/packet/ipv6_packet_builder.h"
+#include "tests/packet/pcp_builder.h"
+#include "tests/port/memory_port.h"
+
+namespace ftnat::datapath {
+namespace {
+
+// A primary and a replica that share the rows and the log.
+class LateRequest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kFirstPrefixBits = 0x2001'0DB8'0100'0000;
+  static constexpr Ipv4Address kFirstAddress{0x64400000};
+  static constexpr Endpoint kRemote{{0xC0000201}, 443};
+
+  LateRequest() {
+    sequencer_.open_batch(1);
+    const auto policy = nat::derive_policy(state_, settings_, {});
+    nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
+    for (test::WorkerNode* node : {&primary_, &replica_}) node->controller.set_durable_batch(kMaxBatchIndex);
+    primary_.controller.set_writable_epoch(3);
+    run_for_ms(5);
+  }
+
+  void run_round(MonotonicNs duration_ns) {
+    clock_.now_ns += duration_ns;
+    ASSERT_TRUE(sequencer_.seal_batch(header_, log_));
+    recovery::fold_counters(state_.counters, std::array{log_.get_batch(log_.get_last_batch())});
+    for (test::WorkerNode* node : {&replica_, &primary_}) {
+      node->commit_batches(log_.get_last_batch());
+      node->controller.age_commits(clock_.now_ns);
+      node->renew_lease();
+      node->run_until_idle();
+      if (!is_link_stalled_) primary_.receive_requests(replica_);
+    }
+  }
+  void run_for_ms(int duration_ms) {
+    for (int count = 0; count < duration_ms; ++count) run_round(kMillisecondNs);
+  }
+  void send_ipv6_packet(NodeIndex node, std::uint64_t prefix_index) {
+    ports_[node].get_queue(0).add_input({test::build_frame(test::make_ipv6_spec(
+        {.source = {{}, 1000}, .destination = kRemote}, {kFirstPrefixBits + prefix_index, 1},
+        embed_ipv4_address(settings_.nat64.prefix, kRemote.address)))});
+    run_for_ms(5);
+  }
+  // The replica emits a packet of the first IPv6 subscriber and of the first IPv4 one. Their counts stay in
+  // its link.
+  void delay_counts() {
+    const TestFrame ipv4_frame{test::build_frame({.source = {kFirstAddress, 1000}, .destination = kRemote})};
+    ports_[0].get_queue(0).add_input(ipv4_frame);
+    send_ipv6_packet(0, 0);
+    is_link_stalled_ = true;
+    ports_[1].get_queue(0).add_input(ipv4_frame);
+    send_ipv6_packet(1, 0);
+    ASSERT_EQ(ports_[1].get_queue(0).take_output().size(), 2U);
+  }
+  void deliver_counts() {
+    is_link_stalled_ = false;
+    run_for_ms(5);
+  }
+  void run_until_prefix_is_freed() {
+    for (int count = 0; count < 400 && count_prefixes() > 0; ++count) run_round(50 * kMillisecondNs);
+    ASSERT_EQ(count_prefixes(), 0U);
+  }
+  [[nodiscard]] std::uint32_t count_prefixes() const {
+    return state_.bindings.get_used_prefixes().get_count();
+  }
+  [[nodiscard]] std::uint64_t count_packets(std::uint32_t subscriber) const {
+    return state_.load_traffic(state_.get_policy(), subscriber, Side::kInside).packet_count;
+  }
+  [[nodiscard]] std::uint64_t count_ipv6_packets() const {
+    return count_packets(state_.get_policy().get_prefix_subscriber(1));
+  }
+
+  void add_map_request(const test::PcpSpec& spec, std::uint16_t client_port) {
+    test::PacketSpec request = test::make_pcp_request(spec);
+    request.source.port = client_port;
+    ports_[0].get_queue(0).add_input({test::build_frame(request)});
+  }
+  // One sync of the disks. Returns the responses that it releases.
+  std::vector<test::PcpReply> sync_disks() {
+    primary_.controller.set_durable_batch(log_.get_last_batch());
+    run_for_ms(5);
+    std::vector<test::PcpReply> replies;
+    for (const TestFrame& frame : ports_[0].get_queue(0).take_output())
+      replies.push_back(test::read_pcp_reply(frame.bytes));
+    return replies;
+  }
+
+  const nat::NatSettings settings_ = [] {
+    nat::NatSettings settings{.inside_prefixes = {{kFirstAddress, 24}},
+                              .external_prefixes = {{{0xCB007100}, 30}},
+                              .nat64 = {.prefix = {{0x2001'0DB8'0064'0000, 0}, 48},
+                                        .inside_prefixes = {{{kFirstPrefixBits, 0}, 40}},
+                                        .max_subscribers = 1}};
+    settings.timeouts.udp_ms = settings.timeouts.port_block_quarantine_ms = 2000;
+    settings.pcp = true;
+    return settings;
+  }();
+  const log::BatchHeader header_{.position = {3, 0}};
+  nat::NatState state_{{.max_connections = 1000}, 1};
+  log::BatchLog log_{std::size_t{16} << 20};
+  log::Sequencer sequencer_{1, std::size_t{512} << 10};
+  std::array<MemoryPort, 2> ports_;
+  ManualClock clock_;
+  test::WorkerNode primary_{0, state_, sequencer_, log_, ports_[0], clock_};
+  test::WorkerNode replica_{1, state_, sequencer_, log_, ports_[1], clock_};
+  bool is_link_stalled_ = false;
+};
+
+TEST_F(LateRequest, ACountDoesNotReachTheNextSubscriberOfItsSlot) {
+  delay_counts();
+  run_until_prefix_is_freed();
+  send_ipv6_packet(0, 1);
+  ASSERT_EQ(count_ipv6_packets(), 1U);
+  deliver_counts();
+  EXPECT_EQ(count_ipv6_packets(), 1U);
+  EXPECT_EQ(count_packets(0), 2U);
+}
+
+TEST_F(LateRequest, ARepeatedCountDoesNotReachTheNextSubscriberOfItsSlot) {
+  delay_counts();
+  run_until_prefix_is_freed();
+  send_ipv6_packet(0, 1);
+  send_ipv6_packet(1, 1);
+  replica_.network.messages.clear();
+  replica_.relay.handle_connection_reset(primary_.self);
+  deliver_counts();
+  EXPECT_EQ(count_ipv6_packets(), 2U);
+  EXPECT_EQ(count_packets(0), 2U);
+}
+
+TEST_F(LateRequest, ACountReachesASubscriberThatStillHasItsSlot) {
+  delay_counts();
+  run_for_ms(1000);
+  ASSERT_EQ(count_ipv6_packets(), 1U);
+  deliver_counts();
+  EXPECT_EQ(count_ipv6_packets(), 2U);
+}
+
+// Otherwise the next binding could read the slot's counters before they have that count.
+TEST_F(LateRequest, ACountPostponesTheReuseOfItsSlot) {
+  constexpr std::uint64_t kLateCount = 15;
+  delay_counts();
+  for (std::uint64_t count = 1; count < kLateCount; ++count) send_ipv6_packet(1, 0);
+  for (const auto& message : std::exchange(replica_.network.messages, {})) {
+    for (int count = 0; count < 20; ++count) run_round(50 * kMillisecondNs);
+    primary_.relay.handle_requests(replica_.self, message);
+    run_for_ms(5);
+  }
+  EXPECT_EQ(count_ipv6_packets(), 1 + kLateCount);
+  run_until_prefix_is_freed();
+}
+
+TEST_F(LateRequest, PcpRequestsForOnePortAreAnsweredAfterOneSync) {
+  primary_.controller.set_durable_batch(log_.get_last_batch());
+  const Endpoint inside{kFirstAddress, 80};
+  const std::vector<std::uint32_t> lifetimes_s{600, 1200, 0};
+  for (const std::uint32_t lifetime_s : lifetimes_s)
+    add_map_request({.inside = inside, .lifetime_s = lifetime_s}, 5350);
+  run_for_ms(5);
+  EXPECT_TRUE(ports_[0].get_queue(0).get_output().empty());
+  std::vector<std::uint32_t> granted_lifetimes_s;
+  for (const test::PcpReply& reply : sync_disks()) {
+    EXPECT_EQ(reply.result, 0U);
+    granted_lifetimes_s.push_back(reply.lifetime_s);
+  }
+  EXPECT_EQ(granted_lifetimes_s, lifetimes_s);
+  EXPECT_FALSE(primary_.worker.get_server().has_waiting_requests());
+  const packet::FlowKey key = packet::make_flow_key(inside, {}, packet::Protocol::kUdp, Side::kInside);
+  EXPECT_FALSE(state_.find_connection(key).version.row.is_live(primary_.group_clock.get_time(clock_.now_ns)));
+}
+
+TEST_F(LateRequest, OneSubscriberLeavesDiskWaitsForTheOthers) {
+  primary_.controller.set_durable_batch(log_.get_last_batch());
+  const std::size_t capacity = ports_[0].get_queue(0).get_buffer_count() / 4;
+  for (std::size_t index = 0; index < capacity; ++index) {
+    add_map_request({.inside = {kFirstAddress, 80}}, 1024 + index);
+    if (index % 128 == 127) run_for_ms(1);
+  }
+  constexpr std::uint32_t kOtherCount = 100;
+  for (std::uint32_t index = 1; index <= kOtherCount; ++index)
+    add_map_request({.inside = {{kFirstAddress.value + index}, 81}}, 5350);
+  run_for_ms(5);
+  EXPECT_TRUE(ports_[0].get_queue(0).get_output().empty());
+  const std::vector<test::PcpReply> replies = sync_disks();
+  EXPECT_EQ(std::ranges::count(replies, 81, &test::PcpReply::inside_port), kOtherCount);
+  EXPECT_EQ(std::ranges::count(replies, 80, &test::PcpReply::inside_port), capacity * 3 / 4);
+}
+
+}  // namespace
+}  // namespace ftnat::datapath
