@@ -162,10 +162,11 @@ LogPosition AuditCoverage::find_predecessor(const AuditSpan& span) const {
 std::size_t AuditCoverage::count_gaps() const {
   return std::ranges::count_if(ranges_, [this](const AuditSpan& range) {
     const BatchIndex batch = range.predecessor.batch;
+    // A range whose time is inexact outlasts its predecessor, so the earliest possible time counts.
+    const AuditTime earliest_time{range.first_time.wall_ms - get_max_error_ms(range.clock_error)};
     return batch != 0 && !contains(find_predecessor(range)) &&
            !contains(LogPosition{range.last.epoch, batch}) &&
-           !is_expired(
-               {.last = range.predecessor, .last_time = range.first_time, .clock_error = range.clock_error});
+           !is_expired({.last = range.predecessor, .last_time = earliest_time});
   });
 }
 

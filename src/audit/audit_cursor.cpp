@@ -30,7 +30,17 @@ std::vector<BatchEvents> decode_batches(Bytes bytes, LogPosition last_position) 
   return batches;
 }
 
+std::uint64_t find_max_branch_id(std::uint64_t branch_id, const std::vector<BatchEvents>& batches) {
+  for (const BatchEvents& batch : batches) branch_id = std::max(branch_id, batch.header.get_branch_id());
+  return branch_id;
+}
+
 }  // namespace
+
+std::uint64_t AuditCursor::get_max_branch_id() const {
+  const std::scoped_lock lock(mutex_);
+  return max_branch_id_;
+}
 
 std::optional<Epoch> AuditCursor::infer_predecessor_branch(const log::BatchHeader& header) const {
   const std::scoped_lock lock(mutex_);
@@ -46,6 +56,7 @@ std::vector<BatchEvents> AuditCursor::advance_to(const log::BatchHeader& header)
   if (std::exchange(range_.branch_id, header.get_branch_id()) != header.get_branch_id())
     range_.first = header.position;
   range_.last = header.position;
+  max_branch_id_ = std::max(max_branch_id_, range_.branch_id);
   // A recovery commits a tail in whose place the old branch may have committed other batches.
   if (header.follows_recovery()) {
     for (BatchEvents& batch : held_batches_) move_to_branch(batch, header);
@@ -55,6 +66,7 @@ std::vector<BatchEvents> AuditCursor::advance_to(const log::BatchHeader& header)
 
 void AuditCursor::hold_batch(BatchEvents batch) {
   const std::scoped_lock lock(mutex_);
+  max_branch_id_ = std::max(max_branch_id_, batch.header.get_branch_id());
   held_batches_.push_back(std::move(batch));
 }
 
@@ -75,9 +87,11 @@ std::optional<LogPosition> AuditCursor::adopt_held_batches(Bytes bytes) {
     return std::nullopt;
   BranchRange range = consume_elements<BranchRange>(bytes, 1)[0];
   std::vector<BatchEvents> batches = decode_batches(bytes, range_.last);
-  if (batches.empty() || batches.back().header.position != range_.last) return std::nullopt;
+  max_branch_id_ = std::max(max_branch_id_, find_max_branch_id(range.branch_id, batches));
+  // Without a held batch, only this tells the receiver the parent of a recovery's branch.
+  if ((batches.empty() ? range.last : batches.back().header.position) != range_.last) return std::nullopt;
   // For a recovery among them, this does what infer_predecessor_branch() and advance_to() do on the sender.
-  for (auto batch = batches.rbegin(); batch + 1 != batches.rend(); ++batch) {
+  for (auto batch = batches.rbegin(); batches.rend() - batch > 1; ++batch) {
     if (!batch->header.follows_recovery()) continue;
     if (range.branch_id == 0 && batches.front().header.position.epoch == range.last.epoch)
       range.branch_id = batches.front().header.get_branch_id();
@@ -113,6 +127,7 @@ void AuditCursor::restore_state(Bytes bytes, LogPosition position) {
   if (range.first <= position && position <= range.last) range.last = position;
   const std::scoped_lock lock(mutex_);
   range_ = range;
+  max_branch_id_ = std::max(max_branch_id_, find_max_branch_id(range.branch_id, batches));
   held_batches_ = std::move(batches);
 }
 

@@ -35,10 +35,12 @@ class AuditCursor {
   // another branch.
   LogPosition skip_to(LogPosition position, bool is_from_disk);
 
+  // The highest of the batches and states that it has been given, or 0.
+  [[nodiscard]] std::uint64_t get_max_branch_id() const;
   // later_batches follow the held ones, and are encoded as if they were held too.
   [[nodiscard]] std::vector<std::uint8_t> encode_state(std::span<const BatchEvents> later_batches = {}) const;
-  // `bytes` are from encode_state() of a snapshot's sender. Holds its batches up to the position of
-  // skip_to(), if one of them has that position and no batch has followed it here. Then returns the new
+  // `bytes` are from encode_state() of a snapshot's sender. Takes its branch and holds its batches up to the
+  // position of skip_to(), if it has that position and no batch has followed it here. Then returns the new
   // argument for AuditSink::skip_to().
   std::optional<LogPosition> adopt_held_batches(Bytes bytes);
   // Takes from `bytes` what applies to a snapshot at `position`. Ignores them if they are invalid.
@@ -54,6 +56,7 @@ class AuditCursor {
 
   mutable std::mutex mutex_;
   BranchRange range_;
+  std::uint64_t max_branch_id_ = 0;
   std::vector<BatchEvents> held_batches_;  // They follow range_.last.
 };
 

@@ -50,6 +50,10 @@ PortHistory::PortHistory(const std::vector<AuditFile>& files, AuditHistory histo
         query.external.port <= range.get_last_port() && is_queried(range.protocol))
       static_protocols_.insert(range.protocol);
   }
+  // Without the label, any port may have had a static mapping whose allocation lies in a gap.
+  for (const packet::Protocol protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp}) {
+    if (group.id == 0 && is_queried(protocol)) static_protocols_.insert(protocol);
+  }
 }
 
 WallTimeRange PortHistory::get_extent() const {
@@ -119,15 +123,29 @@ std::vector<Holding> PortHistory::find_holdings(const ClockAssumption& assumptio
   });
   // A static mapping takes precedence over a block around its port, if it lasted for the whole query.
   const auto hides_blocks = [&](const Holding& holding) {
-    return !is_block(holding) && WallTimeRange{holding.start_ms, holding.end_ms - 1}.contains(query_.time);
+    return !is_block(holding) && WallTimeRange{holding.start_ms, holding.end_ms - 1}.contains(query_.time) &&
+           !may_have_ended_in_gap(holding);
   };
   if (query_.protocol != packet::Protocol::kNone && std::ranges::any_of(matches, hides_blocks))
     std::erase_if(matches, is_block);
   return matches;
 }
 
+// Whether missing batches between its start and the query's time may have its release.
+bool PortHistory::may_have_ended_in_gap(const Holding& holding) const {
+  const AuditSpan* baseline = history_.find_baseline();
+  if (baseline && baseline->has_flag(AuditSpan::kIncomplete) && holding.start <= baseline->last.batch)
+    return true;
+  return std::ranges::any_of(history_.find_gaps(), [&](const AuditGap& gap) {
+    return holding.start <= gap.start && gap.start_ms <= query_.time.last_ms;
+  });
+}
+
 // Whether the records after `batch` and before the query's time determine the holder.
 bool PortHistory::is_determined_after(BatchIndex batch, const LookupResult& result) const {
+  // Only a record of its own port range ends a holding, so the records of other ranges do not confirm it.
+  if (std::ranges::any_of(result.holdings, [&](const Holding& holding) { return holding.start <= batch; }))
+    return false;
   std::set<packet::Protocol> required = static_protocols_;
   const bool has_static_holder =
       query_.protocol != packet::Protocol::kNone && !std::ranges::all_of(result.holdings, is_block);

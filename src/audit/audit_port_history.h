@@ -40,6 +40,7 @@ class PortHistory {
   [[nodiscard]] bool is_held_in_segment(const Holding& holding, const ClockSegment& segment,
                                         WallTimeMs shift_ms) const;
   [[nodiscard]] std::vector<Holding> find_holdings(const ClockAssumption& assumption) const;
+  [[nodiscard]] bool may_have_ended_in_gap(const Holding& holding) const;
   [[nodiscard]] bool is_determined_after(BatchIndex batch, const LookupResult& result) const;
   void check_ends(LookupResult& result) const;
   void check_baseline(LookupResult& result) const;

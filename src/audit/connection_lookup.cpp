@@ -39,10 +39,16 @@ std::vector<std::uint64_t> list_filter_keys(const ConnectionQuery& query) {
   if (remote.length == 32 && query.external.prefix.length == 32)
     keys.push_back(get_address_pair_key(query.external.prefix.address, remote.address));
   if (remote.length == 32) keys.push_back(get_remote_key(remote.address));
-  if (query.subscriber) keys.push_back(get_subscriber_key(query.subscriber->value));
-  if (query.ipv6_subscriber && query.ipv6_subscriber->length >= 32)
-    keys.push_back(get_subscriber_key(query.ipv6_subscriber->address.high >> 32));
+  if (query.subscriber && !query.subscriber->is_ipv6())
+    keys.push_back(get_subscriber_key(query.subscriber->get_address().value));
+  if (query.subscriber && query.subscriber->get_prefix().length >= 32)
+    keys.push_back(get_subscriber_key(query.subscriber->get_prefix().address.high >> 32));
   return keys;
+}
+
+nat::SubscriberName get_event_subscriber(const nat::ConnectionEvent& event) {
+  if (!event.is_ipv6()) return event.inside.address;
+  return Ipv6Prefix{mask_address(event.ipv6_host, event.prefix_length), event.prefix_length};
 }
 
 nlohmann::json describe_connection(const nat::ConnectionEvent& event) {
@@ -142,15 +148,16 @@ ConnectionQuery ConnectionQuery::parse(const nlohmann::json& request) {
                         .protocol = parse_protocol_member(request),
                         .time = parse_wall_time(request.value("at", "")),
                         .limit = parse_integer_member(request, "limit", kDefaultLimit, 1, kMaxLimit)};
+  for (const EndpointFilter& filter : {query.remote, query.external})
+    check_protocol_port(query.protocol, filter.port.value_or(0));
   if (request.contains("until")) query.time.last_ms = parse_wall_time(request["until"]).last_ms;
   if (query.time.last_ms < query.time.first_ms) throw InputError("--until is before --at");
   const std::uint64_t lookback_s =
       parse_integer_member(request, "lookback", kDefaultLookbackS, 0, kMaxLookbackS);
   query.search_start_ms = query.time.first_ms - WallTimeMs{static_cast<std::int64_t>(lookback_s * 1000)};
   if (const std::string text = request.value("subscriber", ""); !text.empty()) {
-    query.subscriber = parse_address(text);
-    query.ipv6_subscriber = parse_ipv6_prefix(text);
-    if (!query.subscriber && !query.ipv6_subscriber)
+    query.subscriber = nat::parse_subscriber_name(text);
+    if (!query.subscriber)
       throw InputError(
           fmt::format("expected a subscriber's address or IPv6 prefix, found \"{:.100}\"", text));
   }
@@ -161,8 +168,7 @@ bool ConnectionQuery::matches(const nat::ConnectionEvent& event) const {
   return remote.matches(event.remote) && external.matches(event.external) &&
          (protocol == packet::Protocol::kNone || protocol == event.protocol) &&
          event.wall_time_ms >= search_start_ms && event.wall_time_ms <= time.last_ms &&
-         (!subscriber || (!event.is_ipv6() && *subscriber == event.inside.address)) &&
-         (!ipv6_subscriber || (event.is_ipv6() && ipv6_subscriber->contains(event.ipv6_host)));
+         (!subscriber || subscriber->overlaps(get_event_subscriber(event)));
 }
 
 nlohmann::json search_connection_files(const std::filesystem::path& directory, const ConnectionQuery& query,

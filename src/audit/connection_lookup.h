@@ -6,6 +6,7 @@
 
 #include "audit/connection_file.h"
 #include "base/endpoint_filter.h"
+#include "nat/events.h"
 
 namespace ftnat::audit {
 
@@ -19,8 +20,7 @@ struct ConnectionQuery {
 
   EndpointFilter remote;
   EndpointFilter external;
-  std::optional<Ipv4Address> subscriber;
-  std::optional<Ipv6Prefix> ipv6_subscriber;
+  std::optional<nat::SubscriberName> subscriber;  // As in LookupQuery.
   packet::Protocol protocol = packet::Protocol::kNone;
   WallTimeRange time;
   // A record has only the time of the opening, so a connection that was open at time.first_ms may have one

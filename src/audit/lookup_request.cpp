@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "audit/request_members.h"
 #include "base/clock.h"
 #include "base/errors.h"
 
@@ -32,6 +33,7 @@ LookupQuery parse_lookup_query(const LookupRequest& request) {
     query.scope =
         packet::is_shareable_protocol(request.protocol) ? LookupScope::kPort : LookupScope::kAddress;
   } else if (const auto endpoint = parse_endpoint(request.endpoint)) {
+    check_protocol_port(request.protocol, endpoint->port);
     query.external = *endpoint;
   } else {
     throw InputError(fmt::format("expected ADDRESS:PORT, ADDRESS or --subscriber ADDRESS, found \"{}\"",

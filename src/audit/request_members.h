@@ -18,6 +18,13 @@ inline packet::Protocol parse_protocol_member(const nlohmann::json& request) {
   return packet::Protocol::kNone;
 }
 
+// Flow records give ESP's SPI or GRE's key as two ports, which no record has.
+inline void check_protocol_port(packet::Protocol protocol, std::uint16_t port) {
+  if (port != 0 && packet::is_shareable_protocol(protocol))
+    throw InputError(
+        fmt::format("{} has no ports; give the address without :{}", packet::get_name(protocol), port));
+}
+
 inline std::uint64_t parse_integer_member(const nlohmann::json& request, const std::string& name,
                                           std::uint64_t default_value, std::uint64_t minimum,
                                           std::uint64_t maximum) {

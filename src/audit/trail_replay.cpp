@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
+#include "audit/audit_timeline.h"
 #include "audit/export_source.h"
 #include "audit/implied_releases.h"
 #include "audit/unrelated_groups.h"
@@ -13,8 +16,9 @@ namespace {
 constexpr std::size_t kReplayRoundEventCount = std::size_t{1} << 16;
 
 void add_gap_warnings(const AuditHistory& history, WallTimeMs since_ms, std::vector<std::string>& warnings) {
+  const AuditTimeline timeline(history);
   for (const AuditGap& gap : history.find_gaps()) {
-    if (gap.end_ms < since_ms) continue;
+    if (timeline.get_bounds(gap.end, gap.end_ms).last_ms < since_ms) continue;
     warnings.push_back(gap.start == 0
                            ? "the trail starts at " + format_wall_time(gap.end_ms)
                            : fmt::format("the trail has a gap from {} to {}", format_wall_time(gap.start_ms),
@@ -29,27 +33,75 @@ void add_file_warnings(const GroupFiles& group, std::vector<std::string>& warnin
   }
 }
 
+// The batches that may be from since_ms on whatever their recorded times are: those whose clock error reaches
+// it, and all that follow a later time.
+BatchSet list_late_batches(const AuditHistory& history, WallTimeMs since_ms) {
+  const AuditTimeline timeline(history);
+  BatchSet batches;
+  bool has_reached_time = false;
+  for (const AuditSpan& span : history.spans) {
+    const WallTimeMs end_ms = timeline.get_last_bounds(span).last_ms;
+    const bool is_exact = get_max_error_ms(span.clock_error) == 0;
+    if (has_reached_time || (!is_exact && end_ms >= since_ms))
+      batches.add_range({span.last.epoch, span.get_first().batch, span.last.batch});
+    has_reached_time |= is_exact && end_ms >= since_ms && !span.has_flag(AuditSpan::kTruncated);
+  }
+  return batches;
+}
+
+WallTimeRange get_end_bounds(const AuditHistory& history) {
+  return AuditTimeline(history).get_last_bounds(history.spans.back());
+}
+
+// The histories that no branch has abandoned, from the one that has provably served longest. Their branch IDs
+// do not decide, since a wrong clock or a restored state can give a later branch a lower one.
+std::vector<AuditHistory> list_unabandoned_histories(const AuditCoverage& coverage) {
+  std::vector<AuditHistory> histories = list_histories(coverage);
+  std::set<Epoch> parent_ids;
+  for (const AuditHistory& history : histories) {
+    for (const AuditSpan& span : history.spans) {
+      if (span.last.epoch != history.spans.back().last.epoch) parent_ids.insert(span.last.epoch);
+    }
+  }
+  std::erase_if(histories, [&](const AuditHistory& history) {
+    return parent_ids.contains(history.spans.back().last.epoch);
+  });
+  std::ranges::stable_sort(histories, std::greater(),
+                           [](const AuditHistory& history) { return get_end_bounds(history).first_ms; });
+  return histories;
+}
+
 }  // namespace
+
+std::optional<AuditSpan> find_trail_end(const AuditCoverage& coverage) {
+  const std::vector<AuditHistory> histories = list_unabandoned_histories(coverage);
+  return histories.empty() ? std::nullopt : std::optional(histories.front().spans.back());
+}
 
 std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& groups, WallTimeMs since_ms,
                                              const EventRoundSink& send_events) {
   std::vector<std::string> warnings;
   std::vector<AuditFile> files;
   BatchSet expected_batches;
+  BatchSet late_batches;
   for (const std::size_t index : list_own_groups(groups)) {
     const GroupFiles& group = groups[index];
     add_file_warnings(group, warnings);
-    for (AuditFile file : group.files) {
-      std::erase_if(file.spans, [&](const AuditSpan& span) { return span.last_time.wall_ms < since_ms; });
-      expected_batches |= list_file_batches(file);
-      files.push_back(std::move(file));
-    }
     for (const AuditHistory& history : list_histories(group.coverage)) {
+      late_batches |= list_late_batches(history, since_ms);
       add_gap_warnings(history, since_ms, warnings);
       if (const AuditSpan* baseline = history.find_baseline();
           baseline && baseline->last_time.wall_ms >= since_ms)
         warnings.push_back("retention has removed the records until " +
                            format_wall_time(baseline->last_time.wall_ms));
+    }
+    for (AuditFile file : group.files) {
+      std::erase_if(file.spans, [&](const AuditSpan& span) {
+        return span.last_time.wall_ms < since_ms && !late_batches.contains(span.last) &&
+               !late_batches.contains(span.get_first());
+      });
+      expected_batches |= list_file_batches(file);
+      files.push_back(std::move(file));
     }
   }
   ExportSource source;
@@ -65,8 +117,9 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
     ExportBatches round = source.read_due_batches(cursor, backlog, kReplayRoundEventCount);
     if (round.batches.is_empty()) break;
     cursor.merge_progress({.settled = round.batches});
-    std::erase_if(round.events,
-                  [&](const PositionedEvent& entry) { return entry.event.wall_time_ms < since_ms; });
+    std::erase_if(round.events, [&](const PositionedEvent& entry) {
+      return entry.event.wall_time_ms < since_ms && !late_batches.contains(entry.position);
+    });
     send_events(round.events);
   }
   if (!cursor.select_due(expected_batches).is_empty())
@@ -79,7 +132,7 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
 std::vector<std::string> replay_open_holdings(const std::vector<GroupFiles>& groups,
                                               const EventRoundSink& send_events) {
   const GroupFiles& group = groups.front();
-  const std::vector<AuditHistory> histories = list_histories(group.coverage);
+  const std::vector<AuditHistory> histories = list_unabandoned_histories(group.coverage);
   if (histories.empty()) return {"the trail has no readable records"};
   std::vector<std::string> warnings;
   add_file_warnings(group, warnings);
@@ -87,6 +140,12 @@ std::vector<std::string> replay_open_holdings(const std::vector<GroupFiles>& gro
   if (const AuditSpan* baseline = histories.front().find_baseline();
       baseline && baseline->has_flag(AuditSpan::kIncomplete))
     warnings.push_back("the trail had a gap before " + format_wall_time(baseline->last_time.wall_ms));
+  for (const AuditHistory& other : std::span(histories).subspan(1)) {
+    if (get_end_bounds(other).last_ms > get_end_bounds(histories.front()).first_ms)
+      warnings.push_back(
+          fmt::format("the nodes' clocks disagreed, so the branch that ends at {} may be the newest",
+                      format_wall_time(other.spans.back().last_time.wall_ms)));
+  }
   std::vector<PositionedEvent> events;
   for (const nat::NatEvent& event : list_open_holdings(group, histories.front()))
     events.push_back({{}, {event}});

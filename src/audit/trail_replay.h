@@ -9,9 +9,12 @@ namespace ftnat::audit {
 
 using EventRoundSink = std::function<void(std::span<const PositionedEvent>)>;
 
+// The last span of the history that is in force. Nothing if `coverage` is empty.
+std::optional<AuditSpan> find_trail_end(const AuditCoverage& coverage);
+
 // `groups` is from AuditStore::list_groups(). These two return the reasons why events may be missing, and
 // throw std::runtime_error if they need a file that is damaged or unreadable. Each allocation and release
-// from since_ms on, in the order of the log.
+// that may be from since_ms on, in the order of the log.
 std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& groups, WallTimeMs since_ms,
                                              const EventRoundSink& send_events);
 // The allocation of each holding that is in force at the end of the current group's trail.

@@ -34,8 +34,19 @@ std::vector<audit::Collector> select_collectors(const ExportArguments& arguments
 }
 
 WallTimeMs get_trail_end_ms(const std::vector<audit::GroupFiles>& groups) {
-  const std::vector<audit::AuditSpan>& spans = groups.front().coverage.get_spans();
-  return spans.empty() ? 0 : spans.back().last_time.wall_ms;
+  return audit::find_trail_end(groups.front().coverage).value_or(audit::AuditSpan()).last_time.wall_ms;
+}
+
+// The order of the log decides where it can, since a time may be from a wrong clock.
+bool is_newer_trail(const std::vector<audit::GroupFiles>& groups,
+                    const std::vector<audit::GroupFiles>& other) {
+  const auto reaches_end = [](const audit::GroupFiles& group, const audit::GroupFiles& ended) {
+    const std::optional<audit::AuditSpan> end = audit::find_trail_end(ended.coverage);
+    return group.id == ended.id && end && group.coverage.contains(end->last);
+  };
+  const bool has_other_end = reaches_end(groups.front(), other.front());
+  if (has_other_end != reaches_end(other.front(), groups.front())) return has_other_end;
+  return get_trail_end_ms(groups) > get_trail_end_ms(other);
 }
 
 TrailDirectories find_own_trails(const OperatorOptions& options) {
@@ -58,7 +69,7 @@ std::vector<audit::GroupFiles> list_newest_trail(const ExportArguments& argument
                                                     ? find_own_trails(arguments.common)
                                                     : TrailDirectories{arguments.directory}) {
     std::vector<audit::GroupFiles> groups = audit::AuditStore(directory).list_groups();
-    if (newest.empty() || get_trail_end_ms(groups) > get_trail_end_ms(newest)) newest = std::move(groups);
+    if (newest.empty() || is_newer_trail(groups, newest)) newest = std::move(groups);
   }
   if (std::ranges::all_of(newest, [](const audit::GroupFiles& group) { return group.files.empty(); }))
     throw InputError(newest.front().directory.string() + " has no audit file");

@@ -62,12 +62,19 @@ constexpr WallTimeMs get_branch_start_ms(std::uint64_t branch_id) {
   return WallTimeMs{static_cast<std::int64_t>(branch_id < kMinBranchId ? 0 : branch_id - kMinBranchId)};
 }
 
-// BatchHeader::flags for a batch that is sealed at wall_time_ms. last_branch_id is BatchLog::get_branch_id().
-// A branch's ID is its start time, plus a bit that puts it above every epoch.
+// BatchHeader::flags for a batch that is sealed at wall_time_ms. last_branch_id is BatchLog::get_branch_id(),
+// and max_branch_id the highest ID that the node has seen before.
+// A branch's ID is its start time, plus a bit that puts it above every epoch. The trail and the export order
+// branches by it, so after a wrong clock it is a little above the earlier IDs instead. It then still depends
+// on the time, since two recoveries from one state must not share an ID.
 constexpr std::uint64_t make_batch_flags(std::uint64_t last_branch_id, bool follows_recovery,
-                                         WallTimeMs wall_time_ms) {
-  const std::uint64_t new_branch_id =
+                                         WallTimeMs wall_time_ms, std::uint64_t max_branch_id = 0) {
+  constexpr std::uint64_t kIncrementCount = 1 << 16;
+  const std::uint64_t clock_id =
       kMinBranchId + static_cast<std::uint64_t>(wall_time_ms.get_value()) % kMinBranchId;
+  const std::uint64_t earlier_id = last_branch_id > max_branch_id ? last_branch_id : max_branch_id;
+  const std::uint64_t new_branch_id =
+      clock_id > earlier_id ? clock_id : earlier_id + 1 + clock_id % kIncrementCount;
   const std::uint64_t branch_id = follows_recovery || last_branch_id == 0 ? new_branch_id : last_branch_id;
   return branch_id << BatchHeader::kBranchIdShift | (follows_recovery ? BatchHeader::kFollowsRecovery : 0);
 }

@@ -82,6 +82,7 @@ void LogWriter::begin_epoch(MonotonicNs now_ns) {
   sequencer_.open_batch(end_.position.batch + 1);
   sequencer_.set_slot_numbering_id(rows_.get_slot_numbering_id());
   group_clock_.continue_after(end_.group_time_ms, now_ns);
+  max_branch_id_ = follower_.event_recorder.get_max_branch_id();
   policy_batch_ = std::exchange(first_policy_batch_, std::nullopt);
   needs_batch_ = !policy_batch_;
   last_batch_ns_ = now_ns;
@@ -131,7 +132,7 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
       .position = {epoch_, 0},
       .group_time_ms = group_clock_.get_time(now_ns),
       .wall_time_ms = time.wall_ms,
-      .flags = log::make_batch_flags(log_.get_branch_id(), follows_recovery, time.wall_ms)};
+      .flags = log::make_batch_flags(log_.get_branch_id(), follows_recovery, time.wall_ms, max_branch_id_)};
   header.flags |= rows_.rules_id << log::BatchHeader::kRulesIdShift;
   if (outage_marker_.follows_outage(clocks)) header.flags |= log::BatchHeader::kFollowsOutage;
   if (has_batch) {

@@ -130,6 +130,7 @@ class LogWriter {
   bool has_begun_epoch_ GUARDED_BY(seal_mutex_) = false;
   BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
   recovery::StatePosition end_ GUARDED_BY(seal_mutex_);
+  std::uint64_t max_branch_id_ GUARDED_BY(seal_mutex_) = 0;  // Before this epoch.
   MonotonicNs last_batch_ns_ GUARDED_BY(seal_mutex_) = 0;
   OutageMarker outage_marker_ GUARDED_BY(seal_mutex_);
   std::atomic<bool> needs_batch_{false};  // Even an empty one. Written under seal_mutex_.

@@ -41,6 +41,7 @@ class EventRecorder {
 
   // To save it with a snapshot, and to restore it before the first skip_to().
   [[nodiscard]] audit::AuditCursor& get_cursor() { return cursor_; }
+  [[nodiscard]] std::uint64_t get_max_branch_id() const { return cursor_.get_max_branch_id(); }
   // When the last recorded batch was sealed, or 0.
   [[nodiscard]] WallTimeMs get_last_wall_time_ms() const { return last_wall_time_ms_.get(); }
   // The same, or until a batch is recorded the approximate time of the loaded snapshot.

@@ -30,6 +30,18 @@ TEST(AuditCursor, AdoptsNoBatchesOfAnotherLog) {
   EXPECT_TRUE(receiver.advance_to({.position = {4, 3}}).empty());
 }
 
+TEST(AuditCursor, ASnapshotAtARecoverysOriginNamesTheParentBranch) {
+  const log::BatchHeader origin{.position = {3, 2}, .flags = log::make_batch_flags(0, false, 500)};
+  const log::BatchHeader recovery{.position = {1005, 3}, .flags = log::make_batch_flags(0, true, 1000)};
+  AuditCursor sender;
+  sender.advance_to(origin);
+  AuditCursor receiver;
+  receiver.skip_to(origin.position, /*is_from_disk=*/false);
+  EXPECT_EQ(receiver.adopt_held_batches(sender.encode_state(std::vector<BatchEvents>{{recovery}})),
+            get_trail_position(origin.position, origin.get_branch_id()));
+  EXPECT_TRUE(receiver.advance_to(recovery).empty());
+}
+
 TEST(AuditCursor, AdoptedBatchesMoveToTheBranchOfARecoveryAmongThem) {
   const log::BatchHeader tail{.position = {3, 2}, .flags = log::make_batch_flags(0, false, 500)};
   const log::BatchHeader recovery{.position = {1005, 3}, .flags = log::make_batch_flags(0, true, 1000)};

@@ -70,6 +70,20 @@ TEST(LogWriterTest, ALogThatWasLoadedFromDiskStartsABranch) {
   EXPECT_GT(get_last_header(node).get_branch_id(), branch_id);
 }
 
+TEST(LogWriterTest, ABranchIdIncreasesAlthoughTheClockIsBehind) {
+  LogNode node;
+  node.clock.now_ns += 3600 * kSecondNs;
+  node.open_epoch(1);
+  const std::uint64_t branch_id = node.log.get_branch_id();
+  ASSERT_TRUE(node.writer.stop());
+  node.commit_log();
+  node.step_follower();
+  node.log.reset(node.log.get_position());
+  node.clock.now_ns -= 1800 * kSecondNs;
+  node.open_epoch(2);
+  EXPECT_GT(get_last_header(node).get_branch_id(), branch_id);
+}
+
 TEST(LogWriterTest, ATailThatARecoveryCommitsIsRecordedInTheNewBranch) {
   LogNode node;
   node.open_epoch(1);
