@@ -194,7 +194,7 @@ class ConnectionLoad {
   nat::NatState replica_{primary_.layout, 16};
   log::BatchLog log_{std::size_t{64} << 20};
   log::Sequencer sequencer_{1, log::Stream::kMaxCapacityBytes};
-  const log::BatchHeader header_{.position = {3, 0}};
+  const log::BatchHeader header_{.position = {3, 0}, .flags = nat::kRulesFlags};
   DiscardingQueue port_;
   ManualClock clock_;
   test::WorkerNode node_{0,

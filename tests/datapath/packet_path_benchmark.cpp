@@ -96,7 +96,7 @@ class Fixture {
 
  private:
   log::Sequencer sequencer_{1, log::Stream::kMaxCapacityBytes};
-  const log::BatchHeader header_{.position = {3, 0}};
+  const log::BatchHeader header_{.position = {3, 0}, .flags = nat::kRulesFlags};
   ManualClock clock_;
   test::WorkerNode node_{
       0,    state,  sequencer_,         log,

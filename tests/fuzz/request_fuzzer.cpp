@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint32_t kFirstSubscriber = 0x64400000;  // 100.64.0.0
 constexpr std::uint32_t kExternalAddress = 0xCB007100;  // 203.0.113.0
-constexpr log::BatchHeader kHeader{.position = {3, 0}};
+constexpr log::BatchHeader kHeader{.position = {3, 0}, .flags = nat::kRulesFlags};
 
 // Lasts for all inputs, so that later ones find connections.
 struct SharedLog {

@@ -26,7 +26,7 @@ class ConcurrentNat {
     settings.timeouts = {400, 300, 100, 300, 100, 100, 50};
     sequencer.open_batch(1);
     const auto policy = nat::derive_policy(state, settings, {1, 2, 3});
-    nat::append_policy(state, sequencer, log, {.position = {1, 0}}, policy,
+    nat::append_policy(state, sequencer, log, {.position = {1, 0}, .flags = nat::kRulesFlags}, policy,
                        nat::encode_policy(policy->get_data()));
   }
 
@@ -48,7 +48,7 @@ class ConcurrentNat {
     }
   }
 
-  void seal_batch() { sequencer.seal_batch({.position = {1, 0}}, log); }
+  void seal_batch() { sequencer.seal_batch({.position = {1, 0}, .flags = nat::kRulesFlags}, log); }
 
   // Returns once every input that was running at the call has been applied.
   void wait_for_running_inputs() {

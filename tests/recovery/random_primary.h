@@ -73,7 +73,10 @@ class RandomPrimary {
 
   std::uint32_t draw(std::size_t count) { return random_() % count; }
   [[nodiscard]] log::BatchHeader get_header() const {
-    return {.position = {1, 0}, .group_time_ms = now_, .wall_time_ms = WallTimeMs{now_.get_value()}};
+    return {.position = {1, 0},
+            .group_time_ms = now_,
+            .wall_time_ms = WallTimeMs{now_.get_value()},
+            .flags = nat::kRulesFlags};
   }
 
   // The first policy has a rate limit and a static mapping, so that every run uses them.

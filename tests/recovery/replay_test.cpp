@@ -159,7 +159,7 @@ TEST(ReplayOfAFullTable, SurvivesABatchThatReplacesEveryConnection) {
                                          {.inside_prefixes = {{Ipv4Address{0x64400000}, 16}},
                                           .external_prefixes = {{Ipv4Address{0xC6120000}, 28}}},
                                          {});
-  nat::append_policy(primary, sequencer, log, {.position = {1, 0}}, policy,
+  nat::append_policy(primary, sequencer, log, {.position = {1, 0}, .flags = nat::kRulesFlags}, policy,
                      nat::encode_policy(policy->get_data()));
   nat::Executor creator(primary, sequencer.get_stream(0), 0);
   nat::Executor remover(primary, sequencer.get_stream(1), 1);
@@ -170,7 +170,7 @@ TEST(ReplayOfAFullTable, SurvivesABatchThatReplacesEveryConnection) {
       const packet::FlowKey key{{++inside_address}, {0xC6130001}, 5000, 443, packet::Protocol::kUdp};
       ASSERT_EQ(creator.process({key}, now, true).drop_reason, packet::DropReason::kNone);
     }
-    sequencer.seal_batch({.position = {1, 0}}, log);
+    sequencer.seal_batch({.position = {1, 0}, .flags = nat::kRulesFlags}, log);
   }
   nat::NatState replica(layout, 2);
   ASSERT_TRUE(Replayer(replica).replay(std::vector{log.get_batch(1), log.get_batch(2), log.get_batch(3)}));

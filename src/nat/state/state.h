@@ -30,6 +30,9 @@ constexpr std::size_t kPrefetchGroupSize = 64;
 // next value, modulo BatchHeader::kRulesIdCount. A replica stores the logged rows of other rules.
 constexpr unsigned kRulesId = 1;
 
+// The BatchHeader::flags that name these rules.
+constexpr std::uint64_t kRulesFlags = std::uint64_t{kRulesId} << log::BatchHeader::kRulesIdShift;
+
 // The result of a look-up. `slot` is kNoSlot after a miss.
 struct FoundConnection {
   std::uint32_t slot = kNoSlot;

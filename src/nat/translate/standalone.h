@@ -40,7 +40,7 @@ class StandaloneNat {
   log::Sequencer sequencer_{1, log::Stream::kMaxCapacityBytes};
   Executor executor_{state_, sequencer_.get_stream(0), 0};
   Sweeper sweeper_{executor_, 0, 1, 0};
-  log::BatchHeader header_;
+  log::BatchHeader header_{.flags = kRulesFlags};
   std::uint64_t freed_slot_count_ = 0;  // At least those of the open batch.
   Tick swept_tick_ = kNoTick;
 };
