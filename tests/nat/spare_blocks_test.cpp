@@ -61,6 +61,15 @@ TEST_F(SpareBlocks, ThatAnEarlierVersionReportedAreReleasedOnce) {
   EXPECT_EQ(send(0, 1).drop_reason, packet::DropReason::kNone);
 }
 
+TEST_F(SpareBlocks, GoToNoSubscriberWithAStaticAddress) {
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 31}};
+  settings_.static_mappings = {make_static_address({kFirstInside}, {kFirstExternal})};
+  start_nat();
+  run_idle(100);
+  EXPECT_EQ(count_subscriber_blocks(0), 0);
+  EXPECT_EQ(count_subscriber_blocks(1), 1);
+}
+
 TEST_F(SpareBlocks, KeepAPoolThatIs85PercentFullFromWaiting) {
   start_nat();
   run_idle(100);

@@ -24,9 +24,11 @@ IdleReserver::IdleReserver(Executor& executor, std::size_t share_index, std::siz
       share_index_(share_index),
       share_count_(share_count) {}
 
-IdleReserver::Range IdleReserver::get_share(std::uint32_t count) const {
-  return {static_cast<std::uint32_t>(count * share_index_ / share_count_),
-          static_cast<std::uint32_t>(count * (share_index_ + 1) / share_count_)};
+void IdleReserver::start_pass(Pass& pass, std::uint32_t count) const {
+  const auto first = static_cast<std::uint32_t>(count * share_index_ / share_count_);
+  const auto end = static_cast<std::uint32_t>(count * (share_index_ + 1) / share_count_);
+  const bool is_continued = pass.remaining_count != 0 && pass.next >= first && pass.next < end;
+  pass = {first, end, is_continued ? pass.next : first, end - first};
 }
 
 void IdleReserver::run_step(GroupTimeMs now) {
@@ -34,13 +36,13 @@ void IdleReserver::run_step(GroupTimeMs now) {
   const double visits_per_ms = kVisitsPerMs / static_cast<double>(share_count_);
   credit_ = std::min(credit_ + elapsed_ms * visits_per_ms, std::max(1.0, kMaxCreditMs * visits_per_ms));
   const Policy& policy = state_.get_policy();
-  const bool has_finished = addresses_.next == addresses_.end && subscribers_.next == subscribers_.end;
+  const bool has_finished = addresses_.remaining_count == 0 && subscribers_.remaining_count == 0;
   const bool was_in_quarantine = std::exchange(is_in_quarantine_, policy.get_recovery().is_active(now));
   if (std::exchange(policy_batch_, policy.get_batch()) != policy.get_batch() ||
       was_in_quarantine != is_in_quarantine_ || (has_finished && now >= next_pass_ms_)) {
     next_pass_ms_ = now + kPassIntervalMs;
-    addresses_ = get_share(policy.get_address_count());
-    subscribers_ = get_share(state_.get_numbering().get_count());
+    start_pass(addresses_, policy.get_address_count());
+    start_pass(subscribers_, state_.get_numbering().get_count());
   }
   log::Stream& stream = executor_.get_stream();
   for (int count = 0; count < kVisitsPerStep && credit_ >= 1; ++count) {
@@ -51,18 +53,27 @@ void IdleReserver::run_step(GroupTimeMs now) {
 }
 
 bool IdleReserver::visit_next(GroupTimeMs now) {
-  if (addresses_.next < addresses_.end) {
-    const bool needs_blocks = !state_.pool.is_active(addresses_.next) ||
-                              state_.pool.count_blocks_to_spare_limit(addresses_.next) < 0;
-    if (!needs_blocks || !release_spare_block(executor_, addresses_.next, now)) ++addresses_.next;
-    return true;
+  const bool has_subscriber = subscribers_.remaining_count != 0 && !state_.pool.has_deferred_addresses(now);
+  has_visited_address_ = addresses_.remaining_count != 0 && !(has_subscriber && has_visited_address_);
+  if (has_visited_address_) {
+    visit_address(now);
+  } else if (has_subscriber) {
+    visit_subscriber(now);
   }
-  if (subscribers_.next == subscribers_.end || state_.pool.has_deferred_addresses(now)) return false;
+  return has_visited_address_ || has_subscriber;
+}
+
+void IdleReserver::visit_address(GroupTimeMs now) {
+  const bool needs_blocks =
+      !state_.pool.is_active(addresses_.next) || state_.pool.count_blocks_to_spare_limit(addresses_.next) < 0;
+  if (!needs_blocks || !release_spare_block(executor_, addresses_.next, now)) addresses_.advance_index();
+}
+
+void IdleReserver::visit_subscriber(GroupTimeMs now) {
   release_reported_spare_blocks(subscribers_.next, now);
   release_unusable_spare_blocks(subscribers_.next, now);
   if (may_gain_ports(subscribers_.next, now)) executor_.reserve_ports(subscribers_.next, now);
-  ++subscribers_.next;
-  return true;
+  subscribers_.advance_index();
 }
 
 // The audit trail and IPFIX have them as allocated, until they are released.
@@ -99,7 +110,9 @@ void IdleReserver::release_unusable_spare_blocks(std::uint32_t subscriber, Group
 bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
   const PortPool& pool = state_.pool;
   const ClassPolicy& subscriber_class = state_.find_class(subscriber);
-  if (subscriber_class.is_removed()) return false;
+  if (subscriber_class.is_removed() ||
+      state_.get_policy().is_static_address(Side::kInside, state_.get_numbering().get_address(subscriber)))
+    return false;
   const Reservations row = state_.load_reservations(subscriber).row;
   if (row.active_tick == kNoTick && state_.subscribers.get_derived(subscriber).root_block.get() == kNoIndex) {
     if (state_.get_policy().find_assigned_block(state_.get_numbering().get_address(subscriber)) != kNoIndex)

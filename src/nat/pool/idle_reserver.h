@@ -7,9 +7,9 @@
 
 namespace ftnat::nat {
 
-// Each of share_count reservers passes over its share of the addresses, then of the subscribers. A pass
-// starts with each new policy, at the end of a recovery quarantine, and again every minute, since the pool
-// may have room again.
+// Each of share_count reservers passes over its share of the addresses and of the subscribers, in turns. A
+// pass starts with each new policy, at the end of a recovery quarantine, and again every minute, since the
+// pool may have room again. It starts where an unfinished one is, so that frequent policies delay no visit.
 class IdleReserver {
  public:
   IdleReserver(Executor& executor, std::size_t share_index, std::size_t share_count);
@@ -19,12 +19,23 @@ class IdleReserver {
   void run_step(GroupTimeMs now);
 
  private:
-  struct Range {
-    std::uint32_t next = 0;
+  // Visits each index from `first` to before `end` once, cyclically.
+  struct Pass {
+    std::uint32_t first = 0;
     std::uint32_t end = 0;
+    std::uint32_t next = 0;
+    std::uint32_t remaining_count = 0;
+
+    void advance_index() {
+      --remaining_count;
+      next = next + 1 == end ? first : next + 1;
+    }
   };
 
-  [[nodiscard]] Range get_share(std::uint32_t count) const;
+  // `count` is that of all shares.
+  void start_pass(Pass& pass, std::uint32_t count) const;
+  void visit_address(GroupTimeMs now);
+  void visit_subscriber(GroupTimeMs now);
   [[nodiscard]] bool may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const;
   void release_reported_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
   void release_unusable_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
@@ -40,8 +51,9 @@ class IdleReserver {
   BatchIndex policy_batch_ = 0;
   bool is_in_quarantine_ = false;
   GroupTimeMs next_pass_ms_ = 0;
-  Range addresses_;
-  Range subscribers_;
+  Pass addresses_;
+  Pass subscribers_;
+  bool has_visited_address_ = false;  // In the last visit.
 };
 
 // Returns the spare blocks that would keep the static mappings that `policy` adds from their external ports,

@@ -28,6 +28,11 @@ class IndexedSlotSet {
   [[nodiscard]] bool contains(std::uint32_t slot) const {
     return (words_[slot / kWordBits].load(std::memory_order_relaxed) & get_bit(slot)) != 0;
   }
+  // The adjacent free slots from `slot` on, up to the next multiple of 64.
+  [[nodiscard]] std::uint32_t count_free_slots(std::uint32_t slot) const {
+    const std::uint64_t word = words_[slot / kWordBits].load(std::memory_order_relaxed);
+    return std::min<std::uint32_t>(std::countr_zero(word >> slot % kWordBits), kWordBits - slot % kWordBits);
+  }
   // The first free slot below end_slot that follows previous_slot cyclically, or kNoSlot.
   [[nodiscard]] std::uint32_t find_free_slot(std::uint32_t previous_slot, std::uint32_t end_slot) const {
     for (std::uint32_t slot : {previous_slot + 1, 1U}) {

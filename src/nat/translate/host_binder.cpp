@@ -6,7 +6,8 @@ namespace ftnat::nat {
 namespace {
 
 constexpr std::uint64_t kBindingCycleMs = 2000;
-constexpr std::uint64_t kMaxBindingVisitsPerStep = 1024;
+// A visit reads one used slot, or skips up to 64 free ones.
+constexpr int kMaxBindingVisitsPerStep = 4096;
 constexpr int kMaxFreedBindingsPerStep = 32;
 // The last quarter of the host table is for subscribers with fewer hosts than this.
 constexpr std::uint32_t kPreferredHostCount = 4;
@@ -133,13 +134,26 @@ bool BindingSweeper::has_space() const { return executor_.get_stream().has_space
 void BindingSweeper::sweep_step(GroupTimeMs elapsed_ms, GroupTimeMs now_ms) {
   const std::uint32_t slot_count = count_slots();
   const std::uint64_t share_ms = std::min(elapsed_ms.get_value(), kBindingCycleMs);
-  std::uint64_t visit_count =
-      std::min((slot_count * share_ms + kBindingCycleMs - 1) / kBindingCycleMs, kMaxBindingVisitsPerStep);
-  for (int freed_count = 0; visit_count > 0 && freed_count < kMaxFreedBindingsPerStep && has_space();
-       --visit_count) {
-    cursor_ = cursor_ + 1 < slot_count ? cursor_ + 1 : 0;
-    freed_count += visit_slot(cursor_, now_ms) ? 1 : 0;
+  std::uint64_t due_count = (slot_count * share_ms + kBindingCycleMs - 1) / kBindingCycleMs;
+  for (int visit_count = 0, freed_count = 0;
+       due_count > 0 && visit_count < kMaxBindingVisitsPerStep && freed_count < kMaxFreedBindingsPerStep;
+       ++visit_count) {
+    if (cursor_ >= slot_count) cursor_ = 0;
+    const std::uint32_t free_count = std::min<std::uint64_t>(count_free_slots(cursor_), due_count);
+    if (free_count == 0 && visit_slot(cursor_, now_ms)) {
+      if (!has_space()) return;
+      ++freed_count;
+    }
+    cursor_ += std::max(free_count, 1U);
+    due_count -= std::max(free_count, 1U);
   }
+}
+
+std::uint32_t BindingSweeper::count_free_slots(std::uint32_t index) const {
+  const std::uint32_t host_end_slot = state_.get_policy().get_host_end_slot();
+  return index < host_end_slot
+             ? std::min(state_.bindings.get_used_hosts().count_free_slots(index), host_end_slot - index)
+             : state_.bindings.get_used_prefixes().count_free_slots(index - host_end_slot);
 }
 
 bool BindingSweeper::sweep_all(GroupTimeMs now_ms) {

@@ -53,7 +53,9 @@ class BindingSweeper {
 
  private:
   [[nodiscard]] std::uint32_t count_slots() const;
-  // `index` counts the host slots, and then the prefix slots. Returns whether it tried to free the slot.
+  // For these two, `index` counts the host slots, and then the prefix slots.
+  [[nodiscard]] std::uint32_t count_free_slots(std::uint32_t index) const;  // Up to 64 adjacent ones.
+  // Returns whether it tried to free the slot.
   bool visit_slot(std::uint32_t index, GroupTimeMs now_ms);
   bool visit_host(std::uint32_t slot, GroupTimeMs now_ms);
   bool visit_prefix(std::uint32_t slot, GroupTimeMs now_ms);
