@@ -135,7 +135,7 @@ TEST_P(Deterministic, ARecoveryQuarantinesAtMostAQuarterOfAnIdleBlock) {
   add_pool(32);
   start_nat();
   reserve_idle_ports();
-  get_nat().start_recovery_quarantine(/*has_unknown_ports=*/true);
+  get_nat().start_recovery_quarantine();
   std::set<std::uint16_t> ports;
   for (std::uint16_t port = 1; port <= 25; ++port) ports.insert(open_mapping(make_inside(0, port)).port);
   EXPECT_EQ(std::ranges::count_if(ports, [](std::uint16_t port) { return port < 1056; }), 24);

@@ -116,6 +116,47 @@ TEST_P(Portless, ARecoveryKeepsTheRemoteHostFromOthersForOneMoreTimeout) {
   deliver(make_esp(kSubscriberB, kServer));
 }
 
+TEST_P(Portless, ARecoveryKeepsTheRemoteHostOfAnEndedConnectionToo) {
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  const auto key =
+      packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside);
+  deliver(request);
+  end_connection(key);
+  get_nat().advance_time(get_time());
+  get_nat().start_recovery_quarantine();  // The lost tail may have opened it again.
+  pass_time(330);
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  deliver(request);
+  end_connection(key);  // No lost packet follows this one.
+  pass_time(5);
+  deliver(make_esp(kSubscriberB, kServer));
+}
+
+TEST_P(Portless, ALiveConnectionKeepsItsSubscriberPaired) {
+  settings.external_prefixes = {make_prefix("203.0.113.0/26")};
+  const Ipv4Address address = deliver(make_udp(kSubscriberA, kServer)).source.address;
+  for (int round = 0; round < 4; ++round) {
+    for (int step = 0; step < 4; ++step) {
+      ASSERT_EQ(deliver(make_esp(kSubscriberA, kServer)).source.address, address);
+      pass_time(200);  // The mapping expires, and then its block is released.
+    }
+    ASSERT_EQ(deliver(make_udp(kSubscriberA, kServer)).source.address, address) << "round " << round;
+  }
+}
+
+TEST_P(Portless, TheyFollowAStaticMappingRatherThanAnUnusedBlock) {
+  const Ipv4Address old_address = deliver(make_udp(kSubscriberA, kServer)).source.address;
+  pass_time(345);
+  const Endpoint inside{kSubscriberA.address, 500};
+  const Ipv4Address address{old_address.value ^ 1};
+  settings.static_mappings = {{packet::Protocol::kUdp, inside, {address, 500}}};
+  reload_settings();
+  EXPECT_EQ(deliver(make_udp(inside, kServer)).source.address, address);
+  EXPECT_EQ(deliver(make_esp(kSubscriberA, kServer)).source.address, address);
+  EXPECT_EQ(deliver(make_udp(kSubscriberA, kServer)).source.address, address);
+}
+
 TEST_P(Portless, AnAddressDrainsOnlyWithoutThem) {
   use_one_address();
   const PacketSpec request = make_esp(kSubscriberA, kServer);

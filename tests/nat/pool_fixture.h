@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "nat/pool/idle_reserver.h"
 #include "nat/translate/standalone.h"
 
@@ -47,8 +49,9 @@ class PoolTest : public testing::Test {
 
   Decision send(std::uint32_t subscriber, std::uint16_t port, std::uint16_t remote_port = 80) {
     if (!nat_->get_executor().get_stream().has_space(log::Stream::kMaxCapacityBytes / 2)) seal_batch();
-    return nat_->get_executor().process(
-        {{{kFirstInside + subscriber}, {0xC6130001}, port, remote_port, packet::Protocol::kUdp}}, now_, true);
+    packet::FlowInput input{{{kFirstInside + subscriber}, {0xC6130001}, port, remote_port, protocol_}};
+    if (protocol_ == packet::Protocol::kTcp) input.tcp.flags = packet::kTcpSyn;
+    return nat_->get_executor().process(input, now_, true);
   }
 
   Decision send_with_sync(std::uint32_t subscriber, std::uint16_t port) {
@@ -70,6 +73,34 @@ class PoolTest : public testing::Test {
     return count;
   }
 
+  // The external endpoints of those of the subscriber's port_count new mappings that are not refused.
+  std::set<Endpoint> open_mappings(std::uint32_t subscriber, std::uint16_t first_port,
+                                   std::uint16_t port_count) {
+    std::set<Endpoint> endpoints;
+    for (std::uint16_t index = 0; index < port_count; ++index) {
+      const Decision decision = send_with_sync(subscriber, first_port + index);
+      if (decision.drop_reason == packet::DropReason::kNone) endpoints.insert(decision.translated);
+    }
+    return endpoints;
+  }
+
+  static std::size_t count_common(const std::set<Endpoint>& left, const std::set<Endpoint>& right) {
+    return std::ranges::count_if(left, [&](Endpoint endpoint) { return right.contains(endpoint); });
+  }
+
+  // Assigns blocks of one further address to the inside addresses of a prefix with that length.
+  void use_deterministic_pool(std::uint8_t prefix_length, std::uint32_t block_size) {
+    settings_.pools = {{.name = "fixed",
+                        .prefixes = {{Ipv4Address{kFirstExternal + 256}, 32}},
+                        .port_block_size = block_size,
+                        .allocation = Allocation::kDeterministic}};
+    set_external_prefixes(settings_, {{Ipv4Address{kFirstExternal}, 32}});
+    SubscriberClass keys = make_class(settings_);
+    keys.name = keys.pool = "fixed";
+    keys.subscribers = {{Ipv4Address{kFirstInside}, prefix_length}};
+    settings_.classes = {keys};
+  }
+
   PortPool& get_pool() { return nat_->get_state().pool; }
   std::uint32_t count_subscriber_blocks(std::uint32_t subscriber) {
     return BlockTree(get_pool().blocks, nat_->get_state().subscribers.get_derived(subscriber)).count_blocks();
@@ -83,6 +114,7 @@ class PoolTest : public testing::Test {
                         .external_prefixes = {{Ipv4Address{kFirstExternal}, 29}},
                         .filtering = Filtering::kEndpointIndependent,
                         .timeouts = {.udp_ms = 1000, .port_block_quarantine_ms = 500}};
+  packet::Protocol protocol_ = packet::Protocol::kUdp;  // Of send().
   GroupTimeMs now_ = 1;
   std::vector<NatEvent> events_;
   std::optional<StandaloneNat> nat_;

@@ -23,9 +23,10 @@ class UnknownPorts : public PoolTest {
     return endpoints;
   }
 
-  // How many ports of the lost tail the survivor binds again. Both runs are equal until the cut.
+  // How many ports of the lost tail the survivor binds again. Both runs are equal until the cut. The survivor
+  // opens further_count more mappings for each subscriber.
   std::size_t count_double_bindings(std::uint32_t subscriber_count, std::uint16_t port_count,
-                                    bool has_upper_blocks = false) {
+                                    bool has_upper_blocks = false, std::uint16_t further_count = 0) {
     std::array<std::set<Endpoint>, 2> endpoints;
     for (const bool is_survivor : {false, true}) {
       now_ = 1;
@@ -41,7 +42,8 @@ class UnknownPorts : public PoolTest {
         start_recovery();  // It inherits them.
         run_idle(100);
       }
-      endpoints.at(is_survivor ? 1 : 0) = bind_ports(subscriber_count, is_survivor ? 2000 : 1000, port_count);
+      endpoints.at(is_survivor ? 1 : 0) = bind_ports(subscriber_count, is_survivor ? 2000 : 1000,
+                                                     port_count + (is_survivor ? further_count : 0));
     }
     return std::ranges::count_if(endpoints[1],
                                  [&](Endpoint endpoint) { return endpoints[0].contains(endpoint); });
@@ -69,6 +71,30 @@ TEST_F(UnknownPorts, AnAddressUnderTwoFifthsFullBindsNoneOfThemAgain) {
 TEST_F(UnknownPorts, TheBlocksOfAnEarlierSuchRecoveryAreAvoidedToo) {
   settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 24}};
   EXPECT_EQ(count_double_bindings(256, 40, /*has_upper_blocks=*/true), 0U);
+}
+
+// With 64 subscribers, the address has no overflow block.
+TEST_F(UnknownPorts, AnAssignedBlockUnderTwoFifthsFullBindsNoneOfThemAgain) {
+  for (const FormatLevel level : {0, 1}) {
+    layout_.format_level = level;
+    for (const std::uint32_t block_size : {100, 1008}) {
+      use_deterministic_pool(26, block_size);
+      EXPECT_EQ(count_double_bindings(64, block_size * 3 / 10), 0U) << "ports_per_subscriber " << block_size;
+    }
+  }
+}
+
+TEST_F(UnknownPorts, OverflowBlocksComeBeforeTheLowerHalfOfAnAssignedBlock) {
+  use_deterministic_pool(29, 64);
+  EXPECT_EQ(count_double_bindings(8, 12, /*has_upper_blocks=*/false, /*further_count=*/150), 0U);
+}
+
+TEST_F(UnknownPorts, AnAssignedBlockWithoutOverflowRefusesOnlyItsQuarantinedPorts) {
+  use_deterministic_pool(26, 1008);
+  start_nat();
+  run_idle(100);
+  start_recovery(/*has_unknown_ports=*/true);
+  EXPECT_EQ(open_mappings(0, 0, 1008).size(), 1008 - 2 * Reservations::kMinSetSize);
 }
 
 TEST_F(UnknownPorts, AvoidingThemLeavesTwoFifthsOfAnAddressFree) {

@@ -23,6 +23,18 @@ bool change_blocks(Executor& executor, std::uint32_t address_index, Change chang
   return has_changed;
 }
 
+// The subscriber's assigned block, if it is on the address and its quarantine may end early, or kNoIndex.
+std::uint32_t find_endable_assigned_block(const NatState& state, std::uint32_t address_index, GroupTimeMs now,
+                                          std::uint32_t subscriber) {
+  const Policy& policy = state.get_policy();
+  if (!policy.get_recovery().may_end_early(now)) return kNoIndex;
+  const std::uint32_t block = policy.find_assigned_block(state.get_numbering().get_address(subscriber));
+  return block != kNoIndex && state.pool.get_address_index(block) == address_index &&
+                 has_quarantined_ports(state, block, now)
+             ? block
+             : kNoIndex;
+}
+
 }  // namespace
 
 bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupTimeMs now, Tick active_tick) {
@@ -58,13 +70,16 @@ bool revoke_block(Executor& executor, std::uint32_t block, GroupTimeMs now) {
                            .pool = access}) != 0;
 }
 
-bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now) {
+bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now,
+                        std::uint32_t subscriber) {
   if (!state.get_policy().get_recovery().is_active(now))
     return state.pool.count_spare_blocks(address_index) != 0;
-  return state.pool.addresses.get_derived(address_index).next_scan_tick.get() <= get_current_tick(now);
+  return state.pool.addresses.get_derived(address_index).next_scan_tick.get() <= get_current_tick(now) ||
+         find_endable_assigned_block(state, address_index, now, subscriber) != kNoIndex;
 }
 
-bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs now) {
+bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs now,
+                    std::uint32_t subscriber) {
   const NatState& state = executor.get_state();
   const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
   if (!recovery.is_active(now)) return release_spare_block(executor, address_index, now);
@@ -78,9 +93,14 @@ bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs
   const auto clear_if_obsolete = [&](std::uint32_t block) {
     return has_obsolete_quarantine(state, block) && end_quarantine(block);
   };
+  const auto end_if_unassigned = [&](std::uint32_t block) {
+    return !state.get_policy().is_assigned_block(block) && end_quarantine(block);
+  };
+  const std::uint32_t assigned_block = find_endable_assigned_block(state, address_index, now, subscriber);
   if (change_blocks(executor, address_index, release_if_empty) ||
       change_blocks(executor, address_index, clear_if_obsolete) ||
-      (recovery.may_end_early(now) && change_blocks(executor, address_index, end_quarantine)))
+      (assigned_block != kNoIndex && end_quarantine(assigned_block)) ||
+      (recovery.may_end_early(now) && change_blocks(executor, address_index, end_if_unassigned)))
     return true;
   const Tick tick = get_tick_after(now + kScanIntervalMs);
   state.pool.addresses.get_derived(address_index)

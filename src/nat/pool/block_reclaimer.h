@@ -16,9 +16,12 @@ bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupT
 bool revoke_block(Executor& executor, std::uint32_t block, GroupTimeMs now);
 
 // Whether reclaim_blocks() may succeed. It is cheap enough for every refused packet.
-bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now);
-// For an address that is about to refuse a mapping: releases a block without mappings, or clears the rows of
-// an ended recovery quarantine, or else ends the present one early. Returns whether it changed the state.
-bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs now);
+bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now,
+                        std::uint32_t subscriber);
+// For an address that is about to refuse a mapping of `subscriber`: releases a block without mappings, or
+// clears the rows of an ended recovery quarantine, or else ends the present one early, but not in a block
+// that is assigned to another subscriber. Returns whether it changed the state.
+bool reclaim_blocks(Executor& executor, std::uint32_t address_index, GroupTimeMs now,
+                    std::uint32_t subscriber);
 
 }  // namespace ftnat::nat

@@ -26,6 +26,12 @@ std::uint64_t choose_bits(std::uint64_t bits, int count, std::uint64_t hash) {
   return chosen_bits;
 }
 
+// Those ports of a block's group with that index whose offset in the block is below end_offset.
+std::uint64_t get_ports_below(std::uint32_t group_index, std::uint32_t end_offset) {
+  const std::uint32_t count = end_offset - std::min(end_offset, group_index * kGroupPortCount);
+  return count >= kGroupPortCount ? UINT64_MAX : (std::uint64_t{1} << count) - 1;
+}
+
 }  // namespace
 
 std::uint64_t compute_port_hash(const Policy& policy, Endpoint inside, std::uint32_t subscriber_sequence) {
@@ -60,15 +66,19 @@ std::uint32_t PortTransaction::find_own_address(std::uint32_t first_index, unsig
   }
 }
 
-// Pairs the subscriber with a usable address on which it has a mapping, and returns whether there is one.
+// Pairs the subscriber with a usable address on which it has a mapping, and returns whether there is one. GRE
+// and ESP count as mappings on the paired address.
 // paired_address alone may name an address that the subscriber took while a reload had made its own unusable.
 bool PortTransaction::update_pairing() {
   if (!is_usable(changes_.subscriber.get_paired_index())) changes_.subscriber.paired_address = 0;
-  if (get_usage().port_count.get() == 0) return false;
-  if (has_mapping_on_address(pool_, get_usage(), changes_.subscriber.get_paired_index())) return true;
-  const std::uint32_t index = find_own_address(0, BlockUsage::kMapped);
-  if (index != kNoIndex) changes_.subscriber.paired_address = index + 1;
-  return index != kNoIndex;
+  if (get_usage().port_count.get() != 0) {
+    if (has_mapping_on_address(pool_, get_usage(), changes_.subscriber.get_paired_index())) return true;
+    if (const std::uint32_t index = find_own_address(0, BlockUsage::kMapped); index != kNoIndex) {
+      changes_.subscriber.paired_address = index + 1;
+      return true;
+    }
+  }
+  return changes_.subscriber.paired_address != 0 && state_.has_portless_connection(record_.subscriber);
 }
 
 void PortTransaction::pair_with_assigned_block() {
@@ -142,6 +152,42 @@ void PortTransaction::drop_surplus_reservations() {
   }
 }
 
+void PortTransaction::search_block(std::uint32_t block, PortSpan span, std::uint64_t hash, int expected_count,
+                                   GroupPorts& best) const {
+  const std::uint32_t end = std::min(span.end, pool_.get_block_size(block));
+  const std::uint32_t first_index = span.first / kGroupPortCount;
+  const std::uint32_t group_count = (end + kGroupPortCount - 1) / kGroupPortCount - first_index;
+  const std::size_t start = reduce_hash(std::rotl(hash, 48), group_count);
+  for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
+    const std::uint32_t index = first_index + (start + step) % group_count;
+    const std::uint32_t group = pool_.get_first_group(block) + index;
+    const std::uint64_t bits = get_free_ports(state_, group, record_.time_ms) &
+                               ~changes_.reservations.get_ports(group) & get_ports_below(index, end) &
+                               ~get_ports_below(index, span.first);
+    if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
+  }
+}
+
+PortTransaction::GroupPorts PortTransaction::search_assigned_block(std::uint64_t hash,
+                                                                   int expected_count) const {
+  const std::uint32_t size = pool_.get_block_size(assigned_block_);
+  const std::uint32_t lower_count = (size + 1) / 2;
+  GroupPorts best;
+  if (uses_upper_half_) {
+    search_block(assigned_block_, {.first = lower_count}, hash, expected_count, best);
+    return best;
+  }
+  if (pool_.count_bound_ports(assigned_block_) < size * 2 / 5)
+    search_block(assigned_block_, {.end = lower_count}, hash, expected_count, best);
+  if (best.bits == 0) search_block(assigned_block_, {}, hash, expected_count, best);
+  return best;
+}
+
+// Whether the subscriber has taken the block since the recovery, so that its lost tail has not used it.
+bool PortTransaction::is_new_block(std::uint32_t block) const {
+  return block != assigned_block_ && !predates_recovery(state_, block, record_.time_ms);
+}
+
 // Free ports that are not reserved: those of the first group with expected_count, or else of the group with
 // the most. The subscriber's blocks come in index order, so that the later ones can drain. Those after
 // last_needed_block, and then the spare ones, count only if the others have no such port.
@@ -149,20 +195,11 @@ void PortTransaction::drop_surplus_reservations() {
 PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash, int expected_count,
                                                              std::uint32_t last_needed_block) const {
   GroupPorts best;
-  const auto search_block = [&](std::uint32_t block) {
-    const std::uint32_t group_count = pool_.get_groups_per_block(block);
-    const std::size_t start = reduce_hash(std::rotl(hash, 48), group_count);
-    for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
-      const std::uint32_t group = pool_.get_first_group(block) + (start + step) % group_count;
-      const std::uint64_t bits =
-          get_free_ports(state_, group, record_.time_ms) & ~changes_.reservations.get_ports(group);
-      if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
-    }
-  };
-  if (block_ != kNoIndex) {
-    search_block(block_);
-  } else if (assigned_block_ != kNoIndex && pool_.get_owner(assigned_block_) != kNoIndex) {
-    search_block(assigned_block_);
+  if (block_ != kNoIndex && block_ != assigned_block_) {
+    search_block(block_, {}, hash, expected_count, best);
+  } else if (assigned_block_ != kNoIndex &&
+             (block_ != kNoIndex || pool_.get_owner(assigned_block_) != kNoIndex)) {
+    best = search_assigned_block(hash, expected_count);
   }
   const bool is_in_quarantine = get_policy().get_recovery().is_active(record_.time_ms);
   int block_count = 0;
@@ -172,7 +209,7 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
     find_paired_block_in(uses_upper_half_, flag, [&](std::uint32_t block) {
       if (best.bits != 0 && (block > last_needed_block || ++block_count > kMaxComparedBlockCount))
         return true;
-      if (!uses_upper_half_ || !predates_recovery(state_, block, record_.time_ms)) search_block(block);
+      if (!uses_upper_half_ || is_new_block(block)) search_block(block, {}, hash, expected_count, best);
       return std::popcount(best.bits) >= expected_count;
     });
   }
@@ -185,8 +222,8 @@ PortTransaction::GroupPorts PortTransaction::choose_free_ports(std::uint64_t has
   if (assigned_block_ != kNoIndex) take_assigned_block();
   if (uses_upper_half_) {
     const GroupPorts ports = find_free_ports(hash, expected_count);
-    if (ports.bits != 0 || block_ != kNoIndex) return ports;
-    uses_upper_half_ = plan_upper_block(hash, is_replay);
+    if (ports.bits != 0 || (block_ != kNoIndex && block_ != assigned_block_)) return ports;
+    uses_upper_half_ = block_ == kNoIndex && plan_upper_block(hash, is_replay);
   }
   return find_free_ports(hash, expected_count, last_needed_block);
 }
@@ -196,9 +233,7 @@ PortTransaction::GroupPorts PortTransaction::choose_free_ports(std::uint64_t has
 bool PortTransaction::has_room_for_upper_block(std::uint32_t address_index) const {
   if (pool_.count_used_blocks(address_index) < pool_.get_blocks_per_address(address_index) * 3 / 5)
     return true;
-  const auto is_new = [this](std::uint32_t block) {
-    return !predates_recovery(state_, block, record_.time_ms);
-  };
+  const auto is_new = [this](std::uint32_t block) { return is_new_block(block); };
   return pool_.count_blocks_to_spare_limit(address_index) > 0 &&
          find_paired_block_in(/*needs_upper_half=*/true, BlockUsage::kMapped, is_new) != kNoIndex;
 }
@@ -480,7 +515,7 @@ bool PortTransaction::plan_release() {
                                                                                   : RecordType::kBlockRelease;
   block_ = block;
   lock_address(pool_.get_address_index(block));
-  if (get_block_tree().has_one_block()) changes_.subscriber.paired_address = 0;
+  if (get_block_tree().has_one_block() && !has_active_mapping_) changes_.subscriber.paired_address = 0;
   return true;
 }
 
@@ -509,6 +544,7 @@ std::optional<Ipv4Address> PortTransaction::plan_portless_address(bool is_replay
   has_active_mapping_ = update_pairing();
   pair_with_assigned_block();
   std::uint32_t index = changes_.subscriber.get_paired_index();
+  if (!has_active_mapping_ && assigned_block_ == kNoIndex) index = find_static_address().value_or(index);
   if (index == kNoIndex) {
     const std::uint64_t hash = compute_port_hash(get_policy(), {record_.input.key.local_address}, 0);
     index = choose_address(hash, is_replay);

@@ -8,7 +8,9 @@
 // The exception is a recovery quarantine with unknown ports. A subscriber then takes a new block in the upper
 // half of its address, if that has room, before it uses a free port of its other blocks.
 //
-// A subscriber of a deterministic pool takes and uses its assigned block before any other.
+// A subscriber of a deterministic pool takes and uses its assigned block before any other. That block has
+// halves like an address: its ports come from the lower one while it is under 40% full, and with unknown
+// ports from the upper one, and then from a new block, before the lower one.
 #pragma once
 
 #include "nat/records.h"
@@ -90,7 +92,7 @@ class PortTransaction {
   // The first usable address, from first_index on, where the subscriber has a block with `flag`, or kNoIndex.
   [[nodiscard]] std::uint32_t find_own_address(std::uint32_t first_index, unsigned flag) const;
   [[nodiscard]] bool prefers_upper_half() const {
-    return assigned_block_ == kNoIndex && get_policy().get_recovery().prefers_upper_half(record_.time_ms);
+    return get_policy().get_recovery().prefers_upper_half(record_.time_ms);
   }
   bool update_pairing();
   void pair_with_assigned_block();
@@ -101,12 +103,23 @@ class PortTransaction {
   [[nodiscard]] bool is_on_paired_address(std::uint32_t block) const {
     return pool_.get_address_index(block) == changes_.subscriber.get_paired_index();
   }
+  // The offsets in a block from `first` to before `end`.
+  struct PortSpan {
+    std::uint32_t first = 0;
+    std::uint32_t end = kDynamicPortCount;
+  };
+  // Replaces `best` with the first group of the block that has expected_count free ports that are not
+  // reserved, or else with the group that has the most, if that has more than `best`.
+  void search_block(std::uint32_t block, PortSpan span, std::uint64_t hash, int expected_count,
+                    GroupPorts& best) const;
+  [[nodiscard]] GroupPorts search_assigned_block(std::uint64_t hash, int expected_count) const;
   [[nodiscard]] GroupPorts find_free_ports(std::uint64_t hash, int expected_count,
                                            std::uint32_t last_needed_block = kNoIndex) const;
   // find_free_ports(), which may take a block of the upper half, or else clear uses_upper_half_.
   GroupPorts choose_free_ports(std::uint64_t hash, int expected_count, std::uint32_t last_needed_block,
                                bool is_replay);
   void take_assigned_block();
+  [[nodiscard]] bool is_new_block(std::uint32_t block) const;
   [[nodiscard]] bool has_room_for_upper_block(std::uint32_t address_index) const;
   bool plan_upper_block(std::uint64_t hash, bool is_replay);
   [[nodiscard]] std::uint32_t find_last_needed_block() const;
@@ -143,7 +156,7 @@ class PortTransaction {
   std::uint32_t full_address_ = kNoIndex;
   bool needs_reservation_ = false;
   bool uses_upper_half_ = false;     // find_free_ports() searches only new blocks of the upper half.
-  bool has_active_mapping_ = false;  // A dynamic one, on a usable address.
+  bool has_active_mapping_ = false;  // A dynamic one, or GRE or ESP, on a usable address.
 };
 
 // The hash that chooses the block and the port of a new mapping. It covers the subscriber's sequence number,

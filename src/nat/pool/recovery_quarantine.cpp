@@ -52,6 +52,16 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
           .end_tick = end_tick};
 }
 
+bool is_remote_host_quarantined(const NatState& state, const Connection& row, GroupTimeMs now) {
+  const Policy& policy = state.get_policy();
+  if (row.kind != ConnectionKind::kSharedPortless || policy.get_recovery().may_end_early(now)) return false;
+  if (!row.has_flag(Connection::kTerminated)) return true;
+  // A termination after the recovery ends the lost flow too, and no row of a draining address opens again.
+  return get_current_tick(GroupTimeMs{row.deadline_ms}) <= policy.get_data().recovery_tick &&
+         !policy.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
+                                     state.find_class(row.subscriber));
+}
+
 std::uint64_t get_quarantined_ports(const NatState& state, std::uint32_t group, GroupTimeMs now) {
   const RecoveryQuarantine& recovery = state.get_policy().get_recovery();
   if (!recovery.is_active(now)) return 0;

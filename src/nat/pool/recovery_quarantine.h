@@ -22,6 +22,10 @@ namespace ftnat::nat {
 // The quarantine that a recovery starts at `now`. No writer may be running.
 RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs now, bool has_unknown_ports);
 
+// Whether an expired row is one of GRE or ESP that a lost tail may have refreshed or opened again. It must
+// stay, so that its remote host passes to no other subscriber.
+bool is_remote_host_quarantined(const NatState& state, const Connection& row, GroupTimeMs now);
+
 // The caller of the rest holds the lock of the block's owner, or takes the result as a hint.
 
 // The ports of `group` that no new mapping may take at `now`.

@@ -77,6 +77,7 @@ void NatState::prefault_tables(const Policy& policy) const {
     counters.prefault(get_traffic_counter(end, Side::kInside), get_traffic_counter(first, Side::kInside));
     subscribers.prefault(end, first);
     subscriber_details.prefault(end, first);
+    portless_counts_.prefault(end, first);
   }
   if (policy.get_class_map().has_permissions()) permissions.prefault();
   pool.prefault(policy);
@@ -85,7 +86,8 @@ void NatState::prefault_tables(const Policy& policy) const {
 
 std::size_t NatState::estimate_size_bytes(const TableDemand& demand) const {
   return get_traffic_counter(demand.subscriber_count, Side::kInside) * CounterTable::get_slot_bytes() +
-         demand.subscriber_count * (subscribers.get_slot_bytes() + subscriber_details.get_slot_bytes()) +
+         demand.subscriber_count *
+             (subscribers.get_slot_bytes() + subscriber_details.get_slot_bytes() + sizeof(std::uint32_t)) +
          get_nominal_size(layout) * (connections.get_slot_bytes() + sizeof(Tick)) +
          flow_index.get_size_bytes() + mappings.get_size_bytes() +
          (demand.has_permissions ? permissions.get_size_bytes() : 0) + PortPool::estimate_size_bytes(demand) +
@@ -235,6 +237,7 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
   const std::uint32_t index =
       policy_->find_address_index(connection.get_local_endpoint(Side::kOutside).address).value();
   pool.addresses.get_derived(index).portless_count.fetch_add(change, std::memory_order_relaxed);
+  portless_counts_[connection.subscriber] += change;
 }
 
 void NatState::count_exempt_connection(const Connection& connection, int change) {
@@ -329,6 +332,7 @@ void NatState::clear() {
   unverified_count_ = 0;
   subscribers.clear(subscribers.get_slot_count());
   subscriber_details.clear(subscriber_details.get_slot_count());
+  portless_counts_.clear(subscribers.get_slot_count());
   connections.clear(get_connection_end_slot());
   expiries.clear(get_connection_end_slot());
   pool.clear();

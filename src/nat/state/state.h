@@ -113,6 +113,12 @@ class NatState {
   // Whether the IPv6 subscriber has no host and no port block. The caller holds its lock.
   [[nodiscard]] bool is_idle_prefix(std::uint32_t subscriber) const;
 
+  // Whether it has a row of ConnectionKind::kSharedPortless. The caller holds its lock.
+  [[nodiscard]] bool has_portless_connection(std::uint32_t subscriber) const {
+    return subscribers.get_derived(subscriber).connection_count.get() != 0 &&
+           portless_counts_[subscriber] != 0;
+  }
+
   // Without the subscriber's lock, the two sets may be of different times.
   [[nodiscard]] ReservationVersion load_reservations(std::uint32_t subscriber) const {
     const auto [row, batch] = subscribers.load(subscriber);
@@ -214,6 +220,7 @@ class NatState {
   void count_exempt_connection(const Connection& connection, int change);
 
   std::size_t writer_count_;
+  LargeArray<std::uint32_t> portless_counts_{kMaxSubscriberCount};  // By subscriber, under its lock.
   std::shared_ptr<const Policy> policy_;
   alignas(kCacheLineBytes) mutable WatchedMutex policy_mutex_;
   std::shared_ptr<const Policy> cleared_policy_ GUARDED_BY(policy_mutex_);

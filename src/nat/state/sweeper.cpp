@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "nat/pool/recovery_quarantine.h"
 #include "nat/state/reset_reclaim.h"
 
 namespace ftnat::nat {
@@ -208,10 +209,7 @@ bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs no
   const Connection& connection = version.row;
   if (connection.protocol == packet::Protocol::kNone) return kNoTick;
   if (is_expired(version, now)) {
-    // A lost tail may have refreshed it, so its remote address must not pass to another subscriber yet.
-    if (connection.kind == ConnectionKind::kSharedPortless && !connection.has_flag(Connection::kTerminated) &&
-        !state_.get_policy().get_recovery().may_end_early(now))
-      return get_tick_after(now);
+    if (is_remote_host_quarantined(state_, connection, now)) return get_tick_after(now);
     // The transaction checks the deadline again, under the lock, against this earlier time.
     const bool is_removed = executor_.execute({.type = RecordType::kExpiry,
                                                .subscriber = connection.subscriber,

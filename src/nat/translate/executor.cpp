@@ -115,13 +115,15 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
   bool needs_reservation = false;
   // No mapping is refused while a reservation can give way.
   std::uint32_t full_address = kNoIndex;
-  for (bool may_retry = true;; may_retry = reclaim_blocks(*this, full_address, record.time_ms)) {
+  for (bool may_retry = true;;
+       may_retry = reclaim_blocks(*this, full_address, record.time_ms, record.subscriber)) {
     if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
     Transaction transaction(state_, writer_, record, durable_batch_, stream_.get_open_batch());
     const bool is_change =
         transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused, hairpin_peer);
     full_address = transaction.get_ports().get_full_address();
-    if (full_address != kNoIndex && may_retry && may_reclaim_blocks(state_, full_address, record.time_ms))
+    if (full_address != kNoIndex && may_retry &&
+        may_reclaim_blocks(state_, full_address, record.time_ms, record.subscriber))
       continue;
     decision = decide(transaction, record, is_change);
     needs_reservation = transaction.is_insertion() && transaction.get_ports().needs_reservation();
@@ -162,8 +164,8 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
   leg.connection = transaction.get_connection();
   leg.rule = transaction.get_rule();
   leg.full_address = ports.get_full_address();
-  leg.reclaims_block =
-      leg.full_address != kNoIndex && may_reclaim_blocks(state_, leg.full_address, record.time_ms);
+  leg.reclaims_block = leg.full_address != kNoIndex &&
+                       may_reclaim_blocks(state_, leg.full_address, record.time_ms, record.subscriber);
   leg.drop_reason = leg.reclaims_block ? packet::DropReason::kNone : transaction.get_drop_reason();
   leg.has_new_port = ports.has_bound_port();
   leg.takes_block = record.has_pool_access;
