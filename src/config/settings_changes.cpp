@@ -18,6 +18,7 @@ void collect_values(const toml::table& table, const std::string& path, Values& v
   for (const auto& [key, node] : table) {
     const std::string key_path = fmt::format("{}.{}", path, key.str());
     if (node.is_table()) collect_values(*node.as_table(), key_path, values);
+    if (node.is_boolean()) values[key_path] = fmt::to_string(node.as_boolean()->get());
     if (node.is_number()) values[key_path] = fmt::to_string(node.value<double>().value());
     if (node.is_string()) values[key_path] = quote_toml_string(node.as_string()->get());
   }

@@ -1,8 +1,13 @@
 #include "config/settings_changes.h"
 
 #include <gmock/gmock.h>
+#include <toml++/toml.h>
 
 #include <random>
+#include <set>
+#include <sstream>
+
+#include "tests/config/config_errors.h"
 
 namespace ftnat::config {
 namespace {
@@ -26,6 +31,65 @@ TEST(SettingChanges, NameEachNumberAndListElement) {
        .after = R"(protocol = "tcp", inside = "100.64.0.1:80", external = "203.0.113.1:81")"}};
   EXPECT_EQ(find_setting_changes(before, after), expected);
   EXPECT_THAT(find_setting_changes(after, after), testing::IsEmpty());
+}
+
+// Values of the type of `node`. For each key, at least one is valid and new.
+toml::array list_other_values(const toml::node& node) {
+  if (node.is_boolean()) return toml::array{!node.as_boolean()->get()};
+  if (const auto number = node.value<std::int64_t>())
+    return toml::array{*number + 1, *number - 1, *number * 2, 1280};
+  if (const auto number = node.value<double>()) return toml::array{*number * 2};
+  return toml::array{"endpoint_independent", "preferred", "strict", "default",
+                     "2001:db8:64::/96",     "192.0.2.9"};
+}
+
+void collect_keys(toml::table& table, const std::string& path,
+                  std::vector<std::tuple<toml::table*, std::string, std::string>>& keys) {
+  for (auto&& [key, node] : table) {
+    const std::string key_path = path + "." + std::string(key.str());
+    if (node.is_table()) collect_keys(*node.as_table(), key_path, keys);
+    if (node.is_array_of_tables()) collect_keys(*node.as_array()->front().as_table(), key_path + "[x]", keys);
+    if (node.is_value()) keys.emplace_back(&table, key.str(), key_path);
+  }
+}
+
+TEST(SettingChanges, NameAChangeOfEveryKey) {
+  const Config before = parse_config(kMinimalText + R"([[nat.pool]]
+name = "x"
+prefixes = ["198.51.100.0/24"]
+[[nat.class]]
+name = "x"
+subscribers = ["100.72.0.0/16"]
+pool = "x"
+[[nat.class]]
+name = "y"
+subscribers = ["100.73.0.0/16"]
+pool = "x"
+[nat64]
+inside_prefixes = ["2001:db9::/32"]
+)",
+                                     "/f.toml");
+  toml::table root = toml::parse(format_config(before));
+  std::vector<std::tuple<toml::table*, std::string, std::string>> keys;
+  for (const char* name : {"nat", "nat64"}) collect_keys(*root[name].as_table(), name, keys);
+  std::set<std::string> unchanged_keys;
+  for (const auto& [table, key, path] : keys) {
+    const toml::table original = *table;
+    unchanged_keys.insert(path);
+    for (const toml::node& value : list_other_values(original.at(key))) {
+      table->insert_or_assign(key, value);
+      const std::string text = (std::ostringstream() << root).str();
+      if (get_error(text) != "no error") continue;
+      const nat::NatSettings after = parse_config(text, "/f.toml").nat;
+      if (after == before.nat) continue;
+      unchanged_keys.erase(path);
+      EXPECT_THAT(find_setting_changes(before.nat, after),
+                  testing::Contains(testing::Field(&SettingChange::key, path)));
+    }
+    table->insert_or_assign(key, original.at(key));
+  }
+  // Other keys depend on these.
+  EXPECT_THAT(unchanged_keys, testing::IsSubsetOf({"nat.pool[x].name", "nat.pool[x].allocation"}));
 }
 
 TEST(SettingChanges, TurnTheOldListIntoTheNewOneDespiteMovesAndDuplicates) {
