@@ -253,6 +253,8 @@ void DiskStore::append_snapshot_chunk(Bytes chunk) {
   snapshot_bytes_ += chunk.size();
 }
 
+void DiskStore::sync_snapshot() { snapshot_file_->sync(); }
+
 void DiskStore::abandon_snapshot() {
   snapshot_file_.reset();
   files_.remove_files(std::array{std::string(kUnfinishedSnapshotName)});

@@ -87,6 +87,7 @@ class DiskStore {
   // to the subdirectory foreign-<group ID>.
   void begin_snapshot();
   void append_snapshot_chunk(Bytes chunk);
+  void sync_snapshot();
   // Call it once the cut is committed. Makes the directory an original of its owner. Removes the files that
   // the snapshot supersedes, unless a state is retained.
   void finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info);

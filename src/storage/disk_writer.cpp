@@ -43,6 +43,7 @@ DiskWriter::DiskWriter(const config::ReplicationConfig& config, recovery::DiskSt
       state_(follower.state),
       dispatcher_(follower.dispatcher),
       clock_(clock),
+      sync_pacer_(options.min_sync_window_bytes),
       audit_sink_(options.audit_sink),
       audit_cursor_(options.audit_cursor),
       self_(options.self),
@@ -220,6 +221,7 @@ void DiskWriter::start_snapshot() {
   is_copy_ = false;
   fetched_snapshot_.cancel_copy();
   store_.begin_snapshot();
+  sync_pacer_.restart();
   scan_ = source_.start_snapshot({self_, get_base});
   if (!scan_) throw recovery::SnapshotError("the node has no state yet");
   snapshot_log_id_ = scan_->get_log_id();
@@ -236,14 +238,27 @@ bool DiskWriter::start_copy() {
   phase_ = Phase::kCopying;
   is_copy_ = true;
   store_.begin_snapshot();
+  sync_pacer_.restart();
   return true;
+}
+
+void DiskWriter::append_chunk(Bytes chunk) {
+  while (!chunk.empty()) {
+    const std::size_t part_bytes = sync_pacer_.take_bytes(chunk.size());
+    store_.append_snapshot_chunk(chunk.first(part_bytes));
+    chunk = chunk.subspan(part_bytes);
+    if (!sync_pacer_.is_sync_due()) continue;
+    const MonotonicNs start_ns = clock_.get_monotonic_ns();
+    store_.sync_snapshot();
+    sync_pacer_.record_sync(clock_.get_monotonic_ns() - start_ns);
+  }
 }
 
 bool DiskWriter::copy_fetched_segment() {
   check_log_id();
   if (!fetched_snapshot_.take_segment(copied_segment_)) return false;
   attempt_bytes_ += copied_segment_->size_bytes;
-  store_.append_snapshot_chunk(copied_segment_->get_bytes());
+  append_chunk(copied_segment_->get_bytes());
   if (copied_segment_->is_last) {
     copied_segment_.reset();
     fetched_snapshot_.release_claim();
@@ -263,7 +278,7 @@ bool DiskWriter::scan_chunk() try {
   } else if (buffers_chunks_) {
     buffered_chunks_.emplace_back(chunk->begin(), chunk->end());
   } else {
-    store_.append_snapshot_chunk(*chunk);
+    append_chunk(*chunk);
   }
   return true;
 } catch (const recovery::SnapshotError&) {
@@ -274,7 +289,7 @@ bool DiskWriter::scan_chunk() try {
 void DiskWriter::write_buffered_chunk() {
   check_log_id();
   if (!buffered_chunks_.empty()) {
-    store_.append_snapshot_chunk(buffered_chunks_.front());
+    append_chunk(buffered_chunks_.front());
     buffered_chunks_.pop_front();
   } else if (is_final_) {
     publish_snapshot();

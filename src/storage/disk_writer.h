@@ -21,6 +21,7 @@
 #include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
 #include "storage/disk_log_writer.h"
+#include "storage/sync_pacer.h"
 #include "transfer/fetched_snapshot.h"
 #include "transfer/snapshot_source.h"
 
@@ -35,6 +36,7 @@ class DiskWriter final : public Task {
     // With wait_for_disk, the DiskLogWriter calls it after each sync.
     std::function<void()> wake_link;
     std::size_t max_queued_log_bytes = DiskLogWriter::kDefaultMaxQueuedBytes;
+    std::size_t min_sync_window_bytes = SyncPacer::kMinWindowBytes;
     std::size_t max_queued_fetch_bytes = 0;  // See FetchedSnapshot.
   };
 
@@ -83,6 +85,7 @@ class DiskWriter final : public Task {
   bool flush_audit(MonotonicNs now_ns);
   bool resume_log(MonotonicNs now_ns);
   bool scan_chunk();
+  void append_chunk(Bytes chunk);
   bool copy_fetched_segment();
   void write_buffered_chunk();
   bool await_commit();
@@ -116,6 +119,7 @@ class DiskWriter final : public Task {
   const replica::ReplicaState& state_;
   const replica::CommitDispatcher& dispatcher_;
   const Clock& clock_;
+  SyncPacer sync_pacer_;
   audit::AuditSink* const audit_sink_;
   const audit::AuditCursor* const audit_cursor_;
   const NodeIndex self_;

@@ -13,6 +13,8 @@ namespace ftnat {
 
 class DiskReplica final : public SteppedReplica {
  public:
+  static constexpr std::size_t kSyncWindowBytes = 512;  // A snapshot has several.
+
   // See FaultyDisk for before_write(). The caller runs the tasks `writer` and writer.get_log().
   DiskReplica(
       const Clock& clock, audit::AuditSink& audit_sink, config::Standby standby,
@@ -23,7 +25,7 @@ class DiskReplica final : public SteppedReplica {
                                }}),
         disk(std::move(before_write)),
         writer(create_config(snapshot_interval_s), store, source, follower, clock,
-               {.audit_sink = &audit_sink}) {}
+               {.audit_sink = &audit_sink, .min_sync_window_bytes = kSyncWindowBytes}) {}
 
   // Runs a batch on the primary, and stores, commits and delivers it. Returns its index.
   BatchIndex append_batch() {

@@ -88,6 +88,19 @@ TEST_F(DiskWriterTest, AFetchedStateIsWrittenAtOnceAfterAnEarlierSnapshot) {
   }
 }
 
+TEST_F(DiskWriterTest, ASnapshotIsSyncedWhileItIsWritten) {
+  start_replica(config::Standby::kHot, kHourS);
+  for (int batch = 0; batch < 3; ++batch) replica_->append_batch();
+  std::string operations;
+  replica_->disk.set_fault_hook([&](Operation operation, const std::string& name) {
+    if (name.ends_with(".log")) return;
+    operations += operation == Operation::kAppend ? "a" : operation == Operation::kSync ? "s" : "";
+  });
+  check_new_batch_is_durable();
+  replica_->disk.set_fault_hook({});
+  EXPECT_THAT(operations, testing::MatchesRegex("(a+s){2,}s?"));
+}
+
 class DiskErrorTest : public DiskWriterTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {

@@ -1,0 +1,52 @@
+// Decides when a snapshot that is being written is synced. A sync of the log flushes the device's write
+// cache, so it waits for all of the snapshot that is not stored yet. The *window* bounds those bytes.
+//
+// The window is what the disk stores in 25 to 50 ms, or in one to two times its latency if that is longer. So
+// a disk with a long latency still spends half of its time on data.
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace ftnat::storage {
+
+class SyncPacer {
+ public:
+  static constexpr std::size_t kMinWindowBytes = std::size_t{256} << 10;
+  static constexpr std::size_t kMaxWindowBytes = std::size_t{32} << 20;
+  static constexpr MonotonicNs kTargetDelayNs = 25 * kMillisecondNs;
+  static constexpr int kMaxSlowSyncCount = 8;
+
+  explicit SyncPacer(std::size_t min_window_bytes = kMinWindowBytes)
+      : min_window_bytes_(min_window_bytes), window_bytes_(min_window_bytes) {}
+
+  void restart() { *this = SyncPacer(min_window_bytes_); }
+  // Returns how many of size_bytes may be written before the next sync, and counts them.
+  std::size_t take_bytes(std::size_t size_bytes) {
+    size_bytes = std::min(size_bytes, window_bytes_ - unsynced_bytes_);
+    unsynced_bytes_ += size_bytes;
+    return size_bytes;
+  }
+  [[nodiscard]] bool is_sync_due() const { return unsynced_bytes_ == window_bytes_; }
+  void record_sync(MonotonicNs duration_ns) {
+    unsynced_bytes_ = 0;
+    // If even the smallest window stays slow, the disk's latency has risen.
+    latency_ns_ = slow_sync_count_ >= kMaxSlowSyncCount ? duration_ns : std::min(latency_ns_, duration_ns);
+    const MonotonicNs delay_ns = duration_ns - latency_ns_;
+    const MonotonicNs target_ns = std::max(latency_ns_, kTargetDelayNs);
+    slow_sync_count_ =
+        delay_ns > 2 * target_ns && window_bytes_ == min_window_bytes_ ? slow_sync_count_ + 1 : 0;
+    if (delay_ns < target_ns) window_bytes_ = std::min(2 * window_bytes_, kMaxWindowBytes);
+    if (delay_ns > 2 * target_ns) window_bytes_ = std::max(window_bytes_ / 2, min_window_bytes_);
+  }
+
+ private:
+  std::size_t min_window_bytes_;
+  std::size_t window_bytes_;
+  std::size_t unsynced_bytes_ = 0;
+  int slow_sync_count_ = 0;
+  MonotonicNs latency_ns_{INT64_MAX};  // Of the shortest sync.
+};
+
+}  // namespace ftnat::storage
