@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/logging.h"
+#include "base/logging/service_logger.h"
 
 namespace ftnat::api {
 namespace {
@@ -16,6 +17,7 @@ constexpr std::string_view kOpenApiText =
     ;
 constexpr std::string_view kJsonType = "application/json";
 constexpr std::size_t kResponsePartBytes = std::size_t{64} << 10;
+constexpr std::size_t kMaxLoggedValueBytes = 200;
 
 constexpr unsigned kOk = 200;
 constexpr unsigned kBadRequest = 400;
@@ -36,16 +38,19 @@ bool matches_schema(const json& value, const json& schema) {
 
 // Throws InputError. A misspelled filter must not widen a command.
 json parse_members(const std::string& body, const json& schema) try {
-  // No member is nested, and the parser's memory should not grow with an invalid body.
-  const auto check_depth = [](int depth, json::parse_event_t /*event*/, const json& /*value*/) {
-    if (depth > 1) throw InputError("expected a JSON object without nested values");
+  const json& properties = schema.at("properties");
+  // No member is nested, and the parser's time and memory must not grow with an invalid body.
+  const auto check_event = [&](int depth, json::parse_event_t event, const json& value) {
+    if (event == json::parse_event_t::array_start ||
+        (event == json::parse_event_t::object_start && depth > 0))
+      throw InputError("expected a JSON object without nested values");
+    if (event == json::parse_event_t::key && !properties.contains(value.get_ref<const std::string&>()))
+      throw InputError(fmt::format("unknown member \"{:.100}\"", value.get_ref<const std::string&>()));
     return true;
   };
-  json members = body.empty() ? json::object() : json::parse(body, check_depth);
+  json members = body.empty() ? json::object() : json::parse(body, check_event);
   if (!members.is_object()) throw InputError("expected a JSON object");
-  const json& properties = schema.at("properties");
   for (const auto& [name, value] : members.items()) {
-    if (!properties.contains(name)) throw InputError(fmt::format("unknown member \"{:.100}\"", name));
     const json& property = properties[name];
     if (!matches_schema(value, property)) {
       throw InputError(fmt::format("\"{}\": expected {}{}", name,
@@ -83,18 +88,30 @@ class ReplyWriter {
   bool has_items_ = false;
 };
 
+// Throws UnavailableError if the log takes no line, so that no such request runs without one.
+void log_request(const HttpsExchange& exchange, const json& request) {
+  json members = json::object();
+  for (const auto& [name, value] : request.items()) {
+    const std::size_t size_bytes = value.is_string() ? value.get_ref<const std::string&>().size() : 0;
+    members[name] = size_bytes > kMaxLoggedValueBytes ? json(fmt::format("({} bytes)", size_bytes)) : value;
+  }
+  if (!log_access(fmt::format("API client {} requests {} {}", exchange.client_name, exchange.target,
+                              members.dump(-1, ' ', /*ensure_ascii=*/true))))
+    throw admin::UnavailableError("the node's log is blocked, so the request cannot be logged");
+}
+
 void run_command(HttpsExchange& exchange, const json& operation, const admin::AdminHandler& handler) {
   const auto read_request = [&] {
-    json request =
-        parse_members(exchange.body, operation.at("requestBody").at("content").at(kJsonType).at("schema"));
-    request["command"] = operation.at("operationId");
-    request["should_forward"] = true;
+    json request = parse_members(
+        exchange.body, operation.value(json::json_pointer("/requestBody/content/application~1json/schema"),
+                                       json{{"properties", json::object()}}));
     const auto has_filter = [&](const char* name) { return !request.value(name, "").empty(); };
     if (request.value("end", false) && !request.value("all", false) &&
         std::ranges::none_of(std::array{"inside", "external", "remote"}, has_filter))
       throw InputError(R"("end" needs "inside", "external", "remote" or "all")");
-    if (operation.value("x-is-logged", false) || request.value("end", false))
-      log_info("API client {} requests {}", exchange.client_name, exchange.target);
+    if (operation.value("x-is-logged", false) || request.value("end", false)) log_request(exchange, request);
+    request["command"] = operation.at("operationId");
+    request["should_forward"] = true;
     return request;
   };
   ReplyWriter writer(exchange);

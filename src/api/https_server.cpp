@@ -23,12 +23,15 @@ using Tcp = asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
 
 constexpr std::uint32_t kAcceptIntervalMs = 100;  // The delay of a stop, and of a retry.
+constexpr std::size_t kBufferBytes = 64 << 10;    // Limits a header, a chunk's extension and a trailer.
 
 asio::ssl::context load_tls_context(const TlsFiles& files) {
   asio::ssl::context context(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_num_tickets(context.native_handle(), 0);  // No session outlives its context.
   context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  // An intermediate authority in client_ca_file is a trust anchor, without its root's other certificates.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
   // Otherwise OpenSSL would ask the terminal for the password of an encrypted key.
   context.set_password_callback([](auto&&...) { return std::string(); });
   const auto check_result = [](const ErrorCode& error, const char* key, const std::filesystem::path& path) {
@@ -50,7 +53,8 @@ asio::ssl::context load_tls_context(const TlsFiles& files) {
   return context;
 }
 
-// Runs Asio's asynchronous operations one at a time, since only those can have a deadline.
+// Runs Asio's asynchronous operations one at a time, since only those can have a deadline. poll_operation()
+// continues one that a start_ function has begun.
 class TlsConnection final : public HttpsExchange {
  public:
   TlsConnection(const FileDescriptor& socket, const TlsFiles& files, const HttpsLimits& limits)
@@ -58,17 +62,37 @@ class TlsConnection final : public HttpsExchange {
     stream_.next_layer().assign(Tcp::v4(), fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
   }
 
+  void start_handshake() {
+    stream_.async_handshake(asio::ssl::stream_base::server,
+                            [this](ErrorCode error) { handshake_result_ = error; });
+  }
+  // Ends the response, and waits for the client's close. Meanwhile it discards at most max_bytes.
+  void start_close(std::size_t max_bytes) {
+    discarded_bytes_.resize(kBufferBytes);
+    stream_.async_shutdown([this, max_bytes](ErrorCode error) {
+      if (error) discard_input(max_bytes);
+    });
+  }
+  // Does not wait. Returns whether the operation has ended.
+  bool poll_operation() {
+    context_.restart();
+    context_.poll();
+    return context_.stopped();
+  }
+
+  // After the handshake. Throws its error.
   void authenticate_client() {
-    run_operation(limits_.handshake_timeout,
-                  [&](auto on_end) { stream_.async_handshake(asio::ssl::stream_base::server, on_end); });
-    std::array<char, 256> name{};
-    client_name = X509_NAME_oneline(X509_get_subject_name(SSL_get0_peer_certificate(stream_.native_handle())),
-                                    name.data(), name.size());
+    if (handshake_result_) throw boost::system::system_error(handshake_result_);
+    const X509_NAME* subject = X509_get_subject_name(SSL_get0_peer_certificate(stream_.native_handle()));
+    const auto free_name = [](char* name) { OPENSSL_free(name); };
+    const std::unique_ptr<char, decltype(free_name)> name(X509_NAME_oneline(subject, nullptr, 0));
+    if (!name) throw std::runtime_error("its certificate's subject is too long");
+    client_name = name.get();
   }
 
   // Returns false if it has answered an invalid request.
   bool read_request() {
-    boost::beast::flat_buffer buffer;
+    boost::beast::flat_buffer buffer(kBufferBytes);
     http::request_parser<http::string_body> parser;
     parser.body_limit(limits_.max_body_bytes);
     try {
@@ -109,7 +133,9 @@ class TlsConnection final : public HttpsExchange {
     write_response(static_cast<unsigned>(status), fmt::format("{{\"error\":\"{}\"}}\n", message));
   }
   void end_response() {
-    run_operation(limits_.transfer_timeout, [&](auto on_end) { stream_.async_shutdown(on_end); });
+    start_close(SIZE_MAX);
+    context_.restart();
+    context_.run_for(limits_.transfer_timeout);
   }
 
   [[nodiscard]] bool is_disconnected() override {
@@ -121,6 +147,15 @@ class TlsConnection final : public HttpsExchange {
   void write_bytes(std::string_view bytes) {
     run_operation(limits_.transfer_timeout,
                   [&](auto on_end) { asio::async_write(stream_, asio::buffer(bytes), on_end); });
+  }
+
+  // A close with unread input would reset the connection, and the client could lose the response.
+  void discard_input(std::size_t max_bytes) {
+    stream_.next_layer().async_read_some(asio::buffer(discarded_bytes_),
+                                         [this, max_bytes](ErrorCode error, std::size_t byte_count) {
+                                           if (!error && byte_count < max_bytes)
+                                             discard_input(max_bytes - byte_count);
+                                         });
   }
 
   // Throws boost::system::system_error, which is a std::runtime_error.
@@ -142,6 +177,8 @@ class TlsConnection final : public HttpsExchange {
   asio::ssl::context tls_context_;
   asio::ssl::stream<Tcp::socket> stream_{context_, tls_context_};
   bool has_header_ = false;
+  ErrorCode handshake_result_;
+  std::vector<char> discarded_bytes_;
 };
 
 }  // namespace
@@ -154,18 +191,24 @@ class HttpsServer::Listener {
         handler_(std::move(handler)),
         limits_(limits),
         listen_step_("listening at the API's address " + address),
-        thread_(start_background_loop([this] { return accept_client(); })) {}
+        thread_(start_background_loop([this] { return poll_clients(); })) {}
   ~Listener() {
     thread_ = {};
     for (const Client& client : clients_) shutdown(client.socket.get(), SHUT_RDWR);
   }
 
  private:
-  enum class Phase : std::uint8_t { kHandshake, kRequest, kFinished };
+  using TimePoint = std::chrono::steady_clock::time_point;
+  enum class Phase : std::uint8_t { kHandshake, kRefused, kRequest, kFinished };
+  // Only kRequest has a thread, so a client without a certificate takes none of the process's tasks.
   struct Client {
     FileDescriptor socket;
+    std::unique_ptr<TlsConnection> connection;
+    TimePoint deadline;  // Of the phases without a thread.
     std::atomic<Phase> phase = Phase::kHandshake;
     std::jthread thread;
+
+    [[nodiscard]] bool is_polled() const { return phase < Phase::kRequest; }
   };
 
   void open_socket() {
@@ -179,48 +222,87 @@ class HttpsServer::Listener {
   }
 
   // Returns the delay of the next call.
-  std::uint32_t accept_client() {
+  std::uint32_t poll_clients() {
     if (!socket_.is_open() && !listen_step_.run([this] { open_socket(); })) return kAcceptIntervalMs;
-    clients_.remove_if([](const Client& client) { return client.phase == Phase::kFinished; });
-    pollfd descriptor{.fd = socket_.get(), .events = POLLIN};
-    if (!wait_for_events({&descriptor, 1}, convert_ms_to_ns(kAcceptIntervalMs))) return 0;
-    FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-    if (!socket.is_open()) return kAcceptIntervalMs;
-    const auto is_anonymous = [](const Client& client) { return client.phase == Phase::kHandshake; };
-    if (std::cmp_greater_equal(std::ranges::count_if(clients_, is_anonymous), limits_.max_handshake_count)) {
-      const auto oldest = std::ranges::find_if(clients_, is_anonymous);
-      Phase phase = Phase::kHandshake;
-      if (oldest != clients_.end() && oldest->phase.compare_exchange_strong(phase, Phase::kFinished))
-        shutdown(oldest->socket.get(), SHUT_RDWR);
+    std::vector<pollfd> descriptors = {{.fd = socket_.get(), .events = POLLIN}};
+    for (const Client& client : clients_) {
+      if (client.is_polled()) descriptors.push_back({.fd = client.socket.get(), .events = POLLIN});
     }
-    Client& client = clients_.emplace_back();
-    client.socket = std::move(socket);
-    client.thread = std::jthread([this, &client] {
-      serve_client(client);
-      shutdown(client.socket.get(), SHUT_RDWR);
-      client.phase = Phase::kFinished;
-    });
-    return 0;
+    wait_for_events(descriptors, convert_ms_to_ns(kAcceptIntervalMs));
+    for (Client& client : clients_) {
+      if (client.is_polled()) run_client_step(client, [&] { advance_client(client); });
+    }
+    clients_.remove_if([](const Client& client) { return client.phase == Phase::kFinished; });
+    return descriptors[0].revents == 0 || accept_client() ? 0 : kAcceptIntervalMs;
   }
 
-  void serve_client(Client& client) try {
-    TlsConnection connection(client.socket, files_, limits_);
-    connection.authenticate_client();
-    Phase phase = Phase::kHandshake;
-    if (!client.phase.compare_exchange_strong(phase, Phase::kRequest)) return;
-    const bool is_admitted = ++request_count_ <= limits_.max_request_count;
-    const std::shared_ptr<void> count_guard(nullptr, [this](void* /*unused*/) { --request_count_; });
-    if (!is_admitted) {
-      connection.write_error(http::status::service_unavailable,
-                             fmt::format("the limit of {} requests is reached", limits_.max_request_count));
-    } else if (connection.read_request()) {
-      handler_(connection);
+  bool accept_client() {
+    FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!socket.is_open()) return false;
+    if (std::cmp_greater_equal(std::ranges::count_if(clients_, &Client::is_polled),
+                               limits_.max_handshake_count))
+      clients_.erase(std::ranges::find_if(clients_, &Client::is_polled));
+    Client& client = clients_.emplace_back();
+    client.socket = std::move(socket);
+    client.deadline = std::chrono::steady_clock::now() + limits_.handshake_timeout;
+    run_client_step(client, [&] {
+      client.connection = std::make_unique<TlsConnection>(client.socket, files_, limits_);
+      client.connection->start_handshake();
+      advance_client(client);
+    });
+    return true;
+  }
+
+  static void run_client_step(Client& client, const std::function<void()>& step) {
+    try {
+      return step();
+    } catch (const InputError& error) {
+      log_error("{}", error.what());
+    } catch (const std::runtime_error& error) {
+      if (client.phase == Phase::kHandshake) log_info("the API has refused a client: {}", error.what());
     }
-    connection.end_response();
-  } catch (const InputError& error) {
-    log_error("{}", error.what());
-  } catch (const std::runtime_error& error) {
-    if (client.phase == Phase::kHandshake) log_info("the API has refused a client: {}", error.what());
+    client.phase = Phase::kFinished;
+  }
+
+  void advance_client(Client& client) {
+    if (!client.connection->poll_operation()) {
+      if (std::chrono::steady_clock::now() >= client.deadline) throw std::runtime_error("timed out");
+    } else if (client.phase == Phase::kHandshake) {
+      client.connection->authenticate_client();
+      start_request(client);
+    } else {
+      client.phase = Phase::kFinished;
+    }
+  }
+
+  void start_request(Client& client) {
+    if (request_count_ >= limits_.max_request_count)
+      return refuse_request(client,
+                            fmt::format("the limit of {} requests is reached", limits_.max_request_count));
+    ++request_count_;
+    client.phase = Phase::kRequest;
+    try {
+      client.thread = std::jthread([this, &client] {
+        run_client_step(client, [&] {
+          if (client.connection->read_request()) handler_(*client.connection);
+          client.connection->end_response();
+        });
+        --request_count_;
+        shutdown(client.socket.get(), SHUT_RDWR);
+        client.phase = Phase::kFinished;
+      });
+    } catch (const std::system_error&) {
+      --request_count_;
+      refuse_request(client, "the node cannot create a thread for the request");
+    }
+  }
+
+  // The response fits the socket's empty send buffer, so its write does not wait for the client.
+  void refuse_request(Client& client, const std::string& message) const {
+    client.phase = Phase::kRefused;
+    client.connection->write_error(http::status::service_unavailable, message);
+    client.connection->start_close(2 * limits_.max_body_bytes);
+    if (client.connection->poll_operation()) client.phase = Phase::kFinished;
   }
 
   const std::string address_;

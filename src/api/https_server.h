@@ -1,4 +1,5 @@
-// An HTTPS server that requires a client certificate. Each connection has a thread and one request.
+// An HTTPS server that requires a client certificate. Each connection has one request, and gets a thread
+// for it once the client is authenticated.
 #pragma once
 
 #include <chrono>
@@ -17,8 +18,8 @@ struct TlsFiles {
 
 struct HttpsLimits {
   std::size_t max_body_bytes = 0;
-  std::size_t max_handshake_count =
-      64;                              // A further connection replaces the oldest that is not authenticated.
+  // The connections without a thread. A further one replaces the oldest.
+  std::size_t max_handshake_count = 64;
   std::size_t max_request_count = 32;  // A further one gets the status 503.
   std::chrono::milliseconds handshake_timeout{10'000};
   std::chrono::milliseconds transfer_timeout{30'000};  // For the request, and for each part of the response.

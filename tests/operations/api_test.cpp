@@ -1,6 +1,8 @@
 // The admin commands over HTTPS, with curl as the client.
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "api/https_server.h"
 #include "base/files.h"
 #include "base/socket.h"
@@ -73,6 +75,31 @@ class OperationsApi : public RunningGroup {
   }
   void wait_for_api(NodeIndex node) const {
     ASSERT_TRUE(wait_until([&] { return run_curl(node, "/openapi.json", {}).status == 200; }));
+  }
+
+  [[nodiscard]] std::vector<FileDescriptor> open_idle_connections(std::size_t count) const {
+    std::vector<FileDescriptor> sockets;
+    const sockaddr_in address = to_socket_address(parse_endpoint(config_.nodes[0].api_address).value());
+    while (sockets.size() < count) {
+      sockets.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+      EXPECT_EQ(connect(sockets.back().get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                0);
+    }
+    return sockets;
+  }
+  // Sends all of `request` before it reads, unlike curl. Returns the response.
+  [[nodiscard]] std::string send_raw_request(const std::string& request) const {
+    constexpr const char* kScript = R"(
+import socket, ssl, sys
+directory, address = sys.argv[1:]
+context = ssl.create_default_context(cafile=directory + "ca.pem")
+context.load_cert_chain(directory + "client.pem", directory + "client.key")
+host, port = address.split(":")
+connection = context.wrap_socket(socket.create_connection((host, port)), server_hostname=host)
+connection.sendall(open(directory + "request", "rb").read())
+print(connection.makefile().read()))";
+    replace_file(get_path("request"), request);
+    return run_program({"python3", "-c", kScript, get_path(""), config_.nodes[0].api_address}).output;
   }
 
   const std::string api_host_ = find_free_address().host;
@@ -167,6 +194,8 @@ TEST_F(OperationsApi, RefusesInvalidRequestsWithTheirCause) {
       {"connections", {"--json", R"({"limit": -1})"}, 400, "0 or more"},
       {"connections", {"--json", R"({"protocol": "TCP"})"}, 400, R"(["tcp","udp","icmp","gre","esp"])"},
       {"connections", {"--json", R"({"inside": [[1]]})"}, 400, "without nested values"},
+      {"connections", {"--json", "[{},{},"}, 400, "without nested values"},
+      {"connections", {"--json", R"({"x": 1, )"}, 400, "unknown member"},
       {"connections", {"--json", "{"}, 400, "not JSON"},
       {"subscriber", {"--json", "{}"}, 400, R"("address" is missing)"},
       {"lookup", {"--json", R"({"external": "203.0.113.0:1", "at": "2027-01-07 09:30"})"}, 400, "zone"},
@@ -182,17 +211,78 @@ TEST_F(OperationsApi, RefusesInvalidRequestsWithTheirCause) {
   EXPECT_EQ(post_command(0, "connections").at("count"), 3);
 }
 
+TEST_F(OperationsApi, ServesEveryPathThatItLists) {
+  start_group();
+  wait_for_api(0);
+  const json paths = run_curl(0, "/openapi.json", {}).body.at("paths");
+  ASSERT_GE(paths.size(), 19U);
+  for (const auto& [path, methods] : paths.items()) {
+    if (!methods.contains("post")) continue;
+    const ApiReply reply = run_curl(0, path, {"--json", R"({"x": 1})"});
+    EXPECT_EQ(reply.status, 400) << path;
+    EXPECT_EQ(reply.body.value("error", ""), R"(unknown member "x")") << path;
+  }
+  EXPECT_EQ(post_command(0, "upgrade_status").at("state"), "final");
+  EXPECT_EQ(post_command(0, "finalize_upgrade").at("format_level"), nat::get_release_format_level());
+}
+
+TEST_F(OperationsApi, AnswersAnOversizedRequestThatIsSentWhole) {
+  start_group();
+  wait_for_api(0);
+  const std::string header = "POST /v1/status HTTP/1.1\r\nContent-Type: application/json\r\n";
+  const std::string padding(9 << 20, 'x');
+  EXPECT_THAT(
+      send_raw_request(fmt::format("{}Content-Length: {}\r\n\r\n{}", header, padding.size(), padding)),
+      HasSubstr("HTTP/1.1 413"));
+  EXPECT_THAT(
+      send_raw_request(header + "Transfer-Encoding: chunked\r\n\r\n2;" + padding + "\r\n{}\r\n0\r\n\r\n"),
+      HasSubstr("HTTP/1.1 400"));
+}
+
+TEST_F(OperationsApi, LogsEveryLookupWithItsMembers) {
+  start_group();
+  wait_for_api(0);
+  std::vector<std::string> expected_lines;
+  for (int port = 2000; port < 2030; ++port) {
+    const json members = {{"at", "2020-01-01T00:00:00Z"}, {"external", fmt::format("203.0.113.1:{}", port)}};
+    EXPECT_TRUE(post_command(0, "lookup", members).contains("holdings"));
+    expected_lines.push_back("API client /CN=client requests /v1/lookup " + members.dump());
+  }
+  const auto read_log = [&] { return read_input_file(get_path("nodes.log"), 1 << 24); };
+  EXPECT_TRUE(wait_until([&] { return read_log().find(expected_lines.back()) != std::string::npos; }));
+  for (const std::string& line : expected_lines) ASSERT_THAT(read_log(), HasSubstr(line));
+}
+
+TEST_F(OperationsApi, AClientWithoutACertificateTakesNoThread) {
+  start_group();
+  wait_for_api(0);
+  const auto idle_sockets = open_idle_connections(50);
+  wait_for_api(0);  // The node has accepted the earlier connections.
+  std::size_t thread_count = 0;
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", nodes_[0]->get_pid()))) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    thread_count += name == "api" ? 1 : 0;
+  }
+  EXPECT_THAT(thread_count,
+              testing::AllOf(testing::Ge(1U), testing::Le(3U)));  // The listener, and two requests.
+}
+
+TEST_F(OperationsApi, AdmitsTheClientsOfAnIntermediateAuthorityAndNotThoseOfItsRoot) {
+  issue_certificate("intermediate", "ca");
+  issue_certificate("operator", "intermediate");
+  config_.api.client_ca_file = get_path("intermediate.pem");
+  start_group();
+  ASSERT_TRUE(wait_until([&] { return run_curl(0, "/openapi.json", {}, "operator").status == 200; }));
+  EXPECT_EQ(run_curl(0, "/openapi.json", {}, "client").status, 0);
+}
+
 TEST_F(OperationsApi, AdmitsOnlyTheClientsOfTheCurrentAuthority) {
   start_group();
   wait_for_api(0);
   // Connections that never authenticate do not keep a client out.
-  std::vector<FileDescriptor> idle_sockets;
-  const sockaddr_in address = to_socket_address(parse_endpoint(config_.nodes[0].api_address).value());
-  while (idle_sockets.size() < 2 * api::HttpsLimits().max_handshake_count) {
-    idle_sockets.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    ASSERT_EQ(connect(idle_sockets.back().get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-              0);
-  }
+  const auto idle_sockets = open_idle_connections(2 * api::HttpsLimits().max_handshake_count);
   const auto get_status = [&](const std::string& client) {
     return run_curl(0, "/openapi.json", {}, client).status;
   };

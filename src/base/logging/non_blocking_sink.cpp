@@ -81,14 +81,15 @@ std::uint64_t NonBlockingSink::get_dropped_count() const {
   return queue_->dropped_count;
 }
 
-void NonBlockingSink::sink_it_(const spdlog::details::log_msg& message) {
+bool NonBlockingSink::queue_message(const spdlog::details::log_msg& message) {
   const std::lock_guard guard(queue_->mutex);
   if (queue_->messages.size() >= kMaxQueuedMessageCount) {
     ++queue_->dropped_count;
-    return;
+    return false;
   }
   queue_->messages.emplace_back(message);
   queue_->changed.notify_all();
+  return true;
 }
 
 void NonBlockingSink::flush_() {

@@ -19,12 +19,14 @@ class NonBlockingSink : public spdlog::sinks::base_sink<spdlog::details::null_mu
   explicit NonBlockingSink(int descriptor);
   ~NonBlockingSink() override;
 
+  // Like log(), but returns false if the message does not fit the queue.
+  bool queue_message(const spdlog::details::log_msg& message);
   [[nodiscard]] std::uint64_t get_dropped_count() const;
 
  private:
   struct Queue;
 
-  void sink_it_(const spdlog::details::log_msg& message) override;
+  void sink_it_(const spdlog::details::log_msg& message) override { queue_message(message); }
   // Waits until the queue is written, for at most kFlushTimeout.
   void flush_() override;
 

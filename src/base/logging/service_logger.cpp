@@ -24,6 +24,11 @@ void install_service_logger(const std::string& name) {
   });
 }
 
+bool log_access(const std::string& text) {
+  const auto sink = installed_sink.lock();
+  return sink && sink->queue_message({spdlog::default_logger_raw()->name(), spdlog::level::info, text});
+}
+
 std::uint64_t get_dropped_log_message_count() {
   const auto sink = installed_sink.lock();
   return sink ? sink->get_dropped_count() : 0;

@@ -14,4 +14,7 @@ void install_service_logger(const std::string& name);
 // The messages that standard error did not accept.
 std::uint64_t get_dropped_log_message_count();
 
+// Writes `text` to that logger's output, exempt from its rate limit. Returns false if the queue is full.
+[[nodiscard]] bool log_access(const std::string& text);
+
 }  // namespace ftnat
