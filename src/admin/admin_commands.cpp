@@ -60,7 +60,13 @@ void AdminCommands::start_polling_peers() {
       std::jthread([this](const std::stop_token& stop_token) { watch_pending_limit(stop_token); });
 }
 
+void AdminCommands::begin_stop() {
+  forwarder_.begin_stop();
+  node_.get_operator_task().abandon_waits();
+}
+
 nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, const AdminLineSink& write_line) {
+  const DisconnectionScope scope([this] { return forwarder_.is_stopping(); });
   const std::string command = request.at("command");
   if (command == "status" && request.contains("node")) {
     const NodeIndex peer = config::find_node(node_.get_config(), request["node"].get<std::string>());

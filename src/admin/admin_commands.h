@@ -28,6 +28,8 @@ class AdminCommands {
   // One step of the thread that start_polling_peers() starts for nat.max_connections. Returns false once the
   // limit of this node's start no longer waits.
   bool poll_pending_limit();
+  // Ends the waits of all requests, so that none delays the node's stop.
+  void begin_stop();
   // An AdminHandler.
   nlohmann::json handle_request(const nlohmann::json& request, const AdminLineSink& write_line);
   metrics::NodeStatus get_status();

@@ -1,11 +1,9 @@
 #include "admin/admin_lookup.h"
 
-#include <sys/resource.h>
-
-#include <future>
 #include <nlohmann/json.hpp>
 
 #include "admin/all_nodes.h"
+#include "admin/search_slot.h"
 #include "audit/audit_file.h"
 #include "audit/connection_lookup.h"
 #include "audit/lookup_request.h"
@@ -26,39 +24,35 @@ audit::LookupQuery parse_lookup_members(const nlohmann::json& members) {
   return audit::parse_lookup_query(request);
 }
 
-// One at a time and at the lowest priority, since it may read many files beside the node's own threads. If
-// check_request() throws, read(stop_token) gets a stop request.
-template <class Read>
-auto read_in_background(
-    Read read, const std::function<void()>& check_request = [] {}) {
-  std::packaged_task task([&](const std::stop_token& stop_token) {
-    setpriority(PRIO_PROCESS, gettid(), PRIO_MAX);
-    static std::mutex mutex;
-    const std::scoped_lock lock(mutex);
-    return read(stop_token);
-  });
-  auto result = task.get_future();
-  const std::jthread thread(std::move(task));
-  wait_with_checks(result, check_request);
-  return result.get();
-}
+// A holder's lookup takes milliseconds, so it does not queue behind a listing or a search of connections.
+SearchSlot holder_slot;
+SearchSlot listing_slot;
 
 audit::LookupResult read_trail(const std::filesystem::path& directory, const audit::LookupQuery& query) {
-  return read_in_background(
-      [&](const std::stop_token& /*stop_token*/) { return audit::look_up_in_directory(directory, query); });
+  const auto result = std::make_shared<audit::LookupResult>();
+  (query.is_listing() ? listing_slot : holder_slot)
+      .run_search(
+          [result, directory, own_query = query](const std::stop_token& stop_token) mutable {
+            own_query.stop_token = stop_token;
+            *result = audit::look_up_in_directory(directory, own_query);
+          },
+          check_client);
+  return std::move(*result);
 }
 
 // It takes minutes for months of records.
 nlohmann::json search_own_connections(const NodeControl& node, const audit::ConnectionQuery& query,
                                       const std::function<void()>& check_request) {
   const audit::ConnectionStore& store = node.get_connection_store();
-  while (store.is_behind(query.time.last_ms) && audit::wait_for_recent_records({.time = query.time})) {
-  }
-  return read_in_background(
-      [&](const std::stop_token& stop_token) {
-        return audit::search_connection_files(store.get_directory(), query, stop_token);
+  while (store.is_behind(query.time.last_ms) && audit::wait_for_recent_records({.time = query.time}))
+    check_request();
+  const auto result = std::make_shared<nlohmann::json>();
+  listing_slot.run_search(
+      [result, directory = store.get_directory(), query](const std::stop_token& stop_token) {
+        *result = audit::search_connection_files(directory, query, stop_token);
       },
       check_request);
+  return std::move(*result);
 }
 
 }  // namespace

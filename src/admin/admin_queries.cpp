@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "admin/mapping_requests.h"
 #include "base/errors.h"
 #include "nat/records.h"
 
@@ -185,6 +186,7 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
     const nat::CounterRow counter = state.load_traffic(policy, index, side);
     result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
   }
+  result.value.update(describe_subscriber_mappings(policy, result.value["address"]));
   // The subscriber's BlockTree needs its lock, so this scans the pool. A later policy may reuse a retired
   // index.
   const nat::PortPool& pool = state.pool;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint32_t kFileCheckIntervalMs = 1000;
 
-thread_local std::function<bool()> is_served_client_disconnected;
+thread_local std::vector<std::function<bool()>> disconnection_checks;
 
 void send_last_line(AdminConnection& connection, const nlohmann::json& line) {
   try {
@@ -33,7 +33,15 @@ std::pair<dev_t, ino_t> read_file_identity(const std::filesystem::path& path) {
 
 }  // namespace
 
-bool has_client_disconnected() { return is_served_client_disconnected && is_served_client_disconnected(); }
+DisconnectionScope::DisconnectionScope(std::function<bool()> is_disconnected) {
+  disconnection_checks.push_back(std::move(is_disconnected));
+}
+
+DisconnectionScope::~DisconnectionScope() { disconnection_checks.pop_back(); }
+
+bool has_client_disconnected() {
+  return std::ranges::any_of(disconnection_checks, [](const auto& check) { return check && check(); });
+}
 
 AdminServer::AdminServer(std::filesystem::path path, AdminHandler handler, std::uint32_t client_timeout_ms)
     : path_(std::move(path)),
@@ -90,10 +98,15 @@ void AdminServer::accept_clients(const std::stop_token& stop_token) {
       continue;
     }
     Client& client = *clients_.emplace_back(new Client{std::move(connection)});
-    client.thread = std::jthread([this, &client] {
-      serve_client(client.connection);
-      client.is_finished = true;
-    });
+    try {
+      client.thread = std::jthread([this, &client] {
+        serve_client(client.connection);
+        client.is_finished = true;
+      });
+    } catch (const std::system_error&) {
+      send_last_line(client.connection, {{"error", "the node cannot create a thread for the request"}});
+      clients_.pop_back();
+    }
   }
 }
 
@@ -107,7 +120,7 @@ void AdminServer::serve_client(AdminConnection& connection) const {
 nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_request,
                                     const AdminHandler& handler, const AdminLineSink& write_line,
                                     const std::function<bool()>& is_disconnected) {
-  is_served_client_disconnected = is_disconnected;
+  const DisconnectionScope scope(is_disconnected);
   nlohmann::json last_line;
   try {
     const nlohmann::json request = read_request();
@@ -125,7 +138,6 @@ nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_
   } catch (const std::exception& error) {
     last_line = {{"error", error.what()}};
   }
-  is_served_client_disconnected = {};
   return last_line;
 }
 

@@ -9,7 +9,7 @@
 
 namespace ftnat::admin {
 
-// No primary answered a forwarded request, although it was repeated.
+// The request has not run, and may be repeated. For example, no primary has answered.
 class UnavailableError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -29,7 +29,16 @@ nlohmann::json answer_admin_request(const std::function<nlohmann::json()>& read_
                                     const AdminHandler& handler, const AdminLineSink& write_line,
                                     const std::function<bool()>& is_disconnected = {});
 
-// For a handler: the result of its answer_admin_request()'s is_disconnected, or false without one.
+// While it exists, has_client_disconnected() on this thread is also true whenever is_disconnected() is.
+class DisconnectionScope {
+ public:
+  explicit DisconnectionScope(std::function<bool()> is_disconnected);
+  DisconnectionScope(const DisconnectionScope&) = delete;
+  DisconnectionScope& operator=(const DisconnectionScope&) = delete;
+  ~DisconnectionScope();
+};
+
+// For a handler: whether its client is gone, or its node stops. Every wait of a request must end then.
 bool has_client_disconnected();
 
 // Serves each client on its own thread, which inherits the constructing thread's CPU affinity. Creates the

@@ -59,6 +59,20 @@ nlohmann::json describe_static_mapping(const nat::StaticMapping& mapping, bool i
           {"origin", is_port_forward ? "command" : "file"}};
 }
 
+nlohmann::json describe_subscriber_mappings(const nat::Policy& policy, const std::string& subscriber_name) {
+  constexpr std::size_t kMaxListedMappingCount = 100;
+  const std::optional<Ipv4Address> address = parse_address(subscriber_name);
+  const std::vector<nat::StaticMapping>& mappings = policy.get_static_mappings();
+  nlohmann::json listed_mappings = nlohmann::json::array();
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < mappings.size(); ++index) {
+    if (mappings[index].inside.address != address || ++count > kMaxListedMappingCount) continue;
+    listed_mappings.push_back(
+        describe_static_mapping(mappings[index], index >= policy.get_settings().static_mappings.size()));
+  }
+  return {{"mappings", listed_mappings}, {"mapping_count", count}};
+}
+
 nlohmann::json list_mappings(const nat::Policy& policy, const nlohmann::json& request,
                              const AdminLineSink& write_line) {
   const ConnectionFilter filter = ConnectionFilter::parse(request);

@@ -18,5 +18,7 @@ nlohmann::json describe_static_mapping(const nat::StaticMapping& mapping, bool i
 // Writes a line for each static mapping that matches the request's filters.
 nlohmann::json list_mappings(const nat::Policy& policy, const nlohmann::json& request,
                              const AdminLineSink& write_line);
+// The members "mapping_count" and "mappings", with the first 100, of the reply to `subscriber`.
+nlohmann::json describe_subscriber_mappings(const nat::Policy& policy, const std::string& subscriber_name);
 
 }  // namespace ftnat::admin

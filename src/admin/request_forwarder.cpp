@@ -35,7 +35,7 @@ NodeIndex find_primary(const group::MemberStatus& status) {
 }  // namespace
 
 void check_client() {
-  if (has_client_disconnected()) throw std::runtime_error("the client is gone, or the node stops");
+  if (has_client_disconnected()) throw NotPrimaryError("the client is gone, or the node stops");
 }
 
 std::string describe_failed_repetition(std::string_view error_message) {
@@ -51,15 +51,20 @@ RequestForwarder::RequestForwarder(NodeControl& node, AdminHandler handler, Stat
     std::erase_if(peer_requests_, [](const std::future<void>& request) {
       return request.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
     });
-    if (header.size() != 2 || header[1] >= kGroupSize || peer_requests_.size() >= kMaxAdminClientCount)
+    if (is_stopping() || header.size() != 2 || header[1] >= kGroupSize ||
+        peer_requests_.size() >= kMaxAdminClientCount)
       return;
-    peer_requests_.push_back(std::async(std::launch::async, &RequestForwarder::serve_request, this,
-                                        std::move(channel), header[1]));
+    try {
+      peer_requests_.push_back(std::async(std::launch::async, &RequestForwarder::serve_request, this,
+                                          std::move(channel), header[1]));
+    } catch (const std::system_error& error) {
+      log_warning("cannot create a thread for a peer's command: {}", error.what());
+    }
   });
 }
 
 RequestForwarder::~RequestForwarder() {
-  is_stopping_.set(true);
+  begin_stop();
   node_.set_admin_channel_handler({});
 }
 
@@ -196,7 +201,8 @@ void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel
     return request;
   };
   write_line("");
-  write_line(format_admin_line(answer_admin_request(read_request, handler_, write_line)));
+  write_line(format_admin_line(
+      answer_admin_request(read_request, handler_, write_line, [this] { return is_stopping(); })));
 } catch (const std::runtime_error& error) {
   log_warning("the reply to a command from node {} failed: {}", node_.get_config().nodes[peer].name,
               error.what());

@@ -24,7 +24,8 @@ namespace ftnat::admin {
 constexpr std::uint8_t kAdminChannelTag = 3;
 constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the command line's timeout.
 
-// Throws if the calling thread's client is gone: an abandoned command must not undo a later one.
+// Throws if has_client_disconnected(): an abandoned command must not undo a later one. The error is a
+// NotPrimaryError, so that a peer repeats its request on the next primary.
 void check_client();
 
 // The message of an error that follows an interrupted attempt, so that it does not deny that attempt's
@@ -58,6 +59,8 @@ class RequestForwarder {
                               PendingTerminations* terminations = nullptr,
                               const std::stop_token& stop_token = {},
                               const std::function<void()>& check_request = check_client);
+  // Refuses the peers' new requests, and ends the waits of their running ones.
+  void begin_stop() { is_stopping_.set(true); }
   [[nodiscard]] bool is_stopping() const { return is_stopping_.get(); }
 
  private:

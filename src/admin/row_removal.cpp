@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admin/admin_queries.h"
+#include "admin/admin_server.h"
 #include "base/logging.h"
 #include "nat/policy/policy_change.h"
 
@@ -38,7 +39,8 @@ std::vector<packet::FlowKey> find_ended_keys(const NodeControl& node, const Insi
 }  // namespace
 
 void wait_for_row_removal(const NodeControl& node, std::vector<packet::FlowKey> keys) try {
-  for (int poll_count = 0; !keys.empty() && poll_count < kMaxRemovalPollCount;) {
+  for (int poll_count = 0;
+       !keys.empty() && poll_count < kMaxRemovalPollCount && !has_client_disconnected();) {
     bool has_ended_row = false;
     node.read_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
       const GroupTimeMs now_ms = node.get_group_time();

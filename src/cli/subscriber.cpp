@@ -30,6 +30,12 @@ void show_subscriber(const OperatorOptions& options, const std::string& address)
     fmt::print("{:13}{} packets, {} bytes\n", heading, format_cell(reply[key]["packets"]),
                format_cell(reply[key]["bytes"]));
   }
+  for (const nlohmann::json& mapping : reply["mappings"]) {
+    fmt::print("Mapping      {} {} -> {}\n", format_cell(mapping["protocol"]),
+               format_cell(mapping["external"]), format_cell(mapping["inside"]));
+  }
+  if (reply.value("mapping_count", 0U) > reply["mappings"].size())
+    fmt::print("Mappings     {} in all; see `ftnat mapping list`\n", format_cell(reply["mapping_count"]));
   for (const nlohmann::json& block : reply["spare_blocks"]) {
     fmt::print("Spare block  {}:{}-{}\n", format_cell(block["external_address"]),
                format_cell(block["first_port"]), format_cell(block["last_port"]));

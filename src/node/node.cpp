@@ -301,6 +301,7 @@ group::MemberStatus Node::wait_for_loading_peers(std::optional<NodeIndex> source
   while (!status.is_serving && status.role != group::Role::kReplica && get_monotonic_ns() < deadline_ns &&
          (source ? status.peers[*source].is_loading
                  : std::ranges::any_of(status.peers, &group::PeerStatus::is_loading))) {
+    admin::check_client();
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
     const auto earlier_peers = std::exchange(status, get_member_status()).peers;
     for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
@@ -319,6 +320,7 @@ group::OperationStatus Node::run_operation(
   if (const auto refusal = call_member(*components_.link_task, request)) throw std::runtime_error(*refusal);
   group::OperationStatus operation;
   do {
+    admin::check_client();
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
     operation = get_member_status().operation;
   } while (operation.state == group::OperationStatus::State::kRunning);
@@ -331,6 +333,7 @@ std::shared_ptr<const nat::Policy> Node::wait_for_current_policy() const {
   const BatchIndex last_batch = components_.log.get_last_batch();
   const MonotonicNs deadline_ns = get_monotonic_ns() + kPolicyTimeoutNs;
   for (; get_monotonic_ns() < deadline_ns; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    admin::check_client();
     if (components_.follower.dispatcher.get_delivered_batch() < last_batch) continue;
     auto policy = components_.state.share_policy();
     if (policy && policy->get_batch() >= components_.recorder.get_last_policy_batch()) return policy;
@@ -377,6 +380,7 @@ replica::SlotVersion Node::read_committed_state(
     } else if (is_committed) {
       return version.first;
     }
+    admin::check_client();
     std::this_thread::sleep_for(std::chrono::nanoseconds(primary::kCommitPollIntervalNs.get_value()));
   } while (get_monotonic_ns() < deadline_ns);
   throw std::runtime_error("no replica has confirmed the state that this node would show");

@@ -175,6 +175,7 @@ bool run_incarnation(FallbackConfig& fallback, NodeIndex self, NodeOptions& opti
                                               if (fallback.is_using_copy() == was_using_copy)
                                                 config.nodes = commands.get_nodes();
                                             });
+    const std::shared_ptr<void> stop_guard(nullptr, [&](void* /*unused*/) { commands.begin_stop(); });
     if (options.agent_socket.empty()) report_service_started();  // Otherwise the agent is the service.
     must_load_disk = supervise_node(node, fallback, open_admin_socket);
     if (must_load_disk && !node.get_member_status().must_stop_cleanly) return true;

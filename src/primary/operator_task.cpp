@@ -98,6 +98,8 @@ bool OperatorTask::detect_stall(MonotonicNs now_ns, MonotonicNs cpu_time_ns, Mon
 
 // An abandoned request runs only in the epoch of its submission, and in order, so it undoes no later one.
 void OperatorTask::check_stall() const {
+  if (are_waits_abandoned_.get())
+    throw NotPrimaryError("the node stops; the change may or may not take effect");
   constexpr const char* kMessage = "the operator thread is stalled; the change may or may not take effect";
   const MonotonicNs overdue_ns = overdue_ns_.get();
   if (overdue_ns > 0 && !writer_.is_epoch_open(writer_.get_epoch())) throw NotPrimaryError(kMessage);

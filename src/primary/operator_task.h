@@ -61,6 +61,8 @@ class OperatorTask final : public Task {
   // Like result.get(), but also throws if this task is stalled. It throws a copy of the error, since
   // ThreadSanitizer cannot see the reference count of an exception that two threads share.
   void wait_for_change(const std::shared_future<void>& result) const;
+  // For the node's stop. From now on, wait_for_change() throws NotPrimaryError instead of waiting.
+  void abandon_waits() { are_waits_abandoned_.set(true); }
 
   // For the link task. Returns whether this task has neither stepped nor used CPU time for timeout_ns.
   bool detect_stall(MonotonicNs now_ns, MonotonicNs cpu_time_ns, MonotonicNs timeout_ns);
@@ -109,6 +111,7 @@ class OperatorTask final : public Task {
   std::optional<BatchIndex> awaited_durable_batch_;
   MonotonicNs disk_progress_ns_ = 0;
   Counter step_count_;
+  Relaxed<bool> are_waits_abandoned_;
 
   // Written by the link task.
   Counter progress_;

@@ -33,6 +33,22 @@ class OperationsMappings : public RunningGroup {
   }
 };
 
+// Without replicas, the removal would wait for 20 s.
+TEST_F(OperationsMappings, ARunningRemovalDoesNotDelayAStop) {
+  start_group();
+  EXPECT_THAT(run_mapping_command({"add", "udp", "100.64.0.1:5000", "203.0.113.1:500"}), HasSubstr("Added"));
+  const Endpoint external = parse_endpoint("203.0.113.1:500").value();
+  ASSERT_EQ(find_receiver(external, true), kForwardedEndpoint);
+  const auto removal = std::async(std::launch::async, [&] {
+    return run_command({"mapping", "remove", "udp", "203.0.113.1:500"});
+  });
+  ASSERT_TRUE(wait_until([&] { return !find_receiver(external, false); }));
+  const MonotonicNs start_ns = get_monotonic_ns();
+  for (const auto& node : nodes_) node->send_signal(SIGTERM);
+  for (const auto& node : nodes_) EXPECT_EQ(node->wait_for_exit(kHangTimeoutS * 1000), 0);
+  EXPECT_LT(get_monotonic_ns() - start_ns, (is_quiet_host() ? 2 : 15) * kSecondNs);
+}
+
 TEST_F(OperationsMappings, AForwardIsAddedListedKeptAndRemoved) {
   start_group();
   const Endpoint dynamic = send_datagrams({{kForwardedEndpoint, kServer}}, Side::kInside).at(0).source;
@@ -49,6 +65,9 @@ TEST_F(OperationsMappings, AForwardIsAddedListedKeptAndRemoved) {
   const Endpoint external = nat::parse_endpoint_range(range).value().first;
   EXPECT_EQ(external.address, dynamic.address);
   EXPECT_EQ(find_receiver(external, true), kForwardedEndpoint);
+
+  EXPECT_THAT(run_command({"subscriber", "100.64.0.1"}).output, HasSubstr("Mapping      " + description));
+  EXPECT_EQ(run_json_command({"subscriber", "100.64.0.2"}).at("mapping_count"), 0);
 
   // A replica forwards the command, and repeating it changes nothing.
   const std::string replica = config_.nodes[(wait_until_protected() + 1) % kGroupSize].name;
