@@ -92,10 +92,25 @@ groups:
         annotations:
           summary: "The audit trail on {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} has a gap or cannot be written."
       - alert: FtnatConnectionRecordsLost
-        expr: increase(ftnat_connection_records_dropped_total[5m]) > 0 or increase(ftnat_connection_records_write_errors_total[5m]) > 0
+        expr: >
+          increase(ftnat_connection_records_dropped_total[5m]) > 0 or increase(ftnat_connection_records_write_errors_total[5m]) > 0
+          or increase(ftnat_connection_records_read_errors_total[5m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} is too slow or too full for its connection records."
+          summary: "The disk of {{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} is too slow or too full for its connection records, or has a damaged file of them."
+      - alert: FtnatConnectionRecordsRemovedEarly
+        expr: increase(ftnat_connection_records_removed_early_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} removes connection records before their retention ends. Raise max_connection_records_mb, or free its disk."
+      - alert: FtnatConnectionRecordsMissing
+        expr: >
+          ftnat_connection_records_start_timestamp_seconds
+          - on (job, shard) group_left min by (job, shard) (ftnat_connection_records_start_timestamp_seconds > 0) > 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }}{{ with $labels.shard }} ({{ . }}){{ end }} lacks the oldest connection records of its group. Copy them from another node."
       - alert: FtnatClockWrong
         expr: abs(ftnat_wall_clock_offset_seconds) > 0.1
         for: 5m

@@ -86,8 +86,10 @@ std::optional<metrics::ExportStatus> describe_export(const audit::ExportStatisti
 
 void add_telemetry_status(const NodeStatistics& statistics, metrics::NodeStatus& status) {
   if (const audit::ConnectionStatistics* records = statistics.connection_records) {
-    status.connection_records = {records->written_count, records->dropped_count, records->write_error_count,
-                                 records->size_bytes.get()};
+    status.connection_records = {records->written_count,       records->dropped_count,
+                                 records->write_error_count,   records->size_bytes.get(),
+                                 records->removed_early_count, records->read_error_count,
+                                 records->start_time_ms.get()};
   }
   if (const audit::AuditStatistics* audit = statistics.audit) {
     status.audit = {.written_records = audit->written_record_count.get(),

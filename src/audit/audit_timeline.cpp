@@ -5,19 +5,6 @@ namespace {
 
 bool is_measured(const AuditSpan& span) { return span.clock_error != ClockError::kUnmeasured; }
 
-WallTimeMs get_unexplained_step_ms(const AuditSpan& previous, const AuditSpan& span) {
-  const WallTimeMs step_ms = get_clock_step_ms(previous.last_time, span.first_time);
-  // The group clock does not count the time between two epochs.
-  const bool is_contiguous =
-      span.last.epoch == previous.last.epoch && span.predecessor.batch == previous.last.batch;
-  const bool is_downtime =
-      step_ms > 0 && (span.has_flag(AuditSpan::kFollowsDowntime) || (is_measured(span) && !is_contiguous));
-  WallTimeMs error_ms = get_max_error_ms(previous.clock_error) + get_max_error_ms(span.clock_error);
-  if (is_measured(previous) && is_measured(span))
-    error_ms += get_max_drift(span.first_time.group_ms - previous.last_time.group_ms);
-  return is_downtime || std::abs(step_ms.get_value()) < error_ms + kClockToleranceMs ? 0 : step_ms;
-}
-
 std::vector<WallTimeRange> compute_limits(const std::vector<AuditSpan>& spans) {
   std::vector<WallTimeRange> limits(spans.size());
   WallTimeRange limit{WallTimeMs{INT64_MIN}, WallTimeMs{INT64_MAX}};
@@ -48,6 +35,19 @@ std::vector<WallTimeRange> compute_limits(const std::vector<AuditSpan>& spans) {
 }
 
 }  // namespace
+
+WallTimeMs get_unexplained_step_ms(const AuditSpan& previous, const AuditSpan& span) {
+  const WallTimeMs step_ms = get_clock_step_ms(previous.last_time, span.first_time);
+  // The group clock does not count the time between two epochs.
+  const bool is_contiguous =
+      span.last.epoch == previous.last.epoch && span.predecessor.batch == previous.last.batch;
+  const bool is_downtime =
+      step_ms > 0 && (span.has_flag(AuditSpan::kFollowsDowntime) || (is_measured(span) && !is_contiguous));
+  WallTimeMs error_ms = get_max_error_ms(previous.clock_error) + get_max_error_ms(span.clock_error);
+  if (is_measured(previous) && is_measured(span))
+    error_ms += get_max_drift(span.first_time.group_ms - previous.last_time.group_ms);
+  return is_downtime || std::abs(step_ms.get_value()) < error_ms + kClockToleranceMs ? 0 : step_ms;
+}
 
 AuditTimeline::AuditTimeline(const AuditHistory& history)
     : history_(history), limits_(compute_limits(history.spans)) {

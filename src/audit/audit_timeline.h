@@ -19,6 +19,9 @@ struct ClockSegment {
   bool is_measured = false;
 };
 
+// The clock step between the end of `previous` and the start of `span`, or 0.
+WallTimeMs get_unexplained_step_ms(const AuditSpan& previous, const AuditSpan& span);
+
 class AuditTimeline {
  public:
   // `history` must outlive it.

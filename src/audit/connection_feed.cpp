@@ -31,39 +31,42 @@ void ConnectionFeed::add_due_batches(bool is_primary, std::size_t max_count, Exp
   }
   BatchSet batches = store_.list_written_batches();
   if (!is_primary) batches = batches - primary_batches_.get().value_or(batches);
-  retried_read_.run([&] {
-    for (BatchRange range : list_due_ranges(batches)) {
-      while (range.first <= range.last && round.connections.size() < max_count) {
-        const BatchIndex last = read_block(range, round);
-        round.batches.add_range(to_cursor_range({range.branch_id, range.first, last}));
-        range.first = last + 1;
-      }
-    }
-  });
+  for (BatchRange range : list_due_ranges(batches)) {
+    while (range.first <= range.last && round.connections.size() < max_count)
+      range.first = read_block(range, round) + 1;
+  }
 }
 
 BatchIndex ConnectionFeed::read_block(const BatchRange& range, ExportBatches& round) {
   const std::optional<ConnectionFileName> name = store_.find_file(range.get_first());
-  if (!name) throw std::runtime_error("a file has been removed");
-  const ConnectionFileReader reader(store_.get_directory(), *name);
-  if (std::exchange(file_position_, name->batches.get_first()) != name->batches.get_first() ||
-      range.get_first() < block_position_)
-    block_offset_ = 0;
-  std::optional<ConnectionBlockHeader> header;
-  while ((header = reader.read_header(block_offset_)) && header->batches.last < range.first)
-    block_offset_ += header->get_block_bytes();
-  block_position_ = range.get_first();
-  const BatchIndex last = std::min(range.last, header ? header->batches.last : name->batches.last);
-  if (!header || !reader.read_block(block_offset_, *header, block_)) {
-    log_error("the export skips damaged connection records in {}", name->format());
-    dropped_count_ += header ? header->record_count : 1;
-    return last;
+  if (!name) return range.last;  // It has just been removed, and the next round has the rest.
+  BatchRange batches{range.branch_id, range.first, name->batches.last};
+  try {
+    const ConnectionFileReader reader(store_.get_directory(), *name);
+    if (std::exchange(file_position_, name->batches.get_first()) != name->batches.get_first() ||
+        range.get_first() < block_position_)
+      block_offset_ = 0;
+    std::optional<ConnectionBlockHeader> header;
+    while ((header = reader.read_header(block_offset_)) && header->batches.last < range.first)
+      block_offset_ += header->get_block_bytes();
+    block_position_ = range.get_first();
+    if (header) batches.last = header->batches.last;
+    if (!header || !reader.read_block(block_offset_, *header, block_))
+      throw std::runtime_error(name->format() + " is damaged");
+  } catch (const std::runtime_error& error) {
+    log_error("the export leaves connection records to the other nodes: {}", error.what());
+    store_.report_unreadable_batches(batches);
+    file_position_ = {};
+    return batches.last;
   }
+  batches.last = std::min(batches.last, range.last);
   for (const StoredConnection& record : block_.records) {
-    const BatchIndex batch = header->batches.first + record.batch_offset;
-    if (batch >= range.first && batch <= last) round.connections.push_back(block_.get_event(record));
+    const BatchIndex batch = block_.header.batches.first + record.batch_offset;
+    if (batch >= batches.first && batch <= batches.last)
+      round.connections.push_back(block_.get_event(record));
   }
-  return last;
+  round.batches.add_range(to_cursor_range(batches));
+  return batches.last;
 }
 
 }  // namespace ftnat::audit

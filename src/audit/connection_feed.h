@@ -3,7 +3,8 @@
 // They share the collector's connection and its ExportCursor with the other events. In the cursor their
 // batches have branch IDs of their own, below every real one, so the two kinds are settled independently.
 //
-// The primary sends what its files have. A replica sends only what the primary lacks, as after its restart.
+// The primary sends what its files have. A replica sends only what the primary lacks, as after its restart,
+// or cannot read.
 #pragma once
 
 #include "audit/connection_store.h"
@@ -16,7 +17,7 @@ namespace ftnat::audit {
 class ConnectionFeed {
  public:
   // primary_batches is what the primary has or will have, if that is known.
-  ConnectionFeed(const ConnectionStore& store, const SharedValue<std::optional<BatchSet>>& primary_batches,
+  ConnectionFeed(ConnectionStore& store, const SharedValue<std::optional<BatchSet>>& primary_batches,
                  const ExportCursor& cursor, std::atomic<std::uint64_t>& dropped_count)
       : store_(store), primary_batches_(primary_batches), cursor_(cursor), dropped_count_(dropped_count) {}
 
@@ -27,15 +28,14 @@ class ConnectionFeed {
  private:
   // Those of `batches` that the collector has not got, with their real branch IDs.
   [[nodiscard]] std::vector<BatchRange> list_due_ranges(const BatchSet& batches) const;
-  // Adds the first batches of `range`, and returns the last of them.
+  // Adds the first batches of `range` unless they are unreadable, and returns the last of them.
   BatchIndex read_block(const BatchRange& range, ExportBatches& round);
 
-  const ConnectionStore& store_;
+  ConnectionStore& store_;
   const SharedValue<std::optional<BatchSet>>& primary_batches_;
   const ExportCursor& cursor_;
   std::atomic<std::uint64_t>& dropped_count_;
   std::uint64_t removed_file_count_ = 0;
-  RetriedStep retried_read_{"reading connection records for the export"};
   // The block that was read last, to save a search from the start of its file.
   LogPosition file_position_;
   LogPosition block_position_;

@@ -18,6 +18,15 @@ constexpr std::size_t kMaxBlockRecordCount = std::size_t{1} << 16;  // One batch
 constexpr std::size_t kRecordsPerFilterWord = 3;
 constexpr unsigned kFilterWordBitCount = 48;  // The other 16 are its checksum.
 
+// A packed BlockContext, from the lowest bit: a time, clock_error, clock_step and these flags.
+constexpr unsigned kContextTimeBitCount = 44;
+constexpr unsigned kContextErrorBitCount = 6;
+constexpr std::int64_t kContextTimeIsUnloggedStart = std::int64_t{1} << 56;
+constexpr std::int64_t kContextHasUnloggedSubscribers = std::int64_t{1} << 57;
+constexpr std::int64_t kContextListsUnloggedRanges = std::int64_t{1} << 58;
+constexpr std::int64_t kContextMarker = std::int64_t{1} << 62;  // A smaller word is only unlogged_start_ms.
+constexpr std::int64_t kMaxContextTimeMs = (std::int64_t{1} << kContextTimeBitCount) - 1;
+
 // MurmurHash3's finalizer. It is part of the format.
 std::uint64_t mix_bits(std::uint64_t value) {
   value = (value ^ value >> 33) * 0xFF51AFD7ED558CCD;
@@ -64,6 +73,37 @@ std::uint64_t get_address_pair_key(Ipv4Address external, Ipv4Address remote) {
 
 std::uint64_t get_subscriber_key(std::uint32_t subscriber) { return mix_bits(~std::uint64_t{subscriber}); }
 
+BlockContext BlockContext::unpack(std::int64_t word) {
+  if (word < kContextMarker) return {.unlogged_start_ms = WallTimeMs{word}};
+  const auto get_error = [word](unsigned shift) {
+    return std::min(static_cast<ClockError>((word >> shift) % (1 << kContextErrorBitCount)),
+                    ClockError::kUnbounded);
+  };
+  const std::int64_t time_ms = word & kMaxContextTimeMs;
+  const bool is_unlogged_start = (word & kContextTimeIsUnloggedStart) != 0;
+  return {.unlogged_start_ms = WallTimeMs{is_unlogged_start ? time_ms : 0},
+          .group_time_ms = GroupTimeMs{static_cast<std::uint64_t>(is_unlogged_start ? 0 : time_ms)},
+          .clock_error = get_error(kContextTimeBitCount),
+          .clock_step = get_error(kContextTimeBitCount + kContextErrorBitCount),
+          .has_unlogged_subscribers = (word & kContextHasUnloggedSubscribers) != 0,
+          .lists_unlogged_ranges = (word & kContextListsUnloggedRanges) != 0};
+}
+
+std::int64_t BlockContext::pack() const {
+  if (unlogged_start_ms != 0 && get_max_error_ms(std::max(clock_error, clock_step)) == 0 &&
+      !has_unlogged_subscribers)
+    return unlogged_start_ms.get_value();
+  const std::int64_t time_bits =
+      unlogged_start_ms != 0
+          ? kContextTimeIsUnloggedStart |
+                std::clamp<std::int64_t>(unlogged_start_ms.get_value(), 1, kMaxContextTimeMs)
+          : static_cast<std::int64_t>(group_time_ms.get_value()) & kMaxContextTimeMs;
+  return kContextMarker | time_bits | static_cast<std::int64_t>(clock_error) << kContextTimeBitCount |
+         static_cast<std::int64_t>(clock_step) << (kContextTimeBitCount + kContextErrorBitCount) |
+         (has_unlogged_subscribers ? kContextHasUnloggedSubscribers : 0) |
+         (lists_unlogged_ranges ? kContextListsUnloggedRanges : 0);
+}
+
 bool ConnectionBlock::add_batch(LogPosition position, WallTimeMs time_ms,
                                 std::span<const nat::ConnectionEvent> events) {
   if (header.batches.branch_id == 0) {
@@ -97,7 +137,7 @@ bool ConnectionBlock::add_batch(LogPosition position, WallTimeMs time_ms,
 void ConnectionBlock::remove_batches_before(BatchIndex first) {
   const std::uint64_t count = (first - std::exchange(header.batches.first, first)).get_value();
   if (count == 0) return;
-  header.unlogged_start_ms = 0;
+  context.unlogged_start_ms = 0;
   std::erase_if(records, [&](const StoredConnection& record) { return record.batch_offset < count; });
   for (StoredConnection& record : records) record.batch_offset -= count;
 }
@@ -117,6 +157,20 @@ nat::ConnectionEvent ConnectionBlock::get_event(const StoredConnection& record) 
   return event;
 }
 
+void ConnectionBlock::append_unlogged_ranges() {
+  for (const SubscriberRange& range : *unlogged_ranges) hosts.push_back({range.first_key, range.last_key});
+  hosts.push_back({unlogged_ranges->size(), 0});
+  context.lists_unlogged_ranges = true;
+}
+
+UnloggedRanges ConnectionBlock::extract_unlogged_ranges() const {
+  if (hosts.empty() || hosts.back().high >= hosts.size()) return {SubscriberRange()};
+  UnloggedRanges ranges;
+  for (const Ipv6Address& entry : std::span(hosts).first(hosts.size() - 1).last(hosts.back().high))
+    ranges.push_back({entry.high, entry.low});
+  return ranges;
+}
+
 void ConnectionBlock::encode(std::vector<std::uint8_t>& output) {
   std::vector<std::uint64_t> filter((records.size() + kRecordsPerFilterWord - 1) / kRecordsPerFilterWord);
   for (const StoredConnection& record : records) {
@@ -129,6 +183,8 @@ void ConnectionBlock::encode(std::vector<std::uint8_t>& output) {
       filter[reduce_hash(key, filter.size())] |= get_filter_bits(key);
   }
   std::ranges::transform(filter, filter.begin(), add_word_checksum);
+  context.has_unlogged_subscribers = unlogged_ranges != nullptr;
+  header.packed_context = context.pack();
   header.filter_word_count = filter.size();
   header.record_count = records.size();
   header.host_count = hosts.size();

@@ -1,16 +1,19 @@
 // The files of connection records (docs/internals/disk-format.md). Each has consecutive batches of one
 // branch, and its name says which. It is a sequence of blocks:
 //
-//   ConnectionBlockHeader | filter words | StoredConnection ... | IPv6 hosts
+//   ConnectionBlockHeader | filter words | StoredConnection ... | IPv6 hosts | unlogged ranges
 //
 // A block has every record of its batches, so one without records shows that no logged connection opened. The
 // filter is a Bloom filter of the block's addresses, which lets a look-up read only one word of most blocks.
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "audit/batch_set.h"
+#include "audit/unlogged_ranges.h"
 #include "audit/wall_time.h"
+#include "base/clock_error.h"
 #include "base/file_descriptor.h"
 #include "nat/connection_events.h"
 
@@ -42,6 +45,24 @@ struct StoredConnection {
 };
 static_assert(sizeof(StoredConnection) == 24);
 
+// What a block's records prove. Release 0.5.0 wrote only unlogged_start_ms, and ignores a word that has more.
+struct BlockContext {
+  static BlockContext unpack(std::int64_t word);
+  [[nodiscard]] std::int64_t pack() const;
+
+  // If the node has seen every batch from this time until the first one, and no class was logged in them.
+  // INT64_MIN: from the start of the log. 0: the batch before the first is logged or unknown.
+  WallTimeMs unlogged_start_ms = 0;
+  GroupTimeMs group_time_ms = 0;  // Of the first batch. 0: unknown, as it is with unlogged_start_ms.
+  ClockError clock_error = ClockError::kUnmeasured;  // The largest of any batch.
+  // The size of a clock step before the first batch. Such a block begins a file.
+  ClockError clock_step = ClockError::kUnmeasured;
+  // If so, this block lists them, or else the last one in its file that has a list.
+  bool has_unlogged_subscribers = false;
+  // The last of the block's hosts is their count, and that many before it are the ranges.
+  bool lists_unlogged_ranges = false;
+};
+
 struct ConnectionBlockHeader {
   static constexpr std::uint32_t kVersion = 1;
 
@@ -49,6 +70,8 @@ struct ConnectionBlockHeader {
     return sizeof *this + filter_word_count * sizeof(std::uint64_t) +
            record_count * sizeof(StoredConnection) + host_count * sizeof(Ipv6Address);
   }
+
+  [[nodiscard]] BlockContext get_context() const { return BlockContext::unpack(packed_context); }
 
   std::uint64_t checksum = 0;       // XXH3 of the rest of the header.
   std::uint64_t body_checksum = 0;  // Of the records and the hosts. Each filter word has its own.
@@ -58,9 +81,7 @@ struct ConnectionBlockHeader {
   std::uint32_t host_count = 0;
   BatchRange batches;
   WallTimeRange time;  // Of the first batch, and the latest of any.
-  // If the node has seen every batch from this time until the first one, and no class was logged in them.
-  // INT64_MIN: from the start of the log. 0: the batch before the first is logged or unknown.
-  WallTimeMs unlogged_start_ms = 0;
+  std::int64_t packed_context = 0;
 };
 static_assert(sizeof(ConnectionBlockHeader) == 80);
 
@@ -69,10 +90,16 @@ struct ConnectionBlock {
   bool add_batch(LogPosition position, WallTimeMs time_ms, std::span<const nat::ConnectionEvent> events);
   void remove_batches_before(BatchIndex first);
   [[nodiscard]] nat::ConnectionEvent get_event(const StoredConnection& record) const;
+  // Appends unlogged_ranges to `hosts`, after the last batch. The second reads them from there.
+  void append_unlogged_ranges();
+  [[nodiscard]] UnloggedRanges extract_unlogged_ranges() const;
   // Completes the header, and appends the block to `output`.
   void encode(std::vector<std::uint8_t>& output);
 
   ConnectionBlockHeader header;  // Without a batch, its branch ID is 0.
+  // These two are only for writing. The ranges are null if every subscriber is logged.
+  BlockContext context;
+  std::shared_ptr<const UnloggedRanges> unlogged_ranges;
   std::vector<StoredConnection> records;
   std::vector<Ipv6Address> hosts;
 };

@@ -7,14 +7,25 @@
 namespace ftnat::audit {
 namespace {
 
-// The files next to the query's time show whether the batches at its ends are complete.
-constexpr WallTimeMs kNeighbourFileMarginMs = 10'000;
+// The files next to the query's time show whether the batches at its ends are complete. A batch whose time is
+// wrong by more is not found, and so leaves a gap.
+constexpr WallTimeMs kNeighbourFileMarginMs = kConnectionFileDurationMs;
+// For this long around a clock step, it is unknown on which side of it the clock was right.
+constexpr WallTimeMs kStepSearchMarginMs = 86'400'000;
 constexpr std::size_t kMaxGapWarningCount = 10;
 
-// Consecutive batches that were searched. Every batch between the two times is one of them.
+// Consecutive batches that were searched. Every batch whose true time is between the two times is one of
+// them. After a clock error, the first may be the later one.
 struct SearchedSpan {
   BatchRange batches;
   WallTimeRange time;
+
+  // `other` has the same branch, and overlaps or touches it.
+  void join_span(const SearchedSpan& other) {
+    batches = {batches.branch_id, std::min(batches.first, other.batches.first),
+               std::max(batches.last, other.batches.last)};
+    time = {std::min(time.first_ms, other.time.first_ms), std::max(time.last_ms, other.time.last_ms)};
+  }
 };
 
 // Sorts them, and joins those of one branch that overlap or touch.
@@ -27,8 +38,7 @@ std::vector<SearchedSpan> merge_spans(std::vector<SearchedSpan> spans) {
       merged.push_back(span);
       continue;
     }
-    merged.back().batches.last = std::max(merged.back().batches.last, span.batches.last);
-    merged.back().time.last_ms = std::max(merged.back().time.last_ms, span.time.last_ms);
+    merged.back().join_span(span);
   }
   return merged;
 }
@@ -62,24 +72,46 @@ nlohmann::json describe_connection(const nat::ConnectionEvent& event) {
           {"remote", to_string(event.remote)}};
 }
 
+std::string describe_time_error(WallTimeMs error_ms) {
+  return fmt::format(
+      "the nodes' clocks disagreed or stepped, so the time of a record is known only to within {:.3f} s",
+      static_cast<double>(error_ms.get_value()) / 1000);
+}
+
 class DirectorySearch {
  public:
   explicit DirectorySearch(const ConnectionQuery& query) : query_(query), keys_(list_filter_keys(query)) {}
+
+  // Precedes search_file(). The size of a step counts as an error of every time.
+  void read_clock_step(const std::filesystem::path& directory, const ConnectionFileName& name) {
+    if (const auto header = ConnectionFileReader(directory, name).read_header(0))
+      step_ms_ = std::max(step_ms_, get_max_error_ms(header->get_context().clock_step));
+  }
 
   // The newest file comes first.
   void search_file(const std::filesystem::path& directory, const ConnectionFileName& name) {
     const ConnectionFileReader reader(directory, name);
     const auto blocks = reader.list_blocks();
-    if (!name.is_open && (blocks.empty() || blocks.back().second.batches.last != name.batches.last))
+    const auto report_damage = [&] {
       errors.push_back(fmt::format("{} is damaged", (directory / name.format()).string()));
-    for (auto block = blocks.rbegin(); block != blocks.rend() && !is_full(); ++block) {
-      const auto& [offset, header] = *block;
-      if (!search_block(reader, offset, header)) {
-        errors.push_back(fmt::format("{} is damaged", (directory / name.format()).string()));
+    };
+    if (!name.is_open && (blocks.empty() || blocks.back().second.batches.last != name.batches.last))
+      report_damage();
+    const std::vector<bool> is_logged = find_logged_blocks(reader, blocks);
+    for (std::size_t index = blocks.size(); index-- > 0 && !is_full();) {
+      const auto& [offset, header] = blocks[index];
+      const BlockContext context = header.get_context();
+      const WallTimeMs error_ms = get_max_error_ms(context.clock_error) + step_ms_;
+      const bool may_overlap = get_widened_time(error_ms).overlaps(header.time);
+      if (may_overlap) max_error_ms = std::max(max_error_ms, error_ms);
+      if (may_overlap && !search_block(reader, offset, header, error_ms)) {
+        report_damage();
+      } else if (!is_logged[index]) {
+        has_unlogged_subscribers |= may_overlap;
       } else if (header.batches.branch_id.get_value() < kMinUnconfirmedBranchId) {
-        add_span({header.batches, header.time});
-        if (header.unlogged_start_ms != 0 && header.unlogged_start_ms < query_.search_start_ms)
-          logging_start_ms = std::max(logging_start_ms, header.time.first_ms);
+        add_span({header.batches, {header.time.first_ms + error_ms, header.time.last_ms - error_ms}});
+        if (context.unlogged_start_ms != 0 && context.unlogged_start_ms < query_.search_start_ms - step_ms_)
+          logging_start_ms = std::max(logging_start_ms, header.time.first_ms + error_ms);
       }
     }
   }
@@ -88,39 +120,67 @@ class DirectorySearch {
   std::vector<nat::ConnectionEvent> events;
   std::vector<SearchedSpan> spans;
   std::vector<std::string> errors;
-  WallTimeMs logging_start_ms = 0;  // No class was logged from the start of the search until then.
+  WallTimeMs logging_start_ms = 0;   // No class was logged from the start of the search until then.
+  WallTimeMs max_error_ms = 0;       // Of the blocks that may be within the query's time.
+  WallTimeMs doubtful_error_ms = 0;  // Of the events that may also be outside it.
+  bool has_unlogged_subscribers = false;
 
  private:
+  [[nodiscard]] WallTimeRange get_widened_time(WallTimeMs margin_ms) const {
+    return {query_.search_start_ms - margin_ms, query_.time.last_ms + margin_ms};
+  }
+
+  // For each block: whether it has the records of every subscriber that the query selects.
+  std::vector<bool> find_logged_blocks(
+      const ConnectionFileReader& reader,
+      const std::vector<std::pair<std::uint64_t, ConnectionBlockHeader>>& blocks) {
+    std::vector<bool> is_logged;
+    bool is_subscriber_logged = false;
+    for (const auto& [offset, header] : blocks) {
+      const BlockContext context = header.get_context();
+      if (context.lists_unlogged_ranges && query_.subscriber) {
+        const SubscriberRange selected = get_subscriber_range(*query_.subscriber);
+        is_subscriber_logged =
+            reader.read_block(offset, header, block_) &&
+            std::ranges::none_of(block_.extract_unlogged_ranges(),
+                                 [&](const SubscriberRange& range) { return range.overlaps(selected); });
+      }
+      is_logged.push_back(!context.has_unlogged_subscribers || is_subscriber_logged);
+    }
+    return is_logged;
+  }
+
   // Joins it to the span that follows it, since a month has 26 million blocks.
   void add_span(const SearchedSpan& span) {
     if (spans.empty() ||
         spans.back().batches.get_first() != LogPosition{span.batches.branch_id, span.batches.last + 1})
       return spans.push_back(span);
-    SearchedSpan& next = spans.back();
-    next.batches.first = span.batches.first;
-    next.time = {span.time.first_ms, std::max(span.time.last_ms, next.time.last_ms)};
+    spans.back().join_span(span);
   }
 
   // Returns false if it is damaged.
   bool search_block(const ConnectionFileReader& reader, std::uint64_t offset,
-                    const ConnectionBlockHeader& header) {
+                    const ConnectionBlockHeader& header, WallTimeMs error_ms) {
     const auto may_have_key = [&](std::uint64_t key) { return reader.may_have_key(offset, header, key); };
-    if (header.record_count == 0 || !header.time.overlaps({query_.search_start_ms, query_.time.last_ms}) ||
-        !std::ranges::all_of(keys_, may_have_key))
-      return true;
+    if (header.record_count == 0 || !std::ranges::all_of(keys_, may_have_key)) return true;
     if (!reader.read_block(offset, header, block_)) return false;
     for (auto record = block_.records.rbegin(); record != block_.records.rend() && !is_full(); ++record) {
       if (!query_.remote.prefix.contains(record->remote_address) ||
           !query_.external.prefix.contains(record->external_address))
         continue;
-      if (const nat::ConnectionEvent event = block_.get_event(*record); query_.matches(event))
-        events.push_back(event);
+      const nat::ConnectionEvent event = block_.get_event(*record);
+      const WallTimeRange time{event.wall_time_ms, event.wall_time_ms};
+      if (!query_.matches(event) || !get_widened_time(error_ms).contains(time)) continue;
+      events.push_back(event);
+      if (!get_widened_time(-error_ms).contains(time))
+        doubtful_error_ms = std::max(doubtful_error_ms, error_ms);
     }
     return true;
   }
 
   const ConnectionQuery& query_;
   const std::vector<std::uint64_t> keys_;
+  WallTimeMs step_ms_ = 0;
   ConnectionBlock block_;
 };
 
@@ -129,7 +189,9 @@ std::vector<WallTimeRange> find_gaps(std::vector<SearchedSpan> spans, WallTimeRa
   std::ranges::sort(spans, {}, [](const SearchedSpan& span) { return span.time.first_ms; });
   std::vector<WallTimeRange> gaps;
   for (const SearchedSpan& span : spans) {
-    if (span.time.last_ms <= time.first_ms || time.first_ms > time.last_ms) continue;
+    if (span.time.last_ms <= time.first_ms || time.first_ms > time.last_ms ||
+        span.time.first_ms > span.time.last_ms)
+      continue;
     if (span.time.first_ms >= time.first_ms)
       gaps.push_back({time.first_ms, std::min(span.time.first_ms, time.last_ms)});
     time.first_ms = span.time.last_ms;
@@ -167,7 +229,6 @@ ConnectionQuery ConnectionQuery::parse(const nlohmann::json& request) {
 bool ConnectionQuery::matches(const nat::ConnectionEvent& event) const {
   return remote.matches(event.remote) && external.matches(event.external) &&
          (protocol == packet::Protocol::kNone || protocol == event.protocol) &&
-         event.wall_time_ms >= search_start_ms && event.wall_time_ms <= time.last_ms &&
          (!subscriber || subscriber->overlaps(get_event_subscriber(event)));
 }
 
@@ -183,13 +244,17 @@ nlohmann::json search_connection_files(const std::filesystem::path& directory, c
   };
   std::vector<ConnectionFileName> names;
   report_errors([&] { names = list_connection_files(directory); });
-  const WallTimeRange time{query.search_start_ms - kNeighbourFileMarginMs,
-                           query.time.last_ms + kNeighbourFileMarginMs};
-  for (auto name = names.rbegin(); name != names.rend() && !search.is_full(); ++name) {
-    if (stop_token.stop_requested()) throw std::runtime_error("the search was abandoned");
-    if (time.overlaps({name->start_ms, name->start_ms + kConnectionFileDurationMs}))
-      report_errors([&] { search.search_file(directory, *name); });
-  }
+  const auto visit_files = [&](WallTimeMs margin_ms, auto visit_file) {
+    const WallTimeRange time{query.search_start_ms - margin_ms, query.time.last_ms + margin_ms};
+    for (auto name = names.rbegin(); name != names.rend() && !search.is_full(); ++name) {
+      if (stop_token.stop_requested()) throw std::runtime_error("the search was abandoned");
+      if (time.overlaps({name->start_ms, name->start_ms + kConnectionFileDurationMs}))
+        report_errors([&] { (search.*visit_file)(directory, *name); });
+    }
+  };
+  visit_files(kStepSearchMarginMs, &DirectorySearch::read_clock_step);
+  if (!names.empty()) search.errors.clear();  // The search reports the files that it needs.
+  visit_files(kNeighbourFileMarginMs, &DirectorySearch::search_file);
   nlohmann::json result = {{"connections", nlohmann::json::array()}, {"spans", nlohmann::json::array()}};
   for (const nat::ConnectionEvent& event : search.events)
     result["connections"].push_back(describe_connection(event));
@@ -199,6 +264,13 @@ nlohmann::json search_connection_files(const std::filesystem::path& directory, c
   }
   search.errors.erase(std::unique(search.errors.begin(), search.errors.end()), search.errors.end());
   search.errors.resize(std::min(search.errors.size(), kMaxGapWarningCount));
+  if (search.max_error_ms != 0) search.errors.push_back(describe_time_error(search.max_error_ms));
+  if (search.has_unlogged_subscribers) {
+    search.errors.emplace_back(query.subscriber
+                                   ? "the subscriber's class may not have had log_connections"
+                                   : "a class may not have had log_connections; give a subscriber");
+  }
+  result["doubtful_error_ms"] = search.doubtful_error_ms;
   result["logging_start_ms"] = search.logging_start_ms;
   result["errors"] = search.errors;
   return result;
@@ -210,7 +282,10 @@ nlohmann::json merge_connection_results(const std::vector<nlohmann::json>& resul
   std::vector<SearchedSpan> spans;
   std::vector<std::string> errors;
   WallTimeMs logging_start_ms = 0;
+  WallTimeMs doubtful_error_ms = 0;
   for (const nlohmann::json& result : results) {
+    // A node of release 0.5.0 does not send it.
+    doubtful_error_ms = std::max(doubtful_error_ms, result.value("doubtful_error_ms", WallTimeMs{0}));
     logging_start_ms = std::max(logging_start_ms, result.at("logging_start_ms").get<WallTimeMs>());
     for (const nlohmann::json& connection : result.at("connections"))
       connections.emplace(connection.at("opened_at").get<std::string>() + connection.dump(), &connection);
@@ -218,7 +293,9 @@ nlohmann::json merge_connection_results(const std::vector<nlohmann::json>& resul
       spans.push_back({{span.at(0).get<Epoch>(), span.at(1).get<BatchIndex>(), span.at(2).get<BatchIndex>()},
                        {span.at(3).get<WallTimeMs>(), span.at(4).get<WallTimeMs>()}});
     }
-    for (const nlohmann::json& error : result.at("errors")) errors.push_back(error);
+    for (const std::string error : result.at("errors")) {
+      if (std::ranges::count(errors, error) == 0) errors.push_back(error);
+    }
   }
   std::vector<WallTimeRange> gaps =
       find_gaps(merge_spans(spans), {query.search_start_ms, query.time.last_ms});
@@ -245,6 +322,8 @@ nlohmann::json merge_connection_results(const std::vector<nlohmann::json>& resul
     }
     // An error matters only if no other node has that time.
     warnings.insert(warnings.end(), errors.begin(), errors.end());
+  } else if (doubtful_error_ms != 0) {
+    warnings.push_back(describe_time_error(doubtful_error_ms));
   }
   nlohmann::json listed = nlohmann::json::array();
   for (const auto& [key, connection] : connections) listed.push_back(*connection);

@@ -16,6 +16,7 @@ struct ConnectionQuery {
 
   // From the members of a `lookup` request with "remote". Throws InputError.
   static ConnectionQuery parse(const nlohmann::json& request);
+  // Ignores the time.
   [[nodiscard]] bool matches(const nat::ConnectionEvent& event) const;
 
   EndpointFilter remote;
@@ -30,7 +31,8 @@ struct ConnectionQuery {
 };
 
 // What one directory has, in the form in which nodes exchange it: "connections", newest first and at most one
-// more than the limit; "spans", the batches that were searched; "logging_start_ms" and "errors". Throws
+// more than the limit; "spans", the batches that were searched and prove something; "logging_start_ms";
+// "doubtful_error_ms", if a connection may be of another time; and "errors", which explain a gap. Throws
 // std::runtime_error before the next file once stop_token has a stop request.
 nlohmann::json search_connection_files(const std::filesystem::path& directory, const ConnectionQuery& query,
                                        const std::stop_token& stop_token = {});

@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "audit/audit_format.h"
 #include "audit/connection_file.h"
 #include "base/background_loop.h"
 #include "base/clock.h"
@@ -20,6 +21,8 @@ struct ConnectionStoreOptions {
   std::uint64_t max_bytes = UINT64_MAX;                 // Of all files.
   std::size_t max_queued_count = std::size_t{1} << 22;  // Of the records that wait for the disk.
   const Clock* clock = &kSystemClock;
+  std::function<std::filesystem::space_info(const std::filesystem::path&)> read_disk_space =
+      [](const std::filesystem::path& path) { return std::filesystem::space(path); };
 };
 
 struct ConnectionStatistics {
@@ -27,6 +30,9 @@ struct ConnectionStatistics {
   std::atomic<std::uint64_t> dropped_count;  // The queue was full, or their write failed.
   std::atomic<std::uint64_t> write_error_count;
   Counter size_bytes;
+  std::atomic<std::uint64_t> removed_early_count;  // Records whose retention had not ended.
+  std::atomic<std::uint64_t> read_error_count;     // A file was damaged or unreadable.
+  Relaxed<WallTimeMs> start_time_ms;               // Of the oldest file, or 0.
 };
 
 class ConnectionStore {
@@ -52,12 +58,16 @@ class ConnectionStore {
   void add_batch(const log::BatchHeader& header, std::span<const nat::ConnectionEvent> events,
                  bool is_committed = true);
 
+  // The subscribers that the next batches do not log. There are none at first.
+  void set_unlogged_ranges(UnloggedRanges ranges);
   // For the other batches, whose time still ages the files.
   void skip_batch(const log::BatchHeader& header);
 
   // Any thread calls the rest. None waits for the disk.
   [[nodiscard]] const std::filesystem::path& get_directory() const { return options_.directory; }
   [[nodiscard]] const ConnectionStatistics& get_statistics() const { return statistics_; }
+  // The node lacks these batches until the next listing of its files, so a peer exports them.
+  void report_unreadable_batches(const BatchRange& range);
   [[nodiscard]] BatchSet list_written_batches() const;
   // Those and the ones that wait for the disk.
   [[nodiscard]] BatchSet list_accepted_batches() const;
@@ -71,21 +81,29 @@ class ConnectionStore {
   struct StoredFile {
     ConnectionFileName name;
     std::uint64_t size_bytes = 0;
+    std::optional<GroupTimeMs> group_time_ms;  // See BlockContext. Empty until it is needed.
   };
 
-  // What ConnectionBlockHeader::unlogged_start_ms is for a block that starts with `batch`.
+  // What BlockContext::unlogged_start_ms is for a block that starts with `batch`.
   [[nodiscard]] WallTimeMs get_unlogged_start(BatchIndex batch) const;
+  // Takes the times of the next batch. Returns the size of a clock step before it, or kUnmeasured.
+  ClockError advance_clocks(const log::BatchHeader& header);
   void list_files();
   // Cuts an open file after its last whole block, and gives it its final name. Empty if it has no block.
-  std::optional<ConnectionFileName> repair_file(ConnectionFileName name) const;
+  std::optional<ConnectionFileName> repair_file(ConnectionFileName name);
   void write_block(ConnectionBlock& block);
   void close_file();
-  [[nodiscard]] bool has_disk_space() const;
-  void remove_oldest_file();
+  // The count of the first of files_ that are not being written.
+  [[nodiscard]] std::size_t count_closed_files() const { return files_.size() - (file_.is_open() ? 1 : 0); }
+  void update_space_limit();
+  [[nodiscard]] bool has_expired_by_group_clock(StoredFile& file) const;
+  // Returns the count of its records.
+  std::uint64_t remove_file(std::size_t index);
 
   const ConnectionStoreOptions options_;
   ConnectionStatistics statistics_{};
   Relaxed<WallTimeMs> group_time_ms_;     // Of the last batch.
+  Relaxed<GroupTimeMs> group_clock_ms_;   // Likewise.
   Relaxed<WallTimeMs> reported_time_ms_;  // Of the last add_batch().
 
   mutable std::mutex mutex_;
@@ -93,6 +111,7 @@ class ConnectionStore {
   std::vector<std::vector<StoredConnection>> spare_buffers_ GUARDED_BY(mutex_);
   std::size_t queued_count_ GUARDED_BY(mutex_) = 0;
   BatchSet taken_batches_ GUARDED_BY(mutex_);  // Of the block that is being written.
+  BatchSet unreadable_batches_ GUARDED_BY(mutex_);
   WallTimeMs written_time_ms_ GUARDED_BY(mutex_) = 0;
   // The writer changes these three under mutex_, and reads them without. The open file is the last.
   std::deque<StoredFile> files_;
@@ -100,16 +119,23 @@ class ConnectionStore {
   std::deque<RemovedFile> removed_files_;
   std::uint64_t removed_file_count_ GUARDED_BY(mutex_) = 0;
 
-  // Owned by the reporting thread: the last run of skipped batches.
-  BatchIndex last_skipped_batch_ = 0;
+  // Owned by the reporting thread.
+  std::shared_ptr<const UnloggedRanges> unlogged_ranges_;  // Null if there is none.
+  AuditSpan last_span_;                                    // Of the last batch alone.
+  Epoch last_epoch_ = 0;
+  BatchIndex last_skipped_batch_ = 0;  // These two are of the last run of skipped batches.
   WallTimeMs unlogged_start_ms_{INT64_MIN};
 
   // Owned by the writer.
   FileDescriptor file_;
   std::vector<std::uint8_t> encoded_block_;
+  std::shared_ptr<const UnloggedRanges> listed_ranges_;  // The last list in the open file.
+  std::uint64_t space_limit_bytes_ = UINT64_MAX;         // For all files, by the disk's free space.
+  MonotonicNs space_check_ns_ = 0;
   MonotonicNs next_listing_ns_ = 0;
   MonotonicNs next_sync_ns_ = 0;
   bool has_unsynced_records_ = false;
+  bool is_disk_space_short_ = false;
   bool has_warned_of_space_ = false;
   std::jthread thread_;
 };

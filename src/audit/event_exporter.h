@@ -40,7 +40,7 @@ struct ExportOptions {
   std::uint32_t interval_ms = 1000;                       // Of the exchanges with each peer.
   std::size_t capacity = ExportSource::kDefaultCapacity;  // Of the ExportSource, and in records of the spool.
   bool is_disk_hanging = false;                           // At the start, which must then not touch it.
-  const ConnectionStore* connection_store = nullptr;      // It outlives the exporter.
+  ConnectionStore* connection_store = nullptr;            // It outlives the exporter.
 };
 
 class EventExporter {

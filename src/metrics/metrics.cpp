@@ -138,6 +138,13 @@ void add_audit_metrics(MetricList& list, const NodeStatus& status) {
                    "Failed writes of connection records.");
     list.add_value("connection_records_bytes", records->size_bytes,
                    "Size of the files of connection records.");
+    list.add_value("connection_records_removed_early_total", records->records_removed_early,
+                   "Connection records that this node has removed for space before their retention ended.");
+    list.add_value("connection_records_read_errors_total", records->read_errors,
+                   "Times that a file of connection records was damaged or unreadable.");
+    list.add_value("connection_records_start_timestamp_seconds",
+                   static_cast<double>(records->start_time_ms.get_value()) / 1000,
+                   "The start of this node's oldest file of connection records, or 0.");
   }
   if (status.ipfix) add_export_metrics(list, "ipfix", *status.ipfix);
   if (status.syslog) add_export_metrics(list, "syslog", *status.syslog);

@@ -35,8 +35,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PoolStatus, addresses, total_blo
                                                 recovery_quarantine_s, unavailable_blocks, excluded_addresses,
                                                 draining_subscribers, pools)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditStatus, written_records, dropped_records, write_errors, gaps)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionRecordStatus, written_records, dropped_records, write_errors,
-                                   size_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConnectionRecordStatus, written_records, dropped_records,
+                                                write_errors, size_bytes, records_removed_early, read_errors,
+                                                start_time_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportStatus, sent_events, dropped_events, errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryStatus, time_ms, count, automatic_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommonStatus, node, pid, version, role, epoch, is_serving, can_take_over,

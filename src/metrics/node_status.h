@@ -65,6 +65,9 @@ struct ConnectionRecordStatus {
   std::uint64_t dropped_records = 0;
   std::uint64_t write_errors = 0;
   std::uint64_t size_bytes = 0;
+  std::uint64_t records_removed_early = 0;
+  std::uint64_t read_errors = 0;
+  WallTimeMs start_time_ms = 0;  // Of the oldest file, or 0.
 };
 
 struct ExportStatus {

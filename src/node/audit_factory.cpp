@@ -25,7 +25,7 @@ std::unique_ptr<audit::ConnectionStore> create_connection_store(const config::Co
 
 std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
                                                             group::PeerNetwork& network, bool is_disk_hanging,
-                                                            const audit::ConnectionStore& connection_store) {
+                                                            audit::ConnectionStore& connection_store) {
   const auto open_channel = [&network](NodeIndex peer, const std::stop_token& stop_token) {
     return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer), [stop_token] {
       if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");

@@ -12,7 +12,7 @@ std::unique_ptr<audit::ConnectionStore> create_connection_store(const config::Co
 // Null without a collector.
 std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
                                                             group::PeerNetwork& network, bool is_disk_hanging,
-                                                            const audit::ConnectionStore& connection_store);
+                                                            audit::ConnectionStore& connection_store);
 // The audit trail, or else the exporter's spool, or else null. `exporter` may be null, and must outlive the
 // result.
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,

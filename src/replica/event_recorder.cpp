@@ -24,24 +24,43 @@ void EventRecorder::record_batch(log::BatchView batch, const nat::RecordIndex& i
   report_events(header, events_);
 }
 
-// The rows' policy may be older or newer than the batch. It decides only about the batches without events.
+// The rows' policy may be older or newer than the batch, so the settings follow the log's policy batches.
 void EventRecorder::record_connections(log::BatchView batch, const nat::RecordIndex& index,
                                        bool is_committed) {
-  constexpr WallTimeMs kClassCheckIntervalMs = 20;
   if (connection_store_ == nullptr) return;
   const log::BatchHeader header = batch.get_header();
+  last_connection_batch_ = header.position.batch;
+  if (header.kind == log::BatchKind::kPolicy) {
+    if (const auto policy = rows_.share_policy();
+        has_logging_settings_ && policy && policy->get_batch() == header.position.batch) {
+      set_logging_settings(policy->get_settings());
+    } else if (const auto data = nat::decode_policy_without_rules(batch.get_body())) {
+      set_logging_settings(data->settings);
+    } else {
+      forget_logging_settings();
+    }
+  }
   connection_events_.clear();
   nat::extract_connection_events(batch, index, connection_events_);
-  if (!connection_events_.empty()) {
-    has_logged_class_ = true;
-    class_check_time_ms_ = header.wall_time_ms;
-  } else if (std::abs((header.wall_time_ms - class_check_time_ms_).get_value()) >= kClassCheckIntervalMs) {
-    const auto policy = rows_.share_policy();
-    has_logged_class_ = policy && nat::has_logged_class(policy->get_settings());
-    class_check_time_ms_ = header.wall_time_ms;
+  has_logged_class_ |= !connection_events_.empty();
+  if (has_logged_class_) {
+    connection_store_->add_batch(header, connection_events_, is_committed);
+  } else if (has_logging_settings_) {
+    connection_store_->skip_batch(header);
   }
-  if (!has_logged_class_) return connection_store_->skip_batch(header);
-  connection_store_->add_batch(header, connection_events_, is_committed);
+}
+
+void EventRecorder::set_logging_settings(const nat::NatSettings& settings) {
+  has_logging_settings_ = true;
+  has_logged_class_ = nat::has_logged_class(settings);
+  connection_store_->set_unlogged_ranges(has_logged_class_ ? audit::list_unlogged_ranges(settings)
+                                                           : audit::UnloggedRanges(1));
+}
+
+// The records are still stored, but prove nothing about the subscribers that have none.
+void EventRecorder::forget_logging_settings() {
+  has_logging_settings_ = has_logged_class_ = false;
+  connection_store_->set_unlogged_ranges(audit::UnloggedRanges(1));
 }
 
 void EventRecorder::record_held_batches(const log::BatchHeader& header) {
@@ -84,6 +103,8 @@ void EventRecorder::hold_batch(log::BatchView batch, bool was_committed) {
 
 void EventRecorder::skip_to(LogPosition position, bool is_from_disk) {
   last_policy_batch_ = 0;
+  last_connection_batch_ = position.batch;
+  if (connection_store_ != nullptr) forget_logging_settings();
   const LogPosition trail_position = cursor_.skip_to(position, is_from_disk);
   if (audit_sink_ != nullptr) audit_sink_->skip_to(trail_position);
 }
@@ -94,6 +115,10 @@ void EventRecorder::adopt_held_batches(Bytes encoded_cursor) {
 }
 
 void EventRecorder::identify_group(const nat::NatState& rows, bool is_from_disk) {
+  if (connection_store_ != nullptr && !has_logging_settings_) {
+    if (const auto policy = rows.share_policy(); policy && policy->get_batch() <= last_connection_batch_)
+      set_logging_settings(policy->get_settings());
+  }
   if (audit_sink_ == nullptr || audit_sink_->has_group()) return;
   if (const auto policy = rows.share_policy()) {
     audit_sink_->set_group(

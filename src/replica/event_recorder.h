@@ -29,7 +29,8 @@ class EventRecorder {
   void skip_to(LogPosition position, bool is_from_disk = false);
   // See AuditCursor::adopt_held_batches().
   void adopt_held_batches(Bytes encoded_cursor);
-  // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy.
+  // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy,
+  // and the connection store which subscribers that logs.
   void identify_group(bool is_from_disk) { identify_group(rows_, is_from_disk); }
   void identify_group(const nat::NatState& rows, bool is_from_disk);
   // Only the primary exports to the collectors.
@@ -56,6 +57,8 @@ class EventRecorder {
 
  private:
   void record_connections(log::BatchView batch, const nat::RecordIndex& index, bool is_committed);
+  void set_logging_settings(const nat::NatSettings& settings);
+  void forget_logging_settings();
   void report_events(const log::BatchHeader& header, std::span<const nat::NatEvent> events);
   void report_recovered_allocations(const log::BatchHeader& header);
   [[nodiscard]] audit::QuotaLimits get_quota_limits() const;
@@ -66,7 +69,8 @@ class EventRecorder {
   audit::ConnectionStore* const connection_store_;
   std::vector<nat::ConnectionEvent> connection_events_;  // Of one batch.
   bool has_logged_class_ = false;
-  WallTimeMs class_check_time_ms_ = 0;
+  bool has_logging_settings_ = true;      // Those of the next batch are known. A log begins with a policy.
+  BatchIndex last_connection_batch_ = 0;  // Of record_connections() or skip_to().
   audit::AuditCursor cursor_;
   std::vector<nat::NatEvent> events_;  // Of one batch; kept for its capacity.
   Relaxed<WallTimeMs> last_wall_time_ms_;

@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <random>
 
 #include "audit/connection_feed.h"
 #include "audit/connection_lookup.h"
+#include "base/errors.h"
 #include "tests/base/manual_clock.h"
 #include "tests/base/test_support.h"
 
@@ -23,6 +25,7 @@ class ConnectionRecords : public testing::Test {
   }
   static log::BatchHeader make_header(std::uint64_t batch) {
     return {.position = {1, BatchIndex{batch}},
+            .group_time_ms = GroupTimeMs{batch * kBatchIntervalMs},
             .wall_time_ms = get_batch_time(batch),
             .flags = log::make_batch_flags(0, false, kStartMs)};
   }
@@ -49,6 +52,38 @@ class ConnectionRecords : public testing::Test {
     for (std::uint64_t batch = first; batch <= last; ++batch) {
       store.add_batch(make_header(batch), make_events(batch));
       if (batch % 7 == 0 || batch == last) store.write_blocks();
+    }
+  }
+
+  // The batches get times that are wrong by offset_ms, and a file of their own.
+  static void record_skewed_file(ConnectionStore& store, std::uint64_t first, std::uint64_t last,
+                                 WallTimeMs offset_ms, bool is_measured = true) {
+    for (std::uint64_t batch = first; batch <= last; ++batch) {
+      log::BatchHeader header = make_header(batch);
+      header.wall_time_ms += offset_ms;
+      if (is_measured) header.clock_error = encode_clock_error(std::max(offset_ms, -offset_ms));
+      store.add_batch(header, make_events(batch));
+      if (batch % 7 == 0 || batch == last) store.write_blocks(/*is_final=*/batch == last);
+    }
+  }
+  static void damage_byte(const std::filesystem::path& path, std::uintmax_t offset) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const auto byte = static_cast<char>(file.seekg(static_cast<std::streamoff>(offset)).get() ^ 1);
+    file.seekp(static_cast<std::streamoff>(offset)).put(byte);
+  }
+  // Adds the external ports of the records that the node exports, which are their batches.
+  static void export_batches(ConnectionStore& store, const ConnectionStore& primary,
+                             std::multiset<std::uint16_t>& batches) {
+    SharedValue<std::optional<BatchSet>> primary_batches;
+    primary_batches.set(primary.list_accepted_batches());
+    std::atomic<std::uint64_t> dropped_count{0};
+    ExportCursor cursor;
+    cursor.merge_progress({.first = {}});
+    ConnectionFeed feed(store, primary_batches, cursor, dropped_count);
+    ExportBatches round;
+    feed.add_due_batches(&store == &primary, SIZE_MAX, round);
+    for (const nat::ConnectionEvent& event : round.connections) {
+      if (!event.is_ipv6()) batches.insert(event.external.port);
     }
   }
 
@@ -192,6 +227,209 @@ TEST_F(ConnectionRecords, TheBudgetAndTheRetentionRemoveTheOldestFiles) {
   EXPECT_EQ(list_connection_files(options.directory).size(), 1U);
 }
 
+TEST_F(ConnectionRecords, NoDamagedMissingOrSkewedFileGivesACertainWrongAnswer) {
+  constexpr std::uint64_t kFileBatchCount = 20;
+  constexpr std::uint64_t kBatchCount = 6 * kFileBatchCount;
+  constexpr std::array<WallTimeMs, 6> kOffsetsMs{-400'000, -1700, -300, 250, 2500, 86'400'000};
+  std::mt19937 random(1);
+  std::size_t certain_count = 0;
+  for (std::size_t round = 0; round < 24; ++round) {
+    const std::vector<std::string> nodes = {fmt::format("a{}", round), fmt::format("b{}", round)};
+    const std::uint64_t skewed_file = random() % 6;
+    for (const std::string& node : nodes) {
+      ConnectionStore store(make_options(node));
+      for (std::uint64_t first = 1; first < kBatchCount; first += kFileBatchCount)
+        record_skewed_file(
+            store, first, first + kFileBatchCount - 1,
+            first / kFileBatchCount == skewed_file ? kOffsetsMs[round % kOffsetsMs.size()] : 0);
+      const std::vector<ConnectionFileName> names = list_connection_files(store.get_directory());
+      const std::filesystem::path path = store.get_directory() / names[random() % names.size()].format();
+      if (random() % 2 == 0) {
+        damage_byte(path, random() % std::filesystem::file_size(path));
+      } else {
+        std::filesystem::remove(path);
+      }
+    }
+    for (std::uint64_t first = 1; first + 3 < kBatchCount; ++first) {
+      const nlohmann::json answer = look_up(nodes, first, first + 3);
+      if (answer["is_certain"] == false) continue;
+      ++certain_count;
+      std::set<std::string> endpoints;
+      for (const nlohmann::json& connection : answer["connections"])
+        endpoints.insert(connection["external"].get<std::string>());
+      std::set<std::string> expected;
+      for (std::uint64_t batch = first; batch <= first + 3; ++batch)
+        expected.insert(fmt::format("203.0.113.1:{}", batch));
+      ASSERT_EQ(endpoints, expected) << "round " << round;
+    }
+  }
+  EXPECT_GT(certain_count, 500U);
+}
+
+TEST_F(ConnectionRecords, AnUncertainAnswerListsTheConnectionsOfAWrongClock) {
+  ConnectionStore store(make_options("a"));
+  record_skewed_file(store, 1, 10, 0);
+  record_skewed_file(store, 11, 20, -400'000);
+  record_skewed_file(store, 21, 30, 0);
+  const nlohmann::json answer =
+      look_up({"a"}, 15, 15, {{"remote", "192.0.2.1"}, {"external", "203.0.113.1:15"}});
+  EXPECT_EQ(summarize(answer), std::pair(1UL, false));
+  EXPECT_THAT(answer["warnings"].dump(), testing::HasSubstr("clocks disagreed"));
+}
+
+TEST_F(ConnectionRecords, AStepOfTheOnlyClockLeavesBothSidesUncertain) {
+  ConnectionStore store(make_options("a"));
+  record_skewed_file(store, 1, 100, 0, /*is_measured=*/false);
+  EXPECT_EQ(summarize(look_up({"a"}, 50, 50)), std::pair(1UL, true));
+  record_skewed_file(store, 101, 200, 3000, /*is_measured=*/false);
+  for (const std::uint64_t batch : {50, 110, 150})
+    EXPECT_EQ(look_up({"a"}, batch, batch)["is_certain"], false) << batch;
+}
+
+TEST_F(ConnectionRecords, AWrongClockExpiresNoFile) {
+  constexpr WallTimeMs kYearMs{365 * std::int64_t{86'400'000}};
+  clock_.now_ns += convert_ms_to_ns(kYearMs.get_value());
+  ConnectionStoreOptions options = make_options("a");
+  options.retention_ms = 3'600'000;
+  ConnectionStore store(options);
+  record_skewed_file(store, 1, 10, 0);
+  record_skewed_file(store, 11, 20, -kYearMs);
+  record_skewed_file(store, 21, 30, 0);
+  record_skewed_file(store, 31, 40, kYearMs, /*is_measured=*/false);
+  store.remove_old_files();
+  EXPECT_EQ(list_connection_files(options.directory).size(), 4U);
+  record_batches(store, 50'000, 50'000);
+  EXPECT_EQ(list_connection_files(options.directory).size(), 2U);
+  EXPECT_EQ(store.get_statistics().removed_early_count, 0U);
+}
+
+TEST_F(ConnectionRecords, AnIpv6AddressSelectsItsWholeSubscriber) {
+  ConnectionStore store(make_options("a"));
+  record_batches(store, 1, 10);
+  for (const auto& [subscriber, count] : {std::pair("2001:db8:0:1ff::9", 8UL), {"2001:db8:0:200::9", 0UL}})
+    EXPECT_EQ(summarize(look_up({"a"}, 2, 9, {{"remote", ":53"}, {"subscriber", subscriber}})),
+              std::pair(count, true));
+}
+
+TEST_F(ConnectionRecords, AProtocolWithoutPortsIsRefusedWithOne) {
+  EXPECT_THROW(look_up({}, 1, 1, {{"remote", "192.0.2.1:500"}, {"protocol", "esp"}}), InputError);
+  EXPECT_THROW(
+      look_up({}, 1, 1, {{"remote", "192.0.2.1"}, {"external", "203.0.113.1:500"}, {"protocol", "gre"}}),
+      InputError);
+}
+
+TEST_F(ConnectionRecords, AnAnswerIsCertainOnlyForSubscribersThatWereLogged) {
+  nat::NatSettings settings{.inside_prefixes = {{{0x64400000}, 16}}};
+  settings.nat64.inside_prefixes = {{{0x2001'0DB8'0000'0000}, 32}};
+  settings.classes = {{.subscribers = {{{0x64400000}, 24}},
+                       .ipv6_subscribers = {{{0x2001'0DB8'0000'0000}, 48}},
+                       .log_connections = true},
+                      {.subscribers = {{{0x644000F0}, 28}}}};
+  ConnectionStore store(make_options("a"));
+  store.set_unlogged_ranges(list_unlogged_ranges(settings));
+  record_skewed_file(store, 1, 20, 0);
+  record_batches(store, 21, 40);
+  settings.log_connections = settings.classes[1].log_connections = true;
+  store.set_unlogged_ranges(list_unlogged_ranges(settings));
+  record_batches(store, 41, 60);
+  for (const auto& [subscriber, is_logged] : {std::pair("100.64.0.239", true),
+                                              {"100.64.0.240", false},
+                                              {"100.64.1.0", false},
+                                              {"2001:db8:0:ffff::1", true},
+                                              {"2001:db8:1::1", false},
+                                              {"2001:db8::/47", false},
+                                              {"", false}}) {
+    const nlohmann::json request = {{"remote", "192.0.2.99"}, {"subscriber", subscriber}};
+    for (const std::uint64_t first : {2, 35})
+      EXPECT_EQ(summarize(look_up({"a"}, first, 59, request)), std::pair(0UL, is_logged)) << subscriber;
+    EXPECT_EQ(summarize(look_up({"a"}, 42, 59, request)), std::pair(0UL, true)) << subscriber;
+  }
+}
+
+TEST_F(ConnectionRecords, AReplicaExportsWhatThePrimaryCannotRead) {
+  for (const int fault : {0, 1, 2}) {
+    ConnectionStore primary(make_options(fmt::format("a{}", fault)));
+    ConnectionStore replica(make_options(fmt::format("b{}", fault)));
+    for (ConnectionStore* store : {&primary, &replica}) {
+      record_skewed_file(*store, 1, 20, 0);
+      record_batches(*store, 21, 30);
+    }
+    const std::filesystem::path path = get_first_path(fmt::format("a{}", fault));
+    if (fault == 0) {
+      std::filesystem::remove(path);
+      std::filesystem::create_directory(path);  // Unreadable for root too.
+    } else {
+      damage_byte(path, fault == 1 ? 0 : std::filesystem::file_size(path) - 1);
+    }
+    std::multiset<std::uint16_t> batches;
+    export_batches(primary, primary, batches);
+    EXPECT_EQ(batches.size(), fault == 2 ? 24U : 10U);
+    export_batches(replica, primary, batches);
+    EXPECT_EQ(batches.size(), 30U);
+    EXPECT_EQ(std::set(batches.begin(), batches.end()).size(), 30U);
+    EXPECT_EQ(primary.get_statistics().read_error_count, 1U);
+  }
+}
+
+TEST_F(ConnectionRecords, AnUnreadableOpenFileStopsNoLaterRecord) {
+  {
+    ConnectionStore crashed(make_options("a"));
+    record_batches(crashed, 1, 20);
+  }
+  const std::filesystem::path path = get_first_path("a");
+  std::filesystem::rename(path, directory_.get_path() / "saved");
+  std::filesystem::create_directory(path);
+  ConnectionStore store(make_options("a"));
+  record_batches(store, 21, 30);
+  EXPECT_EQ(summarize(look_up({"a"}, 22, 29)), std::pair(8UL, true));
+  EXPECT_GT(store.get_statistics().read_error_count, 0U);
+  EXPECT_EQ(store.list_accepted_batches().list_ranges().at(0).first, 21U);
+  std::filesystem::remove(path);
+  std::filesystem::rename(directory_.get_path() / "saved", path);
+  clock_.now_ns += 60 * kSecondNs;
+  store.write_blocks();
+  EXPECT_EQ(store.list_written_batches().list_ranges().at(0).first, 1U);
+}
+
+TEST_F(ConnectionRecords, OtherFilesTakeTheRecordsSpaceOnlyGraduallyAndIfThatRestoresATenth) {
+  constexpr std::uintmax_t kCapacityBytes = 640'000;
+  std::uintmax_t other_bytes = 0;
+  const ConnectionStatistics* statistics = nullptr;
+  ConnectionStoreOptions options = make_options("a");
+  options.read_disk_space = [&](const std::filesystem::path&) {
+    return std::filesystem::space_info{
+        .capacity = kCapacityBytes, .available = kCapacityBytes - other_bytes - statistics->size_bytes.get()};
+  };
+  ConnectionStore store(options);
+  statistics = &store.get_statistics();
+  for (std::uint64_t first = 1; first < 400; first += 20) record_skewed_file(store, first, first + 19, 0);
+  const std::uint64_t size_bytes = statistics->size_bytes.get();
+  const auto wait_for_minutes = [&](int count) {
+    for (; count > 0; --count, clock_.now_ns += 60 * kSecondNs) store.remove_old_files();
+  };
+  other_bytes = kCapacityBytes - size_bytes;
+  wait_for_minutes(100);
+  EXPECT_EQ(statistics->removed_early_count, 0U);
+  other_bytes = kCapacityBytes * 9 / 10 - size_bytes / 2;
+  wait_for_minutes(1);
+  EXPECT_GT(statistics->size_bytes.get(), size_bytes * 9 / 10);
+  wait_for_minutes(64);
+  EXPECT_THAT(statistics->size_bytes.get(),
+              testing::AllOf(testing::Gt(size_bytes * 4 / 10), testing::Le(size_bytes / 2)));
+  EXPECT_EQ(statistics->removed_early_count, 40 * (20 - list_connection_files(options.directory).size()));
+  record_batches(store, 401, 800);
+  EXPECT_EQ(statistics->dropped_count, 0U);
+  EXPECT_LT(statistics->size_bytes.get(), size_bytes * 6 / 10);
+}
+
+TEST_F(ConnectionRecords, TheLastFileIsFinishedOnceNoClassIsLogged) {
+  ConnectionStore store(make_options("a"));
+  record_batches(store, 1, 10);
+  for (std::uint64_t batch = 11; batch < 30; ++batch) store.skip_batch(make_header(batch));
+  store.write_blocks();
+  EXPECT_EQ(get_first_path("a").extension(), ".records");
+}
+
 TEST_F(ConnectionRecords, AReplicaExportsOnlyWhatThePrimaryLacks) {
   ConnectionStore primary(make_options("a"));
   ConnectionStore replica(make_options("b"));
@@ -201,7 +439,7 @@ TEST_F(ConnectionRecords, AReplicaExportsOnlyWhatThePrimaryLacks) {
   SharedValue<std::optional<BatchSet>> primary_batches;
   std::atomic<std::uint64_t> dropped_count{0};
   std::vector<nat::ConnectionEvent> exported;
-  const auto export_records = [&](const ConnectionStore& store, bool is_primary) {
+  const auto export_records = [&](ConnectionStore& store, bool is_primary) {
     ExportCursor cursor;
     cursor.merge_progress({.first = {Epoch{make_header(1).get_branch_id()}, 11}});
     ConnectionFeed feed(store, primary_batches, cursor, dropped_count);

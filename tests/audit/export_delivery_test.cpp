@@ -90,7 +90,7 @@ TEST_F(ExportDelivery, ANodeCopiesTheCursorAndTheEventsThatNoTrailHas) {
 }
 
 TEST_F(ExportDelivery, AReplicaReadsThePrimarysReplyAndSendsTheConnectionRecordsThatItLacks) {
-  const ConnectionStore primary_store({.directory = directory_.get_path() / "a"});
+  ConnectionStore primary_store({.directory = directory_.get_path() / "a"});
   EventExporter primary(config_, {.connection_store = &primary_store});
   primary.append({1, 1}, make_refusals(3));
   primary.set_primary(true);

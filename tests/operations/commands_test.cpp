@@ -257,6 +257,24 @@ TEST(AlertRules, OneDifferingRowOrOneRepairFires) {
 )");
 }
 
+TEST(AlertRules, EachLossOfConnectionRecordsFires) {
+  run_alert_test(R"(
+    input_series:
+      - {series: 'ftnat_connection_records_read_errors_total{job="ftnat", instance="a"}', values: 0x20 1x20}
+      - {series: 'ftnat_connection_records_removed_early_total{job="ftnat", instance="a"}', values: 0x20 9x20}
+      - {series: 'ftnat_connection_records_start_timestamp_seconds{job="ftnat", instance="a"}', values: 1000000x40}
+      - {series: 'ftnat_connection_records_start_timestamp_seconds{job="ftnat", instance="b"}', values: 1000600x40}
+      - {series: 'ftnat_connection_records_start_timestamp_seconds{job="ftnat", instance="c"}', values: 2000000x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertname=~"FtnatConnectionRecords.*", alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="FtnatConnectionRecordsLost", instance="a"}', value: 1}
+          - {labels: '{alertname="FtnatConnectionRecordsRemovedEarly", instance="a"}', value: 1}
+          - {labels: '{alertname="FtnatConnectionRecordsMissing", instance="c"}', value: 1}
+)");
+}
+
 TEST(AlertRules, PromtoolAcceptsThem) {
   const CommandResult result = run_program({"promtool", "check", "rules", FTNAT_ALERTS_FILE});
   EXPECT_EQ(result.exit_code, 0) << result.output;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "audit/connection_lookup.h"
 #include "base/files.h"
 #include "tests/base/test_support.h"
 #include "tests/recovery/sample_history.h"
@@ -46,6 +47,48 @@ TEST(EventRecorder, ASuccessorExportsTheAllocationsThatARecoverysWinnerDidNot) {
 
 TEST(EventRecorder, TheBranchOfACleanRestartRepeatsNoAllocation) {
   EXPECT_EQ(count_repeated_allocations(/*has_recovery=*/false, /*has_winners_list=*/false), 0U);
+}
+
+// The rows have the last policy throughout, as those of a primary are ahead of its dispatcher.
+TEST(EventRecorder, ConnectionRecordsCoverOnlyWhatEachBatchsPolicyLogs) {
+  const TemporaryDirectory directory;
+  nat::NatSettings settings{.inside_prefixes = {{Ipv4Address{0x64400000}, 28}},
+                            .external_prefixes = {{Ipv4Address{0xC6120000}, 31}}};
+  nat::StandaloneNat nat({.max_connections = 200}, settings, 1);
+  std::vector<WallTimeMs> start_times_ms;
+  const auto get_time = [](BatchIndex batch) {
+    return kRecoveryTimeMs + 100 * static_cast<std::int64_t>(batch.get_value());
+  };
+  for (const std::uint8_t length : {29, 28}) {
+    settings.classes = {
+        {.name = "logged", .subscribers = {{Ipv4Address{0x64400000}, length}}, .log_connections = true}};
+    nat.reload(settings);
+    start_times_ms.push_back(get_time(nat.get_log().get_last_batch()));
+    for (int count = 0; count < 3; ++count) nat.reload(settings);
+  }
+  audit::ConnectionStore store({.directory = directory.get_path()});
+  replica::EventRecorder recorder(nat.get_state(), nullptr, nullptr, 0, &store);
+  for (BatchIndex index = 1; index <= nat.get_log().get_last_batch(); ++index) {
+    const log::BatchView batch = nat.get_log().get_batch(index);
+    log::BatchHeader header = batch.get_header();
+    header.wall_time_ms = get_time(index);
+    recorder.record_batch(log::BatchView(log::build_batch(header, batch.get_body()).data()));
+  }
+  store.write_blocks(/*is_final=*/true);
+  const auto is_certain = [&](const char* subscriber, WallTimeMs start_ms) -> bool {
+    const auto query = audit::ConnectionQuery::parse({{"remote", ":80"},
+                                                      {"subscriber", subscriber},
+                                                      {"lookback", 0U},
+                                                      {"at", audit::format_wall_time(start_ms + 150)}});
+    return audit::merge_connection_results({audit::search_connection_files(directory.get_path(), query)},
+                                           query)
+        .at("is_certain");
+  };
+  EXPECT_TRUE(is_certain("100.64.0.7", start_times_ms[0]));
+  EXPECT_FALSE(is_certain("100.64.0.8", start_times_ms[0]));
+  EXPECT_FALSE(is_certain("", start_times_ms[0]));
+  EXPECT_TRUE(is_certain("100.64.0.8", start_times_ms[1]));
+  EXPECT_TRUE(is_certain("", start_times_ms[1]));
 }
 
 }  // namespace

@@ -59,6 +59,8 @@ std::vector<BasicClassInterval<Key>> flatten_prefixes(std::vector<KeyPrefix<Key>
   return intervals;
 }
 
+}  // namespace
+
 // A class has whole subscribers, so none of its prefixes is longer than 64 bits.
 std::vector<BasicClassInterval<std::uint64_t>> list_ipv6_class_intervals(const NatSettings& settings) {
   std::vector<KeyPrefix<std::uint64_t>> prefixes;
@@ -66,8 +68,6 @@ std::vector<BasicClassInterval<std::uint64_t>> list_ipv6_class_intervals(const N
     prefixes.push_back({prefix.address.high, prefix.length, class_number});
   return flatten_prefixes(std::move(prefixes));
 }
-
-}  // namespace
 
 ProtocolQuotas resolve_protocol_quotas(ProtocolQuotas quotas, Quota total) {
   // UDP has no end but its timeout, so one peer-to-peer program can fill a quota. Its default leaves a part

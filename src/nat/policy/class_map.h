@@ -60,6 +60,8 @@ template <class Key>
 
 // By the longest prefix of each IPv4 address. Sorted, from address 0.
 std::vector<ClassInterval> list_class_intervals(const NatSettings& settings);
+// The same for the first 64 bits of each IPv6 address.
+std::vector<BasicClassInterval<std::uint64_t>> list_ipv6_class_intervals(const NatSettings& settings);
 
 struct ClassPrefix {
   Ipv6Prefix prefix;
