@@ -315,7 +315,8 @@ void ConnectionStore::update_space_limit() {
           : target_bytes;
 }
 
-// A file that is ahead of the group clock is of an earlier group, and so older than this one.
+// A file that is ahead of the group clock is of an earlier group, and so older than this one. One without a
+// group time counts from the group's start.
 bool ConnectionStore::has_expired_by_group_clock(StoredFile& file) const {
   if (!file.group_time_ms) {
     file.group_time_ms = GroupTimeMs{0};
@@ -326,12 +327,12 @@ bool ConnectionStore::has_expired_by_group_clock(StoredFile& file) const {
         header = reader.read_header(header->get_block_bytes());
       if (header) file.group_time_ms = header->get_context().group_time_ms;
     } catch (const std::system_error& error) {
-      log_debug("the wall clock alone ages a file of connection records: {}", error.what());
+      log_debug("cannot read the group time of connection records: {}", error.what());
     }
   }
   const auto now_ms = static_cast<std::int64_t>(group_clock_ms_.get().get_value());
   const auto start_ms = static_cast<std::int64_t>(file.group_time_ms->get_value());
-  return start_ms == 0 || WallTimeMs{start_ms <= now_ms ? now_ms - start_ms : now_ms} > options_.retention_ms;
+  return WallTimeMs{start_ms <= now_ms ? now_ms - start_ms : now_ms} > options_.retention_ms;
 }
 
 // A file expires by both the wall clock and the group clock, so a wrong clock removes nothing.
