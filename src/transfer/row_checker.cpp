@@ -76,10 +76,14 @@ bool RowChecker::start_range(MonotonicNs now_ns) {
   if (range_.max_cut == 0 || log_id != follower_.state.get_identity().log_id) return false;
   if (std::exchange(range_log_id_, log_id) != log_id) {
     matched_batch_ = follower_.state.get_loaded_batch();
+    matched_peer_cut_ = 0;
+    peer_cuts_ = {};
     pass_start_batch_.reset();
   }
-  if (range_.table_index == 0 && range_.first_slot == 0)
+  if (range_.table_index == 0 && range_.first_slot == 0) {
     pass_start_batch_ = follower_.dispatcher.get_committed_batch();
+    pass_start_peer_cut_ = std::min(peer_cuts_[first_peer_], peer_cuts_[get_second_peer()]);
+  }
   const std::uint32_t end_slot = std::max(range_.first_slot, get_end_slot(range_.table_index));
   range_.slot_count = std::min(end_slot - range_.first_slot, DigestRequest::kMaxSlotCount);
   range_.seed = options_.random();
@@ -97,6 +101,7 @@ MonotonicNs RowChecker::compare_rows(MonotonicNs now_ns) {
     if (!advance_exchange(*exchange_, now_ns)) return now_ns + kTransferPollIntervalNs;
     const RowDigests::Header own = own_digests_.get_header();
     const RowDigests::Header other = peer_digests_.get_header();
+    if (other.cut != 0 && own.identity == other.identity) peer_cuts_[peer] = other.cut;
     is_usable = own.cut != 0 && own.cut == other.cut && own.identity == other.identity &&
                 range_log_id_ == follower_.state.get_identity().log_id;
   } catch (const std::runtime_error& error) {
@@ -141,7 +146,7 @@ MonotonicNs RowChecker::judge_first_answer(bool is_usable, MonotonicNs now_ns) {
   }
   if (differences_.empty() && !is_outvoted()) return finish_range();
   pass_start_batch_.reset();
-  first_copy_batch_ = peer_digests_.get_header().copy_batch;
+  first_header_ = peer_digests_.get_header();
   if (!is_outvoted()) differing_row_count_.add(differences_.size());
   range_.max_cut = reader_.find_cut();
   exchange_ = Exchange{get_second_peer(), range_};
@@ -165,12 +170,15 @@ MonotonicNs RowChecker::judge_second_answer(bool is_usable, MonotonicNs now_ns) 
                   differences_.size());
       return finish_range();
     }
-    if (!are_peers_independent()) {
+    const auto proven = std::ranges::find_if(differences_, [&](const Difference& difference) {
+      return is_outvoting(difference) && are_peers_independent(difference);
+    });
+    if (proven == differences_.end()) {
       log_warning("{} differs from both other nodes', but one of those may have copied it from the other",
                   describe_row(*outvoting));
       return finish_range();
     }
-    log_error("{} differs from both other nodes'", describe_row(*outvoting));
+    log_error("{} differs from both other nodes'", describe_row(*proven));
     outvoted_log_id_.set(range_log_id_);
   }
   // Both peers have usable rows, so the group can do without this node's.
@@ -178,9 +186,21 @@ MonotonicNs RowChecker::judge_second_answer(bool is_usable, MonotonicNs now_ns) 
   return now_ns + options_.pass_interval_ns / kRetriesPerPass;
 }
 
-bool RowChecker::are_peers_independent() const {
-  const BatchIndex copy_batch = std::max(first_copy_batch_, peer_digests_.get_header().copy_batch);
-  return copy_batch == 0 || copy_batch < matched_batch_;
+bool RowChecker::are_peers_independent(const Difference& difference) const {
+  BatchIndex row_batch = kMaxBatchIndex;
+  follower_.state.read_rows(follower_.state.get_identity(), [&] {
+    rows_.visit_table(range_.table_index, [&]<class Table>(const Table& table, std::uint32_t end_slot) {
+      const std::uint32_t slot = range_.first_slot + difference.index;
+      if constexpr (!std::same_as<Table, nat::CounterTable>)
+        row_batch = slot < end_slot ? table.load(slot).batch : 0;
+    });
+  });
+  return std::ranges::none_of(std::array{first_header_, peer_digests_.get_header()},
+                              [&](const RowDigests::Header& peer) {
+                                const bool has_increment = peer.min_cut > peer.copy_batch;
+                                return (peer.copy_batch != 0 && peer.copy_batch >= matched_batch_) ||
+                                       (has_increment && row_batch > matched_peer_cut_);
+                              });
 }
 
 void RowChecker::discard_state() {
@@ -203,6 +223,8 @@ MonotonicNs RowChecker::finish_range() {
     range_.table_index %= nat::kTableCount;
     if (range_.table_index == 0) {
       matched_batch_ = pass_start_batch_.value_or(matched_batch_);
+      if (pass_start_batch_) matched_peer_cut_ = pass_start_peer_cut_;
+      first_peer_ = get_second_peer();
       pass_count_.add();
     }
   }

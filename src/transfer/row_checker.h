@@ -8,6 +8,8 @@
 //
 // A copy repeats its source's errors. So the peers count as two only if this node's rows have matched a
 // peer's since either peer last loaded its own: in a whole pass without a difference, or by a fetch.
+// A cold replica also copies each changed row with an increment. Its vote for a row counts only if both peers
+// had the row's last change before such a pass began.
 #pragma once
 
 #include "group/peer_network.h"
@@ -61,7 +63,7 @@ class RowChecker final : public Task {
   bool start_range(MonotonicNs now_ns);
   // Returns whether both readings are complete. Throws std::runtime_error if the channel fails.
   bool advance_exchange(Exchange& exchange, MonotonicNs now_ns);
-  [[nodiscard]] bool are_peers_independent() const;
+  [[nodiscard]] bool are_peers_independent(const Difference& difference) const;
   void discard_state();
   [[nodiscard]] std::uint32_t get_end_slot(std::uint32_t table_index) const;
   [[nodiscard]] NodeIndex get_second_peer() const;
@@ -75,7 +77,7 @@ class RowChecker final : public Task {
   std::array<std::unique_ptr<group::BulkChannel>, kGroupSize> channels_;
 
   RowDigestReader reader_;
-  NodeIndex first_peer_;  // It changes when its answer is of no use.
+  NodeIndex first_peer_;  // It changes with each pass, and when its answer is of no use.
   DigestRequest range_;
   std::uint64_t range_log_id_ = 0;
   std::uint32_t peer_end_slot_ = 0;  // Of range_.table_index.
@@ -84,10 +86,14 @@ class RowChecker final : public Task {
   std::optional<Exchange> exchange_;
   RowDigests own_digests_;
   RowDigests peer_digests_;
-  std::vector<Difference> differences_;  // From the first peer.
-  BatchIndex first_copy_batch_ = 0;      // The first peer's.
+  std::vector<Difference> differences_;             // From the first peer.
+  RowDigests::Header first_header_;                 // Of the first peer's answer.
+  std::array<BatchIndex, kGroupSize> peer_cuts_{};  // Of each peer's last answer. It has applied that batch.
   // Each row has matched a peer's since this batch was committed.
   BatchIndex matched_batch_ = 0;
+  // Both peers had applied this batch before the last pass without a difference, and before the current pass.
+  BatchIndex matched_peer_cut_ = 0;
+  BatchIndex pass_start_peer_cut_ = 0;
   std::optional<BatchIndex>
       pass_start_batch_;  // Empty if this pass has found a difference, or spans a fetch.
 

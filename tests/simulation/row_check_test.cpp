@@ -130,6 +130,37 @@ TEST_P(CopiedRowTest, AFetchedStateCountsAfterAPassWithoutADifference) {
 
 INSTANTIATE_TEST_SUITE_P(Standbys, CopiedRowTest, testing::Bool());
 
+// The row changes, node 1 copies it, the primary's memory fails, and only then does node 2 copy it.
+TEST_F(RowCheckTest, ARowThatAnIncrementHasCopiedDoesNotOutvoteTheThirdNode) {
+  start_checked_group({.max_replay_ns = 16 * kMillisecondNs});
+  const auto get_applied_batch = [this](NodeIndex node) {
+    return get_components(node).follower.state.get_applied_batch();
+  };
+  const auto store_idle_row = [this](NodeIndex node, std::uint64_t value, BatchIndex batch) {
+    nat::SubscriberDetailTable& table = get_components(node).state.subscriber_details;
+    nat::SubscriberDetailRow row = table.load(table.get_slot_count() - 1).row;
+    row.rate_arrivals_us[0] = value;
+    table.restore(table.get_slot_count() - 1, row, batch);
+  };
+  const BatchIndex copy_batch = get_components(2).follower.state.get_copy_batch();
+  const BatchIndex earlier_batch = get_applied_batch(2);
+  ASSERT_TRUE(world_.run_until([&] { return get_applied_batch(2) > earlier_batch; }, kSecondNs));
+  get_process(2).stall_tasks("fetch", 500 * kMillisecondNs);
+  run_rounds(1);
+  const BatchIndex change_batch = get_components(0).log.get_last_batch();
+  world_.corrupted_node = 0;
+  store_idle_row(0, 1, change_batch);
+  ASSERT_TRUE(world_.run_until([&] { return read_idle_row(1) == 1; }, kSecondNs));
+  store_idle_row(0, 2, change_batch);
+  ASSERT_TRUE(world_.run_until([&] { return read_idle_row(2) == 2; }, kSecondNs));
+  ASSERT_EQ(get_components(2).follower.state.get_copy_batch(), copy_batch);
+  const std::uint64_t differing_row_count = get_components(1).row_checker.get_differing_row_count();
+  world_.scheduler.run_for(5 * kSecondNs);
+  EXPECT_GT(get_components(1).row_checker.get_differing_row_count(), differing_row_count);
+  EXPECT_EQ(count_fetches(1), 0U);
+  EXPECT_EQ(read_idle_row(1), 1U);
+}
+
 TEST_F(RowCheckTest, ThreeNodesThatDifferOnlyCountIt) {
   start_checked_group();
   corrupt_idle_row(1, 1);
