@@ -74,6 +74,7 @@ class ObservedSteering final : public port::Steering {
   std::string_view get_path_fault(MonotonicNs now_ns) override { return steering_->get_path_fault(now_ns); }
   PathQuality get_path_quality() override { return steering_->get_path_quality(); }
   Epoch get_fence_epoch() override { return steering_->get_fence_epoch(); }
+  Epoch get_durable_fence_epoch() override { return steering_->get_durable_fence_epoch(); }
 
  private:
   std::shared_ptr<port::Steering> steering_;

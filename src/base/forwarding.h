@@ -63,6 +63,7 @@ struct SteeringHeartbeat {
   // By node index, the sender included. Only an attachment without a router of its own needs the peers'.
   std::array<ForwarderState, kGroupSize> nodes;
   Epoch adopted_epoch = 0;
+  Epoch durable_epoch = 0;  // Of a batch that two disks have, or 0.
   // The sender is suspected this long after the heartbeat's arrival, unless another has arrived.
   MonotonicNs timeout_ns = 0;
   // An unsuspected peer could forward, if only as a cold replica after a takeover.

@@ -121,6 +121,10 @@ std::string_view AutomaticRecovery::find_fence_obstacle(const StateSummaries& su
   }
   if (context_.options.has_gateway && fence_epoch == 0 && !has_working_path)
     return "no gateway has reported the last epoch that it has seen";
+  // A power loss erases an epoch of which no two disks have a batch, like any other tail of the log. Each
+  // node compares the durable epoch that it reads itself.
+  if (std::ranges::all_of(summaries, [](const auto& summary) { return summary.has_value(); }))
+    fence_epoch = context_.host.get_durable_fence_epoch();
   return fence_epoch > known_epoch ? "the fence has seen an epoch that no node knows" : "";
 }
 

@@ -51,6 +51,11 @@ void DurabilityTracker::advance() {
   if (std::exchange(durable_batch_, batch) != batch) context_.host.set_durable_batch(batch);
 }
 
+Epoch DurabilityTracker::find_durable_epoch() const {
+  const LogPosition position = context_.log.find_position(durable_batch_);
+  return position.batch == durable_batch_ ? position.epoch : 0;
+}
+
 std::string DurabilityTracker::explain_lagging_disks() const {
   std::vector<std::string_view> names;
   for (NodeIndex node = 0; node < kGroupSize; ++node) {

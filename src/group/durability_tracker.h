@@ -18,6 +18,8 @@ class DurabilityTracker {
   // Reads the synced batches, and calls StateHost::set_durable_batch() if the result has changed. The result
   // falls only with the commit index, that is when a fetch has replaced the log.
   void advance();
+  // Of the durable batch, or 0 if the log no longer has that.
+  [[nodiscard]] Epoch find_durable_epoch() const;
   [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
   // Names the disks that lag by 500 ms. Empty if none does.
   [[nodiscard]] std::string explain_lagging_disks() const;

@@ -496,7 +496,9 @@ void Member::Protocol::send_steering_heartbeat() {
     return;
   }
   const Epoch epoch = membership_.get_adopted_epoch();
-  SteeringHeartbeat heartbeat{.adopted_epoch = epoch, .timeout_ns = detector_.get_steering_timeout_ns()};
+  SteeringHeartbeat heartbeat{.adopted_epoch = epoch,
+                              .durable_epoch = durability_.find_durable_epoch(),
+                              .timeout_ns = detector_.get_steering_timeout_ns()};
   heartbeat.nodes[context_.self] = {context_.health, false, primary_ && primary_->is_serving() ? epoch : 0};
   for (const NodeIndex peer : context_.peers) {
     const Heartbeat& received = membership_.get_heartbeat(peer);

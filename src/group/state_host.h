@@ -82,6 +82,8 @@ class StateHost {
   virtual void send_steering_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) = 0;
   // The highest epoch that the network knows, or 0. A bootstrap or a recovery chooses an epoch above it.
   [[nodiscard]] virtual Epoch get_fence_epoch() const = 0;
+  // The highest of which the network has heard that two disks have a batch.
+  [[nodiscard]] virtual Epoch get_durable_fence_epoch() const { return get_fence_epoch(); }
   // Before a clean stop, once the node has withdrawn. Repeated until it returns true: the workers have served
   // what still arrived, and their counts are in the log.
   virtual bool drain_traffic() = 0;

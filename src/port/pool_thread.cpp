@@ -23,6 +23,7 @@ class PoolWatchingSteering final : public Steering {
     return quality;
   }
   Epoch get_fence_epoch() override { return steering_->get_fence_epoch(); }
+  Epoch get_durable_fence_epoch() override { return steering_->get_durable_fence_epoch(); }
 
   void record_progress() { progress_count_.add(); }
 

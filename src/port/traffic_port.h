@@ -28,6 +28,9 @@ class Steering {
   [[nodiscard]] virtual PathQuality get_path_quality() { return {}; }
   // The highest primary_epoch that the far end is known to have received from any node, or 0.
   [[nodiscard]] virtual Epoch get_fence_epoch() = 0;
+  // The same for durable_epoch. A power loss can erase a later epoch from every disk, but not this one. A far
+  // end that does not record it gives the upper bound.
+  [[nodiscard]] virtual Epoch get_durable_fence_epoch() { return get_fence_epoch(); }
 };
 
 // nat.inside_mtu and nat.outside_mtu, indexed by Side.

@@ -52,6 +52,7 @@ class Host final : public group::StateHost {
     steering_.send_heartbeat(heartbeat, now_ns);
   }
   [[nodiscard]] Epoch get_fence_epoch() const override { return steering_.get_fence_epoch(); }
+  [[nodiscard]] Epoch get_durable_fence_epoch() const override { return steering_.get_durable_fence_epoch(); }
   bool drain_traffic() override { return workers_.drain_workers(clock_.get_monotonic_ns()); }
 
   void prepare_takeover() override;

@@ -63,6 +63,7 @@ class TestNode {
   void set_state(Health health, Epoch primary_epoch = 0) {
     const std::lock_guard lock(mutex_);
     heartbeat_.nodes.at(index_) = {.health = health, .primary_epoch = primary_epoch};
+    heartbeat_.durable_epoch = primary_epoch;
   }
   // From now on the peer network says that `node` is the healthy primary.
   void set_peer_primary(NodeIndex node, Epoch epoch) {

@@ -154,6 +154,22 @@ TEST_F(TunnelSessionTest, IgnoresAReportThatIsNotTheLatest) {
   EXPECT_EQ(exchange_report(session, {}).fence_epoch, 0U);
 }
 
+TEST_F(TunnelSessionTest, KeepsTheHighestDurableEpochApartFromThePrimarys) {
+  TunnelSession session = start_session();
+  exchange_report(session, {.primary_epoch = 7, .durable_epoch = 4});
+  const GatewayStatus status = exchange_report(session, {.durable_epoch = 0});
+  EXPECT_EQ(status.fence_epoch, 7U);
+  EXPECT_EQ(status.durable_epoch, 4U);
+}
+
+TEST_F(TunnelSessionTest, CountsThePrimarysEpochAsDurableInAReportOfAnEarlierRelease) {
+  TunnelSession session = start_session();
+  const NodeReport report{.counter = ++report_counter_, .primary_epoch = 7, .durable_epoch = 0};
+  session.send_message(control_socket_, 0,
+                       get_object_bytes(report).first(offsetof(NodeReport, durable_epoch)));
+  EXPECT_EQ(exchange_report(session, {.durable_epoch = 0}).durable_epoch, 7U);
+}
+
 TEST_F(TunnelSessionTest, TakesAReportThatALaterReleaseHasExtended) {
   TunnelSession session = start_session();
   struct {

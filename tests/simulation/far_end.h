@@ -20,7 +20,13 @@ class FarEnd {
         now_ns - created_ns > heartbeat.timeout_ns ? now_ns + heartbeat.timeout_ns + kPollIntervalNs : 0;
     update_forwarders();
     router_.handle_heartbeat(node, heartbeat.nodes[node], heartbeat.timeout_ns, scheduler_.get_time_ns());
-    fence_epoch = std::max(fence_epoch, heartbeat.nodes[node].primary_epoch);
+    durable_epoch_ = std::max(get_durable_epoch(), heartbeat.durable_epoch);
+    reported_epoch_ = fence_epoch = std::max(fence_epoch, heartbeat.nodes[node].primary_epoch);
+  }
+
+  // An epoch that a test has assigned to fence_epoch counts as durable.
+  [[nodiscard]] Epoch get_durable_epoch() const {
+    return fence_epoch == reported_epoch_ ? durable_epoch_ : fence_epoch;
   }
 
   // A real far end polls all the time. This one makes the calls that it has missed, which saves events.
@@ -47,6 +53,8 @@ class FarEnd {
 
   const Scheduler& scheduler_;
   port::Router router_{SteeringMode::kPrimary};
+  Epoch reported_epoch_ = 0;  // fence_epoch after the last heartbeat.
+  Epoch durable_epoch_ = 0;
   MonotonicNs polled_ns_ = 0;
   std::array<MonotonicNs, kGroupSize> stale_end_ns_{};
 };

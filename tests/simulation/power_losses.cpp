@@ -90,11 +90,10 @@ void check_loaded_batch(World& world, BatchIndex required_batch) {
     throw Violation(fmt::format("P2: no disk has batch {}, which was synced or confirmed", required_batch));
 }
 
-// An election while the disks hang leaves an epoch that only the fence knows. A write error leaves a gap.
+// A write error leaves a gap.
 bool needs_operator(const World& world, bool have_disks_failed) {
-  const std::string description = world.describe_nodes();
-  return description.find("no automatic recovery: the fence") != std::string::npos ||
-         (have_disks_failed && description.find("no automatic recovery: fewer") != std::string::npos);
+  return have_disks_failed &&
+         world.describe_nodes().find("no automatic recovery: fewer") != std::string::npos;
 }
 
 }  // namespace

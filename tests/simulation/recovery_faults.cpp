@@ -151,19 +151,9 @@ class RecoveryFaults {
   }
 
   void expect_service() {
-    const auto has_obstacle = [this] {
-      return world_.describe_nodes().find("the fence has seen") != std::string::npos;
-    };
     scheduler_.run_for(kLongestPauseNs);
     for (NodeIndex node = 0; node < kGroupSize; ++node) start_node(node, 0);
     wait_for_automatic_recovery(world_);
-    if (world_.find_primary() == nullptr && has_obstacle()) {
-      const Loss loss = world_.settings.waits_for_disk ? Loss::kUnusedBatches : Loss::kConnections;
-      for (int attempt = 0; attempt < 2 && world_.find_primary() == nullptr; ++attempt) {
-        request_recovery(world_, *world_.machines[0].process, result_, loss);
-        scheduler_.run_for(kLongestPauseNs);
-      }
-    }
     wait_for_protection(world_);
   }
 

@@ -95,6 +95,9 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   Epoch get_fence_epoch() override {
     return world_.settings.is_fence_visible ? world_.far_end.fence_epoch : initial_fence_epoch_;
   }
+  Epoch get_durable_fence_epoch() override {
+    return world_.settings.is_fence_visible ? world_.far_end.get_durable_epoch() : initial_durable_epoch_;
+  }
 
   // Called between a worker's check of its lease and its transmit.
   std::function<void()> before_transmit = [] {};
@@ -109,6 +112,7 @@ class SimulatedPort final : public port::QueueSet, public port::Steering {
   Process& process_;
   std::array<SimulatedQueue, kWorkerCount> queues_;
   const Epoch initial_fence_epoch_ = world_.far_end.fence_epoch;
+  const Epoch initial_durable_epoch_ = world_.far_end.get_durable_epoch();
   MonotonicNs carrier_ns_ = 0;  // When the carrier returns.
   bool is_fault_at_gateway_ = false;
   std::optional<NodeIndex> outranked_node_;

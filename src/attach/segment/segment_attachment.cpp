@@ -109,7 +109,7 @@ void SegmentAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monot
                         .primary_epoch = states[self_].primary_epoch,
                         .timeout_ns = heartbeat.timeout_ns,
                         .report = quality_.report},
-                       now_ns);
+                       heartbeat.durable_epoch, now_ns);
   }
 }
 
@@ -233,7 +233,11 @@ std::string_view SegmentAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
 }
 
 Epoch SegmentAttachment::get_fence_epoch() {
-  Epoch epoch = segment_router_.get_highest_epoch();
+  return std::max(segment_router_.get_highest_epoch(), get_durable_fence_epoch());
+}
+
+Epoch SegmentAttachment::get_durable_fence_epoch() {
+  Epoch epoch = 0;
   for (const SegmentProber& prober : probers_)
     epoch = std::max(epoch, prober.get_filter_epoch().value_or(Epoch{0}));
   return epoch;

@@ -28,6 +28,7 @@ class SegmentAttachment final : public Attachment {
   std::string_view get_path_fault(MonotonicNs now_ns) override;
   PathQuality get_path_quality() override { return quality_; }
   Epoch get_fence_epoch() override;
+  Epoch get_durable_fence_epoch() override;
 
  private:
   [[nodiscard]] bool should_expect_echo(const port::ForwarderStates& states, MonotonicNs now_ns);

@@ -107,7 +107,7 @@ bool SegmentProber::handle_heartbeat(const port::MacAddress& source, const Segme
   return true;
 }
 
-void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) {
+void SegmentProber::send_frames(SegmentHeartbeat heartbeat, Epoch durable_epoch, MonotonicNs now_ns) {
   heartbeat.header = {kProbeVersion, kSegmentHeartbeat, group_id_, self_};
   for (std::size_t index = 0; index < kGroupSize; ++index)
     heartbeat.steering_packet_counts[index] = segment_.get_steering_packet_count(index);
@@ -136,9 +136,7 @@ void SegmentProber::send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns) 
   }
   link_prober_.send_due_probes(segment_.get_gateway(), (heartbeat.claim_mask & 1) != 0, now_ns);
   vlan_prober_.send_due_probes(now_ns);
-  if (std::exchange(probed_epoch_, heartbeat.primary_epoch) == heartbeat.primary_epoch &&
-      now_ns < next_port_probe_ns_)
-    return;
+  if (std::exchange(probed_epoch_, durable_epoch) == durable_epoch && now_ns < next_port_probe_ns_) return;
   next_port_probe_ns_ = now_ns + kPortProbeIntervalNs;
   has_carrier_ = socket_->has_carrier();
   if (!requires_filter_ && !is_filter_optional_) return;

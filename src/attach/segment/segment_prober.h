@@ -28,7 +28,8 @@ class SegmentProber {
   void receive_frames(const std::function<void(const SegmentHeartbeat&)>& accept_heartbeat,
                       MonotonicNs now_ns);
   // `heartbeat` has the node's state; this fills in the other fields.
-  void send_frames(SegmentHeartbeat heartbeat, MonotonicNs now_ns);
+  // The switch filter records durable_epoch.
+  void send_frames(SegmentHeartbeat heartbeat, Epoch durable_epoch, MonotonicNs now_ns);
   // is_echo_expected: another node is alive and could forward. It may have been dead for
   // suspicion_timeout_ns.
   void update_fault(bool is_echo_expected, MonotonicNs suspicion_timeout_ns, MonotonicNs now_ns);

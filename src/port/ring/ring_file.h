@@ -130,7 +130,8 @@ struct alignas(2 * kCacheLineBytes) SharedWord : std::atomic<Value> {};
 struct RingHeader {
   std::array<char, 16> format;
   RingLayout layout;
-  SharedWord<Epoch> highest_epoch;  // The highest primary_epoch of any heartbeat.
+  std::atomic<Epoch> durable_epoch;  // The highest of any heartbeat.
+  SharedWord<Epoch> highest_epoch;   // The highest primary_epoch of any heartbeat.
   std::array<RingHeartbeat, kMaxRingLaneCount> heartbeats;
   // How many incarnations have claimed each lane.
   std::array<std::atomic<std::uint32_t>, kMaxRingLaneCount> generations;

@@ -260,6 +260,11 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
   alignas(kCacheLineBytes) std::atomic<bool> is_woken_{false};
 };
 
+void raise_epoch(std::atomic<Epoch>& highest_epoch, Epoch epoch) {
+  Epoch current = highest_epoch.load();
+  while (current < epoch && !highest_epoch.compare_exchange_weak(current, epoch)) continue;
+}
+
 class RingPort final : public QueueSet, public Steering {
  public:
   RingPort(const std::filesystem::path& path, std::size_t worker_count, NodeIndex self)
@@ -286,16 +291,15 @@ class RingPort final : public QueueSet, public Steering {
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
     const ForwarderState& state = heartbeat.nodes[self_];
     RingHeader& header = file_.get_header();
-    Epoch epoch = header.highest_epoch.load();
-    while (epoch < state.primary_epoch &&
-           !header.highest_epoch.compare_exchange_weak(epoch, state.primary_epoch))
-      continue;
+    raise_epoch(header.highest_epoch, state.primary_epoch);
+    raise_epoch(header.durable_epoch, heartbeat.durable_epoch);
     header.heartbeats[lane_].store({self_, state.health, state.primary_epoch, heartbeat.timeout_ns, now_ns});
   }
 
   // Shared memory has no path that could fail.
   std::string_view get_path_fault(MonotonicNs /*now_ns*/) override { return {}; }
   Epoch get_fence_epoch() override { return file_.get_header().highest_epoch.load(); }
+  Epoch get_durable_fence_epoch() override { return file_.get_header().durable_epoch.load(); }
 
  private:
   const NodeIndex self_;

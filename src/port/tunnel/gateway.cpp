@@ -243,12 +243,16 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
     if (const auto chunk = session->open_message<PoolChunk>(datagram)) pool.assembler.add_chunk(*chunk);
     return;
   }
-  const auto report = session ? session->open_message<NodeReport>(datagram) : std::nullopt;
+  const auto report = session
+                          ? session->open_message<NodeReport>(datagram, offsetof(NodeReport, durable_epoch))
+                          : std::nullopt;
   if (!report || report->counter <= report_counters_[*node] || report->health > Health::kHealthy) return;
   report_counters_[*node] = report->counter;
   router_.handle_heartbeat(*node, {.health = report->health, .primary_epoch = report->primary_epoch},
                            report->timeout_ns, now_ns);
   highest_epoch_ = router_.get_highest_epoch();
+  durable_epoch_ = std::max(
+      durable_epoch_, report->durable_epoch == kAbsentEpoch ? report->primary_epoch : report->durable_epoch);
   const MonotonicNs end_ns = running_end_ns_[*node] = now_ns + convert_ms_to_ns(options_.silence_timeout_ms);
   if (report->health != Health::kWithdrawn) forwarding_end_ns_[*node] = end_ns;
   if (report->health != Health::kWithdrawn || report->is_member != 0) membership_end_ns_[*node] = end_ns;
@@ -263,7 +267,8 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
                              pool.assembler.get_version(),
                              {subnet.address, subnet.length, network_.get_max_mtus()},
                              !network_.steering->get_path_fault(now_ns).empty(),
-                             !get_quality().impairment.empty()};
+                             !get_quality().impairment.empty(),
+                             std::max(durable_epoch_, network_.steering->get_durable_fence_epoch())};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
 }
 
@@ -334,7 +339,8 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
       state.primary_epoch == reported_state_.primary_epoch)
     return;
   next_heartbeat_ns_ = now_ns + kGatewayHeartbeatIntervalNs;
-  SteeringHeartbeat heartbeat{.timeout_ns = kGatewayHeartbeatTimeoutNs,
+  SteeringHeartbeat heartbeat{.durable_epoch = durable_epoch_,
+                              .timeout_ns = kGatewayHeartbeatTimeoutNs,
                               .is_only_gateway = now_ns < only_gateway_end_ns_};
   heartbeat.nodes.fill(kAbsentForwarder);
   heartbeat.nodes[gateway_index_] = reported_state_ = state;

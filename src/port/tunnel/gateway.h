@@ -109,6 +109,7 @@ class Gateway {
   std::array<MonotonicNs, kGroupSize> membership_end_ns_ GUARDED_BY(mutex_) = {};
   std::array<bool, kGroupSize> has_other_gateway_ GUARDED_BY(mutex_) = {};  // By each node's last report.
   Epoch highest_epoch_ GUARDED_BY(mutex_) = 0;                              // Of router_.
+  Epoch durable_epoch_ GUARDED_BY(mutex_) = 0;                              // The highest of any report.
   std::optional<peer::Acceptor> acceptor_;  // Last: its thread uses the members above.
 };
 

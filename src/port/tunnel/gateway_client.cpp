@@ -63,7 +63,8 @@ void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, OtherGate
                           .health = std::min(state.health, get_path_health()),
                           .is_member = get_member_epoch(heartbeat) != 0,
                           .is_only_gateway = is_only_gateway,
-                          .mtus = policy_mtus_.get()};
+                          .mtus = policy_mtus_.get(),
+                          .durable_epoch = heartbeat.durable_epoch};
   if (session_) session_->send_message(socket_, self_, get_object_bytes(report));
   dialer_.set_gateway_silent(!session_ || std::min(silence_ns, now_ns - session_start_ns_) > kRedialSilenceNs,
                              get_member_epoch(heartbeat));
@@ -106,8 +107,8 @@ void GatewayClient::receive_statuses() {
   for (int index = 0; index < kMaxStatusCount && session_; ++index) {
     const auto datagram = receive_datagram(socket_, buffer);
     if (!datagram) return;
-    const auto status =
-        session_->open_message<GatewayStatus>(MutableBytes(buffer).first(datagram->bytes.size()));
+    const auto status = session_->open_message<GatewayStatus>(
+        MutableBytes(buffer).first(datagram->bytes.size()), offsetof(GatewayStatus, durable_epoch));
     if (!status) continue;
     was_answered_ = true;
     acknowledged_pool_version_ = status->pool_version;
@@ -119,6 +120,9 @@ void GatewayClient::receive_statuses() {
     is_gateway_impaired_ = status->is_impaired != 0;
     is_report_pending_ = false;
     fence_epoch_ = std::max(fence_epoch_, status->fence_epoch);
+    durable_fence_epoch_ =
+        std::max(durable_fence_epoch_,
+                 status->durable_epoch == kAbsentEpoch ? status->fence_epoch : status->durable_epoch);
   }
 }
 

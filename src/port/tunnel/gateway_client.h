@@ -36,6 +36,7 @@ class GatewayClient {
   [[nodiscard]] std::string_view get_path_fault() const;
   [[nodiscard]] PathQuality get_path_quality() const { return quality_; }
   [[nodiscard]] Epoch get_fence_epoch() const { return fence_epoch_; }
+  [[nodiscard]] Epoch get_durable_fence_epoch() const { return durable_fence_epoch_; }
 
  private:
   [[nodiscard]] TunnelParameters create_parameters() const;
@@ -76,6 +77,7 @@ class GatewayClient {
   std::uint64_t acknowledged_pool_version_ = 0;
   MonotonicNs next_pool_send_ns_ = 0;
   Epoch fence_epoch_ = 0;
+  Epoch durable_fence_epoch_ = 0;
   MonotonicNs next_log_ns_ = 0;
   GatewayDialer dialer_;  // After socket_, whose port it announces.
 };

@@ -40,6 +40,9 @@ inline SideMtus get_min_mtus(SideMtus first, SideMtus second) {
   return {std::min(first[0], second[0]), std::min(first[1], second[1])};
 }
 
+// The value of a message's last member if the sender's release lacks it. No epoch is higher.
+constexpr Epoch kAbsentEpoch{UINT64_MAX};
+
 struct NodeReport {
   std::uint64_t counter = 0;  // Counts the reports of a node process.
   Epoch primary_epoch = 0;
@@ -50,6 +53,7 @@ struct NodeReport {
   std::uint8_t is_only_gateway = 0;
   std::uint8_t reserved = 0;
   SideMtus mtus{};  // Of the node's policy. Zeroes if it has none, and from earlier releases.
+  Epoch durable_epoch = kAbsentEpoch;  // See SteeringHeartbeat.
 };
 
 struct GatewayInterfaces {
@@ -64,8 +68,9 @@ struct GatewayStatus {
   Epoch fence_epoch = 0;           // See Steering::get_fence_epoch.
   std::uint64_t pool_version = 0;  // The last of which all PoolChunks have arrived in this session.
   GatewayInterfaces interfaces;
-  std::uint16_t has_path_fault = 0;  // Not 0: its own network port passes nothing.
-  std::uint16_t is_impaired = 0;     // Not 0: that port fails a part of the traffic.
+  std::uint16_t has_path_fault = 0;    // Not 0: its own network port passes nothing.
+  std::uint16_t is_impaired = 0;       // Not 0: that port fails a part of the traffic.
+  Epoch durable_epoch = kAbsentEpoch;  // See Steering::get_durable_fence_epoch.
 };
 static_assert(std::has_unique_object_representations_v<NodeReport> &&
               std::has_unique_object_representations_v<GatewayStatus>);

@@ -40,12 +40,16 @@ static_assert(std::has_unique_object_representations_v<TunnelParameters>);
 struct TunnelSession {
   void send_message(const FileDescriptor& socket, NodeIndex source, Bytes message);
   // Decrypts in place. Empty unless `datagram` is a new, authentic Message of this session. It ignores what
-  // follows the Message, which a later release may add.
+  // follows the Message, which a later release may add. The members from min_bytes on keep their defaults if
+  // an earlier release has not sent them.
   template <class Message>
-  std::optional<Message> open_message(MutableBytes datagram) {
+  std::optional<Message> open_message(MutableBytes datagram, std::size_t min_bytes = sizeof(Message)) {
     const std::optional<Bytes> payload = control_codec.open_datagram(datagram);
-    if (!payload || payload->size() < sizeof(Message)) return std::nullopt;
-    return load_unaligned<Message>(payload->data());
+    if (!payload || payload->size() < min_bytes) return std::nullopt;
+    auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(Message)>>(Message());
+    std::copy_n(payload->begin(), payload->size() < sizeof(Message) ? min_bytes : sizeof(Message),
+                bytes.begin());
+    return std::bit_cast<Message>(bytes);
   }
 
   SessionId id;

@@ -64,6 +64,10 @@ class TunnelPort final : public QueueSet, public Steering {
   Epoch get_fence_epoch() override {
     return std::ranges::max_element(clients_, {}, &GatewayClient::get_fence_epoch)->get_fence_epoch();
   }
+  Epoch get_durable_fence_epoch() override {
+    return std::ranges::max_element(clients_, {}, &GatewayClient::get_durable_fence_epoch)
+        ->get_durable_fence_epoch();
+  }
 
   void set_pool(const AddressSet& pool) {
     pool_ = pool;
