@@ -51,7 +51,7 @@ void Membership::read_run_record(RunRecord& record) {
   recorded_incarnations_ = record.incarnations;
   // An epoch whose first batch was not synced yet then explains the fence's, and does not suggest stale
   // disks.
-  if (!clean_disk_ && record.group_id == context_.history.group_id &&
+  if (!clean_disk_ && record.synced.group_id == context_.history.group_id &&
       context_.get_state_summary().is_intact())
     adopt_epoch(record.adopted_epoch);
 }
@@ -61,14 +61,12 @@ void Membership::update_run_record() {
   if (record == nullptr || !is_admitted(admission_state_)) return;
   record->incarnations = incarnations_;
   recorded_incarnations_ = {};
-  if (const BatchIndex batch = context_.host.get_synced_batch(); batch != 0 && context_.state_flags == 0) {
-    log::History history = context_.history;
-    history.remove_recoveries_after(batch, {});
-    record->group_id = history.group_id;
-    record->recovery_count = history.recovery_count;
-    record->synced_batch = batch;
+  if (const BatchIndex batch = context_.host.get_synced_batch();
+      batch != 0 && (context_.state_flags & ~StateSummary::kIsUnverified) == 0) {
+    record->is_verified = context_.state_flags == 0 ? 1 : 0;
+    record->synced = SyncedPosition::create(context_.history, batch);
   }
-  if (record->group_id == context_.history.group_id) record->adopted_epoch = adopted_epoch_;
+  if (record->synced.group_id == context_.history.group_id) record->adopted_epoch = adopted_epoch_;
 }
 
 // A stop that only saves the loaded clean stop again proves no more than the start did.
@@ -127,6 +125,8 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
   if (heartbeat.state.incarnations[context_.self] == recorded_incarnations_[context_.self])
     confirming_nonces_[peer] = sender.nonce;
   summaries_[peer] = summary;
+  check_peer_disk(peer);
+  handle_rollback_report(peer);
   loading_end_ns_[peer] =
       heartbeat.has_flag(Heartbeat::kMustLoadDisk)
           ? context_.running_ns + kTeardownTimeoutNs
@@ -137,6 +137,31 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
       std::max({max_received_epoch_, heartbeat.state.adopted_epoch, heartbeat.position.epoch});
   has_seen_log_ |= heartbeat.has_flag(Heartbeat::kHasSeenLog) || heartbeat.position != LogPosition();
   context_.request_control_step();
+}
+
+// Only a committed batch counts, since a later primary may truncate any other.
+void Membership::check_peer_disk(NodeIndex peer) {
+  const Heartbeat& heartbeat = get_heartbeat(peer);
+  const BatchIndex batch = std::min(heartbeat.synced_batch, heartbeat.committed_batch);
+  if (batch != 0 && heartbeat.state.history_id == context_.history.get_lineage_id())
+    synced_positions_[peer] = SyncedPosition::create(context_.history, batch);
+  std::optional<StateSummary>& state = summaries_[peer];
+  if (state && state->is_intact() && heartbeat.committed_batch == 0 &&
+      synced_positions_[peer].shows_rollback(state->history, state->position.batch))
+    state->flags |= StateSummary::kIsRolledBack;
+}
+
+// The peer may restart and forget, so this node keeps the report too. It has not fetched a state before its
+// admission, so the report is about the one that it has loaded.
+void Membership::handle_rollback_report(NodeIndex peer) {
+  if (!get_heartbeat(peer).has_flag(Heartbeat::kReportsRollback) || !has_echo(peer) ||
+      is_admitted(admission_state_) || context_.committed_batch != 0 || context_.discarded_state)
+    return;
+  const StateSummary own = context_.get_state_summary();
+  if (!own.is_intact()) return;
+  context_.state_flags |= StateSummary::kIsRolledBack;
+  if (RunRecord* const record = context_.options.run_record)
+    record->synced = {own.history.group_id, own.history.recovery_count, own.position.batch + 1};
 }
 
 // If both peers lose their state and then recover without this node, their new incarnation numbers can be
@@ -397,6 +422,9 @@ void Membership::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
   state.echo_nonce = get_heartbeat(peer).state.incarnations[peer].nonce;
   if (has_seen_log_) heartbeat.state_flags |= Heartbeat::kHasSeenLog;
   if (has_unreadable_state(context_.self)) heartbeat.state_flags |= Heartbeat::kHasUnreadableState;
+  if (const std::optional<StateSummary>& summary = summaries_[peer];
+      summary && (summary->flags & StateSummary::kIsRolledBack) != 0)
+    heartbeat.state_flags |= Heartbeat::kReportsRollback;
   if (clean_disk_) heartbeat.state_flags |= Heartbeat::kHasCleanDisk;
   heartbeat.echo_sent_ns = get_heartbeat(peer).sent_ns;
 }
@@ -406,7 +434,7 @@ std::string Membership::explain_copied_states() const {
   std::vector<std::string> reasons;
   for (const auto& [flag, description] :
        {std::pair(StateSummary::kIsCopy, "is a copy, which may be outdated"),
-        std::pair(StateSummary::kIsRolledBack, "was rolled back")}) {
+        std::pair(StateSummary::kIsRolledBack, "was rolled back, or is a replaced machine's")}) {
     std::vector<std::string_view> names;
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       const std::optional<StateSummary>& state = summaries[node];

@@ -21,6 +21,10 @@
 // reachable node or the fence shows committed history that no trusted state covers. Every committed batch was
 // on two nodes, so two current states cover all of it.
 //
+// A node remembers how far each peer's disk has been. A later incarnation with less is on a rolled-back
+// volume, or on a machine that has been replaced and does not know that. Its state is not intact, and it is
+// told so.
+//
 // In a planned move, the old incarnation keeps running until its successor is a voter. If the successor is
 // abandoned before that, the old one still has every vote and acknowledgement of this node. It then takes the
 // next number, and stays a voter.
@@ -162,6 +166,9 @@ class Membership {
   };
 
   void read_run_record(RunRecord& record);
+  // Both follow the acceptance of a heartbeat from `peer`.
+  void check_peer_disk(NodeIndex peer);
+  void handle_rollback_report(NodeIndex peer);
   void handle_refused_retirement(NodeIndex peer);
   [[nodiscard]] std::uint64_t choose_witness() const;
   [[nodiscard]] bool has_unreadable_state(NodeIndex node) const;
@@ -184,7 +191,8 @@ class Membership {
   GroupContext& context_;
   std::array<Heartbeat, kGroupSize> heartbeats_;
   StateSummaries summaries_;
-  std::array<MonotonicNs, kGroupSize> loading_end_ns_{};  // In GroupContext::running_ns.
+  std::array<SyncedPosition, kGroupSize> synced_positions_;  // Of the peers, across their incarnations.
+  std::array<MonotonicNs, kGroupSize> loading_end_ns_{};     // In GroupContext::running_ns.
   // Until when an answer counts that took longer than the peer timeout.
   std::array<MonotonicNs, kGroupSize> distant_echo_end_ns_{};
   std::array<std::optional<std::uint64_t>, kGroupSize>

@@ -128,7 +128,9 @@ struct Heartbeat {
   static constexpr std::uint32_t kProposesRecoveryOfThree = 1U << 26;
   static constexpr std::uint32_t kProposesRecoveryOfTwo = 1U << 27;
   static constexpr std::uint32_t kHasOlderFiles = 1U << 28;  // See HostBacklog.
-  static constexpr std::uint32_t kHasSummary = 1U << 31;     // HeartbeatWithSummary sets it.
+  // The receiver's state lacks batches that an earlier incarnation of that node has announced as synced.
+  static constexpr std::uint32_t kReportsRollback = 1U << 29;
+  static constexpr std::uint32_t kHasSummary = 1U << 31;  // HeartbeatWithSummary sets it.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }
 

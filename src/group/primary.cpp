@@ -32,16 +32,20 @@ void Primary::record_recovery() {
   const StateSummary own = context_.get_state_summary();
   std::uint32_t compared_mask = 0;
   int intact_state_count = 0;
+  int verified_state_count = 0;
   for (NodeIndex node = 0; node < kGroupSize && context_.options.is_replicated; ++node) {
     const std::optional<StateSummary>& state = summaries[node];
     if (!state || !descends_from(own, *state)) continue;
     compared_mask |= 1U << node;
     if (state->is_intact()) ++intact_state_count;
+    if (state->is_verified()) ++verified_state_count;
   }
-  // Of any two intact disks, one has each durable reservation. Without an operator, who would know of it, one
-  // of the volumes may have been rolled back.
-  const bool has_one_state =
-      intact_state_count < (context_.recovery_kind == RecoveryKind::kAutomaticOfThree ? 3 : 2);
+  // Of any two current disks, one has each durable reservation. One disk may be stale and pass for intact, so
+  // that takes three intact ones, or two that are verified. A replaced machine verifies its own stale disk,
+  // of which only an operator would know.
+  const bool has_two_current_states =
+      verified_state_count >= 2 && context_.recovery_kind != RecoveryKind::kAutomaticOfThree;
+  const bool has_one_state = intact_state_count < 3 && !has_two_current_states;
   // An earlier term may have ended before it logged its recovery.
   context_.history.remove_recoveries_after(own.position.batch, own.position);
   context_.history.add_recovery({context_.create_id(), own.position}, context_.options.read_wall_clock(),

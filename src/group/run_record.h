@@ -8,26 +8,44 @@
 
 namespace ftnat::group {
 
+// How far a node's disk has been.
+struct SyncedPosition {
+  std::uint64_t group_id = 0;  // 0: unknown.
+  std::uint64_t recovery_count = 0;
+  BatchIndex batch = 0;
+
+  // For a batch of a log that has `history`.
+  static SyncedPosition create(log::History history, BatchIndex batch) {
+    history.remove_recoveries_after(batch, {});
+    return {history.group_id, history.recovery_count, batch};
+  }
+  // Whether a state that was loaded with `history` and last_batch lacks batches that the disk has had.
+  [[nodiscard]] bool shows_rollback(const log::History& history, BatchIndex last_batch) const {
+    return group_id != 0 && group_id == history.group_id &&
+           std::pair(std::uint64_t{history.recovery_count}, last_batch) < std::pair(recovery_count, batch);
+  }
+};
+
 // Trivially copyable and without padding. All zeroes are no record. A crash may interrupt a write, and any
-// mix of old and new words is safe: no peer has heard of the new ones.
+// mix of old and new words is safe: no peer has heard of the new ones. A member may be appended, since a
+// shorter record is extended with zeroes.
 struct RunRecord {
   // As the last admitted run knew them. It writes them before it announces them.
   Incarnations incarnations;
   // Of the incarnation whose clean stop no run has used yet, or 0.
   std::uint64_t clean_stop_nonce = 0;
-  // The remaining members describe what the disk had when it last synced a batch.
-  std::uint64_t group_id = 0;
-  std::uint64_t recovery_count = 0;
-  BatchIndex synced_batch = 0;
-  Epoch adopted_epoch = 0;  // As of the last step, if that was in group_id.
+  SyncedPosition synced;    // At the last sync.
+  Epoch adopted_epoch = 0;  // As of the last step, if that was in synced.group_id.
+  // Not 0: `synced` is of a log that this machine has fetched or extended since its boot. Otherwise it only
+  // repeats what the disk had at the first start.
+  std::uint64_t is_verified = 0;
 
-  // Whether a state that was loaded with `history` and last_batch lacks batches that the disk has had.
-  [[nodiscard]] bool shows_rollback(const log::History& history, BatchIndex last_batch) const {
-    return group_id != 0 && group_id == history.group_id &&
-           std::pair(std::uint64_t{history.recovery_count}, last_batch) <
-               std::pair(recovery_count, synced_batch);
+  // Whether a state with `history` has every batch that its node has synced, unless `synced` shows a
+  // rollback.
+  [[nodiscard]] bool can_verify(const log::History& history) const {
+    return is_verified != 0 && synced.group_id == history.group_id;
   }
 };
-static_assert(sizeof(RunRecord) == 88 && std::has_unique_object_representations_v<RunRecord>);
+static_assert(sizeof(RunRecord) == 96 && std::has_unique_object_representations_v<RunRecord>);
 
 }  // namespace ftnat::group

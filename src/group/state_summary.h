@@ -19,7 +19,9 @@ struct StateSummary {
   static constexpr std::uint64_t kIsDamaged = 1;     // It has damage that a torn last write does not explain.
   static constexpr std::uint64_t kIsCopy = 2;        // See recovery/state_owner.h.
   static constexpr std::uint64_t kHasOtherKey = 4;   // Its owner had another shared key.
-  static constexpr std::uint64_t kIsRolledBack = 8;  // See RunRecord::shows_rollback().
+  static constexpr std::uint64_t kIsRolledBack = 8;  // See SyncedPosition::shows_rollback().
+  // No RunRecord covers it, so a truncated log or a rolled-back volume would look the same.
+  static constexpr std::uint64_t kIsUnverified = 16;
 
   log::History history;
   LogPosition position;
@@ -34,6 +36,7 @@ struct StateSummary {
   [[nodiscard]] bool is_intact() const {
     return !is_empty() && (flags & (kIsDamaged | kIsCopy | kIsRolledBack)) == 0;
   }
+  [[nodiscard]] bool is_verified() const { return is_intact() && (flags & kIsUnverified) == 0; }
   // The same state without its batches after committed_position.
   [[nodiscard]] StateSummary get_committed_prefix() const;
   // The same state without the recoveries that have committed no batch, and so supersede nothing.

@@ -4,6 +4,7 @@
 #include "config/log_size.h"
 #include "group/node_order.h"
 #include "nat/policy/policy_change.h"
+#include "node/supersession_marker.h"
 #include "recovery/state_copy.h"
 #include "storage/saved_state.h"
 #include "transfer/snapshot_probe.h"
@@ -98,6 +99,7 @@ std::shared_ptr<nat::Policy> NodeComponents::prefault_memory() {
 }
 
 transfer::LogFollower::Options NodeComponents::load_state() {
+  check_supersession_marker(environment.files);
   if (const nat::FormatLevel level = disk_store.load_minimum_level(); level > state.layout.format_level)
     nat::check_format_level("the data directory", level, state.layout.format_level);
   check_migration_error();
@@ -207,7 +209,7 @@ std::uint64_t NodeComponents::get_saved_state_flags() const {
 bool NodeComponents::is_state_rolled_back() const {
   const auto policy = state.share_policy();
   return environment.run_record != nullptr && policy && !disk_store.is_copy() && !disk_store.is_damaged() &&
-         environment.run_record->shows_rollback(policy->get_data().history, log.get_last_batch());
+         environment.run_record->synced.shows_rollback(policy->get_data().history, log.get_last_batch());
 }
 
 bool NodeComponents::is_state_outvoted(const recovery::OtherLayoutError& saved) const {
@@ -270,6 +272,8 @@ void NodeComponents::join_group(group::StateHost& member_host, bool bootstrap) {
     options.state_flags |= group::StateSummary::kIsRolledBack;
     options.clean_stop.reset();
   }
+  if (environment.run_record == nullptr || !environment.run_record->can_verify(options.history))
+    options.state_flags |= group::StateSummary::kIsUnverified;
   if (log.get_position() != LogPosition()) disk_store.renew_owner();
   member.emplace(std::move(options), environment.network, log, member_host);
   link_task.emplace(*member, worker_environment, log, host, workers.get_link_feedback(),

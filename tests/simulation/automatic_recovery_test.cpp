@@ -1,5 +1,6 @@
 // Automatic recovery, and crashes during a rolling restart. A test whose parameter names a mutant shows that
 // its scenario ends differently without that rule.
+#include "node/supersession_marker.h"
 #include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/history_fixture.h"
 
@@ -361,6 +362,126 @@ TEST_P(RecoveryRuleTest, VolumesThatWereRolledBackWithoutARebootWaitForTheOperat
   if (!GetParam()) return;
   EXPECT_THAT(get_status(0).reason, HasSubstr("state/ of node 0 and node 1 and node 2 was rolled back"));
   EXPECT_TRUE(has_unknown_ports(recover_on(0)));
+}
+
+// The old machine of node 1 is off while its successor runs, so it never learns that it was replaced.
+class ReplacedMachineTest : public RecoveryRuleTest {
+ protected:
+  // Node 2 then lags, node 0 is empty, and only the successor, which is unreachable, has the last batches.
+  void return_old_machine() {
+    kill_processes({1});
+    Machine& machine = world_.machines[1];
+    const DiskImage old_disk = std::exchange(machine.disk, {});
+    const auto old_record = machine.run_record;
+    world_.reboot_machine(1);
+    start_nodes({1});
+    wait_for_protection(world_);
+    run_rounds(8);
+    isolate_node(2);
+    run_rounds(8);
+    crash_nodes({0, 1});
+    world_.links = {};
+    world_.machines[0].disk.clear();
+    machine.disk = old_disk;
+    machine.run_record = old_record;
+  }
+};
+
+TEST_P(ReplacedMachineTest, ItsStateIsNotIntactAfterAnyRestart) {
+  test_rule("trust_replaced_machine");
+  return_old_machine();
+  start_nodes({0, 1});
+  ASSERT_EQ(resumes_service(), !GetParam());
+  if (!GetParam()) return;
+  EXPECT_THAT(get_status(2).reason,
+              HasSubstr("state/ of node 1 was rolled back, or is a replaced machine's"));
+  cut_power({1});
+  start_nodes({1});
+  EXPECT_FALSE(resumes_service());
+  EXPECT_TRUE(has_unknown_ports(recover_on(2)));
+}
+
+TEST_P(ReplacedMachineTest, ItStaysStaleWhenThePeerThatKnewRestarts) {
+  test_rule("forget_rollback_report");
+  return_old_machine();
+  start_nodes({1});
+  cut_power({2});
+  kill_processes({1});
+  start_nodes({0, 1, 2});
+  EXPECT_EQ(resumes_service(), !GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReplacedMachineTest, testing::Bool(),
+                         [](const testing::TestParamInfo<bool>& test) {
+                           return test.param ? "WithRule" : "Mutant";
+                         });
+
+TEST_F(AutomaticRecoveryTest, ASupersededMachineStartsOnlyOnceItIsEmptied) {
+  Machine& machine = world_.machines[1];
+  const std::shared_ptr<Process> old_process = machine.replaced = std::exchange(machine.process, nullptr);
+  old_process->pause(16 * kRoundNs);
+  machine.disk.clear();
+  start_nodes({1});
+  ASSERT_TRUE(world_.run_until([&] { return !machine.replaced; }, kSecondNs));
+  crash_nodes({1});
+  machine.disk = old_process->get_disk().create_crash_image(world_.scheduler);
+  for (int count = 0; count < 2; ++count) EXPECT_THROW(world_.start_process(1), node::SupersededError);
+  machine.disk.clear();
+  start_nodes({1});
+  wait_for_protection(world_);
+}
+
+TEST_P(RecoveryRuleTest, ARecoveryFromTwoDisksAssumesUnknownPortsAfterAReboot) {
+  test_rule("trust_unverified_disks");
+  cut_power({0, 1});
+  start_nodes({1});
+  EXPECT_EQ(has_unknown_ports(recover_on(2)), GetParam());
+}
+
+// The first start after the reboot takes part in a recovery that commits nothing, and writes a run record.
+TEST_F(AutomaticRecoveryTest, ARunRecordDoesNotVerifyADiskFromBeforeItsBoot) {
+  cut_power({0, 1});
+  start_nodes({1});
+  world_.change_links(1, true, true, [](Link& link) { link.is_stream_stalled = true; });
+  world_.log_checker.allow_loss(Loss::kEverything, world_.scheduler.get_time_ns() + kSecondNs);
+  ASSERT_EQ(get_process(2).request_recover(), std::nullopt);
+  ASSERT_TRUE(world_.run_until([&] { return world_.machines[1].run_record->synced.batch != 0; }, kSecondNs));
+  kill_processes({1, 2});
+  world_.links = {};
+  start_nodes({1, 2});
+  EXPECT_TRUE(has_unknown_ports(recover_on(2)));
+}
+
+TEST_F(AutomaticRecoveryTest, ARecoveryFromTwoDisksKnowsThePortsWithoutAReboot) {
+  kill_processes({0, 1});
+  start_nodes({1});
+  EXPECT_FALSE(has_unknown_ports(recover_on(2)));
+}
+
+TEST_P(RecoveryRuleTest, AnEpochThatNoDiskHasSyncedNeedsNoOperator) {
+  test_rule("require_lost_epoch");
+  const Epoch epoch = world_.far_end.fence_epoch;
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_tasks("disk", kSecondNs);
+  cut_power({0});
+  ASSERT_TRUE(world_.run_until([&] { return world_.far_end.fence_epoch > epoch; }, kSecondNs));
+  run_rounds(1);
+  cut_power({1, 2});
+  start_nodes({0, 1, 2});
+  EXPECT_EQ(resumes_service(), GetParam());
+}
+
+TEST_F(AutomaticRecoveryTest, TwoVolumesFromBeforeADurableEpochWaitForTheOperator) {
+  std::array<DiskImage, kGroupSize> disks;
+  for (const NodeIndex node : {1, 2})
+    disks[node] = get_process(node).get_disk().create_crash_image(world_.scheduler);
+  cut_power({0});
+  ASSERT_TRUE(resumes_service());
+  run_rounds(4);
+  cut_power({1, 2});
+  for (const NodeIndex node : {1, 2}) world_.machines[node].disk = disks[node];
+  start_nodes({0, 1, 2});
+  EXPECT_FALSE(resumes_service());
+  EXPECT_THAT(get_status(0).reason, HasSubstr("the fence has seen an epoch that no node knows"));
 }
 
 TEST_P(RecoveryRuleTest, APlannedMoveIsRolledBackInstead) {

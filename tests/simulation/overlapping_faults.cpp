@@ -1,6 +1,7 @@
 // Beyond the failure model: faults overlap on any nodes. Service may stop, but no promise about emitted
 // packets may break, and the group must resume once the faults end: by itself unless nodes have lost their
 // memory.
+#include "node/supersession_marker.h"
 #include "tests/simulation/process.h"
 #include "tests/simulation/scenario.h"
 
@@ -72,6 +73,12 @@ class OverlappingFaults {
   void start_processes() {
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       if (world_.machines[node].process || scheduler_.get_time_ns() < restart_ns_[node]) continue;
+      // The old machine has displaced this one. The operator lets it start once the old one is off.
+      if (world_.machines[node].replaced &&
+          world_.machines[node].disk.contains(node::kSupersessionMarkerName))
+        continue;
+      for (DiskImage* image : {&world_.machines[node].disk, &world_.machines[node].last_disk})
+        image->erase(node::kSupersessionMarkerName);
       // Stale clean disks on two nodes cannot be told from current ones, so only one node has backups.
       const DiskImage disk = world_.machines[node].disk;
       if (std::exchange(is_disk_damaged_[node], false))

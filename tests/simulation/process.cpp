@@ -1,6 +1,7 @@
 #include "tests/simulation/process.h"
 
 #include "config/log_size.h"
+#include "node/supersession_marker.h"
 
 namespace ftnat::simulation {
 namespace {
@@ -299,6 +300,7 @@ void Process::run_periodic_work() {
 // As Node::stop() does once the member has left the group.
 void Process::save_and_exit() {
   try {
+    if (get_status().role == group::Role::kSuperseded) node::write_supersession_marker(disk_);
     if (const auto stop_state = get_member().get_clean_stop_state()) {
       if (world_.settings.are_hosts_observed) world_.log_checker.record_clean_stop(stop_state->position);
       runner_.stop_tasks("disk");
@@ -309,6 +311,8 @@ void Process::save_and_exit() {
     }
   } catch (const std::system_error& error) {
     world_.trace("node {} cannot save its state: {}", self_, error.what());
+  } catch (const node::SupersededError& error) {
+    world_.trace("node {}: {}", self_, error.what());
   }
   if (is_restarting_ && !has_stop_signal_ && !has_exited()) {
     world_.scheduler.schedule(0, [&world = world_, node = self_] {
