@@ -311,14 +311,18 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
       report_.role == "waiting") {
     end_process(kCleanStopTimeoutMs);
   }
+  // It was started from a stored placement whose move has since ended, and would refuse every recovery.
+  const MemberMove& move = assignment.placement.move;
+  const bool is_successor = move.has_started() && move.new_member.id == report_.id;
+  if (process_ && may_be_abandoned_ && !is_successor && report_.role == "waiting")
+    end_process(kCleanStopTimeoutMs);
   if (!process_) {
     next_start_ns_ = get_now_ns() + kRetryIntervalNs;
     std::vector<std::string> arguments = {"--config", config_.path, "--node", config_.nodes[index_].name};
     has_bootstrap_option_ = assignment.may_bootstrap && !has_seen_epoch_;
     if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
-    if (const MemberMove& move = assignment.placement.move;
-        move.has_started() && move.new_member.id == report_.id)
-      arguments.emplace_back("--successor");
+    may_be_abandoned_ = is_successor;
+    if (is_successor) arguments.emplace_back("--successor");
     if (has_bootstrap_option_ && assignment.format_level != nat::get_release_format_level())
       arguments.insert(arguments.end(), {"--format-level", std::to_string(assignment.format_level)});
     append_foreign_addresses(arguments, foreign_addresses_);
@@ -354,6 +358,7 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   for (const metrics::PeerStatus& peer : status.peers)
     report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;
   report_.reason = status.is_primary() ? status.reason : "";
+  if (status.role == group::Role::kReplica || status.is_primary()) may_be_abandoned_ = false;
   has_seen_epoch_ |= status.epoch != 0;
   // A node that does not answer may still be the primary. If it is not, its successor announces a higher
   // epoch.

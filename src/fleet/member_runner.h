@@ -94,6 +94,7 @@ class MemberRunner {
   // The rest belongs to loop_ until that has ended.
   bool has_started_ = false;
   bool has_bootstrap_option_ = false;  // Of process_.
+  bool may_be_abandoned_ = false;      // process_ has --successor, and has not been seen as a voter.
   bool has_seen_epoch_ = false;        // The group has run, so no process gets --bootstrap.
   MemberReport report_;
   config::Config config_;

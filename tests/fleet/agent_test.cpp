@@ -164,6 +164,27 @@ TEST_F(FleetAgentTest, ACrashDuringAMoveStopsTheShardForItsQuorumTimeoutAndEight
               is_between(150 * kMillisecondNs, (150 + 8 * 10) * kMillisecondNs));
 }
 
+// A successor refuses an automatic recovery.
+TEST_F(FleetAgentTest, AMemberThatStartsFromTheStoredPlacementOfAnEndedMoveStopsBeingASuccessor) {
+  fleet_.get_store().set_drain(read_placement().members[find_replica_index()].machine, Drain::kSafe);
+  fleet_.run_until([&] { return read_placement().move.has_started(); });
+  const std::string machine = read_placement().move.new_member.machine;
+  fleet_.run_until([&] { return read_placement().move.phase != MovePhase::kCopying; });
+  fleet_.crash_machine(machine);
+  fleet_.run_until([&] { return read_placement().move.phase == MovePhase::kNone; });
+  fleet_.crash_machine(fleet_.get_primary_machine());
+  fleet_.get_etcd().stop();
+  fleet_.start_agent(machine);
+  const auto has_node = [&](bool is_successor) {
+    return std::ranges::any_of(fleet_.get_group().get_running_nodes(), [&](const NodeModel* node) {
+      return node->get_host() == machine && node->is_successor == is_successor;
+    });
+  };
+  fleet_.run_until([&] { return has_node(/*is_successor=*/true); });
+  fleet_.get_etcd().elect_leader();
+  EXPECT_LT(fleet_.run_until([&] { return has_node(/*is_successor=*/false); }), 3 * kSecondNs);
+}
+
 class FleetShardRemoval : public FleetAgentTest {
  protected:
   bool has_claim() {

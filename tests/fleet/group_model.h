@@ -24,6 +24,8 @@ class NodeModel : public NodeProcess {
   void crash();
   [[nodiscard]] const std::string& get_host() const { return config_.nodes[index_].host; }
 
+  bool is_successor = false;
+
  private:
   friend class GroupModel;
 
