@@ -4,6 +4,7 @@
 
 #include "nat/state/row_links.h"
 #include "recovery/slot_numbering.h"
+#include "recovery/snapshot_format.h"
 
 namespace ftnat::recovery {
 
@@ -42,7 +43,8 @@ bool copy_state(nat::NatState& source, LogPosition position, nat::NatState& dest
       });
     });
   }
-  FTNAT_ASSERT(destination.rebuild_derived_state(options.thread_count, options.cpus));
+  if (!destination.rebuild_derived_state(options.thread_count, options.cpus))
+    throw SnapshotError("its rows contradict each other");
   return needs_other_slots;
 }
 

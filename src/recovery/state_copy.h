@@ -17,7 +17,7 @@ class TableTooSmallError : public InputError {
 
 // Makes the empty `destination` a state that is ready to run and equals `source`, which is at `position`.
 // The layouts differ only in max_connections. Returns whether the connections needed other slots. Throws
-// TableTooSmallError.
+// TableTooSmallError, and SnapshotError if the rows contradict each other.
 bool copy_state(nat::NatState& source, LogPosition position, nat::NatState& destination,
                 const ReplayOptions& options);
 

@@ -15,6 +15,12 @@ namespace {
 
 constexpr std::size_t kMaxOpenLogCount = 8;  // One in each of the three stages; the others are being read.
 
+// Such an error is no damage of the disk, so the load must fail instead of ignoring the file.
+bool is_out_of_memory(const std::exception& error) {
+  const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+  return system_error != nullptr && system_error->code() == std::errc::not_enough_memory;
+}
+
 // Without its rules. Empty if it is invalid. Throws InputError for an unsupported level, since ignoring that
 // state would lose it.
 std::optional<nat::PolicyData> read_policy(Bytes encoded_policy, const nat::NatLayout& layout) {
@@ -68,7 +74,13 @@ class StateLoader {
     nat::NatState saved(layout, state.get_writer_count());
     LoadResult result = load_files(saved);
     // No batch with the new slots may extend the files.
-    if (copy_state(saved, result.end.position, state, options_)) result.log_id = 0;
+    try {
+      if (copy_state(saved, result.end.position, state, options_)) result.log_id = 0;
+    } catch (const SnapshotError& error) {
+      report_damage(fmt::format("ignoring the saved state: {}", error.what()));
+      state.clear();
+      return {.read_error = read_error_, .may_lack_synced_batches = true};
+    }
     return result;
   }
 
@@ -86,6 +98,7 @@ class StateLoader {
           is_fitting = !policy || fits_layout(*info, layout);
         });
       } catch (const std::system_error& error) {
+        if (is_out_of_memory(error)) throw;
         read_error_ = error.what();
         report_damage(read_error_);
       }
@@ -187,6 +200,7 @@ class StateLoader {
                              : version4::count_connections(state, options_.thread_count)))
           throw SnapshotError("its rows contradict each other");
       } catch (const std::runtime_error& error) {
+        if (is_out_of_memory(error)) throw;
         if (dynamic_cast<const std::system_error*>(&error) != nullptr) read_error_ = error.what();
         report_damage(fmt::format("ignoring {}: {}", chain_[index].file.name, error.what()));
         chain_.resize(index);
@@ -208,13 +222,14 @@ class StateLoader {
     OrderedStage row_stage;
     OrderedStage counter_stage;
     OrderedStage visitor_stage;
-    const auto load_file = [&](std::size_t index, Bytes bytes, const std::string& read_error) {
+    const auto load_file = [&](std::size_t index, Bytes bytes, const std::system_error* read_error) {
       const ParsedLog parsed(bytes);
       LogPosition predecessor;
       std::vector<log::BatchView> applied_batches;
       row_stage.run_item(index, [&] {
         if (!is_consistent) return;
-        if (!read_error.empty()) report_damage(read_error);
+        if (read_error != nullptr && is_out_of_memory(*read_error)) throw std::system_error(*read_error);
+        if (read_error != nullptr) report_damage(read_error->what());
         predecessor = end.position;
         std::vector<log::BatchView> batches = select_next_batches(parsed, state.layout, end);
         is_consistent = !needs_rows_ || applier.apply_batches(batches, options_);
@@ -235,9 +250,9 @@ class StateLoader {
                      for (std::size_t index = 0; (index = next_index++) < logs.size();) {
                        try {
                          files_.read_file(logs[index].name,
-                                          [&](Bytes bytes) { load_file(index, bytes, ""); });
+                                          [&](Bytes bytes) { load_file(index, bytes, nullptr); });
                        } catch (const std::system_error& error) {
-                         load_file(index, {}, error.what());
+                         load_file(index, {}, &error);
                        }
                      }
                    });

@@ -48,10 +48,11 @@ void FetchedSnapshot::append_bytes(Bytes bytes) {
   }
 }
 
-void FetchedSnapshot::cancel_copy() {
+void FetchedSnapshot::cancel_copy_if(bool needs_claim) {
   std::deque<std::unique_ptr<Segment>> queued_segments;  // These two are freed outside the lock.
   std::vector<std::unique_ptr<Segment>> spare_segments;
   const std::lock_guard guard(mutex_);
+  if (needs_claim && phase_ != Phase::kClaimed) return;
   phase_ = Phase::kCancelled;
   queued_segments.swap(queued_segments_);
   spare_segments.swap(spare_segments_);
@@ -73,13 +74,6 @@ bool FetchedSnapshot::take_segment(std::unique_ptr<Segment>& segment) {
   queued_segments_.pop_front();
   queued_bytes_ -= segment->size_bytes;
   return true;
-}
-
-void FetchedSnapshot::release_claim() {
-  std::unique_lock lock(mutex_);
-  if (phase_ != Phase::kClaimed) return;
-  lock.unlock();
-  cancel_copy();
 }
 
 }  // namespace ftnat::transfer

@@ -38,7 +38,7 @@ class FetchedSnapshot {
   void add_chunk(Bytes chunk);
 
   // For either side. Frees the memory.
-  void cancel_copy();
+  void cancel_copy() { cancel_copy_if(/*needs_claim=*/false); }
 
   // For the DiskWriter. Returns the SnapshotInfo of a copy for log_id, once.
   std::optional<recovery::SnapshotInfo> claim_copy(std::uint64_t log_id);
@@ -46,11 +46,12 @@ class FetchedSnapshot {
   // waiting. Throws SnapshotError if the claimed copy has been cancelled.
   bool take_segment(std::unique_ptr<Segment>& segment);
   // Cancels the claimed copy, but not a later one.
-  void release_claim();
+  void release_claim() { cancel_copy_if(/*needs_claim=*/true); }
 
  private:
   enum class Phase : std::uint8_t { kCancelled, kOffered, kClaimed };
 
+  void cancel_copy_if(bool needs_claim);
   // The caller holds mutex_.
   void append_bytes(Bytes bytes);
 
