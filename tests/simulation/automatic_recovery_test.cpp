@@ -342,7 +342,7 @@ TEST_P(RecoveryRuleTest, ARolledBackVolumeDoesNotVoteWithAPeerThatHasForgottenIt
 
 TEST_P(RecoveryRuleTest, WithOnlyTwoIntactStatesOneMayBeRolledBack) {
   test_rule("count_two_disks_as_intact");
-  cut_power({0, 1, 2});
+  kill_processes({0, 1, 2});  // Even their run records do not help.
   world_.machines[1].disk.clear();
   start_nodes({0, 1, 2});
   wait_for_protection(world_);

@@ -68,13 +68,13 @@ TEST_F(DirectoryOwnerTest, ACopyIsNoSecondStateHoweverOftenItsNodeStarts) {
   for (const NodeIndex copied_node : {0, 1}) {
     Disks restored = disks;
     restored[copied_node] = copy_files(disks[copied_node]);
-    start_from(restored, {0, 1});
-    stop_nodes({0, 1});
-    start_nodes({0, 1});
+    start_from(restored);
+    stop_nodes({0, 1, 2});
+    start_nodes({0, 1, 2});
     EXPECT_TRUE(has_unknown_ports(recover_on(0)));
-    crash_nodes({0, 1});
+    crash_nodes({0, 1, 2});
   }
-  start_from({disks[0], copy_files(disks[1]), disks[2]});
+  start_from(disks);
   EXPECT_FALSE(has_unknown_ports(recover_on(0)));
 }
 
@@ -86,7 +86,7 @@ TEST_F(DirectoryOwnerTest, ACopyIsIntactOnceItsNodeHasCaughtUp) {
   ASSERT_TRUE(wait_until_protected());
   run_rounds(8);
   crash_nodes({0, 1, 2});
-  start_nodes({0, 1});
+  start_nodes({0, 1, 2});
   EXPECT_FALSE(has_unknown_ports(recover_on(0)));
 }
 

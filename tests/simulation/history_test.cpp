@@ -185,12 +185,13 @@ TEST_F(HistoryTest, RunningAloneIsARecoveryUnlessTheNodeStoppedAlone) {
   EXPECT_EQ(recover_on(1), 0);
 }
 
-TEST_F(HistoryTest, OnlyARecoveryFromOneStateHasUnknownPorts) {
+TEST_F(HistoryTest, WithoutRunRecordsOnlyARecoveryFromThreeStatesKnowsThePorts) {
   start_unobserved_group();
   crash_nodes({0, 1, 2});
-  start_nodes({0, 1});
+  start_nodes({0, 1, 2});
   EXPECT_FALSE(has_unknown_ports(recover_on(0)));
   run_rounds(12);
+  crash_nodes({2});
   crash_nodes({0, 1});
   const DiskImage disk = world_.machines[0].disk;
   world_.machines[1].disk.clear();
@@ -225,8 +226,8 @@ TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
   };
   for (const NodeIndex node : {0, 1}) {
     EXPECT_TRUE(recovers_with_unknown_ports({0, 1}, node, /*is_torn=*/false));
-    EXPECT_FALSE(recovers_with_unknown_ports({0, 1}, node, /*is_torn=*/true));
-    EXPECT_FALSE(recovers_with_unknown_ports({0, 1, 2}, node, /*is_torn=*/false));
+    EXPECT_FALSE(recovers_with_unknown_ports({0, 1, 2}, node, /*is_torn=*/true));
+    EXPECT_TRUE(recovers_with_unknown_ports({0, 1, 2}, node, /*is_torn=*/false));
   }
 }
 

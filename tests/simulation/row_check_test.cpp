@@ -1,5 +1,6 @@
 // The nodes compare their rows in the background, and the one that differs from both others fetches the
 // state.
+#include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
@@ -130,8 +131,12 @@ TEST_P(CopiedRowTest, AFetchedStateCountsAfterAPassWithoutADifference) {
 
 INSTANTIATE_TEST_SUITE_P(Standbys, CopiedRowTest, testing::Bool());
 
+// The parameter says whether the rule is in force.
+class IncrementRowTest : public RowCheckTest, public testing::WithParamInterface<bool> {};
+
 // The row changes, node 1 copies it, the primary's memory fails, and only then does node 2 copy it.
-TEST_F(RowCheckTest, ARowThatAnIncrementHasCopiedDoesNotOutvoteTheThirdNode) {
+TEST_P(IncrementRowTest, ARowThatAnIncrementHasCopiedDoesNotOutvoteTheThirdNode) {
+  const mutants::ScopedMutant mutant(GetParam() ? "" : "count_increment_as_vote");
   start_checked_group({.max_replay_ns = 16 * kMillisecondNs});
   const auto get_applied_batch = [this](NodeIndex node) {
     return get_components(node).follower.state.get_applied_batch();
@@ -142,12 +147,16 @@ TEST_F(RowCheckTest, ARowThatAnIncrementHasCopiedDoesNotOutvoteTheThirdNode) {
     row.rate_arrivals_us[0] = value;
     table.restore(table.get_slot_count() - 1, row, batch);
   };
+  world_.is_traffic_paused = true;  // Or node 2 would fill its log, and then fetch a full snapshot.
+  world_.scheduler.run_for(3 * kSecondNs);
   const BatchIndex copy_batch = get_components(2).follower.state.get_copy_batch();
   const BatchIndex earlier_batch = get_applied_batch(2);
   ASSERT_TRUE(world_.run_until([&] { return get_applied_batch(2) > earlier_batch; }, kSecondNs));
   get_process(2).stall_tasks("fetch", 500 * kMillisecondNs);
-  run_rounds(1);
-  const BatchIndex change_batch = get_components(0).log.get_last_batch();
+  const BatchIndex change_batch = get_applied_batch(2) + 1;
+  ASSERT_TRUE(
+      world_.run_until([&] { return get_components(0).log.get_last_batch() >= change_batch; }, kSecondNs));
+  ASSERT_LT(get_applied_batch(1), change_batch);
   world_.corrupted_node = 0;
   store_idle_row(0, 1, change_batch);
   ASSERT_TRUE(world_.run_until([&] { return read_idle_row(1) == 1; }, kSecondNs));
@@ -157,9 +166,11 @@ TEST_F(RowCheckTest, ARowThatAnIncrementHasCopiedDoesNotOutvoteTheThirdNode) {
   const std::uint64_t differing_row_count = get_components(1).row_checker.get_differing_row_count();
   world_.scheduler.run_for(5 * kSecondNs);
   EXPECT_GT(get_components(1).row_checker.get_differing_row_count(), differing_row_count);
-  EXPECT_EQ(count_fetches(1), 0U);
-  EXPECT_EQ(read_idle_row(1), 1U);
+  EXPECT_EQ(count_fetches(1), GetParam() ? 0U : 1U);
+  EXPECT_EQ(read_idle_row(1), GetParam() ? 1U : 2U);
 }
+
+INSTANTIATE_TEST_SUITE_P(Rule, IncrementRowTest, testing::Bool());
 
 TEST_F(RowCheckTest, ThreeNodesThatDifferOnlyCountIt) {
   start_checked_group();

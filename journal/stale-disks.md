@@ -1,0 +1,40 @@
+# Which disks a recovery may trust
+
+## Problem
+
+A stale disk and a disk that stopped earlier have the same bytes. Three bugs came from guessing between them, in both directions:
+[a replaced machine](bugs/replaced-machine-loses-committed-flows.md) and [a truncated log](bugs/truncated-log-binds-port-twice.md) were trusted,
+and [three good disks](bugs/power-loss-after-election-needs-operator.md) were not. The evidence must come from outside the disk.
+
+## A replaced machine
+
+| Option | Result |
+| --- | --- |
+| A superseded node records that on its disk | Needed, or two machines displace each other every second. It was the first plan, and does not fix seed 500088091: there the old machine was paused before it had a number, so it is the successor that is superseded |
+| Put a directory's ID into the nonce | A nonce of 0.5.0 is random, so every upgrade would look like a replacement. Not built |
+| Peers remember each node's last synced and committed batch | Chosen. It needs no new field, and also exposes a rolled-back volume after a reboot |
+| The peer also tells the node, which keeps that in its run record | Chosen. In the seed, the only peer that knew restarts before the recovery |
+
+A fleet's member writes no marker. Its agent runs it only while the placement names it, and a marker on the right machine would need an operator.
+
+What remains: the old machine was off during the replacement, and every peer that saw the successor has restarted before they meet. That is a rolled-back volume after a reboot.
+Beside an empty disk and a lagging one, the recovery then loses the later batches, and uses the quarantine for unknown ports.
+
+## Two disks
+
+Each durable reservation is on two disks, so three intact states tolerate one stale disk, and two tolerate none. Assuming unknown ports in every recovery on two nodes would also
+charge a mere crash of two processes. So a state is *verified* if its process has committed or fetched it, or its run record says that an earlier process of this boot had.
+A record alone is not enough: the first start after a reboot would write one from the truncated log, and the second would trust it. The flag in the summary is the negative one, so
+a peer of 0.5.0 counts as verified, as it did.
+
+## The fence's epoch
+
+| Option | Result |
+| --- | --- |
+| A takeover waits for a sync | Every takeover would depend on two disks. Not built |
+| Tolerate a fence that is an election ahead | Two rolled-back volumes beside a crashed primary would resume by themselves |
+| The fence records the epoch of a batch that two disks have | Chosen. What a power loss can erase is then never evidence |
+
+The ring and the gateway keep both epochs, since they also steer by the higher one. The switch filter only stores a number, so the probes now give it the durable one, and an installed filter needs no change.
+
+`model/recovery.pml` has neither the fence, the command nor second machines, and these rules only make fewer states intact, so it is unchanged.
