@@ -35,7 +35,7 @@ The tester's script for that regression then showed 0 of 500 with `lease_ms = 20
 A new primary now takes the RST's time from the row's deadline (`ANewPrimaryTakesTheTimeOfAResetFromItsRow`). That has only milliseconds, and no sequence number, so a closer segment still undoes the RST.
 `ATakeoverBeforeTheReportLetsAnEarlierSegmentUndoTheReset` is the expected failure.
 
-**Still open: the node crashes before it reaches a primary.** Compare two runs in which a node with a lease falls silent, a RST is emitted, and that node then crashes. In one it has passed a challenge ACK, and
+**[Fixed later](crash-loses-challenge-ack.md): the node crashes before it reaches a primary.** Compare two runs in which a node with a lease falls silent, a RST is emitted, and that node then crashes. In one it has passed a challenge ACK, and
 in the other the RST was real. The survivors see the same in both, yet must give one connection the established timeout and the other the transitory one. So a fix must break another promise:
 
 | Change | What it breaks, at every crash of any node |

@@ -101,6 +101,8 @@ void Member::Protocol::advance_control() {
   link_monitor_.advance(election_.suspects_primary());
   durability_.advance();
   advance_lease();
+  lost_report_detector_.advance(primary_ && primary_->is_serving() ? membership_.get_adopted_epoch() : 0,
+                                has_primary());
   record_overloads();
   context_.host.set_log_overloaded(is_log_overloaded());
   context_.host.set_reserver_paused(should_pause_reserver());

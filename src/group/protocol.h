@@ -6,6 +6,7 @@
 #include "group/durability_tracker.h"
 #include "group/election.h"
 #include "group/health_monitor.h"
+#include "group/lost_report_detector.h"
 #include "group/member.h"
 #include "group/peer_link_monitor.h"
 #include "group/primary.h"
@@ -97,6 +98,7 @@ class Member::Protocol final : public PeerListener {
   HealthMonitor health_monitor_{context_, lease_, membership_, receiver_};
   DurabilityTracker durability_{context_, membership_};
   PriorityMonitor priority_monitor_{context_, membership_};
+  LostReportDetector lost_report_detector_{context_, membership_};
   std::optional<Primary> primary_;
   std::array<std::optional<Ack>, kGroupSize> early_acks_;  // See LogReceiver::request_early_session().
   std::array<SentHeartbeat, kGroupSize> sent_heartbeats_;

@@ -113,6 +113,9 @@ class StateHost {
   virtual void set_reserver_paused(bool is_paused) = 0;
   // Whether a peer's packets wait for every sync, which this node then does not delay.
   virtual void set_syncs_awaited(bool are_awaited) = 0;
+  // On a writable primary: a failed peer may have passed a segment that refutes a RST from first_batch on.
+  // The host gives those connections an unconfirmed RST, unless the epoch ends first.
+  virtual void demote_resets(BatchIndex first_batch) = 0;
   // On the primary: `body` follows the RequestsHeader of a message from `peer`.
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
   // In every role: `body` follows a FragmentsHeader.

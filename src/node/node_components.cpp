@@ -63,9 +63,9 @@ NodeComponents::NodeComponents(config::Config node_config, NodeIndex node_index,
                .disk_copy = &disk_writer.get_fetched_snapshot(),
                .get_required_batch = [this] { return disk_writer.get_required_batch(); },
                .staging_margin_bytes = environment.sizes.staging_margin_bytes}),
-      host(worker_environment, log, follower, workers, emit_controller, writer, *environment.port.steering,
-           fetcher, disk_writer.get_log(), environment.audit_sink, environment.measure_lock_stall_ns,
-           std::bind_front(&NodeComponents::find_service_stall, this)) {
+      host(worker_environment, log, follower, workers, emit_controller, writer, reset_demoter,
+           *environment.port.steering, fetcher, disk_writer.get_log(), environment.audit_sink,
+           environment.measure_lock_stall_ns, std::bind_front(&NodeComponents::find_service_stall, this)) {
   minimum_level_.set(disk_store.load_minimum_level());
 }
 
@@ -288,6 +288,7 @@ std::vector<NamedTask> NodeComponents::list_tasks() {
   tasks.push_back({"replay", follower.replay, Kind::kReplay});
   tasks.push_back({"dispatch", follower.dispatcher});
   tasks.push_back({"operator", operator_task, Kind::kOperator});
+  tasks.push_back({"reset-scan", reset_demoter});
   tasks.push_back({"disk-log", disk_writer.get_log(), Kind::kDiskLog});
   tasks.push_back({"disk", disk_writer, Kind::kDiskSnapshot});
   tasks.push_back({"fetch", fetcher});

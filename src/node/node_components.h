@@ -114,6 +114,7 @@ class NodeComponents {
   primary::LogWriter writer{worker_environment,  log,           follower, group_clock,
                             environment.network, initial_policy};
   primary::OperatorTask operator_task{state, follower, writer, environment.limits};
+  primary::ResetDemoter reset_demoter{writer};
   primary::WriterCuts cuts{writer, state.worker_gate};
   transfer::SnapshotSource snapshot_source{state, follower, cuts,
                                            environment.sizes.snapshot_chunk_entry_count};

@@ -7,8 +7,8 @@ namespace ftnat::primary {
 
 Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
            transfer::LogFollower& follower, datapath::WorkerPool& workers,
-           datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
-           transfer::SnapshotFetcher& fetcher, storage::DiskLogWriter& disk_log,
+           datapath::EmitController& emit_controller, LogWriter& writer, ResetDemoter& reset_demoter,
+           port::Steering& steering, transfer::SnapshotFetcher& fetcher, storage::DiskLogWriter& disk_log,
            const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns,
            ServiceStallFinder find_service_stall)
     : clock_(environment.clock),
@@ -19,6 +19,7 @@ Host::Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& 
       workers_(workers),
       emit_controller_(emit_controller),
       writer_(writer),
+      reset_demoter_(reset_demoter),
       steering_(steering),
       fetcher_(fetcher),
       disk_log_(disk_log),

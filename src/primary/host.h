@@ -8,6 +8,7 @@
 #include "datapath/request_relay.h"
 #include "port/traffic_port.h"
 #include "primary/log_writer.h"
+#include "primary/reset_demoter.h"
 #include "storage/disk_log_writer.h"
 #include "transfer/snapshot_fetcher.h"
 
@@ -23,8 +24,8 @@ class Host final : public group::StateHost {
   // audit_sink is null if it is disabled.
   Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
        transfer::LogFollower& follower, datapath::WorkerPool& workers,
-       datapath::EmitController& emit_controller, LogWriter& writer, port::Steering& steering,
-       transfer::SnapshotFetcher& fetcher, storage::DiskLogWriter& disk_log,
+       datapath::EmitController& emit_controller, LogWriter& writer, ResetDemoter& reset_demoter,
+       port::Steering& steering, transfer::SnapshotFetcher& fetcher, storage::DiskLogWriter& disk_log,
        const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns,
        ServiceStallFinder find_service_stall);
 
@@ -67,6 +68,7 @@ class Host final : public group::StateHost {
   void set_reserver_paused(bool is_paused) override { emit_controller_.set_reserver_paused(is_paused); }
   void set_syncs_awaited(bool are_awaited) override { disk_log_.set_syncs_awaited(are_awaited); }
   void set_log_overloaded(bool is_overloaded) override { emit_controller_.set_log_overloaded(is_overloaded); }
+  void demote_resets(BatchIndex first_batch) override { reset_demoter_.request_scan(first_batch); }
   void handle_requests(NodeIndex peer, Bytes body) override { relay_.handle_requests(peer, body); }
   void handle_fragment_reports(NodeIndex peer, Bytes body) override {
     relay_.handle_fragment_reports(peer, body);
@@ -90,6 +92,7 @@ class Host final : public group::StateHost {
   datapath::WorkerPool& workers_;
   datapath::EmitController& emit_controller_;
   LogWriter& writer_;
+  ResetDemoter& reset_demoter_;
   port::Steering& steering_;
   transfer::SnapshotFetcher& fetcher_;
   storage::DiskLogWriter& disk_log_;

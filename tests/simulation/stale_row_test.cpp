@@ -55,6 +55,12 @@ class StaleRowTest : public MemberTest {
     return send_segment(Side::kInside, kTcpAck, 1001, 2001, node);
   }
 
+  // A RST beside a crash becomes an unconfirmed one, which only a segment that undoes the RST clears.
+  bool is_reset_after_idling() {
+    world_.scheduler.run_for(convert_ms_to_ns(2 * transitory_timeout_ms_));
+    return has_unconfirmed_reset(2);
+  }
+
   [[nodiscard]] bool has_unconfirmed_reset(NodeIndex node) {
     const nat::NatState& state = get_process(node).get_components().state;
     return state.find_connection(kFlow.get_outbound_key()).version.row.has_unconfirmed_reset;
@@ -65,6 +71,7 @@ class StaleRowTest : public MemberTest {
 
   WorldSettings world_settings_;
   std::uint32_t transitory_timeout_ms_ = kFlowTimeoutMs;
+  std::uint32_t closed_timeout_ms_ = kClosedTcpTimeoutMs;
 
   void start_idle_group() {
     start_group(world_settings_);
@@ -72,6 +79,7 @@ class StaleRowTest : public MemberTest {
     nat::NatSettings settings = create_nat_settings(0);
     settings.timeouts.tcp_established_ms = 100 * kFlowTimeoutMs;
     settings.timeouts.tcp_transitory_ms = transitory_timeout_ms_;
+    settings.timeouts.tcp_closed_ms = closed_timeout_ms_;
     get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
     run_rounds(4);
   }
@@ -198,15 +206,64 @@ TEST_F(StaleRowTest, AChallengeAckAtADeposedPrimaryUndoesTheResetWithColdStandby
   EXPECT_TRUE(is_established_after_idling(1));
 }
 
-// An expected failure: a known issue.
-TEST_F(StaleRowTest, ACrashOfTheStaleReplicaLosesTheChallengeAck) {
+// The parameters are the stale node, of which 0 is a deposed primary, and the side that sends the RST.
+class LostChallengeAckTest : public StaleRowTest,
+                             public testing::WithParamInterface<std::tuple<NodeIndex, Side>> {};
+
+TEST_P(LostChallengeAckTest, TheConnectionSurvivesTheCrashOfTheStaleNode) {
+  const auto [stale_node, side] = GetParam();
+  closed_timeout_ms_ = transitory_timeout_ms_;  // Above half a lease, as every configurable value is.
   establish_connection();
-  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  if (stale_node == 0) {
+    world_.change_links(0, true, true, [](Link& link) { link.is_cut = true; });
+    ASSERT_TRUE(world_.run_until([&] { return get_status(1).is_serving; }, kSecondNs));
+  } else {
+    get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  }
+  EXPECT_TRUE(send_segment(side, kTcpRst, side == Side::kInside ? 1500 : 2500, 0, 1 - stale_node));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, stale_node));
+  get_process(stale_node).crash();
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostChallengeAckTest,
+                         testing::Combine(testing::Values(0, 1),
+                                          testing::Values(Side::kOutside, Side::kInside)));
+
+TEST_F(StaleRowTest, AResetBesideARestartBecomesUnconfirmedOnEveryNode) {
+  establish_connection();
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  restart_node(1);
+  ASSERT_TRUE(world_.run_until([&] { return world_.is_protected(); }, kSecondNs));
+  run_rounds(2);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) EXPECT_TRUE(has_unconfirmed_reset(node));
+}
+
+TEST_F(StaleRowTest, AResetAtTheEndOfASilentNodesLeaseBecomesUnconfirmed) {
+  transitory_timeout_ms_ = 3000;
+  establish_connection();
+  world_.change_links(1, true, true, [](Link& link) { link.is_cut = true; });
+  world_.scheduler.run_for(world_.settings.limits.read_lease_ns * 9 / 10);
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
-  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
   get_process(1).crash();
-  const bool is_established = is_established_after_idling();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_established), "is_established");
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, AResetLongBeforeACrashStands) {
+  transitory_timeout_ms_ = 3000;
+  establish_connection();
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  world_.scheduler.run_for(kSecondNs);
+  get_process(1).crash();
+  EXPECT_FALSE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, AResetBesideACleanStopAndAShortPauseStands) {
+  establish_connection();
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  get_process(2).pause(100 * kMillisecondNs);
+  get_process(1).stop_cleanly();
+  EXPECT_FALSE(is_established_after_idling());
 }
 
 TEST_F(StaleRowTest, AResetThatAnswersASegmentStandsDespiteTheClockError) {
@@ -226,7 +283,7 @@ TEST_F(StaleRowTest, ATakeoverDoesNotLetAnEarlierSegmentUndoTheReset) {
   world_.links = {};
   run_rounds(2);
   get_process(0).crash();
-  EXPECT_FALSE(is_established_after_idling());
+  EXPECT_TRUE(is_reset_after_idling());
 }
 
 // An expected failure: a known issue.
@@ -238,8 +295,8 @@ TEST_F(StaleRowTest, ATakeoverBeforeTheReportLetsAnEarlierSegmentUndoTheReset) {
   EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
   get_process(0).crash();
-  const bool is_established = is_established_after_idling();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_established), "is_established");
+  const bool is_reset = is_reset_after_idling();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reset), "is_reset");
 }
 
 TEST_F(StaleRowTest, ANewPrimaryTakesTheTimeOfAResetFromItsRow) {
@@ -249,7 +306,7 @@ TEST_F(StaleRowTest, ANewPrimaryTakesTheTimeOfAResetFromItsRow) {
   run_rounds(1);
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
   get_process(0).crash();
-  EXPECT_FALSE(is_established_after_idling());
+  EXPECT_TRUE(is_reset_after_idling());
 }
 
 TEST_F(StaleRowTest, ASegmentBeforeTheResetDoesNotUndoIt) {

@@ -1,0 +1,56 @@
+// Notices that a peer has failed with TCP segments that it may not have reported yet.
+//
+// A node passes steady segments by rows that are up to one read lease old, and reports afterwards those that
+// refute a RST (datapath/segment_verifier.h). If it fails first, nobody knows which RSTs were stray ones. So
+// the primary *demotes* every RST from one lease before the peer's silence until its lease has ended: see
+// StateHost::demote_resets(). Every node keeps track, since the primary may be the one that fails.
+#pragma once
+
+#include <deque>
+
+#include "group/membership.h"
+
+namespace ftnat::group {
+
+class LostReportDetector {
+ public:
+  LostReportDetector(GroupContext& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
+
+  // serving_epoch is 0 unless this node is the primary and runs requests.
+  void advance(Epoch serving_epoch, bool has_primary);
+
+ private:
+  // All times are in GroupContext::running_ns.
+  struct Sample {
+    MonotonicNs time_ns;
+    BatchIndex committed_batch;
+  };
+  // A peer's incarnation that may have unreported segments.
+  struct WatchedPeer {
+    std::uint64_t nonce = 0;
+    // It has reported every segment that refutes a RST up to the first sample's batch.
+    std::deque<Sample> samples;
+    MonotonicNs answer_ns = 0;  // When it last had a recent echo.
+    MonotonicNs late_ns = 0;    // When it was last silent or degraded.
+  };
+  struct Failure {
+    BatchIndex first_batch = 0;
+    MonotonicNs lease_end_ns = 0;
+    MonotonicNs end_ns = 0;  // Until then a new primary repeats the request, which may have been interrupted.
+    // Of the last request.
+    Epoch requested_epoch = 0;
+    bool was_lease_over = false;
+  };
+
+  void watch_peer(NodeIndex peer);
+  void add_sample(WatchedPeer& watched) const;
+  void record_failure(const WatchedPeer& watched);
+
+  GroupContext& context_;
+  const Membership& membership_;
+  std::array<WatchedPeer, kGroupSize> watched_peers_;
+  std::optional<Failure> failure_;
+};
+
+}  // namespace ftnat::group
