@@ -15,6 +15,9 @@ and [three good disks](bugs/power-loss-after-election-needs-operator.md) were no
 | Peers remember each node's last synced and committed batch | Chosen. It needs no new field, and also exposes a rolled-back volume after a reboot |
 | The peer also tells the node, which keeps that in its run record | Chosen. In the seed, the only peer that knew restarts before the recovery |
 
+Any change of the simulated node shifts a seed's schedule, so the seed's pass on the current code shows nothing. Instead, the two chosen rules alone were patched into 0.5.0. The seed then has the same 47 faults,
+refuses the recovery from batch 440, and later recovers from the successor's batch 889.
+
 A fleet's member writes no marker. Its agent runs it only while the placement names it, and a marker on the right machine would need an operator.
 
 What remains: the old machine was off during the replacement, and every peer that saw the successor has restarted before they meet. That is a rolled-back volume after a reboot.

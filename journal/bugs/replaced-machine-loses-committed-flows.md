@@ -4,5 +4,5 @@
 - **Symptom.** With a lagging replica and a second, empty machine, an automatic recovery dropped 1,000 of 1,000 synced flows, and could bind a port block twice.
 - **Cause.** Every start takes a higher incarnation number, so the restarted old machine displaced its successor. Its disk was an original, and so passed for intact.
 - **Fix.** A superseded node writes `state/superseded`, and then refuses to start. Peers also tell a node whose state ends before a batch that it had announced as synced, which is then not intact. See [the design](../stale-disks.md).
-- **Test.** `AutomaticRecoveryTest.ASupersededMachineStartsOnlyOnceItIsEmptied`, and `ReplacedMachineTest` with two mutants.
+- **Test.** `AutomaticRecoveryTest.ASupersededMachineStartsOnlyOnceItIsEmptied`, and `ReplacedMachineTest` with two mutants. `tests/known_bugs/replaced_machine_loses_committed_flows` runs it on real processes.
 - **Cost.** A successor that the old machine displaces needs the operator too. One heartbeat flag, which 0.5.0 ignores.

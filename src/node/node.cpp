@@ -15,6 +15,7 @@
 #include "node/network_factory.h"
 #include "node/port_factory.h"
 #include "node/previous_group.h"
+#include "node/supersession_marker.h"
 #include "node/task_thread.h"
 #include "peer/shared_key.h"
 #include "recovery/migration/migration.h"
@@ -115,7 +116,8 @@ auto call_member(LinkTask& link, Function function) {
 }  // namespace
 
 Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
-    : directory_lock_(config.nodes[self].data_directory),
+    : is_fleet_member_(!options.agent_socket.empty()),
+      directory_lock_(config.nodes[self].data_directory),
       run_record_file_(config.nodes[self].data_directory),
       network_(std::make_unique<peer::ClockExchange>(
           apply_wrapper(create_peer_network(config, self), options.wrap_network), self, *options.clock)),
@@ -220,6 +222,9 @@ void Node::stop() {
   }
   const auto clean_stop = call_member(*components_.link_task,
                                       [](group::Member& member) { return member.get_clean_stop_state(); });
+  // A fleet's placement decides where a member runs.
+  if (!is_fleet_member_ && get_member_status().role == group::Role::kSuperseded)
+    write_supersession_marker(*files_);
   if (!clean_stop) return;
   threads_->stop(NamedTask::Kind::kDiskSnapshot);
   threads_->stop(NamedTask::Kind::kDiskLog);

@@ -83,6 +83,7 @@ class Node final : public admin::NodeControl {
   group::OperationStatus run_operation(
       const std::function<std::optional<std::string>(group::Member&)>& request);
 
+  const bool is_fleet_member_;
   const DirectoryLock directory_lock_;
   const RunRecordFile run_record_file_;
   const std::unique_ptr<peer::ClockExchange> network_;

@@ -17,6 +17,7 @@
 #include "node/announced_prefixes.h"
 #include "node/fallback_config.h"
 #include "node/node.h"
+#include "node/supersession_marker.h"
 #include "port/pool_thread.h"
 #include "recovery/state_copy.h"
 
@@ -220,6 +221,8 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
     } catch (const OtherConfigError&) {
       continue;
     } catch (const nat::FormatLevelError&) {
+      throw;
+    } catch (const SupersededError&) {
       throw;
     } catch (const InputError& error) {
       if (!fallback.handle_start_error(error)) throw;

@@ -164,10 +164,15 @@ TEST_P(IncrementRowTest, ARowThatAnIncrementHasCopiedDoesNotOutvoteTheThirdNode)
   ASSERT_TRUE(world_.run_until([&] { return read_idle_row(2) == 2; }, kSecondNs));
   ASSERT_EQ(get_components(2).follower.state.get_copy_batch(), copy_batch);
   const std::uint64_t differing_row_count = get_components(1).row_checker.get_differing_row_count();
+  if (!GetParam()) {
+    EXPECT_THAT([&] { world_.scheduler.run_for(5 * kSecondNs); },
+                testing::ThrowsMessage<Violation>(testing::HasSubstr("diverges on node 1")));
+    return;
+  }
   world_.scheduler.run_for(5 * kSecondNs);
   EXPECT_GT(get_components(1).row_checker.get_differing_row_count(), differing_row_count);
-  EXPECT_EQ(count_fetches(1), GetParam() ? 0U : 1U);
-  EXPECT_EQ(read_idle_row(1), GetParam() ? 1U : 2U);
+  EXPECT_EQ(count_fetches(1), 0U);
+  EXPECT_EQ(read_idle_row(1), 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Rule, IncrementRowTest, testing::Bool());
