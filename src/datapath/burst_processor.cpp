@@ -246,6 +246,36 @@ template bool BurstProcessor::request_item<true>(const Frame&, const Item&, Ipv4
   return true;
 }
 
+[[gnu::always_inline]] inline BurstProcessor::Judgment BurstProcessor::judge_arrival(
+    const Frame& frame, const packet::Packet& packet, bool may_create, BatchIndex readable_batch,
+    std::uint32_t predicted_slot) const {
+  Judgment judgment{.request = {.flags = may_create ? nat::RouteRequest::kMayCreate : 0}};
+  const packet::DropReason reason =
+      translator_.prepare_request(frame, packet, judgment.request, judgment.host);
+  judgment.has_read_row =
+      reason == packet::DropReason::kNone && packet.kind != packet::PacketKind::kLaterFragment;
+  judgment.verdict =
+      judgment.has_read_row
+          ? judge_packet(packet, judgment.request, judgment.host, readable_batch, predicted_slot)
+          : nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason};
+  return judgment;
+}
+
+FramePrediction BurstProcessor::predict_frame(const Frame& frame, const packet::Packet& packet) const {
+  const nat::LocalVerdict verdict =
+      judge_arrival(frame, packet, /*may_create=*/true, permission_.get_readable_batch(), nat::kNoSlot)
+          .verdict;
+  if (verdict.kind != VerdictKind::kDecided) return {.is_held = true};
+  const std::uint64_t flow_hash =
+      packet.kind == packet::PacketKind::kLaterFragment
+          ? find_datagram_flow(state_.flow_index.compute_hash(packet::get_datagram_key(frame, packet)))
+      : packet::is_ipv6(frame, packet)
+          ? compute_order_hash(state_, packet.flow.key,
+                               state_.bindings.compute_hash(packet::get_ipv6_source(frame, packet)))
+          : state_.flow_index.compute_hash(packet.flow.key);
+  return {verdict.drop_reason == packet::DropReason::kNone, held_frames_.has_flow(flow_hash)};
+}
+
 [[gnu::noinline]] void BurstProcessor::judge_item(Frame frame, const Item& item) {
   if (item.parse_error != packet::DropReason::kNone) return output_.drop(frame, item.parse_error);
   const packet::Packet& packet = item.packet;
@@ -257,15 +287,11 @@ template bool BurstProcessor::request_item<true>(const Frame&, const Item&, Ipv4
       return output_.drop(frame, packet::DropReason::kOverload);
     remaining_opening_count_ -= may_create ? 1 : 0;
   }
-  nat::RouteRequest request{.flags = may_create ? nat::RouteRequest::kMayCreate : 0};
-  Ipv6Address host;
-  const packet::DropReason reason = translator_.prepare_request(frame, packet, request, host);
   const bool is_later_fragment = packet.kind == packet::PacketKind::kLaterFragment;
   if (state_.connections.get_batch(item.slot) > readable_batch_)
     readable_batch_ = permission_.get_readable_batch();
-  nat::LocalVerdict verdict = reason != packet::DropReason::kNone || is_later_fragment
-                                  ? nat::LocalVerdict{.kind = VerdictKind::kDecided, .drop_reason = reason}
-                                  : judge_packet(packet, request, host, readable_batch_, item.slot);
+  const auto [request, host, has_read_row, verdict] =
+      judge_arrival(frame, packet, may_create, readable_batch_, item.slot);
   if (verdict.needs_hint && hint_limiter_.try_acquire(item.hash, now_ms_))
     client_.add_hint(request.input, item.slot);
   const bool is_fragment = is_later_fragment || packet.kind == packet::PacketKind::kFirstFragment;
@@ -295,7 +321,6 @@ template bool BurstProcessor::request_item<true>(const Frame&, const Item&, Ipv4
   // accompanies the requests of its own burst. A steady one also precedes those of later bursts. Otherwise it
   // is judged again at its release, and the flow returns to the fast path.
   const bool is_tcp = packet.flow.key.protocol == packet::Protocol::kTcp;
-  const bool has_read_row = reason == packet::DropReason::kNone && !is_later_fragment;
   const bool follows_request = is_tcp && has_read_row && held->request_arrival_ns == now_ns_;
   if (verdict.kind == VerdictKind::kRefusedUnlessStale && !follows_request)
     return barrier_waits_.push_back({held, now_ns_});
@@ -339,9 +364,9 @@ HeldFrame* BurstProcessor::hold_frame(Frame frame, const packet::Packet& packet,
 // A collision only sends a later fragment to the FragmentCache before the first one.
 std::uint64_t BurstProcessor::match_datagram_flow(const Frame& frame, const Item& item) {
   const std::uint64_t hash = state_.flow_index.compute_hash(packet::get_datagram_key(frame, item.packet));
-  DatagramFlow& entry = datagram_flows_[hash % datagram_flows_.size()];
-  if (item.packet.kind == packet::PacketKind::kFirstFragment) entry = {hash, item.hash};
-  return entry.datagram_hash == hash ? entry.flow_hash : hash;
+  if (item.packet.kind == packet::PacketKind::kFirstFragment)
+    datagram_flows_[hash % datagram_flows_.size()] = {hash, item.hash};
+  return find_datagram_flow(hash);
 }
 
 void BurstProcessor::judge_barrier_waits() {

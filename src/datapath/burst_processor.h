@@ -31,6 +31,12 @@ inline std::uint64_t compute_order_hash(const nat::NatState& state, packet::Flow
   return state.flow_index.compute_hash(key);
 }
 
+// What the packet path would do with a frame, if it judged that next.
+struct FramePrediction {
+  bool passes_at_once = false;  // By its own verdict. It may still be held behind its flow.
+  bool is_held = false;
+};
+
 class BurstProcessor {
  public:
   // `seed` and `partition` are those of the Translator.
@@ -39,7 +45,7 @@ class BurstProcessor {
                  OpeningQueue& openings, OutputQueue& output, MessageQueue& outbox, std::uint64_t seed,
                  nat::Translator::Partition partition);
 
-  // Precedes the next five in each burst of the WorkerGate. The node has a lease from now_ns, which is after
+  // Precedes the next six in each burst of the WorkerGate. The node has a lease from now_ns, which is after
   // the frames' arrival, until lease_end_ns. Returns false if the policy is not in force yet, so that no
   // frame can be judged.
   bool begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns);
@@ -47,6 +53,12 @@ class BurstProcessor {
   // With defers_openings, the plain ones go to the OpeningQueue.
   std::size_t judge_frames(std::span<const Frame> frames, std::size_t max_opening_count,
                            bool defers_openings);
+  // For the LoadShedder, before judge_frames(). `packet` is valid.
+  [[nodiscard]] FramePrediction predict_frame(const Frame& frame, const packet::Packet& packet) const;
+  // Whether over 7/8 of the room for frames that wait for a read barrier is taken.
+  [[nodiscard]] bool has_many_barrier_waits() const {
+    return barrier_waits_.size() > held_frames_.get_capacity() / 16 * 7 + held_frames_.get_refusal_count();
+  }
   // Translates or drops held frames that are decided. Returns whether there were any.
   bool release_frames(MonotonicNs min_arrival_ns);
   // See SegmentVerifier.
@@ -80,6 +92,13 @@ class BurstProcessor {
     packet::DropReason parse_error;
   };
 
+  // The general path's verdict on a valid packet at its arrival.
+  struct Judgment {
+    nat::RouteRequest request;
+    Ipv6Address host;
+    bool has_read_row = false;
+    nat::LocalVerdict verdict;
+  };
   struct DatagramFlow {
     std::uint64_t datagram_hash;
     std::uint64_t flow_hash;
@@ -132,6 +151,8 @@ class BurstProcessor {
   bool request_item(const Frame& frame, const Item& item, Ipv4Address host_id = {});
   // For request_item(), in an overload. Returns false unless this node is the primary.
   bool refuse_opening(const Frame& frame, const Item& item);
+  [[nodiscard]] Judgment judge_arrival(const Frame& frame, const packet::Packet& packet, bool may_create,
+                                       BatchIndex readable_batch, std::uint32_t predicted_slot) const;
   void judge_item(Frame frame, const Item& item);
   // predicted_slot is for the key with predicted_host_id.
   void judge_ipv6_frame(const Frame& frame, Ipv4Address predicted_host_id, std::uint32_t predicted_slot);
@@ -173,6 +194,10 @@ class BurstProcessor {
   void judge_barrier_waits();
   // Returns a fragment's flow hash. A later one follows the flow of its datagram's first one.
   std::uint64_t match_datagram_flow(const Frame& frame, const Item& item);
+  [[nodiscard]] std::uint64_t find_datagram_flow(std::uint64_t datagram_hash) const {
+    const DatagramFlow& entry = datagram_flows_[datagram_hash % datagram_flows_.size()];
+    return entry.datagram_hash == datagram_hash ? entry.flow_hash : datagram_hash;
+  }
 
   const nat::NatState& state_;
   const EmitPermission& permission_;

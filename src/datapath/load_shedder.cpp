@@ -18,6 +18,9 @@ constexpr double kMinHeavyShare = 0.125;
 constexpr MonotonicNs kMinDeferralDelayNs = kMillisecondNs;
 // The work that is left of a deferred opening, in frames.
 constexpr double kDeferredWeight = 2.5;
+// Every packet waits for its count, so a few slow commits must not cost a heavy flow any while the port has
+// room.
+constexpr double kMinCountWaitBacklog = 0.25;
 constexpr MonotonicNs kDrainTimeoutNs = 20 * kMillisecondNs;
 // The samples lose half of their weight after this time or at this total.
 constexpr GroupTimeMs kHalfLifeMs = 250;
@@ -42,11 +45,10 @@ packet::FlowKey find_connection_key(const nat::NatState& state, const Frame& fra
              : packet.flow.key;
 }
 
-bool always_needs_primary(const nat::Policy& policy, const packet::Packet& packet) {
-  return packet.flow.key.side == Side::kInside &&
-         ((packet.kind != packet::PacketKind::kFlow && packet.kind != packet::PacketKind::kPortless) ||
-          packet.ip_length > policy.get_settings().outside_mtu ||
-          policy.is_external(packet.flow.key.remote_address));
+bool has_plausible_source(const nat::Policy& policy, const Frame& frame, const packet::Packet& packet) {
+  if (packet::is_ipv6(frame, packet))
+    return policy.get_settings().nat64.is_inside(packet::get_ipv6_source(frame, packet));
+  return frame.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address);
 }
 
 // An outbound SYN in the common layout. The result is unpredictable, so it takes no branch on the header.
@@ -75,13 +77,13 @@ packet::FlowKey read_plain_syn_key(const Frame& frame) {
 
 LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state,
                          const HoldQueue& held_frames, const OpeningQueue& openings, OutputQueue& output,
-                         const EmitPermission& permission, const RandomSource& random)
+                         const BurstProcessor& processor, const RandomSource& random)
     : port_(port),
       state_(state),
       held_frames_(held_frames),
       openings_(openings),
       output_(output),
-      permission_(permission),
+      processor_(processor),
       work_sources_(state_, random),
       held_sources_(state_, random),
       frame_share_(1 / static_cast<double>(port.get_buffer_count())),
@@ -89,6 +91,11 @@ LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state
 
 bool LoadShedder::is_held_above(std::size_t eighth_count) const {
   return held_frames_.get_frame_count() >= held_frames_.get_capacity() * eighth_count / 8;
+}
+
+bool LoadShedder::is_waiting_above(std::size_t eighth_count) const {
+  return held_frames_.get_frame_count() + output_.get_counted_frame_count() >=
+         held_frames_.get_capacity() * eighth_count / 8;
 }
 
 bool LoadShedder::update_detector(MonotonicNs now_ns, std::size_t received_count) {
@@ -117,18 +124,25 @@ LoadShedder::Admission LoadShedder::shed_frames(std::span<Frame> frames, Monoton
   const bool is_shedding = update_detector(now_ns, frames.size());
   if (!is_shedding) shedding_start_ns_ = now_ns;
   // Sampling starts early, so that it covers the packets that fill the queue.
-  const bool samples_held = is_primary_overloaded || is_held_above(2);
+  const bool samples_held = is_primary_overloaded || is_waiting_above(2);
   if (!detector_.is_growing() && !detector_.is_overloaded(now_ns) && !samples_held) [[likely]]
     return {frames};
   decay_samples(GroupTimeMs{convert_to_whole_ms(now_ns)});
-  now_ms_ = permission_.estimate_group_time(now_ns);
   sample_burst(frames, samples_held);
-  if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_, ConnectionPackets::kAll));
+  if (is_shedding) frames = frames.first(drop_heavy_frames(frames, work_sources_, DropScope::kAll));
   const bool lacks_room = held_frames_.get_overflow_bytes() >= HoldQueue::kMaxOverflowBytes * 7 / 8;
-  if (detect_lasting_congestion(now_ns) || is_primary_overloaded || lacks_room) {
-    frames = frames.first(drop_heavy_frames(frames, held_sources_, ConnectionPackets::kHeld));
+  const bool is_lasting = detect_lasting_congestion(now_ns);
+  const auto drop_waiting_frames = [&](DropScope scope) {
+    frames = frames.first(drop_heavy_frames(frames, held_sources_, scope));
+  };
+  if (is_lasting && has_many_count_waits() && max_backlog_ >= kMinCountWaitBacklog) {
+    drop_waiting_frames(DropScope::kHeldOrCounted);
+  } else if ((is_lasting && is_held_above(5)) || is_primary_overloaded || lacks_room) {
+    drop_waiting_frames(DropScope::kHeld);
   } else if (is_held_above(5)) {
-    frames = frames.first(drop_heavy_frames(frames, held_sources_, ConnectionPackets::kNone));
+    drop_waiting_frames(DropScope::kUnconnected);
+  } else if (processor_.has_many_barrier_waits()) {
+    drop_waiting_frames(DropScope::kUnsolicited);
   }
   // Until answers are overdue, a full hold queue leaves all frames in the port.
   const bool is_nearly_full = has_overdue_answers ? lacks_room : is_held_above(6);
@@ -143,16 +157,17 @@ bool LoadShedder::detect_lasting_congestion(MonotonicNs now_ns) {
   constexpr MonotonicNs kCongestionTimeoutNs =
       100 * kMillisecondNs;  // The fill oscillates with the round trip.
   const double backlog = port_.measure_backlog();
-  max_backlog_ = backlog == 0 && !is_held_above(3) ? 0 : std::max(max_backlog_, backlog);
-  if (!is_held_above(5)) return false;
+  max_backlog_ = backlog == 0 && !is_waiting_above(3) ? 0 : std::max(max_backlog_, backlog);
+  if (!is_waiting_above(5)) return false;
+  const std::uint64_t added_count = held_frames_.get_added_count() + output_.get_added_count_wait_count();
   if (now_ns >= std::exchange(congestion_end_ns_, now_ns + kCongestionTimeoutNs)) {
-    congestion_start_count_ = held_frames_.get_added_count() - held_frames_.get_frame_count();
+    congestion_start_count_ =
+        added_count - held_frames_.get_frame_count() - output_.get_counted_frame_count();
     max_backlog_ = backlog;
     is_congestion_lasting_ = false;
   }
   const bool is_draining = backlog < max_backlog_ * 3 / 4;
-  is_congestion_lasting_ |=
-      !is_draining && held_frames_.get_added_count() - congestion_start_count_ > port_.get_buffer_count();
+  is_congestion_lasting_ |= !is_draining && added_count - congestion_start_count_ > port_.get_buffer_count();
   return is_congestion_lasting_;
 }
 
@@ -183,53 +198,47 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held)
   const std::uint32_t max_gap = std::min(1 + interval, kMaxSampleGap);
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   std::size_t count = 0;
-  std::bitset<kMaxBurstSize> needs_primary;
+  std::array<std::uint16_t, kMaxBurstSize> frame_indexes;
   for (; next_sample_index_ < frames.size(); next_sample_index_ += 1 + random_() % max_gap, ++count) {
-    packet::Packet packet;
-    const Frame& frame = frames[next_sample_index_];
-    const bool is_valid =
-        nat::parse_frame(policy, frame, packet) == packet::DropReason::kNone &&
-        (packet.flow.key.side == Side::kOutside || policy.is_inside(packet.flow.key.local_address) ||
-         (packet::is_ipv6(frame, packet) &&
-          policy.get_settings().nat64.is_inside(packet::get_ipv6_source(frame, packet))));
-    needs_primary[count] = always_needs_primary(policy, packet);
+    packet::Packet& packet = packets_[count];
+    const Frame& frame = frames[frame_indexes[count] = next_sample_index_];
+    const bool is_valid = nat::parse_frame(policy, frame, packet) == packet::DropReason::kNone;
     keys_[count] = is_valid ? find_connection_key(state_, frame, packet) : packet.flow.key;
-    segments_[count] = packet.flow.tcp;
     samples_[count] = is_valid ? LoadSample{packet.flow.key, classify_unconnected(packet), 0, kSlowWeight}
                                : LoadSample{.weight = 1};
   }
   next_sample_index_ -= frames.size();
   prefetch_connections(state_, std::span(keys_).first(count));
   const auto samples = std::span(samples_).first(count);
-  std::bitset<kMaxBurstSize> is_held;
+  const bool samples_count_waits = has_many_count_waits();
+  std::bitset<kMaxBurstSize> is_waiting;
   for (std::size_t index = 0; index < count; ++index) {
     LoadSample& sample = samples[index];
-    is_held[index] = sample.load_class != LoadClass::kInvalid;
-    if (sample.load_class != LoadClass::kOpening) continue;
-    const auto [slot, version] = state_.find_connection(keys_[index]);
-    if (slot == nat::kNoSlot) continue;
-    sample.key = keys_[index];
-    const bool is_steady =
-        !needs_primary[index] &&
-        version.row.is_steady({sample.key, segments_[index]}, now_ms_, policy.get_timeouts(version.row));
-    sample = {sample.key, LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight};
-    is_held[index] =
-        !is_steady || (samples_held && would_be_held({sample.key, segments_[index]}, {slot, version}));
+    if (sample.load_class == LoadClass::kInvalid) continue;
+    const Frame& frame = frames[frame_indexes[index]];
+    const packet::Packet& packet = packets_[index];
+    const FramePrediction prediction = processor_.predict_frame(frame, packet);
+    is_waiting[index] = prediction.is_held || (samples_count_waits && prediction.passes_at_once);
+    const auto [slot, version] = sample.load_class == LoadClass::kOpening
+                                     ? state_.find_connection(keys_[index])
+                                     : nat::FoundConnection{};
+    if (slot != nat::kNoSlot) {
+      const bool is_steady = prediction.passes_at_once && packet.kind != packet::PacketKind::kFirstFragment;
+      sample = {keys_[index], LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight,
+                is_from_remote_opener(version.row, frame.side)};
+    } else if (!prediction.is_held && !has_plausible_source(policy, frame, packet)) {
+      sample = {.weight = 1};
+    }
   }
   work_sources_.add_samples(samples);
   if (!samples_held) return;
   for (std::size_t index = 0; index < count; ++index)
-    samples[index].weight = is_held[index] ? kSlowWeight : 0;
+    samples[index].weight = is_waiting[index] ? kSlowWeight : 0;
   held_sources_.add_samples(samples);
 }
 
-bool LoadShedder::would_be_held(const packet::FlowInput& input, const nat::FoundConnection& found) const {
-  return found.slot == nat::kNoSlot || found.version.batch > permission_.get_readable_batch() ||
-         !found.version.row.is_steady(input, now_ms_, state_.get_policy().get_timeouts(found.version.row)) ||
-         held_frames_.has_flow(state_.flow_index.compute_hash(input.key));
-}
-
-void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
+template <class Predicate>
+void LoadShedder::confirm_marks(std::span<bool> is_heavy, Predicate is_confirmed) const {
   std::array<packet::FlowKey, kMaxBurstSize> marked_keys;
   std::array<std::uint16_t, kMaxBurstSize> indexes;
   std::size_t count = 0;
@@ -238,56 +247,70 @@ void LoadShedder::unmark_connections(std::span<bool> is_heavy) const {
     indexes[count] = index;
   }
   prefetch_connections(state_, std::span(marked_keys).first(count));
-  for (std::size_t index = 0; index < count; ++index)
-    is_heavy[indexes[index]] = state_.find_connection(marked_keys[index]).slot == nat::kNoSlot;
+  for (const std::size_t index : std::span(indexes).first(count)) is_heavy[index] = is_confirmed(index);
+}
+
+void LoadShedder::mark_heavy_frames(std::span<const Frame> frames, std::span<const LoadClass> classes,
+                                    const LoadSources& sources, LoadClass load_class, DropScope scope,
+                                    std::span<bool> is_heavy) const {
+  const auto keys = std::span(keys_).first(frames.size());
+  if (load_class == LoadClass::kConnection) {
+    sources.mark_heavy_openers(keys, is_heavy);
+    confirm_marks(is_heavy, [&](std::size_t index) {
+      const auto [slot, version] = state_.find_connection(keys[index]);
+      return slot != nat::kNoSlot && is_from_remote_opener(version.row, frames[index].side);
+    });
+    sources.mark_heavy_keys(keys, load_class, is_heavy);
+  } else {
+    std::array<packet::FlowKey, kMaxBurstSize> packet_keys;
+    for (std::size_t index = 0; index < frames.size(); ++index) packet_keys[index] = packets_[index].flow.key;
+    sources.mark_heavy_keys(std::span(packet_keys).first(frames.size()), load_class, is_heavy);
+  }
+  // Only a look-up tells a packet of a connection from an opening one.
+  const LoadClass parsed_class = load_class == LoadClass::kOther ? load_class : LoadClass::kOpening;
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    is_heavy[index] &= (classes[index] == parsed_class) &
+                       ((scope != DropScope::kUnsolicited) | (frames[index].side == Side::kOutside));
+  }
+  if (load_class == LoadClass::kOpening) {
+    // Each of the rest would be held or dropped.
+    confirm_marks(is_heavy, [&](std::size_t index) {
+      return state_.find_connection(keys[index]).slot == nat::kNoSlot;
+    });
+  } else if (scope != DropScope::kAll) {
+    confirm_marks(is_heavy, [&](std::size_t index) {
+      const FramePrediction prediction = processor_.predict_frame(frames[index], packets_[index]);
+      return prediction.is_held || (scope == DropScope::kHeldOrCounted && prediction.passes_at_once);
+    });
+  }
 }
 
 // Dropping a frame must cost less than forwarding it, so no loop over the burst branches on the verdict.
 std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
-                                           ConnectionPackets dropped_packets) {
+                                           DropScope scope) {
   const auto get_share = [&](LoadClass load_class) {
-    const bool is_spared =
-        load_class == LoadClass::kConnection && dropped_packets == ConnectionPackets::kNone;
-    return is_spared ? 0 : sources.get_heavy_share(load_class);
+    const DropScope min_scope = load_class == LoadClass::kConnection ? DropScope::kHeld
+                                : load_class == LoadClass::kOther    ? DropScope::kUnconnected
+                                                                     : DropScope::kUnsolicited;
+    return scope < min_scope ? 0 : sources.get_heavy_share(load_class);
   };
   constexpr std::array kClasses{LoadClass::kConnection, LoadClass::kOpening, LoadClass::kOther};
   if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)
     return frames.size();
   std::array<LoadClass, kMaxBurstSize> classes;
-  std::array<packet::FlowKey, kMaxBurstSize> packet_keys;
-  std::bitset<kMaxBurstSize> needs_primary;
   for (const Frame& frame : frames) prefetch_for_write(frame.data);
   for (std::size_t index = 0; index < frames.size(); ++index) {
-    packet::Packet packet;
+    packet::Packet& packet = packets_[index];
     const bool is_valid =
         nat::parse_frame(state_.get_policy(), frames[index], packet) == packet::DropReason::kNone;
     classes[index] = is_valid ? classify_unconnected(packet) : LoadClass::kInvalid;
-    packet_keys[index] = packet.flow.key;
     keys_[index] = is_valid ? find_connection_key(state_, frames[index], packet) : packet.flow.key;
-    if (dropped_packets != ConnectionPackets::kHeld) continue;
-    segments_[index] = packet.flow.tcp;
-    needs_primary[index] = always_needs_primary(state_.get_policy(), packet);
   }
   std::array<bool, kMaxBurstSize> is_dropped{};
   for (const LoadClass load_class : kClasses) {
     if (get_share(load_class) == 0) continue;
     std::array<bool, kMaxBurstSize> is_heavy{};
-    sources.mark_heavy_keys(
-        std::span(load_class == LoadClass::kConnection ? keys_ : packet_keys).first(frames.size()),
-        load_class, is_heavy);
-    // Only a look-up tells a packet of a connection from an opening one.
-    const LoadClass parsed_class = load_class == LoadClass::kOther ? load_class : LoadClass::kOpening;
-    for (std::size_t index = 0; index < frames.size(); ++index)
-      is_heavy[index] &= classes[index] == parsed_class;
-    if (load_class == LoadClass::kOpening) unmark_connections(std::span(is_heavy).first(frames.size()));
-    if (load_class == LoadClass::kConnection && dropped_packets == ConnectionPackets::kHeld) {
-      prefetch_connections(state_, std::span(keys_).first(frames.size()));
-      for (std::size_t index = 0; index < frames.size(); ++index) {
-        if (is_heavy[index] && !needs_primary[index])
-          is_heavy[index] =
-              would_be_held({keys_[index], segments_[index]}, state_.find_connection(keys_[index]));
-      }
-    }
+    mark_heavy_frames(frames, classes, sources, load_class, scope, std::span(is_heavy).first(frames.size()));
     std::ranges::transform(is_dropped, is_heavy, is_dropped.begin(), std::bit_or());
   }
   return drop_marked_frames(frames, is_dropped);

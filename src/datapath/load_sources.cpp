@@ -15,7 +15,9 @@ constexpr std::uint32_t kOtherShareDivisor = 6;
 
 std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sample) {
   static constexpr std::array kConnectionChain{Scope::kFlow, Scope::kSubscriber};
+  static constexpr std::array kRemoteOpenerChain{Scope::kFlow, Scope::kSender, Scope::kSubscriber};
   static constexpr std::array kInboundChain{Scope::kSender, Scope::kBlock, Scope::kOutside};
+  if (sample.is_from_remote_opener) return kRemoteOpenerChain;
   if (sample.load_class == LoadClass::kConnection) return kConnectionChain;
   return std::span(kInboundChain).first(sample.key.side == Side::kInside ? 1 : kInboundChain.size());
 }
@@ -29,8 +31,7 @@ std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sam
     return hash_(words[0], words[1]);
   }
   // A flow key has zeros in these bits.
-  const auto kind = (static_cast<std::uint64_t>(scope) << 4 | static_cast<std::uint64_t>(sample.load_class))
-                    << 48;
+  auto kind = (static_cast<std::uint64_t>(scope) << 4 | static_cast<std::uint64_t>(sample.load_class)) << 48;
   if (scope == Scope::kSubscriber) return hash_(sample.subscriber, kind);
   const std::uint32_t inbound_mask = 0U - to_index(key.side);
   std::uint64_t identity = 0;
@@ -44,6 +45,9 @@ std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sam
     const std::uint32_t block =
         base + (key.local_port - base) / policy.get_blocks().find_address_range(address_index).block_size;
     identity = std::uint64_t{key.local_address.value} << 16 | (block & inbound_mask);
+    // Only the remote host tells apart the subscribers of GRE or ESP on a shared address.
+    if (sample.load_class == LoadClass::kConnection && key.local_port == 0)
+      kind |= std::uint64_t{key.remote_address.value & inbound_mask} << 1;
   }
   return hash_(identity, kind | to_index(key.side));
 }
@@ -120,9 +124,13 @@ void LoadSources::mark_scope(std::span<const packet::FlowKey> keys, LoadClass lo
 void LoadSources::mark_heavy_keys(std::span<const packet::FlowKey> keys, LoadClass load_class,
                                   std::span<bool> is_heavy) const {
   mark_scope<Scope::kFlow>(keys, load_class, is_heavy);
-  mark_scope<Scope::kSender>(keys, load_class, is_heavy);
+  if (load_class != LoadClass::kConnection) mark_scope<Scope::kSender>(keys, load_class, is_heavy);
   mark_scope<Scope::kBlock>(keys, load_class, is_heavy);
   mark_scope<Scope::kOutside>(keys, load_class, is_heavy);
+}
+
+void LoadSources::mark_heavy_openers(std::span<const packet::FlowKey> keys, std::span<bool> is_heavy) const {
+  mark_scope<Scope::kSender>(keys, LoadClass::kConnection, is_heavy);
 }
 
 double LoadSources::get_heavy_share(LoadClass load_class) const {

@@ -5,9 +5,9 @@
 // one connection does not cost its subscriber the others, and a flood from one host does not close its
 // target.
 //
-//   Of a connection       the flow, the subscriber
-//   Any other, outbound   the subscriber
-//   Any other, inbound    the remote host, the port block that it is sent to, the whole outside
+//   Of a connection       the flow, the remote host if that has opened it and sends the packet, the
+//   subscriber Any other, outbound   its source: a subscriber, or for an ICMP error any router Any other,
+//   inbound    the remote host, the port block that it is sent to, the whole outside
 //
 // The others are of two classes with sources of their own: those that could open a connection, and the rest
 // (later fragments and ICMP errors). A server is never a source for the connections that subscribers opened.
@@ -29,15 +29,23 @@ enum class LoadClass : std::uint8_t {
 struct LoadSample {
   packet::FlowKey key;
   LoadClass load_class = LoadClass::kInvalid;
-  std::uint32_t subscriber = 0;  // Of a connection.
-  std::uint32_t weight = 0;      // 0: not part of this load.
+  std::uint32_t subscriber = 0;        // Of a connection.
+  std::uint32_t weight = 0;            // 0: not part of this load.
+  bool is_from_remote_opener = false;  // Likewise.
 };
 
 // The class of a valid packet that has no connection.
 constexpr LoadClass classify_unconnected(const packet::Packet& packet) {
-  const bool has_ports =
-      packet.kind == packet::PacketKind::kFlow || packet.kind == packet::PacketKind::kFirstFragment;
-  return has_ports ? LoadClass::kOpening : LoadClass::kOther;
+  const bool has_connection_key =
+      packet.kind != packet::PacketKind::kLaterFragment && packet.kind != packet::PacketKind::kIcmpError;
+  return has_connection_key ? LoadClass::kOpening : LoadClass::kOther;
+}
+
+// Whether a packet of `row` that arrived on `side` is from an outside host that has opened it.
+inline bool is_from_remote_opener(const nat::Connection& row, Side side) {
+  return side == Side::kOutside &&
+         (row.protocol == packet::Protocol::kTcp ? row.tcp.get_opener() == Side::kOutside
+                                                 : row.has_flag(nat::Connection::kUnverified));
 }
 
 class LoadSources {
@@ -53,6 +61,9 @@ class LoadSources {
   // look-up in the state.
   void mark_heavy_keys(std::span<const packet::FlowKey> keys, LoadClass load_class,
                        std::span<bool> is_heavy) const;
+  // The same for a packet of a connection, were it from its remote opener. mark_heavy_keys() omits that
+  // source.
+  void mark_heavy_openers(std::span<const packet::FlowKey> keys, std::span<bool> is_heavy) const;
   // The part of the load, from 0 to 1, that is invalid or of heavy sources.
   [[nodiscard]] double get_heavy_share() const;
   // The same, of the packets of load_class alone.

@@ -47,6 +47,7 @@ void OutputQueue::hold_until_counted(MonotonicNs now_ns) {
         counted_frames_.push_back({frame, translated_.find_arrival_ns(index), first_sequence, sequence});
       }
     }
+    added_count_wait_count_ += translated_.frames.size();
     translated_.frames.clear();
   }
   for (; !counted_frames_.empty() && client_.are_counts_answered(counted_frames_.front().sequence);

@@ -81,6 +81,8 @@ class OutputQueue final : public nat::FrameSink {
   }
   // The frames that wait for the answer to their count.
   [[nodiscard]] std::size_t get_counted_frame_count() const { return counted_frames_.size(); }
+  // Those that have waited so far.
+  [[nodiscard]] std::uint64_t get_added_count_wait_count() const { return added_count_wait_count_; }
   // The unanswered counts before this one are of frames that were dropped. Empty if counts follow their
   // frames.
   [[nodiscard]] std::optional<RequestSequence> get_first_awaited_sequence() const {
@@ -140,6 +142,7 @@ class OutputQueue final : public nat::FrameSink {
   FrameGroup translated_;
   std::vector<Count> counts_;  // Of translated_.
   std::deque<CountedFrame> counted_frames_;
+  std::uint64_t added_count_wait_count_ = 0;
   FrameGroup answered_;
   FrameGroup& ready_ = waits_for_counts_ ? answered_ : translated_;
   std::vector<Frame> discarded_;

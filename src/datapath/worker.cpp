@@ -44,7 +44,7 @@ Worker::Worker(const WorkerEnvironment& environment, LinkFeedback& link_feedback
       client_({node_id, static_cast<std::uint16_t>(environment.self), static_cast<std::uint16_t>(index)},
               held_frames_, server_.get_backlog(), outbox_.get_unpublished(), waits_for_counts_),
       output_(port_, counters_, observer_, client_, waits_for_counts_),
-      shedder_(port_, environment.state, held_frames_, openings_, output_, permission_, environment.random),
+      shedder_(port_, environment.state, held_frames_, openings_, output_, processor_, environment.random),
       processor_(environment.state, permission_, fragments, reset_times.emitted, held_frames_, client_,
                  openings_, output_, outbox_.get_unpublished(), environment.random(),
                  get_partition(environment, index)) {}

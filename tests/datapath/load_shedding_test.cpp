@@ -9,7 +9,7 @@
 #include "nat/policy/policy_change.h"
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/worker_node.h"
-#include "tests/packet/packet_builder.h"
+#include "tests/packet/ipv6_packet_builder.h"
 
 namespace ftnat::test {
 namespace {
@@ -19,6 +19,8 @@ constexpr std::uint32_t kRemoteBase = 0xC6120000;  // 198.18.0.0/15
 constexpr Endpoint kServer{{kRemoteBase}, 443};
 constexpr Endpoint kHeavyEndpoint{{kInsideBase + 60'000}, 5000};
 constexpr Endpoint kStaticEndpoint{{0xCB007101}, 80};
+constexpr Ipv6Prefix kNat64Prefix{{0x0064'FF9B'0001'0000, 0}, 96};
+constexpr Ipv6Address kIpv6Host{0x2001'0DB8'0100'0000, 1};
 constexpr std::uint32_t kQuietSubscriberCount = 2000;
 constexpr std::size_t kQueueCapacity = 4096;
 constexpr double kLateDelay = 2000;
@@ -123,13 +125,15 @@ struct Load {
 
 class LoadShedding : public testing::Test {
  protected:
-  LoadShedding() {
-    const nat::NatSettings settings{
-        .inside_prefixes = {{{kInsideBase}, 16}},
-        .external_prefixes = {{{0xCB007100}, 24}},
-        .max_ports_per_subscriber = 64'000,
-        .max_connections_per_subscriber = 400'000,
-        .static_mappings = {{packet::Protocol::kTcp, kHeavyEndpoint, kStaticEndpoint}}};
+  explicit LoadShedding(const std::function<void(nat::NatSettings&)>& change_settings = {},
+                        config::OutputCommit output_commit = config::OutputCommit::kDependency)
+      : output_commit_(output_commit) {
+    nat::NatSettings settings{.inside_prefixes = {{{kInsideBase}, 16}},
+                              .external_prefixes = {{{0xCB007100}, 24}},
+                              .max_ports_per_subscriber = 64'000,
+                              .max_connections_per_subscriber = 400'000,
+                              .static_mappings = {{packet::Protocol::kTcp, kHeavyEndpoint, kStaticEndpoint}}};
+    if (change_settings) change_settings(settings);
     const auto policy = nat::derive_policy(state_, settings, {});
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, {.position = {3, 0}}, policy,
@@ -250,7 +254,16 @@ class LoadShedding : public testing::Test {
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   SimulatedPort port_;
   ManualClock clock_;
-  WorkerNode node_{0, state_, sequencer_, log_, port_, clock_};
+  const config::OutputCommit output_commit_;
+  WorkerNode node_{
+      0,
+      state_,
+      sequencer_,
+      log_,
+      port_,
+      clock_,
+      std::mt19937_64(1),
+      {.replication = {.output_commit = output_commit_}, .datapath = {.worker_count = 1, .busy_poll_us = 0}}};
 };
 
 TEST_F(LoadShedding, AnOutboundElephantFlowLosesItsOwnPackets) {
@@ -387,6 +400,149 @@ TEST_F(LoadShedding, SteadyPacketsBehindAFewOversizedOnesFillTheHoldQueue) {
                        .destination = kServer,
                        .payload = make_payload(random_() % 500 == 0 ? 1600 : 8)});
   });
+}
+
+TEST_F(LoadShedding, IcmpErrorsOfAnInsideRouterFillTheHoldQueue) {
+  const Arrival error = make_heavy(
+      make_icmp_error({0xC0A80101}, 3, 3, {.source = kServer, .destination = {kHeavyEndpoint.address, 0}}));
+  check_quiet_traffic_passes({.heavy_rate = 0.5, .commit_delay = 12'000}, [&] { return Arrival(error); });
+}
+
+TEST_F(LoadShedding, FragmentsFromAForgedInsideAddressFillTheHoldQueue) {
+  const PacketSpec spec{.source = {{0xC0A80101}, 1000}, .destination = kServer, .payload = make_payload(24)};
+  check_quiet_traffic_passes({.heavy_rate = 0.5, .commit_delay = 12'000}, [&] {
+    return Arrival{build_fragment_frame(spec, 0, 16), Side::kInside, kHeavy};
+  });
+}
+
+TEST_F(LoadShedding, InboundFragmentsPassBesideAFullHoldQueue) {
+  const Arrival oversized = make_heavy(
+      {.source = {kHeavyEndpoint.address, 0}, .destination = kServer, .payload = make_payload(1600)});
+  for (std::size_t index = 0; index < kQueueCapacity * 3 / 4; ++index) port_.add_arrival(oversized);
+  run_worker({.quiet_rate = 0, .heavy_rate = 0.2, .commit_delay = 15'000}, 15'000, [&] {
+    const PacketSpec spec{.source = kServer,
+                          .destination = external_[0],
+                          .identification = static_cast<std::uint16_t>(++serial_),
+                          .payload = make_payload(24)};
+    port_.add_arrival({build_fragment_frame(spec, 0, 16), Side::kOutside, kFragments});
+    return Arrival{build_fragment_frame(spec, 16, SIZE_MAX), Side::kOutside, kFragments};
+  });
+  EXPECT_EQ(get_loss(kFragments), 0);
+}
+
+TEST_F(LoadShedding, AScanLeavesBarrierWaitsForTheOthers) {
+  const auto add_scan_packets = [&](Ipv4Address sender, std::size_t count) {
+    for (; count > 0; --count)
+      port_.add_arrival(
+          make_heavy({.source = {sender, 1}, .destination = {{0xCB0071FF}, draw_port()}}, Side::kOutside));
+    ++clock_.now_ns;  // After the last read barrier.
+    node_.run_until_idle();
+  };
+  for (int burst = 0; burst < 64; ++burst) add_scan_packets({kRemoteBase + 1}, 64);
+  const std::size_t held_count = node_.worker.get_held_frames().get_frame_count();
+  add_scan_packets({kRemoteBase + 2}, 10);
+  EXPECT_EQ(node_.worker.get_held_frames().get_frame_count(), held_count + 10);
+}
+
+// Each of 200 subscribers has a tunnel to a host of its own.
+class TunnelLoadShedding : public LoadShedding {
+ protected:
+  static constexpr std::uint32_t kTunnelCount = 200;
+
+  void open_tunnel(Ipv4Address subscriber) {
+    const Endpoint remote{{kRemoteBase + 110'000 + static_cast<std::uint32_t>(replies_.size())}};
+    port_.add_arrival({build_frame({.protocol = packet::Protocol::kEsp,
+                                    .source = {subscriber},
+                                    .destination = remote,
+                                    .payload = make_payload(24)})});
+    run_worker({}, 0, {});
+    const Ipv4Address external{read_be(port_.setup_frames.back(), 14 + packet::kIpSourceOffset, 4)};
+    replies_.push_back(build_frame({.protocol = packet::Protocol::kEsp,
+                                    .source = remote,
+                                    .destination = {external},
+                                    .payload = make_payload(24)}));
+  }
+  TunnelLoadShedding()
+      : LoadShedding([](nat::NatSettings& settings) {
+          settings.external_prefixes = {{{0xCB007100}, 25}};
+        }) {
+    for (std::uint32_t index = 0; index < kTunnelCount; ++index) open_tunnel({kInsideBase + index});
+  }
+  Arrival make_tunnel_packet() { return {replies_[random_() % kTunnelCount], Side::kOutside, kEstablished}; }
+
+  std::vector<ByteVector> replies_;
+};
+
+TEST_F(TunnelLoadShedding, AnElephantFlowCostsTheTunnelsNothing) {
+  check_quiet_traffic_passes({.quiet_rate = 0.15, .heavy_rate = 1.6}, [&] {
+    return random_() % 4 == 0 ? make_tunnel_packet() : make_data(Side::kOutside);
+  });
+}
+
+TEST_F(TunnelLoadShedding, OneSubscribersTunnelsCostThoseOfItsAddressNothing) {
+  for (std::uint32_t index = 0; index < 100; ++index) open_tunnel({kInsideBase});
+  check_quiet_traffic_passes({.quiet_rate = 0, .heavy_rate = 2}, [&] {
+    if (random_() % 10 == 0) add_quiet_arrivals();
+    return random_() % 20 == 0
+               ? Arrival{replies_[1 + random_() % (kTunnelCount - 1)], Side::kOutside, kEstablished}
+               : Arrival{replies_[kTunnelCount + random_() % 100], Side::kOutside, kHeavy};
+  });
+}
+
+class FullConeLoadShedding : public LoadShedding {
+ protected:
+  FullConeLoadShedding()
+      : LoadShedding(
+            [](nat::NatSettings& settings) { settings.filtering = nat::Filtering::kEndpointIndependent; }) {}
+};
+
+// The flood has the address of the server, whose other connections the subscribers have opened.
+TEST_F(FullConeLoadShedding, AHostFloodsTheConnectionsThatItHasOpened) {
+  const auto make_flood_packet = [&](std::uint32_t index) {
+    return make_heavy({.source = {kServer.address, 9}, .destination = external_[index]}, Side::kOutside);
+  };
+  for (std::uint32_t index = 0; index < 1000; ++index) port_.add_arrival(make_flood_packet(index));
+  run_worker({}, 0, {});
+  check_quiet_traffic_passes({}, [&] { return make_flood_packet(random_() % 1000); });
+}
+
+class Ipv6LoadShedding : public LoadShedding {
+ protected:
+  Ipv6LoadShedding()
+      : LoadShedding([](nat::NatSettings& settings) {
+          settings.nat64 = {
+              .prefix = kNat64Prefix, .inside_prefixes = {{{kIpv6Host.high, 0}, 40}}, .max_subscribers = 64};
+        }) {}
+};
+
+TEST_F(Ipv6LoadShedding, SteadyPacketsBehindAFewFragmentedOnesFillTheHoldQueue) {
+  const Ipv6Spec spec =
+      make_ipv6_spec({.source = {{}, 1000}, .destination = kServer, .payload = make_payload(24)}, kIpv6Host,
+                     embed_ipv4_address(kNat64Prefix, kServer.address));
+  port_.add_arrival({build_frame(spec)});
+  run_worker({}, 0, {});
+  check_quiet_traffic_passes({.heavy_rate = 0.5, .commit_delay = 12'000}, [&] {
+    return Arrival{random_() % 2000 == 0
+                       ? build_fragment_frame(spec.with(&Ipv6Spec::fragment_identification, ++serial_), 0, 16)
+                       : build_frame(spec),
+                   Side::kInside, kHeavy};
+  });
+}
+
+class CountedLoadShedding : public LoadShedding {
+ protected:
+  CountedLoadShedding() : LoadShedding({}, config::OutputCommit::kAll) {}
+};
+
+TEST_F(CountedLoadShedding, AnElephantFlowThatWaitsForItsCountsLosesItsOwnPackets) {
+  check_quiet_traffic_passes({.quiet_rate = 0.12, .heavy_rate = 0.5, .commit_delay = 12'000},
+                             [&] { return make_data(Side::kInside); });
+}
+
+TEST_F(CountedLoadShedding, AnElephantFlowThatThePortHasRoomForLosesNothing) {
+  run_worker({.quiet_rate = 0.02, .heavy_rate = 0.25, .commit_delay = 12'000}, 100'000,
+             [&] { return make_data(Side::kInside); });
+  EXPECT_EQ(port_.emitted_counts, port_.sent_counts);
 }
 
 TEST_F(LoadShedding, ABurstThatFillsTheHoldQueueLosesNothing) {
