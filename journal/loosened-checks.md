@@ -28,7 +28,7 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
 | A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](bugs/k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Done: it excuses only the lost tail and the killed nodes' last counts |
-| A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Not restored. The cause is real, and is now a known issue: `WorkerTest.ALateRequestStartsTheIdleTimeLate`. The fix needs the arrival time in every request and hint, which changes the peer protocol. Until then the old check would fail at random |
+| A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Not restored. The cause is real, and has since been [bounded by the hold limit](bugs/late-request-starts-idle-time-late.md). The check does not use that bound yet |
 | 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Done. It applies only after a double failure, and on a ring only until that queue has passed a packet |
 | Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Done. Only packets that were sent a hold limit before the fault's end |
 | Last fragments across a slow link (39ca6c0, c08a707) | Weaker | The manual lets a node's fault drop its datagrams. But `backoff_s` runs from the return of `protected`, for up to about 1.2 s, and a lost first fragment is excused too. It may hide K114 | Done. The first fragment must have left, and the backoff counts from the end of the cut |

@@ -46,6 +46,7 @@ bool BurstProcessor::begin_burst(MonotonicNs now_ns, MonotonicNs lease_end_ns) {
   lease_end_ns_ = lease_end_ns;
   verdict_end_ns_ = std::min(output_.has_frames() ? verdict_end_ns_ : lease_end_ns, copy_verdict_end_ns_);
   now_ms_ = permission_.estimate_group_time(now_ns);
+  client_.set_arrival_time(now_ms_);
   timeouts_ = &policy.get_class_timeouts();
   egress_mtus_ = policy.get_egress_mtus();
   replaced_limits_ = {};
@@ -429,14 +430,26 @@ void BurstProcessor::drop_held_frame(const HeldFrame& held, packet::DropReason r
   if (!held.is_copy()) output_.discard(held.frame);
 }
 
-bool BurstProcessor::restore_copy(HeldFrame& held) {
+bool BurstProcessor::acquire_buffers(HeldFrame& held) {
+  if (held.is_copy() && !restore_copy(held)) return false;
+  // Copies of fragments take every free buffer, and a PCP response is not repeated.
+  return !held.route.pcp || record_allocation(output_.reserve_buffer());
+}
+
+bool BurstProcessor::record_allocation(bool has_buffer) {
   constexpr MonotonicNs kBufferTimeoutNs = 100 * kMillisecondNs;  // The port returns transmitted ones sooner.
-  const std::optional<Frame> buffer = output_.allocate_copy(held.frame.handle);
-  if (!buffer) {
-    if (restoration_deadline_ns_ == 0) restoration_deadline_ns_ = now_ns_ + kBufferTimeoutNs;
-    return false;
+  if (has_buffer) {
+    restoration_deadline_ns_ = 0;
+  } else if (restoration_deadline_ns_ == 0) {
+    restoration_deadline_ns_ = now_ns_ + kBufferTimeoutNs;
   }
-  restoration_deadline_ns_ = 0;
+  return has_buffer;
+}
+
+bool BurstProcessor::restore_copy(HeldFrame& held) {
+  const std::optional<Frame> buffer = output_.allocate_copy(held.frame.handle);
+  record_allocation(buffer.has_value());
+  if (!buffer) return false;
   if (buffer->length < held.frame.length) {
     output_.discard(*buffer);
     return false;
@@ -518,7 +531,7 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
       continue;
     } else if (held.is_provisional && !confirm_verdict(held)) {
       continue;  // Before restore_copy(): a frame that waits must not keep one of the port's few own buffers.
-    } else if (held.is_copy() && !restore_copy(held)) {
+    } else if (!acquire_buffers(held)) {
       if (now_ns_ < restoration_deadline_ns_) return count > 1;
       drop_held_frame(held, packet::DropReason::kNoBuffer);
     } else {

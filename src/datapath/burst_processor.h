@@ -175,6 +175,10 @@ class BurstProcessor {
   // How many more copies the release of held frames may add to the Translator.
   [[nodiscard]] std::size_t count_free_copies() const;
   [[nodiscard]] bool may_add_copies(const HeldFrame& held) const;
+  // Gets the buffers of the port that the release of `held` needs. Returns false if there is none.
+  bool acquire_buffers(HeldFrame& held);
+  // Starts or ends the wait for a buffer, and returns has_buffer.
+  bool record_allocation(bool has_buffer);
   // Moves a copy into a buffer of the port. Returns false if there is none.
   bool restore_copy(HeldFrame& held);
   void drop_held_frame(const HeldFrame& held, packet::DropReason reason);

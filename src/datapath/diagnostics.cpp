@@ -5,7 +5,9 @@
 namespace ftnat::datapath {
 
 Diagnostics::Diagnostics(std::uint32_t max_connections, std::size_t worker_count, std::uint64_t hash_key)
-    : drops_(std::clamp(max_connections / 16, 1U << 10, 1U << 19), hash_key), worker_count_(worker_count) {}
+    : drops_(std::clamp(max_connections / 16, 1U << 10, 1U << 19), hash_key),
+      fragment_ports_(hash_key),
+      worker_count_(worker_count) {}
 
 std::shared_ptr<PacketCapture> Diagnostics::start_capture(const CaptureFilter& filter) {
   auto capture = std::make_shared<PacketCapture>(filter, worker_count_);
@@ -44,7 +46,9 @@ void WorkerObserver::capture_frames(std::span<const Frame> frames, bool is_recei
   const MonotonicNs now_ns = clock_.get_monotonic_ns();
   for (const Frame& frame : frames) prefetch_for_read(frame.data);
   for (const Frame& frame : frames)
-    copy_frame(frame, observe_frame(state_, policy_, frame, is_received), {now_ns});
+    copy_frame(frame,
+               observe_frame(state_, policy_, frame, is_received, &diagnostics_.fragment_ports_, now_ns_),
+               {now_ns});
 }
 
 void WorkerObserver::copy_frame(Frame frame, const ObservedFrame& observed, CapturedPacket packet) {
@@ -60,7 +64,8 @@ void WorkerObserver::copy_frame(Frame frame, const ObservedFrame& observed, Capt
 
 void WorkerObserver::examine_drop(Frame frame, bool is_received, packet::DropReason reason,
                                   std::uint16_t rule, std::uint32_t weight) {
-  const ObservedFrame observed = observe_frame(state_, policy_, frame, is_received);
+  const ObservedFrame observed = observe_frame(
+      state_, policy_, frame, is_received, is_capturing() ? &diagnostics_.fragment_ports_ : nullptr, now_ns_);
   const bool has_rule = policy_ != nullptr && rule < policy_->get_settings().firewall_rules.size();
   const std::uint32_t name_hash = has_rule ? hash_rule_name(policy_->get_settings().firewall_rules[rule]) : 0;
   if (is_capturing()) {

@@ -30,6 +30,7 @@ class Diagnostics {
   friend class WorkerObserver;
 
   DropTable drops_;
+  FragmentPorts fragment_ports_;  // Only for captures.
   const std::size_t worker_count_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<PacketCapture>> captures_ GUARDED_BY(mutex_);

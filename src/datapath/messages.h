@@ -58,7 +58,9 @@ struct MessageHeader {
   std::uint32_t body_bytes = 0;
   Epoch epoch = 0;               // Only its primary may run the request.
   std::uint32_t generation = 0;  // Of the kEpoch message that the holder last had.
-  RequestSequence sequence = 0;  // Of kCounts, and of its kTaggedParts.
+  // Of kCounts, and of its kTaggedParts. kPackets has the low bits of a group time in milliseconds that is
+  // not before the arrival of its packets, or 0 if that is unknown.
+  RequestSequence sequence = 0;
   Holder holder;
 };
 

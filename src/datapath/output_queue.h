@@ -49,7 +49,11 @@ class OutputQueue final : public nat::FrameSink {
   void count_drop(packet::DropReason reason) override {
     counters_.drops[static_cast<std::size_t>(reason)].add();
   }
-  std::optional<Frame> allocate() override { return port_.allocate(); }
+  std::optional<Frame> allocate() override {
+    return reserved_buffer_ ? std::exchange(reserved_buffer_, std::nullopt) : port_.allocate();
+  }
+  // Returns whether the next allocate() succeeds, which must follow in this burst.
+  bool reserve_buffer() { return (reserved_buffer_ = allocate()).has_value(); }
   std::optional<Frame> allocate_copy(std::uint32_t received_handle) override {
     std::optional<Frame> frame = port_.allocate();
     if (frame) port_.inherit_path(*frame, received_handle);
@@ -146,6 +150,7 @@ class OutputQueue final : public nat::FrameSink {
   FrameGroup answered_;
   FrameGroup& ready_ = waits_for_counts_ ? answered_ : translated_;
   std::vector<Frame> discarded_;
+  std::optional<Frame> reserved_buffer_;
 };
 
 }  // namespace ftnat::datapath

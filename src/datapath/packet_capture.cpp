@@ -1,5 +1,8 @@
 #include "datapath/packet_capture.h"
 
+#include <xxhash.h>
+
+#include "packet/fragment.h"
 #include "packet/icmp_error.h"
 #include "packet/ipv6_parse.h"
 
@@ -7,10 +10,12 @@ namespace ftnat::datapath {
 namespace {
 
 // `frame.side` is the side on which the frame arrived, or would have.
-std::optional<packet::FlowKey> read_flow_key(const Frame& frame) {
+std::optional<packet::FlowKey> read_flow_key(const Frame& frame, FragmentPorts* fragment_ports,
+                                             MonotonicNs now_ns) {
   packet::Packet packet;
   const packet::DropReason reason = packet::parse_packet(frame, packet);
   if (reason == packet::DropReason::kNone) {
+    if (fragment_ports != nullptr) fragment_ports->match_fragment(frame, packet, now_ns);
     packet::FlowKey quoted_key;
     const bool has_quote = packet.kind == packet::PacketKind::kIcmpError &&
                            packet::parse_icmp_error(frame, packet, quoted_key) == packet::DropReason::kNone;
@@ -53,11 +58,30 @@ void observe_ipv6_frame(const nat::Policy& policy, const Frame& frame, ObservedF
 
 }  // namespace
 
+void FragmentPorts::match_fragment(const Frame& frame, packet::Packet& packet, MonotonicNs now_ns) {
+  constexpr std::uint8_t kMaxAgeS = 2;
+  const bool is_first = packet.kind == packet::PacketKind::kFirstFragment;
+  if (!is_first && packet.kind != packet::PacketKind::kLaterFragment) return;
+  const packet::FlowKey datagram_key = packet::get_datagram_key(frame, packet);
+  const std::uint64_t hash = XXH3_64bits_withSeed(&datagram_key, sizeof datagram_key, hash_key_);
+  Relaxed<std::uint64_t>& word = entries_[hash % entries_.size()];
+  const auto tag = static_cast<std::uint32_t>(hash >> 40);
+  const auto time_s = static_cast<std::uint8_t>(now_ns / kSecondNs);
+  packet::FlowKey& key = packet.flow.key;
+  if (is_first)
+    return word.set(std::bit_cast<std::uint64_t>(Entry{tag, time_s, key.local_port, key.remote_port}));
+  const auto entry = std::bit_cast<Entry>(word.get());
+  // Another worker's step may have begun in a later second.
+  if (entry.tag != tag || static_cast<std::uint8_t>(time_s + 1 - entry.time_s) > kMaxAgeS + 1) return;
+  key.local_port = entry.local_port;
+  key.remote_port = entry.remote_port;
+}
+
 ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* policy, Frame frame,
-                            bool is_received) {
+                            bool is_received, FragmentPorts* fragment_ports, MonotonicNs now_ns) {
   ObservedFrame observed{frame.side, is_received};
   if (!is_received) frame.side = get_opposite(frame.side);
-  observed.key = read_flow_key(frame);
+  observed.key = read_flow_key(frame, fragment_ports, now_ns);
   if (observed.side == Side::kInside && observed.key) {
     observed.subscriber = nat::SubscriberId::from_address(observed.key->local_address);
   } else if (observed.side == Side::kInside && policy != nullptr) {

@@ -6,6 +6,7 @@
 #include "base/frame.h"
 #include "nat/subscriber_id.h"
 #include "nat/translate/route.h"
+#include "packet/parse.h"
 
 namespace ftnat::datapath {
 
@@ -19,10 +20,31 @@ struct ObservedFrame {
   std::optional<nat::SubscriberId> hairpin_peer;
 };
 
+// The ports of the last seconds' first fragments, for their later ones. Any thread may use it.
+class FragmentPorts {
+ public:
+  explicit FragmentPorts(std::uint64_t hash_key) : hash_key_(hash_key) {}
+
+  // Records those of a first fragment, and adds them to the key of a later one.
+  void match_fragment(const Frame& frame, packet::Packet& packet, MonotonicNs now_ns);
+
+ private:
+  struct Entry {
+    std::uint32_t tag : 24;
+    std::uint32_t time_s : 8;
+    std::uint16_t local_port;
+    std::uint16_t remote_port;
+  };
+
+  const std::uint64_t hash_key_;
+  std::vector<Relaxed<std::uint64_t>> entries_ = std::vector<Relaxed<std::uint64_t>>(std::size_t{1} << 14);
+};
+
 // `policy` is null where the caller may not read the state. Only an IPv4 frame on the inside then has a
 // subscriber.
 ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* policy, Frame frame,
-                            bool is_received);
+                            bool is_received, FragmentPorts* fragment_ports = nullptr,
+                            MonotonicNs now_ns = 0);
 
 struct CaptureFilter {
   [[nodiscard]] bool matches(const ObservedFrame& frame) const;

@@ -39,7 +39,7 @@ void RequestClient::queue_host(Ipv6Address host) {
 
 void RequestClient::send_packets() {
   if (unsent_count_ == 0) return;
-  send_message(MessageKind::kPackets, 0,
+  send_message(MessageKind::kPackets, static_cast<std::uint32_t>(last_arrival_ms_.get_value()),
                get_array_bytes<Request>(std::span(unsent_requests_).first(unsent_count_)));
   unsent_count_ = 0;
 }

@@ -14,6 +14,8 @@ class RequestClient {
   RequestClient(Holder holder, HoldQueue& held_frames, MessageQueue& own_server, MessageQueue& outbox,
                 bool waits_for_counts = false);
 
+  // Precedes the requests of a burst. now_ms is not before the group clock.
+  void set_arrival_time(GroupTimeMs now_ms) { last_arrival_ms_ = now_ms; }
   // `held` is decided when its request has been answered, or has expired.
   void add_request(HeldFrame& held) { add_request(held, held.packet.flow); }
   // The same, faster if the caller has just copied `input` to the packet of a plain frame.
@@ -136,6 +138,7 @@ class RequestClient {
 
   std::array<Request, kMaxRequestsPerMessage> unsent_requests_;
   std::size_t unsent_count_ = 0;
+  GroupTimeMs last_arrival_ms_ = 0;
   RingQueue<HeldFrame*> requests_;  // From first_request_sequence_ on. Null once answered.
   RequestSequence first_request_sequence_ = 0;
 

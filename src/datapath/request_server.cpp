@@ -101,11 +101,14 @@ void RequestServer::record_backlog_arrival() {
     backlog_arrivals_.push_back({end_offset, step_ns_});
 }
 
-MonotonicNs RequestServer::find_first_arrival_ns() const {
+MonotonicNs RequestServer::find_first_arrival_ns(const MessageHeader& header, GroupTimeMs now_ms) const {
+  // Both times are rounded down. The group clock never runs faster than a monotonic one.
+  const auto age_ms = static_cast<std::int32_t>(now_ms.get_value() - header.sequence - 1);
+  const MonotonicNs latest_ns = step_ns_ - (header.sequence == 0 ? 0 : std::max(age_ms, 0)) * kMillisecondNs;
   for (const BacklogArrival& arrival : backlog_arrivals_) {
-    if (arrival.end_offset > backlog_.get_popped_bytes()) return arrival.time_ns;
+    if (arrival.end_offset > backlog_.get_popped_bytes()) return std::min(arrival.time_ns, latest_ns);
   }
-  return step_ns_;
+  return latest_ns;
 }
 
 bool RequestServer::has_space() {
@@ -157,7 +160,7 @@ bool RequestServer::run_backlog(GroupTimeMs now_ms) {
     if (header.epoch < epoch_) continue;
     HolderProgress& progress = holders_[{header.holder.node_id, header.holder.worker}];
     if (header.kind == MessageKind::kPackets) {
-      run_packets(header.holder, body, progress.last_request_sequence, now_ms);
+      run_packets(header, body, progress.last_request_sequence, now_ms);
     } else if (header.kind == MessageKind::kTaggedParts) {
       progress.count_batch = find_count_batch(body);
       progress.tagged_sequence = header.sequence;
@@ -168,7 +171,7 @@ bool RequestServer::run_backlog(GroupTimeMs now_ms) {
   return size_bytes > 0;
 }
 
-void RequestServer::run_packets(const Holder& holder, Bytes body,
+void RequestServer::run_packets(const MessageHeader& header, Bytes body,
                                 std::optional<RequestSequence>& last_sequence, GroupTimeMs now_ms) {
   requests_.resize(body.size() / sizeof(Request));
   copy_bytes(body.first(requests_.size() * sizeof(Request)),
@@ -192,8 +195,8 @@ void RequestServer::run_packets(const Holder& holder, Bytes body,
   }
   requests_.erase(kept_end, requests_.end());
   if (std::ranges::any_of(requests_, is_outbound)) outbound_message_count_.add();
-  if (holder.node != self_) remote_request_count_.add(requests_.size());
-  run_requests(holder, find_first_arrival_ns(), now_ms);
+  if (header.holder.node != self_) remote_request_count_.add(requests_.size());
+  run_requests(header.holder, find_first_arrival_ns(header, now_ms), now_ms);
 }
 
 void RequestServer::prefetch_requests(std::span<const Request> requests) {
@@ -245,11 +248,17 @@ bool RequestServer::may_follow_reset(const Request& request) const {
          !reset_times_.emitted.has_reset_after(slot, input, time_ns);
 }
 
-// A hint's packet was emitted. A dropped segment after a RST still shows that the RST was a stray one, and a
-// challenge ACK is not retransmitted.
-bool RequestServer::may_expire(const Request& request) const {
-  if (is_hint(request)) return false;
+// A hint's packet had a whole timeout left, so a late hint would only add idle time, unless it shortens the
+// deadline. A dropped segment after a RST still shows that the RST was a stray one, and a challenge ACK is
+// not retransmitted.
+bool RequestServer::may_expire(const Request& request, GroupTimeMs now_ms) const {
+  if (request.route_request.has_flag(nat::RouteRequest::kMayUndoReset)) return false;
   const packet::FlowInput& input = request.route_request.input;
+  if (is_hint(request)) {
+    const auto [slot, version] = executor_.get_state().find_connection(get_key(request));
+    return slot == nat::kNoSlot || !version.row.needs_shorter_deadline(
+                                       input, now_ms, executor_.get_policy().get_timeouts(version.row));
+  }
   if (input.key.protocol != packet::Protocol::kTcp ||
       (input.tcp.flags & (packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst)) != 0)
     return true;
@@ -259,7 +268,7 @@ bool RequestServer::may_expire(const Request& request) const {
 
 void RequestServer::run_requests(const Holder& holder, MonotonicNs arrival_ns, GroupTimeMs now_ms) {
   if (step_ns_ - arrival_ns > hold_limit_ns_)
-    std::erase_if(requests_, [this](const Request& request) { return may_expire(request); });
+    std::erase_if(requests_, [&](const Request& request) { return may_expire(request, now_ms); });
   if (!hosts_.empty()) pin_hosts();
   const log::Stream& stream = executor_.get_stream();
   const std::uint64_t start_bytes = stream.get_appended_bytes();

@@ -5,8 +5,8 @@
 // without knowing it refuses nothing. An answer to another node is a log record. One to this worker stays in
 // memory, since the two cannot fail apart.
 //
-// A request that has waited here for longer than the hold limit is *expired*: its holder has dropped the
-// frame. It is neither run nor answered, and no frame with a request leaves without an answer.
+// A request that has waited, here or on its way, for longer than the hold limit is *expired*: its holder has
+// dropped the frame. It is neither run nor answered, and no frame with a request leaves without an answer.
 #pragma once
 
 #include <deque>
@@ -81,7 +81,7 @@ class RequestServer {
   bool run_background_work(GroupTimeMs now_ms, WorkerLoad load);
   bool run_disk_waits(GroupTimeMs now_ms);
   bool run_backlog(GroupTimeMs now_ms);
-  void run_packets(const Holder& holder, Bytes body, std::optional<RequestSequence>& last_sequence,
+  void run_packets(const MessageHeader& header, Bytes body, std::optional<RequestSequence>& last_sequence,
                    GroupTimeMs now_ms);
   // For the first nat::kPrefetchGroupSize of them.
   void prefetch_requests(std::span<const Request> requests);
@@ -93,9 +93,10 @@ class RequestServer {
   // For a report of the SegmentVerifier.
   [[nodiscard]] bool may_follow_reset(const Request& request) const;
   void record_backlog_arrival();
-  // Of backlog_'s first message. It is not before the arrival of that message's frames at their holder.
-  [[nodiscard]] MonotonicNs find_first_arrival_ns() const;
-  [[nodiscard]] bool may_expire(const Request& request) const;
+  // Of backlog_'s first message, which has `header`. It is not before the arrival of its frames at their
+  // holder.
+  [[nodiscard]] MonotonicNs find_first_arrival_ns(const MessageHeader& header, GroupTimeMs now_ms) const;
+  [[nodiscard]] bool may_expire(const Request& request, GroupTimeMs now_ms) const;
   // Runs and answers requests_, unless they are expired.
   void run_requests(const Holder& holder, MonotonicNs arrival_ns, GroupTimeMs now_ms);
   // For one that the RecordGroup does not take. Returns the batch that its answer needs, or 0.

@@ -60,7 +60,7 @@ class LateRequest : public testing::Test {
     send_ipv6_packet(1, 0);
     ASSERT_EQ(ports_[1].get_queue(0).take_output().size(), 2U);
   }
-  void deliver_counts() {
+  void resume_link() {
     is_link_stalled_ = false;
     run_for_ms(5);
   }
@@ -119,7 +119,7 @@ TEST_F(LateRequest, ACountDoesNotReachTheNextSubscriberOfItsSlot) {
   run_until_prefix_is_freed();
   send_ipv6_packet(0, 1);
   ASSERT_EQ(count_ipv6_packets(), 1U);
-  deliver_counts();
+  resume_link();
   EXPECT_EQ(count_ipv6_packets(), 1U);
   EXPECT_EQ(count_packets(0), 2U);
 }
@@ -131,7 +131,7 @@ TEST_F(LateRequest, ARepeatedCountDoesNotReachTheNextSubscriberOfItsSlot) {
   send_ipv6_packet(1, 1);
   replica_.network.messages.clear();
   replica_.relay.handle_connection_reset(primary_.self);
-  deliver_counts();
+  resume_link();
   EXPECT_EQ(count_ipv6_packets(), 2U);
   EXPECT_EQ(count_packets(0), 2U);
 }
@@ -140,7 +140,7 @@ TEST_F(LateRequest, ACountReachesASubscriberThatStillHasItsSlot) {
   delay_counts();
   run_for_ms(1000);
   ASSERT_EQ(count_ipv6_packets(), 1U);
-  deliver_counts();
+  resume_link();
   EXPECT_EQ(count_ipv6_packets(), 2U);
 }
 
@@ -156,6 +156,64 @@ TEST_F(LateRequest, ACountPostponesTheReuseOfItsSlot) {
   }
   EXPECT_EQ(count_ipv6_packets(), 1 + kLateCount);
   run_until_prefix_is_freed();
+}
+
+TEST_F(LateRequest, ARequestThatWasDelayedOnItsWayOpensNoConnection) {
+  for (const int delay_ms : {700, 800}) {
+    is_link_stalled_ = true;
+    const Endpoint source{kFirstAddress, static_cast<std::uint16_t>(delay_ms)};
+    ports_[1].get_queue(0).add_input({test::build_frame({.source = source, .destination = kRemote})});
+    run_for_ms(delay_ms);
+    resume_link();
+    const std::size_t expected_count = delay_ms == 700 ? 1 : 0;
+    EXPECT_EQ(ports_[1].get_queue(0).take_output().size(), expected_count);
+    const packet::FlowKey key = packet::make_flow_key(source, kRemote, packet::Protocol::kUdp, Side::kInside);
+    EXPECT_EQ(state_.find_connection(key).slot != nat::kNoSlot, expected_count == 1);
+  }
+}
+
+TEST_F(LateRequest, AHintThatWasDelayedOnItsWayAddsNoIdleTime) {
+  nat::NatSettings settings = settings_;
+  settings.timeouts.udp_ms = 300'000;
+  const auto policy = nat::derive_policy(state_, settings, {});
+  nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
+  const Endpoint source{kFirstAddress, 1000};
+  const TestFrame frame{test::build_frame({.source = source, .destination = kRemote})};
+  const auto get_row = [&] {
+    return state_
+        .find_connection(packet::make_flow_key(source, kRemote, packet::Protocol::kUdp, Side::kInside))
+        .version.row;
+  };
+  ports_[1].get_queue(0).add_input(frame);
+  run_for_ms(5);
+  for (const int delay_ms : {5, 800}) {
+    const std::int64_t remaining_ms =
+        get_row().get_remaining_ms(primary_.group_clock.get_time(clock_.now_ns));
+    const nat::TimeoutTable& timeouts = state_.get_policy().get_timeouts(get_row());
+    run_round(convert_ms_to_ns(remaining_ms - timeouts.hint_margins_ms[get_row().timeout_class] + 1));
+    const std::uint64_t deadline_ms = get_row().deadline_ms;
+    is_link_stalled_ = true;
+    ports_[1].get_queue(0).take_output();
+    ports_[1].get_queue(0).add_input(frame);
+    run_for_ms(delay_ms);
+    ASSERT_EQ(ports_[1].get_queue(0).take_output().size(), 1U);
+    resume_link();
+    EXPECT_EQ(get_row().deadline_ms > deadline_ms, delay_ms == 5);
+  }
+}
+
+TEST_F(LateRequest, APcpResponseWaitsForABuffer) {
+  MemoryQueue& queue = ports_[0].get_queue(0);
+  add_map_request({.inside = {kFirstAddress, 80}}, 5350);
+  run_for_ms(1);
+  queue.max_allocation_count = 0;
+  ASSERT_TRUE(sequencer_.seal_batch(header_, log_));
+  primary_.commit_batches(log_.get_last_batch());
+  for (int step = 0; step < 10; ++step) primary_.run_step();
+  ASSERT_TRUE(queue.get_output().empty());
+  queue.max_allocation_count = SIZE_MAX;
+  EXPECT_EQ(sync_disks().size(), 1U);
+  EXPECT_EQ(queue.get_owned_count(), 0U);
 }
 
 TEST_F(LateRequest, PcpRequestsForOnePortAreAnsweredAfterOneSync) {

@@ -609,25 +609,6 @@ TEST_P(WorkerTest, DoesNotTransmitAfterItsLeaseIsRevoked) {
   EXPECT_TRUE(queue_.get_output().empty());
 }
 
-// An expected failure: a known issue. A request does not have the time of its packet.
-TEST_P(WorkerTest, ALateRequestStartsTheIdleTimeLate) {
-  constexpr std::uint32_t kDelayMs = 2000;
-  const auto get_deadline_ms = [&](std::uint16_t port) {
-    const packet::FlowKey key = packet::make_flow_key({kSubscriber, port}, {{0xC0000201}, port},
-                                                      packet::Protocol::kUdp, Side::kInside);
-    return state_.find_connection(key).version.row.deadline_ms;
-  };
-  node_.run_until_idle();
-  commit_answers();
-  node_.controller.set_writable_epoch(0);
-  add_packet(1001);
-  node_.run_until_idle();
-  advance_time(convert_ms_to_ns(kDelayMs));
-  node_.controller.set_writable_epoch(3);
-  node_.run_until_idle();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_deadline_ms(1001), get_deadline_ms(1000) + kDelayMs / 2), "deadline");
-}
-
 // With "all", an expected failure: a known issue.
 TEST_P(WorkerTest, AnExpiredFrameIsNotCounted) {
   node_.run_until_idle();
@@ -644,6 +625,33 @@ TEST_P(WorkerTest, AnExpiredFrameIsNotCounted) {
   } else {
     EXPECT_EQ(packet_count, 0U);
   }
+}
+
+TEST_P(WorkerTest, ACaptureOfASubscriberHasItsLaterFragmentsOnBothSides) {
+  send_segments({packet::kTcpSyn});
+  const Endpoint remote{{0xC0000201}, 1000};
+  const Endpoint external = test::read_translation({}, queue_.take_output().at(0).bytes).source;
+  const auto start_capture = [&](Ipv4Address address) {
+    const nat::SubscriberId subscriber = nat::SubscriberId::from_address(address);
+    return node_.workers.get_diagnostics().start_capture({.subscribers = std::pair(subscriber, subscriber)});
+  };
+  const auto capture = start_capture(kSubscriber);
+  const auto other_capture = start_capture({kSubscriber.value + 1});
+  for (const Side side : {Side::kInside, Side::kOutside}) {
+    const test::PacketSpec spec{.source = side == Side::kInside ? Endpoint{kSubscriber, 1000} : remote,
+                                .destination = side == Side::kInside ? remote : external,
+                                .payload = test::make_payload(24)};
+    queue_.add_input({test::build_fragment_frame(spec, 0, 16), side});
+    queue_.add_input({test::build_fragment_frame(spec, 16, SIZE_MAX), side});
+    send_segments({});
+  }
+  std::array<std::size_t, 2> counts{};
+  const auto count_packet = [&](const CapturedPacket& packet, Bytes /*bytes*/) {
+    ++counts[to_index(packet.side)];
+  };
+  capture->take_packets(count_packet);
+  other_capture->take_packets(count_packet);
+  EXPECT_EQ(counts, (std::array<std::size_t, 2>{4, 4}));
 }
 
 TEST_P(WorkerTest, AnOverloadEndsWithItsEpoch) {

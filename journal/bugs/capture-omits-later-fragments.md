@@ -1,0 +1,8 @@
+# A subscriber's capture omitted later fragments
+
+- **Found by** a model, area: audit.
+- **Symptom.** `capture --inside` lacked every later fragment on the outside, and reported no missed packet.
+- **Cause.** A frame on the outside gets its subscriber from its port, which a later fragment lacks.
+- **Fix.** While a capture runs, a node remembers the ports of first fragments for 2 to 3 s. Filters by port use them too.
+- **Test.** `WorkerTest.ACaptureOfASubscriberHasItsLaterFragmentsOnBothSides`.
+- **Cost.** 128 KiB a node. An inbound fragment that arrives before its first one, or at another node, still has no subscriber as it arrives.
