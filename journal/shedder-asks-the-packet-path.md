@@ -42,3 +42,15 @@ With the simulated port of `tests/datapath/load_shedding_test.cpp`, the others' 
 | A host on connections that it opened | 2 of 1,055 | All |
 | One flow, with `"all"` | 364 of 612 | All |
 | One flow, beside ESP tunnels | 27,150 of 53,907 steady packets | All |
+
+On three real nodes, the host had a load average of 60 to 130 on 32 cores, so the controls lost packets too. The others' lost new connections, in single runs:
+
+| Flood | 0.5.0, on a quieter host | After | Its control |
+| --- | --- | --- | --- |
+| A host on connections that it opened | 97% | 17.1%, which failed the script; 0.6% at half of that load average | 8.2%; 1.0% |
+| A router's ICMP errors | 86 to 96% | 0.0% | 0.1% |
+| An IPv6 flow with a few fragments | 38 to 77% | 3.9% | 2.1% |
+| One flow, with `"all"` | 44% | 3.3% | 0.0% |
+
+Steady packets were lost at the same rates, as they are in a full port. Beside a fragment flood, ESP and UDP lost 30,529 and 30,451 of 336,625 packets each.
+So the bound of 2% is not shown on real nodes yet.
