@@ -38,6 +38,8 @@ a peer of 0.5.0 counts as verified, as it did.
 | Tolerate a fence that is an election ahead | Two rolled-back volumes beside a crashed primary would resume by themselves |
 | The fence records the epoch of a batch that two disks have | Chosen. What a power loss can erase is then never evidence |
 
-The ring and the gateway keep both epochs, since they also steer by the higher one. The switch filter only stores a number, so the probes now give it the durable one, and an installed filter needs no change.
+The ring, the gateway and the bench's DPDK switch keep both epochs, since they also steer by the higher one. The switch filter only stores a number, so the probes now give it the durable one, and an installed filter needs no change.
 
 `model/recovery.pml` has neither the fence, the command nor second machines, and these rules only make fewer states intact, so it is unchanged.
+
+9,550 new seeds passed: 6,000 of schedule 1, 1,000 each of the histories and the recoveries, and the rest of the other four schedules. A third ran at format level 0.

@@ -35,6 +35,9 @@ void SwitchState::answer_heartbeat(NodeIndex node, Bytes frame) {
   heartbeat->operation = attach::HeartbeatFrame::kAnswer;
   heartbeat->token = convert_to_ticks(now_ns);
   heartbeat->epoch = highest_epoch.load().get_value();
+  durable_epoch = std::max(durable_epoch, Epoch{heartbeat->durable_epoch.value()});
+  heartbeat->durable_epoch = durable_epoch.get_value();
+  heartbeat->has_durable_epoch = 1;
   const Frame answer{reinterpret_cast<std::uint8_t*>(&*heartbeat), 0, sizeof *heartbeat};
   SwitchDevice::Burst burst{control_queue_index_, {&answer, 1}};
   devices[node]->transmit({&burst, 1});

@@ -24,6 +24,7 @@ class SwitchState {
 
   std::array<port::RingHeartbeat, kGroupSize> heartbeats;
   port::SharedWord<Epoch> highest_epoch{};
+  Epoch durable_epoch = 0;  // The highest of any heartbeat. Only answer_heartbeat() uses it.
   port::SharedWord<std::uint64_t> fenced_frame_count{};
 
  private:

@@ -5,4 +5,4 @@
 - **Cause.** The survivors served in a new epoch that no disk had synced. Two rolled-back volumes look the same.
 - **Fix.** The fence also records [the durable epoch](../stale-disks.md#the-fences-epoch), and a recovery of three nodes needs to know only that.
 - **Test.** `RecoveryRuleTest.AnEpochThatNoDiskHasSyncedNeedsNoOperator`, with its mutant. `TwoVolumesFromBeforeADurableEpochWaitForTheOperator` guards the other side. Two random schedules have lost their exception for this case.
-- **Cost.** 8 bytes in each report and status of the tunnel. It needs an upgraded gateway. The direct attachment is not covered.
+- **Cost.** 8 bytes in each report and status of the tunnel. It needs an upgraded gateway.

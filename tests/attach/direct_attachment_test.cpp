@@ -55,6 +55,19 @@ class DirectAttachmentTest : public testing::Test {
   DirectAttachment attachment{{}, {}, controls, /*self=*/1};
 };
 
+TEST_F(DirectAttachmentTest, EveryEpochCountsAsDurableUnlessTheSwitchRecordsThat) {
+  attachment.send_heartbeat({.durable_epoch = 3}, kStartNs);
+  HeartbeatFrame heartbeat = get_port(0).heartbeats.back();
+  heartbeat.has_durable_epoch = 1;
+  get_port(0).answer_heartbeat(heartbeat, 70, 5);
+  send_heartbeat(kStartNs);
+  EXPECT_EQ(attachment.get_fence_epoch(), Epoch{5});
+  EXPECT_EQ(attachment.get_durable_fence_epoch(), Epoch{3});
+  answer_on_both_devices();
+  send_heartbeat(kStartNs);
+  EXPECT_EQ(attachment.get_durable_fence_epoch(), Epoch{6});
+}
+
 TEST_F(DirectAttachmentTest, AttractsTrafficOnlyWhileEachDeviceAnswers) {
   EXPECT_EQ(send_heartbeat(kStartNs), Health::kWithdrawn);
   answer_on_both_devices();

@@ -29,7 +29,8 @@ void DirectAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monoto
                                .health = static_cast<std::uint8_t>(health),
                                .epoch = state.primary_epoch.get_value(),
                                .timeout_ns = heartbeat.timeout_ns.get_value(),
-                               .send_time_ns = now_ns.get_value()};
+                               .send_time_ns = now_ns.get_value(),
+                               .durable_epoch = heartbeat.durable_epoch.get_value()};
     controls_[device]->send_frame(get_object_bytes(frame));
   }
 }
@@ -55,6 +56,9 @@ void DirectAttachment::receive_answers(MonotonicNs now_ns) {
       if (send_time_ns < answered_times_ns_[device] || send_time_ns > now_ns) return;
       answered_times_ns_[device] = send_time_ns;
       fence_epoch_ = std::max(fence_epoch_, Epoch{answer->epoch.value()});
+      const Epoch durable_epoch{
+          (answer->has_durable_epoch != 0 ? answer->durable_epoch : answer->epoch).value()};
+      durable_fence_epoch_ = std::max(durable_fence_epoch_, durable_epoch);
       for (std::size_t side = 0; side < sides_.size(); ++side) {
         if (side % controls_.size() == device) sides_[side].get_source_mac().set_token(answer->token);
       }

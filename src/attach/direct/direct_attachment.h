@@ -24,6 +24,7 @@ class DirectAttachment final : public port::Steering {
   void send_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override;
   std::string_view get_path_fault(MonotonicNs now_ns) override;
   Epoch get_fence_epoch() override { return fence_epoch_; }
+  Epoch get_durable_fence_epoch() override { return durable_fence_epoch_; }
 
  private:
   class FixedNextHop final : public port::NextHopResolver {
@@ -53,6 +54,7 @@ class DirectAttachment final : public port::Steering {
   // By device: when the latest heartbeat that has an answer was sent, or 0.
   std::array<MonotonicNs, 2> answered_times_ns_{};
   Epoch fence_epoch_ = 0;
+  Epoch durable_fence_epoch_ = 0;
 };
 
 }  // namespace ftnat::attach

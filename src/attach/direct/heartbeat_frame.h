@@ -12,7 +12,7 @@
 namespace ftnat::attach {
 
 // A whole untagged frame. The answer is the heartbeat with another `source`, `operation`, `token` and
-// `epoch`.
+// epochs.
 struct HeartbeatFrame {
   static constexpr std::uint8_t kVersion = 1;
   // They differ from the operations of wire_format.h, which share the EtherType.
@@ -31,7 +31,10 @@ struct HeartbeatFrame {
   boost::endian::big_uint64_t epoch = 0;
   boost::endian::big_int64_t timeout_ns = 0;    // See SteeringHeartbeat.
   boost::endian::big_int64_t send_time_ns = 0;  // By the node's clock.
-  std::array<std::uint8_t, 14> padding{};
+  // See SteeringHeartbeat. In an answer with has_durable_epoch, the highest that the switch has received.
+  boost::endian::big_uint64_t durable_epoch = 0;
+  std::uint8_t has_durable_epoch = 0;  // Only a switch that records it sets this.
+  std::array<std::uint8_t, 5> padding{};
 };
 static_assert(sizeof(HeartbeatFrame) == 60);
 
