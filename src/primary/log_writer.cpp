@@ -220,11 +220,12 @@ bool LogWriter::run_in_epoch(Epoch epoch, const std::function<void()>& function)
 }
 
 bool LogWriter::run_operator_inputs(Epoch epoch,
-                                    const std::function<void(nat::Executor&, GroupTimeMs)>& function) {
+                                    const std::function<void(nat::Executor&, GroupTimeMs)>& function,
+                                    bool needs_cleanup) {
   return run_in_epoch(epoch, [&] {
     rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(),
                                          follower_.dispatcher.get_committed_batch());
-    cleanup_end_ns_.set(clock_.get_monotonic_ns() + kCleanupNs);
+    if (needs_cleanup) cleanup_end_ns_.set(clock_.get_monotonic_ns() + kCleanupNs);
     function(operator_executor_, get_group_time());
   });
 }

@@ -57,9 +57,12 @@ class LogWriter {
   // Makes the rows contain the operator's inputs that are in the log. RunningBursts does so for the workers'.
   void synchronize_with_operator();
 
-  // For OperatorTask. Those that take `epoch` do nothing, and return false or nothing, if it is not open.
-  // Calls function(executor, group time), which may log inputs. The rows stay the primary's meanwhile.
-  bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function);
+  // For OperatorTask and ResetDemoter. Those that take `epoch` do nothing, and return false or nothing, if it
+  // is not open. Calls function(executor, group time), which may log inputs. The rows stay the primary's
+  // meanwhile. With needs_cleanup, the group clock then runs for a few seconds even if the traffic is cut
+  // off.
+  bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function,
+                           bool needs_cleanup = true);
   // Adds `rules` to later snapshots. Returns the last cut, which lacks them: their records must follow it.
   std::optional<BatchIndex> stage_rules(Epoch epoch, const nat::StagedRules& rules);
   // Has `policy batch` appended after the pending records. No writer may run until withdraw_policy(). Throws

@@ -53,21 +53,21 @@ MonotonicNs ResetDemoter::step(MonotonicNs now_ns) {
   if (!scan_) return now_ns + kIdleScanDelayNs;
   Scan& scan = *scan_;
   bool is_finished = false;
-  const bool is_open =
-      writer_.run_operator_inputs(scan.epoch, [&](nat::Executor& executor, GroupTimeMs now_ms) {
-        const nat::NatState& state = executor.get_state();
-        const std::uint32_t end_slot = state.get_connection_end_slot();
-        for (std::uint32_t count = 0; count < kScannedSlotsPerStep && scan.next_slot < end_slot; ++count) {
-          const auto [row, batch] = state.connections.load(scan.next_slot);
-          const bool is_candidate = batch >= scan.first_batch && row.protocol == packet::Protocol::kTcp &&
-                                    row.kind == nat::ConnectionKind::kFlow && row.tcp.has_refutable_reset() &&
-                                    !row.has_unconfirmed_reset && row.is_live(now_ms);
-          if (is_candidate && !executor.get_stream().has_space(2 * nat::kMaxStateRecordBytes)) return;
-          if (!is_candidate || demote_reset(executor, scan.next_slot, row, now_ms)) ++scan.next_slot;
-        }
-        is_finished = scan.next_slot >= end_slot;
-      });
-  if (is_open && !is_finished) return now_ns + kScanStepIntervalNs;
+  const auto scan_slots = [&](nat::Executor& executor, GroupTimeMs now_ms) {
+    const nat::NatState& state = executor.get_state();
+    const std::uint32_t end_slot = state.get_connection_end_slot();
+    for (std::uint32_t count = 0; count < kScannedSlotsPerStep && scan.next_slot < end_slot; ++count) {
+      const auto [row, batch] = state.connections.load(scan.next_slot);
+      const bool is_candidate = batch >= scan.first_batch && row.protocol == packet::Protocol::kTcp &&
+                                row.kind == nat::ConnectionKind::kFlow && row.tcp.has_refutable_reset() &&
+                                !row.has_unconfirmed_reset && row.is_live(now_ms);
+      if (is_candidate && !executor.get_stream().has_space(2 * nat::kMaxStateRecordBytes)) return;
+      if (!is_candidate || demote_reset(executor, scan.next_slot, row, now_ms)) ++scan.next_slot;
+    }
+    is_finished = scan.next_slot >= end_slot;
+  };
+  if (writer_.run_operator_inputs(scan.epoch, scan_slots, /*needs_cleanup=*/false) && !is_finished)
+    return now_ns + kScanStepIntervalNs;
   scan_.reset();
   return now_ns + kIdleScanDelayNs;
 }

@@ -56,6 +56,14 @@ TEST_F(OutageTest, NoNodeHasATrafficPath) {
   check_clock_after_outage();
 }
 
+// The crash makes the primary scan for RSTs, which is no reason for the clock to run.
+TEST_F(OutageTest, OneNodeCrashesAndTheOthersHaveNoTrafficPath) {
+  get_process(2).crash();
+  for (const NodeIndex node : {0, 1}) get_process(node).get_port().drop_carrier(kOutageNs);
+  world_.scheduler.run_for(kOutageNs);
+  check_clock_after_outage();
+}
+
 TEST_F(OutageTest, TheGatewaysPortIsDown) {
   for (NodeIndex node = 0; node < kGroupSize; ++node)
     get_process(node).get_port().drop_carrier(kOutageNs, true);

@@ -230,6 +230,19 @@ INSTANTIATE_TEST_SUITE_P(, LostChallengeAckTest,
                          testing::Combine(testing::Values(0, 1),
                                           testing::Values(Side::kOutside, Side::kInside)));
 
+// A known issue: no RST after its sender's FIN can be an unconfirmed one.
+TEST_F(StaleRowTest, ExpectedFailureACrashLosesTheChallengeAckOfAHalfClosedConnection) {
+  establish_connection();
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpFin | kTcpAck, 2001, 1001));
+  run_rounds(1);
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2002, 1));
+  get_process(1).crash();
+  const bool is_established = is_established_after_idling();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_established), "is_established");
+}
+
 TEST_F(StaleRowTest, AResetBesideARestartBecomesUnconfirmedOnEveryNode) {
   establish_connection();
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
