@@ -3,10 +3,12 @@
 // that a clean stop did not know to be committed. Any thread may call its functions.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <vector>
 
 #include "log/batch.h"
+#include "nat/connection_events.h"
 #include "nat/events.h"
 
 namespace ftnat::audit {
@@ -14,6 +16,7 @@ namespace ftnat::audit {
 struct BatchEvents {
   log::BatchHeader header;
   std::vector<nat::NatEvent> events;
+  std::vector<nat::ConnectionEvent> connections;  // Only if no other node may have them.
 };
 
 // The trail has the branch ID in place of the epoch. If branch_id is 0, the epoch stands for it.
@@ -41,8 +44,9 @@ class AuditCursor {
   [[nodiscard]] std::vector<std::uint8_t> encode_state(std::span<const BatchEvents> later_batches = {}) const;
   // `bytes` are from encode_state() of a snapshot's sender. Takes its branch and holds its batches up to the
   // position of skip_to(), if it has that position and no batch has followed it here. Then returns the new
-  // argument for AuditSink::skip_to().
-  std::optional<LogPosition> adopt_held_batches(Bytes bytes);
+  // argument for AuditSink::skip_to(), after visit_batch() has had each of them.
+  std::optional<LogPosition> adopt_held_batches(
+      Bytes bytes, const std::function<void(const BatchEvents&)>& visit_batch = [](const BatchEvents&) {});
   // Takes from `bytes` what applies to a snapshot at `position`. Ignores them if they are invalid.
   void restore_state(Bytes bytes, LogPosition position);
 

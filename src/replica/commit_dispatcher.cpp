@@ -111,6 +111,7 @@ std::optional<std::vector<std::uint8_t>> CommitDispatcher::try_encode_held_batch
     const log::BatchView batch = log_.get_batch(index);
     batches.push_back({batch.get_header()});
     nat::extract_events(batch, batches.back().events);
+    nat::extract_connection_events(batch, {}, batches.back().connections);
   }
   return recorder_.get_cursor().encode_state(batches);
 }

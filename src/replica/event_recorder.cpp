@@ -98,6 +98,7 @@ void EventRecorder::hold_batch(log::BatchView batch, bool was_committed) {
   record_connections(batch, {}, was_committed);
   audit::BatchEvents held{batch.get_header()};
   nat::extract_events(batch, held.events);
+  if (!was_committed) held.connections = connection_events_;
   cursor_.hold_batch(std::move(held));
 }
 
@@ -110,7 +111,12 @@ void EventRecorder::skip_to(LogPosition position, bool is_from_disk) {
 }
 
 void EventRecorder::adopt_held_batches(Bytes encoded_cursor) {
-  const std::optional<LogPosition> trail_position = cursor_.adopt_held_batches(encoded_cursor);
+  const auto store_connections = [this](const audit::BatchEvents& batch) {
+    if (connection_store_ != nullptr)
+      connection_store_->add_batch(batch.header, batch.connections, /*is_committed=*/false);
+  };
+  const std::optional<LogPosition> trail_position =
+      cursor_.adopt_held_batches(encoded_cursor, store_connections);
   if (trail_position && audit_sink_ != nullptr) audit_sink_->skip_to(*trail_position);
 }
 

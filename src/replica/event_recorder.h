@@ -27,7 +27,7 @@ class EventRecorder {
   void record_held_batches(const log::BatchHeader& header);
   // The next batch follows `position`, which is of a peer's snapshot or of this node's saved state.
   void skip_to(LogPosition position, bool is_from_disk = false);
-  // See AuditCursor::adopt_held_batches().
+  // See AuditCursor::adopt_held_batches(). It also stores their connection records.
   void adopt_held_batches(Bytes encoded_cursor);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy,
   // and the connection store which subscribers that logs.

@@ -49,6 +49,35 @@ TEST(EventRecorder, TheBranchOfACleanRestartRepeatsNoAllocation) {
   EXPECT_EQ(count_repeated_allocations(/*has_recovery=*/false, /*has_winners_list=*/false), 0U);
 }
 
+TEST(EventRecorder, ASnapshotCarriesTheConnectionRecordsThatAStopLeftUncommitted) {
+  const TemporaryDirectory directory;
+  nat::NatSettings settings{.inside_prefixes = {{Ipv4Address{0x64400000}, 28}},
+                            .external_prefixes = {{Ipv4Address{0xC6120000}, 31}}};
+  settings.log_connections = true;
+  nat::StandaloneNat nat({.max_connections = 200}, settings, 1);
+  audit::ConnectionStore sender_store({.directory = directory.get_path() / "a"});
+  replica::EventRecorder stopped(nat.get_state(), nullptr, nullptr, 0, &sender_store);
+  for (std::uint16_t port = 1; port <= 3; ++port) {
+    nat.get_executor().process({{{0x64400001}, {0xC6130000}, port, 80, packet::Protocol::kUdp}}, 0, true);
+    nat.seal_batch();
+    stopped.hold_batch(nat.get_log().get_batch(nat.get_log().get_last_batch()));
+  }
+  const LogPosition position = nat.get_log().get_position();
+  audit::AuditCursor restarted;
+  restarted.restore_state(stopped.get_cursor().encode_state(), position);
+  audit::ConnectionStore receiver_store({.directory = directory.get_path() / "b"});
+  replica::EventRecorder receiver(nat.get_state(), nullptr, nullptr, 0, &receiver_store);
+  receiver.skip_to(position);
+  receiver.adopt_held_batches(restarted.encode_state());
+  const auto list_connections = [](audit::ConnectionStore& store) {
+    store.write_blocks(/*is_final=*/true);
+    const auto query = audit::ConnectionQuery::parse({{"remote", ":80"}, {"at", "@0"}, {"until", "now"}});
+    return audit::search_connection_files(store.get_directory(), query).at("connections");
+  };
+  EXPECT_EQ(list_connections(sender_store).size(), 3U);
+  EXPECT_EQ(list_connections(receiver_store), list_connections(sender_store));
+}
+
 // The rows have the last policy throughout, as those of a primary are ahead of its dispatcher.
 TEST(EventRecorder, ConnectionRecordsCoverOnlyWhatEachBatchsPolicyLogs) {
   const TemporaryDirectory directory;
