@@ -146,6 +146,16 @@ TEST_P(Nat64, EventsNameThePrefix) {
                                     nat::NatEventKind::kPortsReleased}));
 }
 
+TEST_P(Nat64, ExpectedFailureItsOwnLimitsHaveNoEvent) {
+  settings.nat64.max_hosts_per_subscriber = 1;
+  settings.nat64.max_hosts = 2;
+  deliver_from(make_host(1));
+  EXPECT_EQ(send_from(make_host(1, 2), make_datagram()), "host_quota+reply");
+  deliver_from(make_host(2));
+  EXPECT_EQ(send_from(make_host(3), make_datagram()), "nat64_table_full+reply");
+  EXPECT_TRUE(std::ranges::all_of(get_events(), nat::is_port_event, &nat::NatEvent::kind));
+}
+
 TEST_P(Nat64, AddressCyclingHarmsOnlyItsSubscriber) {
   settings.nat64.max_hosts_per_subscriber = 8;
   settings.nat64.max_hosts = 16;

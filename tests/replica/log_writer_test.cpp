@@ -48,7 +48,8 @@ TEST(LogWriterTest, OnlyTheFirstBatchOfARecoveryHasTheFlagAndStartsABranch) {
   ASSERT_TRUE(node.writer.seal_batch());
   EXPECT_EQ(get_last_header(node).kind, log::BatchKind::kPolicy);
   const std::uint64_t second_flags = get_last_header(node).get_branch_id()
-                                     << log::BatchHeader::kBranchIdShift;
+                                         << log::BatchHeader::kBranchIdShift |
+                                     node.rows.rules_id << log::BatchHeader::kRulesIdShift;
   EXPECT_NE(second_flags, first_flags);
   EXPECT_EQ(get_last_header(node).flags, second_flags | log::BatchHeader::kFollowsRecovery);
   node.commit_log();
