@@ -74,6 +74,16 @@ TEST_F(AuditFork, ReplayedBatchesShowTheBranchOfTheirSnapshot) {
   expect_unbroken_trail("a");
 }
 
+// Release 0.5.0 left such a trail if a recovery's primary failed before its first write.
+TEST_F(AuditFork, ExpectedFailureWithoutAnyCopyOfTheParentBranchEarlierHoldersAreUnknown) {
+  add_branch(false);
+  record_batches("a", 1, 3);
+  replay_log("a", 3, add_branch(true), /*infers_branch=*/false);
+  const LookupResult result = look_up("a", 0, log_.back().header.wall_time_ms - 1);
+  EXPECT_EQ(get_holder(result), kNoSubscriber);
+  EXPECT_THAT(result.warnings, testing::Contains(testing::HasSubstr("gap from its start")));
+}
+
 TEST_F(AuditFork, ATrailIsIncompleteUntilItHasStoredARecovery) {
   add_branch(false);
   const std::size_t recovery_index = add_branch(true);
