@@ -143,6 +143,24 @@ TEST_P(Nat64, ExplainsANewSubscriberByTheRulesOfItsClass) {
   EXPECT_EQ(get_reason(kHostB), packet::DropReason::kNone);
 }
 
+TEST_P(Nat64, ExplainsTheHairpinAndThePortOfANewSubscriber) {
+  constexpr Endpoint kStaticEndpoint = {{kFirstExternal.value + 1}, 53};
+  settings.external_prefixes = {{kFirstExternal, 31}};
+  settings.port_block_size = nat::kDynamicPortCount;  // One block.
+  settings.static_mappings = {nat::make_static_address(kSubscriberB.address, kStaticEndpoint.address)};
+  start_nat();
+  const auto get_reason = [&](Ipv6Address host, Endpoint remote) {
+    const packet::FlowKey key =
+        packet::make_flow_key({{}, kHostPort}, remote, packet::Protocol::kUdp, Side::kInside);
+    return packet::get_name(
+        nat::Explainer().explain_packet(get_state(), {key, 0, host}, get_time()).route.drop_reason);
+  };
+  EXPECT_EQ(get_reason(kHostA, kStaticEndpoint), "none");
+  EXPECT_EQ(send_from(kHostA, make_datagram(kStaticEndpoint), Side::kInside), "pass");
+  EXPECT_EQ(get_reason(kHostB, kServer), "pool_exhausted");
+  EXPECT_EQ(send_from(kHostB, make_datagram()), "pool_exhausted+reply");
+}
+
 TEST_P(Nat64, ExplainsANewInboundConnectionToAHost) {
   settings.filtering = nat::Filtering::kEndpointIndependent;
   const Endpoint external = deliver_from(kHostA).source;

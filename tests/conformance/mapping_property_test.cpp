@@ -93,6 +93,8 @@ class MappingProperty : public Stateful {
   void draw_settings() {
     settings.pcp = random_() % 5 != 0;
     settings.filtering = static_cast<nat::Filtering>(random_() % 3);
+    if (settings.filtering != nat::Filtering::kAddressDependent)
+      are_cones_closed_ = settings.filtering == nat::Filtering::kAddressAndPortDependent;
     settings.timeouts.udp_ms = settings.timeouts.tcp_transitory_ms = kTimeoutMs;
     settings.pools = {{.name = "fixed",
                        .prefixes = {kAssignedPool},
@@ -246,7 +248,7 @@ class MappingProperty : public Stateful {
       const auto& [flow_protocol, inside, flow_remote] = key;
       const bool is_permitted =
           settings.filtering != nat::Filtering::kAddressAndPortDependent &&
-          (flow.filtering == nat::Filtering::kEndpointIndependent ||
+          ((flow.filtering == nat::Filtering::kEndpointIndependent && !are_cones_closed_) ||
            (flow.filtering == nat::Filtering::kAddressDependent && flow_remote.address == remote.address));
       if (flow_protocol == protocol && flow.external == external && flow.has_outbound && is_permitted)
         return inside;
@@ -421,6 +423,7 @@ class MappingProperty : public Stateful {
 
   std::mt19937_64 random_;
   std::uint32_t round_ = 0;
+  bool are_cones_closed_ = false;
   std::map<FlowKey, Flow> flows_;
   std::map<MappingKey, PcpMapping> pcp_mappings_;
   std::vector<nat::StaticMapping> forwards_;

@@ -199,7 +199,8 @@ class RecordGroupTest : public testing::TestWithParam<int> {
         nat->start_recovery_quarantine(GetParam() % 4 == 0);
       if (step % 200 == 20) {
         nat->get_state().closed_mappings.close_mappings(
-            {.added = {{packet::Protocol::kTcp, {{kFirstInside}, 1001}}}});
+            {.added = {{packet::Protocol::kTcp, {{kFirstInside}, 1001}}},
+             .displacing = {make_static_address({kFirstInside + 1}, {})}});
       }
       if (step % 200 == 40) nat->get_state().closed_mappings.reopen_mappings();
       nat->seal_batch();

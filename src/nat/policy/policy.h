@@ -15,6 +15,7 @@
 #include "nat/policy/assignment.h"
 #include "nat/policy/block_layout.h"
 #include "nat/policy/class_map.h"
+#include "nat/policy/closed_cones.h"
 #include "nat/policy/firewall.h"
 #include "nat/policy/ipv6_ids.h"
 #include "nat/policy/static_mappings.h"
@@ -93,6 +94,7 @@ struct PolicyData {
   Tick assignment_report_tick = kNoTick;     // When all are reported next.
   std::uint32_t host_count = 0;              // The slots for IPv6 hosts. It only grows.
   Tick recovery_tick = 0;                    // Of the last recovery, from which PCP's epoch counts.
+  ClosedCones closed_cones;                  // From format level 1.
 };
 
 // Throws InputError if there are too many subscribers, or if one that is not retired has an external address.

@@ -72,6 +72,8 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
       .port_forwards = *std::move(port_forwards),
       .host_count = std::max(settings.nat64.get_max_hosts(), previous ? previous->get_data().host_count : 0)};
   if (previous) data.recovery_tick = recovery ? get_current_tick(now) : previous->get_data().recovery_tick;
+  if (previous && data.format_level >= 1)
+    data.closed_cones = derive_closed_cones(previous->get_data().closed_cones, previous_settings, settings);
   derive_assignments(previous.get(), now, data);
   return std::make_shared<Policy>(state.layout, std::move(data),
                                   compiled_rules != nullptr ? compiled_rules : previous.get());

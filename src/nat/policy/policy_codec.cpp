@@ -207,6 +207,12 @@ void serialize(Archive& archive, ClassPrefix& entry) {
 }
 
 template <class Archive>
+void serialize(Archive& archive, ClosedCones& cones) {
+  archive(List(cones.ipv4_bounds), List(cones.ipv6_bounds));
+  require(std::ranges::is_sorted(cones.ipv4_bounds) && std::ranges::is_sorted(cones.ipv6_bounds));
+}
+
+template <class Archive>
 void serialize(Archive& archive, QuarantinedBlock& block) {
   archive(block.first_port.address.value, block.first_port.port, block.end_tick);
 }
@@ -282,7 +288,7 @@ void serialize_without_rules(Archive& archive, PolicyData& data) {
   auto& [hash_key, settings, address_ranges, recovery, resets_counters, added_mappings, removed_mappings,
          reported_assignments, retired_assignments, version, history, format_level, slot_numbering_id,
          subscriber_ranges, block_ranges, quarantined_blocks, class_names, port_forwards, assignments,
-         assignment_report_tick, host_count, recovery_tick] = data;
+         assignment_report_tick, host_count, recovery_tick, closed_cones] = data;
   serialize_differences(archive, data);
   archive(hash_key, List(address_ranges), cereal::binary_data(&recovery, sizeof recovery));
   serialize_settings(archive, settings);
@@ -317,6 +323,7 @@ enum class Section : std::uint8_t {
   kLoggedClasses = 27,
   kPcpAddress = 29,
   kRecoveryTick = 30,
+  kClosedCones = 31,
 };
 
 // The classes have no IPv6 subscribers yet.
@@ -374,6 +381,7 @@ void visit_sections(PolicyData& data, Visitor visit) {
   visit_class_flags(Section::kLoggedClasses, &SubscriberClass::log_connections);
   visit(Section::kPcpAddress, data.settings.pcp_address.value);
   visit(Section::kRecoveryTick, data.recovery_tick);
+  visit(Section::kClosedCones, data.closed_cones);
 }
 
 template <class Archive, class Member>

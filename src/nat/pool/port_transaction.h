@@ -44,6 +44,8 @@ class PortTransaction {
     if (class_ == nullptr) class_ = &state_.find_class(record_.subscriber);
     return *class_;
   }
+  // For a dry run of an IPv6 subscriber that has no row yet.
+  void assume_class(const ClassPolicy& subscriber_class) { class_ = &subscriber_class; }
   [[nodiscard]] bool has_bound_port() const { return bound_block_ != kNoIndex; }
   // The block of the pool access, or kNoIndex.
   [[nodiscard]] std::uint32_t get_accessed_block() const { return block_; }

@@ -1,7 +1,7 @@
 // The inside endpoints whose connections a running policy change ends. They open no connection, so that their
 // rows run out. Meanwhile the inside endpoints and the port blocks of the static mappings that it adds get no
-// dynamic mapping, which would make the change fail after it has ended connections. All of this is local to
-// the primary, and replay does not read it.
+// dynamic mapping, and its static addresses no GRE or ESP. Either would make the change fail after it has
+// ended connections. All of this is local to the primary, and replay does not read it.
 #pragma once
 
 #include <algorithm>
@@ -45,8 +45,8 @@ class ClosedMappings {
     return removed_.find_mapping(Side::kInside, connection.protocol, inside) != nullptr ||
            displacing_.find_mapping(Side::kInside, connection.protocol, inside) != nullptr;
   }
-  [[nodiscard]] bool has_added_endpoint(packet::Protocol protocol, Endpoint inside) const {
-    return is_active_.get() && added_.find_mapping(Side::kInside, protocol, inside) != nullptr;
+  [[nodiscard]] bool has_added_endpoint(Side side, packet::Protocol protocol, Endpoint endpoint) const {
+    return is_active_.get() && added_.find_mapping(side, protocol, endpoint) != nullptr;
   }
   [[nodiscard]] bool has_block(std::uint32_t block) const {
     if (!is_active_.get()) return false;

@@ -16,9 +16,8 @@ std::size_t get_nominal_size(const NatLayout& layout) {
 bool has_permission(const Connection& connection) {
   return connection.get_filtering() != Filtering::kAddressAndPortDependent &&
          connection.has_flag(Connection::kHasOutbound) &&
-         !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kTerminated |
-                              Connection::kWaitsForDisk) &&
-         (connection.protocol == packet::Protocol::kTcp || connection.protocol == packet::Protocol::kUdp);
+         !connection.has_flag(Connection::kTerminated | Connection::kWaitsForDisk) &&
+         connection.uses_filtering();
 }
 
 bool is_verified(const Connection& connection) {
@@ -136,6 +135,17 @@ const ClassPolicy& NatState::find_ipv6_class(const Policy& policy, std::uint32_t
              : policy.find_class(subscriber);
 }
 
+const ClassPolicy& NatState::find_host_class(std::uint32_t subscriber, Ipv4Address host_id,
+                                             const ClassPolicy& subscriber_class) const {
+  const Nat64Settings& settings = policy_->get_settings().nat64;
+  const PrefixRow prefix = bindings.prefixes.load(policy_->find_prefix_slot(subscriber)).row;
+  if (prefix.length >= settings.subscriber_prefix_length || subscriber_class.is_removed()) [[likely]]
+    return subscriber_class;
+  const Ipv6Address host = bindings.hosts.load(get_host_slot(host_id)).row.address;
+  return settings.is_in_inside_prefix(host) ? policy_->get_class_map().find_ipv6_class(host)
+                                            : policy_->find_class(subscriber);
+}
+
 SubscriberName NatState::get_subscriber_name(const Policy& policy, std::uint32_t subscriber) const {
   const std::optional<Ipv6Prefix> prefix = find_prefix(policy, subscriber);
   return prefix ? SubscriberName(*prefix) : policy.get_numbering().get_address(subscriber);
@@ -198,15 +208,28 @@ std::optional<Endpoint> NatState::find_permitted_endpoint(std::uint32_t subscrib
                                                           const packet::FlowKey& inbound_key) const {
   if (const auto mapping = find_pcp_mapping(subscriber, inbound_key))
     return mapping->row.get_local_endpoint(Side::kInside);
-  const Filtering filtering = find_class(subscriber).filtering;
-  if (filtering == Filtering::kAddressAndPortDependent) return std::nullopt;
-  const Filtering earlier_filtering = filtering == Filtering::kAddressDependent
+  const ClassPolicy& subscriber_class = find_class(subscriber);
+  if (subscriber_class.filtering == Filtering::kAddressAndPortDependent) return std::nullopt;
+  const Filtering earlier_filtering = subscriber_class.filtering == Filtering::kAddressDependent
                                           ? Filtering::kEndpointIndependent
                                           : Filtering::kAddressDependent;
-  std::optional<Endpoint> inside = permissions.find(get_permission_key(inbound_key, filtering));
-  if (!inside) inside = permissions.find(get_permission_key(inbound_key, earlier_filtering));
-  if (inside && !is_host_id(inside->address)) inside->address = get_numbering().get_address(subscriber);
-  return inside;
+  for (const Filtering filtering : {subscriber_class.filtering, earlier_filtering}) {
+    std::optional<Endpoint> inside = permissions.find(get_permission_key(inbound_key, filtering));
+    if (!inside) continue;
+    if (!is_host_id(inside->address)) inside->address = get_numbering().get_address(subscriber);
+    const Filtering present_filtering =
+        find_connection_class(subscriber, inside->address, subscriber_class).filtering;
+    if (present_filtering == Filtering::kAddressAndPortDependent) break;
+    if (filtering <= present_filtering || !has_closed_cone(inside->address)) return inside;
+  }
+  return std::nullopt;
+}
+
+bool NatState::has_closed_cone(Ipv4Address inside_address) const {
+  const ClosedCones& cones = policy_->get_data().closed_cones;
+  return is_host_id(inside_address)
+             ? cones.contains(bindings.hosts.load(get_host_slot(inside_address)).row.address)
+             : cones.contains(inside_address);
 }
 
 void NatState::update_flag_state(const Connection& before, const Connection& after) {

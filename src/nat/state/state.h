@@ -92,13 +92,21 @@ class NatState {
   [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(std::uint32_t subscriber) const {
     return find_class(*policy_, subscriber);
   }
-  // These six are for any thread. The second is empty for an IPv4 subscriber, and for a free index.
+  // These seven are for any thread. The third is empty for an IPv4 subscriber, and for a free index.
   [[nodiscard, gnu::always_inline]] const ClassPolicy& find_class(const Policy& policy,
                                                                   std::uint32_t subscriber) const {
     const ClassPolicy& subscriber_class = policy.find_class(subscriber);
     if (subscriber_class.is_by_prefix) [[unlikely]]
       return find_ipv6_class(policy, subscriber);
     return subscriber_class;
+  }
+  // The class whose firewall rules, filtering and timeouts apply to a new connection of inside_address. It is
+  // subscriber_class, unless a reload of the prefix length has left an IPv6 host with its old subscriber.
+  [[nodiscard, gnu::always_inline]] const ClassPolicy& find_connection_class(
+      std::uint32_t subscriber, Ipv4Address inside_address, const ClassPolicy& subscriber_class) const {
+    if (!is_host_id(inside_address)) [[likely]]
+      return subscriber_class;
+    return find_host_class(subscriber, inside_address, subscriber_class);
   }
   [[nodiscard]] std::optional<Ipv6Prefix> find_prefix(const Policy& policy, std::uint32_t subscriber) const;
   [[nodiscard]] SubscriberName get_subscriber_name(const Policy& policy, std::uint32_t subscriber) const;
@@ -157,7 +165,8 @@ class NatState {
   // For the sweeper that has the page: schedules the rows that this node has not changed as the primary.
   void complete_expiry_page(std::size_t page);
   // The inside endpoint that a permission admits inbound_key to. A connection gives the permission of the
-  // filtering with which it opened, but none counts while the subscriber's class has none. The caller holds
+  // filtering with which it opened, but none counts while its class has none, and no closed full cone
+  // (closed_cones.h). The caller holds
   // the lock of `subscriber`, who owns the key's port.
   [[nodiscard]] std::optional<Endpoint> find_permitted_endpoint(std::uint32_t subscriber,
                                                                 const packet::FlowKey& inbound_key) const;
@@ -194,7 +203,9 @@ class NatState {
   OwnAddresses own_addresses{layout.own_addresses};
   SharedForeignAddresses foreign_addresses;
   ClosedMappings closed_mappings;
-  log::CaptureSet captures;
+  // On the primary, before a subscriber's lock. Of two rows of a hairpin, the later opening sees the earlier.
+  alignas(kCacheLineBytes) SpinLock hairpin_lock;
+  alignas(kCacheLineBytes) log::CaptureSet captures;
   log::WorkerGate worker_gate;
   ThreadPool replay_pool;  // Its thread indexes are writer indexes.
   CounterTable counters;
@@ -214,6 +225,9 @@ class NatState {
 
  private:
   [[nodiscard]] const ClassPolicy& find_ipv6_class(const Policy& policy, std::uint32_t subscriber) const;
+  [[nodiscard]] const ClassPolicy& find_host_class(std::uint32_t subscriber, Ipv4Address host_id,
+                                                   const ClassPolicy& subscriber_class) const;
+  [[nodiscard]] bool has_closed_cone(Ipv4Address inside_address) const;
   // The local address of inbound_key is in the pool.
   [[nodiscard]] MappingKey get_permission_key(const packet::FlowKey& inbound_key, Filtering filtering) const;
   void count_shared_portless(const Connection& connection, int change);

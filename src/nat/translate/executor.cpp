@@ -3,6 +3,7 @@
 #include "nat/pool/block_reclaimer.h"
 #include "nat/translate/admission.h"
 #include "nat/translate/connection_update.h"
+#include "nat/translate/hairpin.h"
 
 namespace ftnat::nat {
 namespace {
@@ -118,6 +119,8 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
   for (bool may_retry = true;;
        may_retry = reclaim_blocks(*this, full_address, record.time_ms, record.subscriber)) {
     if (!stream_.has_space(kMaxStateRecordBytes)) return {.drop_reason = packet::DropReason::kLogFull};
+    std::unique_lock hairpin_guard(state_.hairpin_lock, std::defer_lock);
+    if (needs_hairpin_rules(get_policy(), record.input.key.remote_address)) hairpin_guard.lock();
     Transaction transaction(state_, writer_, record, durable_batch_, stream_.get_open_batch());
     const bool is_change =
         transaction.plan(may_create ? CreationMode::kAllowed : CreationMode::kRefused, hairpin_peer);
@@ -147,18 +150,12 @@ Decision Executor::process_locked(StateRecord& record, bool may_create,
       PlannedLeg{record.subscriber, state_.find_connection(record.input.key).version.row});
   leg.is_open = leg.connection.is_live(record.time_ms);
   if (leg.is_open) return get_passing_decision(leg.connection, side, 0);
-  if (planned_host_.new_subscriber_class != nullptr && side == Side::kInside) {
-    // A Transaction would take its class from a row that does not exist yet.
-    const packet::FlowKey& key = record.input.key;
-    leg.is_new_subscriber = true;
-    set_first_key(leg.connection, key, record.subscriber, *planned_host_.new_subscriber_class);
-    leg.connection.flags |= Connection::kExtended;
-    leg.rule = find_firewall_rule(get_policy(), *planned_host_.new_subscriber_class, leg.connection, side,
-                                  {key.remote_address, key.remote_port});
-    leg.drop_reason = get_rule_verdict(get_policy(), leg.rule);
-    return {.drop_reason = leg.drop_reason, .subscriber = record.subscriber};
-  }
   Transaction transaction(state_, writer_, record, durable_batch_);
+  if (planned_host_.subscriber != kNoIndex && side == Side::kInside) {
+    leg.is_new_subscriber = planned_host_.new_subscriber_class != nullptr;
+    transaction.assume_class(leg.is_new_subscriber ? *planned_host_.new_subscriber_class
+                                                   : state_.find_class(record.subscriber));
+  }
   transaction.plan(CreationMode::kDryRun, hairpin_peer);
   const PortTransaction& ports = transaction.get_ports();
   leg.connection = transaction.get_connection();

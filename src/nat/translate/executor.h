@@ -25,7 +25,7 @@ struct PlannedLeg {
   std::uint32_t rule = kNoIndex;          // The firewall rule that matched, whatever its action.
   std::uint32_t full_address = kNoIndex;  // The index of the address that had no block.
   bool is_open = false;                   // The connection is live already, so no rule applies.
-  bool is_new_subscriber = false;         // An IPv6 one without rows. Only the firewall has judged it.
+  bool is_new_subscriber = false;         // An IPv6 one without rows.
   bool has_new_port = false;
   bool takes_block = false;
   bool reclaims_block =

@@ -11,10 +11,14 @@ Endpoint predict_external_source(const NatState& state, const packet::FlowKey& k
     return mapping->external;
   const auto subscriber = state.find_subscriber(inside.address);
   if (!subscriber) return {};
-  Connection connection{.protocol = key.protocol, .subscriber = *subscriber};
-  connection.set_local_endpoint(Side::kInside, inside);
+  if (const auto [slot, version] = state.find_connection(key); slot != kNoSlot)
+    return version.row.get_local_endpoint(Side::kOutside);
   const std::lock_guard guard(state.subscribers.get_derived(*subscriber).lock);
-  if (const auto external = state.mappings.find(get_mapping_key(connection))) return *external;
+  // A protocol without ports has no mapping, and would find that of the ICMP identifier 0.
+  if (packet::is_translated_protocol(key.protocol)) {
+    if (const auto external = state.mappings.find(MappingKey::for_mapping(*subscriber, key.protocol, inside)))
+      return *external;
+  }
   const std::uint32_t paired_address = state.subscribers.load(*subscriber).row.paired_address;
   return {paired_address == 0 ? Ipv4Address{} : policy.get_address(paired_address - 1), 0};
 }

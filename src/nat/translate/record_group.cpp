@@ -3,7 +3,6 @@
 #include "nat/pool/port_rules.h"
 #include "nat/translate/admission.h"
 #include "nat/translate/connection_update.h"
-#include "nat/translate/destination.h"
 
 namespace ftnat::nat {
 
@@ -53,13 +52,7 @@ namespace ftnat::nat {
 
 [[gnu::flatten]] bool RecordGroup::add_opening(const packet::FlowInput& input, const PreparedInput& prepared,
                                                GroupTimeMs now_ms, Route::Leg& leg) {
-  const Policy& policy = state_.get_policy();
-  const packet::FlowKey& key = input.key;
-  const Endpoint inside{key.local_address, key.local_port};
-  if (!is_valid_destination(policy, key.remote_address) || policy.is_external(key.remote_address) ||
-      policy.is_exempt(key.remote_address) || state_.own_addresses.contains(key.remote_address) ||
-      policy.find_static_mapping(Side::kInside, key.protocol, inside) ||
-      !packet::is_translated_protocol(key.protocol) || !has_space()) [[unlikely]]
+  if (!is_plain_opening(state_, input.key) || !has_space()) [[unlikely]]
     return false;
   lock_subscriber(prepared.subscriber);
   Opening& opening = openings_[opening_count_];
@@ -96,34 +89,36 @@ bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInp
     return false;
   Connection& connection = opening.connection = {};
   const ClassPolicy& subscriber_class = state_.find_class(prepared.subscriber);
-  set_first_key(connection, input.key, prepared.subscriber, subscriber_class);
+  const ClassPolicy& connection_class =
+      state_.find_connection_class(prepared.subscriber, input.key.local_address, subscriber_class);
+  set_first_key(connection, input.key, prepared.subscriber, connection_class);
   // The record of an IPv6 host's logged connection has an Ipv6Identity.
   if (!admit_host(policy, connection) || (connection.has_flag(Connection::kExtended) && connection.is_logged))
       [[unlikely]]
     return false;
   connection.open(input, now_ms, policy.get_timeouts(connection));
-  opening.rule = find_firewall_rule(policy, subscriber_class, connection, Side::kInside,
-                                    {input.key.remote_address, input.key.remote_port});
-  if (subscriber_class.is_removed() || !is_allowed_by_rule(policy, opening.rule) ||
-      !is_within_connection_quota(subscriber_class, usage, connection, Side::kInside)) [[unlikely]]
-    return false;
-  opening.rate_arrival_us = 0;
   opening.takes_reserved_port = opening.needs_reservation = opening.changes_details = false;
-  if (const std::uint32_t rate = subscriber_class.max_connection_rate; rate != 0) {
+  static constexpr Connection kUnusedRow{};
+  std::uint64_t old_arrival_us = 0;
+  const auto edit_arrivals = [&]() -> RateArrivals& {
     RateArrivals& arrivals_us = edit_details(opening).rate_arrivals_us;
-    const RateArrivals old_arrivals_us = arrivals_us;
-    if (!try_charge_arrival(arrivals_us, Side::kInside, rate, now_ms)) [[unlikely]]
-      return false;
-    if (arrivals_us != old_arrivals_us) opening.rate_arrival_us = arrivals_us[to_index(Side::kInside)];
-  }
+    old_arrival_us = arrivals_us[to_index(Side::kInside)];
+    return arrivals_us;
+  };
+  if (admit_connection(
+          policy, {connection, kUnusedRow, subscriber_class, connection_class, usage, Side::kInside, now_ms},
+          opening.rule, edit_arrivals) != packet::DropReason::kNone) [[unlikely]]
+    return false;
+  const std::uint64_t arrival_us =
+      opening.changes_details ? opening.details.rate_arrivals_us[to_index(Side::kInside)] : 0;
+  opening.rate_arrival_us = arrival_us != old_arrival_us ? arrival_us : 0;
   state_.subscribers.load_locked(prepared.subscriber, opening.subscriber);
   if (const auto external = state_.mappings.find(get_mapping_key(connection))) {
     connection.set_local_endpoint(Side::kOutside, *external);
     if (state_.subscriber_details.load(prepared.subscriber).row.unsynced_batch >
         executor_.get_durable_batch()) [[unlikely]]
       return false;
-  } else if (state_.closed_mappings.is_active() ||
-             !is_within_port_quota(subscriber_class, usage, connection) ||
+  } else if (!is_within_port_quota(subscriber_class, usage, connection) ||
              !plan_binding(prepared, subscriber_class, now_ms, opening)) [[unlikely]] {
     return false;
   }

@@ -52,10 +52,8 @@ ConnectionStatus find_connection_status(const NatState& state, const packet::Flo
   };
   const FoundConnection found = state.find_connection(key);
   if (found.slot == kNoSlot || !state.get_policy().is_external(key.remote_address)) return get_status(found);
-  const packet::FlowKey other_key = packet::make_flow_key(
-      {key.remote_address, key.remote_port}, found.version.row.get_local_endpoint(Side::kOutside),
-      key.protocol, Side::kOutside);
-  return std::max(get_status(found), get_status(state.find_connection(other_key)));
+  return std::max(get_status(found),
+                  get_status(state.find_connection(make_other_leg_key(found.version.row))));
 }
 
 // An ICMP error changes no state (RFC 5508 REQ-6). Only its quote is judged (RFC 4787 REQ-12a), since a
@@ -95,7 +93,7 @@ Route decide_route(Executor& executor, IdentificationTable& identifications, con
       route.drop_reason = packet::DropReason::kInvalidDestination;
       return route;
     }
-    if (is_hairpin && !policy.get_settings().firewall_rules.empty())
+    if (needs_hairpin_rules(policy, key.remote_address))
       hairpin_peer = find_hairpin_peer(executor.get_state(), key);
     run_leg(route.outbound);
     if (!route.outbound) return route;

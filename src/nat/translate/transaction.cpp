@@ -2,7 +2,7 @@
 
 #include "nat/translate/admission.h"
 #include "nat/translate/connection_update.h"
-#include "nat/translate/destination.h"
+#include "nat/translate/hairpin.h"
 
 namespace ftnat::nat {
 namespace {
@@ -112,14 +112,10 @@ ConnectionChange Transaction::plan_packet() {
       dependency_ = batch;
       return ConnectionChange::kNone;
     }
-    // The refusal is logged as a termination, so replay needs no check. Logs up to 0.3.0 would fail it.
+    // Logs up to 0.3.0 would fail this check.
     if (mode_ != CreationMode::kReplay && before.is_live(record_.time_ms)) {
       drop_reason_ = judge_waiting_row();
-      if (drop_reason_ != packet::DropReason::kNone) {
-        record_.type = RecordType::kTermination;
-        record_.input = {before.get_key(Side::kInside)};
-        return plan_termination();
-      }
+      if (drop_reason_ != packet::DropReason::kNone) return plan_refused_row_end();
     }
     after.flags &= ~Connection::kWaitsForDisk;
   }
@@ -129,59 +125,81 @@ ConnectionChange Transaction::plan_packet() {
       drop_reason_ = packet::DropReason::kInboundLimit;
       return ConnectionChange::kNone;
     }
+    if (before.is_reopened_by(record_.input)) return plan_reopening();
     drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts(after));
-    if (drop_reason_ == packet::DropReason::kNone && before.is_reopened_by(record_.input))
-      return plan_reopening();
     return after == before ? ConnectionChange::kNone : ConnectionChange::kUpdate;
   }
   // A connection that is past its deadline but not yet removed is judged as a new one, and keeps its mapping.
   drop_reason_ = plan_opening();
-  if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
-  if (drop_reason_ == packet::DropReason::kNone && exists && !is_within_inbound_limit())
+  if (drop_reason_ == packet::DropReason::kNone && !is_within_inbound_limit())
     drop_reason_ = packet::DropReason::kInboundLimit;
+  if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   return exists ? ConnectionChange::kUpdate : ConnectionChange::kInsert;
 }
 
-// No packet of the row has left, so the policy in force must admit it too.
+// No packet of the row has left, so the policy in force must admit it too. Its insertion has counted the
+// rule's hit, and has passed the limits.
 packet::DropReason Transaction::judge_waiting_row() {
   const Connection& row = changes_.connection;
   const Side opener = row.has_flag(Connection::kHasOutbound) ? Side::kInside : Side::kOutside;
-  if (opener == Side::kInside && policy_.is_exempt(row.remote_address) != row.has_flag(Connection::kExempt))
-    return packet::DropReason::kInvalidDestination;
-  const packet::DropReason reason = check_policy(opener);
-  if (reason == packet::DropReason::kNone) rule_ = kNoIndex;  // The insertion has counted the hit.
+  if (opener == Side::kInside && has_obsolete_exemption()) return packet::DropReason::kInvalidDestination;
+  packet::DropReason reason =
+      judge_by_rules(policy_, get_connection_class(), row, opener, hairpin_peer_, rule_);
+  if (reason == packet::DropReason::kNone) reason = judge_hairpin(opener);
+  if (reason == packet::DropReason::kNone) rule_ = kNoIndex;
   return reason;
 }
 
-// A new connection inherits the row's translation only if the policy in force would give it the same one.
 ConnectionChange Transaction::plan_reopening() {
-  const bool was_exempt = changes_.connection.has_flag(Connection::kExempt);
-  const bool is_exempt = policy_.is_exempt(changes_.connection.remote_address);
-  if (record_.input.key.side == Side::kInside && was_exempt != is_exempt) {
-    // A row's endpoints never change, so the client's retransmission gets a new row once this one is removed.
-    drop_reason_ = packet::DropReason::kInvalidDestination;
-    return plan_termination();
-  }
-  // An inbound SYN may be forged, so it ends no connection.
-  drop_reason_ = was_exempt && !is_exempt ? packet::DropReason::kUnsolicited : judge_first_packet();
-  const bool is_change =
-      drop_reason_ == packet::DropReason::kNone && changes_.connection != changes_.old_connection;
-  return is_change ? ConnectionChange::kUpdate : ConnectionChange::kNone;
+  Connection& after = changes_.connection;
+  const Side side = record_.input.key.side;
+  // An inbound SYN may be forged, so it changes no established connection's class and ends no row.
+  if (side == Side::kInside || after.tcp.get_phase() != TcpPhase::kEstablished)
+    after.class_index = get_connection_class().index;
+  drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts(after));
+  if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
+  drop_reason_ = judge_first_packet();
+  if (drop_reason_ == packet::DropReason::kNone)
+    return after == changes_.old_connection ? ConnectionChange::kNone : ConnectionChange::kUpdate;
+  // The retransmission gets a new row once this one is removed. A duplicate leaves its connection
+  // established.
+  const bool replaces_connection = side == Side::kInside && after.tcp.get_phase() != TcpPhase::kEstablished;
+  return replaces_connection && (has_obsolete_exemption() || has_obsolete_filtering())
+             ? plan_refused_row_end()
+             : ConnectionChange::kNone;
+}
+
+// The refusal is logged as a termination, so replay needs no check.
+ConnectionChange Transaction::plan_refused_row_end() {
+  record_.type = RecordType::kTermination;
+  record_.input = {changes_.old_connection.get_key(Side::kInside)};
+  return plan_termination();
 }
 
 packet::DropReason Transaction::plan_opening() {
   Connection& after = changes_.connection;
   const packet::FlowInput& input = record_.input;
-  set_first_key(after, input.key, record_.subscriber, ports_.get_class());
-  const packet::DropReason reason = input.key.side == Side::kInside ? admit_outbound() : admit_inbound();
-  if (reason != packet::DropReason::kNone) return reason;
-  if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(input.tcp))
-    return packet::DropReason::kTcpNoState;
-  if (would_keep_address_from_draining()) return packet::DropReason::kAddressDraining;
-  if (is_mapping_closed()) return packet::DropReason::kMappingRemoved;
+  const Endpoint local = get_local_endpoint(input.key);
+  if (input.key.side == Side::kOutside) {
+    if (!plan_inside_endpoint()) return packet::DropReason::kUnsolicited;
+  } else {
+    after.set_local_endpoint(Side::kInside, local);
+    if (changes_.slot == kNoSlot && policy_.is_exempt(input.key.remote_address)) {  // RFC 6888 REQ-6.
+      after.flags |= Connection::kExempt;
+      after.set_local_endpoint(Side::kOutside, local);
+    }
+  }
+  set_first_key(after, input.key, record_.subscriber, get_connection_class());
   after.open(input, record_.time_ms, policy_.get_timeouts(after));
   return judge_first_packet();
+}
+
+const ClassPolicy& Transaction::get_connection_class() {
+  const ClassPolicy& subscriber_class = ports_.get_class();
+  if (has_assumed_class_) return subscriber_class;
+  return state_.find_connection_class(
+      record_.subscriber, changes_.connection.get_local_endpoint(Side::kInside).address, subscriber_class);
 }
 
 // Terminated rows keep their mapping until they are removed. If it is draining, it gets no new connection
@@ -189,7 +207,7 @@ packet::DropReason Transaction::plan_opening() {
 bool Transaction::would_keep_address_from_draining() const {
   if (usage_.terminated_count.get() == 0 || changes_.connection.has_flag(Connection::kExempt)) return false;
   if (const Connection& row = changes_.connection; !packet::is_translated_protocol(row.protocol)) {
-    return row.has_flag(Connection::kTerminated) &&
+    return changes_.old_connection.has_flag(Connection::kTerminated) &&
            policy_.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
                                        ports_.get_class());
   }
@@ -208,77 +226,150 @@ bool Transaction::takes_closed_block() const {
 }
 
 packet::DropReason Transaction::judge_first_packet() {
-  if (mode_ == CreationMode::kRefused) return packet::DropReason::kOverload;
-  changes_.is_connection_event = ports_.get_class().logs_connections;
-  changes_.connection.is_logged = changes_.is_connection_event;
-  const packet::DropReason reason = check_policy(record_.input.key.side);
-  return reason != packet::DropReason::kNone ? reason : charge_connection_rate();
-}
-
-packet::DropReason Transaction::admit_outbound() {
   Connection& after = changes_.connection;
-  const bool is_exempt = policy_.is_exempt(after.remote_address);  // RFC 6888 REQ-6.
-  if (!is_valid_destination(policy_, after.remote_address) || !admit_host(policy_, after)) {
-    return packet::DropReason::kInvalidDestination;
+  const Side opener = record_.input.key.side;
+  if (const packet::DropReason reason = check_remote_address(opener); reason != packet::DropReason::kNone)
+    return reason;
+  if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(record_.input.tcp))
+    return packet::DropReason::kTcpNoState;
+  const bool has_row = changes_.slot != kNoSlot;
+  // A row's exemption and filtering never change, so it gets no connection for which a new row would differ.
+  if (has_row && has_obsolete_exemption()) {
+    if (opener == Side::kInside) return packet::DropReason::kInvalidDestination;
+    if (after.has_flag(Connection::kExempt)) return packet::DropReason::kUnsolicited;
   }
-  // A reload changed the exemption: the old translation must not be revived.
-  if (changes_.slot != kNoSlot && is_exempt != after.has_flag(Connection::kExempt))
-    return packet::DropReason::kInvalidDestination;
-  if (is_exempt) {
-    after.flags |= Connection::kExempt;
-    after.set_local_endpoint(Side::kOutside, after.get_local_endpoint(Side::kInside));
-  }
+  if (has_row && has_obsolete_filtering()) return packet::DropReason::kMappingRemoved;
+  if (would_keep_address_from_draining()) return packet::DropReason::kAddressDraining;
+  if (is_mapping_closed()) return packet::DropReason::kMappingRemoved;
+  if (mode_ == CreationMode::kRefused) return packet::DropReason::kOverload;
+  // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
+  packet::DropReason reason = plan_admission(/*skips_rules=*/mode_ == CreationMode::kReplay &&
+                                             policy_.is_external(after.remote_address));
+  if (reason == packet::DropReason::kNone && has_row) reason = judge_hairpin(opener);
+  if (reason != packet::DropReason::kNone) return reason;
+  changes_.is_connection_event = get_connection_class().logs_connections;
+  after.is_logged = changes_.is_connection_event;
   return packet::DropReason::kNone;
 }
 
-packet::DropReason Transaction::admit_inbound() {
+packet::DropReason Transaction::plan_admission(bool skips_rules) {
+  const packet::DropReason reason = admit_connection(
+      policy_,
+      {changes_.connection, changes_.old_connection, ports_.get_class(), get_connection_class(), usage_,
+       record_.input.key.side, record_.time_ms, hairpin_peer_, skips_rules},
+      rule_, [this]() -> RateArrivals& { return edit_rate_arrivals(); });
+  const bool keeps_port = changes_.slot != kNoSlot && changes_.old_connection.get_links().binds_port;
+  return reason == packet::DropReason::kNone && keeps_port && would_keep_port_beyond_quota()
+             ? packet::DropReason::kPortQuota
+             : reason;
+}
+
+RateArrivals& Transaction::edit_rate_arrivals() {
+  return changes_.rate_arrivals_us = changes_.old_rate_arrivals_us =
+             state_.subscriber_details.load(record_.subscriber).row.rate_arrivals_us;
+}
+
+// A dynamic mapping whose other connections are all ended counts as a new one.
+bool Transaction::would_keep_port_beyond_quota() const {
+  return !is_within_port_quota(ports_.get_class(), usage_, changes_.connection, /*own_count=*/1) &&
+         !is_mapping_shared();
+}
+
+// Whether the planned row's mapping has another row that is not terminated.
+bool Transaction::is_mapping_shared() const {
+  const MappingKey key = get_mapping_key(changes_.connection);
+  const bool has_own_row =
+      changes_.slot != kNoSlot && !changes_.old_connection.has_flag(Connection::kTerminated);
+  return state_.mappings.count_references(key) >
+         state_.mappings.count_terminated(key) + (has_own_row ? 1 : 0);
+}
+
+packet::DropReason Transaction::check_remote_address(Side opener) {
+  Connection& row = changes_.connection;
+  if (opener == Side::kInside) {
+    return is_valid_destination(policy_, row.remote_address) && admit_host(policy_, row)
+               ? packet::DropReason::kNone
+               : packet::DropReason::kInvalidDestination;
+  }
+  if (policy_.is_inside(row.remote_address) && !row.has_flag(Connection::kExempt))
+    return packet::DropReason::kInsideSourceFromOutside;
+  return is_unicast(row.remote_address) && admit_host(policy_, row) ? packet::DropReason::kNone
+                                                                    : packet::DropReason::kUnsolicited;
+}
+
+bool Transaction::has_obsolete_exemption() const {
+  const Connection& row = changes_.old_connection;
+  return row.has_flag(Connection::kExempt) != policy_.is_exempt(row.remote_address);
+}
+
+// A refusal would hit a live flow (P2) in two cases, in which the row keeps its filtering: a TCP connection
+// that is not closed, and an inbound packet on an expired row of a mapping that is in use.
+bool Transaction::has_obsolete_filtering() {
+  const Connection& row = changes_.old_connection;
+  const ClassPolicy& connection_class = get_connection_class();
+  if (!row.uses_filtering() || row.get_filtering() == connection_class.filtering ||
+      connection_class.is_removed())
+    return false;
+  if (row.is_live(record_.time_ms)) return row.tcp.get_phase() == TcpPhase::kClosed;
+  return record_.input.key.side == Side::kInside || row.has_flag(Connection::kTerminated) ||
+         !is_mapping_shared();
+}
+
+// A hairpin's first row may be older than its peer, who is then unknown. So the opening of the second row
+// judges both, with the inside endpoints that they have. The planned row has its external endpoint.
+packet::DropReason Transaction::judge_hairpin(Side opener) {
+  const Connection& row = changes_.connection;
+  if (mode_ == CreationMode::kReplay || !needs_hairpin_rules(policy_, row.remote_address))
+    return packet::DropReason::kNone;
+  packet::FlowInput other_input = record_.input;
+  other_input.key = make_other_leg_key(row);
+  // A hairpin to its sender's own external endpoint has one row for both legs.
+  const bool is_own_peer = row.has_key(other_input.key);
+  const auto [slot, version] = state_.find_connection(other_input.key);
+  const Connection& other = is_own_peer ? row : version.row;
+  // Without a live row, the inbound leg is an opening too, and judges both rows.
+  if (!is_own_peer && (slot == kNoSlot || !other.is_live(record_.time_ms))) return packet::DropReason::kNone;
+  const Endpoint other_inside = other.get_local_endpoint(Side::kInside);
+  std::uint32_t rule = kNoIndex;
+  packet::DropReason reason =
+      judge_by_rules(policy_, get_connection_class(), row, opener, other_inside, rule);
+  if (reason == packet::DropReason::kNone && !is_own_peer) {
+    const ClassPolicy& other_class = state_.find_connection_class(other.subscriber, other_inside.address,
+                                                                  state_.find_class(other.subscriber));
+    // The sender's row is judged as outbound, however it opened.
+    const Side other_opener = opener == Side::kOutside            ? Side::kInside
+                              : other.is_reopened_by(other_input) ? Side::kOutside
+                                                                  : other.get_opener();
+    reason = judge_by_rules(policy_, other_class, other, other_opener, row.get_local_endpoint(Side::kInside),
+                            rule);
+    if (other_class.is_removed()) return packet::DropReason::kUnsolicited;
+  }
+  if (reason != packet::DropReason::kNone) rule_ = rule;
+  return reason;
+}
+
+// Returns false if no mapping admits the inbound packet.
+bool Transaction::plan_inside_endpoint() {
   Connection& after = changes_.connection;
   const packet::FlowKey& key = record_.input.key;
-  const Ipv4Address inside_address = state_.get_numbering().get_address(record_.subscriber);
+  std::optional<Endpoint> inside;
   if (const auto mapping =
           policy_.find_static_mapping(Side::kOutside, key.protocol, get_local_endpoint(key))) {
-    if (mapping->inside.address != inside_address) return packet::DropReason::kUnsolicited;
+    if (mapping->inside.address != state_.get_numbering().get_address(record_.subscriber)) return false;
     after.flags |= Connection::kStatic;
-    after.set_local_endpoint(Side::kInside, mapping->inside);
+    inside = mapping->inside;
   } else {
     // The subscriber was found without its lock, so the block may have changed hands since.
     const std::uint32_t block = policy_.find_block(get_local_endpoint(key));
-    if (block == kNoIndex || state_.pool.get_owner(block) != record_.subscriber)
-      return packet::DropReason::kUnsolicited;
-    const auto inside = state_.find_permitted_endpoint(record_.subscriber, key);  // RFC 4787 REQ-8.
-    if (!inside) return packet::DropReason::kUnsolicited;
-    after.set_local_endpoint(Side::kInside, *inside);
+    if (block == kNoIndex || state_.pool.get_owner(block) != record_.subscriber) return false;
+    inside = state_.find_permitted_endpoint(record_.subscriber, key);  // RFC 4787 REQ-8.
+    if (!inside) return false;
   }
+  after.set_local_endpoint(Side::kInside, *inside);
   // An untranslated connection to an exempt destination may already have the outbound key.
-  const bool has_conflict = state_.find_connection(after.get_key(Side::kInside)).slot != changes_.slot;
-  return has_conflict || !is_unicast(key.remote_address) || !admit_host(policy_, after)
-             ? packet::DropReason::kUnsolicited
-             : packet::DropReason::kNone;
-}
-
-packet::DropReason Transaction::check_policy(Side side) {
-  const Connection& after = changes_.connection;
-  const ClassPolicy& subscriber_class = ports_.get_class();
-  if (subscriber_class.is_removed())
-    return side == Side::kInside ? packet::DropReason::kSourceNotInside : packet::DropReason::kUnsolicited;
-  // A hairpin's peer was read without the lock and is not logged. A denied packet has no record to replay.
-  if (mode_ == CreationMode::kReplay && policy_.is_external(after.remote_address))
-    return packet::DropReason::kNone;
-  rule_ =
-      find_firewall_rule(policy_, subscriber_class, after, side, {after.remote_address, after.remote_port});
-  if (hairpin_peer_ && !is_ipv6_id(hairpin_peer_->address))
-    rule_ = std::min(rule_, find_firewall_rule(policy_, subscriber_class, after, side, *hairpin_peer_));
-  return get_rule_verdict(policy_, rule_);
-}
-
-packet::DropReason Transaction::charge_connection_rate() {
-  const std::uint32_t rate = ports_.get_class().max_connection_rate;
-  if (rate == 0) return packet::DropReason::kNone;
-  changes_.rate_arrivals_us = changes_.old_rate_arrivals_us =
-      state_.subscriber_details.load(record_.subscriber).row.rate_arrivals_us;
-  return try_charge_arrival(changes_.rate_arrivals_us, record_.input.key.side, rate, record_.time_ms)
-             ? packet::DropReason::kNone
-             : packet::DropReason::kConnectionRate;
+  const packet::FlowKey outbound_key =
+      packet::make_flow_key(*inside, {key.remote_address, key.remote_port}, key.protocol, Side::kInside);
+  return state_.find_connection(outbound_key).slot == changes_.slot;
 }
 
 // Unverified connections never outnumber the free entries, so a flood takes at most half of those that the
@@ -299,14 +390,13 @@ bool Transaction::is_within_inbound_limit() const {
          policy_.get_max_connections() + own_weight;
 }
 
-// RFC 6888 REQ-11: at a limit the packet is dropped, and nothing is evicted.
 packet::DropReason Transaction::plan_insertion() {
-  if (!is_within_connection_quota(ports_.get_class(), usage_, changes_.connection, record_.input.key.side))
-    return packet::DropReason::kConnectionQuota;
-  if (!is_within_inbound_limit()) return packet::DropReason::kInboundLimit;
-  if (record_.input.key.side == Side::kInside && !changes_.connection.has_flag(Connection::kExempt)) {
+  const Side opener = record_.input.key.side;
+  if (opener == Side::kInside && !changes_.connection.has_flag(Connection::kExempt)) {
     if (const packet::DropReason reason = plan_mapping(); reason != packet::DropReason::kNone) return reason;
   }
+  if (const packet::DropReason reason = judge_hairpin(opener); reason != packet::DropReason::kNone)
+    return reason;
   const bool is_replay = mode_ == CreationMode::kReplay;
   if (!is_replay) record_.waits_for_disk = get_port_batch() > durable_batch_;
   if (record_.waits_for_disk) changes_.connection.flags |= Connection::kWaitsForDisk;
@@ -340,14 +430,15 @@ packet::DropReason Transaction::plan_mapping() {
     after.set_local_endpoint(Side::kOutside, mapping->external);
     return packet::DropReason::kNone;
   }
-  if (!packet::is_translated_protocol(key.protocol)) return plan_shared_portless();
-  if (const auto external = state_.mappings.find(get_mapping_key(after))) {  // RFC 4787 REQ-1.
-    after.set_local_endpoint(Side::kOutside, *external);
-    return packet::DropReason::kNone;
+  const bool has_ports = packet::is_translated_protocol(key.protocol);
+  if (const auto external = has_ports ? state_.mappings.find(get_mapping_key(after)) : std::nullopt) {
+    after.set_local_endpoint(Side::kOutside, *external);  // RFC 4787 REQ-1.
+    return would_keep_port_beyond_quota() ? packet::DropReason::kPortQuota : packet::DropReason::kNone;
   }
   if (mode_ != CreationMode::kReplay &&
-      state_.closed_mappings.has_added_endpoint(key.protocol, get_local_endpoint(key)))
+      state_.closed_mappings.has_added_endpoint(Side::kInside, key.protocol, get_local_endpoint(key)))
     return packet::DropReason::kMappingRemoved;
+  if (!has_ports) return plan_shared_portless();
   if (!is_within_port_quota(ports_.get_class(), usage_, after)) return packet::DropReason::kPortQuota;
   const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
   after.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
@@ -362,6 +453,9 @@ packet::DropReason Transaction::plan_shared_portless() {
     return packet::DropReason::kUnsupportedProtocol;
   const std::optional<Ipv4Address> address = ports_.plan_portless_address(mode_ == CreationMode::kReplay);
   if (!address) return packet::DropReason::kPoolExhausted;
+  if (mode_ != CreationMode::kReplay &&
+      state_.closed_mappings.has_added_endpoint(Side::kOutside, after.protocol, {*address}))
+    return packet::DropReason::kMappingRemoved;
   after.kind = ConnectionKind::kSharedPortless;
   after.set_local_endpoint(Side::kOutside, {*address});
   ports_.plan_portless_access(*address);
@@ -445,7 +539,12 @@ ConnectionChange Transaction::plan_pcp_map() {
   after.is_logged = 0;
   after.tcp = nonce;
   after.deadline_ms = record_.time_ms.get_value() + lifetime_ms + kSlackMs;
-  drop_reason_ = charge_connection_rate();
+  if (!is_live) {
+    drop_reason_ = plan_admission(/*skips_rules=*/true);  // They judge each connection of the mapping.
+  } else if (const std::uint32_t rate = ports_.get_class().max_connection_rate;
+             rate != 0 && !try_charge_arrival(edit_rate_arrivals(), Side::kInside, rate, record_.time_ms)) {
+    drop_reason_ = packet::DropReason::kConnectionRate;
+  }
   if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
   record_.waits_for_disk = true;  // plan_insertion() considers only the port.
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;

@@ -26,6 +26,11 @@ class Transaction {
   Transaction(NatState& state, std::size_t writer, StateRecord& record,
               BatchIndex durable_batch = kMaxBatchIndex, BatchIndex open_batch = kMaxBatchIndex);
 
+  // For a dry run of an IPv6 host that has no row yet, and whose subscriber may have none.
+  void assume_class(const ClassPolicy& subscriber_class) {
+    ports_.assume_class(subscriber_class);
+    has_assumed_class_ = true;
+  }
   // Returns whether the input changes the state. If so, it fills in the rest of the record, and the caller
   // must call apply() or discard the state, unless it is a termination. A refused packet may turn the record
   // into a kTermination. hairpin_peer is for a packet that is a leg of a hairpin (hairpin.h).
@@ -49,6 +54,7 @@ class Transaction {
  private:
   ConnectionChange plan_packet();
   ConnectionChange plan_reopening();
+  ConnectionChange plan_refused_row_end();
   ConnectionChange plan_expiry();
   ConnectionChange plan_termination();
   ConnectionChange plan_pcp_map();
@@ -56,18 +62,25 @@ class Transaction {
   bool find_own_connection();
   void plan_ipv6_identity();
   packet::DropReason plan_opening();
-  packet::DropReason admit_outbound();
-  packet::DropReason admit_inbound();
+  bool plan_inside_endpoint();
+  // NatState::find_connection_class() of the planned row, which has its inside endpoint.
+  const ClassPolicy& get_connection_class();
+  packet::DropReason check_remote_address(Side opener);
+  // These two need a row.
+  [[nodiscard]] bool has_obsolete_exemption() const;
+  bool has_obsolete_filtering();
+  [[nodiscard]] bool would_keep_port_beyond_quota() const;
+  [[nodiscard]] bool is_mapping_shared() const;
   [[nodiscard]] bool would_keep_address_from_draining() const;
   [[nodiscard]] bool is_mapping_closed() const;
   [[nodiscard]] bool takes_closed_block() const;
-  // What applies to every new connection, also to one that needs no new row.
+  // What applies to every opening (admission.h), also to one that needs no new row.
   packet::DropReason judge_first_packet();
+  packet::DropReason plan_admission(bool skips_rules);
+  RateArrivals& edit_rate_arrivals();
+  packet::DropReason judge_hairpin(Side opener);
   packet::DropReason judge_waiting_row();
   [[nodiscard]] bool is_within_inbound_limit() const;
-  // The firewall, and whether the subscriber is still one. `side` sent the first packet.
-  packet::DropReason check_policy(Side side);
-  packet::DropReason charge_connection_rate();
   packet::DropReason plan_insertion();
   packet::DropReason plan_slot();
   packet::DropReason plan_mapping();
@@ -85,6 +98,7 @@ class Transaction {
   BatchIndex open_batch_;
 
   CreationMode mode_ = CreationMode::kAllowed;
+  bool has_assumed_class_ = false;
   std::optional<Endpoint> hairpin_peer_;
   packet::DropReason drop_reason_ = packet::DropReason::kNone;
   std::uint32_t rule_ = kNoIndex;
