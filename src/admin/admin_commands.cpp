@@ -271,6 +271,7 @@ std::shared_ptr<const nat::Policy> AdminCommands::apply_settings(
     }
     if (request.contains("expected_settings_digest") && policy->get_settings() != settings)
       check_expected_digest(request, config::compute_settings_digest(policy->get_settings()));
+    if (policy->get_settings() != settings) check_repetition(request, *policy);
     announce_added_prefixes(node_, forwarder_, policy->get_settings(), settings);
     wait_for_static_endpoints(node_, policy->get_settings(), settings);
   } catch (const NotPrimaryError&) {
@@ -312,7 +313,7 @@ nlohmann::json AdminCommands::forward_settings(const nlohmann::json& request, co
     check_client();
     if (!request.contains("text")) check_file_unchanged(node_.get_config().path, text);
   };
-  bool was_interrupted = false;
+  AttemptHistory history;
   try {
     // Another client's reload has succeeded in each attempt that fails.
     for (std::size_t attempt = 0; attempt < kGroupSize * kMaxAdminClientCount; ++attempt) {
@@ -320,13 +321,13 @@ nlohmann::json AdminCommands::forward_settings(const nlohmann::json& request, co
       const nlohmann::json reload = {{"command", "reload_settings"},
                                      {"text", text},
                                      {"expected_settings_digest", comparison.at("previous_settings_digest")}};
-      if (!forwarder_.run_request(reload, /*is_read_only=*/false, {}, check_request, &was_interrupted)
+      if (!forwarder_.run_request(reload, /*is_read_only=*/false, {}, check_request, &history)
                .contains("is_stale"))
         return comparison;
     }
     throw std::runtime_error("other reloads keep changing [nat] and [firewall]; nothing was applied");
   } catch (const std::runtime_error& error) {
-    if (!was_interrupted) throw;
+    if (!history.was_interrupted) throw;
     throw std::runtime_error(describe_failed_repetition(error.what()));
   }
 }

@@ -1,4 +1,4 @@
-// The admin requests that change the port forwards. Repeating one changes nothing more.
+// The admin requests that change the port forwards.
 #include <fmt/format.h>
 
 #include "admin/admin_commands.h"
@@ -41,22 +41,21 @@ nlohmann::json AdminCommands::request_mapping_change(const nlohmann::json& reque
     throw InputError(
         "this node is a member of a fleet, so add [[nat.static_mapping]] to the fleet's file instead");
   }
-  bool was_interrupted = false;
+  AttemptHistory history;
   nlohmann::json reply;
   for (int attempt = 1; reply.is_null(); ++attempt) {
     try {
-      reply =
-          request.value("should_forward", false)
-              ? forwarder_.run_request(request, /*is_read_only=*/false, {}, check_client, &was_interrupted)
-              : run_local_request(request, {});
+      reply = request.value("should_forward", false)
+                  ? forwarder_.run_request(request, /*is_read_only=*/false, {}, check_client, &history)
+                  : run_local_request(request, {});
     } catch (const InputError& error) {
       if (requested.external.port == 0 && attempt < kPortChoiceAttemptCount) continue;
-      if (!was_interrupted) throw;
+      if (!history.was_interrupted) throw;
       throw std::runtime_error(describe_failed_repetition(error.what()));
     }
   }
   // The interrupted attempt may have removed it.
-  if (!reply.contains("mapping") && !was_interrupted) {
+  if (!reply.contains("mapping") && !history.was_interrupted) {
     throw InputError(fmt::format("no port forward has {} {}; see `ftnat mapping list`",
                                  packet::get_name(requested.protocol),
                                  nat::format_mapping_side(requested, Side::kOutside)));
@@ -83,10 +82,13 @@ nlohmann::json AdminCommands::add_mapping(const nlohmann::json& request) {
   const nat::StaticMapping requested = parse_added_mapping(request);
   // The operator task may outlast this call.
   const auto reply = std::make_shared<nlohmann::json>();
-  const auto edit = [requested, reply](const nat::NatState& state, GroupTimeMs now,
-                                       std::vector<nat::StaticMapping>& forwards) {
+  const auto edit = [request, requested, reply](const nat::NatState& state, GroupTimeMs now,
+                                                std::vector<nat::StaticMapping>& forwards) {
     const auto existing = find_requested_mapping(state.get_policy(), requested);
-    if (!existing) forwards.push_back(nat::choose_external_endpoint(state, requested, now));
+    if (!existing) {
+      check_repetition(request, state.get_policy());
+      forwards.push_back(nat::choose_external_endpoint(state, requested, now));
+    }
     const nat::StaticMapping& mapping = existing ? *existing : forwards.back();
     *reply = {{"mapping", describe_static_mapping(mapping, std::ranges::count(forwards, mapping) != 0)},
               {"is_new", !existing}};
@@ -100,11 +102,12 @@ nlohmann::json AdminCommands::add_mapping(const nlohmann::json& request) {
 nlohmann::json AdminCommands::remove_mapping(const nlohmann::json& request) {
   const nat::StaticMapping requested = parse_removed_mapping(request);
   const auto reply = std::make_shared<nlohmann::json>(nlohmann::json::object());
-  change_port_forwards(request, [requested, reply](const nat::NatState& state, GroupTimeMs /*now*/,
-                                                   std::vector<nat::StaticMapping>& forwards) {
+  change_port_forwards(request, [request, requested, reply](const nat::NatState& state, GroupTimeMs /*now*/,
+                                                            std::vector<nat::StaticMapping>& forwards) {
     const nat::StaticMapping* mapping = state.get_policy().get_static_index().find_mapping(
         Side::kOutside, requested.protocol, requested.external);
     if (mapping == nullptr) return;
+    check_repetition(request, state.get_policy());
     if (std::erase(forwards, *mapping) == 0) {
       throw InputError(fmt::format("{} is in the configuration file; remove it there, and reload",
                                    nat::describe_mapping(*mapping)));

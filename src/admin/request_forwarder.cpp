@@ -1,5 +1,7 @@
 #include "admin/request_forwarder.h"
 
+#include <charconv>
+
 #include "admin/admin_client.h"
 #include "base/errors.h"
 #include "base/logging.h"
@@ -14,6 +16,12 @@ constexpr std::size_t kTextPartBytes = std::size_t{1} << 20;
 
 // The peer failed after it had received the whole request.
 class InterruptedError : public NotPrimaryError {
+ public:
+  using NotPrimaryError::NotPrimaryError;
+};
+
+// The peer has not received the whole request.
+class UnsentRequestError : public NotPrimaryError {
  public:
   using NotPrimaryError::NotPrimaryError;
 };
@@ -36,6 +44,12 @@ NodeIndex find_primary(const group::MemberStatus& status) {
 
 void check_client() {
   if (has_client_disconnected()) throw NotPrimaryError("the client is gone, or the node stops");
+}
+
+void check_repetition(const nlohmann::json& request, const nat::Policy& policy) {
+  const auto batch = policy.get_batch().get_value();
+  if (request.value("first_policy_batch", batch) != batch)
+    throw InputError("another change has come between the two attempts; nothing was applied");
 }
 
 std::string describe_failed_repetition(std::string_view error_message) {
@@ -71,7 +85,7 @@ RequestForwarder::~RequestForwarder() {
 nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_read_only,
                                              const AdminLineSink& write_line,
                                              const std::function<void()>& check_request,
-                                             bool* was_interrupted) {
+                                             AttemptHistory* history) {
   const std::uint64_t limit = request.value("limit", UINT64_MAX);
   std::uint64_t line_count = 0;
   // A switchover that fails causes an election itself.
@@ -89,20 +103,27 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
   MonotonicNs refusal_deadline_ns = 0;
   std::optional<Epoch> attempt_epoch;  // Of the last attempt that had a target.
   const auto record_interruption = [&](bool is_interrupted) {
-    if (is_interrupted && was_interrupted != nullptr) *was_interrupted = true;
+    if (is_interrupted && history != nullptr) history->was_interrupted = true;
   };
   for (;; std::this_thread::sleep_for(kAttemptInterval)) {
     const group::MemberStatus status = node_.get_member_status();
     record_interruption(attempt_epoch && (*attempt_epoch != status.epoch || !status.has_primary()));
     check_request();
+    const bool is_repetition = history != nullptr && history->was_interrupted;
+    if (is_repetition) request["first_policy_batch"] = history->policy_batch.get_value();
+    BatchIndex* const policy_batch = history != nullptr && !is_repetition ? &history->policy_batch : nullptr;
+    const std::optional<Epoch> previous_attempt_epoch = attempt_epoch;
     try {
       const NodeIndex target =
           is_read_only && status.health != Health::kWithdrawn ? node_.get_index() : find_primary(status);
       attempt_epoch = status.epoch;
       const auto run_on_target = [&](const nlohmann::json& attempt) {
-        return target == node_.get_index() ? handler_(attempt, count_line)
-                                           : send_request(target, attempt, count_line, kRequestTimeoutNs,
-                                                          &terminations, {}, check_request);
+        if (target != node_.get_index()) {
+          return send_request(target, attempt, count_line, kRequestTimeoutNs, &terminations, {},
+                              check_request, policy_batch);
+        }
+        if (policy_batch != nullptr) *policy_batch = get_policy_batch();
+        return handler_(attempt, count_line);
       };
       if (!terminations.is_empty()) {
         run_on_target(terminations.make_request());
@@ -114,6 +135,7 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
       return reply;
     } catch (const NotPrimaryError& error) {
       record_interruption(dynamic_cast<const InterruptedError*>(&error) != nullptr);
+      if (dynamic_cast<const UnsentRequestError*>(&error) != nullptr) attempt_epoch = previous_attempt_epoch;
       if (is_read_only && line_count > 0)
         throw std::runtime_error("the node stopped following the log, so the listing is incomplete");
       const Epoch epoch = node_.get_member_status().epoch;
@@ -139,24 +161,32 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
                                               const AdminLineSink& write_line, MonotonicNs timeout_ns,
                                               PendingTerminations* terminations,
                                               const std::stop_token& stop_token,
-                                              const std::function<void()>& check_request) {
+                                              const std::function<void()>& check_request,
+                                              BatchIndex* policy_batch) {
   const std::string text = request.value("text", "");
   request.erase("text");
   const bool should_announce = terminations != nullptr && request.value("end", false);
   request["should_announce"] = should_announce;
   const std::string& name = node_.get_config().nodes[peer].name;
   std::optional<peer::BlockingBulkChannel> channel;
+  bool is_last_message = false;
   try {
     channel = wrap_channel(node_.get_network().open_bulk_channel(peer), peer, timeout_ns, stop_token);
     channel->send(std::array{kAdminChannelTag, static_cast<std::uint8_t>(node_.get_index())});
-    channel->receive();
+    const std::string_view greeting = receive_line(*channel);
+    std::uint64_t batch = 0;
+    std::from_chars(greeting.data(), greeting.data() + greeting.size(), batch);
+    if (policy_batch != nullptr) *policy_batch = BatchIndex{batch};
     channel->send(get_line_bytes(format_admin_line(request)));
     for (std::size_t offset = 0; offset < text.size(); offset += kTextPartBytes)
       channel->send(get_line_bytes(std::string_view(text).substr(offset, kTextPartBytes)));
     check_request();
+    is_last_message = true;
     channel->send({});
   } catch (const std::runtime_error& error) {
-    throw NotPrimaryError(fmt::format("cannot reach node {}: {}", name, error.what()));
+    const std::string message = fmt::format("cannot reach node {}: {}", name, error.what());
+    if (is_last_message) throw NotPrimaryError(message);
+    throw UnsentRequestError(message);
   }
   const auto read_line = [&] {
     try {
@@ -185,6 +215,11 @@ nlohmann::json RequestForwarder::send_request(NodeIndex peer, nlohmann::json req
   return read_admin_reply(read_line, write_line);
 }
 
+BatchIndex RequestForwarder::get_policy_batch() const {
+  const auto policy = node_.share_policy();
+  return policy ? policy->get_batch() : BatchIndex{0};
+}
+
 void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer) try {
   peer::BlockingBulkChannel blocking_channel = wrap_channel(std::move(channel), peer);
   const AdminLineSink write_line = [&](std::string_view line) {
@@ -200,7 +235,7 @@ void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel
     request["state_at_greeting"] = state;
     return request;
   };
-  write_line("");
+  write_line(std::to_string(get_policy_batch().get_value()));
   write_line(format_admin_line(
       answer_admin_request(read_request, handler_, write_line, [this] { return is_stopping(); })));
 } catch (const std::runtime_error& error) {

@@ -2,7 +2,7 @@
 //
 // A request for a peer takes one bulk channel:
 //   to the peer:   kAdminChannelTag | the sender's node index
-//   from the peer: an empty message. After a failure up to here, nothing has run
+//   from the peer: the batch of its policy, in decimal. After a failure up to here, nothing has run
 //   to the peer:   the request without "text", then "text", which may be too large to parse at each attempt,
 //                  in parts, then an empty message
 //   from the peer: each line of the reply, and the announcements of pending_terminations.h
@@ -32,6 +32,18 @@ void check_client();
 // effect.
 std::string describe_failed_repetition(std::string_view error_message);
 
+// Of the attempts to run one change of the policy.
+struct AttemptHistory {
+  // A failed attempt may have taken effect, because its node failed or an election followed it.
+  bool was_interrupted = false;
+  BatchIndex policy_batch = 0;  // In force before the first such attempt. 0 if it is unknown.
+};
+
+// For the primary, before `request` changes `policy`. Throws InputError if it repeats an interrupted attempt,
+// and the policy has changed since: that attempt may have taken effect, and a later change may have undone
+// it.
+void check_repetition(const nlohmann::json& request, const nat::Policy& policy);
+
 class RequestForwarder {
  public:
   using StateDescriber = std::function<nlohmann::json()>;
@@ -48,17 +60,17 @@ class RequestForwarder {
   // that runs it fails, a reload or a termination is repeated too, and any other request throws
   // std::runtime_error.
   // check_request() throws if the request is obsolete. It is called before each attempt, and again after a
-  // peer's first message. *was_interrupted is set if a failed attempt may have taken effect, because its node
-  // failed or an election followed it.
+  // peer's first message. With `history`, a repetition has what check_repetition() needs.
   nlohmann::json run_request(nlohmann::json request, bool is_read_only, const AdminLineSink& write_line,
                              const std::function<void()>& check_request = check_client,
-                             bool* was_interrupted = nullptr);
-  // One attempt on `peer`.
+                             AttemptHistory* history = nullptr);
+  // One attempt on `peer`, which sets *policy_batch to that of the peer's first message.
   nlohmann::json send_request(NodeIndex peer, nlohmann::json request, const AdminLineSink& write_line,
                               MonotonicNs timeout_ns = kRequestTimeoutNs,
                               PendingTerminations* terminations = nullptr,
                               const std::stop_token& stop_token = {},
-                              const std::function<void()>& check_request = check_client);
+                              const std::function<void()>& check_request = check_client,
+                              BatchIndex* policy_batch = nullptr);
   // Refuses the peers' new requests, and ends the waits of their running ones.
   void begin_stop() { is_stopping_.set(true); }
   [[nodiscard]] bool is_stopping() const { return is_stopping_.get(); }
@@ -69,6 +81,7 @@ class RequestForwarder {
   peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer,
                                          MonotonicNs timeout_ns = kRequestTimeoutNs,
                                          const std::stop_token& stop_token = {});
+  [[nodiscard]] BatchIndex get_policy_batch() const;
   void serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
 
   NodeControl& node_;

@@ -96,11 +96,10 @@ TEST(RequestForwarder, ReportsAnAttemptThatAnElectionInterrupted) {
       if (has_election) ++node.epoch;
       throw NotPrimaryError("the attempt has failed");
     };
-    bool was_interrupted = false;
+    AttemptHistory history;
     RequestForwarder(node, run_attempt, /*describe_state=*/{})
-        .run_request({{"command", "reload_settings"}}, /*is_read_only=*/false, {}, check_client,
-                     &was_interrupted);
-    EXPECT_EQ(was_interrupted, has_election);
+        .run_request({{"command", "reload_settings"}}, /*is_read_only=*/false, {}, check_client, &history);
+    EXPECT_EQ(history.was_interrupted, has_election);
   }
 }
 

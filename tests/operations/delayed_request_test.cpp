@@ -63,6 +63,19 @@ class OperationsDelayedRequest : public RunningGroup {
     std::filesystem::remove(get_hold_path());
     EXPECT_TRUE(wait_until([&] { return !is_held(); }, 60));
   }
+  // Node a fails after node b has become the primary and run later_command, and its reply is lost.
+  void interrupt_command(const std::function<void()>& later_command) {
+    std::ofstream(get_hold_path()) << "none reply";  // The repetition is not delayed.
+    switch_over_to("b");
+    later_command();
+    nodes_[0].reset();
+    EXPECT_EQ(client_->wait_for_exit(120'000), 1);
+    EXPECT_THAT(read_input_file(directory_.get_path() / "client.log", 1 << 20),
+                testing::HasSubstr("may or may not have taken effect"));
+  }
+  [[nodiscard]] bool has_output(const std::vector<std::string>& arguments, const std::string& text) const {
+    return run_command(arguments).output.find(text) != std::string::npos;
+  }
   void expect_quota(std::uint32_t quota) {
     EXPECT_THAT(run_command({"show-config"}).output,
                 testing::HasSubstr(fmt::format("max_connections_per_subscriber = {}\n", quota)));
@@ -127,6 +140,40 @@ TEST_F(OperationsDelayedRequest, AReloadIsNotRepeatedOnceItsFileHasChanged) {
   deliver_request();
   EXPECT_EQ(client_->wait_for_exit(60'000), 1);
   expect_quota(3000);
+}
+
+TEST_F(OperationsDelayedRequest, AnInterruptedReloadDoesNotUndoALaterRollback) {
+  start_delayed_command("reload_settings reply");
+  ASSERT_TRUE(
+      wait_until([&] { return has_output({"show-config"}, "max_connections_per_subscriber = 2000\n"); }));
+  interrupt_command([&] {
+    config::Config earlier = config_;
+    earlier.nat.max_connections_per_subscriber = kInitialQuota;
+    admin::send_admin_request(
+        config_.nodes[1].admin_socket,
+        {{"command", "reload"}, {"text", config::format_config(earlier)}, {"should_forward", true}}, 60'000);
+  });
+  expect_quota(kInitialQuota);
+}
+
+TEST_F(OperationsDelayedRequest, AnInterruptedAdditionDoesNotUndoALaterRemoval) {
+  start_delayed_command("add_mapping reply", {"mapping", "add", "udp", "100.64.0.1:5000", "203.0.113.1:500"});
+  ASSERT_TRUE(wait_until([&] { return has_output({"mapping", "list"}, "203.0.113.1:500"); }));
+  interrupt_command([&] {
+    EXPECT_EQ(run_command({"mapping", "remove", "udp", "203.0.113.1:500", "--node", "b"}).exit_code, 0);
+  });
+  EXPECT_FALSE(has_output({"mapping", "list"}, "203.0.113.1:500"));
+}
+
+TEST_F(OperationsDelayedRequest, AnInterruptedRemovalDoesNotUndoALaterAddition) {
+  const auto add_forward = [&](const std::string& inside) {
+    EXPECT_EQ(run_command({"mapping", "add", "udp", inside, "203.0.113.1:500", "--node", "b"}).exit_code, 0);
+  };
+  add_forward("100.64.0.1:5000");
+  start_delayed_command("remove_mapping reply", {"mapping", "remove", "udp", "203.0.113.1:500"});
+  ASSERT_TRUE(wait_until([&] { return !has_output({"mapping", "list"}, "203.0.113.1:500"); }));
+  interrupt_command([&] { add_forward("100.64.0.2:5000"); });
+  EXPECT_TRUE(has_output({"mapping", "list"}, "100.64.0.2:5000"));
 }
 
 TEST_F(OperationsDelayedRequest, ConcurrentReloadsOfOneFileAllSucceed) {
