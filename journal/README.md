@@ -42,6 +42,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A log on disk that needs no rules](disk-log-of-rows.md)
 - [Packing the log on disk](packed-log.md)
 - [What the durable batch promises](disk-writers.md)
+- [How often a snapshot is synced](snapshot-sync-window.md)
 - [Power loss on all three nodes](power-loss.md)
 - [Reserved ports](port-reservations.md)
 - [Invisible reservations](invisible-reservations.md)
@@ -73,6 +74,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Speed
 
+- [Where the time goes in a crash](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [The rate targets that are still short](throughput-targets.md)
 - [The parser, the rewriter, the firewall classifier and the fragment cache](packet-path.md)
