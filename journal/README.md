@@ -50,6 +50,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A clean restart while one node is down](restart-with-one-peer.md)
 - [Whose a directory is, and whether it is a copy](directory-owners.md)
 - [Recovering without an operator](automatic-recovery.md)
+- [Stale disks in a recovery](stale-disks.md)
 - [Opening the data of format version 1](migration.md)
 - [Format 5: one migration for everything that follows](format-5.md)
 - [Upgrades, a larger table and a new key without a stop](upgrades-in-service.md)
@@ -91,6 +92,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A primary whose links lose packets](lossy-primary-delays-a-replica.md)
 - [Overload control](overload-control.md)
 - [Whoever causes the load is dropped first](overload-fairness.md)
+- [The shedder asks the packet path](shedder-asks-the-packet-path.md)
 - [Deferred openings](deferred-openings.md)
 - [The largest loads](largest-loads.md)
 
@@ -120,6 +122,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The export reads the trail](export-from-the-trail.md)
 - [Drops by subscriber, explanations and captures](diagnostics.md)
 - [A record for each connection](connection-records.md)
+- [The certainty of connection records](certainty-of-connection-records.md)
 
 ## The fleet
 
