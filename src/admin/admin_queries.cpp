@@ -6,6 +6,7 @@
 
 #include "admin/mapping_requests.h"
 #include "base/errors.h"
+#include "nat/pool/recovery_quarantine.h"
 #include "nat/records.h"
 
 namespace ftnat::admin {
@@ -214,9 +215,10 @@ std::optional<UnpooledState> find_unpooled_state(const nat::Policy& policy, std:
 }
 
 metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy& policy, GroupTimeMs now) {
-  const bool is_in_quarantine = policy.get_recovery().is_active(now);
+  const bool has_pinned_blocks = nat::get_current_tick(now) < nat::get_pin_end_tick(policy);
   metrics::PoolStatus status;
   status.recovery_quarantine_s = get_seconds_until(policy.get_recovery().end_tick * nat::kTickMs, now);
+  status.has_unknown_ports = policy.get_recovery().prefers_upper_half(now);
   for (std::size_t pool = 0; pool < policy.get_pool_count(); ++pool)
     status.pools.emplace_back().name = policy.get_pool_name(pool);
   // Adds to the total, and to the address's pool.
@@ -231,18 +233,21 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
     const bool is_active = policy.get_pool(index) != nat::kNoPool;
     // A recovery quarantine keeps spare blocks on a removed address, which is not free for reuse until then.
     const std::uint32_t spare_count =
-        !is_active && is_in_quarantine ? 0 : std::min(owned_count, state.pool.count_spare_blocks(index));
+        !is_active && has_pinned_blocks ? 0 : std::min(owned_count, state.pool.count_spare_blocks(index));
     add_count(index, &metrics::PoolCounts::spare_blocks, spare_count);
     // Spare blocks fill at most 90% of an address, so those taken since the recovery raise no false alarm.
-    if (is_in_quarantine) add_count(index, &metrics::PoolCounts::unavailable_blocks, spare_count);
+    if (has_pinned_blocks) add_count(index, &metrics::PoolCounts::unavailable_blocks, spare_count);
     if (is_active) {
       add_count(index, &metrics::PoolCounts::addresses, 1);
       add_count(index, &metrics::PoolCounts::total_blocks, policy.get_blocks().get_blocks_per_address(index));
       add_count(index, &metrics::PoolCounts::used_blocks, owned_count - spare_count);
     } else {
       status.excluded_addresses += find_unpooled_state(policy, index) == UnpooledState::kExcluded ? 1 : 0;
-      status.draining_addresses +=
-          owned_count != spare_count || state.pool.count_portless_connections(index) != 0 ? 1 : 0;
+      const bool is_draining = owned_count != spare_count ||
+                               state.pool.count_portless_connections(index) != 0 ||
+                               (policy.get_address_state(index) != nat::AddressState::kRetired &&
+                                nat::has_ownerless_quarantine(state, policy, index, now));
+      status.draining_addresses += is_draining ? 1 : 0;
       status.draining_blocks += owned_count - spare_count;
     }
   }

@@ -141,6 +141,8 @@ void print_pool(const metrics::PoolStatus& pool) {
     fmt::print("Quarantine   {:.0f} s more for the ports that the recovery may have lost\n",
                pool.recovery_quarantine_s);
   }
+  if (pool.has_unknown_ports)
+    fmt::print("Ports        P3 is not assured until then: the recovery lacked two intact states\n");
 }
 
 void print_usage(const NodeStatus& status, const std::optional<Rates>& rates) {

@@ -75,6 +75,8 @@ void add_state_metrics(MetricList& list, const NodeStatus& status) {
                    "Port blocks that are held, in quarantine or around a static mapping.");
     list.add_value("pool_spare_blocks", pool->spare_blocks,
                    "Port blocks that are reserved and have had no mapping.");
+    list.add_value("pool_has_unknown_ports", pool->has_unknown_ports ? 1 : 0,
+                   "1 while a port can be bound twice, after a recovery without two intact states.");
     list.add_value("pool_blocks", pool->total_blocks, "Port blocks in the pool.");
     NamedCounts used_blocks;
     NamedCounts total_blocks;

@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamedPoolStatus, name, addresses, total_block
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PoolStatus, addresses, total_blocks, used_blocks,
                                                 spare_blocks, draining_addresses, draining_blocks,
                                                 recovery_quarantine_s, unavailable_blocks, excluded_addresses,
-                                                draining_subscribers, pools)
+                                                draining_subscribers, has_unknown_ports, pools)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditStatus, written_records, dropped_records, write_errors, gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConnectionRecordStatus, written_records, dropped_records,
                                                 write_errors, size_bytes, records_removed_early, read_errors,

@@ -50,7 +50,9 @@ struct PoolStatus : PoolCounts {
   std::uint64_t draining_blocks = 0;
   std::uint64_t draining_subscribers = 0;  // The addresses of removed inside prefixes that have not retired.
   double recovery_quarantine_s = 0;        // The time that remains.
-  std::vector<NamedPoolStatus> pools;      // The default one first.
+  // That quarantine may lack ports that are in use, so a port can be bound twice.
+  bool has_unknown_ports = false;
+  std::vector<NamedPoolStatus> pools;  // The default one first.
 };
 
 struct AuditStatus {

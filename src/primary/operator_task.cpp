@@ -121,10 +121,10 @@ MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
     if (retirement_.valid() || !state_.is_writing()) return next_retirement_ns_;
     state_.read_rows(state_.get_identity(), [this] {
       const auto policy = rows_.share_policy();
-      if (!policy ||
-          !(nat::has_drained_address(rows_, *policy) || subscriber_drain_.has_drained_range(rows_, *policy) ||
-            nat::is_assignment_report_due(*policy, writer_.get_group_time()) ||
-            nat::has_ended_quarantine(rows_, *policy, writer_.get_group_time())))
+      if (!policy || !(nat::has_drained_address(rows_, *policy, writer_.get_group_time()) ||
+                       subscriber_drain_.has_drained_range(rows_, *policy) ||
+                       nat::is_assignment_report_due(*policy, writer_.get_group_time()) ||
+                       nat::has_ended_quarantine(rows_, *policy, writer_.get_group_time())))
         return;
       retirement_ =
           submit_request([this] { return std::make_unique<SettingsChange>(writer_, rows_, std::nullopt); });

@@ -94,6 +94,8 @@ void SnapshotScanner::write_rows() {
   });
   // Without NAT64, its tables cost no chunks.
   if (table_index_ == nat::kPrefixTable && state_.bindings.hosts.get_slot_count() == 0)
+    table_index_ = nat::kQuarantineDetailTable;
+  if (table_index_ == nat::kQuarantineDetailTable && state_.pool.get_quarantine_detail_count() == 0)
     table_index_ = nat::kTableCount;
   capture_.set_scan_position(log::make_row_address(table_index_, slot_));
 }

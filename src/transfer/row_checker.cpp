@@ -13,9 +13,9 @@ constexpr MonotonicNs kRequestPollIntervalNs = 10 * kMillisecondNs;
 constexpr std::int64_t kRetriesPerPass = 100;
 
 std::string_view get_table_name(std::uint32_t table_index) {
-  constexpr std::array kNames = {"subscribers", "subscribers' details", "addresses",
-                                 "connections", "port blocks",          "quarantined ports",
-                                 "counters",    "IPv6 prefixes",        "IPv6 hosts"};
+  constexpr std::array kNames = {"subscribers", "subscribers' details",      "addresses", "connections",
+                                 "port blocks", "quarantined ports",         "counters",  "IPv6 prefixes",
+                                 "IPv6 hosts",  "quarantined ports' details"};
   static_assert(kNames.size() == nat::kTableCount);
   return kNames[table_index];
 }
@@ -217,9 +217,12 @@ MonotonicNs RowChecker::finish_range() {
   range_.first_slot += range_.slot_count;
   if (range_.first_slot >= get_end_slot(range_.table_index)) {
     range_.first_slot = peer_end_slot_ = 0;
-    // A group that has never had NAT64 has no rows after the counters.
+    // The tables after the counters have no rows before NAT64, and before a recovery at format level 1.
     if (++range_.table_index == nat::kCounterTable)
-      range_.table_index = get_end_slot(nat::kHostTable) == 0 ? 0 : nat::kPrefixTable;
+      range_.table_index =
+          get_end_slot(nat::kHostTable) == 0 ? nat::kQuarantineDetailTable : nat::kPrefixTable;
+    if (range_.table_index == nat::kQuarantineDetailTable && get_end_slot(range_.table_index) == 0)
+      ++range_.table_index;
     range_.table_index %= nat::kTableCount;
     if (range_.table_index == 0) {
       matched_batch_ = pass_start_batch_.value_or(matched_batch_);

@@ -168,11 +168,11 @@ TEST_P(Portless, AnAddressDrainsOnlyWithoutThem) {
   settings.external_prefixes = {make_prefix("198.51.100.1/32")};
   reload_settings();
   EXPECT_EQ(deliver(request).source.address, kFirstExternal);
-  EXPECT_FALSE(nat::has_drained_address(get_state(), get_state().get_policy()));
+  EXPECT_FALSE(nat::has_drained_address(get_state(), get_state().get_policy(), get_time()));
   end_connection(packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside));
   EXPECT_EQ(send(request), "address_draining");
   pass_time(5);
-  EXPECT_TRUE(nat::has_drained_address(get_state(), get_state().get_policy()));
+  EXPECT_TRUE(nat::has_drained_address(get_state(), get_state().get_policy(), get_time()));
   EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
 }
 

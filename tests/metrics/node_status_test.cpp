@@ -27,6 +27,7 @@ const json kPrimaryStatus = R"({
   "pool": {"addresses": 25, "total_blocks": 26, "used_blocks": 27, "spare_blocks": 28,
            "draining_addresses": 29, "draining_blocks": 30, "recovery_quarantine_s": 31.5,
            "unavailable_blocks": 100, "excluded_addresses": 101, "draining_subscribers": 102,
+           "has_unknown_ports": true,
            "pools": [{"name": "business", "addresses": 103, "total_blocks": 104, "used_blocks": 105,
                       "spare_blocks": 106, "unavailable_blocks": 107}]},
   "recovery": {"time_ms": 42500, "count": 44, "automatic_count": 43},
@@ -91,6 +92,7 @@ ftnat_table_entries 7
 ftnat_table_capacity 8
 ftnat_pool_used_blocks 127
 ftnat_pool_spare_blocks 28
+ftnat_pool_has_unknown_ports 1
 ftnat_pool_blocks 26
 ftnat_named_pool_used_blocks{pool="business"} 212
 ftnat_named_pool_blocks{pool="business"} 104

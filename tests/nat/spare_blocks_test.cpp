@@ -1,8 +1,11 @@
 // Reservations are invisible: spare blocks cause no allocation event and no refusal, and pair no subscriber.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <random>
 
 #include "nat/state/row_links.h"
+#include "nat/translate/host_binder.h"
 #include "tests/nat/pool_fixture.h"
 
 namespace ftnat::nat::pool_test {
@@ -68,6 +71,20 @@ TEST_F(SpareBlocks, GoToNoSubscriberWithAStaticAddress) {
   run_idle(100);
   EXPECT_EQ(count_subscriber_blocks(0), 0);
   EXPECT_EQ(count_subscriber_blocks(1), 1);
+}
+
+// The subscriber has no row, and so no reserved port, before its first packet.
+TEST_F(SpareBlocks, ExpectedFailureANewIpv6SubscriberWaitsForTheDisks) {
+  const Ipv6Prefix prefix = parse_ipv6_prefix("2001:db8::/48").value();
+  settings_.nat64 = {.prefix = parse_ipv6_prefix("2001:db8:64::/96").value(),
+                     .inside_prefixes = {prefix},
+                     .max_subscribers = 64};
+  start_nat();
+  run_idle(100);
+  HostPin pin;
+  ASSERT_EQ(bind_host(nat_->get_executor(), {prefix.address.high, 1}, now_, pin), packet::DropReason::kNone);
+  nat_->get_executor().process({{pin.get_id(), {0xC6130001}, 1, 80, packet::Protocol::kUdp}}, now_, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(nat_->get_executor().get_disk_wait_count(), 0), "get_disk_wait_count");
 }
 
 TEST_F(SpareBlocks, KeepAPoolThatIs85PercentFullFromWaiting) {
@@ -148,6 +165,7 @@ TEST_F(SpareBlocks, QuarantinedBlocksDoNotKeepSubscribersFromAddedAddresses) {
 }
 
 TEST_F(SpareBlocks, OnlyAnAddressThatWouldRefuseEndsItsQuarantineEarly) {
+  layout_.format_level = 0;
   start_nat();
   std::map<Endpoint, std::uint32_t> old_holders;
   for (std::uint32_t index = 0; index < 700 * 60; ++index)
@@ -172,6 +190,7 @@ class SpareBlocksOfSize : public SpareBlocks, public testing::WithParamInterface
 };
 
 TEST_P(SpareBlocksOfSize, CauseRefusalsOnlyUntilTheEarlyEndOfARecoveryQuarantine) {
+  layout_.format_level = 0;
   settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 16}};
   const std::uint32_t block_count = kDynamicPortCount / GetParam();
   for (const std::uint32_t established_ms : {4000, 1'000'000}) {

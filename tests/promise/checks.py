@@ -78,12 +78,19 @@ def check_hold_limit(record):
 
 
 def get_release_time(record, binding, extra_s):
-    """Only the recovery quarantine keeps the port of a lost tail's TCP connection beyond tcp_transitory."""
+    """Only the recovery quarantine keeps the port of a lost tail's TCP connection beyond tcp_transitory.
+
+    extra_s is for a block, which that quarantine keeps only briefly.
+    """
     transit, release_s = binding.transit, binding.expiry_s + extra_s
-    for recovery in record.lossy_recoveries if transit.sent.protocol == TCP else []:
-        if get_complete_time(recovery) < transit.received_s < recovery["request_s"]:
-            return min(release_s, max(transit.sent_s + settings.TIMEOUTS_S[TCP] + extra_s,
-                                      record.get_quarantine_end(recovery)))
+    for recovery in record.lossy_recoveries:
+        if not get_complete_time(recovery) < transit.received_s < recovery["request_s"]:
+            continue
+        if extra_s:
+            return min(release_s, recovery["request_s"] + settings.RECOVERY_OVERLAP_S)
+        if transit.sent.protocol == TCP:
+            return min(release_s, max(transit.sent_s + settings.TIMEOUTS_S[TCP],
+                                      record.get_quarantine_end(recovery, TCP)))
     return release_s
 
 
@@ -122,12 +129,11 @@ def check_quarantine(record):
 
 
 def check_recovery_quarantine(record):
-    """A port that was live at a power loss keeps its endpoint, and its block its subscriber, after it.
+    """A port that was live at a power loss keeps its endpoint after it, and its block briefly its subscriber.
 
     `double_binding` counts the outage toward a timeout, so a long outage leaves it nothing to compare.
     """
     for recovery in record.find_events("may_lose_state"):
-        end_s = record.get_quarantine_end(recovery) - CLOCK_TOLERANCE_S
         earlier = [binding for binding in record.bindings
                    if binding.transit.received_s < recovery["request_s"]]
         live = [binding for binding in earlier
@@ -135,13 +141,15 @@ def check_recovery_quarantine(record):
         ports = {(binding.transit.sent.protocol, binding.external): binding for binding in live}
         blocks = {record.get_block_index(binding.external): binding for binding in live}
         for binding in record.bindings[len(earlier):]:
-            if binding.transit.received_s >= end_s:
-                break
+            time_s = binding.transit.received_s + CLOCK_TOLERANCE_S
+            if time_s >= record.get_quarantine_end(recovery, binding.transit.sent.protocol):
+                continue
             port_holder = ports.get((binding.transit.sent.protocol, binding.external), binding)
             block_holder = blocks.get(record.get_block_index(binding.external), binding)
             if port_holder.inside != binding.inside:
                 yield f"{binding} has the port of {port_holder}"
-            elif block_holder.inside[0] != binding.inside[0]:
+            elif (block_holder.inside[0] != binding.inside[0]
+                  and time_s < recovery["request_s"] + settings.RECOVERY_OVERLAP_S):
                 yield f"{binding} has the block of {block_holder}"
 
 

@@ -153,10 +153,8 @@ class Record:
         return any(self.run["port"] == "tunnel" or settings.NODE_NAMES.index(name) == transit.node
                    for name in node_names)
 
-    def get_quarantine_end(self, recovery):
-        """On an address that would otherwise refuse connections, tcp_established does not count."""
-        can_refuse = self.run["block_size"] > settings.MAX_SPARSE_BLOCK_SIZE
-        timeout_s = max(settings.TIMEOUTS_S.values()) if can_refuse else settings.ESTABLISHED_TIMEOUT_S
+    def get_quarantine_end(self, recovery, protocol):
+        timeout_s = settings.ESTABLISHED_TIMEOUT_S if protocol == TCP else max(settings.TIMEOUTS_S.values())
         return recovery["request_s"] + timeout_s * 1.125
 
     def _get_expiry(self, transit):

@@ -270,11 +270,11 @@ def rebind_after_power_loss(record, subscriber):
         received_s=last.sent_s + 1, generation=1)]
 
 
-def rebind_after_long_outage(record, subscriber, port_offset):
+def rebind_after_long_outage(record, subscriber, port_offset, delay_s):
     """The outage is longer than every timeout, so only the recovery quarantine forbids the new binding."""
     last = select_packets(record)[-1]
     time_s, (address, port) = last.sent_s + 10, last.emitted.source
-    record.events = [{"may_lose_state": True, "epoch": last.epoch + 1, "request_s": time_s - 2}]
+    record.events = [{"may_lose_state": True, "epoch": last.epoch + 1, "request_s": time_s - delay_s}]
     record.emissions = [last, dataclasses.replace(
         last, sent=last.sent._replace(source=(subscriber, 1)), sent_s=time_s, received_s=time_s,
         emitted=last.emitted._replace(source=(address, port ^ port_offset)), epoch=last.epoch + 1)]
@@ -289,8 +289,10 @@ CORRUPTIONS = [
     ("double_binding", lambda record: rebind_after_power_loss(record, settings.INSIDE_BASE + 200)),
     ("quarantine", reuse_block_in_quarantine),
     ("quarantine", lambda record: rebind_after_power_loss(record, settings.INSIDE_BASE + 1)),
-    ("recovery_quarantine", lambda record: rebind_after_long_outage(record, settings.INSIDE_BASE + 200, 0)),
-    ("recovery_quarantine", lambda record: rebind_after_long_outage(record, settings.INSIDE_BASE + 1, 1)),
+    ("recovery_quarantine",
+     lambda record: rebind_after_long_outage(record, settings.INSIDE_BASE + 200, 0, 2)),
+    ("recovery_quarantine",
+     lambda record: rebind_after_long_outage(record, settings.INSIDE_BASE + 1, 1, 1.5)),
     ("quotas", exceed_quota),
     ("unsolicited", lambda record: change_packet(record, "emitted", OUTSIDE, source=(1, 1))),
     ("firewall", lambda record: record.find_events("policy_version")[0].update(policy_version=2)),
@@ -367,9 +369,9 @@ def test_a_double_failure_explains_no_loss_at_a_served_queue(record, request_nod
     assert len(list(CHECKS["losses"](record))) == violation_count
 
 
-def test_a_full_address_may_rebind_the_port_of_a_lost_tcp_connection(record):
+def test_a_full_address_excuses_no_rebinding_of_a_lost_tcp_connections_port(record):
     rebind_established_port(record, 512, 10.05, 12.4)
-    assert not list(CHECKS["double_binding"](record))
+    assert list(CHECKS["double_binding"](record))
 
 
 def test_a_counted_overflow_explains_a_drop_behind_a_backlog(record):

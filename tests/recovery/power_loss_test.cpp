@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/errors.h"
+#include "nat/policy/policy_change.h"
 #include "recovery/replayer.h"
 #include "recovery/snapshot_loader.h"
 #include "tests/recovery/sample_history.h"
@@ -25,8 +26,12 @@ struct Scenario {
   bool waits_for_disk = true;
   bool starts_quarantine = true;
   bool has_reloads = false;  // They drain an address, add and remove static mappings, and change the quota.
-  std::uint32_t tcp_established_ms =
-      kTimeoutMs;  // If it is longer, a full address ends its quarantine early.
+  // If it is longer, a full address ends its quarantine early at format level 0.
+  std::uint32_t tcp_established_ms = kTimeoutMs;
+  std::uint32_t tcp_percent = 0;
+  std::uint32_t steps_between_losses = 80;  // On average.
+  nat::FormatLevel format_level = nat::get_release_format_level();
+  int finalization_step = -1;  // Raises format_level to 1.
 };
 
 struct Outcome {
@@ -48,15 +53,19 @@ class PowerLossRun {
         .port_block_size = scenario.block_size,
         .filtering = nat::Filtering::kAddressDependent,
         .timeouts = {scenario.tcp_established_ms, 500, 500, kTimeoutMs, 500, 500, 200}};
-    adopt(std::make_unique<nat::StandaloneNat>(layout_, settings, seed));
+    nat::NatLayout first_layout = layout_;
+    first_layout.format_level = scenario.format_level;
+    adopt(std::make_unique<nat::StandaloneNat>(first_layout, settings, seed));
   }
 
   Outcome run() {
     for (int step = 0; step < 500; ++step) {
       run_step();
       if (scenario_.has_reloads && random_() % 20 == 0) reload_settings();
-      if (random_() % 80 == 0) lose_power();
+      if (random_() % scenario_.steps_between_losses == 0) lose_power();
+      if (step == scenario_.finalization_step) finalize_upgrade();
     }
+    collect_batches();  // Of a reload in the last step.
     check_audit_events();
     check_replicas();
     return outcome_;
@@ -67,6 +76,7 @@ class PowerLossRun {
     Endpoint inside;
     GroupTimeMs expiry_ms;  // On the real clock.
     BatchIndex batch;
+    bool is_established = false;  // A power loss has followed its last packet.
   };
   struct Emission {
     Ipv4Address inside_address;
@@ -101,7 +111,9 @@ class PowerLossRun {
               {0xC6130000 + static_cast<std::uint32_t>(random_() % 2)},
               static_cast<std::uint16_t>(random_() % (scenario_.block_size * 2)),
               80,
-              packet::Protocol::kUdp});
+              scenario_.tcp_percent != 0 && random_() % 100 < scenario_.tcp_percent
+                  ? packet::Protocol::kTcp
+                  : packet::Protocol::kUdp});
       }
     }
     collect_batches();
@@ -110,15 +122,21 @@ class PowerLossRun {
   }
 
   void send(const packet::FlowKey& key) {
-    const nat::Decision decision = nat_->get_executor().process({key}, now_, true);
+    const bool is_tcp = key.protocol == packet::Protocol::kTcp;
+    packet::FlowInput input{key};
+    if (is_tcp) input.tcp.flags = packet::kTcpSyn;
+    const nat::Decision decision = nat_->get_executor().process(input, now_, true);
     if (decision.drop_reason == packet::DropReason::kDiskWait) waiting_keys_.push_back(key);
     if (decision.drop_reason != packet::DropReason::kNone) return;
     const Endpoint inside{key.local_address, key.local_port};
     const BatchIndex open_batch = nat_->get_log().get_last_batch() + 1;
-    Binding& binding = bindings_[decision.translated];
+    Binding& binding = bindings_[{key.protocol, decision.translated}];
     const bool is_live = binding.expiry_ms > real_time_ms_;
     outcome_.double_bound_count += is_live && binding.inside != inside ? 1 : 0;
-    binding = {inside, real_time_ms_ + kTimeoutMs, is_live ? binding.batch : open_batch};
+    // A repeated SYN need not refresh its connection.
+    binding = {inside,
+               !is_tcp ? real_time_ms_ + kTimeoutMs : std::max(binding.expiry_ms, real_time_ms_ + kStepMs),
+               is_live ? binding.batch : open_batch};
     emissions_.push_back({inside.address, decision.translated, open_batch});
     ++outcome_.emitted_count;
   }
@@ -138,9 +156,28 @@ class PowerLossRun {
     }
     try {
       nat_->reload(settings);
+      for (const nat::StaticMapping& mapping : settings.static_mappings)
+        outcome_.double_bound_count +=
+            bindings_[{mapping.protocol, mapping.external}].expiry_ms > real_time_ms_ ? 1 : 0;
     } catch (const InputError& error) {
-      EXPECT_THAT(error.what(), testing::HasSubstr("is in a port block that subscriber"));
+      EXPECT_THAT(error.what(),
+                  testing::ContainsRegex("is in a port block that subscriber|the last recovery lost"));
     }
+  }
+
+  void finalize_upgrade() {
+    nat_->advance_time(now_);
+    collect_batches();
+    nat::PolicyData data =
+        nat::derive_policy(nat_->get_state(), nat_->get_state().get_policy().get_settings(), {})->get_data();
+    data.format_level = 1;
+    log::BatchHeader header = log::BatchView(batches_.back().data()).get_header();
+    header.kind = log::BatchKind::kPolicy;
+    ++header.position.batch;
+    batches_.push_back(log::build_batch(header, nat::encode_policy(data)));
+    durable_batch_ = header.position.batch;
+    adopt(restore_state(/*is_from_disk=*/false));
+    nat_->get_executor().set_durable_batch(durable_batch_);
   }
 
   void collect_batches() {
@@ -168,9 +205,13 @@ class PowerLossRun {
       emission.is_lost |= emission.batch > batches_.size();
       emission.batch = std::min<BatchIndex>(emission.batch, BatchIndex{batches_.size()});
     }
-    for (const auto& [external, binding] : bindings_)
-      outcome_.lost_mapping_count +=
-          binding.expiry_ms > real_time_ms_ && binding.batch > batches_.size() ? 1 : 0;
+    for (auto& [key, binding] : bindings_) {
+      if (binding.expiry_ms <= real_time_ms_) continue;
+      outcome_.lost_mapping_count += binding.batch > batches_.size() ? 1 : 0;
+      // The lost tail may have established it.
+      if (key.first == packet::Protocol::kTcp && !std::exchange(binding.is_established, true))
+        binding.expiry_ms = real_time_ms_ + scenario_.tcp_established_ms;
+    }
     waiting_keys_.clear();
     now_ = log::BatchView(batches_.back().data()).get_header().group_time_ms;
     adopt(restore_state(/*is_from_disk=*/true));
@@ -241,7 +282,7 @@ class PowerLossRun {
   BatchIndex durable_batch_ = 0;
   std::deque<std::vector<std::uint8_t>> batches_;
   std::vector<packet::FlowKey> waiting_keys_;
-  std::map<Endpoint, Binding> bindings_;
+  std::map<std::pair<packet::Protocol, Endpoint>, Binding> bindings_;
   std::vector<Emission> emissions_;
   Outcome outcome_;
 };
@@ -287,12 +328,47 @@ INSTANTIATE_TEST_SUITE_P(BlockSize, PowerLossWithReloads, testing::Values(1, 2, 
 
 TEST(PowerLoss, AQuarantineThatEndsEarlyOutlastsTheOtherTimeouts) {
   for (const std::uint32_t block_size : {20, 200}) {
-    const Outcome outcome =
-        run_seeds({.block_size = block_size, .active_percent = 90, .tcp_established_ms = 1'000'000});
+    const Outcome outcome = run_seeds(
+        {.block_size = block_size, .active_percent = 90, .tcp_established_ms = 1'000'000, .format_level = 0});
     EXPECT_EQ(outcome.double_bound_count, 0);
     EXPECT_EQ(outcome.unaudited_count, 0);
     EXPECT_GT(outcome.emitted_count,
-              run_seeds({.block_size = block_size, .active_percent = 90}).emitted_count * 9 / 10);
+              run_seeds({.block_size = block_size, .active_percent = 90, .format_level = 0}).emitted_count *
+                  9 / 10);
+  }
+}
+
+// The power losses are far enough apart for the short quarantine to end.
+const Scenario kTcpScenario{
+    .active_percent = 150, .tcp_established_ms = 6000, .tcp_percent = 60, .steps_between_losses = 150};
+
+class PowerLossWithTcp : public testing::TestWithParam<std::tuple<std::uint32_t, bool>> {};
+
+TEST_P(PowerLossWithTcp, GivesNoLostConnectionsPortAwayOnAFullAddress) {
+  Scenario scenario = kTcpScenario;
+  std::tie(scenario.block_size, scenario.has_reloads) = GetParam();
+  const Outcome outcome = run_seeds(scenario);
+  EXPECT_EQ(outcome.double_bound_count, 0);
+  EXPECT_EQ(outcome.unaudited_count, 0);
+  EXPECT_GT(outcome.lost_mapping_count, 0);
+  EXPECT_GT(outcome.emitted_count, 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(BlockSizeAndReloads, PowerLossWithTcp,
+                         testing::Combine(testing::Values(2, 20, 64, 200, 4032), testing::Bool()));
+
+TEST(PowerLoss, LevelZeroGivesTcpPortsAwayOnAFullAddress) {
+  Scenario scenario = kTcpScenario;
+  scenario.format_level = 0;
+  EXPECT_GT(run_seeds(scenario).double_bound_count, 0);
+}
+
+TEST(PowerLoss, AFinalizationKeepsTheRunningQuarantine) {
+  for (const int step : {100, 200, 300}) {
+    const Outcome outcome =
+        run_seeds({.active_percent = 90, .tcp_percent = 50, .format_level = 0, .finalization_step = step});
+    EXPECT_EQ(outcome.double_bound_count, 0);
+    EXPECT_EQ(outcome.unaudited_count, 0);
   }
 }
 

@@ -40,7 +40,11 @@ class RandomPrimary {
     std::shared_ptr<nat::Policy> policy;
     if (may_log_policy && log.get_last_batch() > 10 && draw(10) == 0) {
       policy = draw_policy();
-      FTNAT_ASSERT(nat::release_conflicting_spare_blocks(executors_[0], *policy, now_));
+      try {
+        FTNAT_ASSERT(nat::release_conflicting_spare_blocks(executors_[0], *policy, now_));
+      } catch (const InputError&) {
+        policy = nullptr;  // An added static mapping has a quarantined port.
+      }
     }
     for (nat::Executor& executor : executors_) executor.flush_traffic();
     FTNAT_ASSERT(sequencer_.seal_batch(get_header(), log));

@@ -32,7 +32,7 @@ struct RecoveryQuarantine {
 
   std::uint32_t generation : kGenerationBitCount = 0;  // Changes at each recovery.
   std::uint32_t has_previous_ended : 1 = 0;            // The ports of earlier generations no longer count.
-  // How much earlier a full address may end it.
+  // How much earlier the short quarantine ends. At format level 0, a full address may end all of it then.
   std::uint32_t optional_tick_count : 29 - kGenerationBitCount = 0;
   // The lost tail may have reserved further ports, so new mappings prefer the upper half of their address.
   std::uint32_t has_unknown_ports : 1 = 0;

@@ -10,10 +10,14 @@
 namespace ftnat::nat {
 namespace {
 
-bool is_drained(const NatState& state, const Policy& policy, std::uint32_t address_index) {
+// If another shard already uses the address, its quarantined ports no longer matter.
+bool is_drained(const NatState& state, const Policy& policy, std::uint32_t address_index, GroupTimeMs now) {
+  const Ipv4Address address = policy.get_address(address_index);
   return state.pool.addresses.get_derived(address_index).owned_block_count.get() == 0 &&
          state.pool.count_portless_connections(address_index) == 0 &&
-         !has_quarantined_block(policy, policy.get_address(address_index));
+         !has_quarantined_block(policy, address) &&
+         (!has_ownerless_quarantine(state, policy, address_index, now) ||
+          state.foreign_addresses.get_addresses()->has_conflict(policy, address));
 }
 
 ClassSet find_used_classes(const NatState& state) {
@@ -40,8 +44,9 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
   const auto previous = state.share_policy();
   const NatSettings no_settings;
   const NatSettings& previous_settings = previous ? previous->get_settings() : no_settings;
-  const NumberedAddresses addresses = number_addresses(
-      previous.get(), settings, [&](std::uint32_t index) { return is_drained(state, *previous, index); });
+  const NumberedAddresses addresses = number_addresses(previous.get(), settings, [&](std::uint32_t index) {
+    return is_drained(state, *previous, index, now);
+  });
   const auto are_subscribers_drained = [&](std::uint32_t first, std::uint32_t count) {
     return find_undrained_subscriber(state, first, first + count) == first + count;
   };
@@ -89,9 +94,9 @@ std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeM
                        start_recovery_quarantine(state, now, has_unknown_ports), nullptr, {}, now);
 }
 
-bool has_drained_address(const NatState& state, const Policy& policy) {
+bool has_drained_address(const NatState& state, const Policy& policy, GroupTimeMs now) {
   for (std::uint32_t index = 0; index < policy.get_address_count(); ++index) {
-    if (policy.get_address_state(index) == AddressState::kDraining && is_drained(state, policy, index))
+    if (policy.get_address_state(index) == AddressState::kDraining && is_drained(state, policy, index, now))
       return true;
   }
   return false;

@@ -24,9 +24,9 @@ bool has_logged_limit(const Policy& policy);
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,
                                                bool has_unknown_ports = false);
 
-// Whether a draining address has no owned or quarantined port block and no connection left, so that deriving
+// Whether a draining address has no owned block, no quarantined port and no connection left, so that deriving
 // the policy again would retire it.
-bool has_drained_address(const NatState& state, const Policy& policy);
+bool has_drained_address(const NatState& state, const Policy& policy, GroupTimeMs now);
 
 // Appends the policy batch with `body`, the encoding of `policy`, and installs it. No writer may be running
 // and the sequencer has no records. Returns false if the log is full.

@@ -43,8 +43,11 @@ bool is_free_for_forward(const NatState& state, Endpoint external, GroupTimeMs n
   const std::uint32_t block = policy.find_block(external);
   if (block == kNoIndex || policy.is_assigned_block(block)) return false;
   const Endpoint first_port{external.address, policy.get_blocks().get_first_port(block)};
+  const std::uint64_t quarantined_bits =
+      get_quarantined_ports(state, state.pool.get_port_group(block, external.port), now);
   return (state.pool.get_owner(block) == kNoIndex ||
-          (state.pool.is_spare(block) && !has_quarantined_ports(state, block, now))) &&
+          (state.pool.is_spare(block) && !is_pinned(state, block, now))) &&
+         (quarantined_bits >> (external.port - first_port.port) % kGroupPortCount & 1) == 0 &&
          !policy.find_static_mapping(Side::kOutside, packet::Protocol::kTcp, external) &&
          !policy.find_static_mapping(Side::kOutside, packet::Protocol::kUdp, external) &&
          !std::ranges::binary_search(policy.get_data().quarantined_blocks, first_port, {},

@@ -19,8 +19,8 @@ void BlockTree::set_children(std::uint32_t node, Children children) const {
   BlockUsage& usage = blocks_.get_derived(node);
   usage.left = children.left == kNoIndex ? node : children.left;
   usage.right = children.right == kNoIndex ? node : children.right;
-  usage.subtree_flags =
-      get_flags(node) | get_subtree_flags(children.left) | get_subtree_flags(children.right);
+  usage.set_subtree_flags(get_flags(node) | get_subtree_flags(children.left) |
+                          get_subtree_flags(children.right));
 }
 
 BlockTree::Children BlockTree::split_subtree(std::uint32_t node, std::uint32_t block) const {

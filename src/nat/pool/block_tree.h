@@ -23,15 +23,29 @@ struct BlockUsage {
   static constexpr unsigned kMapped = 1;                   // It has a bound port.
   static constexpr unsigned kOpen = 2;                     // It is allocated, and has an unbound port.
   static constexpr unsigned kAllocated = kMapped | kOpen;  // It has one of the two.
-  // It is open, and its quarantine rows lack one of the unbound ports.
-  static constexpr unsigned kOpenInQuarantine = 4;
-  static constexpr unsigned kSpare = 8;  // Only in subtree_flags. A spare block's `flags` are 0.
+  // It is open, and its quarantine rows do not withhold each unbound port from TCP.
+  static constexpr unsigned kOpenForTcp = 4;
+  // It is open, and its quarantine rows lack one of the unbound ports. That implies kOpenForTcp.
+  static constexpr unsigned kOpenInQuarantine = 8;
+  static constexpr unsigned kSpare = 16;  // Only of a subtree. A spare block's own flags are 0.
+
+  [[nodiscard]] unsigned get_flags() const { return unpack_flags(packed_flags); }
+  void set_flags(unsigned flags) { packed_flags = pack_flags(flags); }
+  [[nodiscard]] unsigned get_subtree_flags() const { return unpack_flags(packed_subtree_flags); }
+  void set_subtree_flags(unsigned flags) { packed_subtree_flags = pack_flags(flags); }
+  // Each of the three flags of an open block implies those before it, so two bits store how many it has.
+  static unsigned pack_flags(unsigned flags) {
+    return (flags & kMapped) | (0x3000'2010U >> (flags & 14) * 2 & 3) << 1 | (flags & kSpare) >> 1;
+  }
+  static unsigned unpack_flags(unsigned bits) {
+    return (bits & kMapped) | ((2U << (bits >> 1 & 3)) - 2) | (bits << 1 & kSpare);
+  }
 
   // The children, or the block's own index for none.
   std::uint64_t left : kBlockIndexBitCount;
   std::uint64_t right : kBlockIndexBitCount;
-  std::uint64_t flags : 3;
-  std::uint64_t subtree_flags : 4;
+  std::uint64_t packed_flags : 3;
+  std::uint64_t packed_subtree_flags : 4;
   std::uint64_t is_reserved : 1;  // For a static mapping.
   // The bitmap of the bound ports, or their count if the block has over 64 ports.
   Relaxed<std::uint64_t> bound_ports;
@@ -82,11 +96,11 @@ class BlockTree {
             usage.right == node ? kNoIndex : static_cast<std::uint32_t>(usage.right)};
   }
   [[nodiscard]] unsigned get_flags(std::uint32_t node) const {
-    const unsigned flags = blocks_.get_derived(node).flags;
+    const unsigned flags = blocks_.get_derived(node).get_flags();
     return flags != 0 ? flags : BlockUsage::kSpare;
   }
   [[nodiscard]] unsigned get_subtree_flags(std::uint32_t node) const {
-    return node == kNoIndex ? 0 : blocks_.get_derived(node).subtree_flags;
+    return node == kNoIndex ? 0 : blocks_.get_derived(node).get_subtree_flags();
   }
   template <class Predicate>
   std::uint32_t search_subtree(std::uint32_t node, std::uint32_t begin, std::uint32_t end, unsigned flag,

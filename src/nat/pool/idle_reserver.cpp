@@ -1,6 +1,7 @@
 #include "nat/pool/idle_reserver.h"
 
 #include "nat/pool/block_reclaimer.h"
+#include "nat/pool/recovery_quarantine.h"
 
 namespace ftnat::nat {
 namespace {
@@ -37,9 +38,11 @@ void IdleReserver::run_step(GroupTimeMs now) {
   credit_ = std::min(credit_ + elapsed_ms * visits_per_ms, std::max(1.0, kMaxCreditMs * visits_per_ms));
   const Policy& policy = state_.get_policy();
   const bool has_finished = addresses_.remaining_count == 0 && subscribers_.remaining_count == 0;
-  const bool was_in_quarantine = std::exchange(is_in_quarantine_, policy.get_recovery().is_active(now));
-  if (std::exchange(policy_batch_, policy.get_batch()) != policy.get_batch() ||
-      was_in_quarantine != is_in_quarantine_ || (has_finished && now >= next_pass_ms_)) {
+  const std::pair quarantine(get_quarantine_scope(policy, now),
+                             get_current_tick(now) < get_pin_end_tick(policy));
+  const bool has_quarantine_changed = std::exchange(quarantine_, quarantine) != quarantine;
+  if (std::exchange(policy_batch_, policy.get_batch()) != policy.get_batch() || has_quarantine_changed ||
+      (has_finished && now >= next_pass_ms_)) {
     next_pass_ms_ = now + kPassIntervalMs;
     start_pass(addresses_, policy.get_address_count());
     start_pass(subscribers_, state_.get_numbering().get_count());
@@ -131,6 +134,7 @@ bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) con
 bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, GroupTimeMs now) {
   const NatState& state = executor.get_state();
   const PortPool& pool = state.pool;
+  check_quarantined_mappings(state, policy, now);
   const auto has_space = [&stream = executor.get_stream()] {
     return stream.has_space(stream.get_capacity_bytes() / 2);
   };

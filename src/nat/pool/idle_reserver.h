@@ -8,8 +8,9 @@
 namespace ftnat::nat {
 
 // Each of share_count reservers passes over its share of the addresses and of the subscribers, in turns. A
-// pass starts with each new policy, at the end of a recovery quarantine, and again every minute, since the
-// pool may have room again. It starts where an unfinished one is, so that frequent policies delay no visit.
+// pass starts with each new policy, at the end of each phase of a recovery quarantine, and again every
+// minute, since the pool may have room again. It starts where an unfinished one is, so that frequent policies
+// delay no visit.
 class IdleReserver {
  public:
   IdleReserver(Executor& executor, std::size_t share_index, std::size_t share_count);
@@ -49,7 +50,7 @@ class IdleReserver {
   GroupTimeMs paced_time_ms_ = 0;
   double credit_ = 0;
   BatchIndex policy_batch_ = 0;
-  bool is_in_quarantine_ = false;
+  std::pair<QuarantineScope, bool> quarantine_{};  // Its scope, and whether it pins blocks.
   GroupTimeMs next_pass_ms_ = 0;
   Pass addresses_;
   Pass subscribers_;
@@ -58,6 +59,7 @@ class IdleReserver {
 
 // Returns the spare blocks that would keep the static mappings that `policy` adds from their external ports,
 // or pair their subscribers with another address. Returns false, and must be repeated, if the stream is full.
+// Throws InputError if a recovery has quarantined one of those ports.
 bool release_conflicting_spare_blocks(Executor& executor, const Policy& policy, GroupTimeMs now);
 
 }  // namespace ftnat::nat

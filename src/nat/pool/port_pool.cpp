@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint32_t kWordBits = 64;
 constexpr int kProbeCount = 8;
+constexpr std::uint32_t kMaxUpperTestCount = 512;  // The upper half has 504 blocks of the default size.
 constexpr std::uint64_t kHashMultiplier = 0xD1342543DE82EF95ULL;
 
 std::uint32_t count_words(std::uint32_t bit_count) { return (bit_count + kWordBits - 1) / kWordBits; }
@@ -42,10 +43,13 @@ PortPool::PortPool(log::CaptureSet& captures)
     : addresses(kAddressTable, kMaxExternalAddressCount, captures),
       blocks(kBlockTable, kMaxBlockCount, captures),
       quarantined_ports(kQuarantineTable, kMaxGroupCount, captures),
+      quarantine_details(kQuarantineDetailTable, kMaxGroupCount, captures),
       quarantines(kMaxBlockCount),
       large_bitmaps_(kMaxGroupCount),
+      tcp_bitmaps_(kMaxGroupCount),
       block_bits_(kMaxBlockCount / kWordBits + kMaxExternalAddressCount),
-      available_addresses_(kMaxExternalAddressCount / kWordBits) {}
+      available_addresses_(kMaxExternalAddressCount / kWordBits),
+      exhausted_addresses_(2 * kMaxExternalAddressCount / kWordBits) {}
 
 void PortPool::install_policy(const Policy& policy, const Policy* previous) {
   if (previous != nullptr) reserve_static_blocks(*previous, false);
@@ -53,13 +57,22 @@ void PortPool::install_policy(const Policy& policy, const Policy* previous) {
   // An undo still needs the longer layout, until remove_added_addresses().
   if (policy.get_address_count() >= get_address_count()) adopt_layout(policy.get_blocks());
   reserve_static_blocks(policy, true);
-  if (policy.get_recovery().end_tick != kNoTick) quarantined_group_count_.set(get_group_count());
+  count_quarantine_slots(policy);
   for (std::uint32_t index = 0; index < get_address_count(); ++index) {
     count_idle_assigned_blocks(index);
     update_availability(index);
+    forget_exhaustion(index);
   }
   list_pool_addresses();
   list_inherited_blocks();
+}
+
+// The tables stay in use after the undo of a policy.
+void PortPool::count_quarantine_slots(const Policy& policy) {
+  if (policy.get_recovery().end_tick == kNoTick && get_quarantined_group_count() == 0) return;
+  quarantined_group_count_.set(get_group_count());
+  if (has_ownerless_masks(policy) || get_quarantine_detail_count() != 0)
+    quarantine_detail_count_.set(get_group_count());
 }
 
 // From the bits, since an undo restores the policy before the rows.
@@ -113,7 +126,7 @@ void PortPool::list_preferred_addresses() {
 
 void PortPool::remove_added_addresses() {
   adopt_layout(policy_->get_blocks());
-  if (get_quarantined_group_count() != 0) quarantined_group_count_.set(get_group_count());
+  count_quarantine_slots(*policy_);
 }
 
 void PortPool::defer_added_addresses(const Policy& previous, GroupTimeMs now, GroupTimeMs end_ms) {
@@ -177,7 +190,11 @@ void PortPool::prefault_addresses(const Policy& policy, std::uint32_t begin, std
   const std::uint32_t end_group = layout.get_first_group(end_block);
   addresses.prefault(end, begin);
   blocks.prefault(end_block, first_block);
-  if (policy.get_recovery().end_tick != kNoTick) quarantined_ports.prefault(end_group, first_group);
+  if (policy.get_recovery().end_tick != kNoTick) {
+    quarantined_ports.prefault(end_group, first_group);
+    if (has_ownerless_masks(policy)) quarantine_details.prefault(end_group, first_group);
+  }
+  tcp_bitmaps_.prefault(end_group, first_group);
   quarantines.prefault(end_block, first_block);
   if (layout.get_groups_per_block(first_block) != 1) large_bitmaps_.prefault(end_group, first_group);
   block_bits_.prefault(layout.get_first_word(end), layout.get_first_word(begin));
@@ -188,6 +205,10 @@ void PortPool::clear() {
   blocks.clear(extent_.block_count);
   quarantined_ports.clear(get_quarantined_group_count() == 0 ? 0 : extent_.group_count);
   quarantined_group_count_.set(0);
+  quarantine_details.clear(get_quarantine_detail_count() == 0 ? 0 : extent_.group_count);
+  quarantine_detail_count_.set(0);
+  tcp_bitmaps_.clear(extent_.group_count);
+  exhausted_addresses_.clear(std::size_t{2} * count_words(extent_.address_count));
   quarantines.clear(extent_.block_count);
   large_bitmaps_.clear(extent_.large_group_end);
   block_bits_.clear(extent_.word_count);
@@ -200,8 +221,8 @@ void PortPool::clear() {
 }
 
 std::size_t PortPool::estimate_size_bytes(const TableDemand& demand) {
-  return demand.block_count * (BlockTable::get_slot_bytes() + sizeof(Tick)) +
-         demand.large_group_count * sizeof(std::uint64_t);
+  return demand.block_count * (BlockTable::get_slot_bytes() + sizeof(Tick) + sizeof(std::uint64_t)) +
+         demand.large_group_count * 2 * sizeof(std::uint64_t);
 }
 
 // The availability bits are relaxed: hints, except under the address's lock, which orders them.
@@ -213,9 +234,24 @@ void PortPool::update_availability(std::uint32_t address_index) {
                                                             std::memory_order_relaxed);
 }
 
-bool PortPool::is_available(std::uint32_t address_index) const {
-  return (available_addresses_[address_index / kWordBits].load(std::memory_order_relaxed) &
-          get_bit(address_index)) != 0;
+std::uint64_t PortPool::get_available_word(std::uint32_t word, QuarantineScope scope) const {
+  const std::uint64_t bits = available_addresses_[word].load(std::memory_order_relaxed);
+  return scope == QuarantineScope::kNone
+             ? bits
+             : bits & ~get_exhausted_word(word, scope).load(std::memory_order_relaxed);
+}
+
+bool PortPool::is_available(std::uint32_t address_index, QuarantineScope scope) const {
+  return (get_available_word(address_index / kWordBits, scope) & get_bit(address_index)) != 0;
+}
+
+// The exhaustion bits are relaxed like the availability bits.
+void PortPool::forget_exhaustion(std::uint32_t address_index) {
+  for (const QuarantineScope scope : {QuarantineScope::kTcpPorts, QuarantineScope::kAllPorts}) {
+    std::atomic<std::uint64_t>& word = get_exhausted_word(address_index / kWordBits, scope);
+    if ((word.load(std::memory_order_relaxed) & get_bit(address_index)) != 0)
+      word.fetch_and(~get_bit(address_index), std::memory_order_relaxed);
+  }
 }
 
 bool PortPool::is_kept_for_others(std::uint32_t address_index, std::uint32_t port_count) const {
@@ -243,32 +279,34 @@ std::uint32_t PortPool::choose_active_address(PoolIndex pool, std::uint64_t hash
 }
 
 // Each available address is as likely as any other, unless nearly all of the pool's are full.
-std::uint32_t PortPool::choose_candidate(PoolIndex pool, std::uint64_t hash, GroupTimeMs now) const {
+std::uint32_t PortPool::choose_candidate(PoolIndex pool, std::uint64_t hash, GroupTimeMs now,
+                                         QuarantineScope scope) const {
   const PoolUsage& usage = pools_[pool];
   if (has_deferred_addresses(now) && !usage.preferred_addresses.empty()) {
     for (int probe = 0; probe < kProbeCount; ++probe, hash = hash * kHashMultiplier + 1) {
       const std::uint32_t index =
           usage.preferred_addresses[reduce_hash(hash, usage.preferred_addresses.size())];
-      if (is_available(index)) return index;
+      if (is_available(index, scope)) return index;
     }
   }
   std::uint32_t index = kNoIndex;
   for (int probe = 0; probe < kProbeCount; ++probe, hash = hash * kHashMultiplier + 1) {
     index = choose_active_address(pool, hash);
-    if (is_available(index)) return index;
+    if (is_available(index, scope)) return index;
   }
   return find_set_bit(index, usage.addresses.back() + 1, [&](std::uint32_t word) {
-    return available_addresses_[word].load(std::memory_order_relaxed) & usage.address_bits[word];
+    return get_available_word(word, scope) & usage.address_bits[word];
   });
 }
 
 // The emptier of two candidates, which keeps the addresses evenly loaded and leaves each room to grow.
 // A spare block counts half as much as an allocated one.
-std::uint32_t PortPool::choose_address(PoolIndex pool, std::uint64_t hash, GroupTimeMs now) const {
+std::uint32_t PortPool::choose_address(PoolIndex pool, std::uint64_t hash, GroupTimeMs now,
+                                       QuarantineScope scope) const {
   if (pool == kNoPool || pools_[pool].addresses.empty()) return kNoIndex;
-  const std::uint32_t first = choose_candidate(pool, hash, now);
+  const std::uint32_t first = choose_candidate(pool, hash, now, scope);
   const std::uint32_t second =
-      first == kNoIndex ? kNoIndex : choose_candidate(pool, std::rotl(hash, 32), now);
+      first == kNoIndex ? kNoIndex : choose_candidate(pool, std::rotl(hash, 32), now, scope);
   if (second == kNoIndex) return first;
   const auto count_ports = [this](std::uint32_t index) {
     return (addresses.get_derived(index).owned_block_count.get() + count_allocated_blocks(index)) *
@@ -291,9 +329,9 @@ void PortPool::set_spare_bit(std::uint32_t block, bool is_spare) {
 }
 
 [[gnu::noinline]] void PortPool::set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags) {
-  const unsigned old_flags = blocks.get_derived(block).flags;
+  const unsigned old_flags = blocks.get_derived(block).get_flags();
   if (flags == old_flags) return;
-  blocks.get_derived(block).flags = flags;
+  blocks.get_derived(block).set_flags(flags);
   BlockTree(blocks, subscriber).update_block(block);
   if ((flags != 0) != (old_flags != 0)) count_allocation(subscriber, block, flags != 0);
 }
@@ -326,6 +364,30 @@ void PortPool::add_allocation_prefetches(std::uint32_t block, PrefetchList& list
   list.add_write(&get_block_bits(get_address_index(block))[get_block_offset(block) / kWordBits]);
 }
 
+PortMasks PortPool::get_stored_masks(std::uint32_t group) const {
+  const std::uint64_t bits =
+      group < get_quarantined_group_count() ? quarantined_ports.load(group).row.bits : 0;
+  if (bits == 0 || group >= get_quarantine_detail_count()) return {bits, bits};
+  return {bits, bits & ~quarantine_details.load(group).row.short_bits};
+}
+
+PortMasks PortPool::get_recorded_masks(const Policy& policy, std::uint32_t group) const {
+  const std::uint64_t bits = quarantined_ports.load(group).row.bits;
+  if (bits == 0) return {};
+  const QuarantineDetailRow details =
+      group < get_quarantine_detail_count() ? quarantine_details.load(group).row : QuarantineDetailRow{};
+  if (details.end_tick == kNoTick) {
+    const RecoveryQuarantine& recovery = policy.get_recovery();
+    const BlockRow row = blocks.load(policy.get_blocks().get_block(group)).row;
+    const bool has_ended =
+        row.owner == 0 || (row.generation != recovery.generation && recovery.has_previous_ended);
+    return has_ended ? PortMasks{} : PortMasks{bits, bits};
+  }
+  const Tick recovery_tick = policy.get_data().recovery_tick;
+  const std::uint64_t tcp_bits = details.end_tick > recovery_tick ? bits & ~details.short_bits : 0;
+  return {details.short_end_tick > recovery_tick ? bits : tcp_bits, tcp_bits};
+}
+
 std::uint64_t PortPool::get_unrecorded_ports(std::uint32_t group) const {
   return get_unbound_ports(group) &
          ~(group < get_quarantined_group_count() ? quarantined_ports.load(group).row.bits : 0);
@@ -333,9 +395,11 @@ std::uint64_t PortPool::get_unrecorded_ports(std::uint32_t group) const {
 
 [[gnu::noinline]] unsigned PortPool::compute_allocated_flags(std::uint32_t block) const {
   if (is_full(block)) return BlockUsage::kMapped;
-  const unsigned flags = BlockUsage::kOpen | (has_no_bound_port(block) ? 0 : BlockUsage::kMapped);
+  unsigned flags = BlockUsage::kOpen | (has_no_bound_port(block) ? 0 : BlockUsage::kMapped);
   for (std::uint32_t group = get_first_group(block); group < get_first_group(block + 1); ++group) {
-    if (get_unrecorded_ports(group) != 0) return flags | BlockUsage::kOpenInQuarantine;
+    if (get_unrecorded_ports(group) != 0)
+      return flags | BlockUsage::kOpenForTcp | BlockUsage::kOpenInQuarantine;
+    if ((get_unbound_ports(group) & ~get_stored_masks(group).tcp_bits) != 0) flags |= BlockUsage::kOpenForTcp;
   }
   return flags;
 }
@@ -372,11 +436,64 @@ std::uint32_t PortPool::count_used_blocks(std::uint32_t address_index) const {
   return usage.owned_block_count.get() + usage.static_block_count + usage.idle_assigned_count.get();
 }
 
-std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64_t hash) const {
-  const bool is_sparse = count_used_blocks(address_index) < get_blocks_per_address(address_index) * 2 / 5;
-  return find_free_block_in(
-      address_index, 0,
-      is_sparse ? get_lower_block_count(address_index) : get_blocks_per_address(address_index), hash);
+template <class Predicate>
+std::uint32_t PortPool::find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
+                                           std::uint32_t end_offset, std::uint64_t hash, Predicate predicate,
+                                           std::uint32_t max_test_count) const {
+  begin_offset = std::max(begin_offset, policy_->count_assigned_blocks(address_index));
+  if (!is_available(address_index) || begin_offset >= end_offset) return kNoIndex;
+  const std::uint32_t start = begin_offset + reduce_hash(hash, end_offset - begin_offset);
+  const std::uint32_t first_block = get_first_block(address_index);
+  prefetch_for_write(blocks.locate(first_block + start));  // The likely result, during the bitmap's miss.
+  const BlockBits* bits = get_block_bits(address_index);
+  for (const auto& [begin, end] : {std::pair(start, end_offset), std::pair(begin_offset, start)}) {
+    for (std::uint32_t word = begin / kWordBits; word < count_words(end); ++word) {
+      for (std::uint64_t free_bits =
+               ~bits[word].used & get_bits_from(word, begin) & ~get_bits_from(word, end);
+           free_bits != 0; free_bits &= free_bits - 1) {
+        const std::uint32_t block = first_block + word * kWordBits + std::countr_zero(free_bits);
+        if (predicate(block)) return block;
+        if (--max_test_count == 0) return kNoIndex;
+      }
+    }
+  }
+  return kNoIndex;
+}
+
+bool PortPool::has_usable_port(std::uint32_t block, QuarantineScope scope) const {
+  if (scope == QuarantineScope::kNone || get_quarantine_detail_count() == 0) return true;
+  for (std::uint32_t group = get_first_group(block); group < get_first_group(block + 1); ++group) {
+    if ((get_unbound_ports(group) & ~get_recorded_masks(*policy_, group).get_ports(scope)) != 0) return true;
+  }
+  return false;
+}
+
+// Under one policy the masks of a free block never change, so an exhaustion lasts until the next release.
+std::uint32_t PortPool::find_free_block(std::uint32_t address_index, std::uint64_t hash,
+                                        QuarantineScope scope) {
+  if (!is_available(address_index, scope)) return kNoIndex;
+  const auto is_usable = [&](std::uint32_t block) { return has_usable_port(block, scope); };
+  const std::uint32_t block_count = get_blocks_per_address(address_index);
+  std::uint32_t block = kNoIndex;
+  if (count_used_blocks(address_index) < block_count * 2 / 5)
+    block = find_free_block_in(address_index, 0, get_lower_block_count(address_index), hash, is_usable);
+  if (block == kNoIndex) block = find_free_block_in(address_index, 0, block_count, hash, is_usable);
+  if (block == kNoIndex && scope != QuarantineScope::kNone)
+    get_exhausted_word(address_index / kWordBits, scope)
+        .fetch_or(get_bit(address_index), std::memory_order_relaxed);
+  return block;
+}
+
+std::uint32_t PortPool::find_free_upper_block(std::uint32_t address_index, std::uint64_t hash,
+                                              QuarantineScope scope) const {
+  const auto has_no_mask = [&](std::uint32_t block) {
+    for (std::uint32_t group = get_first_group(block); group < get_first_group(block + 1); ++group) {
+      if (get_recorded_masks(*policy_, group).get_ports(scope) != 0) return false;
+    }
+    return true;
+  };
+  return find_free_block_in(address_index, get_lower_block_count(address_index),
+                            get_blocks_per_address(address_index), hash, has_no_mask, kMaxUpperTestCount);
 }
 
 bool PortPool::is_free(std::uint32_t block) const {
@@ -429,31 +546,18 @@ std::uint32_t PortPool::count_inherited_blocks(const Policy& policy, std::uint32
   return count;
 }
 
-std::uint32_t PortPool::find_uninherited_block(std::uint32_t address_index, std::uint64_t hash) const {
+std::uint32_t PortPool::find_uninherited_block(std::uint32_t address_index, std::uint64_t hash) {
   const auto inherited = inherited_bits_.find(address_index);
   if (inherited == inherited_bits_.end()) return find_free_block(address_index, hash);
-  const std::uint64_t* bits = inherited->second.data();
+  const auto is_uninherited = [&](std::uint32_t block) {
+    const std::uint32_t offset = block - get_first_block(address_index);
+    return (inherited->second[offset / kWordBits] & get_bit(offset)) == 0;
+  };
   const std::uint32_t block =
-      find_free_block_in(address_index, 0, get_lower_block_count(address_index), hash, bits);
-  return block != kNoIndex
-             ? block
-             : find_free_block_in(address_index, 0, get_blocks_per_address(address_index), hash, bits);
-}
-
-std::uint32_t PortPool::find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
-                                           std::uint32_t end_offset, std::uint64_t hash,
-                                           const std::uint64_t* excluded_bits) const {
-  begin_offset = std::max(begin_offset, policy_->count_assigned_blocks(address_index));
-  if (!is_available(address_index) || begin_offset >= end_offset) return kNoIndex;
-  const std::uint32_t start = begin_offset + reduce_hash(hash, end_offset - begin_offset);
-  const std::uint32_t first_block = get_first_block(address_index);
-  prefetch_for_write(blocks.locate(first_block + start));  // The likely result, during the bitmap's miss.
-  const BlockBits* bits = get_block_bits(address_index);
-  const std::uint32_t offset = find_set_bit(start, end_offset, [&](std::uint32_t word) -> std::uint64_t {
-    return get_bits_from(word, begin_offset) &
-           ~(bits[word].used | (excluded_bits != nullptr ? excluded_bits[word] : 0));
-  });
-  return offset == kNoIndex ? kNoIndex : first_block + offset;
+      find_free_block_in(address_index, 0, get_lower_block_count(address_index), hash, is_uninherited);
+  return block != kNoIndex ? block
+                           : find_free_block_in(address_index, 0, get_blocks_per_address(address_index), hash,
+                                                is_uninherited);
 }
 
 bool PortPool::is_port_used(std::uint32_t block, std::uint16_t port) const {
@@ -481,13 +585,18 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   flip_used_bit(block);
   set_spare_bit(block, false);
   update_availability(get_address_index(block));
+  forget_exhaustion(get_address_index(block));
 }
 
 [[gnu::flatten]] void PortPool::set_port_bound(SubscriberUsage& subscriber, std::uint32_t block,
-                                               std::uint16_t port, bool is_bound) {
+                                               packet::Protocol protocol, std::uint16_t port, bool is_bound) {
   const std::uint32_t offset = port - get_first_port(block);
   Relaxed<std::uint64_t>& bitmap = get_bitmap(block)[offset / kWordBits];
   bitmap.set(bitmap.get() ^ get_bit(offset));
+  if (protocol == packet::Protocol::kTcp) {
+    Relaxed<std::uint64_t>& tcp_bitmap = tcp_bitmaps_[get_first_group(block) + offset / kWordBits];
+    tcp_bitmap.set(tcp_bitmap.get() ^ get_bit(offset));
+  }
   if (get_groups_per_block(block) != 1) blocks.get_derived(block).bound_ports.add(is_bound ? 1 : -1);
   // With another bound port and another free one in the group, no flag depends on this port.
   if ((bitmap.get() & ~get_bit(offset)) == 0 ||

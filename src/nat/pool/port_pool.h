@@ -22,6 +22,7 @@
 #include "nat/events.h"
 #include "nat/policy/table_demand.h"
 #include "nat/pool/block_tree.h"
+#include "nat/pool/port_masks.h"
 #include "nat/state/expiry_schedule.h"
 
 namespace ftnat::nat {
@@ -42,10 +43,6 @@ struct AddressUsage {
   std::atomic<std::uint32_t>
       portless_count;  // Its rows of ConnectionKind::kSharedPortless. Relaxed: as the two above.
   std::array<std::uint8_t, 4> padding;  // Gives each address its own cache line.
-};
-
-struct QuarantineRow {
-  std::uint64_t bits;  // See recovery_quarantine.h.
 };
 
 class PortPool : private BlockLayout {
@@ -71,11 +68,17 @@ class PortPool : private BlockLayout {
   void clear();
   [[nodiscard]] static std::size_t estimate_size_bytes(const TableDemand& demand);
 
-  // These three are for any thread.
+  // These six are for any thread.
   [[nodiscard]] std::uint32_t get_address_count() const { return address_count_.get(); }
   [[nodiscard]] std::uint32_t get_block_count() const { return block_count_.get(); }
   // The slots of quarantined_ports that may be in use: none until the first recovery.
   [[nodiscard]] std::uint32_t get_quarantined_group_count() const { return quarantined_group_count_.get(); }
+  // Those of quarantine_details: also none at format level 0.
+  [[nodiscard]] std::uint32_t get_quarantine_detail_count() const { return quarantine_detail_count_.get(); }
+  // What the group's quarantine rows have.
+  [[nodiscard]] PortMasks get_stored_masks(std::uint32_t group) const;
+  // The same without the ports whose quarantine had ended before the last recovery of `policy`.
+  [[nodiscard]] PortMasks get_recorded_masks(const Policy& policy, std::uint32_t group) const;
   // For writers and workers, which never run during install_policy(). Other threads use Policy::get_blocks().
   using BlockLayout::get_address_index, BlockLayout::get_block, BlockLayout::get_block_size,
       BlockLayout::get_blocks_per_address, BlockLayout::get_first_block, BlockLayout::get_first_group,
@@ -96,9 +99,12 @@ class PortPool : private BlockLayout {
   }
 
   // From here to count_spare_blocks(), they take no lock, so what depends on them is logged as an input.
-  // An address of `pool` with a free block, or kNoIndex.
-  [[nodiscard]] std::uint32_t choose_address(PoolIndex pool, std::uint64_t hash, GroupTimeMs now) const;
-  [[nodiscard]] bool is_available(std::uint32_t address_index) const;
+  // An address of `pool` that is available, or kNoIndex.
+  [[nodiscard]] std::uint32_t choose_address(PoolIndex pool, std::uint64_t hash, GroupTimeMs now,
+                                             QuarantineScope scope = QuarantineScope::kNone) const;
+  // Whether it has a free block, unless find_free_block() has found that `scope` has all ports of those.
+  [[nodiscard]] bool is_available(std::uint32_t address_index,
+                                  QuarantineScope scope = QuarantineScope::kNone) const;
   // The blocks of the address that are owned or assigned, or contain a static mapping.
   [[nodiscard]] std::uint32_t count_used_blocks(std::uint32_t address_index) const;
   // How many more blocks the address may have in use before its spare limit. Negative beyond the limit.
@@ -127,24 +133,29 @@ class PortPool : private BlockLayout {
   [[nodiscard]] std::uint32_t find_spare_block(std::uint32_t address_index, std::uint64_t hash) const;
   [[nodiscard]] std::uint32_t count_spare_blocks(std::uint32_t address_index) const;
 
-  // A free block of the address, whose lock the caller holds, or kNoIndex. It is in the lower half while the
-  // address is under 40% full.
-  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash) const;
-  // The same, but always in the upper half.
-  [[nodiscard]] std::uint32_t find_free_upper_block(std::uint32_t address_index, std::uint64_t hash) const {
-    return find_free_block_in(address_index, get_lower_block_count(address_index),
-                              get_blocks_per_address(address_index), hash);
-  }
+  // A free block of the address with a port that is not in `scope`, or kNoIndex. It is in the lower half
+  // while the address is under 40% full, if that has one. The caller holds the address's lock.
+  [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash,
+                                              QuarantineScope scope = QuarantineScope::kNone);
+  // The same, but always in the upper half, and with no port in `scope`.
+  [[nodiscard]] std::uint32_t find_free_upper_block(std::uint32_t address_index, std::uint64_t hash,
+                                                    QuarantineScope scope) const;
+  // Whether a block without an owner has a port that is not in `scope`.
+  [[nodiscard]] bool has_usable_port(std::uint32_t block, QuarantineScope scope) const;
+  // Follows a change of the address's quarantine rows or free blocks, other than the taking of one.
+  void forget_exhaustion(std::uint32_t address_index);
   [[nodiscard]] bool is_free(std::uint32_t block) const;  // The caller holds the lock of its address.
   // find_free_block(), but not a block of the previous group.
-  [[nodiscard]] std::uint32_t find_uninherited_block(std::uint32_t address_index, std::uint64_t hash) const;
+  [[nodiscard]] std::uint32_t find_uninherited_block(std::uint32_t address_index, std::uint64_t hash);
   // In a group's first port_block_quarantine, unless a recovery's quarantine is active.
   [[nodiscard]] static bool avoids_inherited_blocks(const Policy& policy, GroupTimeMs now);
   // The avoided ones. They count as used for the spare limit, so that mappings find other free blocks.
   [[nodiscard]] std::uint32_t count_inherited_blocks(const Policy& policy, std::uint32_t address_index,
                                                      GroupTimeMs now) const;
   // Whether a block is not spare. The caller holds the lock of its owner.
-  [[nodiscard]] bool is_allocated(std::uint32_t block) const { return blocks.get_derived(block).flags != 0; }
+  [[nodiscard]] bool is_allocated(std::uint32_t block) const {
+    return blocks.get_derived(block).packed_flags != 0;
+  }
   [[nodiscard]] std::uint32_t count_bound_ports(std::uint32_t block) const {
     return count_bound_ports(*this, block);
   }
@@ -178,10 +189,20 @@ class PortPool : private BlockLayout {
     const std::uint32_t port_count = std::min(range.block_size - offset * kGroupPortCount, kGroupPortCount);
     return ~get_bound_ports(group) & UINT64_MAX >> (kGroupPortCount - port_count);
   }
+  // What a recovery has to quarantine of a group with those reserved ports.
+  [[nodiscard]] PortMasks get_used_masks(std::uint32_t group, std::uint64_t reserved_bits) const {
+    return {get_bound_ports(group) | reserved_bits, tcp_bitmaps_[group].get() | reserved_bits};
+  }
+  // The word that binding or freeing a TCP port of the group writes.
+  [[nodiscard]] const void* locate_tcp_bitmap(std::uint32_t group) const { return &tcp_bitmaps_[group]; }
+  [[nodiscard]] std::uint32_t get_port_group(std::uint32_t block, std::uint16_t port) const {
+    return get_first_group(block) +
+           (get_groups_per_block(block) == 1 ? 0 : (port - get_first_port(block)) / kGroupPortCount);
+  }
   [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
   void add_allocation_prefetches(std::uint32_t block, PrefetchList& list) const;
 
-  // The BlockUsage::flags that an owned block should have.
+  // The BlockUsage::get_flags() that an owned block should have.
   [[nodiscard]] unsigned compute_flags(std::uint32_t block) const {
     return is_spare(block) ? 0 : compute_allocated_flags(block);
   }
@@ -192,18 +213,19 @@ class PortPool : private BlockLayout {
   void link_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
                  std::uint16_t port) {
     subscriber.port_count.add(protocol, 1);
-    set_port_bound(subscriber, block, port, true);
+    set_port_bound(subscriber, block, protocol, port, true);
   }
   void unlink_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
                    std::uint16_t port) {
     subscriber.port_count.add(protocol, -1);
-    set_port_bound(subscriber, block, port, false);
+    set_port_bound(subscriber, block, protocol, port, false);
   }
 
   log::RowTable<AddressRow, AddressUsage> addresses;
   BlockTable blocks;
-  log::RowTable<QuarantineRow> quarantined_ports;  // By group.
-  ExpirySchedule quarantines;                      // By block.
+  log::RowTable<QuarantineRow> quarantined_ports;         // By group.
+  log::RowTable<QuarantineDetailRow> quarantine_details;  // Likewise.
+  ExpirySchedule quarantines;                             // By block.
 
  private:
   // A bit for each of 64 blocks of one address.
@@ -238,9 +260,19 @@ class PortPool : private BlockLayout {
     return &block_bits_[get_first_word(address_index)];
   }
   void list_inherited_blocks();
+  // The first free block between the two offsets for which predicate(block) is true, from an offset that
+  // `hash` chooses. It tests at most max_test_count.
+  template <class Predicate>
   [[nodiscard]] std::uint32_t find_free_block_in(std::uint32_t address_index, std::uint32_t begin_offset,
                                                  std::uint32_t end_offset, std::uint64_t hash,
-                                                 const std::uint64_t* excluded_bits = nullptr) const;
+                                                 Predicate predicate,
+                                                 std::uint32_t max_test_count = UINT32_MAX) const;
+  [[nodiscard]] std::uint64_t get_available_word(std::uint32_t word, QuarantineScope scope) const;
+  [[nodiscard]] std::atomic<std::uint64_t>& get_exhausted_word(std::uint32_t word,
+                                                               QuarantineScope scope) const {
+    return exhausted_addresses_[2 * word + (scope == QuarantineScope::kAllPorts ? 1 : 0)];
+  }
+  void count_quarantine_slots(const Policy& policy);
   void prefault_addresses(const Policy& policy, std::uint32_t begin, std::uint32_t end) const;
   void adopt_layout(const BlockLayout& layout);
   void list_pool_addresses();
@@ -256,19 +288,25 @@ class PortPool : private BlockLayout {
   // allocated_block_count in ports, as PoolUsage sums it.
   [[nodiscard]] std::uint64_t round_port_count(std::uint32_t address_index, std::uint32_t block_count) const;
   void set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags);
-  void set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, std::uint16_t port, bool is_bound);
-  [[nodiscard]] std::uint32_t choose_candidate(PoolIndex pool, std::uint64_t hash, GroupTimeMs now) const;
+  void set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
+                      std::uint16_t port, bool is_bound);
+  [[nodiscard]] std::uint32_t choose_candidate(PoolIndex pool, std::uint64_t hash, GroupTimeMs now,
+                                               QuarantineScope scope) const;
   void reserve_static_blocks(const Policy& policy, bool is_reserved);
   void update_availability(std::uint32_t address_index);
 
   Relaxed<std::uint32_t> address_count_;
   Relaxed<std::uint32_t> block_count_;
   Relaxed<std::uint32_t> quarantined_group_count_;
+  Relaxed<std::uint32_t> quarantine_detail_count_;
   const Policy* policy_ = nullptr;
   LargeArray<Relaxed<std::uint64_t>> large_bitmaps_;  // By group.
+  LargeArray<Relaxed<std::uint64_t>> tcp_bitmaps_;    // By group: the ports that are bound to TCP.
   LargeArray<BlockBits> block_bits_;
   LargeArray<std::atomic<std::uint64_t>>
       available_addresses_;  // A bit for each active one with a free block.
+  // For two scopes, a bit for each address whose free blocks have no other port. It saves repeated searches.
+  LargeArray<std::atomic<std::uint64_t>> exhausted_addresses_;
   std::vector<PoolUsage> pools_;
   GroupTimeMs deferral_end_ms_ = 0;
   std::vector<bool> is_deferred_;  // By address index. It may be shorter.

@@ -6,7 +6,7 @@
 
 namespace ftnat::nat {
 
-// The ports of `group` that a new mapping may take at `now`.
+// The ports of `group` that a new mapping of any protocol may take at `now`.
 inline std::uint64_t get_free_ports(const NatState& state, std::uint32_t group, GroupTimeMs now) {
   const std::uint64_t ports = state.pool.get_unbound_ports(group);
   return state.pool.get_quarantined_group_count() == 0 ? ports

@@ -89,9 +89,14 @@ void PortTransaction::pair_with_assigned_block() {
   changes_.subscriber.paired_address = pool_.get_address_index(block) + 1;
 }
 
+bool PortTransaction::may_take_assigned_block() const {
+  return assigned_block_ != kNoIndex && pool_.get_owner(assigned_block_) == kNoIndex &&
+         pool_.has_usable_port(assigned_block_, scope_);
+}
+
 // No other subscriber can take it, so this needs no input.
 void PortTransaction::take_assigned_block() {
-  if (block_ != kNoIndex || pool_.get_owner(assigned_block_) != kNoIndex) return;
+  if (block_ != kNoIndex || !may_take_assigned_block()) return;
   block_ = assigned_block_;
   lock_address(pool_.get_address_index(block_));
 }
@@ -110,6 +115,7 @@ void PortTransaction::load_reservations() {
   has_active_mapping_ = update_pairing();
   if (!get_policy().get_data().assignments.empty()) pair_with_assigned_block();
   uses_upper_half_ = prefers_upper_half();
+  scope_ = get_quarantine_scope(get_policy(), record_.time_ms);
   if (needs_only_first_set()) {
     changes_.load_first_set();
     reservation_batch_ =
@@ -145,8 +151,8 @@ void PortTransaction::drop_surplus_reservations() {
   if (set.bits == 0 || pool_.is_allocated(pool_.get_block(set.group)) ||
       pool_.get_block(set.group) == assigned_block_)
     return;
-  // The assigned block can be returned before a spare overflow block. All of its ports are free then.
-  if (assigned_block_ != kNoIndex && pool_.get_owner(assigned_block_) == kNoIndex) return drop_reservations();
+  // The assigned block can be returned before a spare overflow block.
+  if (may_take_assigned_block()) return drop_reservations();
   for (const GroupPorts ports : {GroupPorts{next_set.group, next_set.bits}, find_free_ports(0, 1)}) {
     if (ports.bits != 0 && pool_.is_allocated(pool_.get_block(ports.group))) drop_reservations();
   }
@@ -161,7 +167,8 @@ void PortTransaction::search_block(std::uint32_t block, PortSpan span, std::uint
   for (std::uint32_t step = 0; step < group_count && std::popcount(best.bits) < expected_count; ++step) {
     const std::uint32_t index = first_index + (start + step) % group_count;
     const std::uint32_t group = pool_.get_first_group(block) + index;
-    const std::uint64_t bits = get_free_ports(state_, group, record_.time_ms) &
+    const std::uint64_t bits = pool_.get_unbound_ports(group) &
+                               ~get_quarantined_ports(state_, group, scope_) &
                                ~changes_.reservations.get_ports(group) & get_ports_below(index, end) &
                                ~get_ports_below(index, span.first);
     if (std::popcount(bits) > std::popcount(best.bits)) best = {group, bits};
@@ -201,10 +208,11 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
              (block_ != kNoIndex || pool_.get_owner(assigned_block_) != kNoIndex)) {
     best = search_assigned_block(hash, expected_count);
   }
-  const bool is_in_quarantine = get_policy().get_recovery().is_active(record_.time_ms);
+  const unsigned open_flag = scope_ == QuarantineScope::kAllPorts   ? BlockUsage::kOpenInQuarantine
+                             : scope_ == QuarantineScope::kTcpPorts ? BlockUsage::kOpenForTcp
+                                                                    : BlockUsage::kOpen;
   int block_count = 0;
-  for (const unsigned flag :
-       {is_in_quarantine ? BlockUsage::kOpenInQuarantine : BlockUsage::kOpen, BlockUsage::kSpare}) {
+  for (const unsigned flag : {open_flag, BlockUsage::kSpare}) {
     if (best.bits != 0) break;
     find_paired_block_in(uses_upper_half_, flag, [&](std::uint32_t block) {
       if (best.bits != 0 && (block > last_needed_block || ++block_count > kMaxComparedBlockCount))
@@ -216,10 +224,25 @@ PortTransaction::GroupPorts PortTransaction::find_free_ports(std::uint64_t hash,
   return best;
 }
 
+// Unbound ports of an allocated block that are withheld from TCP.
+PortTransaction::GroupPorts PortTransaction::find_tcp_quarantined_ports() const {
+  GroupPorts ports;
+  int block_count = 0;
+  find_paired_block(BlockUsage::kOpen, [&](std::uint32_t block) {
+    for (std::uint32_t group = pool_.get_first_group(block);
+         ports.bits == 0 && group < pool_.get_first_group(block + 1); ++group) {
+      ports = {group, pool_.get_unbound_ports(group) &
+                          get_quarantined_ports(state_, group, QuarantineScope::kTcpPorts)};
+    }
+    return ports.bits != 0 || ++block_count == kMaxComparedBlockCount;
+  });
+  return ports;
+}
+
 PortTransaction::GroupPorts PortTransaction::choose_free_ports(std::uint64_t hash, int expected_count,
                                                                std::uint32_t last_needed_block,
                                                                bool is_replay) {
-  if (assigned_block_ != kNoIndex) take_assigned_block();
+  take_assigned_block();
   if (uses_upper_half_) {
     const GroupPorts ports = find_free_ports(hash, expected_count);
     if (ports.bits != 0 || (block_ != kNoIndex && block_ != assigned_block_)) return ports;
@@ -275,18 +298,30 @@ packet::DropReason PortTransaction::plan_binding(bool is_replay) {
   load_reservations();
   const std::uint64_t hash =
       compute_port_hash(get_policy(), {key.local_address, key.local_port}, changes_.subscriber.sequence);
+  const QuarantineScope scope = get_quarantine_scope(get_policy(), record_.time_ms, key.protocol);
+  const QuarantineScope reservation_scope = std::exchange(scope_, scope);
   if (!has_active_mapping_ && assigned_block_ == kNoIndex) change_address(hash, is_replay);
+  scope_ = reservation_scope;
   drop_surplus_reservations();
+  scope_ = scope;
   ReservedPorts& set = changes_.reservations.sets[0];
-  GroupPorts ports =
-      set.bits != 0 ? GroupPorts{set.group, set.bits} : choose_free_ports(hash, 1, kNoIndex, is_replay);
+  GroupPorts ports;
+  if (scope != reservation_scope && block_ == kNoIndex && changes_.reservations.has_empty_set())
+    ports = find_tcp_quarantined_ports();
+  const bool is_reserved = ports.bits == 0 && set.bits != 0;
+  if (is_reserved) ports = {set.group, set.bits};
+  if (ports.bits == 0) ports = choose_free_ports(hash, 1, kNoIndex, is_replay);
   if (ports.bits == 0) {
     if (const packet::DropReason reason = plan_block(hash, is_replay); reason != packet::DropReason::kNone)
       return reason;
     ports = find_free_ports(hash, 1);
   }
   const std::uint32_t bit = choose_bit(ports.bits, hash);
-  set.bits &= ~(std::uint64_t{1} << bit);
+  if (is_reserved) {
+    set.bits &= ~(std::uint64_t{1} << bit);
+  } else {
+    reservation_batch_ = kMaxBatchIndex;
+  }
   changes_.reservations.remove_empty_sets();
   external_ = {get_policy().get_address(changes_.subscriber.get_paired_index()),
                pool_.get_port(ports.group, bit)};
@@ -312,9 +347,11 @@ bool PortTransaction::plan_reservation(bool is_replay) {
   std::uint64_t hash =
       compute_port_hash(get_policy(), {state_.get_numbering().get_address(record_.subscriber), 0},
                         changes_.subscriber.sequence);
-  // A recovery quarantines both sets, and the subscriber may get no other block.
+  // A recovery quarantines both sets, and the subscriber may get no other block. Repeated ones add up.
+  const RecoveryQuarantine& recovery = get_policy().get_recovery();
+  const bool follows_two_recoveries = recovery.is_active(record_.time_ms) && !recovery.has_previous_ended;
   const std::uint32_t set_size = std::min(
-      Reservations::get_set_size(port_count),
+      Reservations::get_set_size(port_count) / (follows_two_recoveries ? 4 : 1),
       assigned_block_ == kNoIndex ? UINT32_MAX : std::max(pool_.get_block_size(assigned_block_) / 8, 1U));
   bool has_reserved = false;
   for (ReservedPorts& set : std::span(changes_.reservations.sets).subspan(changes_.first_new_set)) {
@@ -347,8 +384,8 @@ std::uint32_t PortTransaction::choose_address(std::uint64_t hash, bool is_replay
                : kNoIndex;
   }
   const auto static_index = find_static_address();
-  if (static_index && pool_.is_available(*static_index)) return *static_index;
-  return pool_.choose_address(get_class().pool, advance_hash(hash), record_.time_ms);
+  if (static_index && pool_.is_available(*static_index, scope_)) return *static_index;
+  return pool_.choose_address(get_class().pool, advance_hash(hash), record_.time_ms, scope_);
 }
 
 std::optional<std::uint32_t> PortTransaction::find_static_address() const {
@@ -374,9 +411,11 @@ std::uint32_t PortTransaction::choose_better_address(std::uint64_t hash) const {
   if (!may_prefer_other_address(state_, state_.get_numbering().get_address(record_.subscriber), old_index))
     return kNoIndex;
   const auto static_index = find_static_address();
-  if (static_index && (*static_index == old_index || pool_.is_available(*static_index))) return *static_index;
+  if (static_index && (*static_index == old_index || pool_.is_available(*static_index, scope_)))
+    return *static_index;
   if (!pool_.is_overloaded(old_index) || !may_abandon_blocks()) return kNoIndex;
-  const std::uint32_t new_index = pool_.choose_address(get_class().pool, advance_hash(hash), record_.time_ms);
+  const std::uint32_t new_index =
+      pool_.choose_address(get_class().pool, advance_hash(hash), record_.time_ms, scope_);
   const bool is_emptier = new_index != kNoIndex &&
                           pool_.count_allocated_ports(new_index) + pool_.get_address_block_size(new_index) <
                               pool_.count_allocated_ports(old_index);
@@ -429,7 +468,7 @@ packet::DropReason PortTransaction::plan_block(std::uint64_t hash, bool is_repla
     const std::uint32_t address_index = choose_address(hash, is_replay);
     if (address_index == kNoIndex) break;
     if (try_take_block(address_index, hash, is_replay)) return packet::DropReason::kNone;
-    if (pool_.is_available(address_index)) inherited_index = address_index;
+    if (pool_.is_available(address_index, scope_)) inherited_index = address_index;
   }
   full_address_ = paired_index != kNoIndex ? paired_index : inherited_index;
   if (full_address_ == kNoIndex) full_address_ = pool_.choose_active_address(get_class().pool, hash);
@@ -455,7 +494,7 @@ bool PortTransaction::plan_spare_block(std::uint64_t hash, bool is_replay) {
 std::uint32_t PortTransaction::find_free_block(std::uint32_t address_index, std::uint64_t hash,
                                                bool is_replay) const {
   if (!PortPool::avoids_inherited_blocks(get_policy(), record_.time_ms))
-    return pool_.find_free_block(address_index, hash);
+    return pool_.find_free_block(address_index, hash, scope_);
   if (is_replay) {
     const std::uint32_t block =
         record_.has_pool_access
@@ -474,7 +513,8 @@ std::uint32_t PortTransaction::find_free_block(std::uint32_t address_index, std:
 bool PortTransaction::try_take_block(std::uint32_t address_index, std::uint64_t hash, bool is_replay,
                                      bool needs_upper_half) {
   lock_address(address_index);
-  block_ = prefers_upper_half() ? pool_.find_free_upper_block(address_index, hash) : kNoIndex;
+  block_ = prefers_upper_half() ? pool_.find_free_upper_block(address_index, hash, QuarantineScope::kAllPorts)
+                                : kNoIndex;
   uses_upper_half_ |= block_ != kNoIndex;
   if (block_ == kNoIndex && !needs_upper_half) block_ = find_free_block(address_index, hash, is_replay);
   if (block_ == kNoIndex) {
@@ -502,7 +542,7 @@ bool PortTransaction::plan_release() {
   const bool ignores_quarantine = record_.has_pool_access && !pool_.is_active(pool_.get_address_index(block));
   if (!ignores_quarantine &&
       (pool_.blocks.load(block).row.quarantine_end_tick > get_current_tick(record_.time_ms) ||
-       has_quarantined_ports(state_, block, record_.time_ms)))
+       is_pinned(state_, block, record_.time_ms)))
     return false;
   load_reservations();
   for (ReservedPorts& set : changes_.reservations.sets) {
@@ -526,7 +566,7 @@ bool PortTransaction::plan_quarantine_end() {
   if (block == kNoIndex || pool_.get_owner(block) != record_.subscriber) return false;
   if (has_obsolete_quarantine(state_, block)) {
     plan_quarantined_ports(state_, block, record_.time_ms, changes_);
-  } else if (recovery.may_end_early(record_.time_ms) &&
+  } else if (!has_ownerless_masks(get_policy()) && recovery.may_end_early(record_.time_ms) &&
              has_quarantined_ports(state_, block, record_.time_ms)) {
     BlockChange& change = changes_.edit_block(pool_, block);
     change.row.generation = recovery.generation;
@@ -588,8 +628,7 @@ void PortTransaction::plan_stale_blocks() {
 }
 
 void PortTransaction::complete_plan() {
-  const bool has_quarantine_rows = pool_.get_quarantined_group_count() != 0;
-  if (has_quarantine_rows && changes_.changes_reservations) plan_stale_blocks();
+  if (pool_.get_quarantined_group_count() != 0 && changes_.changes_reservations) plan_stale_blocks();
   changes_.has_unsynced_port = record_.waits_for_disk;
   record_.has_pool_access = block_ != kNoIndex;
   if (block_ == kNoIndex) return;
@@ -601,10 +640,9 @@ void PortTransaction::complete_plan() {
       get_policy().is_assigned_block(block_) ? PoolAccess::kAssignedBlock : pool_.get_last_port(block_)};
   changes_.address_index = pool_.get_address_index(block_);
   if (record_.type == RecordType::kBlockRelease || record_.type == RecordType::kSpareRelease) {
-    changes_.edit_block(pool_, block_) = {.block = block_, .clears_quarantine = has_quarantine_rows};
+    plan_block_release(state_, block_, record_.time_ms, changes_);
   } else if (pool_.get_owner(block_) == kNoIndex) {
-    changes_.edit_block(pool_, block_).row = {.owner = record_.subscriber + 1,
-                                              .generation = get_policy().get_recovery().generation};
+    plan_block_taking(state_, block_, record_.time_ms, changes_);
   }
 }
 

@@ -8,11 +8,15 @@
 // The exception is a recovery quarantine with unknown ports. A subscriber then takes a new block in the upper
 // half of its address, if that has room, before it uses a free port of its other blocks.
 //
+// While a recovery quarantine withholds ports from TCP alone, another protocol takes one of those once its
+// subscriber is short of reserved ports. That leaves the rest to TCP.
+//
 // A subscriber of a deterministic pool takes and uses its assigned block before any other. That block has
 // halves like an address: its ports come from the lower one while it is under 40% full, and with unknown
 // ports from the upper one, and then from a new block, before the lower one.
 #pragma once
 
+#include "nat/pool/port_masks.h"
 #include "nat/records.h"
 #include "nat/state/row_changes.h"
 
@@ -121,6 +125,8 @@ class PortTransaction {
   GroupPorts choose_free_ports(std::uint64_t hash, int expected_count, std::uint32_t last_needed_block,
                                bool is_replay);
   void take_assigned_block();
+  [[nodiscard]] bool may_take_assigned_block() const;
+  [[nodiscard]] GroupPorts find_tcp_quarantined_ports() const;
   [[nodiscard]] bool is_new_block(std::uint32_t block) const;
   [[nodiscard]] bool has_room_for_upper_block(std::uint32_t address_index) const;
   bool plan_upper_block(std::uint64_t hash, bool is_replay);
@@ -156,6 +162,8 @@ class PortTransaction {
   std::uint32_t bound_block_ = kNoIndex;
   BatchIndex reservation_batch_ = kMaxBatchIndex;
   std::uint32_t full_address_ = kNoIndex;
+  // The ports that the plan may not take. Reserved ports have the scope of TCP.
+  QuarantineScope scope_ = QuarantineScope::kNone;
   bool needs_reservation_ = false;
   bool uses_upper_half_ = false;     // find_free_ports() searches only new blocks of the upper half.
   bool has_active_mapping_ = false;  // A dynamic one, or GRE or ESP, on a usable address.

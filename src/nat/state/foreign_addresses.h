@@ -22,6 +22,11 @@ struct ForeignAddresses {
     if (addresses.is_empty() || version < policy.get_data().version) return {};
     return addresses & policy.collect_pool_addresses();
   }
+  // Whether find_conflicts() has `address`, which is one of the policy's.
+  [[nodiscard]] bool has_conflict(const Policy& policy, Ipv4Address address) const {
+    return !addresses.is_empty() && version >= policy.get_data().version &&
+           addresses.contains(AddressSet({{address, 32}}));
+  }
   bool operator==(const ForeignAddresses&) const = default;
 };
 

@@ -8,13 +8,27 @@ namespace {
 void apply_quarantine_change(NatState& state, std::uint32_t subscriber, const BlockChange& change,
                              BatchIndex batch, std::size_t writer) {
   PortPool& pool = state.pool;
+  const Policy& policy = state.get_policy();
   const Reservations reservations = state.load_reservations(subscriber).row;
   const std::uint32_t end_group = pool.get_first_group(change.block + 1);
   FTNAT_ASSERT(end_group <= pool.get_quarantined_group_count());
   for (std::uint32_t group = pool.get_first_group(change.block); group < end_group; ++group) {
+    const PortMasks used = change.quarantines_used_ports
+                               ? pool.get_used_masks(group, reservations.get_ports(group))
+                               : PortMasks{};
     const std::uint64_t old_bits = pool.quarantined_ports.load(group).row.bits;
-    std::uint64_t bits = change.clears_quarantine ? 0 : old_bits;
-    if (change.quarantines_used_ports) bits |= pool.get_bound_ports(group) | reservations.get_ports(group);
+    std::uint64_t bits = (change.clears_quarantine ? 0 : old_bits) | used.all_bits;
+    if (has_ownerless_masks(policy)) {
+      PortMasks masks = change.clears_quarantine ? PortMasks{} : pool.get_recorded_masks(policy, group);
+      masks.add_ports(used);
+      bits = masks.all_bits;
+      const QuarantineDetailRow old_row = pool.quarantine_details.load(group).row;
+      QuarantineDetailRow row{bits & ~masks.tcp_bits, old_row.short_end_tick, old_row.end_tick};
+      if (used.all_bits != 0 || old_row.end_tick == kNoTick)
+        row = {row.short_bits, policy.get_recovery().get_early_end_tick(), policy.get_recovery().end_tick};
+      if (bits == 0) row = {};
+      if (row != old_row) pool.quarantine_details.store(group, row, batch, writer);
+    }
     if (bits != old_bits) pool.quarantined_ports.store(group, {bits}, batch, writer);
   }
 }

@@ -13,7 +13,8 @@ struct BlockChange {
   std::uint32_t block;
   BlockRow row;
   // A block has up to 1,008 quarantine rows, so their change is two set operations, in this order: remove
-  // every port, and add the ports that are bound or reserved.
+  // every port, and add the ports that are bound or reserved. From format level 1, the second also drops the
+  // ports of ended quarantines.
   bool clears_quarantine;
   bool quarantines_used_ports;
 };

@@ -15,6 +15,15 @@ bool call_with_block_locks(NatState& state, std::uint32_t block, std::uint32_t s
   return true;
 }
 
+// Follows a change of the group's quarantine rows.
+bool update_group(NatState& state, std::uint32_t group) {
+  const std::uint32_t block = state.pool.get_block(group);
+  const std::uint32_t owner = state.pool.get_owner(block);
+  if (owner != kNoIndex) return call_with_block_locks(state, block, owner, &PortPool::update_block);
+  state.pool.forget_exhaustion(state.pool.get_address_index(block));
+  return true;
+}
+
 }  // namespace
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after) {
@@ -34,10 +43,12 @@ bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const
 }
 
 bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, const QuarantineRow& after) {
-  if (before.bits == after.bits) return true;
-  const std::uint32_t block = state.pool.get_block(slot);
-  const std::uint32_t owner = state.pool.get_owner(block);
-  return owner == kNoIndex || call_with_block_locks(state, block, owner, &PortPool::update_block);
+  return before.bits == after.bits || update_group(state, slot);
+}
+
+bool link_row(NatState& state, std::uint32_t slot, const QuarantineDetailRow& before,
+              const QuarantineDetailRow& after) {
+  return before == after || update_group(state, slot);
 }
 
 void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockRow& other,

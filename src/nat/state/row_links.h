@@ -11,9 +11,9 @@
 namespace ftnat::nat {
 
 // Every table but the counters. A row refers only to earlier tables, so tables are unlinked in reverse.
-inline constexpr std::array kLinkOrder = {kSubscriberTable, kSubscriberDetailTable, kAddressTable,
-                                          kBlockTable,      kQuarantineTable,       kPrefixTable,
-                                          kHostTable,       kConnectionTable};
+inline constexpr std::array kLinkOrder = {
+    kSubscriberTable,       kSubscriberDetailTable, kAddressTable, kBlockTable,     kQuarantineTable,
+    kQuarantineDetailTable, kPrefixTable,           kHostTable,    kConnectionTable};
 
 bool unlink_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
 bool link_row(NatState& state, std::uint32_t slot, const BlockRow& before, const BlockRow& after);
@@ -24,6 +24,14 @@ void add_row_prefetches(const NatState& state, const BlockRow& row, const BlockR
 inline bool unlink_row(NatState&, std::uint32_t, const QuarantineRow&, const QuarantineRow&) { return true; }
 bool link_row(NatState& state, std::uint32_t slot, const QuarantineRow& before, const QuarantineRow& after);
 inline void add_row_prefetches(const NatState&, const QuarantineRow&, const QuarantineRow&, PrefetchList&) {}
+
+inline bool unlink_row(NatState&, std::uint32_t, const QuarantineDetailRow&, const QuarantineDetailRow&) {
+  return true;
+}
+bool link_row(NatState& state, std::uint32_t slot, const QuarantineDetailRow& before,
+              const QuarantineDetailRow& after);
+inline void add_row_prefetches(const NatState&, const QuarantineDetailRow&, const QuarantineDetailRow&,
+                               PrefetchList&) {}
 
 bool unlink_row(NatState& state, std::uint32_t slot, const PrefixRow& before, const PrefixRow& after);
 bool link_row(NatState& state, std::uint32_t slot, const PrefixRow& before, const PrefixRow& after);

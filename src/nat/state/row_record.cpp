@@ -109,6 +109,8 @@ std::size_t encode_row_record(const RowChanges& changes, Side key_side, const Po
       writer.write_differences<RateArrivals>(&changes.old_rate_arrivals_us, &changes.rate_arrivals_us);
   const bool takes_reserved_port =
       changes.changes_reservations && is_insertion &&
+      (changes.old_reservations.sets[0].bits == 0 ||
+       !has_same_stored_form(changes.old_reservations, changes.reservations)) &&
       has_same_stored_form(remove_reserved_port(changes.old_reservations, external.port, port_block_size),
                            changes.reservations);
   const bool has_reservations = changes.changes_reservations && !takes_reserved_port;

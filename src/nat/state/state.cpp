@@ -406,10 +406,14 @@ std::uint64_t NatState::compute_digest(bool covers_slots) const {
     if (pool.get_owner(block) == kNoIndex) continue;
     digest += hash_values(block, pool.blocks.load(block).row,
                           static_cast<std::uint16_t>(pool.count_bound_ports(block)));
-    if (pool.blocks.get_derived(block).flags != pool.compute_flags(block)) digest += hash_values(block);
+    if (pool.blocks.get_derived(block).get_flags() != pool.compute_flags(block)) digest += hash_values(block);
   }
   for (std::uint32_t group = 0; group < pool.get_quarantined_group_count(); ++group) {
     if (const QuarantineRow row = pool.quarantined_ports.load(group).row; row.bits != 0)
+      digest += hash_values(group, row);
+  }
+  for (std::uint32_t group = 0; group < pool.get_quarantine_detail_count(); ++group) {
+    if (const QuarantineDetailRow row = pool.quarantine_details.load(group).row; row.end_tick != kNoTick)
       digest += hash_values(group, row);
   }
   return digest;

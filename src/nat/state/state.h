@@ -193,6 +193,8 @@ class NatState {
     if (table_index == kConnectionTable) visit(connections, get_connection_end_slot());
     if (table_index == kBlockTable) visit(pool.blocks, pool.get_block_count());
     if (table_index == kQuarantineTable) visit(pool.quarantined_ports, pool.get_quarantined_group_count());
+    if (table_index == kQuarantineDetailTable)
+      visit(pool.quarantine_details, pool.get_quarantine_detail_count());
     if (table_index == kPrefixTable) visit(bindings.prefixes, bindings.prefixes.get_slot_count());
     if (table_index == kHostTable) visit(bindings.hosts, bindings.hosts.get_slot_count());
   }
@@ -255,7 +257,11 @@ inline std::uint32_t NatState::add_mapping_prefetches(const Connection& connecti
     list.add_write(
         bindings.hosts.locate(get_host_slot(connection.get_local_endpoint(Side::kInside).address)));
   const std::uint32_t block = policy_->find_block(connection.get_local_endpoint(Side::kOutside));
-  if (block != kNoIndex) list.add_write(pool.blocks.locate(block));
+  if (block == kNoIndex) return block;
+  list.add_write(pool.blocks.locate(block));
+  list.add_write(
+      pool.locate_tcp_bitmap(pool.get_port_group(block, connection.get_local_endpoint(Side::kOutside).port)),
+      connection.protocol == packet::Protocol::kTcp);
   return block;
 }
 

@@ -113,6 +113,7 @@ enum TableIndex : std::uint8_t {
   kCounterTable,
   kPrefixTable,
   kHostTable,
+  kQuarantineDetailTable,
   kTableCount
 };
 

@@ -179,6 +179,9 @@ bool Sweeper::is_expired(const ConnectionTable::Version& version, GroupTimeMs no
         static_cast<std::uint32_t>(state_.mappings.get_home(get_mapping_key(connection)))};
     list.add_write(state_.subscribers.locate(candidate.subscriber));
     list.add_write(pool.blocks.locate(candidate.block));
+    list.add_write(pool.locate_tcp_bitmap(pool.get_port_group(
+                       candidate.block, connection.get_local_endpoint(Side::kOutside).port)),
+                   connection.protocol == packet::Protocol::kTcp);
     list.add_write(state_.mappings.locate(candidate.mapping_home));
     list.add_write(state_.slots.locate_free_bit(due.slot));
     list.add_write(
@@ -245,12 +248,11 @@ void Sweeper::release_blocks(std::span<const DueSlot> due_slots, GroupTimeMs now
     if (row.owner != 0 && pool.count_bound_ports(due.slot) == 0 && !pool.is_spare(due.slot)) {
       record_credit_ -= 1;
       if (!executor_.release_block(due.slot, now)) {
-        const RecoveryQuarantine& recovery = state_.get_policy().get_recovery();
         const bool is_stream_full = !executor_.get_stream().has_space(kMaxStateRecordBytes);
         tick = std::max(due.tick, row.quarantine_end_tick);
         // The block has quarantined ports.
-        if (!is_stream_full && tick <= get_current_tick(now) && recovery.is_active(now))
-          tick = std::max(tick, recovery.end_tick);
+        if (!is_stream_full && tick <= get_current_tick(now))
+          tick = std::max(tick, get_pin_end_tick(state_.get_policy()));
         has_failed_ |= tick <= get_current_tick(now);
       } else if (renews_reservations_) {
         record_credit_ -= executor_.reserve_ports(row.owner - 1, now) ? 1 : 0;

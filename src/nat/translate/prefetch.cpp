@@ -81,6 +81,9 @@ void TransactionPrefetcher::add_port_prefetches(PreparedInput& input) {
   if (root_block != kNoIndex) list_.add_write(pool.blocks.locate(root_block));
   if (set.bits == 0 || block >= pool.get_block_count()) return;
   list_.add_write(pool.blocks.locate(block), block != root_block);
+  list_.add_write(pool.locate_tcp_bitmap(set.group), key.protocol == packet::Protocol::kTcp);
+  if (pool.get_quarantined_group_count() != 0) list_.add_read(pool.quarantined_ports.locate(set.group));
+  if (pool.get_quarantine_detail_count() != 0) list_.add_read(pool.quarantine_details.locate(set.group));
   const std::uint32_t address_index = pool.get_address_index(block);
   if (usage.port_count.get() == 0) pool.add_allocation_prefetches(block, list_);
   input.port_sequence = subscriber.sequence;

@@ -150,6 +150,9 @@ bool RecordGroup::plan_binding(const PreparedInput& prepared, const ClassPolicy&
                                   : !has_mapping_on_address(pool, usage, address_index)) [[unlikely]]
     return false;
   if (pool.get_quarantined_group_count() != 0) {
+    if (!row.has_second_set && may_take_tcp_quarantined_ports(policy, now_ms, opening.connection.protocol))
+        [[unlikely]]
+      return false;
     for (const ReservedPorts& other : state_.load_reservations(prepared.subscriber).row.sets) {
       if (other.bits != 0 && is_stale_block(state_, pool.get_block(other.group))) [[unlikely]]
         return false;
