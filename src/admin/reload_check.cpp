@@ -81,6 +81,13 @@ void ReloadCheck::check_group_keys(const config::Config& next) const {
 
 nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, const std::string& text) const {
   const auto policy = find_policy(node_);
+  if (policy && policy->get_settings().nat64.is_enabled() && !next.nat.nat64.is_enabled()) {
+    if (config::TomlDocument document(text, next.path, {}); document.get_root().has_key("nat64")) {
+      document.reject("nat64.inside_prefixes",
+                      "an empty list would break every NAT64 connection; keep an unused prefix to let them "
+                      "continue, or remove [nat64] to break them; nothing was applied");
+    }
+  }
   const auto [subscriber_count, block_count, large_group_count, has_permissions, prefix_count, host_count] =
       nat::measure_table_demand(policy.get(), next.nat);
   return {{"command", "check_settings"},

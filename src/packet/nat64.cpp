@@ -297,6 +297,7 @@ DropReason check_ipv6_translation(const Frame& frame, const Packet& packet,
                                   const Nat64Parameters& parameters) {
   const std::uint8_t* ip = frame.data + packet.ip_offset;
   const std::uint8_t* transport = frame.data + packet.transport_offset;
+  if (compute_checksum({ip, transport}) != 0) return DropReason::kMalformed;  // No later hop could tell.
   if (!is_translated_protocol(packet.flow.key.protocol)) return DropReason::kUnsupportedProtocol;
   if (has_unexpired_source_route({ip + kIpHeaderBytes, transport}) ||
       packet.ip_offset + packet.ip_length + kFrameHeadroomBytes > UINT16_MAX)

@@ -66,8 +66,12 @@ std::uint16_t translate_to_ipv6(Frame& frame, Packet& packet, const Nat64Paramet
   const bool has_checksum =
       (load_unaligned<std::uint16_t>(frame.data + packet.transport_offset + kUdpChecksumOffset) != 0) |
       (protocol == Protocol::kTcp);
+  std::uint64_t header_sum = 0;
+#pragma GCC unroll 5
+  for (std::size_t offset = 0; offset < kIpHeaderBytes; offset += 4)
+    header_sum += load_unaligned<std::uint32_t>(frame.data + packet.ip_offset + offset);
   return (packet.transport_offset - packet.ip_offset == kIpHeaderBytes) & (protocol != Protocol::kIcmp) &
-         has_checksum &
+         (fold_sum(header_sum) == 0xFFFF) & has_checksum &
          (packet.ip_length + kIpv6ExtraHeaderBytes <=
           (has_dont_fragment ? parameters.ipv6_mtu : parameters.lowest_ipv6_mtu));
 }

@@ -122,6 +122,7 @@ PcpResult read_pcp_request(Bytes message, Ipv4Address source, PcpRequest& reques
 std::optional<PcpRequest> parse_pcp_request(const Frame& frame, const Packet& packet) {
   const Bytes udp(frame.data + packet.transport_offset, packet.get_transport_length());
   if (udp.size() < kUdpHeaderBytes + 2 || load_be16(&udp[kUdpLengthOffset]) != udp.size() ||
+      compute_checksum({frame.data + packet.ip_offset, frame.data + packet.transport_offset}) != 0 ||
       (load_be16(&udp[kUdpChecksumOffset]) != 0 &&
        compute_udp_checksum(frame.data + packet.ip_offset, udp) != 0))
     return std::nullopt;

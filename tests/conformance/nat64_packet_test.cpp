@@ -143,6 +143,30 @@ TEST_P(Nat64, HairpinsBetweenTheFamilies) {
   }
 }
 
+TEST_P(Nat64, HairpinsThatAreFragmentedTowardAHostGetDifferentIdentifications) {
+  constexpr std::size_t kIdentificationOffset = kIpv6TransportOffset + 4;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
+  settings.external_prefixes = {{kFirstExternal, 32}};
+  const Endpoint external = deliver_from(kHostA).source;
+  std::vector<std::uint32_t> identifications;
+  for (const Endpoint sender : {kSubscriberA, kSubscriberB}) {
+    send_frame(build_frame(make_udp(sender, external).with(&PacketSpec::payload, make_payload(1372))),
+               Side::kInside);
+    ASSERT_EQ(result.frames.size(), 2U);
+    identifications.push_back(read_be(result.frames[0].bytes, kIdentificationOffset, 4));
+  }
+  EXPECT_NE(identifications[0], identifications[1]);
+}
+
+TEST_P(Nat64, AWrongIpv4HeaderChecksumIsNotRepairedByTheTranslation) {
+  const PacketSpec reply = make_reply(deliver_from(kHostA));
+  ByteVector frame = build_frame(reply);
+  frame[reply.get_ip_offset() + 1] ^= 0x40;  // The type of service.
+  send_frame(frame, Side::kOutside);
+  EXPECT_EQ(describe_drop(), "malformed");
+  EXPECT_EQ(send_to(kHostA, reply), "pass");
+}
+
 TEST_P(Nat64, FirstPacketsOfNewHostKeepTheirOrder) {
   std::vector<TestFrame> frames;
   for (std::size_t size = 20; size < 220; ++size)

@@ -280,6 +280,33 @@ TEST_P(Pcp, PeerOpensOneConnectionAndKeepsItAlive) {
   }
 }
 
+TEST_P(Pcp, PeerRefreshesATcpConnectionBeforeItsHandshake) {
+  const PcpSpec peer{.inside = kSubscriberA, .protocol = packet::Protocol::kTcp, .remote = kServer};
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_GE(send_request(peer).lifetime_s, 240);
+    pass_time(135);
+  }
+}
+
+TEST_P(Pcp, ASynToAMappedPortProlongsAClosedConnectionForItsAnswer) {
+  const PacketSpec syn =
+      make_request(packet::Protocol::kTcp, kServer, map_port({kSubscriberA, packet::Protocol::kTcp}));
+  deliver(make_reply(deliver(syn)).with(&PacketSpec::tcp_flags, packet::kTcpRst | packet::kTcpAck));
+  pass_time(settings.timeouts.tcp_closed_ms / 1000.0 * 1.125 - 0.05);
+  const PacketSpec syn_ack = make_reply(deliver(syn.with(&PacketSpec::sequence, syn.sequence + 9'000'000)));
+  pass_time(0.1);
+  EXPECT_EQ(send(syn_ack), "pass");
+}
+
+TEST_P(Pcp, ARequestWithAWrongIpChecksumIsNotExecuted) {
+  const PacketSpec request = make_pcp_request({kSubscriberA});
+  ByteVector frame = build_frame(request);
+  frame[request.get_ip_offset() + 1] ^= 0x40;  // The type of service.
+  send_frame(frame, Side::kInside);
+  EXPECT_TRUE(result.frames.empty());
+  EXPECT_EQ(get_state().slots.get_used_count(), 0);
+}
+
 TEST_P(Pcp, PeerAdmitsTheRemoteHostsFirstPacket) {
   for (const packet::Protocol protocol : {packet::Protocol::kTcp, packet::Protocol::kUdp}) {
     const Endpoint external = map_port({.inside = kSubscriberA, .protocol = protocol, .remote = kServer});

@@ -1,4 +1,6 @@
 // A new connection is judged by the policy in force, whatever row its 5-tuple had before.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/conformance/fixture.h"
@@ -72,6 +74,37 @@ TEST_P(Reload, ExemptFlowToAnAddedAddressBecomesAHairpin) {
   ASSERT_EQ(send_with_retries(datagram), "pass");
   EXPECT_EQ(received.destination, kSubscriberB);
   EXPECT_NE(received.source, kSubscriberA);
+}
+
+TEST_P(Reload, FragmentsFollowAConnectionWhoseAddressesAreNoLongerAdmitted) {
+  constexpr Endpoint kLaterSubscriber = {{0xC0A80001}, 443};  // 192.168.0.1
+  settings.exempt_destinations = {{kServer.address, 32}};
+  std::vector<std::pair<PacketSpec, Side>> datagrams;
+  for (const Endpoint remote : {kServer, kLaterSubscriber}) {
+    const PacketSpec request = make_udp(kSubscriberA, remote).with(&PacketSpec::payload, make_payload(64));
+    datagrams.emplace_back(request, Side::kInside);
+    datagrams.emplace_back(make_reply(deliver(request)), Side::kOutside);
+  }
+  settings.exempt_destinations.clear();
+  settings.inside_prefixes.push_back(make_prefix("192.168.0.0/24"));
+  reload_settings();
+  take_over();
+  for (const auto& [spec, side] : datagrams) {
+    send_burst({{build_fragment_frame(spec, 0, 40), side}, {build_fragment_frame(spec, 40, SIZE_MAX), side}});
+    EXPECT_EQ(result.frames.size(), 2U) << to_string(spec.source) << " -> " << to_string(spec.destination);
+  }
+}
+
+TEST_P(Reload, ExpectedFailureAReorderedFragmentFollowsAFormerlyExemptConnection) {
+  settings.exempt_destinations = {{kServer.address, 32}};
+  const PacketSpec reply =
+      make_reply(deliver(make_udp(kSubscriberA, kServer))).with(&PacketSpec::payload, make_payload(64));
+  settings.exempt_destinations.clear();
+  reload_settings();
+  EXPECT_EQ(send(reply), "pass");
+  send_burst({{build_fragment_frame(reply, 40, SIZE_MAX), Side::kOutside},
+              {build_fragment_frame(reply, 0, 40), Side::kOutside}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.frames.size(), 2U), "result.frames.size()");
 }
 
 // The reference model is `settings` alone: no earlier connection of the 5-tuple has any effect.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "nat/policy/policy_change.h"
 #include "nat/state/state.h"
 
 namespace ftnat::nat {
@@ -44,6 +45,20 @@ class SlotTable {
   SlotAllocator& slots = state_.slots;
   BatchIndex batch = 1;
 };
+
+TEST(SlotAllocatorTest, ALowLimitIsExactInALargeTable) {
+  constexpr std::uint32_t kLimit = 150;
+  NatState state({.max_connections = 200'000}, 2);
+  state.install_policy(derive_policy(state,
+                                     {.inside_prefixes = {{{0x64400000}, 24}},
+                                      .external_prefixes = {{{0xCB007100}, 32}},
+                                      .max_connections = kLimit},
+                                     {}));
+  ASSERT_NE(state.slots.allocate(1, kLimit, 1), kNoSlot);
+  std::uint32_t count = 1;
+  while (state.slots.allocate(0, kLimit, 1) != kNoSlot) ++count;
+  EXPECT_EQ(count, kLimit);
+}
 
 TEST(SlotAllocatorTest, SlotsThatReplayCountedDoNotExceedTheLimit) {
   constexpr std::uint32_t kLimit = 100'001;

@@ -82,6 +82,18 @@ TEST_F(OperationsReloadCheck, ReloadFailsUntilTheFileOfEveryHostIsInForce) {
   EXPECT_EQ(reload_first_node().exit_code, 1);
 }
 
+TEST_F(OperationsReloadCheck, ReloadRefusesToEmptyTheNat64PrefixesButRemovesTheTable) {
+  config_.nat.nat64.inside_prefixes = {parse_ipv6_prefix("2001:db8:1::/48").value()};
+  config_.nat.nat64.max_subscribers = 16;
+  start_group();
+  config_.nat.nat64.inside_prefixes.clear();
+  const CommandResult result = reload_first_node();
+  EXPECT_EQ(result.exit_code, 2);
+  EXPECT_THAT(result.output, testing::HasSubstr("nat64.inside_prefixes: an empty list"));
+  config_.nat.nat64 = {};
+  EXPECT_EQ(reload_first_node().exit_code, 0);
+}
+
 TEST_F(OperationsReloadCheck, AnotherKeyAtTheSamePathIsRefusedAndReported) {
   start_group();
   std::filesystem::remove(config_.replication.key_file);

@@ -81,8 +81,6 @@ TEST_F(OperationsTableSize, AReloadChangesTheLimitWithinTheCapacityAndEndsNoConn
   end_first_connections();
   set_max_connections(150);
   EXPECT_EQ(run_command({"reload"}).exit_code, 0);
-  // A stall may have moved the role. Only the small table keeps so low a limit exactly: see SlotAllocator.
-  EXPECT_EQ(run_command({"switchover", "--to", config_.nodes[replica].name}).exit_code, 0);
   EXPECT_EQ(send_datagrams(make_requests(3000, 100), Side::kInside).size(), 100U);
 }
 

@@ -4,10 +4,18 @@
 
 namespace ftnat::nat {
 
-// The shares are at most about a thousandth of the slots, and none in a small table, whose limit is exact.
+namespace {
+
+// The shares are at most about a thousandth of the slots, and none under a low limit, which is exact.
+std::uint32_t compute_group_size(std::size_t slot_count, std::size_t writer_count) {
+  return std::clamp<std::size_t>(slot_count / (2048 * writer_count), 1, 256);
+}
+
+}  // namespace
+
 SlotAllocator::SlotAllocator(ConnectionTable& table, std::size_t writer_count)
     : table_(table),
-      group_size_(std::clamp<std::size_t>(table.get_slot_count() / (2048 * writer_count), 1, 256)),
+      group_size_(compute_group_size(table.get_slot_count(), writer_count)),
       caches_(writer_count),
       free_bits_((table.get_slot_count() / kPageSlots + 1) * (kPageSlots / kWordBits)),
       is_page_indexed_(table.get_slot_count() / kPageSlots + 1) {
@@ -152,6 +160,12 @@ std::uint64_t SlotAllocator::get_used_count() const {
   std::int64_t count = 0;
   for (const Cache& cache : caches_) count += static_cast<std::int64_t>(cache.used_count.get());
   return std::max<std::int64_t>(count, 0);
+}
+
+void SlotAllocator::set_limit(std::uint32_t limit) {
+  const std::size_t slot_count = std::min<std::size_t>(get_max_slot_count(limit), table_.get_slot_count());
+  const std::uint32_t group_size = compute_group_size(slot_count, caches_.size());
+  if (group_size < std::exchange(group_size_, group_size)) reset(get_end_slot(), get_used_count());
 }
 
 void SlotAllocator::reset(std::uint32_t end_slot, std::uint32_t used_count) {

@@ -51,6 +51,8 @@ class SlotAllocator {
   void record_change(std::size_t writer, std::uint32_t slot, bool is_used);
   // They have used, or are about to use, slots before end_slot.
   void extend_to(std::uint32_t end_slot);
+  // With no writer running: fits the groups to the limit of a new policy.
+  void set_limit(std::uint32_t limit);
   // With no writer running: forgets the free slots. used_count of those before end_slot are in use.
   void reset(std::uint32_t end_slot, std::uint32_t used_count);
 

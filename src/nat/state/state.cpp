@@ -110,6 +110,7 @@ void NatState::install_policy(std::shared_ptr<const Policy> policy) {
   extend_tables(*policy);
   pool.install_policy(*policy, policy_.get());
   bindings.install_policy(*policy);
+  slots.set_limit(policy->get_max_connections());
   std::shared_ptr<const Policy> cleared_policy;  // Freed outside the lock.
   const std::lock_guard guard(policy_mutex_);
   policy_.swap(policy);

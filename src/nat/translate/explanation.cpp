@@ -2,13 +2,14 @@
 
 #include "nat/translate/frame_parser.h"
 #include "nat/translate/ipv6_route.h"
+#include "packet/checksum.h"
 
 namespace ftnat::nat {
 namespace {
 
 constexpr std::uint8_t kFirstPacketTtl = 64;
 
-// A SYN, a datagram or an echo request. No checksum of a first packet is verified.
+// A SYN, a datagram or an echo request. No transport checksum of a first packet is verified.
 void write_first_header(const FirstPacket& first_packet, MutableBytes transport) {
   const packet::FlowKey& key = first_packet.key;
   const auto [source_port, destination_port] = key.side == Side::kInside
@@ -41,6 +42,7 @@ void write_ipv4_header(const packet::FlowKey& key, MutableBytes ip) {
                      key.local_address.value);
   packet::store_be32(&ip[is_outbound ? packet::kIpDestinationOffset : packet::kIpSourceOffset],
                      key.remote_address.value);
+  packet::fill_checksum(ip.first(packet::kIpHeaderBytes), packet::kIpChecksumOffset);
 }
 
 void write_ipv6_header(packet::Protocol protocol, Ipv6Address source, Ipv6Address destination,

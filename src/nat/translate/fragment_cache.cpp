@@ -248,6 +248,16 @@ std::optional<FragmentReport> FragmentCache::share_route(const packet::FlowKey& 
   return create_report(shard, position, *datagram.route);
 }
 
+bool FragmentCache::has_passing_route(const Frame& frame, const packet::Packet& packet) {
+  const packet::FlowKey key = packet::get_datagram_key(frame, packet);
+  Shard& shard = shards_[hash_key(key) % shards_.size()];
+  const std::scoped_lock lock(shard.mutex);
+  const std::size_t position = shard.find_position(key);
+  if (position == shard.used_count) return false;
+  const std::optional<Route>& route = shard.get_datagram(position).route;
+  return route && route->drop_reason == packet::DropReason::kNone;
+}
+
 FragmentCache::Result FragmentCache::add_report(NodeIndex peer, const FragmentReport& report,
                                                 GroupTimeMs now_ms) {
   Fragment first{.range = {.end = report.first_bytes},

@@ -83,6 +83,8 @@ class FragmentCache {
   Result add_fragment(const Frame& frame, const packet::Packet& packet,
                       const std::optional<Route>& first_route, GroupTimeMs now_ms);
 
+  // Whether a first fragment with the datagram key of this later one has passed.
+  bool has_passing_route(const Frame& frame, const packet::Packet& packet);
   // Records a valid report of `peer`.
   Result add_report(NodeIndex peer, const FragmentReport& report, GroupTimeMs now_ms);
   // The first report of a datagram. Empty if it is complete, refused or already shared.

@@ -126,7 +126,7 @@ ConnectionChange Transaction::plan_packet() {
       return ConnectionChange::kNone;
     }
     if (before.is_reopened_by(record_.input)) return plan_reopening();
-    drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts(after));
+    drop_reason_ = advance_connection();
     return after == before ? ConnectionChange::kNone : ConnectionChange::kUpdate;
   }
   // A connection that is past its deadline but not yet removed is judged as a new one, and keeps its mapping.
@@ -136,6 +136,15 @@ ConnectionChange Transaction::plan_packet() {
   if (drop_reason_ == packet::DropReason::kNone && !exists) drop_reason_ = plan_insertion();
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   return exists ? ConnectionChange::kUpdate : ConnectionChange::kInsert;
+}
+
+packet::DropReason Transaction::advance_connection() {
+  const packet::FlowInput& input = record_.input;
+  const bool has_pcp_mapping =
+      input.key.side == Side::kOutside && TcpTracker::is_opening_segment(input.tcp) &&
+      changes_.connection.get_links().binds_port && state_.find_pcp_mapping(record_.subscriber, input.key);
+  return changes_.connection.advance(input, record_.time_ms, policy_.get_timeouts(changes_.connection),
+                                     has_pcp_mapping);
 }
 
 // No packet of the row has left, so the policy in force must admit it too. Its insertion has counted the
@@ -157,7 +166,7 @@ ConnectionChange Transaction::plan_reopening() {
   // An inbound SYN may be forged, so it changes no established connection's class and ends no row.
   if (side == Side::kInside || after.tcp.get_phase() != TcpPhase::kEstablished)
     after.class_index = get_connection_class().index;
-  drop_reason_ = after.advance(record_.input, record_.time_ms, policy_.get_timeouts(after));
+  drop_reason_ = advance_connection();
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   drop_reason_ = judge_first_packet();
   if (drop_reason_ == packet::DropReason::kNone)

@@ -61,6 +61,7 @@ class Transaction {
   ConnectionChange plan_pcp_peer();
   bool find_own_connection();
   void plan_ipv6_identity();
+  packet::DropReason advance_connection();
   packet::DropReason plan_opening();
   bool plan_inside_endpoint();
   // NatState::find_connection_class() of the planned row, which has its inside endpoint.

@@ -14,6 +14,14 @@ std::size_t measure_ipv4_packet(const Frame& frame, const packet::Packet& packet
   return packet::is_ipv6(frame, packet) ? packet::get_ipv4_length(packet) : packet.ip_length;
 }
 
+// Whether it has DF as an IPv4 packet.
+bool has_dont_fragment(const Frame& frame, const packet::Packet& packet) {
+  return packet::is_ipv6(frame, packet)
+             ? packet::has_ipv4_dont_fragment(frame, packet)
+             : (packet::load_be16(frame.data + packet.ip_offset + packet::kIpFragmentOffset) &
+                packet::kIpDontFragment) != 0;
+}
+
 Frame get_frame(FragmentCache::HeldFragment& held, const Route& route) {
   return {held.bytes.data(), 0, static_cast<std::uint16_t>(held.bytes.size()), route.get_egress()};
 }
@@ -151,7 +159,12 @@ packet::DropReason Translator::prepare_outbound_request(const Frame& frame, cons
   const Policy& policy = state_.get_policy();
   const packet::FlowKey& key = request.input.key;
   const Side egress = get_egress(key);
-  if (packet::is_fragmented(frame, packet) || measure_ipv4_packet(frame, packet) > get_mtu(egress)) {
+  // A hairpin may lead to an IPv6 host, toward which it is fragmented at a lower size.
+  const std::size_t whole_bytes =
+      egress == Side::kInside && policy.get_settings().nat64.is_enabled() && !has_dont_fragment(frame, packet)
+          ? get_nat64_parameters(policy.get_settings()).lowest_ipv6_mtu - packet::kIpv6ExtraHeaderBytes
+          : get_mtu(egress);
+  if (packet::is_fragmented(frame, packet) || measure_ipv4_packet(frame, packet) > whole_bytes) {
     request.flags |= RouteRequest::kLeavesAsFragments;
     request.label = packet::read_datagram_label(frame.data + packet.ip_offset);
   }
@@ -168,9 +181,13 @@ void Translator::apply_route(Frame frame, const packet::Packet& packet, Route ro
   if (route.drop_reason == packet::DropReason::kExternalSourceFromOutside)
     return sink_.drop(frame, route.drop_reason);
   if (packet.kind == packet::PacketKind::kLaterFragment) {
-    return route.drop_reason != packet::DropReason::kNone
-               ? sink_.drop(frame, route.drop_reason)
-               : translate_fragment(frame, packet, std::nullopt, now_ms);
+    // A connection outlasts a reload that refuses its addresses, which only the first fragment's route shows.
+    const bool may_have_connection = route.drop_reason == packet::DropReason::kInvalidDestination ||
+                                     route.drop_reason == packet::DropReason::kInsideSourceFromOutside;
+    const bool is_accepted = route.drop_reason == packet::DropReason::kNone ||
+                             (may_have_connection && fragments_.has_passing_route(frame, packet));
+    return is_accepted ? translate_fragment(frame, packet, std::nullopt, now_ms)
+                       : sink_.drop(frame, route.drop_reason);
   }
   if (route.drop_reason == packet::DropReason::kNone) route.drop_reason = check_egress(frame, packet, route);
   if (route.drop_reason != packet::DropReason::kNone) notify_sender(frame, packet, route, now_ms);
@@ -195,12 +212,7 @@ packet::DropReason Translator::check_ttl_and_mtu(const Frame& frame, const packe
                                                  Side egress) const {
   if (packet.ttl <= 1) return packet::DropReason::kTtlExpired;
   if (measure_ipv4_packet(frame, packet) <= get_mtu(egress)) return packet::DropReason::kNone;
-  const bool has_dont_fragment =
-      packet::is_ipv6(frame, packet)
-          ? packet::has_ipv4_dont_fragment(frame, packet)
-          : (packet::load_be16(frame.data + packet.ip_offset + packet::kIpFragmentOffset) &
-             packet::kIpDontFragment) != 0;
-  return has_dont_fragment ? packet::DropReason::kTooBig : packet::DropReason::kNone;
+  return has_dont_fragment(frame, packet) ? packet::DropReason::kTooBig : packet::DropReason::kNone;
 }
 
 packet::DropReason Translator::check_egress(const Frame& frame, const packet::Packet& packet,

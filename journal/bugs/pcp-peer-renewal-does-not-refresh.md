@@ -1,0 +1,8 @@
+# A PEER did not refresh a TCP connection before its handshake
+
+- **Found by** a model, area: specs.
+- **Symptom.** Renewals got `SUCCESS` with 270, 134, 67 and finally 0 s.
+- **Cause.** Only an established connection was refreshed.
+- **Fix.** So is one that the subscriber is opening.
+- **Test.** `Pcp.PeerRefreshesATcpConnectionBeforeItsHandshake`.
+- **Cost.** None.
