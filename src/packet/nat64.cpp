@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "packet/fragment.h"
 #include "packet/icmp_error.h"
 #include "packet/icmp_mapping.h"
 
@@ -290,7 +291,7 @@ void translate_to_ipv4(Frame& frame, Packet& packet, const Nat64Parameters& para
 std::uint16_t get_inbound_ipv4_mtu(const Frame& frame, const Packet& packet,
                                    const Nat64Parameters& parameters) {
   return parameters.ipv6_mtu - kIpv6ExtraHeaderBytes -
-         (is_ip_fragment(frame.data + packet.ip_offset) ? kFragmentHeaderBytes : 0);
+         (is_fragmented(frame, packet) ? kFragmentHeaderBytes : 0);
 }
 
 DropReason check_ipv6_translation(const Frame& frame, const Packet& packet,

@@ -158,6 +158,25 @@ TEST_P(Nat64, HairpinsThatAreFragmentedTowardAHostGetDifferentIdentifications) {
   EXPECT_NE(identifications[0], identifications[1]);
 }
 
+TEST_P(Nat64, AHairpinBetweenHostsThatExceedsTheInsideMtuGetsPacketTooBig) {
+  constexpr std::size_t kHeaderBytes = 48;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
+  settings.inside_mtu = 1492;
+  const Endpoint external = deliver_from(kHostB).source;
+  const auto send_hairpin = [&](std::size_t ip_length) {
+    const PacketSpec spec =
+        make_datagram(external).with(&PacketSpec::payload, make_payload(ip_length - kHeaderBytes));
+    send_frame(build_frame(make_outbound(kHostA, spec)), Side::kInside);
+    return describe_drop();
+  };
+  EXPECT_EQ(send_hairpin(1492), "");
+  for (const std::size_t ip_length : {1493, 1512}) {
+    ASSERT_EQ(send_hairpin(ip_length), "too_big+reply");
+    EXPECT_EQ(result.frames[0].bytes[kIpv6TransportOffset], 2);
+    EXPECT_EQ(read_be(result.frames[0].bytes, kIpv6TransportOffset + 4, 4), 1492U);
+  }
+}
+
 TEST_P(Nat64, AWrongIpv4HeaderChecksumIsNotRepairedByTheTranslation) {
   const PacketSpec reply = make_reply(deliver_from(kHostA));
   ByteVector frame = build_frame(reply);

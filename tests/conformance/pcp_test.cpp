@@ -175,6 +175,28 @@ TEST_P(Pcp, NeitherTheResponseNorAnInboundPacketPrecedesTheDisks) {
   }
 }
 
+TEST_P(Pcp, ARepeatedDeletionWaitsForTheDisksAlsoAfterItsRowIsRemoved) {
+  map_port({kSubscriberA});
+  nat::Executor& executor = get_nat().get_executor();
+  executor.set_durable_batch(get_nat().get_log().get_last_batch());
+  const packet::PcpRequest message{.opcode = packet::PcpOpcode::kMap,
+                                   .protocol = packet::Protocol::kUdp,
+                                   .internal_port = kSubscriberA.port};
+  const auto delete_mapping = [&] {
+    return nat::decide_pcp_route(
+        executor, {nat::make_pcp_input(message, kSubscriberA.address), {}, nat::RouteRequest::kMayCreate},
+        get_time());
+  };
+  const BatchIndex deletion_batch = delete_mapping().required_batch;
+  pass_time(3);
+  ASSERT_EQ(get_state().slots.get_used_count(), 0);
+  const nat::Route repeated = delete_mapping();
+  EXPECT_EQ(repeated.drop_reason, packet::DropReason::kDiskWait);
+  EXPECT_GE(repeated.required_batch, deletion_batch);
+  executor.set_durable_batch(repeated.required_batch);
+  EXPECT_TRUE(delete_mapping().pcp);
+}
+
 TEST_P(Pcp, TheEpochRestartsOnlyWithARecovery) {
   PacketSpec announce = make_pcp_request({kSubscriberA});
   announce.payload.resize(24);

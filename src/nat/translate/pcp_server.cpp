@@ -110,9 +110,10 @@ class PcpDecider {
                        .time_ms = now_ms_};
     const Decision decision = executor_.process_locked(record, may_create_, {});
     const auto [slot, version] = state_.find_connection(record.input.key);
+    // Without a row, the subscriber's last batch covers an earlier deletion that no disk may have yet.
     if (decision.drop_reason == packet::DropReason::kNone ||
         decision.drop_reason == packet::DropReason::kDiskWait)
-      return make_durable_route(decision, slot == kNoSlot ? BatchIndex{0} : version.batch);
+      return make_durable_route(decision, slot == kNoSlot ? decision.required_batch : version.batch);
     // Another nonce has the mapping until then. A lifetime_s of 0 would select the long error lifetime.
     const bool is_taken = decision.drop_reason == packet::DropReason::kPcpRefused && slot != kNoSlot;
     return make_route(decision, is_taken ? std::max<std::uint16_t>(get_remaining_s(version.row), 1) : 0);

@@ -57,10 +57,14 @@ packet::DropReason Translator::check_ipv6_egress(const Frame& frame, const packe
   const NatSettings& settings = state_.get_policy().get_settings();
   if (!settings.nat64.is_enabled()) return packet::DropReason::kUnsolicited;
   if (packet.ttl <= 1) return packet::DropReason::kTtlExpired;
-  // A hairpin's IPv6 packet is checked again after its translation to IPv4.
-  return packet::is_ipv6(frame, packet)
-             ? packet::DropReason::kNone
-             : packet::check_ipv6_translation(frame, packet, get_nat64_parameters(settings));
+  if (!packet::is_ipv6(frame, packet))
+    return packet::check_ipv6_translation(frame, packet, get_nat64_parameters(settings));
+  // A hairpin's IPv6 packet is checked again after its translation to IPv4, but its sender then gets no
+  // error.
+  return packet::has_ipv4_dont_fragment(frame, packet) &&
+                 packet::get_ipv4_length(packet) + packet::kIpv6ExtraHeaderBytes > settings.inside_mtu
+             ? packet::DropReason::kTooBig
+             : packet::DropReason::kNone;
 }
 
 }  // namespace ftnat::nat
