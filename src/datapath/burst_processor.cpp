@@ -329,6 +329,7 @@ FramePrediction BurstProcessor::predict_frame(const Frame& frame, const packet::
     if (is_tcp)
       HoldQueue::revoke_verdicts_before(*held, [this](HeldFrame& earlier) { client_.add_request(earlier); });
     held->request_arrival_ns = now_ns_;
+    held->route = {};  // A refusal would leave the local verdict's leg, and so look like a hairpin's.
     return client_.add_request(*held);
   }
   held->is_provisional = has_read_row;

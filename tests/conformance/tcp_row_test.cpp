@@ -6,6 +6,7 @@
 #include <random>
 
 #include "nat/state/connection.h"
+#include "tests/conformance/environment_number.h"
 #include "tests/conformance/tcp_network.h"
 
 namespace ftnat::test {
@@ -83,11 +84,6 @@ class ReplicatedRow {
   std::deque<packet::FlowInput> hints_;
   std::deque<std::pair<GroupTimeMs, packet::FlowInput>> reports_;  // With their times of arrival.
 };
-
-std::uint32_t read_environment_number(const char* name, std::uint32_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoul(text);
-}
 
 // Returns the number of hints that changed a row.
 std::size_t check_seeds(GroupTimeMs staleness_ms) {
