@@ -61,6 +61,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [TCP tracking with the subscriber as the authority](tcp-subscriber-authority.md)
 - [Stray RSTs ended idle connections](stray-resets.md)
 - [Firewall rules did not match hairpins by inside addresses](hairpin-rules.md)
+- [One admission for every opening](one-admission.md)
 - [Which datagram a fragment belongs to](fragment-identity.md)
 - [Fragments of one datagram on several nodes](fragments-on-several-nodes.md)
 - [Unanswered inbound packets filled the table](inbound-limit.md)

@@ -46,7 +46,7 @@ class Admission : public Nat64 {
   }
   // Returns the SYN-ACK as the server sent it.
   PacketSpec establish_connection(const PacketSpec& syn) {
-    const PacketSpec syn_ack = make_reply(deliver(syn));
+    PacketSpec syn_ack = make_reply(deliver(syn));
     deliver(syn_ack);
     deliver(make_next_segment(syn, packet::kTcpAck, syn_ack));
     return syn_ack;
