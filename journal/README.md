@@ -90,6 +90,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Idle cores: packing workers, and when to sleep](idle-cores.md)
 - [Why the packet rate that holds is below the short trials](rate-that-holds.md)
 - [The cost of a large policy](large-policy-cost.md)
+- [What runs on the link thread, or while the workers are paused](link-thread-and-pauses.md)
 - [A primary whose links lose packets](lossy-primary-delays-a-replica.md)
 - [Overload control](overload-control.md)
 - [Whoever causes the load is dropped first](overload-fairness.md)

@@ -14,17 +14,21 @@ constexpr int kMaxScanCount = 8;
 // A termination takes a read lease to become visible, so it collects this many connections first.
 constexpr std::size_t kConnectionsPerTermination = 500'000;
 
+primary::ConnectionKey get_connection_key(const ListedConnection& connection) {
+  return {connection.get_key(Side::kInside), connection.host};
+}
+
 // Expired rows are not listed, but a packet would revive them with their mappings. Appends the keys of those
 // on a draining address, in kScanSlotCount slots from first_slot.
 void append_expired_keys(const nat::NatState& state, const nat::Policy& policy,
                          const ConnectionFilter& filter, GroupTimeMs now_ms, std::uint32_t first_slot,
-                         std::vector<packet::FlowKey>& keys) {
+                         std::vector<primary::ConnectionKey>& keys) {
   const std::uint32_t end_slot = std::min(first_slot + kScanSlotCount, state.get_connection_end_slot());
   for (std::uint32_t slot = first_slot; slot < end_slot; ++slot) {
     const auto version = state.connections.load(slot);
     if (version.row.is_live(now_ms) || version.row.has_flag(nat::Connection::kTerminated)) continue;
     const auto row = resolve_connection(state, policy, version);
-    if (row && row->has_draining_mapping && filter.matches(*row)) keys.push_back(row->get_key(Side::kInside));
+    if (row && row->has_draining_mapping && filter.matches(*row)) keys.push_back(get_connection_key(*row));
   }
 }
 
@@ -36,13 +40,14 @@ void write_connections(const std::vector<ListedConnection>& connections, GroupTi
 std::vector<ListedConnection> find_ended_connections(const NodeControl& node,
                                                      const std::vector<ListedConnection>& connections) {
   std::vector<ListedConnection> ended;
-  node.read_committed_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
+  node.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
     const GroupTimeMs now_ms = node.get_group_time();
     BatchIndex batch = 0;
     ended.clear();
     for (const ListedConnection& connection : connections) {
       const auto [slot, version] = state.find_connection(connection.get_key(Side::kInside));
-      if (slot == nat::kNoSlot || !version.row.is_live(now_ms)) ended.push_back(connection);
+      const auto row = slot == nat::kNoSlot ? std::nullopt : resolve_connection(state, policy, version);
+      if (!row || row->host != connection.host || !row->is_live(now_ms)) ended.push_back(connection);
       batch = std::max({batch, version.batch, state.subscribers.get_batch(connection.subscriber)});
     }
     return batch;
@@ -66,10 +71,11 @@ void announce_connections(const std::vector<ListedConnection>& connections, Grou
 
 // Returns whether the termination is durable.
 bool end_connections(NodeControl& node, const std::vector<ListedConnection>& connections,
-                     const std::vector<packet::FlowKey>& expired_keys, const AdminLineSink& write_line) {
-  std::vector<packet::FlowKey> keys = expired_keys;
+                     const std::vector<primary::ConnectionKey>& expired_keys,
+                     const AdminLineSink& write_line) {
+  std::vector<primary::ConnectionKey> keys = expired_keys;
   keys.reserve(keys.size() + connections.size());
-  for (const ListedConnection& connection : connections) keys.push_back(connection.get_key(Side::kInside));
+  for (const ListedConnection& connection : connections) keys.push_back(get_connection_key(connection));
   primary::OperatorTask& task = node.get_operator_task();
   try {
     task.wait_for_change(task.terminate_connections(std::move(keys)));
@@ -96,7 +102,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   std::vector<ListedConnection> connections;
   std::shared_future<void> confirmation;
   bool is_durable = true;
-  std::vector<packet::FlowKey> expired_keys;
+  std::vector<primary::ConnectionKey> expired_keys;
   std::vector<packet::FlowKey> draining_keys;
   bool needs_another_scan = false;
   int scan_count = 1;
@@ -129,7 +135,8 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
     if (should_end && (!connections.empty() || !expired_keys.empty()))
       is_durable = end_connections(node, connections, expired_keys, write_line);
     needs_another_scan |= !expired_keys.empty();
-    std::ranges::copy(std::exchange(expired_keys, {}), std::back_inserter(draining_keys));
+    for (const primary::ConnectionKey& key : std::exchange(expired_keys, {}))
+      draining_keys.push_back(key.flow);
     for (const ListedConnection& connection : connections) {
       if (!should_end || !connection.has_draining_mapping) continue;
       draining_keys.push_back(connection.get_key(Side::kInside));
@@ -152,9 +159,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
 }
 
 nlohmann::json end_announced_connections(NodeControl& node, const nlohmann::json& request) {
-  const auto& bytes = request.at("text").get_ref<const std::string&>();
-  std::vector<packet::FlowKey> keys(bytes.size() / sizeof(packet::FlowKey));
-  std::copy_n(bytes.data(), keys.size() * sizeof(packet::FlowKey), reinterpret_cast<char*>(keys.data()));
+  std::vector<primary::ConnectionKey> keys = PendingTerminations::parse_request(request);
   node.wait_for_read_barrier();
   primary::OperatorTask& task = node.get_operator_task();
   try {

@@ -5,8 +5,10 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "admin/admin_socket.h"
+#include "primary/connection_key.h"
 
 namespace ftnat::admin {
 
@@ -24,6 +26,8 @@ class PendingTerminations {
   [[nodiscard]] bool is_empty() const { return announcements_.empty(); }
   // The request `end_connections`, which may be repeated.
   [[nodiscard]] nlohmann::json make_request() const;
+  // The inverse. Throws std::runtime_error if the request names an IPv6 host only by its ID, as 0.5.0 does.
+  static std::vector<primary::ConnectionKey> parse_request(const nlohmann::json& request);
   // Removes every connection.
   void write_lines(const AdminLineSink& write_line);
 

@@ -66,12 +66,15 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
     policy = nat::derive_policy(rows_, previous->get_settings(), {});
   }
   if (policy) policy = policy->replace_history(rows_.layout, history);
+  if (previous && policy) policy->inherit_mapping_batches(*previous);
   std::optional<PolicyBatch> policy_batch;
   if (previous && policy) rows_.prefault_tables(*policy);
   follower_.dispatcher.prepare_epoch(epoch_, is_recovery_, history);
   if (policy)
-    policy_batch = {policy, nat::encode_policy(policy->get_data(), previous ? nat::RuleSource::kPrevious
-                                                                            : nat::RuleSource::kInline)};
+    policy_batch = {policy,
+                    nat::encode_policy(policy->get_data(),
+                                       previous ? nat::RuleSource::kPrevious : nat::RuleSource::kInline),
+                    true};
   const std::lock_guard guard(seal_mutex_);
   first_policy_batch_ = std::move(policy_batch);
 }
@@ -139,14 +142,12 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
     if (!sequencer_.seal_batch(header, log_)) return false;
     if (needs_batch_ && log_.get_last_batch() >= requested_cut_) needs_batch_ = false;
   } else {
-    const auto previous = rows_.share_policy();
-    nat::PolicyUndo::Entry undo{previous, policy_batch_->policy, rows_.rule_stage.get_rules()};
-    if (!nat::append_policy(rows_, sequencer_, log_, header, policy_batch_->policy, policy_batch_->body))
+    if (!nat::append_policy_batch(rows_, sequencer_, log_, header, *policy_batch_->policy,
+                                  policy_batch_->body))
       return false;
-    rows_.policy_undo.save_entry(std::move(undo));
-    if (is_routed_ && previous)
-      rows_.pool.defer_added_addresses(*previous, header.group_time_ms,
-                                       header.group_time_ms + kAnnouncementDelayMs);
+    appended_policy_ = {std::move(policy_batch_->policy), header.group_time_ms};
+    has_appended_policy_ = true;
+    if (policy_batch_->starts_epoch) install_appended_policy();
     policy_batch_.reset();
   }
   open_batch_time_.finish_batch();
@@ -154,6 +155,17 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
   last_batch_ns_ = now_ns;
   outage_marker_.finish_batch(clocks);
   return true;
+}
+
+void LogWriter::install_appended_policy() {
+  if (!has_appended_policy_) return;
+  const auto [policy, time_ms] = std::exchange(appended_policy_, {});
+  const auto previous = rows_.share_policy();
+  nat::install_appended_policy(rows_, policy);
+  rows_.policy_undo.save_entry({previous, policy, rows_.rule_stage.get_rules()});
+  if (is_routed_ && previous)
+    rows_.pool.defer_added_addresses(*previous, time_ms, time_ms + kAnnouncementDelayMs);
+  has_appended_policy_ = false;
 }
 
 void LogWriter::record_release(bool is_traffic_cut_off) {
@@ -183,6 +195,7 @@ bool LogWriter::stop() {
   if (!operator_lock || !seal_lock) return false;
   reset_blocked_time();
   policy_batch_.reset();
+  install_appended_policy();  // The operator thread may be stalled.
   if (has_begun_epoch_ && !is_flushed()) append_batch(clock_.get_monotonic_ns());
   follower_.replay.demote(has_begun_epoch_ ? std::optional(end_) : std::nullopt);
   has_begun_epoch_ = false;
@@ -195,8 +208,8 @@ bool LogWriter::stop() {
 bool LogWriter::arm_cut(const std::function<void(const recovery::StatePosition&)>& arm) {
   {
     const std::lock_guard guard(seal_mutex_);
-    if (!has_begun_epoch_ || open_epoch_ == 0)
-      return false;  // A cut must not precede the first policy batch.
+    // A cut must not precede the first policy batch, or follow one that the rows lack.
+    if (!has_begun_epoch_ || open_epoch_ == 0 || has_appended_policy_) return false;
     requested_cut_ = sequencer_.get_open_batch();
     arm({{epoch_, requested_cut_}, group_clock_.get_time(clock_.get_monotonic_ns())});
     needs_batch_ = true;
@@ -249,13 +262,20 @@ bool LogWriter::submit_policy(Epoch epoch, PolicyBatch policy_batch) {
   });
 }
 
-BatchIndex LogWriter::withdraw_policy(const nat::Policy& policy) {
+BatchIndex LogWriter::finish_policy(Epoch epoch, const nat::Policy& policy) {
   {
     const std::lock_guard guard(seal_mutex_);
     // Another policy batch is the first one of a later epoch.
     if (policy_batch_ && policy_batch_->policy.get() == &policy) policy_batch_.reset();
   }
   network_.wake();
+  if (policy.get_batch() != 0) {
+    std::unique_lock lock(operator_mutex_);
+    // Otherwise stop() has installed it, and a later epoch may be appending its first batch.
+    if (epoch_ == epoch) install_appended_policy();
+    lock.unlock();
+    network_.wake();
+  }
   return policy.get_batch();
 }
 

@@ -20,6 +20,7 @@ class LogWriter {
   struct PolicyBatch {
     std::shared_ptr<nat::Policy> policy;
     std::vector<std::uint8_t> body;
+    bool starts_epoch = false;  // The link task then installs it too, since no task has submitted it.
   };
 
   // initial_policy starts a new group. The operator's inputs use the stream and writer index after the
@@ -52,7 +53,7 @@ class LogWriter {
   void prepare_epoch(recovery::StatePosition end);
 
   // For snapshots. Calls arm(cut) so that no record after the cut exists yet, and has the cut sealed. Returns
-  // false if no epoch is open.
+  // false if no epoch is open, and while has_appended_policy().
   bool arm_cut(const std::function<void(const recovery::StatePosition&)>& arm);
   // Makes the rows contain the operator's inputs that are in the log. RunningBursts does so for the workers'.
   void synchronize_with_operator();
@@ -65,12 +66,15 @@ class LogWriter {
                            bool needs_cleanup = true);
   // Adds `rules` to later snapshots. Returns the last cut, which lacks them: their records must follow it.
   std::optional<BatchIndex> stage_rules(Epoch epoch, const nat::StagedRules& rules);
-  // Has `policy batch` appended after the pending records. No writer may run until withdraw_policy(). Throws
+  // Has `policy batch` appended after the pending records. No writer may run until finish_policy(). Throws
   // InputError if its policy conflicts with the rows.
   bool submit_policy(Epoch epoch, PolicyBatch policy_batch);
-  // Cancels the policy batch of `policy` if it is still pending. Returns its batch, or 0 if it was not
-  // appended.
-  BatchIndex withdraw_policy(const nat::Policy& policy);
+  // Whether the log has a policy that the rows still lack. Installing a large one takes longer than an
+  // election timeout, so the link task leaves it to finish_policy().
+  [[nodiscard]] bool has_appended_policy() const { return has_appended_policy_; }
+  // Installs `policy` and returns its batch, even if `epoch` has ended. If that batch is still pending, it
+  // cancels it and returns 0.
+  BatchIndex finish_policy(Epoch epoch, const nat::Policy& policy);
 
   // Any thread calls the rest.
   // Throws NotPrimaryError unless an epoch is open and committed.
@@ -87,12 +91,19 @@ class LogWriter {
   [[nodiscard]] BatchIndex get_durable_batch() const { return permission_.get_durable_batch(); }
 
  private:
+  struct AppendedPolicy {
+    std::shared_ptr<const nat::Policy> policy;
+    GroupTimeMs time_ms = 0;  // Of its batch.
+  };
+
   // Whether the group clock must run even in an outage of the traffic path: no connection could expire, or an
   // operator's change needs some seconds to free its rows and blocks.
   [[nodiscard]] bool needs_running_clock() const;
   void begin_epoch(MonotonicNs now_ns);
   void reset_blocked_time();
   bool append_batch(MonotonicNs now_ns, bool is_probing = false);
+  // Needs operator_mutex_, except for PolicyBatch::starts_epoch. Does nothing unless has_appended_policy().
+  void install_appended_policy();
   // Calls function() under operator_mutex_ if `epoch` is open, and returns whether it was.
   bool run_in_epoch(Epoch epoch, const std::function<void()>& function);
 
@@ -130,6 +141,8 @@ class LogWriter {
   std::optional<PolicyBatch> first_policy_batch_
       GUARDED_BY(seal_mutex_);  // From prepare_epoch() to begin_epoch().
   std::optional<PolicyBatch> policy_batch_ GUARDED_BY(seal_mutex_);
+  AppendedPolicy appended_policy_;  // The link task's while the next is false, and otherwise the installer's.
+  std::atomic<bool> has_appended_policy_{false};
   bool has_begun_epoch_ GUARDED_BY(seal_mutex_) = false;
   BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
   recovery::StatePosition end_ GUARDED_BY(seal_mutex_);

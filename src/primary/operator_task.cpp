@@ -58,7 +58,7 @@ std::future<void> OperatorTask::raise_format_level(nat::FormatLevel level) {
   });
 }
 
-std::future<void> OperatorTask::terminate_connections(std::vector<packet::FlowKey> keys) {
+std::future<void> OperatorTask::terminate_connections(std::vector<ConnectionKey> keys) {
   return submit_request([this, keys = std::move(keys)]() mutable {
     return std::make_unique<ConnectionTermination>(writer_, std::move(keys));
   });

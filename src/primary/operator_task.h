@@ -9,6 +9,7 @@
 
 #include "base/stall_detector.h"
 #include "nat/policy/subscriber_drain.h"
+#include "primary/connection_key.h"
 #include "primary/operator_change.h"
 
 namespace ftnat::primary {
@@ -48,8 +49,8 @@ class OperatorTask final : public Task {
                                          std::optional<Epoch> epoch = {});
   // The last step of finalize_upgrade().
   std::future<void> raise_format_level(nat::FormatLevel level);
-  // Ends the live connections with these outbound keys.
-  std::future<void> terminate_connections(std::vector<packet::FlowKey> keys);
+  // Ends the live connections with these keys.
+  std::future<void> terminate_connections(std::vector<ConnectionKey> keys);
   // See AddressRelease.
   std::future<void> release_addresses(AddressSet addresses,
                                       std::shared_ptr<std::atomic<std::uint64_t>> remaining_block_count);

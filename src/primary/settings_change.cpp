@@ -56,6 +56,7 @@ std::optional<MonotonicNs> SettingsChange::step(MonotonicNs now_ns) {
       derive_policy_batch();
       return enter_phase(Phase::kReleaseBlocks, now_ns);
     case Phase::kReleaseBlocks:
+      if (!prepare_indexes()) return now_ns;
       if (!release_conflicting_blocks(now_ns)) break;
       pause_.emplace(rows_.worker_gate);
       return enter_phase(Phase::kPauseWorkers, now_ns);
@@ -121,10 +122,21 @@ void SettingsChange::derive_policy_batch() {
     policy_batch_.policy = policy_batch_.policy->copy_with(
         rows_.layout, [this](nat::PolicyData& data) { data.format_level = format_level_; });
   }
+  policy_batch_.policy->inherit_mapping_batches(*previous_policy_);
   rows_.prefault_tables(*policy_batch_.policy);
   policy_batch_.body = nat::encode_policy(
       policy_batch_.policy->get_data(), rules_.buffer ? nat::RuleSource::kStaged : nat::RuleSource::kPrevious,
       rules_.get_bytes());
+}
+
+bool SettingsChange::prepare_indexes() {
+  bool is_complete = false;
+  const bool is_open =
+      writer_.run_operator_inputs(epoch_, [&](nat::Executor& /*executor*/, GroupTimeMs /*now*/) {
+        is_complete = rows_.bindings.prepare_indexes(*policy_batch_.policy);
+      });
+  if (!is_open) throw NotPrimaryError(kEpochEndedMessage);
+  return is_complete;
 }
 
 bool SettingsChange::release_conflicting_blocks(MonotonicNs now_ns) {
@@ -157,11 +169,11 @@ bool SettingsChange::start_mapping_removal() {
 }
 
 bool SettingsChange::poll_policy_batch(MonotonicNs now_ns) {
-  if (rows_.share_policy() != policy_batch_.policy && writer_.is_epoch_open(epoch_) &&
+  if (!writer_.has_appended_policy() && writer_.is_epoch_open(epoch_) &&
       !has_timed_out(now_ns, kAppendTimeoutNs)) {
     return false;
   }
-  last_batch_ = writer_.withdraw_policy(*policy_batch_.policy);
+  last_batch_ = writer_.finish_policy(epoch_, *policy_batch_.policy);
   if (last_batch_ == 0 && !writer_.is_epoch_open(epoch_)) throw NotPrimaryError(kEpochEndedMessage);
   if (last_batch_ == 0) throw std::runtime_error(kLogFullMessage);
   return true;

@@ -1,8 +1,9 @@
 // A reload on the primary: replaces the policy at one policy batch, all or nothing.
 //
-// The slow parts, which are the transfer of new firewall rules and their compilation, happen while the
-// workers run. The workers pause only for the last check for conflicts and the policy batch itself. If that
-// check finds rows of removed static mappings, a MappingRemoval runs, and the workers pause a second time.
+// The slow parts, which are the transfer of new firewall rules, their compilation and larger NAT64 indexes,
+// happen while the workers run. The workers pause only for the last check for conflicts and the policy batch
+// itself. If that check finds rows of removed static mappings, a MappingRemoval runs, and the workers pause a
+// second time.
 #pragma once
 
 #include "primary/mapping_removal.h"
@@ -43,11 +44,13 @@ class SettingsChange final : public OperatorChange {
   MonotonicNs log_rules(MonotonicNs now_ns);
 
   void derive_policy_batch();
+  // One step of Bindings::prepare_indexes().
+  bool prepare_indexes();
   // Returns false, and must be repeated, if the operator's stream is full.
   bool release_conflicting_blocks(MonotonicNs now_ns);
   // The workers are paused. Returns false if no removed or displacing static mapping has rows.
   bool start_mapping_removal();
-  // Returns whether the policy batch is in the log.
+  // Returns whether the policy batch is in the log, and then installs the policy.
   bool poll_policy_batch(MonotonicNs now_ns);
   // Whether timeout_ns has passed since the first call for the current wait.
   bool has_timed_out(MonotonicNs now_ns, MonotonicNs timeout_ns);

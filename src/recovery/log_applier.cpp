@@ -107,6 +107,8 @@ void LogApplier::compile_policy(log::BatchView batch) {
     return;
   }
   compiled_policy_->set_batch(position.batch, previous.get());
+  while (!state_.bindings.prepare_indexes(*compiled_policy_)) {
+  }
 }
 
 bool LogApplier::apply_policy_batch(log::BatchView batch) {

@@ -1,4 +1,5 @@
 #include "nat/state/sweeper.h"
+#include "nat/translate/host_binder.h"
 #include "tests/replica/log_node.h"
 
 namespace ftnat::replica {
@@ -56,6 +57,44 @@ struct Primary : LogNode {
   bool is_sealing = true;
   bool is_committing = true;
 };
+
+nat::NatSettings create_nat64_settings(std::uint32_t max_hosts) {
+  nat::NatSettings settings = LogNode::get_initial_settings();
+  settings.timeouts.udp_ms = 1000;
+  settings.nat64 = {.prefix = {{0x2001'0DB8'0064'0000, 0}, 96},
+                    .inside_prefixes = {{{0x2001'0DB8'0100'0000, 0}, 48}},
+                    .max_subscribers = 16,
+                    .max_hosts = max_hosts};
+  return settings;
+}
+
+// Of the first host of that IPv6 subscriber.
+primary::ConnectionKey open_ipv6_connection(Primary& node, std::uint64_t subscriber_number) {
+  primary::ConnectionKey key{LogNode::get_key(1000), {0x2001'0DB8'0100'0000 + subscriber_number, 1}};
+  const GroupTimeMs now_ms = node.group_clock.get_time(node.clock.now_ns);
+  node.executor.set_durable_batch(kMaxBatchIndex);
+  nat::HostPin pin;
+  EXPECT_EQ(nat::bind_host(node.executor, key.host, now_ms, pin), packet::DropReason::kNone);
+  key.flow.local_address = pin.get_id();
+  EXPECT_EQ(node.executor.process({key.flow}, now_ms, true).drop_reason, packet::DropReason::kNone);
+  return key;
+}
+
+bool is_connection_live(const Primary& node, const packet::FlowKey& key) {
+  return node.executor.find(key, node.group_clock.get_time(node.clock.now_ns)).drop_reason ==
+         packet::DropReason::kNone;
+}
+
+// Steps until the link task has just appended the policy batch of the running change.
+void run_until_policy_batch(Primary& node) {
+  const BatchIndex first_batch = node.log.get_last_batch();
+  for (int step_count = 0; step_count < 1000; ++step_count) {
+    node.run_steps(1);
+    const log::BatchHeader header = node.log.get_batch(node.log.get_last_batch()).get_header();
+    if (header.position.batch > first_batch && header.kind == log::BatchKind::kPolicy) return;
+  }
+  FAIL() << "no policy batch was appended";
+}
 
 TEST(OperatorTaskTest, ReplicaRefusesChanges) {
   Primary node;
@@ -338,18 +377,18 @@ TEST(OperatorTaskTest, ResultIsTrueIfTheEpochChangesAfterAnyStepOfAReload) {
 
 TEST(OperatorTaskTest, TerminationWaitsForAPendingBarrier) {
   Primary node;
-  std::vector<packet::FlowKey> keys;
+  std::vector<primary::ConnectionKey> keys;
   for (std::uint16_t source_port = 1000; source_port < 1600; ++source_port) {
     node.send_packet(source_port);
-    keys.push_back(LogNode::get_key(source_port));
+    keys.push_back({LogNode::get_key(source_port)});
   }
   const auto count_live_connections = [&node, keys] {
-    return std::ranges::count_if(keys, [&](const packet::FlowKey& key) {
-      return node.executor.find(key, node.group_clock.get_time(node.clock.now_ns)).drop_reason ==
+    return std::ranges::count_if(keys, [&](const primary::ConnectionKey& key) {
+      return node.executor.find(key.flow, node.group_clock.get_time(node.clock.now_ns)).drop_reason ==
              packet::DropReason::kNone;
     });
   };
-  keys.back().local_address = LogNode::kExternalAddress;  // Not a subscriber.
+  keys.back().flow.local_address = LogNode::kExternalAddress;  // Not a subscriber.
   node.is_sealing = false;
   auto reload = node.operator_task.change_settings(LogNode::get_initial_settings());
   auto termination = node.operator_task.terminate_connections(keys);
@@ -364,9 +403,133 @@ TEST(OperatorTaskTest, TerminationWaitsForAPendingBarrier) {
   EXPECT_EQ(replica.rows.compute_digest(), node.rows.compute_digest());
 }
 
+TEST(OperatorTaskTest, ATerminationSparesTheNextHostOfItsSlot) {
+  Primary node;
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings(create_nat64_settings(1))), "");
+  const primary::ConnectionKey expired_key = open_ipv6_connection(node, 1);
+  node.is_sweeping = true;
+  node.run_steps(5000);
+  nat::BindingSweeper(node.executor).sweep_all(node.group_clock.get_time(node.clock.now_ns));
+  const primary::ConnectionKey live_key = open_ipv6_connection(node, 2);
+  ASSERT_EQ(live_key.flow, expired_key.flow);
+  EXPECT_EQ(node.run_request(node.operator_task.terminate_connections({expired_key})), "");
+  EXPECT_TRUE(is_connection_live(node, live_key.flow));
+  // The address decides, and not the ID.
+  primary::ConnectionKey key_with_old_id = live_key;
+  key_with_old_id.flow.local_address = nat::get_host_id(7);
+  EXPECT_EQ(node.run_request(node.operator_task.terminate_connections({key_with_old_id})), "");
+  EXPECT_FALSE(is_connection_live(node, live_key.flow));
+}
+
+TEST(OperatorTaskTest, ATerminationWaitsUntilAnEarlierOneOfItsConnectionIsDurable) {
+  for (const bool is_row_removed : {false, true}) {
+    Primary node;
+    node.send_packet(1000);
+    node.run_steps(1);
+    const BatchIndex durable_batch = node.log.get_last_batch();
+    node.is_committing = false;
+    const auto run_without_syncs = [&](int step_count) {
+      for (; step_count > 0; --step_count) {
+        node.run_steps(1);
+        node.writer.record_release();
+        node.follower.dispatcher.set_committed_batch(node.log.get_last_batch());
+      }
+    };
+    const primary::ConnectionKey key{LogNode::get_key(1000)};
+    auto first_result = node.operator_task.terminate_connections({key});
+    node.is_sweeping = is_row_removed;
+    run_without_syncs(4000);
+    ASSERT_EQ(node.rows.find_connection(key.flow).slot == nat::kNoSlot, is_row_removed);
+    auto second_result = node.operator_task.terminate_connections({key});
+    run_without_syncs(100);
+    ASSERT_EQ(node.writer.get_durable_batch(), durable_batch);
+    EXPECT_FALSE(is_ready(second_result));
+    node.is_committing = true;
+    EXPECT_EQ(node.run_request(std::move(first_result)), "");
+    EXPECT_EQ(node.run_request(std::move(second_result)), "");
+  }
+}
+
+TEST(OperatorTaskTest, TheLinkTaskLeavesTheInstallationOfAPolicyToTheOperatorTask) {
+  Primary node;
+  auto result = node.operator_task.change_settings(create_nat64_settings(1));
+  run_until_policy_batch(node);
+  const BatchIndex policy_batch = node.log.get_last_batch();
+  EXPECT_EQ(node.get_settings(), LogNode::get_initial_settings());
+  EXPECT_TRUE(node.is_worker_paused());
+  EXPECT_FALSE(node.writer.arm_cut([](const recovery::StatePosition& /*cut*/) {}));
+  node.clock.now_ns += kSecondNs;
+  EXPECT_TRUE(node.writer.seal_batch()) << "the log must keep committing meanwhile";
+  EXPECT_EQ(node.run_request(std::move(result)), "");
+  EXPECT_EQ(node.get_settings(), create_nat64_settings(1));
+  EXPECT_EQ(node.rows.get_policy().get_batch(), policy_batch);
+  EXPECT_TRUE(node.writer.arm_cut([](const recovery::StatePosition& /*cut*/) {}));
+}
+
+TEST(OperatorTaskTest, ADemotionInstallsAnAppendedPolicy) {
+  Primary node;
+  auto result = node.operator_task.change_settings(create_nat64_settings(1));
+  run_until_policy_batch(node);
+  ASSERT_TRUE(node.writer.stop());
+  EXPECT_EQ(node.get_settings(), create_nat64_settings(1));
+  EXPECT_EQ(node.run_request(std::move(result)), "");
+  LogNode replica;
+  replica.follow_log(node);
+  EXPECT_EQ(replica.rows.compute_digest(), node.rows.compute_digest());
+}
+
+TEST(OperatorTaskTest, LargerHostIndexesAreCompleteBeforeTheWorkersPause) {
+  constexpr std::uint32_t kMaxHosts = 500'000;  // Its index takes several steps.
+  Primary node;
+  LogNode replica;
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings(create_nat64_settings(1))), "");
+  const primary::ConnectionKey key = open_ipv6_connection(node, 1);
+  node.run_steps(1);
+  replica.follow_log(node);
+  const auto policy = nat::derive_policy(node.rows, create_nat64_settings(kMaxHosts), {});
+  auto result = node.operator_task.change_settings(policy->get_settings());
+  for (int step_count = 0; step_count < 1000 && !node.is_worker_paused(); ++step_count) node.run_steps(1);
+  ASSERT_EQ(node.get_settings().nat64.max_hosts, 1);
+  EXPECT_TRUE(node.rows.bindings.prepare_indexes(*policy));
+  EXPECT_EQ(node.run_request(std::move(result)), "");
+
+  replica.receive_log(node);
+  replica.commit_log();
+  ASSERT_TRUE(replica.rows.worker_gate.run_burst(0, [&] {  // It keeps the pause from completing.
+    for (int step_count = 0; step_count < 10; ++step_count) replica.step_task(replica.follower.replay);
+  }));
+  ASSERT_EQ(replica.rows.get_policy().get_settings().nat64.max_hosts, 1);
+  EXPECT_TRUE(replica.rows.bindings.prepare_indexes(*policy));
+  replica.step_follower();
+  for (const nat::NatState* rows : {&node.rows, &replica.rows}) {
+    EXPECT_EQ(rows->get_policy().get_settings().nat64.max_hosts, kMaxHosts);
+    EXPECT_EQ(rows->bindings.find_host(key.host), nat::get_host_slot(key.flow.local_address));
+  }
+}
+
+// Changes run one at a time, and the removal of a mapping waits about 2 s for the sweeper.
+TEST(OperatorTaskTest, ExpectedFailureARemovedMappingDelaysAnUnrelatedTermination) {
+  Primary node;
+  node.is_sweeping = true;
+  node.executor.set_durable_batch(kMaxBatchIndex);
+  nat::NatSettings settings = LogNode::get_initial_settings();
+  settings.static_mappings = {
+      {packet::Protocol::kUdp, {LogNode::kSubscriberAddress, 500}, {LogNode::kExternalAddress, 500}}};
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings(settings)), "");
+  node.send_packet(500);
+  node.send_packet(1000);
+  auto removal = node.operator_task.change_settings(LogNode::get_initial_settings());
+  auto termination = node.operator_task.terminate_connections({{LogNode::get_key(1000)}});
+  node.run_steps(1000);
+  EXPECT_TRUE(is_connection_live(node, LogNode::get_key(1000))) << "the bug is fixed; invert this check";
+  EXPECT_EQ(node.run_request(std::move(removal)), "");
+  EXPECT_EQ(node.run_request(std::move(termination)), "");
+  EXPECT_FALSE(is_connection_live(node, LogNode::get_key(1000)));
+}
+
 TEST(OperatorTaskTest, DemotionInterruptsATermination) {
   Primary node;
-  auto future = node.operator_task.terminate_connections({1000, LogNode::get_key(1000)});
+  auto future = node.operator_task.terminate_connections({1000, {LogNode::get_key(1000)}});
   node.run_steps(1);
   ASSERT_TRUE(node.writer.stop());
   EXPECT_EQ(node.run_request(std::move(future)), "the primary changed; some connections may have been ended");
@@ -380,7 +543,7 @@ TEST(OperatorTaskTest, ADeposedPrimaryReportsWhetherItsSuccessorKeptTheChange) {
     node.run_steps(1);
     successor.receive_log(node);
     node.is_committing = false;
-    auto future = node.operator_task.terminate_connections({LogNode::get_key(1000)});
+    auto future = node.operator_task.terminate_connections({{LogNode::get_key(1000)}});
     node.run_steps(20);
     ASSERT_TRUE(node.writer.stop());
     node.run_steps(20);
@@ -474,10 +637,11 @@ TEST(OperatorTaskTest, ALostPolicyBatchIsUndoneWithItsRuleCountersAndCanReturn) 
   node.rows.counters.restore(0, {1, 100});
   const auto result = node.operator_task.change_settings(create_settings_with_rules());
   node.is_committing = false;
-  while (node.get_settings() == LogNode::get_initial_settings()) {
+  while (!node.writer.has_appended_policy()) {
     node.commit_log();
     node.run_steps(1);
   }
+  node.step_task(node.operator_task);  // It installs the policy.
   ASSERT_EQ(node.rows.counters.load(0).packet_count, 0);
   LogNode peer;
   peer.follow_log(node);

@@ -38,6 +38,7 @@ class LogChecker {
   // A primary appends its first batch after `parent`.
   void record_epoch(Epoch epoch, LogPosition parent);
   void record_batch(LogPosition position, const BatchRecord& record) { batches_[position] = record; }
+  void record_digest(LogPosition position, std::uint64_t digest) { batches_.at(position).digest = digest; }
   [[nodiscard]] const BatchRecord& get_batch(LogPosition position) const { return batches_.at(position); }
   // `node` has reached `position` by replay or from a snapshot.
   void check_digest(NodeIndex node, LogPosition position, std::uint64_t digest) const;

@@ -111,11 +111,15 @@ class MappingFaults {
   // While the connections are ended, just after the policy batch is sealed, or after the confirmation.
   void wait_for_fault_time(Process& primary) {
     const nat::NatState& state = primary.get_components().state;
+    const primary::LogWriter& writer = primary.get_components().writer;
     const auto policy = state.share_policy();
     const std::uint64_t choice = scheduler_.draw_below(3);
     if (choice == 0) return scheduler_.run_for(scheduler_.draw_scale(kMicrosecondNs, 2 * kSecondNs));
     world_.run_until(
-        [&] { return world_.operated_process.expired() || (choice == 1 && state.share_policy() != policy); },
+        [&] {
+          return world_.operated_process.expired() ||
+                 (choice == 1 && (writer.has_appended_policy() || state.share_policy() != policy));
+        },
         kMappingChangeTimeoutNs, choice == 1 ? 50 * kMicrosecondNs : kMillisecondNs);
   }
 

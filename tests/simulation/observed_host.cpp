@@ -35,7 +35,17 @@ void ObservedHost::check_replayed_state() {
                                   process_.compute_digest());
 }
 
+void ObservedHost::report_installed_policy() {
+  const node::NodeComponents& components = process_.get_components();
+  if (uninstalled_positions_.empty() || components.writer.has_appended_policy()) return;
+  const std::vector<LogPosition> positions = std::exchange(uninstalled_positions_, {});
+  if (components.sequencer.has_records() || components.log.get_position() != positions.back()) return;
+  const std::uint64_t digest = process_.compute_digest();
+  for (const LogPosition position : positions) world_.log_checker.record_digest(position, digest);
+}
+
 void ObservedHost::observe_state() {
+  report_installed_policy();
   report_changed_connections();
   if (has_lease()) check_lease(world_.scheduler.get_time_ns());
   has_unchecked_undo_ |= process_.get_components().follower.state.has_lost_tail();
@@ -243,8 +253,12 @@ void ObservedHost::report_batch(LogPosition parent, LogPosition position) {
       }
     });
   });
-  if (!record.digest && components.follower.state.is_writing() && !components.sequencer.has_records())
+  if (components.writer.has_appended_policy()) {
+    uninstalled_positions_.push_back(position);
+  } else if (!record.digest && components.follower.state.is_writing() &&
+             !components.sequencer.has_records()) {
     record.digest = process_.compute_digest();
+  }
   world_.log_checker.record_batch(position, record);
 }
 

@@ -91,6 +91,8 @@ class ObservedHost final : public group::StateHost {
   void report_changed_connections();
   // Makes a call that may append to the log, and reports what it appended.
   bool observe_appends(const std::function<bool()>& call);
+  // Reports the digest of uninstalled_positions_ once the rows have their policy.
+  void report_installed_policy();
   void report_batch(LogPosition parent, LogPosition position);
   // Charges a cold node the CPU time of replaying its log.
   void delay_cold_replay();
@@ -109,6 +111,7 @@ class ObservedHost final : public group::StateHost {
   std::vector<nat::Connection> connections_;  // By slot, as the ConnectionChecker knows them.
   std::uint64_t appended_bytes_ = 0;          // Of all streams, when connections_ was compared.
   bool has_unchecked_undo_ = false;
+  std::vector<LogPosition> uninstalled_positions_;  // Sealed while LogWriter::has_appended_policy().
   bool has_replay_lag_ = false;
   bool ignores_switchovers_ = false;
   bool is_promotable_ = true;

@@ -171,7 +171,8 @@ void Process::change_port_forwards(primary::PortForwardEdit edit, std::function<
 void Process::terminate_connection(packet::FlowKey key, std::function<void(Refusal)> on_end) {
   start_operation(
       [this, key] {
-        return components_->operator_task.terminate_connections({replace_alias(components_->state, key)});
+        return components_->operator_task.terminate_connections(
+            {{replace_alias(components_->state, key), convert_to_ipv6(key.local_address)}});
       },
       std::move(on_end));
 }

@@ -12,11 +12,6 @@
 namespace ftnat::nat {
 namespace {
 
-std::uint64_t pack_static_key(const StaticMapping& mapping) {
-  return std::uint64_t{mapping.external.address.value} << 32 | std::uint64_t{mapping.external.port} << 16 |
-         static_cast<std::uint64_t>(mapping.protocol);
-}
-
 // The result is sorted and disjoint.
 std::vector<Ipv4Prefix> remove_nested_prefixes(std::vector<Ipv4Prefix> prefixes) {
   std::ranges::sort(prefixes);
@@ -217,10 +212,14 @@ bool Policy::is_draining_mapping(const Connection& connection, Ipv4Address exter
 
 void Policy::set_batch(BatchIndex batch, const Policy* previous) {
   constexpr std::size_t kMaxReplacedLimitsCount = 16;
-  batch_ = last_unknown_batch_ = default_mapping_batch_ = batch;
-  mapping_batches_.reset();
+  batch_ = last_unknown_batch_ = batch;
+  if (previous == nullptr) {
+    mapping_batches_.clear();
+  } else if (previous != mapping_batch_source_) {
+    inherit_mapping_batches(*previous);
+  }
+  mapping_batch_source_ = nullptr;
   if (previous == nullptr) return;
-  if (previous->get_recovery().generation == get_recovery().generation) inherit_mapping_batches(*previous);
   last_unknown_batch_ = previous->last_unknown_batch_;
   replaced_limits_ = previous->replaced_limits_;
   if (previous->get_egress_mtus() != get_egress_mtus() ||
@@ -234,28 +233,22 @@ void Policy::set_batch(BatchIndex batch, const Policy* previous) {
 }
 
 void Policy::inherit_mapping_batches(const Policy& previous) {
-  default_mapping_batch_ = previous.default_mapping_batch_;
-  if (get_static_mappings() == previous.get_static_mappings()) {
-    mapping_batches_ = previous.mapping_batches_;
-    return;
-  }
-  MappingBatches batches;
+  mapping_batch_source_ = &previous;
+  mapping_batches_.clear();
+  if (previous.get_recovery().generation != get_recovery().generation) return;
   for (const StaticMapping& mapping : get_static_mappings()) {
     const StaticMapping* earlier =
         previous.static_mappings_.find_mapping(Side::kOutside, mapping.protocol, mapping.external);
-    const BatchIndex batch = earlier != nullptr && *earlier == mapping
-                                 ? previous.get_mapping_batch(mapping.protocol, mapping.external)
-                                 : batch_;
-    if (batch != default_mapping_batch_) batches[pack_static_key(mapping)] = batch;
+    mapping_batches_.push_back(earlier != nullptr && *earlier == mapping
+                                   ? previous.get_mapping_batch(mapping.protocol, mapping.external)
+                                   : kMaxBatchIndex);
   }
-  mapping_batches_ = std::make_shared<const MappingBatches>(std::move(batches));
 }
 
 BatchIndex Policy::get_mapping_batch(packet::Protocol protocol, Endpoint external) const {
   const StaticMapping* mapping = static_mappings_.find_mapping(Side::kOutside, protocol, external);
-  if (!mapping_batches_ || mapping == nullptr) return default_mapping_batch_;
-  const auto entry = mapping_batches_->find(pack_static_key(*mapping));
-  return entry == mapping_batches_->end() ? default_mapping_batch_ : entry->second;
+  if (mapping == nullptr || mapping_batches_.empty()) return batch_;
+  return std::min(mapping_batches_[mapping - get_static_mappings().data()], batch_);
 }
 
 std::optional<std::span<const ReplacedLimits>> Policy::find_limits_replaced_after(BatchIndex batch) const {

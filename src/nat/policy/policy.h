@@ -180,6 +180,8 @@ class Policy {
   [[nodiscard]] BatchIndex get_batch() const { return batch_; }
   // `previous` is the policy that it replaces in the log, or null if that is unknown, as in a snapshot.
   void set_batch(BatchIndex batch, const Policy* previous = nullptr);
+  // Does the part of the next set_batch(batch, &previous) whose time grows with the static mappings.
+  void inherit_mapping_batches(const Policy& previous);
   // The limits to which a recovery can return if it keeps the log up to `batch`, unless they are unknown.
   [[nodiscard]] std::optional<std::span<const ReplacedLimits>> find_limits_replaced_after(
       BatchIndex batch) const;
@@ -300,9 +302,6 @@ class Policy {
   [[nodiscard]] const TableHash& get_sender_hash() const { return sender_hash_; }
 
  private:
-  using MappingBatches =
-      std::unordered_map<std::uint64_t, BatchIndex>;  // By the key of the first external endpoint.
-
   struct AddressAssignment {
     std::uint32_t formula_index = 0;
     std::uint32_t block_count = 0;
@@ -312,7 +311,6 @@ class Policy {
   void index_assignments();
   [[nodiscard]] std::uint32_t search_assigned_block(Ipv4Address inside_address) const;
   void number_prefix_slots();
-  void inherit_mapping_batches(const Policy& previous);
 
   PolicyData data_;
   BatchIndex batch_ = 0;
@@ -336,8 +334,9 @@ class Policy {
   std::unordered_map<std::uint32_t, std::uint32_t> static_address_indexes_;
   std::vector<ReplacedLimits> replaced_limits_;  // All of those after last_unknown_batch_, in log order.
   BatchIndex last_unknown_batch_ = 0;
-  BatchIndex default_mapping_batch_ = 0;
-  std::shared_ptr<const MappingBatches> mapping_batches_;  // Those after the default. May be null.
+  // As get_static_mappings(), or empty. kMaxBatchIndex, like a missing element, stands for batch_.
+  std::vector<BatchIndex> mapping_batches_;
+  const Policy* mapping_batch_source_ = nullptr;  // From inherit_mapping_batches() until set_batch().
   ClassTimeouts timeouts_;
   std::array<std::uint16_t, kMaxClassCount> rule_class_ids_{};  // Firewall::find_class_id(), by class index.
   // The second word of a port's hash is a port, so these are not among those.

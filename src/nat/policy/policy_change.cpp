@@ -102,19 +102,29 @@ bool has_drained_address(const NatState& state, const Policy& policy, GroupTimeM
   return false;
 }
 
-bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& log, log::BatchHeader header,
-                   std::shared_ptr<Policy> policy, Bytes body) {
+bool append_policy_batch(const NatState& state, log::Sequencer& sequencer, log::BatchLog& log,
+                         log::BatchHeader header, Policy& policy, Bytes body) {
   header.kind = log::BatchKind::kPolicy;
   header.position.batch = sequencer.get_open_batch();
   if (!log.append(log::BatchView(log::build_batch(header, body).data()))) return false;
   sequencer.open_batch(header.position.batch + 1);
+  policy.set_batch(header.position.batch, state.share_policy().get());
+  return true;
+}
+
+void install_appended_policy(NatState& state, std::shared_ptr<const Policy> policy) {
   const auto previous = state.share_policy();
-  policy->set_batch(header.position.batch, previous.get());
   state.pool.vacate_generation(*policy);
   // The writers' shares and cached slots may exceed a lower limit.
   if (previous && policy->get_max_connections() < previous->get_max_connections())
     state.slots.reset(state.get_connection_end_slot(), state.slots.get_used_count());
   state.install_policy(std::move(policy));
+}
+
+bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& log, log::BatchHeader header,
+                   std::shared_ptr<Policy> policy, Bytes body) {
+  if (!append_policy_batch(state, sequencer, log, header, *policy, body)) return false;
+  install_appended_policy(state, std::move(policy));
   return true;
 }
 

@@ -28,8 +28,14 @@ std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeM
 // the policy again would retire it.
 bool has_drained_address(const NatState& state, const Policy& policy, GroupTimeMs now);
 
-// Appends the policy batch with `body`, the encoding of `policy`, and installs it. No writer may be running
-// and the sequencer has no records. Returns false if the log is full.
+// Appends the policy batch with `body`, the encoding of `policy`, and sets that policy's batch. The sequencer
+// has no records. Returns false if the log is full.
+bool append_policy_batch(const NatState& state, log::Sequencer& sequencer, log::BatchLog& log,
+                         log::BatchHeader header, Policy& policy, Bytes body);
+// Follows it, and takes a time that grows with the policy. No writer may run from the start of the first
+// until the end of the second.
+void install_appended_policy(NatState& state, std::shared_ptr<const Policy> policy);
+// Both of them.
 bool append_policy(NatState& state, log::Sequencer& sequencer, log::BatchLog& log, log::BatchHeader header,
                    std::shared_ptr<Policy> policy, Bytes body);
 

@@ -52,13 +52,27 @@ void Bindings::prefault(const Policy& policy) const {
   hosts.prefault(policy.get_host_end_slot());
 }
 
-void Bindings::install_policy(const Policy& policy) {
-  const std::lock_guard guard(lock);  // Other threads call find_prefix().
-  used_prefixes_.extend_index(policy.get_prefix_end_slot(), [this](std::uint32_t slot) {
-    return compute_hash(prefixes.load(slot).row.get_prefix());
+std::uint64_t Bindings::compute_prefix_hash(std::uint32_t slot) const {
+  return compute_hash(prefixes.load(slot).row.get_prefix());
+}
+
+std::uint64_t Bindings::compute_host_hash(std::uint32_t slot) const {
+  return compute_hash(hosts.load(slot).row.address);
+}
+
+bool Bindings::prepare_indexes(const Policy& policy) {
+  return used_prefixes_.prepare_index(policy.get_prefix_end_slot(), lock, [this](std::uint32_t slot) {
+    return compute_prefix_hash(slot);
+  }) && used_hosts_.prepare_index(policy.get_host_end_slot(), lock, [this](std::uint32_t slot) {
+    return compute_host_hash(slot);
   });
-  used_hosts_.extend_index(policy.get_host_end_slot(),
-                           [this](std::uint32_t slot) { return compute_hash(hosts.load(slot).row.address); });
+}
+
+void Bindings::install_policy(const Policy& policy) {
+  used_prefixes_.extend_index(policy.get_prefix_end_slot(), lock,
+                              [this](std::uint32_t slot) { return compute_prefix_hash(slot); });
+  used_hosts_.extend_index(policy.get_host_end_slot(), lock,
+                           [this](std::uint32_t slot) { return compute_host_hash(slot); });
 }
 
 void Bindings::clear() {

@@ -87,6 +87,9 @@ class Bindings {
   // Any thread may call these two at any time.
   void extend_tables(const Policy& policy);
   void prefault(const Policy& policy) const;
+  // Does a bounded part of the work that install_policy(policy) would need for larger indexes, and returns
+  // whether none is left. The caller is a writer, and the others may run only on the primary.
+  bool prepare_indexes(const Policy& policy);
   // These two exclude writers and workers.
   void install_policy(const Policy& policy);
   void clear();
@@ -110,6 +113,9 @@ class Bindings {
   [[nodiscard]] std::uint64_t compute_hash(const Ipv6Prefix& prefix) const {
     return hash_(prefix.address.high, prefix.length);
   }
+
+  [[nodiscard]] std::uint64_t compute_prefix_hash(std::uint32_t slot) const;
+  [[nodiscard]] std::uint64_t compute_host_hash(std::uint32_t slot) const;
 
   alignas(kCacheLineBytes) TableHash hash_;
   IndexedSlotSet used_prefixes_;

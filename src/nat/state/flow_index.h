@@ -77,6 +77,10 @@ class FlowIndex {
   void erase(std::uint64_t hash, std::uint32_t slot);
 
   void prefault() const { buckets_.prefault(); }
+  // The bytes from begin_offset to end_offset, which is at most get_size_bytes().
+  void prefault(std::size_t end_offset, std::size_t begin_offset) const {
+    buckets_.prefault(end_offset / sizeof(Bucket), begin_offset / sizeof(Bucket));
+  }
   void clear() const { buckets_.clear(); }
   [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }
 
