@@ -110,6 +110,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [NAT64 behind routers: IPv6 routes in the IPv4 sessions](nat64-routed.md)
 - [Attaching behind routers](routed-attachment.md)
 - [The kernel's table and the fence](kernel-table-and-fence.md)
+- [A router's fence that does not wait for the routes](fence-by-bfd.md)
 - [The survivors outrank a silent node](survivor-med.md)
 - [One way to judge a path](one-way-to-judge-a-path.md)
 - [Probes that yield](probes-that-yield.md)

@@ -1,0 +1,20 @@
+# A router's fence that does not wait for the routes
+
+A paused node's lease ends after 500 ms, and BFD expires after at most 400. A router thus has 100 ms to close its fence, which it did by removing the node's routes, one by one.
+A tester (a model) held a packet at its transmit call for 600 ms. It reached the server in 0 of 12 pauses with 4,096 prefixes, 2 of 6 with 16,384, and 6 of 6 with 32,768. A pool may have 65,536.
+
+| Option | Result |
+| --- | --- |
+| The node announces one more route, and the fence also requires that one | Not built. It would be one of the table's 32,769 routes, and nothing makes BIRD remove it first. A router with the new file would also fence every node of 0.5.0 |
+| A static route with `bfd` on the router, in a table of its own | Not built. It needs a line for each node, and waits for BIRD's main loop, which is then busy with the survivors' MED 5 |
+| An nftables set that each BFD Up packet renews for 300 ms | Not built. It would cut off a node whose BFD is missing or slow, which today forwards without being `protected` |
+| nftables closes the interface at the BFD packet that reports the expiry | Chosen. BIRD's BFD has its own thread, and the kernel sees both directions. It changes neither the nodes nor `bird.conf` |
+| Refuse over 4,096 prefixes | Not needed for Linux routers. It would take working pools away, and the limit of another router is unknown |
+
+With 32,768 prefixes and the same nodes, at a load average of 60 to 120 on 32 CPUs, the old `fence.nft` passed 3 of 4 held packets, and the new one 0 of 9.
+
+The first idea was one set that any Up packet clears. But a machine that resumes can send Up before it notices its own timeout, just when its late frame leaves. So each end has a set, which only its own Up clears.
+A BGP session can also return before its BFD does, so the router's OPEN clears both. Only a session that was up can close the fence.
+
+Still open: other routers, and Linux routers with the old file, depend on their speed, and a node cannot see that. The IPv6 fence still waits for its one route.
+The routers also move inbound traffic route by route, so with 32,768 prefixes a crash costs over a second (`tests/known_bugs/large_pool_prolongs_crash`).

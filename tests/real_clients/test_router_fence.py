@@ -1,0 +1,82 @@
+"""fence.nft alone. Sockets stand for the daemons, and the router never removes the node's route."""
+import socket
+from contextlib import ExitStack
+
+from network import DEFAULT_TIMEOUT_S, wait_until
+from routed_network import FENCE_TABLE, RoutedNetwork, get_edge_address, get_link_address
+from test_routed import count_fenced_packets
+
+# The first two bytes of a BFD control packet: the version and diagnostic, and the state.
+BFD_UP, BFD_EXPIRED, BFD_ADMIN_DOWN = b"\x20\xc0", b"\x21\x40", b"\x27\x00"
+BGP_OPEN, BGP_KEEPALIVE = (b"\xff" * 16 + b"\x00\x13" + message_type for message_type in (b"\x01", b"\x04"))
+
+
+def test_an_expired_bfd_session_closes_the_fence_while_the_routes_stay(routed_network: RoutedNetwork) -> None:
+    network, node, router = routed_network, "a", "outside1"
+    addresses = {host: get_link_address(node, "outside", host) for host in (node, router)}
+    addresses["border"] = get_edge_address("outside", "border")
+    for host in (node, router):
+        network.kill_daemon(host)
+    network.configure(node, f"route add {addresses['border']} via {addresses[router]}")
+    network.configure(router, f"route add {addresses[node]} dev node-{node} table {FENCE_TABLE}")
+    network.configure("border", f"route add {addresses[node]} via {get_edge_address('outside', router)}")
+    # The daemons may have had a session.
+    for set_name in ("bfd_up", "expired_at_node", "expired_at_router"):
+        network.run(router, f"nft flush set ip ftnat_fence {set_name}")
+
+    with ExitStack() as stack:
+        def open_socket(host: str, socket_type: int, port: int) -> socket.socket:
+            with network.enter(host):
+                result = stack.enter_context(socket.socket(socket.AF_INET, socket_type))
+            result.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            result.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, 255)
+            result.settimeout(DEFAULT_TIMEOUT_S)
+            result.bind((addresses[host], port))
+            return result
+
+        bfd_sockets = {host: open_socket(host, socket.SOCK_DGRAM, 3784) for host in (node, router)}
+        sender, receiver = (open_socket(host, socket.SOCK_DGRAM, 9000) for host in (node, "border"))
+        listener = open_socket(node, socket.SOCK_STREAM, 179)
+        listener.listen()
+        router_bgp = open_socket(router, socket.SOCK_STREAM, 0)
+        router_bgp.connect(listener.getsockname())
+        node_bgp = stack.enter_context(listener.accept()[0])
+
+        def send_bfd(host: str, header: bytes) -> None:
+            peer = bfd_sockets[router if host == node else node]
+            bfd_sockets[host].sendto(header.ljust(24, b"\0"), peer.getsockname())
+            while not peer.recv(100).startswith(header):
+                pass
+
+        def send_bgp(message: bytes) -> None:
+            router_bgp.sendall(message)
+            assert node_bgp.recv(100) == message
+
+        def check_fence(is_open: bool) -> None:
+            fenced_count = count_fenced_packets(network)
+            sender.sendto(str(is_open).encode(), receiver.getsockname())
+            if is_open:
+                assert receiver.recv(100) == b"True"
+            else:
+                wait_until(lambda: count_fenced_packets(network) > fenced_count, "fenced packet")
+
+        for host, peer_host in ((node, router), (router, node)):
+            send_bfd(host, BFD_EXPIRED)  # BFD has not been up.
+            check_fence(is_open=True)
+            send_bfd(router, BFD_UP)
+            send_bfd(host, BFD_ADMIN_DOWN)
+            check_fence(is_open=True)
+
+            send_bfd(router, BFD_UP)
+            send_bfd(host, BFD_EXPIRED)
+            send_bfd(peer_host, BFD_UP)  # That end has not noticed yet.
+            send_bgp(BGP_KEEPALIVE)
+            check_fence(is_open=False)
+            send_bfd(host, BFD_UP)
+            check_fence(is_open=True)
+
+            send_bfd(router, BFD_UP)
+            send_bfd(host, BFD_EXPIRED)
+            check_fence(is_open=False)
+            send_bgp(BGP_OPEN)
+            check_fence(is_open=True)
