@@ -20,6 +20,34 @@ TEST(ZebraMonitor, FindsOnlyTheSocketOfZebra) {
       1664);
 }
 
+TEST(ZebraMonitor, FindsOnlyTheListeningSocketOfBgpd) {
+  const std::string table =
+      "Num       RefCount Protocol Flags    Type St Inode Path\n"
+      "000000002ac62cb4: 00000002 00000000 00010000 0001 01 4100 /run/frr/bfdd.vty\n"
+      "00000000d83c36ea: 00000003 00000000 00000000 0001 03 4200 /run/frr/bgpd.vty\n";
+  EXPECT_EQ(find_bgpd_inode(table), std::nullopt);
+  EXPECT_EQ(find_bgpd_inode(table +
+                            "000000006e42be13: 00000002 00000000 00010000 0001 01  4300 /run/frr/bgpd.vty\n"),
+            4300);
+}
+
+TEST(ZebraMonitor, OnlyTheBgpdThatOutlivedAZebraIsOrphaned) {
+  OrphanedBgpdDetector detector;
+  const auto record_daemons = [&](bool has_zebra, std::optional<std::uint64_t> bgpd_inode) {
+    detector.record_daemons(has_zebra, detector.needs_bgpd_inode(has_zebra) ? bgpd_inode : std::nullopt);
+    return detector.is_orphaned();
+  };
+  EXPECT_FALSE(record_daemons(false, 1));  // bgpd starts first.
+  EXPECT_FALSE(record_daemons(true, 1));
+  EXPECT_TRUE(record_daemons(false, 1));
+  EXPECT_TRUE(record_daemons(true, 1));  // zebra restarts alone.
+  EXPECT_FALSE(record_daemons(true, 2));
+
+  EXPECT_TRUE(record_daemons(false, 2));
+  EXPECT_FALSE(record_daemons(false, 3));  // Both restart, bgpd first.
+  EXPECT_FALSE(record_daemons(true, 3));
+}
+
 TEST(ZebraMonitor, AStallLastsWhileTheBacklogDoesNotShrink) {
   ZebraMonitor monitor;
   MonotonicNs now_ns = kSecondNs;

@@ -157,6 +157,7 @@ def test_a_node_is_no_protection_while_bgpd_runs_without_its_zebra(routed_networ
         vty = socket.socket(socket.AF_UNIX)
     with events, vty:
         vty.bind("\0/run/frr/bgpd.vty")
+        vty.listen()
         events.bind((0, ZEBRA_NETLINK_GROUPS))
         group.wait_for_reason("a", "zebra is stalled")
         events.close()

@@ -29,6 +29,7 @@ struct BgpConnection {
   Ipv4Address remote_address;
   std::uint32_t last_send_age_ms = 0;
   TcpTotals totals{};  // All zeros if the kernel's tcp_info is shorter.
+  inet_diag_sockid socket_id{};
 };
 
 int add_bgp_connection(nl_msg* message, void* connections) {
@@ -44,6 +45,7 @@ int add_bgp_connection(nl_msg* message, void* connections) {
                            socket.idiag_wqueue != 0 ? 0 : info.tcpi_last_data_sent};
   if (nla_memcpy(&connection.totals, attribute, sizeof(TcpTotals)) != sizeof(TcpTotals))
     connection.totals = {};
+  connection.socket_id = socket.id;
   static_cast<std::vector<BgpConnection>*>(connections)->push_back(connection);
   return NL_OK;
 }
@@ -96,6 +98,19 @@ std::set<Ipv4Address> list_bgp_peers(const std::vector<Ipv4Address>& local_addre
       peers.insert(connection.remote_address);
   }
   return peers;
+}
+
+// The kernel handles each request within the send call. A connection may have ended since the dump, so the
+// answers are not read.
+void reset_bgp_connections(const std::vector<Ipv4Address>& local_addresses) {
+  const port::NetlinkPointer<nl_sock> socket(nl_socket_alloc());
+  if (!socket || nl_connect(socket.get(), NETLINK_SOCK_DIAG) < 0) return;
+  for (const BgpConnection& connection : dump_bgp_connections()) {
+    if (std::ranges::count(local_addresses, connection.local_address) == 0) continue;
+    inet_diag_req_v2 request{
+        .sdiag_family = AF_INET, .sdiag_protocol = IPPROTO_TCP, .id = connection.socket_id};
+    nl_send_simple(socket.get(), SOCK_DESTROY, 0, &request, sizeof request);
+  }
 }
 
 }  // namespace ftnat::attach

@@ -27,4 +27,8 @@ BgpOutput read_bgp_output(const std::vector<Ipv4Address>& routers);
 // diagnostics for TCP.
 std::set<Ipv4Address> list_bgp_peers(const std::vector<Ipv4Address>& local_addresses);
 
+// Resets the established BGP connections on local_addresses, so that the routers end those sessions at once.
+// It has no effect on a kernel without CONFIG_INET_DIAG_DESTROY.
+void reset_bgp_connections(const std::vector<Ipv4Address>& local_addresses);
+
 }  // namespace ftnat::attach

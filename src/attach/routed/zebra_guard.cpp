@@ -51,10 +51,13 @@ void ZebraGuard::check_zebra(bool is_withdrawn, MonotonicNs now_ns) {
     next_check_ns_ = now_ns + kZebraSearchIntervalNs;
     std::optional<std::uint64_t> backlog_bytes =
         find_zebra_backlog_bytes(read_input_file("/proc/thread-self/net/netlink", kMaxTableBytes));
+    const bool has_zebra = backlog_bytes.has_value();
+    std::optional<std::uint64_t> bgpd_inode;
+    if (has_seen_zebra_ && orphan_detector_.needs_bgpd_inode(has_zebra))
+      bgpd_inode = find_bgpd_inode(read_input_file("/proc/thread-self/net/unix", kMaxTableBytes));
+    orphan_detector_.record_daemons(has_zebra, bgpd_inode);
     // A bgpd that has outlived its zebra gets no events either.
-    if (!backlog_bytes && has_seen_zebra_ &&
-        has_bgpd_socket(read_input_file("/proc/thread-self/net/unix", kMaxTableBytes)))
-      backlog_bytes = UINT64_MAX;
+    if (orphan_detector_.is_orphaned() || (!has_zebra && bgpd_inode)) backlog_bytes = UINT64_MAX;
     if (backlog_bytes) next_check_ns_ = now_ns;
     has_seen_zebra_ |= backlog_bytes.has_value();
     monitor_.record_backlog(backlog_bytes.value_or(0), now_ns);
@@ -83,6 +86,9 @@ void ZebraGuard::set_bgp_blocked(bool is_blocked) {
   if (has_rules_ == is_blocked) return;
   has_rules_.reset();  // If a change fails, only some exist.
   is_blocking_bgp_.set(is_blocked);
+  // The rules also stop bgpd's NOTIFICATION, and bfdd keeps sending. A router that misses the BFD session's
+  // brief Down state would keep the routes until BGP's hold time.
+  if (is_blocked) reset_bgp_connections(addresses_);
   for (const Ipv4Address address : addresses_) {
     for (const bool is_source_port : {false, true}) change_rule(address, is_source_port, is_blocked);
   }

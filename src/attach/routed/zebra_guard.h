@@ -1,5 +1,5 @@
 // Keeps bgpd from announcing routes that this node cannot withdraw, while FRR's zebra is stalled. One
-// that has ended counts as stalled while bgpd runs.
+// that has ended counts as stalled while bgpd runs, and so does its successor until that bgpd has ended.
 //
 // bgpd would announce them again in each new session, also after this process has ended. So policy rules of
 // the kernel, which outlive the process, block BGP on the traffic interfaces. This process or the next one
@@ -38,6 +38,7 @@ class ZebraGuard {
   std::vector<Ipv4Address> addresses_;
   const port::NetlinkPointer<nl_sock> socket_ = port::open_netlink_socket();
   ZebraMonitor monitor_;
+  OrphanedBgpdDetector orphan_detector_;
   RetriedStep check_step_{"checking FRR's zebra"};
   std::optional<bool> has_rules_;  // Empty at first, since an earlier process may have left them.
   MonotonicNs next_check_ns_ = 0;

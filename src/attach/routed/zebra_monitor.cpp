@@ -36,7 +36,25 @@ std::optional<std::uint64_t> find_zebra_backlog_bytes(const std::string& table) 
   return backlog_bytes;
 }
 
-bool has_bgpd_socket(const std::string& table) { return table.find("/bgpd.vty\n") != std::string::npos; }
+std::optional<std::uint64_t> find_bgpd_inode(const std::string& table) {
+  constexpr std::uint32_t kListeningFlag = 0x10000;  // An accepted connection has the same path.
+  std::istringstream lines(table);
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.ends_with("/bgpd.vty")) continue;
+    std::string ignored;
+    std::uint32_t flags = 0;
+    std::uint64_t inode = 0;
+    std::istringstream fields(line);
+    fields >> ignored >> ignored >> ignored >> std::hex >> flags >> ignored >> ignored >> std::dec >> inode;
+    if (fields && (flags & kListeningFlag) != 0) return inode;
+  }
+  return std::nullopt;
+}
+
+void OrphanedBgpdDetector::record_daemons(bool has_zebra, std::optional<std::uint64_t> bgpd_inode) {
+  if (std::exchange(had_zebra_, has_zebra) && !has_zebra) orphan_inode_ = bgpd_inode;
+  if (bgpd_inode != orphan_inode_) orphan_inode_.reset();
+}
 
 void ZebraMonitor::record_backlog(std::uint64_t backlog_bytes, MonotonicNs now_ns) {
   constexpr MonotonicNs kMaxStepNs = 100 * kMillisecondNs;

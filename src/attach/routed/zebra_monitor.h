@@ -13,8 +13,23 @@ namespace ftnat::attach {
 // The unread bytes of zebra's socket in `table`, the text of /proc/net/netlink. Empty if it has no such
 // socket.
 std::optional<std::uint64_t> find_zebra_backlog_bytes(const std::string& table);
-// Whether `table`, the text of /proc/net/unix, has the VTY socket of FRR's bgpd.
-bool has_bgpd_socket(const std::string& table);
+// The inode of the listening VTY socket of FRR's bgpd in `table`, the text of /proc/net/unix. It identifies
+// that process.
+std::optional<std::uint64_t> find_bgpd_inode(const std::string& table);
+
+// A bgpd that has outlived its zebra keeps the routes that it had then. It connects to a new zebra up to 10 s
+// after that one's start, which cannot report the routes that were removed before it.
+class OrphanedBgpdDetector {
+ public:
+  // Whether record_daemons() reads bgpd_inode.
+  [[nodiscard]] bool needs_bgpd_inode(bool has_zebra) const { return !has_zebra || is_orphaned(); }
+  void record_daemons(bool has_zebra, std::optional<std::uint64_t> bgpd_inode);
+  [[nodiscard]] bool is_orphaned() const { return orphan_inode_.has_value(); }
+
+ private:
+  bool had_zebra_ = false;
+  std::optional<std::uint64_t> orphan_inode_;
+};
 
 // What the group loses without this node's routes.
 enum class NodeNeed : std::uint8_t {
