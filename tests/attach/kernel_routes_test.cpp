@@ -116,6 +116,47 @@ TEST_P(KernelRoutesTest, FollowsNexthopObjects) {
   EXPECT_EQ(find_next_hop(UINT32_MAX), kFirstRouter);
 }
 
+// `other` is the gateway. Each end has a former MAC address of the other, and would trust it for an hour.
+TEST_P(KernelRoutesTest, CorrectsTheIpv6NeighbourEntriesOfBothEnds) {
+  run_shell(R"(for link in outside other; do
+                 sysctl --quiet net.ipv6.conf.$link.disable_ipv6=0 net.ipv6.neigh.$link.base_reachable_time_ms=7200000
+               done
+               ip link set outside address 02:00:00:00:01:01
+               ip link set other address 02:00:00:00:01:02
+               ip address add 2001:db8::1/64 dev outside nodad
+               ip address add fe80::2/64 dev other nodad
+               ip neighbour add fe80::2 dev outside lladdr 02:00:00:00:00:02 nud reachable
+               ip neighbour add 2001:db8::1 dev other lladdr 02:00:00:00:00:01 nud reachable
+               ip route add 2001:db8:100::/40 via fe80::2 dev outside table 101)");
+  routes_ = std::make_unique<KernelRoutes>(port::read_interface("outside"), 101, AddressSet(), true);
+  const auto has_current_mac = [&] {
+    routes_->step(now_ns_ += kSecondNs);
+    return routes_->get_ipv6_routes()->gateway_macs.at(parse_ipv6_address("fe80::2").value()) ==
+           port::read_interface("other").mac;
+  };
+  for (int attempt = 0; attempt < 200 && !has_current_mac(); ++attempt)
+    routes_->wait_for_work(100 * kMillisecondNs);
+  EXPECT_TRUE(has_current_mac());
+  run_shell("ip neighbour show 2001:db8::1 dev other | grep --quiet 02:00:00:00:01:01");
+}
+
+TEST_P(KernelRoutesTest, AnIpv6AddressIsPendingWhileEachGlobalOneIsTentative) {
+  run_shell(
+      R"(sysctl --quiet net.ipv6.conf.outside.accept_dad=1 net.ipv6.neigh.outside.retrans_time_ms=3600000
+               sysctl --quiet net.ipv6.conf.outside.disable_ipv6=0 net.ipv6.conf.other.disable_ipv6=0
+               ip address add 2001:db8:1::1/64 dev other nodad
+               ip address add fe80::1/64 dev outside nodad
+               ip address add 2001:db8::1/64 dev outside)");
+  routes_ = std::make_unique<KernelRoutes>(port::read_interface("outside"), 101, AddressSet(), true);
+  EXPECT_TRUE(routes_->is_ipv6_address_pending());
+  run_shell(R"(ip address add 2001:db8::2/64 dev outside nodad
+               while ip address show dev outside tentative | grep --quiet 2001:db8::2/; do sleep 0.01; done)");
+  routes_->step(now_ns_);
+  EXPECT_FALSE(routes_->is_ipv6_address_pending());
+  configure_kernel("address flush dev outside scope global");
+  EXPECT_FALSE(routes_->is_ipv6_address_pending());
+}
+
 TEST_P(KernelRoutesTest, FollowsIpv6RoutesAndNamesTheirRoutersInIpv4) {
   run_shell(R"(sysctl --quiet net.ipv6.conf.outside.disable_ipv6=0 net.ipv6.conf.lo.disable_ipv6=0
                for host in 2 3; do ip neighbour add fe80::$host dev outside lladdr 02:00:00:00:00:0$host; done)");

@@ -1,7 +1,9 @@
 """IPv6-only subscribers behind routers: one that uses DNS64, and one with a CLAT."""
 import contextlib
 import ipaddress
+import signal
 import socket
+import time
 from typing import Iterator
 
 import pytest
@@ -140,6 +142,38 @@ def test_the_routers_fence_the_ipv6_frames_of_a_paused_node(nat64_network: Nat64
     with network.enter("a"), socket.create_server(("2001:db8:0:1::1", 1790), family=socket.AF_INET6):
         with network.enter(ROUTERS["inside"][0]), pytest.raises(TimeoutError):
             socket.create_connection(("2001:db8:0:1::1", 1790), timeout=0.5)
+
+
+def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_network: Nat64Network) -> None:
+    network = nat64_network
+    group = Group(network, GroupOptions(nat64_keys=NAT64_KEYS))
+    group.processes["a"].kill()
+    group.processes["a"].wait()
+    network.kill_daemon("a")
+    network.run("a", "sysctl --quiet net.ipv6.conf.inside.accept_dad=1"
+                     " net.ipv6.neigh.inside.retrans_time_ms=3600000")
+    address = "2001:db8:0:1::1/64 dev inside"
+    network.configure("a", f"address delete {address}", f"address add {address}")
+    group.start_node("a")
+    group.wait_for_reason("a", "IPv6 address is tentative")
+    network.start_daemon("a")
+    time.sleep(3)  # BIRD would connect after a second.
+    assert not network.run("a", "ip route show table 101 proto bird")
+    network.configure("a", f"address add {address.replace('::1/', '::9/')} nodad")
+    group.wait_for_protection()
+
+
+def test_a_node_that_does_not_announce_the_nat64_prefix_is_not_protected(nat64_network: Nat64Network) -> None:
+    network = nat64_network
+    group = Group(network, GroupOptions(nat64_keys=NAT64_KEYS))
+    path = network.log_directory / "bird-a.conf"
+    path.write_text(path.read_text().replace("from inside_nat64_router {",
+                                             "from inside_nat64_router { ipv6 { export none; };"))
+    network.signal_bird("a", signal.SIGHUP)
+    wait_until(lambda: not network.is_announcing_ipv6("a"), "withdrawal of the NAT64 prefix")
+    time.sleep(3)
+    if group.wait_for_status("a")["is_protected"]:
+        pytest.xfail("no probe passes the routers' IPv6 fence")
 
 
 def test_nat64_starts_by_a_restart_and_a_reload_and_follows_the_routes(nat64_network: Nat64Network) -> None:

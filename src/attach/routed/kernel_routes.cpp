@@ -1,14 +1,29 @@
 #include "attach/routed/kernel_routes.h"
 
+#include <fstream>
+
 #include "base/socket.h"
 
 namespace ftnat::attach {
 
 KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table,
                            const AddressSet& destinations, bool reads_ipv6)
-    : ipv4_(interface, table), source_mac_(interface.mac, {.requires_switch_filter = false}, 0) {
-  if (reads_ipv6) ipv6_.emplace(interface, table);
+    : interface_index_(interface.index),
+      ipv4_(interface, table),
+      source_mac_(interface.mac, {.requires_switch_filter = false}, 0) {
+  if (reads_ipv6) {
+    ipv6_.emplace(interface, table);
+    solicitor_.emplace(interface);
+    read_own_ipv6_addresses();
+  }
   set_destinations(destinations);
+}
+
+std::vector<Ipv6Address> KernelRoutes::read_own_ipv6_addresses() {
+  std::ifstream table("/proc/thread-self/net/if_inet6");
+  OwnIpv6Addresses addresses = parse_own_ipv6_addresses(table, interface_index_);
+  is_ipv6_address_pending_.set(addresses.is_global_address_pending);
+  return std::move(addresses.usable);
 }
 
 void KernelRoutes::ignore_route_writer(std::uint32_t port_id) {
@@ -20,6 +35,8 @@ MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
   constexpr MonotonicNs kMaxWaitNs = 100 * kMillisecondNs;  // The delay of a stop.
   ipv4_.update_routes(now_ns);
   if (ipv6_) ipv6_->update_routes(now_ns);
+  if (solicitor_)
+    solicitor_->solicit_gateways(get_ipv6_routes()->gateway_macs, read_own_ipv6_addresses(), now_ns);
   progress_count_.add();
   return now_ns + kMaxWaitNs;
 }

@@ -1,6 +1,8 @@
 // The next hops of one side, from the kernel: those of IPv4 and, on the inside of a node with NAT64, of IPv6.
 #pragma once
 
+#include "attach/routed/gateway_solicitor.h"
+#include "attach/routed/own_ipv6_addresses.h"
 #include "attach/routed/route_reader.h"
 #include "base/address_set.h"
 #include "base/task.h"
@@ -37,6 +39,8 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   }
   [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
   [[nodiscard]] bool has_ipv6_routes() const { return ipv6_ && ipv6_->has_routes(); }
+  // See OwnIpv6Addresses::is_global_address_pending.
+  [[nodiscard]] bool is_ipv6_address_pending() const { return is_ipv6_address_pending_.get(); }
   [[nodiscard]] bool has_routes() const { return ipv4_.has_routes() || has_ipv6_routes(); }
   [[nodiscard]] std::uint64_t get_routed_address_count() const {
     return ipv4_.get_routed_address_count() + (ipv6_ ? ipv6_->get_routed_address_count() : 0);
@@ -51,9 +55,15 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
+  // Also sets is_ipv6_address_pending_.
+  std::vector<Ipv6Address> read_own_ipv6_addresses();
+
+  const int interface_index_;
   RouteReader<Ipv4Prefix> ipv4_;
   std::optional<RouteReader<Ipv6Prefix>> ipv6_;
+  std::optional<GatewaySolicitor> solicitor_;  // With ipv6_.
   port::SourceMac source_mac_;
+  Relaxed<bool> is_ipv6_address_pending_;
   Counter progress_count_;
 };
 

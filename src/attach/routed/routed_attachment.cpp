@@ -1,5 +1,7 @@
 #include "attach/routed/routed_attachment.h"
 
+#include "base/clock.h"
+
 namespace ftnat::attach {
 namespace {
 
@@ -14,7 +16,8 @@ constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
 constexpr std::string_view kStaleRoutesFault =
     "the routing daemon keeps the routes of a BGP session that has ended";
-constexpr std::string_view kStalledZebraFault = "the routing daemon's zebra is stalled or has ended";
+constexpr std::string_view kStalledZebraFault =
+    "the routing daemon's zebra is stalled or has ended since bgpd started";
 
 }  // namespace
 
@@ -34,6 +37,8 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       sessions_{SessionMonitor(devices, devices.get_interfaces()[0], routes_[0], announcer_),
                 SessionMonitor(devices, devices.get_interfaces()[1], routes_[1], announcer_)} {
   for (KernelRoutes& routes : routes_) routes.ignore_route_writer(announcer_.get_netlink_port_id());
+  // Until the first deadline, the XDP program passes the sessions' packets.
+  if (routes_[0].is_ipv6_address_pending()) devices_.set_session_deadline(get_monotonic_ns());
 }
 
 std::vector<RouterAddresses> RoutedAttachment::list_routers(std::size_t side) {
@@ -125,9 +130,12 @@ void RoutedAttachment::update_bfd(Health health, MonotonicNs now_ns) {
   // A stalled announcer or daemon cannot withdraw the routes, so the sessions must end.
   announcer_stall_.record_progress(announcer_.get_progress_count(), now_ns);
   if (get_unsent_change() == UnsentChange::kDrain) announcer_.get_zebra_guard().record_unsent_drain();
-  if (health != Health::kWithdrawn ||
+  const bool can_keep_sessions =
+      health != Health::kWithdrawn ||
       (!announcer_stall_.is_stalled() && !announcer_.get_zebra_guard().is_blocking_bgp() &&
-       get_unsent_change() != UnsentChange::kDrain))
+       get_unsent_change() != UnsentChange::kDrain);
+  // BIRD chooses a session's IPv6 next hop only at its start, and announces no IPv6 route without one.
+  if (can_keep_sessions && !routes_[0].is_ipv6_address_pending())
     devices_.set_session_deadline(std::min(now_ns, get_oldest_token_ns_()) + kSessionRenewalNs);
   for (const Side side : {Side::kInside, Side::kOutside}) {
     BfdMonitor& monitor = bfd_monitors_[to_index(side)];
@@ -149,6 +157,7 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
                                        "the outside link delays packets, which has ended its sessions"};
   // First, since this node may end its BFD sessions because of these.
   if (announcer_.get_zebra_guard().is_blocking_bgp()) return kStalledZebraFault;
+  if (routes_[0].is_ipv6_address_pending()) return "the inside interface's IPv6 address is tentative";
   if (get_unsent_change() != UnsentChange::kNone) {
     return std::ranges::count(sessions_, StaleRoutes::kAll, &SessionMonitor::get_stale_routes) != 0
                ? kStaleRoutesFault
