@@ -201,7 +201,11 @@ void check_search_stop(const std::stop_token& stop_token) {
 
 std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses,
                                             const std::stop_token& stop_token) {
-  const std::vector<std::filesystem::path> paths = list_audit_files(directory);
+  return read_audit_files(list_audit_files(directory), addresses, stop_token);
+}
+
+std::vector<AuditFile> read_audit_files(const std::vector<std::filesystem::path>& paths,
+                                        AddressFilter addresses, const std::stop_token& stop_token) {
   std::vector<AuditFile> files(paths.size());
   run_file_operations(paths.size(), [&](std::size_t index) {
     check_search_stop(stop_token);
@@ -237,6 +241,27 @@ std::optional<GroupId> parse_file_group(const std::filesystem::path& path) {
   const char* const end = name.data() + name.size();
   const auto result = std::from_chars(name.data() + offset + kGroupMarker.size(), end, id, 16);
   return result.ec == std::errc() && result.ptr == end ? std::optional(id) : std::nullopt;
+}
+
+std::vector<GroupPaths> list_group_paths(const std::filesystem::path& directory) {
+  std::vector<GroupPaths> groups;
+  for (const std::filesystem::path& path : list_group_directories(directory)) {
+    const std::optional<AuditGroup> label = read_group_label(path);
+    groups.push_back({path, label, label ? std::optional(label->id) : std::nullopt, list_audit_files(path)});
+  }
+  const std::vector<std::filesystem::path> paths = std::exchange(groups[0].paths, {});
+  const std::optional<GroupId> current_id =
+      groups[0].id || paths.empty() ? groups[0].id : parse_file_group(paths.back());
+  for (const std::filesystem::path& path : paths) {
+    const std::optional<GroupId> id = parse_file_group(path);
+    auto group = !id || id == current_id ? groups.begin() : std::ranges::find(groups, id, &GroupPaths::id);
+    if (group == groups.end()) group = groups.insert(group, {.directory = directory, .id = id});
+    group->paths.push_back(path);
+  }
+  for (GroupPaths& group : std::span(groups).subspan(1))
+    std::ranges::stable_sort(group.paths, {},
+                             [](const std::filesystem::path& path) { return path.filename(); });
+  return groups;
 }
 
 void write_sealed_audit_file(AuditFile file) {

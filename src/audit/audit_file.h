@@ -58,6 +58,8 @@ std::vector<std::filesystem::path> list_damaged_files(const std::filesystem::pat
 void check_search_stop(const std::stop_token& stop_token);
 std::vector<AuditFile> read_audit_directory(const std::filesystem::path& directory, AddressFilter addresses,
                                             const std::stop_token& stop_token = {});
+std::vector<AuditFile> read_audit_files(const std::vector<std::filesystem::path>& paths,
+                                        AddressFilter addresses, const std::stop_token& stop_token = {});
 std::vector<AuditSpan> collect_spans(const std::vector<AuditFile>& files);
 AuditCoverage compute_coverage(const std::vector<AuditFile>& files);
 
@@ -68,6 +70,18 @@ std::filesystem::path make_audit_path(const std::filesystem::path& directory, co
 // The group in a file's name. A file of a release before 0.5.0 has none, and belongs to its directory's
 // group.
 std::optional<GroupId> parse_file_group(const std::filesystem::path& path);
+
+struct GroupPaths {
+  std::filesystem::path directory;  // The audit directory itself for a group that has no archive yet.
+  std::optional<AuditGroup> label;
+  std::optional<GroupId>
+      id;  // From the label, or else from the names. Empty for the current group without one.
+  std::vector<std::filesystem::path> paths;  // In the order of their names.
+};
+// The groups of list_group_directories(), and then any others. A file that was copied into the audit
+// directory belongs to the group in its name. Without a label, the current group is that of the newest file.
+std::vector<GroupPaths> list_group_paths(const std::filesystem::path& directory);
+
 // Creates or replaces file.path atomically and durably.
 void write_sealed_audit_file(AuditFile file);
 // Seals a journal that is no longer written, and removes one without a block. Renames a damaged file to

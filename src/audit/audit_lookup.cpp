@@ -187,12 +187,11 @@ void find_concurrent_trails(std::vector<GroupTrail>& trails) {
 
 // A backup that spans a bootstrap has the earlier group's files at its top level too. Those without branch
 // IDs would pass for the current group's batches.
-void discard_archived_copies(const std::vector<std::filesystem::path>& directories, GroupTrail& current) {
+void discard_archived_copies(const std::vector<GroupPaths>& groups, GroupTrail& current) {
   std::set<std::filesystem::path> archived_names;
-  for (const std::filesystem::path& archive : std::span(directories).subspan(1)) {
-    if (const auto label = read_group_label(archive); label && label->id == current.group.id) continue;
-    for (const std::filesystem::path& path : list_audit_files(archive))
-      archived_names.insert(path.filename());
+  for (const GroupPaths& archive : std::span(groups).subspan(1)) {
+    if (archive.id == current.group.id) continue;
+    for (const std::filesystem::path& path : archive.paths) archived_names.insert(path.filename());
   }
   std::erase_if(current.files, [&](const AuditFile& file) {
     return !file.spans.empty() && file.spans[0].last.epoch < Epoch{log::kMinBranchId} &&
@@ -222,10 +221,10 @@ void split_assignments(const AddressFilter& filter, std::vector<AuditRecord>& re
 
 std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& filter) {
   std::vector<GroupTrail> trails;
-  const std::vector<std::filesystem::path> directories = list_group_directories(source.directory);
-  for (const std::filesystem::path& path : directories) {
+  const std::vector<GroupPaths> groups = list_group_paths(source.directory);
+  for (const GroupPaths& group : groups) {
     GroupTrail& trail = trails.emplace_back();
-    trail.files = read_audit_directory(path, filter, source.stop_token);
+    trail.files = read_audit_files(group.paths, filter, source.stop_token);
     for (AuditFile& file : trail.files) {
       split_assignments(filter, file.records);
       if (file.defect != FileDefect::kNone &&
@@ -236,8 +235,8 @@ std::vector<GroupTrail> read_trails(TrailSource& source, const AddressFilter& fi
       source.last_baseline_end_ms = std::max(source.last_baseline_end_ms, end_ms);
       if (end_ms > source.max_baseline_end_ms) file = {};
     }
-    trail.group = read_group_label(path).value_or(AuditGroup());
-    if (trails.size() == 1) discard_archived_copies(directories, trail);
+    trail.group = group.label.value_or(AuditGroup());
+    if (trails.size() == 1) discard_archived_copies(groups, trail);
     trail.histories = list_histories(compute_coverage(trail.files));
     trail.has_conflicts = has_conflicting_spans(collect_spans(trail.files));
     trail.has_queried_address = std::ranges::any_of(trail.files, &AuditFile::has_filtered_address);

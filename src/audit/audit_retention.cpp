@@ -142,7 +142,8 @@ bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_i
     if (spans.empty() || spans.back().last_time.wall_ms >= archive_horizon_ms) continue;
     if (std::ranges::any_of(archive.files, hooks.is_file_needed)) continue;
     std::ranges::for_each(archive.files, hooks.before_removal);
-    std::filesystem::remove_all(archive.directory);
+    for (const AuditFile& file : archive.files) std::filesystem::remove(file.path);
+    if (archive.directory != current.directory) std::filesystem::remove_all(archive.directory);
   }
   const AuditTime horizon{now_ms - retention_ms,
                           history->spans.back().last_time.group_ms - retention_ms.get_value()};

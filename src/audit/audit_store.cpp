@@ -12,7 +12,16 @@ namespace {
 namespace fs = std::filesystem;
 
 void move_files(const std::vector<fs::path>& paths, const fs::path& target) {
-  for (const fs::path& path : paths) fs::rename(path, target / path.filename());
+  for (const fs::path& path : paths) {
+    // A backup may have an earlier part of a file that has since been sealed.
+    const AuditFile existing = read_audit_file(target / path.filename(), kNoAddresses);
+    if (existing.is_sealed && existing.defect == FileDefect::kNone &&
+        !read_audit_file(path, kNoAddresses).is_sealed) {
+      fs::remove(path);
+    } else {
+      fs::rename(path, target / path.filename());
+    }
+  }
 }
 
 }  // namespace
@@ -43,10 +52,12 @@ void AuditStore::select_group(AuditGroup group, bool owns_unlabeled_files, WallT
     replace_current_group(label, group, now_wall_ms);
   }
   // A backup may have been copied here without its label.
-  if (!has_checked_names_ || !label) {
+  const auto is_foreign = [&](const fs::path& path) {
+    return parse_file_group(path).value_or(group.id) != group.id;
+  };
+  if (std::ranges::any_of(list_audit_files(directory_), is_foreign)) {
     const std::unique_lock lock(layout_mutex_);
     archive_other_groups(group.id, group, now_wall_ms);
-    has_checked_names_ = true;
   }
 }
 
@@ -107,10 +118,10 @@ void AuditStore::run_on_groups(const std::function<void(std::vector<GroupFiles>)
   {
     const std::scoped_lock cache_lock(cache_mutex_);
     decltype(sealed_spans_) listed_spans;
-    for (const fs::path& directory : list_group_directories(directory_)) {
+    for (GroupPaths& group : list_group_paths(directory_)) {
       std::vector<AuditFile> files;
       std::vector<std::size_t> unknown_indexes;
-      for (fs::path& path : list_audit_files(directory)) {
+      for (fs::path& path : group.paths) {
         const auto entry = sealed_spans_.find(path.native());
         if (entry == sealed_spans_.end()) unknown_indexes.push_back(files.size());
         files.push_back({.path = std::move(path), .is_sealed = true});
@@ -124,7 +135,8 @@ void AuditStore::run_on_groups(const std::function<void(std::vector<GroupFiles>)
         if (file.is_sealed && file.defect == FileDefect::kNone) listed_spans[file.path.native()] = file.spans;
       }
       AuditCoverage coverage = compute_coverage(files);
-      groups.push_back({directory, get_group_id(directory), std::move(files), std::move(coverage)});
+      groups.push_back({group.directory, group.id ? group.id : get_group_id(group.directory),
+                        std::move(files), std::move(coverage)});
     }
     sealed_spans_ = std::move(listed_spans);
   }

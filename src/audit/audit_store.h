@@ -13,9 +13,9 @@
 namespace ftnat::audit {
 
 struct GroupFiles {
-  std::filesystem::path directory;
-  std::optional<GroupId> id;     // Empty only for an audit directory without a label.
-  std::vector<AuditFile> files;  // In the order of their names, without records.
+  std::filesystem::path directory;  // See GroupPaths.
+  std::optional<GroupId> id;        // Empty only for an audit directory without a label.
+  std::vector<AuditFile> files;     // In the order of their names, without records.
   AuditCoverage coverage;
 };
 
@@ -31,7 +31,7 @@ class AuditStore {
   // With is_current_group, throws std::runtime_error unless the audit directory still has that label.
   void add_files(GroupId id, std::vector<AuditFile> files, bool is_current_group = false);
 
-  // In the order of list_group_directories(). Opens a sealed file only the first time that it is listed.
+  // In the order of list_group_paths(). Opens a sealed file only the first time that it is listed.
   std::vector<GroupFiles> list_groups();
   // Calls function(list_groups()) while no file moves between directories.
   void run_on_groups(const std::function<void(std::vector<GroupFiles>)>& function);
@@ -46,7 +46,6 @@ class AuditStore {
                              WallTimeMs now_wall_ms);
 
   const std::filesystem::path directory_;
-  bool has_checked_names_ = false;  // Owned by the thread that calls select_group().
   std::shared_mutex layout_mutex_;  // Exclusive while files move between directories. Before cache_mutex_.
   std::mutex cache_mutex_;
   std::unordered_map<std::string, std::vector<AuditSpan>> sealed_spans_;  // By path.

@@ -278,7 +278,11 @@ bool EventExporter::has_unsettled_events() {
     ExportCursor cursor;
     cursor.merge_progress(entry.second.cursor.get_progress());
     EventBuffer backlog;
-    return !source_.read_due_batches(cursor, backlog, 1).events.empty();
+    ExportBatches round = source_.read_due_batches(cursor, backlog, 1);
+    if (std::atomic<std::uint64_t> dropped_count{0}; options_.connection_store != nullptr)
+      ConnectionFeed(*options_.connection_store, primary_batches_, cursor, dropped_count)
+          .add_due_batches(/*is_primary=*/true, 1, round);
+    return !round.events.empty() || !round.connections.empty();
   });
 }
 

@@ -12,30 +12,40 @@ namespace {
 
 // No log reaches this batch index.
 constexpr BatchIndex kImpliedReleaseOffset{kMaxBatchIndex.get_value() / 2};
-constexpr WallTimeMs kNoEndMs{INT64_MAX};
 
 // The first and the last allocation or release of one block or static mapping.
 struct PortRecords {
   AuditRecord first;
   AuditRecord last;
 };
-using PortKey = std::pair<std::uint64_t, std::uint32_t>;
+using PortKey = std::pair<std::uint64_t, std::uint64_t>;
 using RecordsByPort = std::unordered_map<PortKey, PortRecords, boost::hash<PortKey>>;
 
 PortKey pack_port_key(const nat::NatEvent& event) {
   return {std::uint64_t{event.external_address.value} << 32 | std::uint64_t{event.first_port} << 16 |
               static_cast<std::uint8_t>(event.protocol),
-          event.remote_address.value};
+          std::uint64_t{event.last_port} << 32 | event.remote_address.value};
 }
 
 bool is_allocation(const AuditRecord& record) {
   return record.event.kind == nat::NatEventKind::kPortsAllocated;
 }
 
-// Of the records of `history` after start_batch and up to end_ms. Files may overlap, and be in any order.
+// The records up to `batch` count, and those up to time_ms.
+struct FoldEnd {
+  BatchIndex batch = kMaxBatchIndex;
+  WallTimeMs time_ms{INT64_MAX};
+};
+
+// A recovery's branch begins with the batches that it has committed for the earlier one.
+FoldEnd get_recovery_end(const EndedHistory& ended) {
+  return {ended.next_position.batch - 1, ended.release_ms + 1};
+}
+
+// Of the records of `history` after start_batch and up to `end`. Files may overlap, and be in any order.
 // It starts with the newest, so each entry's last record is right even if deadline_ns ends it early.
 RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history, BatchIndex start_batch,
-                           WallTimeMs end_ms, const std::stop_token& stop_token,
+                           const FoldEnd& end, const std::stop_token& stop_token,
                            MonotonicNs deadline_ns = MonotonicNs{INT64_MAX}) {
   const AuditSpan* baseline = history.find_baseline();
   RecordsByPort records;
@@ -47,7 +57,8 @@ RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history,
     const AuditSpan& span = listed.spans.front();
     const bool is_baseline = span.has_flag(AuditSpan::kBaseline);
     const auto has_branch = [&](const AuditSpan& other) { return other.last.epoch == span.last.epoch; };
-    if (listed.spans.back().last.batch <= start_batch || span.first_time.wall_ms > end_ms ||
+    if (listed.spans.back().last.batch <= start_batch ||
+        (span.predecessor.batch >= end.batch && span.first_time.wall_ms > end.time_ms) ||
         (is_baseline ? baseline == nullptr || span != *baseline
                      : std::ranges::none_of(history.spans, has_branch)))
       continue;
@@ -55,7 +66,7 @@ RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history,
     if (file.spans.empty()) throw std::runtime_error(listed.path.string() + " is damaged or gone");
     for (const AuditRecord& record : file.records) {
       if (nat::is_reservation_event(record.event.kind) || record.batch <= start_batch ||
-          record.event.wall_time_ms > end_ms ||
+          (record.batch > end.batch && record.event.wall_time_ms > end.time_ms) ||
           (!is_baseline && !history.contains({span.last.epoch, record.batch})))
         continue;
       PortRecords& port =
@@ -178,10 +189,9 @@ std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>
                                                    const EndedHistory& ended,
                                                    const std::stop_token& stop_token) {
   const GroupFiles& group = groups.at(ended.group_index);
-  const RecordsByPort lost = fold_history(group, ended.history, ended.fork_batch, kNoEndMs, stop_token);
-  // A recovery's branch begins with the batches that it has committed for the earlier one.
+  const RecordsByPort lost = fold_history(group, ended.history, ended.fork_batch, {}, stop_token);
   const RecordsByPort kept = ended.successor ? fold_history(group, *ended.successor, ended.fork_batch,
-                                                            ended.release_ms + 1, stop_token)
+                                                            get_recovery_end(ended), stop_token)
                                              : RecordsByPort();
   std::vector<nat::NatEvent> releases;
   const auto add_release = [&](nat::NatEvent event) {
@@ -203,10 +213,25 @@ std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>
   return releases;
 }
 
+std::vector<nat::NatEvent> derive_recovered_allocations(const GroupFiles& group, AuditHistory history,
+                                                        const EndedHistory& ended) {
+  std::erase_if(history.spans, [&](const AuditSpan& span) {
+    return span.predecessor.batch >= ended.next_position.batch &&
+           span.last.epoch != ended.next_position.epoch;
+  });
+  std::vector<nat::NatEvent> allocations;
+  for (auto [key, port] : fold_history(group, history, 0, get_recovery_end(ended), {})) {
+    port.last.event.wall_time_ms = ended.release_ms + 1;
+    if (is_allocation(port.last)) allocations.push_back(port.last.event);
+  }
+  sort_by_time(allocations);
+  return allocations;
+}
+
 std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
                                               MonotonicNs deadline_ns) {
   std::vector<nat::NatEvent> allocations;
-  for (const auto& [key, port] : fold_history(group, history, 0, kNoEndMs, {}, deadline_ns)) {
+  for (const auto& [key, port] : fold_history(group, history, 0, {}, {}, deadline_ns)) {
     if (is_allocation(port.last)) allocations.push_back(port.last.event);
   }
   sort_by_time(allocations);

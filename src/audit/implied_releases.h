@@ -34,12 +34,16 @@ std::vector<EndedHistory> list_ended_histories(const std::vector<GroupFiles>& gr
 // Whether exported_batches have the releases of a longer part of that group, whose files are gone.
 bool has_later_end(const EndedHistory& ended, const BatchSet& exported_batches);
 
-// These two read one file at a time, and keep one entry for each block. They throw std::runtime_error if a
+// These three read one file at a time, and keep one entry for each block. They throw std::runtime_error if a
 // file is damaged or gone, or at a stop. Reads the files after the fork, which for a new group are all those
 // of the old one.
 std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>& groups,
                                                    const EndedHistory& ended,
                                                    const std::stop_token& stop_token = {});
+// A recovery may undo releases, so its winner exports every holding again. These are those events, if
+// `history` has the recovery that follows `ended`. It reads every file up to there.
+std::vector<nat::NatEvent> derive_recovered_allocations(const GroupFiles& group, AuditHistory history,
+                                                        const EndedHistory& ended);
 // The allocations in force at the end of `history`, as they were recorded, in the order of their times.
 // It omits those in the oldest files that it has not read by deadline_ns.
 std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,

@@ -26,6 +26,14 @@ void add_gap_warnings(const AuditHistory& history, WallTimeMs since_ms, std::vec
   }
 }
 
+// Why the list of the holdings in force may be wrong.
+void add_holding_warnings(const AuditHistory& history, std::vector<std::string>& warnings) {
+  add_gap_warnings(history, WallTimeMs{INT64_MIN}, warnings);
+  if (const AuditSpan* baseline = history.find_baseline();
+      baseline && baseline->has_flag(AuditSpan::kIncomplete))
+    warnings.push_back("the trail had a gap before " + format_wall_time(baseline->last_time.wall_ms));
+}
+
 // A file without spans covers an unknown time.
 void add_file_warnings(const GroupFiles& group, std::vector<std::string>& warnings) {
   for (const AuditFile& file : group.files) {
@@ -47,6 +55,25 @@ BatchSet list_late_batches(const AuditHistory& history, WallTimeMs since_ms) {
     has_reached_time |= is_exact && end_ms >= since_ms && !span.has_flag(AuditSpan::kTruncated);
   }
   return batches;
+}
+
+bool has_recovery_after(const AuditHistory& history, const EndedHistory& ended) {
+  return history.contains(ended.next_position) &&
+         history.find_span(ended.next_position.batch)->has_flag(AuditSpan::kFollowsRecovery);
+}
+
+// Does nothing if a new group follows `ended`.
+void add_recovered_allocations(const std::vector<GroupFiles>& groups, const EndedHistory& ended,
+                               ExportSource& source, std::vector<std::string>& warnings) {
+  for (const GroupFiles& group : groups) {
+    for (const AuditHistory& history : list_histories(group.coverage)) {
+      if (!has_recovery_after(history, ended)) continue;
+      add_holding_warnings(history, warnings);
+      source.add_unrecorded_batch({ended.next_position.epoch, 0},
+                                  derive_recovered_allocations(group, history, ended));
+      return;
+    }
+  }
 }
 
 WallTimeRange get_end_bounds(const AuditHistory& history) {
@@ -109,6 +136,7 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
   for (const EndedHistory& ended : list_ended_histories(groups)) {
     if (ended.release_ms >= since_ms)
       source.add_unrecorded_batch(ended.position, derive_implied_releases(groups, ended));
+    if (ended.release_ms + 1 >= since_ms) add_recovered_allocations(groups, ended, source, warnings);
   }
   ExportCursor cursor;
   cursor.merge_progress({.first = {}});
@@ -136,10 +164,7 @@ std::vector<std::string> replay_open_holdings(const std::vector<GroupFiles>& gro
   if (histories.empty()) return {"the trail has no readable records"};
   std::vector<std::string> warnings;
   add_file_warnings(group, warnings);
-  add_gap_warnings(histories.front(), WallTimeMs{INT64_MIN}, warnings);
-  if (const AuditSpan* baseline = histories.front().find_baseline();
-      baseline && baseline->has_flag(AuditSpan::kIncomplete))
-    warnings.push_back("the trail had a gap before " + format_wall_time(baseline->last_time.wall_ms));
+  add_holding_warnings(histories.front(), warnings);
   for (const AuditHistory& other : std::span(histories).subspan(1)) {
     if (get_end_bounds(other).last_ms > get_end_bounds(histories.front()).first_ms)
       warnings.push_back(
@@ -149,6 +174,18 @@ std::vector<std::string> replay_open_holdings(const std::vector<GroupFiles>& gro
   std::vector<PositionedEvent> events;
   for (const nat::NatEvent& event : list_open_holdings(group, histories.front()))
     events.push_back({{}, {event}});
+  // A collector may have a release that a recovery has undone.
+  WallTimeMs recovery_ms{INT64_MIN};
+  for (const EndedHistory& ended : list_ended_histories(groups)) {
+    if (has_recovery_after(histories.front(), ended))
+      recovery_ms = std::max(recovery_ms, ended.release_ms + 1);
+  }
+  for (std::size_t index = 0, count = events.size();
+       index < count && events[index].event.wall_time_ms < recovery_ms; ++index) {
+    events.push_back(events[index]);
+    events.back().event.wall_time_ms = recovery_ms;
+  }
+  std::ranges::stable_sort(events, {}, [](const PositionedEvent& entry) { return entry.event.wall_time_ms; });
   send_events(events);
   return warnings;
 }

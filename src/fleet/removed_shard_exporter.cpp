@@ -40,14 +40,20 @@ std::vector<std::filesystem::path> list_export_directories(const std::filesystem
 // A node that crashed has its newest events only in its log, which a start would have given to the exporter.
 // That ignores the batches that it has or has settled.
 void append_logged_events(const std::filesystem::path& state_directory, const config::Config& config,
-                          audit::EventExporter& exporter) try {
+                          audit::ConnectionStore& connection_store, audit::EventExporter& exporter) try {
   if (!std::filesystem::exists(state_directory)) return;
   const audit::QuotaLimits limits{config.layout.max_connections, config.nat.max_ports_per_subscriber,
                                   config.nat.max_connections_per_subscriber};
+  bool has_connections = false;
+  connection_store.set_unlogged_ranges(audit::UnloggedRanges(1));  // It does not read the log's policies.
   const auto append_file = [&](Bytes bytes) {
     for (const recovery::ParsedLog parsed(bytes); const log::BatchView batch : parsed.get_batches()) {
       const log::BatchHeader header = batch.get_header();
       if (header.version < recovery::version4::kVersion) return;
+      std::vector<nat::ConnectionEvent> connections;
+      nat::extract_connection_events(batch, {}, connections);
+      has_connections |= !connections.empty();
+      if (has_connections) connection_store.add_batch(header, connections);
       std::vector<nat::NatEvent> events;
       nat::extract_events(batch, events);
       exporter.append(audit::get_trail_position(header.position, header.get_branch_id()), events, limits);
@@ -97,12 +103,16 @@ bool RemovedShardExporter::advance_export(const std::filesystem::path& directory
       log_info("exporting the due events of a removed shard; to give them up, delete {}", path.string());
       entry.trail = std::make_unique<audit::AuditStore>(
           directory / audit::get_trail_directory_name(telemetry.is_audit_enabled));
+      entry.connection_store = std::make_unique<audit::ConnectionStore>(
+          audit::ConnectionStoreOptions{.directory = directory / audit::kConnectionDirectoryName});
       entry.exporter = std::make_unique<audit::EventExporter>(
-          telemetry, audit::ExportOptions{.data_directory = directory});
-      append_logged_events(directory / "state", config, *entry.exporter);
+          telemetry, audit::ExportOptions{.data_directory = directory,
+                                          .connection_store = entry.connection_store.get()});
+      append_logged_events(directory / "state", config, *entry.connection_store, *entry.exporter);
       entry.exporter->set_primary(true);
     }
     entry.exporter->report_files(entry.trail->list_groups(), /*is_backfilled=*/true);
+    entry.connection_store->write_blocks(/*is_final=*/true);  // It also lists the files.
     if (entry.exporter->has_unsettled_events()) return false;
   }
   entry.exporter.reset();

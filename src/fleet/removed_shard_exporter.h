@@ -28,6 +28,7 @@ class RemovedShardExporter {
   struct Export {
     RetriedStep step;
     std::unique_ptr<audit::AuditStore> trail;
+    std::unique_ptr<audit::ConnectionStore> connection_store;
     std::unique_ptr<audit::EventExporter> exporter;
   };
 

@@ -300,6 +300,7 @@ TEST_F(AuditUnrelatedArchive, ContradictsAHolderByUnmeasuredClocks) {
 TEST_F(AuditTest, ABackupThatSpansABootstrapDoesNotMixGroupsWithoutBranchIds) {
   add_random_batches(20);
   record_batches("a", 1, 20);
+  remove_group_ids("a");
   bootstrap_group();
   add_random_batches(60);
   record_batches("a", 1, 60);
@@ -349,6 +350,7 @@ TEST_F(AuditTest, ANodeOwnsATrailOnlyOnceItsGroupRuns) {
 TEST_F(AuditTest, GroupsWithoutBranchIdsGiveNoWrongAnswerIfTheArchiveLacksTheirFiles) {
   add_random_batches(20);
   record_batches("a", 1, 20);
+  remove_group_ids("a");
   bootstrap_group();
   add_random_batches(60);
   record_batches("a", 1, 60);
@@ -371,6 +373,7 @@ class AuditMixedGroups : public AuditTest {
     while (log_.size() < 15) add_batch();
     add_batch({{0, 1}});
     record_batches("backup", first_earlier_batch, 15);
+    remove_group_ids("backup");
     bootstrap_group();
     while (log_.size() <= 40) add_batch();
     epoch_ = Epoch{log::kMinBranchId};

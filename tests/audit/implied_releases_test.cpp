@@ -42,8 +42,7 @@ class ImpliedReleases : public AuditTest {
     log_.resize(log_.size() - lost_count);
     const std::size_t start = log_.size();
     add_batch();
-    for (const auto& [endpoint, subscriber] : get_logged_holders())
-      repeats_.push_back({log_.back().header.wall_time_ms, {subscriber}, endpoint.address, endpoint.port});
+    recovery_times_ms_.insert(log_.back().header.wall_time_ms);
     add_changes(30);
     record_branch(start - held_count, /*is_recovery=*/true, start);
   }
@@ -71,7 +70,6 @@ class ImpliedReleases : public AuditTest {
   // Applies the exported events by their times, as a collector does, without the exact duplicates.
   void check_collector() const {
     std::vector<nat::NatEvent> events = replay_events(0);
-    events.insert(events.end(), repeats_.begin(), repeats_.end());
     std::ranges::stable_sort(events, {}, &nat::NatEvent::wall_time_ms);
     std::set<std::tuple<WallTimeMs, Endpoint, nat::NatEventKind>> seen_events;
     Holders holders;
@@ -85,7 +83,7 @@ class ImpliedReleases : public AuditTest {
         ASSERT_EQ(holder, subscriber);
         holders.erase(block);
       } else {
-        const bool is_repeat = event.last_port == 0;
+        const bool is_repeat = recovery_times_ms_.contains(event.wall_time_ms);
         ASSERT_TRUE(holder == kNoSubscriber || (is_repeat && holder == subscriber));
         holders[block] = subscriber;
       }
@@ -93,7 +91,7 @@ class ImpliedReleases : public AuditTest {
     EXPECT_EQ(holders, get_logged_holders());
   }
 
-  std::vector<nat::NatEvent> repeats_;  // Of the recoveries. Their last_port is 0.
+  std::set<WallTimeMs> recovery_times_ms_;
 };
 
 TEST_F(ImpliedReleases, ACleanRestartEndsNoHolding) {
@@ -159,6 +157,83 @@ TEST_F(ImpliedReleases, ARecoveryEndsTheHoldingsOfItsLostTail) {
     recover_group(20, held_count);
     check_collector();
   }
+}
+
+TEST_F(ImpliedReleases, AHoldingThatARecoveryRestoresIsSentAfterItsLostRelease) {
+  add_batch({{0, 7}});
+  add_batch({{0, kNoSubscriber}});
+  record_branch(1, false);
+  log_.pop_back();
+  add_batch();
+  record_branch(2, true);
+  std::vector<WallTimeMs> times_ms;
+  replay_open_holdings(list_groups(), [&](std::span<const PositionedEvent> events) {
+    for (const PositionedEvent& entry : events) times_ms.push_back(entry.event.wall_time_ms);
+  });
+  EXPECT_THAT(times_ms, testing::ElementsAre(log_[1].header.wall_time_ms, log_[2].header.wall_time_ms));
+}
+
+TEST_F(ImpliedReleases, ARecoveryEndsARangeThatItsLostTailHadWidened) {
+  add_batch({{0, 7}});
+  add_batch({{0, 7}});
+  const std::uint16_t last_port = ++log_.back().events.back().last_port;
+  record_branch(1, false);
+  log_.pop_back();
+  add_batch();
+  record_branch(2, true);
+  const std::vector<GroupFiles> groups = list_groups();
+  EXPECT_THAT(derive_implied_releases(groups, list_ended_histories(groups).at(0)),
+              testing::ElementsAre(testing::Field(&nat::NatEvent::last_port, last_port)));
+}
+
+TEST_F(ImpliedReleases, ABackupThatKeepsTheEarlierGroupsFilesGivesTheSameEvents) {
+  run_branch(50);
+  bootstrap_group();
+  run_branch(50);
+  const std::size_t event_count = replay_events(0).size();
+  const std::filesystem::path directory = make_options("a").directory;
+  const std::filesystem::path archive = list_group_directories(directory).at(1);
+  for (const std::filesystem::path& path : list_audit_files(archive)) std::filesystem::copy(path, directory);
+  EXPECT_EQ(replay_events(0).size(), event_count);
+  std::filesystem::remove_all(archive);
+  EXPECT_EQ(replay_events(0).size(), event_count);
+  check_collector();
+  // Retention takes only that group's files from the audit directory.
+  epoch_ = Epoch{log_.back().header.get_branch_id()};
+  apply_retention("a", 10'000);
+  EXPECT_EQ(list_groups().size(), 1U);
+  EXPECT_EQ(list_groups()[0].coverage.get_end().batch, log_.back().header.position.batch);
+}
+
+TEST_F(ImpliedReleases, AnotherGroupsCopiedFilesDoNotSpreadAsTheCurrentGroups) {
+  clock_offset_ms_ = 10'000;
+  run_branch(5);
+  std::filesystem::rename(make_options("a").directory, make_options("other").directory);
+  bootstrap_group();
+  clock_offset_ms_ = 0;
+  run_branch(50);
+  const std::filesystem::path directory = make_options("a").directory;
+  AuditStore store(directory);
+  store.select_group(group_, true, kStartMs);
+  for (const std::filesystem::path& path : list_audit_files(make_options("other").directory))
+    std::filesystem::copy(path, directory);
+  check_collector();
+  backfill("b", "a");
+  EXPECT_EQ(AuditStore(make_options("b").directory).list_groups()[0].coverage.get_ranges().size(), 1U);
+  store.select_group(group_, true, kStartMs);
+  EXPECT_EQ(list_group_directories(directory).size(), 2U);
+}
+
+TEST_F(ImpliedReleases, ExpectedFailureALostTailThatRetentionHasFoldedHasNone) {
+  run_branch(50);
+  const std::vector<Batch> stopped_log = log_;
+  run_branch(50);
+  run_branch(50);
+  epoch_ = Epoch{log_.back().header.get_branch_id()};
+  apply_retention("a", 10'000);
+  log_ = stopped_log;
+  recover_group(0, 0);
+  EXPECT_THAT(list_ended_histories(list_groups()), testing::IsEmpty());
 }
 
 TEST_F(ImpliedReleases, RandomRestartsRecoveriesAndNewGroups) {

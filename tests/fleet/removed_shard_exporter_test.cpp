@@ -83,6 +83,21 @@ TEST_F(RemovedShardExporterTest, ExportsTheEventsThatAreOnlyInTheLog) {
   EXPECT_NE(receive_message().find("external_address=198.18.0."), std::string::npos);
 }
 
+TEST_F(RemovedShardExporterTest, ExportsTheDueConnectionRecords) {
+  remove_shard(0);
+  {
+    audit::ConnectionStore store(
+        {.directory = shard_directory_ / "exporting-7" / audit::kConnectionDirectoryName});
+    store.add_batch({.position = {1, 1}, .wall_time_ms = WallTimeMs{1'700'000'000'000}},
+                    std::array{nat::ConnectionEvent()});
+    store.write_blocks();
+  }
+  RemovedShardExporter exporter(directory_.get_path());
+  exporter.run_step();
+  ASSERT_FALSE(std::filesystem::exists(shard_directory_ / "retired"));
+  EXPECT_NE(receive_message().find("CONNECTION_OPENED"), std::string::npos);
+}
+
 TEST_F(RemovedShardExporterTest, RetiresADirectoryWithoutDueEvents) {
   remove_shard(0);
   RemovedShardExporter(directory_.get_path()).run_step();
