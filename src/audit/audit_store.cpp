@@ -24,6 +24,12 @@ void move_files(const std::vector<fs::path>& paths, const fs::path& target) {
   }
 }
 
+// A backup may replace a sealed file by an earlier part of it.
+std::string make_cache_key(const fs::path& path) {
+  std::error_code error;
+  return path.native() + ':' + std::to_string(fs::file_size(path, error));
+}
+
 }  // namespace
 
 std::optional<GroupId> AuditStore::get_group_id(const fs::path& directory) const {
@@ -121,8 +127,9 @@ void AuditStore::run_on_groups(const std::function<void(std::vector<GroupFiles>)
     for (GroupPaths& group : list_group_paths(directory_)) {
       std::vector<AuditFile> files;
       std::vector<std::size_t> unknown_indexes;
+      std::vector<std::string> keys;
       for (fs::path& path : group.paths) {
-        const auto entry = sealed_spans_.find(path.native());
+        const auto entry = sealed_spans_.find(keys.emplace_back(make_cache_key(path)));
         if (entry == sealed_spans_.end()) unknown_indexes.push_back(files.size());
         files.push_back({.path = std::move(path), .is_sealed = true});
         if (entry != sealed_spans_.end()) files.back().spans = entry->second;
@@ -131,8 +138,9 @@ void AuditStore::run_on_groups(const std::function<void(std::vector<GroupFiles>)
         AuditFile& file = files[unknown_indexes[index]];
         file = read_audit_file(file.path, kNoAddresses);
       });
-      for (const AuditFile& file : files) {
-        if (file.is_sealed && file.defect == FileDefect::kNone) listed_spans[file.path.native()] = file.spans;
+      for (std::size_t index = 0; index < files.size(); ++index) {
+        const AuditFile& file = files[index];
+        if (file.is_sealed && file.defect == FileDefect::kNone) listed_spans[keys[index]] = file.spans;
       }
       AuditCoverage coverage = compute_coverage(files);
       groups.push_back({group.directory, group.id ? group.id : get_group_id(group.directory),

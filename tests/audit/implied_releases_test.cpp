@@ -224,6 +224,16 @@ TEST_F(ImpliedReleases, AnotherGroupsCopiedFilesDoNotSpreadAsTheCurrentGroups) {
   EXPECT_EQ(list_group_directories(directory).size(), 2U);
 }
 
+TEST_F(ImpliedReleases, AListingNoticesThatABackupHasShortenedASealedFile) {
+  add_changes(20);
+  record_batches("a", 1, 20);
+  record_batches("backup", 1, 10);
+  AuditStore store(make_options("a").directory);
+  const std::filesystem::path path = store.list_groups()[0].files.at(0).path;
+  std::filesystem::rename(list_audit_files(make_options("backup").directory).at(0), path);
+  EXPECT_EQ(store.list_groups()[0].coverage.get_end().batch, 10U);
+}
+
 TEST_F(ImpliedReleases, ExpectedFailureALostTailThatRetentionHasFoldedHasNone) {
   run_branch(50);
   const std::vector<Batch> stopped_log = log_;
