@@ -50,11 +50,15 @@ void check_log_size(const TomlTable& root, const Config& config) {
 }
 
 void check_xdp_settings(const TomlTable& root, const Config& config) {
+  // The port truncates a longer packet, which must exceed the MTU also with the shorter header of IPv4.
+  constexpr std::uint32_t kHeaderDifferenceBytes = 20;
+  const bool has_nat64 = config.nat.nat64.is_enabled();
+  const std::uint32_t max_mtu = port::kMaxXdpMtu - (has_nat64 ? kHeaderDifferenceBytes : 0);
   for (const auto& [key, mtu] : {std::pair("nat.inside_mtu", config.nat.inside_mtu),
                                  std::pair("nat.outside_mtu", config.nat.outside_mtu)}) {
-    if (mtu > port::kMaxXdpMtu && config.datapath.port != PortKind::kDpdk)
-      root.reject(key,
-                  fmt::format(R"(expected at most {} with port = "xdp", found {})", port::kMaxXdpMtu, mtu));
+    if (mtu > max_mtu && config.datapath.port != PortKind::kDpdk)
+      root.reject(key, fmt::format(R"(expected at most {} with port = "xdp"{}, found {})", max_mtu,
+                                   has_nat64 ? " and NAT64" : "", mtu));
   }
   if (config.datapath.xdp.attachment == port::AttachmentKind::kRouted) {
     if (config.datapath.has_interfaces()) return;

@@ -113,6 +113,18 @@ xdp = {attachment = "routed", inside.interface = "eth1", outside.interface = "et
   EXPECT_THAT(get_error(text, {"datapath.port=tunnel", "gateway.port=xdp"}), HasSubstr("for the gateway"));
 }
 
+TEST(Config, Nat64OnXdpAllowsNoMtuThatATruncatedPacketFits) {
+  const std::string text = kMinimalText + R"([nat64]
+inside_prefixes = ['2001:db8::/32']
+[datapath]
+port = 'xdp'
+xdp = {attachment = 'routed', inside.interface = 'eth1', outside.interface = 'eth2'}
+)";
+  EXPECT_EQ(get_error(text, {"nat.inside_mtu=3798", "nat.outside_mtu=3798"}), "no error");
+  for (const char* assignment : {"nat.inside_mtu=3799", "nat.outside_mtu=3799"})
+    EXPECT_THAT(get_error(text, {assignment}), HasSubstr("expected at most 3798"));
+}
+
 TEST(Config, Nat64NeedsTheRingOrTheRoutedAttachment) {
   const std::string text = kMinimalText + "[nat64]\ninside_prefixes = ['2001:db8::/32']\n";
   EXPECT_EQ(get_error(text), "no error");
