@@ -47,6 +47,14 @@ bool differ_for_others(const config::Config& left, const config::Config& right) 
   });
 }
 
+bool differ_for_dpdk(const config::Config& left, const config::Config& right) {
+  return (left.datapath.port == config::PortKind::kDpdk || right.datapath.port == config::PortKind::kDpdk) &&
+         std::ranges::any_of(config::find_changed_keys(left, right), [](const std::string& key) {
+           return key.starts_with("datapath.dpdk") || key == "datapath.port" ||
+                  key == "datapath.worker_count";
+         });
+}
+
 }  // namespace
 
 std::optional<config::Config> load_fallback_config(const config::Config& file, NodeIndex self) {
@@ -68,18 +76,41 @@ std::optional<config::Config> load_fallback_config(const config::Config& file, N
   return std::nullopt;
 }
 
+FallbackConfig::FallbackConfig(config::Config file, NodeIndex self, bool is_fleet_member, FallbackState state)
+    : current_(std::move(file)),
+      self_(self),
+      is_enabled_(!is_fleet_member),
+      has_start_failed_(state.has_start_failed) {
+  if (state.is_using_copy) load_copy();
+  if (other_) {
+    std::swap(current_, *other_);
+    is_using_copy_ = true;
+  }
+  if (has_start_failed_) {
+    has_looked_for_copy_ = true;
+    other_.reset();
+  }
+}
+
+void FallbackConfig::load_copy() {
+  if (std::exchange(has_looked_for_copy_, true)) return;
+  other_ = load_fallback_config(current_, self_);
+  if (other_ && format_copy(*other_) == format_copy(current_)) other_.reset();
+}
+
 bool FallbackConfig::switch_config(std::string_view reason) {
   if (!is_enabled_ || save_result_.valid()) return false;
-  if (!std::exchange(has_looked_for_copy_, true)) {
-    other_ = load_fallback_config(current_, self_);
-    if (other_ && format_copy(*other_) == format_copy(current_)) other_.reset();
-  }
+  load_copy();
   if (!other_ || (!has_start_failed_ && !differ_for_others(current_, *other_))) return false;
+  const std::string message =
+      fmt::format("{}; starting again with {}", reason,
+                  is_using_copy_ ? current_.path.string() : "the configuration from before the crash");
+  if (differ_for_dpdk(current_, *other_))
+    throw NewProcessError(message, {!is_using_copy_, has_start_failed_});
   std::swap(current_, *other_);
   is_using_copy_ = !is_using_copy_;
   refusal_start_ns_.reset();
-  log_error("{}; starting again with {}", reason,
-            is_using_copy_ ? "the configuration from before the crash" : current_.path.string());
+  log_error("{}", message);
   return true;
 }
 

@@ -16,6 +16,23 @@ struct OtherConfigError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// What a FallbackConfig passes to its successor in a new process.
+struct FallbackState {
+  bool is_using_copy = false;
+  bool has_start_failed = false;  // With the other configuration, which is not tried again.
+};
+
+// From the command line of this process.
+inline FallbackState inherited_fallback_state;
+
+// DPDK starts once in a process. So if the other configuration has other devices, the caller of run_node()
+// must execute the program again, which inherits `state`.
+struct NewProcessError : std::runtime_error {
+  NewProcessError(const std::string& message, FallbackState next_state)
+      : std::runtime_error(message), state(next_state) {}
+  FallbackState state;
+};
+
 // The copy of node `self`, whose `path` is that of `file`. Only the nodes and the path of `file` are used.
 std::optional<config::Config> load_fallback_config(const config::Config& file, NodeIndex self);
 
@@ -23,13 +40,14 @@ std::optional<config::Config> load_fallback_config(const config::Config& file, N
 class FallbackConfig {
  public:
   // It does nothing for a member of a fleet, whose agent writes a file that fits the group.
-  FallbackConfig(config::Config file, NodeIndex self, bool is_fleet_member)
-      : current_(std::move(file)), self_(self), is_enabled_(!is_fleet_member) {}
+  FallbackConfig(config::Config file, NodeIndex self, bool is_fleet_member,
+                 FallbackState state = inherited_fallback_state);
 
   // What the node starts with next.
   [[nodiscard]] config::Config& get_config() { return current_; }
   [[nodiscard]] bool is_using_copy() const { return is_using_copy_; }
 
+  // The first two may throw NewProcessError.
   // After a failed start. Returns false if there is nothing else to try.
   bool handle_start_error(const std::exception& error);
   // Periodically, while `node` runs. Throws OtherConfigError.
@@ -37,6 +55,7 @@ class FallbackConfig {
   void handle_clean_stop();
 
  private:
+  void load_copy();
   bool switch_config(std::string_view reason);
 
   config::Config current_;
