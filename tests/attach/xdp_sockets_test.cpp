@@ -130,6 +130,33 @@ TEST_F(XdpSocketsTest, MultiBufferKeepsXdpInTheDriverAndEachFrameInOneBuffer) {
   EXPECT_GE(count_free_buffers(), free_count);
 }
 
+TEST_F(XdpSocketsTest, TheExpiryOfAFrameThatHasLeftDoesNotEraseItsReusedBuffer) {
+  create_links(1);
+  open_sockets({});
+  const auto allocate_frame = [&] {
+    Frame frame = sockets_->allocate().value();
+    frame.length = 64;
+    frame.side = Side::kOutside;
+    std::fill_n(frame.data, frame.length, 0x5A);
+    return frame;
+  };
+  const auto transmit_expired_frame = [&](const Frame& frame) {
+    const std::size_t free_count = count_free_buffers();
+    ASSERT_TRUE(sockets_->enqueue(frame, 0, 0));
+    ASSERT_TRUE(port::poll_until([&] {
+      sockets_->flush();
+      return count_free_buffers() == free_count + 1;
+    }));
+  };
+  const Frame first = allocate_frame();
+  const Frame second = allocate_frame();
+  transmit_expired_frame(first);
+  Frame reused = allocate_frame();
+  while (reused.handle != first.handle) reused = allocate_frame();
+  transmit_expired_frame(second);
+  EXPECT_EQ(Payload(reused.data, reused.data + reused.length), Payload(64, 0x5A));
+}
+
 // The kernel cannot poll a veth, whose queues have no NAPI ID. So this shows only that it accepts the
 // options.
 TEST_F(XdpSocketsTest, FramesPassWithBusyPolling) {

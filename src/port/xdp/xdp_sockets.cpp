@@ -267,7 +267,11 @@ void XdpSockets::refill(Socket& socket) {
 
 bool XdpSockets::enqueue(Frame frame, std::uint32_t flow_hash, MonotonicNs expiry_ns) {
   Socket& socket = sockets_[devices_.select_device(frame.side, flow_hash)];
-  if (socket.transmit_count == kTransmitRingSize) flush();
+  if (socket.transmit_count == kTransmitRingSize) {
+    // A ring that stays full costs no system call for each frame that it refuses.
+    if (socket.unsubmitted_count != 0) flush();
+    reclaim_buffers(socket);
+  }
   std::uint32_t position = 0;
   if (socket.transmit_count == kTransmitRingSize ||
       xsk_ring_prod__reserve(&socket.transmit_ring, 1, &position) == 0) {
@@ -330,8 +334,10 @@ void XdpSockets::reclaim_buffers(Socket& socket) {
   while (const std::uint32_t count =
              xsk_ring_cons__peek(&socket.completion_ring, kTransmitRingSize, &position)) {
     for (std::uint32_t index = 0; index < count; ++index) {
-      free_buffers_.push_back(*xsk_ring_cons__comp_addr(&socket.completion_ring, position + index) >>
-                              buffer_shift_);
+      const auto handle = static_cast<std::uint32_t>(
+          *xsk_ring_cons__comp_addr(&socket.completion_ring, position + index) >> buffer_shift_);
+      expiry_times_ns_[handle] = kNoExpiryNs;  // Its descriptor stays in the transmit ring.
+      free_buffers_.push_back(handle);
     }
     xsk_ring_cons__release(&socket.completion_ring, count);
     socket.transmit_count -= count;
