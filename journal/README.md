@@ -103,6 +103,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The UDP tunnel and its gateway](tunnel.md)
 - [AF_XDP against kernel NAT on veth](xdp-versus-kernel.md)
 - [Fencing on Linux interfaces](xdp-fence.md)
+- [Stale and flooded frames](stale-frames.md)
 - [AF_XDP on NICs](af-xdp-on-nics.md)
 - [The DPDK port](dpdk-port.md)
 - [NAT64's state: IPv6 hosts under IPv4 IDs](nat64.md)

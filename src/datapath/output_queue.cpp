@@ -116,8 +116,16 @@ void OutputQueue::transmit_frames(port::FenceToken token, MonotonicNs now_ns) {
   counters_.emitted.add(emitted_count);
   counters_.drops[static_cast<std::size_t>(packet::DropReason::kTransmitFailed)].add(ready_.frames.size() -
                                                                                      emitted_count);
+  std::size_t end_index = emitted_count;  // Of the last emitted frame.
+  if (emitted_count != ready_.frames.size()) {
+    const std::span<const std::size_t> refused_indexes = port_.get_refused_indexes();
+    std::erase_if(counts_, [&](const Count& count) {
+      return std::ranges::binary_search(refused_indexes, std::size_t{count.frame_count} - 1);
+    });
+    end_index += refused_indexes.size();
+  }
   ready_.frames.clear();
-  submit_counts(emitted_count, now_ns);
+  submit_counts(end_index, now_ns);
 }
 
 void OutputQueue::submit_counts(std::size_t frame_count, MonotonicNs now_ns) {

@@ -57,10 +57,20 @@ MonotonicNs Worker::step(MonotonicNs now_ns) {
   if (client_.has_request_before(now_ns - kMaxHoldWaitNs)) overflow_end_ns_ = now_ns + kMaxHoldWaitNs;
   const bool has_messages = read_inbox(now_ns);
   if (has_messages) link_feedback_.report_work();  // The link task may have more for the emptied inbox.
-  bool has_worked = receive_frames(now_ns) || has_messages;
-  const bool has_short_queue = unjudged_count_ < kBacklogBurstSize && openings_.is_empty();
+  const MonotonicNs start_ns = now_ns;
+  const bool has_read_port = receive_frames(now_ns);
+  const bool has_new_frames = has_read_port && unjudged_count_ > 0;
+  bool has_worked = has_new_frames || has_messages;
   // A frame or a request is judged at a time after its arrival, however long this thread was descheduled.
   if (has_worked) last_input_ns_ = now_ns = clock_.get_monotonic_ns();
+  // That time counts as the frames' arrival, so the same reading must decide whether they are too old.
+  if (has_read_port ? stale_detector_.check_burst(unjudged_count_, frames_.size(), start_ns, now_ns)
+                    : stale_detector_.is_stale(now_ns)) {
+    drop_unjudged_frames();
+  } else if (has_new_frames) {
+    last_frame_ns_ = start_ns;
+  }
+  const bool has_short_queue = unjudged_count_ < kBacklogBurstSize && openings_.is_empty();
   has_worked |= server_.deliver_own_answers(client_);
   if (!openings_.is_empty())
     has_worked |= openings_.request_frames(unjudged_count_ < kMaxBurstSize, shedder_.limits_openings(now_ns),
@@ -121,8 +131,9 @@ bool Worker::has_fragment_work(MonotonicNs now_ns) const {
 
 bool Worker::has_stopped_receiving(MonotonicNs now_ns) const {
   const MonotonicNs start_ns = drain_start_ns_.get();
-  return start_ns != 0 && (queue_served_ns_ - std::max(start_ns, last_frame_ns_) >= kDrainIdleTimeoutNs ||
-                           now_ns - start_ns >= kMaxDrainNs);
+  return start_ns != 0 &&
+         (stale_detector_.get_served_ns() - std::max(start_ns, last_frame_ns_) >= kDrainIdleTimeoutNs ||
+          now_ns - start_ns >= kMaxDrainNs);
 }
 
 // Frames wait in the port while they could be neither judged nor held. If the answers that would make room
@@ -139,23 +150,20 @@ bool Worker::may_overflow(MonotonicNs now_ns) const {
 }
 
 bool Worker::receive_frames(MonotonicNs now_ns) {
-  // Frames that have waited in the port for so long are of no use to their endpoints.
-  const bool is_queue_stale = now_ns - queue_served_ns_ >= hold_limit_ns_;
-  if (!is_queue_stale && !may_receive(now_ns)) return false;
-  if (unjudged_count_ == 0) {
-    unjudged_count_ = port_.receive(frames_);
-    counters_.received.add(unjudged_count_);
-    if (unjudged_count_ == 0) shedder_.record_empty_queue(now_ns);
+  if (stale_detector_.is_stale(now_ns)) {
+    drop_unjudged_frames();
+  } else if (!may_receive(now_ns)) {
+    return false;
   }
-  if (is_queue_stale && unjudged_count_ > 0) {
-    for (const Frame frame : std::span(frames_).first(unjudged_count_))
-      output_.drop(frame, packet::DropReason::kNotPrimary);
-    if (std::exchange(unjudged_count_, 0) < frames_.size()) queue_served_ns_ = now_ns;
-    return true;
-  }
-  queue_served_ns_ = now_ns;
-  if (unjudged_count_ > 0) last_frame_ns_ = now_ns;
-  return unjudged_count_ > 0;
+  unjudged_count_ = port_.receive(frames_);
+  counters_.received.add(unjudged_count_);
+  if (unjudged_count_ == 0) shedder_.record_empty_queue(now_ns);
+  return true;
+}
+
+void Worker::drop_unjudged_frames() {
+  for (const Frame frame : std::span(frames_).first(std::exchange(unjudged_count_, 0)))
+    output_.drop(frame, packet::DropReason::kNotPrimary);
 }
 
 bool Worker::run_burst(MonotonicNs now_ns) {

@@ -13,6 +13,7 @@
 #include "datapath/link_feedback.h"
 #include "datapath/load_shedder.h"
 #include "datapath/request_server.h"
+#include "port/stale_queue_detector.h"
 
 namespace ftnat::datapath {
 
@@ -66,8 +67,11 @@ class Worker final : public PolledTask {
 
   // Each of these returns whether there was work.
   bool read_inbox(MonotonicNs now_ns);
-  bool receive_frames(MonotonicNs now_ns);
   bool run_burst(MonotonicNs now_ns);
+
+  // Returns whether it has read the port.
+  bool receive_frames(MonotonicNs now_ns);
+  void drop_unjudged_frames();
 
   [[nodiscard]] bool may_receive(MonotonicNs now_ns) const;
   // Whether the HoldQueue may exceed its capacity.
@@ -114,7 +118,7 @@ class Worker final : public PolledTask {
   MonotonicNs overflow_end_ns_ = 0;
   MonotonicNs last_input_ns_ = 0;  // Of a frame or a message.
   MonotonicNs last_frame_ns_ = 0;
-  MonotonicNs queue_served_ns_ = 0;  // When the worker last took frames to judge, or found none.
+  port::StaleQueueDetector stale_detector_{port_, hold_limit_ns_};
   MonotonicNs last_pause_ns_ = 0;
   Counter unpaused_step_count_;
   StallDetector pause_detector_{unpaused_step_count_};

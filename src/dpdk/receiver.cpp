@@ -24,13 +24,14 @@ Receiver::~Receiver() {
   for (const ReceivedFrame& frame : deferred_) rte_pktmbuf_free(frame.mbuf);
 }
 
-void Receiver::poll_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count) {
+bool Receiver::poll_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count) {
   poll_count_.add();
   const std::unique_lock lock(lock_, std::try_to_lock);
-  if (!lock) return;
+  if (!lock) return false;
   for (; !deferred_.empty() && frames.size() < max_count; deferred_.pop_front())
     frames.push_back(deferred_.front());
   read_rings(frames, max_count);
+  return deferred_.empty() && busy_rings_.empty() && !has_skipped_ring_;
 }
 
 std::uint64_t Receiver::poll_for_stalled_worker(std::uint64_t last_poll_count) {
@@ -64,6 +65,7 @@ std::uint64_t Receiver::poll_for_stalled_worker(std::uint64_t last_poll_count) {
 // Leaves the rings that may have more in busy_rings_.
 void Receiver::read_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count) {
   busy_rings_.clear();
+  has_skipped_ring_ = false;
   if (++first_ring_index_ == rings_.size()) first_ring_index_ = 0;
   for (std::size_t step = 0, index = first_ring_index_; step < rings_.size(); ++step) {
     if (read_ring(rings_[index], frames.size(), max_count)) busy_rings_.push_back(&rings_[index]);
@@ -87,8 +89,10 @@ void Receiver::read_rings(boost::circular_buffer<ReceivedFrame>& frames, std::si
 // few.
 bool Receiver::read_ring(const ReceiveRing& ring, std::size_t frame_count, std::size_t max_count) {
   if (frame_count + polled_count_ + kRingBurstSize > max_count &&
-      !(*inputs_)[ring.device_index].has_control_frames_in_traffic)
+      !(*inputs_)[ring.device_index].has_control_frames_in_traffic) {
+    has_skipped_ring_ = true;
     return false;
+  }
   const std::span mbufs = std::span(polled_frames_).subspan(polled_count_, kRingBurstSize);
   const std::size_t count =
       rte_eth_rx_burst(ring.address.port_id, ring.address.queue_id, mbufs.data(), mbufs.size());

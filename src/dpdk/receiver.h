@@ -50,8 +50,8 @@ class Receiver {
   ~Receiver();
 
   // The worker calls it. Appends NAT frames while `frames` has fewer than max_count, which its capacity
-  // covers.
-  void poll_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count);
+  // covers. Returns false if it may have left frames waiting.
+  [[nodiscard]] bool poll_rings(boost::circular_buffer<ReceivedFrame>& frames, std::size_t max_count);
 
   // A control thread calls these two. The first does nothing if the worker has polled since the last call,
   // whose result is last_poll_count.
@@ -85,6 +85,7 @@ class Receiver {
   std::vector<std::pair<const ReceiveRing*, std::size_t>> polled_bursts_ GUARDED_BY(lock_);
   std::vector<std::uint8_t> record_ GUARDED_BY(lock_);
   std::size_t first_ring_index_ GUARDED_BY(lock_) = 0;  // Rotates, so that no ring starves.
+  bool has_skipped_ring_ GUARDED_BY(lock_) = false;     // In the last read_rings(), for lack of room.
   Counter poll_count_;
   Counter dropped_count_;
 };

@@ -57,7 +57,8 @@ std::size_t WorkerQueue::receive(std::span<Frame> frames) {
     prefetch_for_write(backlog_[index].mbuf);
     prefetch_for_write(backlog_[index].data);
   }
-  options_.receiver->poll_rings(backlog_, unused_count - std::min(unused_count, kAllocationReserveCount));
+  are_rings_empty_ =
+      options_.receiver->poll_rings(backlog_, unused_count - std::min(unused_count, kAllocationReserveCount));
   const std::size_t count = std::min(frames.size(), backlog_.size());
   for (Frame& frame : frames.first(count)) {
     const ReceivedFrame& received = backlog_.front();

@@ -36,7 +36,8 @@ class alignas(2 * kCacheLineBytes) WorkerQueue final : public port::DeviceQueue 
   void wait_for_frames(std::uint32_t timeout_us) override;
   void wake() override { waker_.wake(); }
   [[nodiscard]] double measure_backlog() const override {
-    return static_cast<double>(backlog_.size()) / static_cast<double>(options_.buffer_count);
+    const std::size_t frame_count = backlog_.size() + (are_rings_empty_ ? 0 : 1);
+    return static_cast<double>(frame_count) / static_cast<double>(options_.buffer_count);
   }
   [[nodiscard]] std::size_t get_buffer_count() const override { return options_.buffer_count; }
   [[nodiscard]] std::uint64_t count_overflow_frames() const override;
@@ -57,6 +58,7 @@ class alignas(2 * kCacheLineBytes) WorkerQueue final : public port::DeviceQueue 
   std::vector<std::unique_ptr<TransmitQueue>> transmit_queues_;  // By device, and then by path.
   std::size_t waiting_count_ = 0;                                // In all of transmit_queues_.
   std::size_t next_pool_index_ = 0;
+  bool are_rings_empty_ = true;  // As of the last receive().
   std::uint32_t sleep_us_ = 0;
   PollWaker waker_;
 };

@@ -24,9 +24,11 @@ class PortQueue {
   virtual std::size_t receive(std::span<Frame> frames) = 0;
   // now_ns is not after the current time, and precedes the time with which the lease is checked.
   [[nodiscard]] virtual FenceToken take_fence_token(MonotonicNs now_ns) = 0;
-  // Emits `frames` in order and frees all of them. Returns how many, from the first on, it has passed to the
-  // far end; a full queue refused the rest.
+  // Emits `frames` in order and frees all of them. Returns how many it has passed to the far end; a full
+  // queue refused the rest.
   virtual std::size_t transmit(std::span<const Frame> frames, FenceToken token) = 0;
+  // The ascending indexes of the frames that the last transmit() refused. If it is empty, they are the last.
+  [[nodiscard]] virtual std::span<const std::size_t> get_refused_indexes() const { return {}; }
   // Frees `frames` without emitting them.
   virtual void release(std::span<const Frame> frames) = 0;
   // A buffer for a generated frame, with `length` set to its capacity. Empty if none is free.
@@ -38,8 +40,8 @@ class PortQueue {
   virtual void wait_for_frames(std::uint32_t timeout_us) = 0;
   // Any thread. Ends the running wait_for_frames(), or else the next one.
   virtual void wake() = 0;
-  // The share of the queue, from 0 to about 1, that the last receive() left waiting. Cheap if that receive()
-  // did not fill its span.
+  // The share of the queue, from 0 to about 1, that the last receive() left waiting. If that receive() did
+  // not fill its span, this is cheap, and 0 only if it left nothing that had arrived before it.
   [[nodiscard]] virtual double measure_backlog() const = 0;
   [[nodiscard]] virtual std::size_t get_buffer_count() const = 0;
   // Any thread. Frames that transmit() accepted, and that were then dropped for lack of a next hop.

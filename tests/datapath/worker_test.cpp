@@ -183,6 +183,64 @@ TEST_P(WorkerTest, BoundsItsOwnRequestsThatItCannotRun) {
   EXPECT_LT(node_.worker.get_server().get_backlog().get_bytes().size(), std::size_t{17} << 20);
 }
 
+TEST_P(WorkerTest, ShortBurstsDoNotEndTheDiscardingOfAStaleQueue) {
+  advance_time(0);
+  commit_answers();
+  advance_time(0);
+  ASSERT_EQ(queue_.take_output().size(), 1U);
+  for (int count = 0; count < 1000; ++count) add_packet(1000);
+  queue_.max_burst_size = 0;
+  advance_time(kHoldLimitNs);
+  queue_.max_burst_size = 100;
+  advance_time(0);
+  EXPECT_EQ(count_drops(packet::DropReason::kNotPrimary), 1000U);
+  add_packet(1000);
+  advance_time(0);
+  if (GetParam() == config::OutputCommit::kAll) commit_batch();
+  advance_time(0);
+  EXPECT_EQ(queue_.get_output().size(), 1U);
+}
+
+TEST_P(WorkerTest, AFrameBehindARefusedOneIsCounted) {
+  advance_time(0);
+  commit_answers();
+  advance_time(0);
+  const Endpoint external = test::read_translation({}, queue_.take_output().at(0).bytes).source;
+  const TestFrame reply{test::build_frame({.source = {{0xC0000201}, 1000}, .destination = external}),
+                        Side::kOutside};
+  const auto run_burst = [&] {
+    for (int round = 0; round < 3; ++round) {
+      advance_time(10 * kMillisecondNs);
+      sequencer_.seal_batch(header_, log_);
+      node_.commit_batches(log_.get_last_batch());
+    }
+  };
+  queue_.add_input(reply);  // The first reply changes the connection.
+  run_burst();
+  queue_.full_side = Side::kOutside;
+  add_packet(1000);
+  queue_.add_input(reply);
+  run_burst();
+  ASSERT_EQ(queue_.get_output().size(), 2U);
+  EXPECT_EQ(count_drops(packet::DropReason::kTransmitFailed), 1U);
+  for (BatchIndex batch = 1; batch <= log_.get_last_batch(); ++batch)
+    recovery::fold_counters(state_.counters, std::array{log_.get_batch(batch)});
+  EXPECT_EQ(state_.counters.load(nat::get_traffic_counter(0, Side::kOutside)).packet_count, 2);
+  EXPECT_EQ(state_.counters.load(nat::get_traffic_counter(0, Side::kInside)).packet_count,
+            GetParam() == config::OutputCommit::kAll ? 2 : 1);  // With "all" the count precedes the frame.
+}
+
+TEST_P(WorkerTest, AStallJustBeforeTheReceiveMakesItsFramesStale) {
+  queue_.before_receive = [&, has_stalled = false]() mutable {
+    if (std::exchange(has_stalled, true)) return;
+    clock_.now_ns += kHoldLimitNs;
+    node_.renew_lease();
+  };
+  advance_time(0);
+  EXPECT_EQ(count_drops(packet::DropReason::kNotPrimary), 1U);
+  EXPECT_EQ(node_.workers.get_statistics().created_connection_count, 0U);
+}
+
 TEST_P(WorkerTest, NoValueInAPeersRequestStopsTheWorker) {
   std::mt19937 random(1);
   for (std::uint32_t count = 0; count < 20'000; ++count) {

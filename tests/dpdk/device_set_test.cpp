@@ -255,6 +255,19 @@ TEST_F(DeviceSetTest, TheBacklogIsMeasuredAndWhatExceedsItStaysInTheRing) {
   EXPECT_EQ(queue.measure_backlog(), 0);
 }
 
+TEST_F(DeviceSetTest, AnEmptyBurstReportsTheFramesBehindControlFrames) {
+  start_device(port::DpdkControl::kTap);
+  for (int count = 0; count < 1024; ++count)
+    inject_frame(0, build_frame(kVlanIds[0], 1, 64, 0, RTE_ETHER_TYPE_ARP));
+  inject_numbered_frames(0, 1);
+  EXPECT_THAT(receive_frames(0), IsEmpty());
+  std::size_t frame_count = 0;
+  for (int call = 0; call < 100 && queues.workers[0]->measure_backlog() > 0; ++call)
+    frame_count += receive_frames(0).size();
+  EXPECT_EQ(frame_count, 1);
+  EXPECT_EQ(queues.workers[0]->measure_backlog(), 0);
+}
+
 TEST_F(DeviceSetTest, FramesWaitInOrderForAFullRingUpToALimit) {
   start_device(port::DpdkControl::kNone);
   port::DeviceQueue& queue = *queues.workers[0];

@@ -288,6 +288,45 @@ TEST_P(OnLinkPool, ATakeoverNeedsNoArpFrameForItsAddresses) {
   EXPECT_LT(segment.measure_disruption_ms(1000), 30);
 }
 
+TEST_P(OnLinkPool, TheLastOwnerForwardsNoFloodedFrameOnceTheNextHasAnnounced) {
+  ASSERT_TRUE(segment.start_group());
+  segment.run_for(6 * kSecondNs);
+  segment.pause_member(0, 30 * kMillisecondNs);  // Its claim moves, and with "spread" it returns.
+  segment.run_for(120 * kMillisecondNs);
+  ASSERT_GT(segment.get_move_count(), 0);
+  const std::int64_t packet_count = segment.count_unforwarded_packets();
+  segment.get_switch(Side::kOutside).forget_addresses();
+  EXPECT_EQ(segment.measure_disruption_ms(2750), 0);
+  EXPECT_EQ(segment.count_unforwarded_packets(), packet_count);
+}
+
+TEST(VirtualMac, IsForwardedFromItsAnnouncementUntilAnotherNodesLaterOne) {
+  ManualClock clock;
+  SimulatedSwitch ethernet(clock, 1);
+  const port::Interface interface { .name = "simulated", .mac = {2, 0, 0, 0, 0, 1}, .mtu = 1500 };
+  port::XdpSettings settings;
+  settings.segments[1].subnet = {{0xC6336400}, 24};
+  settings.segments[1].addresses = {{0xC6336401}};
+  SimulatedInterface link(ethernet, ethernet.add_port(), interface, settings.group_id);
+  Segment segment(interface, settings, Side::kOutside, 0, peer::SharedKey{},
+                  {clock, [&](const port::Interface&, FrameClass type) { return link.open_link(type); }});
+  segment.set_pool(AddressSet({Ipv4Prefix{{0xC6336440}, 30}}));
+  const port::SourceMac& source = segment.get_source_mac();
+  const auto set_claims = [&](std::uint8_t claim_mask) {
+    segment.set_claims(claim_mask, clock.now_ns + kSecondNs, clock.now_ns);
+    return source.get_virtual_mac_mask();
+  };
+  EXPECT_EQ(set_claims(1), 0);
+  segment.record_probe_source(source.make_virtual_address(0));
+  segment.step(clock.now_ns);  // This node's announcement is the later one.
+  EXPECT_EQ(set_claims(1), 1);
+  EXPECT_EQ(set_claims(0), 1);
+  segment.record_probe_source(source.make_virtual_address(1));
+  EXPECT_EQ(set_claims(0), 1);
+  segment.record_probe_source(source.make_virtual_address(0));
+  EXPECT_EQ(set_claims(0), 0);
+}
+
 TEST_P(OnLinkPool, OnlyOneNodeForwardsAFloodedFrame) {
   ASSERT_TRUE(segment.start_group());
   segment.run_for(6 * kSecondNs);

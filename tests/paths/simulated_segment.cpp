@@ -69,7 +69,8 @@ void SimulatedSegment::start_member(NodeIndex member) {
         side == Side::kOutside ? settings_.group_id : 0);
     interface.handle_nat_frame = [this, &state, member, exit_side = get_opposite(side)](FrameBytes frame) {
       if (get_state(member).health == Health::kWithdrawn || clock_.now_ns < state.resume_ns) return;
-      if (state.attachment->get_resolvers()[1]->get_source_mac().is_for_other_node(frame.data())) return;
+      const port::SourceMac& source = state.attachment->get_resolvers()[1]->get_source_mac();
+      if (source.is_for_other_node(frame.data(), source.get_virtual_mac_mask())) return;
       ++forwarded_count_;
       std::ranges::copy(create_interface(member, exit_side).mac,
                         std::ranges::copy(get_router(exit_side).get_mac(), frame.begin()).out);

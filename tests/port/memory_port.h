@@ -41,20 +41,28 @@ class MemoryQueue final : public port::PortQueue {
     if (before_receive) before_receive();
     const std::lock_guard lock(mutex_);
     std::size_t count = 0;
-    for (; count < frames.size() && !input_.empty(); input_.pop_front()) {
+    for (; count < std::min(frames.size(), max_burst_size) && !input_.empty(); input_.pop_front()) {
       frames[count++] = create_frame(input_.front().bytes, input_.front().side);
     }
+    has_short_burst_ = count == max_burst_size && !input_.empty();
     return count;
   }
   port::FenceToken take_fence_token(MonotonicNs) override { return {}; }
   std::size_t transmit(std::span<const Frame> frames, port::FenceToken) override {
     const std::lock_guard lock(mutex_);
-    for (const Frame& frame : frames)
-      output_.push_back({{frame.data, frame.data + frame.length}, frame.side});
+    refused_indexes_.clear();
+    for (const Frame& frame : frames) {
+      if (frame.side == full_side) {
+        refused_indexes_.push_back(&frame - frames.data());
+      } else {
+        output_.push_back({{frame.data, frame.data + frame.length}, frame.side});
+      }
+    }
     release(frames);
     allocation_count_ = 0;
-    return frames.size();
+    return frames.size() - refused_indexes_.size();
   }
+  [[nodiscard]] std::span<const std::size_t> get_refused_indexes() const override { return refused_indexes_; }
   void release(std::span<const Frame> frames) override {
     for (const Frame& frame : frames) buffers_.erase(frame.handle);
   }
@@ -64,10 +72,12 @@ class MemoryQueue final : public port::PortQueue {
   }
   void wait_for_frames(std::uint32_t) override {}
   void wake() override {}
-  [[nodiscard]] double measure_backlog() const override { return 0; }
+  [[nodiscard]] double measure_backlog() const override { return has_short_burst_ ? 0.001 : 0; }
   [[nodiscard]] std::size_t get_buffer_count() const override { return 65536; }
 
   std::function<void()> before_receive;
+  std::optional<Side> full_side;                // transmit() refuses its frames.
+  std::size_t max_burst_size = SIZE_MAX;        // As on a port that filters what it has read.
   std::size_t max_allocation_count = SIZE_MAX;  // Between two calls of transmit().
 
  private:
@@ -84,6 +94,8 @@ class MemoryQueue final : public port::PortQueue {
   std::map<std::uint32_t, std::vector<std::uint8_t>> buffers_;
   std::uint32_t last_handle_ = 0;
   std::size_t allocation_count_ = 0;
+  std::vector<std::size_t> refused_indexes_;
+  bool has_short_burst_ = false;
 };
 
 struct MemoryPort final : port::QueueSet, port::Steering {

@@ -67,12 +67,15 @@ class TunnelTest : public testing::Test {
                               .steering = gateway.network,
                               .get_max_mtus = [&gateway] { return gateway.max_mtus; },
                               .set_mtus = [&gateway](SideMtus mtus) { gateway.probe_mtus = mtus; }};
-    gateway.gateway = std::make_unique<Gateway>(GatewayOptions{.tunnel = options_,
-                                                               .thread_count = 2,
-                                                               .busy_poll_us = 0,
-                                                               .steering = steering_,
-                                                               .gateway_index = index},
-                                                network);
+    gateway.gateway =
+        std::make_unique<Gateway>(GatewayOptions{.tunnel = options_,
+                                                 .thread_count = 2,
+                                                 .busy_poll_us = 0,
+                                                 .steering = steering_,
+                                                 .gateway_index = index,
+                                                 // A descheduled gateway thread must drop no frame.
+                                                 .limits = {.hold_limit_ns = 200 * kSecondNs}},
+                                  network);
     gateway.threads = gateway.gateway->start_threads();
   }
 

@@ -16,7 +16,8 @@ constexpr MonotonicNs kIdleStepIntervalNs = 20 * kMillisecondNs;
 constexpr MonotonicNs kMinAnnouncementIntervalNs = 10 * kMillisecondNs;
 constexpr MonotonicNs kMaxAnnouncementIntervalNs = 2 * kSecondNs;
 constexpr MonotonicNs kPoolRepetitionIntervalNs = 100 * kMillisecondNs;  // For each frame.
-// A node forwards for a claim that it has lost until the switch must have learned the next owner.
+// A node forwards for a claim that it has lost until the next owner's announcement shows that the switch has
+// learned that one, and at most this long.
 constexpr MonotonicNs kVirtualMacGraceNs = 250 * kMillisecondNs;
 constexpr MonotonicNs kLearningFrameIntervalNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kGatewayProbeIntervalNs = kSecondNs;
@@ -111,12 +112,23 @@ void Segment::set_pool(const AddressSet& pool) {
 void Segment::set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, MonotonicNs now_ns) {
   std::uint8_t virtual_mac_mask = 0;
   for (std::size_t index = 0; index < kGroupSize; ++index) {
-    if ((claim_mask >> index & 1) != 0) virtual_mac_end_times_ns_[index] = now_ns + kVirtualMacGraceNs;
-    virtual_mac_mask |= (now_ns < virtual_mac_end_times_ns_[index]) << index;
+    VirtualMacState& state = virtual_macs_[index];
+    state.last_count = get_steering_packet_count(index);
+    if ((claim_mask >> index & 1) != 0) {
+      state.grace_end_ns = now_ns + kVirtualMacGraceNs;
+    } else if (state.displaced_count == state.last_count) {
+      state.grace_end_ns = 0;
+    }
+    virtual_mac_mask |= (now_ns < state.grace_end_ns) << index;
   }
-  source_mac_.set_virtual_mac_mask(virtual_mac_mask);
+  source_mac_.retain_virtual_macs(virtual_mac_mask);
   const std::uint8_t previous_mask = claim_mask_.exchange(claim_mask);
   repeat_announcements(claim_expiry_ns_.exchange(expiry_ns) <= now_ns ? UINT8_MAX : ~previous_mask);
+}
+
+void Segment::record_probe_source(const port::MacAddress& source) {
+  const std::size_t index = source_mac_.find_claim_index(source.data()).value_or(kGroupSize);
+  if (index < kGroupSize) virtual_macs_[index].displaced_count = virtual_macs_[index].last_count;
 }
 
 void Segment::renew_probe_address(MonotonicNs expiry_ns, MonotonicNs now_ns) {
@@ -327,6 +339,8 @@ bool Segment::send_steering_frame(
   if (clock_.get_monotonic_ns() >= claim_expiry_ns_.load() || (claim_mask_.load() >> claim_index & 1) == 0)
     return false;
   if (is_virtual && !are_virtual_macs_fenced_.get()) token = port::SourceMac::kNoToken;
+  // Until this frame, one for the virtual MAC arrives only if it is flooded, and the last owner forwards it.
+  if (is_virtual || !has_on_link_pool_) source_mac_.add_virtual_mac(claim_index);
   socket_->send(build_frame(is_virtual ? source_mac_.make_virtual_address(claim_index, token)
                                        : source_mac_.make_address(token)));
   steering_packet_counts_[claim_index].add();

@@ -57,6 +57,9 @@ class Segment final : public Task, public port::NextHopResolver {
   void set_claims(std::uint8_t claim_mask, MonotonicNs expiry_ns, MonotonicNs now_ns);
   // The node uses its probe address until expiry_ns.
   void renew_probe_address(MonotonicNs expiry_ns, MonotonicNs now_ns);
+  // The caller of set_claims() passes the source address of each received probe frame. A virtual MAC there
+  // shows that the switch has learned it on another node's port.
+  void record_probe_source(const port::MacAddress& source);
   // For each heartbeat of another node.
   void record_peer_state(Health health, std::uint8_t claim_mask);
   void set_virtual_macs_fenced(bool are_fenced) { are_virtual_macs_fenced_.set(are_fenced); }
@@ -93,6 +96,14 @@ class Segment final : public Task, public port::NextHopResolver {
     MonotonicNs deadline_ns = 0;
   };
 
+  // One claim's virtual MAC. The counts are values of get_steering_packet_count().
+  struct VirtualMacState {
+    MonotonicNs grace_end_ns = 0;
+    std::uint32_t last_count = 0;  // At the last set_claims(), so before the probe frames that follow it.
+    // last_count when another node last announced the address. It has it while this node's count stays so.
+    std::optional<std::uint32_t> displaced_count;
+  };
+
   // The caller of these holds mutex_.
   void handle_arp(const port::EthernetHeader& header, const ArpPacket& packet, MonotonicNs now_ns);
   void send_neighbour_probes();
@@ -124,7 +135,7 @@ class Segment final : public Task, public port::NextHopResolver {
   NeighbourSharer sharer_;
   PollWaker waker_;
   port::SourceMac source_mac_;
-  std::array<MonotonicNs, kGroupSize> virtual_mac_end_times_ns_{};  // By claim. Only set_claims() uses it.
+  std::array<VirtualMacState, kGroupSize> virtual_macs_;  // By claim. Only the link thread uses it.
   // The link thread's requests. Sequentially consistent: the task sees the claim that it is asked to
   // announce.
   std::atomic<MonotonicNs> claim_expiry_ns_{MonotonicNs{0}};

@@ -61,6 +61,7 @@ void SegmentProber::receive_frames(const std::function<void(const SegmentHeartbe
                heartbeat && heartbeat->header.node != self_ && heartbeat->side == to_index(side_)) {
       if (handle_heartbeat(frame->header.source, *heartbeat, now_ns)) accept_heartbeat(*heartbeat);
     } else {
+      segment_.record_probe_source(frame->header.source);
       link_prober_.handle_frame(*frame, now_ns);
       vlan_prober_.handle_frame(*frame);
     }

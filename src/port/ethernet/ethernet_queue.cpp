@@ -51,9 +51,19 @@ EthernetQueue::EthernetQueue(std::unique_ptr<DeviceQueue> device, const NextHopR
 std::size_t EthernetQueue::receive(std::span<Frame> frames) {
   retry_waiting_frames();
   token_ns_.set(kNoTokenNs);
+  const SourceMac& source = *sources_[to_index(Side::kOutside)];
+  std::uint8_t current_mask = source.get_virtual_mac_mask();
   const std::span<Frame> received = frames.first(device_->receive(frames));
-  const auto drop_flooded_frame = [this](const Frame& frame) {
-    if (!sources_[to_index(Side::kOutside)]->is_for_other_node(frame.data)) return false;
+  current_mask |= source.get_virtual_mac_mask();
+  const std::uint8_t mask = virtual_mac_mask_ |= current_mask;
+  // The frames that arrived before the loss of a claim reached only this node. Under overload the rings are
+  // never empty, but they hold fewer frames than there are buffers.
+  lost_claim_frame_count_ = mask == current_mask ? 0 : lost_claim_frame_count_ + received.size();
+  if (mask != current_mask && ((received.size() < frames.size() && measure_backlog() == 0) ||
+                               lost_claim_frame_count_ >= get_buffer_count()))
+    virtual_mac_mask_ = current_mask;
+  const auto drop_flooded_frame = [&](const Frame& frame) {
+    if (!source.is_for_other_node(frame.data, mask)) return false;
     release({&frame, 1});
     return true;
   };
@@ -118,29 +128,34 @@ std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken to
   retry_waiting_frames();  // First, so that no frame overtakes an earlier one to the same next hop.
   const auto tokens = std::bit_cast<SideTokens>(token);
   const std::array sources = {sources_[0]->make_address(tokens[0]), sources_[1]->make_address(tokens[1])};
-  std::size_t accepted_count = 0;
   const MonotonicNs expiry_ns = latest_token_ns_ + kTokenLifetimeNs;
-  for (const Frame& frame : frames.first(get_monotonic_ns() < expiry_ns ? frames.size() : 0)) {
+  const std::size_t valid_count = get_monotonic_ns() < expiry_ns ? frames.size() : 0;
+  refused_indexes_.clear();
+  // A full ring refuses only its own frames.
+  const auto refuse_frame = [&](const Frame& frame) {
+    refused_indexes_.push_back(&frame - frames.data());
+    release({&frame, 1});
+  };
+  for (const Frame& frame : frames.first(valid_count)) {
     Path path{};
     const bool has_path = find_path(frame, path);
     if (has_path) write_source_mac(frame, get_object_bytes(sources[to_index(frame.side)]).data());
     if (has_path && set_destination(frame, path.hop)) {
-      if (!device_->enqueue(frame, path.flow_hash, expiry_ns)) break;
+      if (!device_->enqueue(frame, path.flow_hash, expiry_ns)) refuse_frame(frame);
     } else if (has_path && waiting_frames_.size() < kMaxWaitingFrameCount) {
       waiting_frames_.push_back({frame, path, get_monotonic_ns() + kWaitTimeoutNs, latest_token_ns_});
     } else if (std::uint32_t flow_hash = 0; const MacAddress* mac = find_ipv6_gateway(frame, flow_hash)) {
       write_source_mac(frame, get_object_bytes(sources[to_index(frame.side)]).data());
       write_destination_mac(frame, *mac);
-      if (!device_->enqueue(frame, flow_hash, expiry_ns)) break;
+      if (!device_->enqueue(frame, flow_hash, expiry_ns)) refuse_frame(frame);
     } else {
       drop_frame(frame);
     }
-    ++accepted_count;
   }
-  release(frames.subspan(accepted_count));
+  release(frames.subspan(valid_count));
   device_->flush();
   token_ns_.set(kNoTokenNs);
-  return accepted_count;
+  return valid_count - refused_indexes_.size();
 }
 
 void EthernetQueue::wait_for_frames(std::uint32_t timeout_us) {

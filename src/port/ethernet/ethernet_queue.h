@@ -23,6 +23,7 @@ class EthernetQueue final : public PortQueue {
   std::size_t receive(std::span<Frame> frames) override;
   FenceToken take_fence_token(MonotonicNs now_ns) override;
   std::size_t transmit(std::span<const Frame> frames, FenceToken token) override;
+  [[nodiscard]] std::span<const std::size_t> get_refused_indexes() const override { return refused_indexes_; }
   void release(std::span<const Frame> frames) override { device_->release(frames); }
   std::optional<Frame> allocate() override { return device_->allocate(); }
   void inherit_path(Frame& buffer, std::uint32_t received_handle) override {
@@ -80,6 +81,10 @@ class EthernetQueue final : public PortQueue {
   const std::unique_ptr<DeviceQueue> device_;
   std::array<NeighbourCache, 2> caches_;
   std::vector<WaitingFrame> waiting_frames_;  // Oldest first.
+  std::vector<std::size_t> refused_indexes_;
+  // That of the outside SourceMac, plus the bits that it had when the waiting frames arrived.
+  std::uint8_t virtual_mac_mask_ = 0;
+  std::size_t lost_claim_frame_count_ = 0;  // Received since the two masks differ.
   Counter unresolved_frame_count_;
   MonotonicNs latest_token_ns_ = 0;
   Relaxed<MonotonicNs> token_ns_;

@@ -2,7 +2,9 @@
 
 #include <arpa/inet.h>
 
+#include <atomic>
 #include <bit>
+#include <optional>
 
 #include "base/forwarding.h"
 #include "base/threads.h"
@@ -47,14 +49,21 @@ class alignas(kCacheLineBytes) SourceMac {
             : TokenMac{kVirtualTokenMacMarker, group_id_, htonl(claim_index << kTokenBits | token)});
   }
 
-  // Bit i: the node forwards the frames for the virtual MAC of claim i.
-  void set_virtual_mac_mask(std::uint8_t mask) {
-    if (virtual_mac_mask_.get() != mask) virtual_mac_mask_.set(mask);
+  // Bit i: the node forwards the frames for the virtual MAC of claim i that arrive now.
+  [[nodiscard]] std::uint8_t get_virtual_mac_mask() const { return virtual_mac_mask_.load(); }
+  void add_virtual_mac(std::size_t claim_index) { virtual_mac_mask_ |= 1U << claim_index; }
+  void retain_virtual_macs(std::uint8_t mask) {
+    if ((virtual_mac_mask_.load() & ~mask) != 0) virtual_mac_mask_ &= mask;
+  }
+  // The claim of the virtual MAC at `address`, or empty for any other address.
+  [[nodiscard]] std::optional<std::size_t> find_claim_index(const std::uint8_t* address) const {
+    if (address[0] != kVirtualMacMarker || address[1] != group_id_) return std::nullopt;
+    return address[2] >> (kTokenBits - 24);
   }
   // A switch that has forgotten a virtual MAC floods its frames to every node, and only one may forward them.
-  [[nodiscard]] bool is_for_other_node(const std::uint8_t* frame) const {
-    return frame[0] == kVirtualMacMarker && frame[1] == group_id_ &&
-           (virtual_mac_mask_.get() >> (frame[2] >> (kTokenBits - 24)) & 1) == 0;
+  [[nodiscard]] bool is_for_other_node(const std::uint8_t* frame, std::uint8_t virtual_mac_mask) const {
+    const std::optional<std::size_t> claim_index = find_claim_index(frame);
+    return claim_index && (virtual_mac_mask >> *claim_index & 1) == 0;
   }
 
  private:
@@ -62,7 +71,8 @@ class alignas(kCacheLineBytes) SourceMac {
   const std::uint8_t group_id_;
   const NodeIndex self_;
   Relaxed<std::uint32_t> token_;
-  Relaxed<std::uint8_t> virtual_mac_mask_;
+  // Sequentially consistent: a worker that receives the answer to an announcement sees its bit.
+  std::atomic<std::uint8_t> virtual_mac_mask_{0};
 };
 
 }  // namespace ftnat::port

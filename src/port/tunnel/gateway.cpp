@@ -129,6 +129,7 @@ std::map<std::string, std::uint64_t> Gateway::get_counters() const {
     totals["frames_to_nodes"] += counters.frames_to_nodes.get();
     totals["frames_from_nodes"] += counters.frames_from_nodes.get();
     totals["frames_without_node"] += counters.frames_without_node.get();
+    totals["expired_frames"] += counters.expired_frames.get();
     totals["frames_refused_by_socket"] += counters.frames_refused_by_socket.get();
     totals["frames_refused_by_network"] += counters.frames_refused_by_network.get();
     totals["incomplete_frames"] += counters.incomplete_frames.get();

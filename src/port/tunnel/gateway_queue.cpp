@@ -23,7 +23,8 @@ GatewayQueue::GatewayQueue(const GatewayOptions& options, PortQueue& network)
       read_lease_ns_(options.limits.read_lease_ns),
       encrypt_frames_(options.tunnel.encrypt_frames),
       steering_(options.steering),
-      socket_(options.get_address(), network, std::bind_front(&GatewayQueue::accept_datagram, this)) {}
+      socket_(options.get_address(), network, std::bind_front(&GatewayQueue::accept_datagram, this)),
+      stale_detector_(network, options.limits.get_usable_hold_ns(), get_monotonic_ns()) {}
 
 void GatewayQueue::set_paths(const NodePaths& paths) {
   flush_frames(get_monotonic_ns());
@@ -42,8 +43,12 @@ bool GatewayQueue::forward_to_nodes(ForwarderSet forwarders, MonotonicNs now_ns)
   pause_counter_.count_pauses(now_ns);
   if (drop_monitor_.is_sample_due(now_ns)) sample_drops(now_ns);
   const std::span<const Frame> frames(frames_.data(), network_.receive(frames_));
+  const bool is_stale = stale_detector_.check_burst(frames.size(), frames_.size(), now_ns,
+                                                    frames.empty() ? now_ns : get_monotonic_ns());
   if (!frames.empty()) {
-    if (forwarders.is_empty()) {
+    if (is_stale) {
+      counters_.expired_frames.add(frames.size());
+    } else if (forwarders.is_empty()) {
       counters_.frames_without_node.add(frames.size());
     } else if (steering_ == SteeringMode::kPrimary) {
       send_frames(frames, forwarders.select_node(0), now_ns);
@@ -60,7 +65,11 @@ bool GatewayQueue::forward_to_nodes(ForwarderSet forwarders, MonotonicNs now_ns)
 
 void GatewayQueue::send_frames(std::span<const Frame> frames, NodeIndex node, MonotonicNs now_ns) {
   if (!channels_[node]) return counters_.frames_without_node.add(frames.size());
-  socket_.send_frames(frames, *channels_[node], create_header(node, now_ns));
+  DataChannel& channel = *channels_[node];
+  MonotonicNs& train_start_ns = train_start_times_ns_[node];
+  if (!channel.has_pending_frames()) train_start_ns = now_ns;
+  socket_.send_frames(frames, channel, create_header(node, train_start_ns));
+  if (channel.pending_frame_count <= frames.size()) train_start_ns = now_ns;  // The earlier frames have left.
   counters_.frames_to_nodes.add(frames.size());
 }
 
@@ -68,7 +77,7 @@ void GatewayQueue::flush_frames(MonotonicNs now_ns) {
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     if (!channels_[node] || !channels_[node]->has_pending_frames()) continue;
     counters_.frames_refused_by_socket.add(
-        socket_.flush_frames(*channels_[node], create_header(node, now_ns)));
+        socket_.flush_frames(*channels_[node], create_header(node, train_start_times_ns_[node])));
     next_flush_ns_ = now_ns + batch_ns_;
   }
 }

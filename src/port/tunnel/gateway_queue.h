@@ -4,6 +4,7 @@
 #include "base/threads.h"
 #include "port/path_meter.h"
 #include "port/router.h"
+#include "port/stale_queue_detector.h"
 #include "port/tunnel/data_socket.h"
 #include "port/tunnel/drop_monitor.h"
 
@@ -30,6 +31,7 @@ struct GatewayCounters {
   Counter frames_to_nodes;
   Counter frames_from_nodes;
   Counter frames_without_node;
+  Counter expired_frames;
   Counter frames_refused_by_socket;
   Counter frames_refused_by_network;
   Counter incomplete_frames;
@@ -67,6 +69,10 @@ class GatewayQueue {
   DataSocket socket_;
   std::array<std::unique_ptr<DataChannel>, kGroupSize> channels_;  // Null for a node without a session.
   std::array<std::uint32_t, kGroupSize> received_sequences_{};
+  // When the oldest frame of each pending train was received. The train carries that time, so that the node
+  // sees a stall between this queue's receive and its send.
+  std::array<MonotonicNs, kGroupSize> train_start_times_ns_{};
+  StaleQueueDetector stale_detector_;
   MonotonicNs oldest_token_ns_ = 0;  // Of the accepted datagrams of the socket's last read.
   PauseCounter pause_counter_;
   DropMonitor drop_monitor_;
