@@ -134,6 +134,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The fleet's address ledger](address-ledger.md)
 - [An address leaves a group only with logged releases](address-release.md)
 - [A fleet's identity, full disks and restarts](fleet-identity-and-disks.md)
+- [Which of a fleet's files wins](fleet-file-authority.md)
 - [When a fleet's status trusts a report](fleet-report-trust.md)
 - [Routed shards in a fleet](routed-fleet.md)
 - [The fleet's load scripts on new seeds](fleet-load-runs.md)

@@ -56,6 +56,11 @@ bool has_unchecked_restart(const DesiredState& current, const Fleet& next, const
   });
 }
 
+// Whether `desired` has at most some agent's local file, which no `apply` and no placement has confirmed.
+bool is_unconfirmed(const DesiredState& desired) {
+  return desired.file_version == 0 && desired.placement.last_member_id == 0;
+}
+
 }  // namespace
 
 bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet) {
@@ -65,6 +70,15 @@ bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, 
   const auto is_granted = [](const auto& entry) { return entry.second.is_granted; };
   if (!known_ids.empty() && std::ranges::any_of(stored.ledger.claims, is_granted)) return true;
   return !may_describe_same_fleet(stored.fleet ? *stored.fleet : local_fleet, *known.fleet);
+}
+
+CopyOrigin find_copy_origin(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet,
+                            bool has_members) {
+  if (!is_from_other_fleet(known, stored, local_fleet)) return CopyOrigin::kSameFleet;
+  if (!is_unconfirmed(stored) || is_unconfirmed(known)) return CopyOrigin::kOtherFleet;
+  // A machine without members may have been moved to a new fleet, with only [fleet] changed in its file.
+  return has_members && may_describe_same_fleet(local_fleet, *known.fleet) ? CopyOrigin::kSameFleet
+                                                                           : CopyOrigin::kUnknown;
 }
 
 bool may_begin_new_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet) {
@@ -112,24 +126,17 @@ std::optional<DesiredState> repair_desired_state(const DesiredState& known, cons
   const DesiredState& other = is_stored_newer ? known : stored;
   if (!other.fleet || other.file_version <= repaired.file_version) return repaired;
   // That file was checked against an older placement, or against none.
-  bool keeps_version = other.placement.last_member_id == 0;
   try {
     check_running_members(*repaired.fleet, repaired.placement, *other.fleet);
-    if (has_unchecked_restart(repaired, *other.fleet, other.placement)) {
-      keeps_version = true;
+    if (has_unchecked_restart(repaired, *other.fleet, other.placement))
       throw InputError("it restarts a shard, which needs the checks of `apply --restart`");
-    }
     repaired.fleet = other.fleet;
     repaired.file_version = other.file_version;
   } catch (const InputError& error) {
     log_warning("discarding a file that was applied while etcd had an old placement: {}", error.what());
-    // A higher version would let an outdated copy replace the file in force. No member has a file without a
-    // placement, and a shard that has applied one with an unchecked restart keeps it until the next `apply`.
-    if (!keeps_version) {
-      repaired.file_version = other.file_version + 1;
-    } else if (is_stored_newer && repaired.ledger == stored.ledger) {
-      return std::nullopt;
-    }
+    // repaired.fleet keeps its own version, since it may be outdated too. A shard that has applied the
+    // discarded file keeps it until the next `apply`.
+    if (is_stored_newer && repaired.ledger == stored.ledger) return std::nullopt;
   }
   return repaired;
 }

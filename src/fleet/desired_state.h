@@ -40,6 +40,14 @@ bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, 
 // fleet. is_from_other_fleet() is false for the same arguments.
 bool may_begin_new_fleet(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet);
 
+enum class CopyOrigin : std::uint8_t { kSameFleet, kOtherFleet, kUnknown };
+
+// is_from_other_fleet() for an agent, which acts on the result. A local file may be outdated, also one that
+// an agent has stored, so it proves nothing against the copy of a placed or applied file. has_members:
+// `known` places one on the agent's machine.
+CopyOrigin find_copy_origin(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet,
+                            bool has_members);
+
 // `desired.fleet` is not null.
 void save_desired_state(const std::filesystem::path& path, const DesiredState& desired);
 // An absent or damaged copy gives an empty state, and one of a later format an InputError. fleet_path is the

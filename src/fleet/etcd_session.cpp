@@ -80,9 +80,19 @@ void EtcdSession::run_round(const AgentReport& report) {
 
 void EtcdSession::join_fleet() {
   read_desired_state();
-  if (is_from_other_fleet(*instructions_.desired, store_.get_desired_state(), local_fleet_)) {
-    instructions_.has_members_of_other_fleet = !find_local_members(*instructions_.desired, machine_).empty();
-    if (instructions_.has_members_of_other_fleet) return;
+  const bool has_members = !find_local_members(*instructions_.desired, machine_).empty();
+  const CopyOrigin origin =
+      find_copy_origin(*instructions_.desired, store_.get_desired_state(), local_fleet_, has_members);
+  if (origin == CopyOrigin::kUnknown) {
+    throw std::runtime_error(fmt::format(
+        "{} has other hosts or external addresses than {}, and etcd has no confirmed file; waiting "
+        "for another agent's copy, or for `ftnat fleet apply`",
+        cache_path_.string(),
+        store_.get_desired_state().fleet ? "the file in etcd" : local_fleet_.path.string()));
+  }
+  if (origin == CopyOrigin::kOtherFleet) {
+    instructions_.has_members_of_other_fleet = has_members;
+    if (has_members) return;
     // Once the copy is replaced, nothing could tell whose trails and catalog these are.
     archive_task_.run_operation(0, [directory = cache_path_.parent_path(), desired = instructions_.desired] {
       archive_other_fleet(directory, *desired);
@@ -90,8 +100,7 @@ void EtcdSession::join_fleet() {
     instructions_ = {.desired = std::make_shared<DesiredState>(), .was_in_other_fleet = true};
   }
   // A machine that was removed from a fleet looks like one of its spares, until the file has a shard.
-  if (find_local_members(*instructions_.desired, machine_).empty() &&
-      may_begin_new_fleet(*instructions_.desired, store_.get_desired_state(), local_fleet_)) {
+  if (!has_members && may_begin_new_fleet(*instructions_.desired, store_.get_desired_state(), local_fleet_)) {
     if (!store_.get_desired_state().fleet)
       store_.write_file(parse_fleet(local_fleet_.text, local_fleet_.path), 0);
     throw std::runtime_error(

@@ -18,7 +18,7 @@ DesiredState make_desired_state(std::string_view external_prefix, LedgerEntryId 
     fleet->shards["north"].config.nat.external_prefixes =
         parse_address_set(external_prefix).value().get_prefixes();
   }
-  DesiredState desired{.fleet = fleet};
+  DesiredState desired{.fleet = fleet, .file_version = 1};
   if (claim_id != 0) desired.ledger.claims[claim_id] = {.is_granted = true};
   return desired;
 }
@@ -53,6 +53,16 @@ TEST(FleetIdentity, FollowsTheHostsIfEtcdHasNoShardsOrTheSameAddresses) {
     EXPECT_FALSE(is_from_other_fleet(known, grown, *known.fleet));
     EXPECT_FALSE(is_from_other_fleet(known, {}, *make_desired_state(prefix, 0, {"d"}).fleet));
   }
+}
+
+TEST(FleetIdentity, OnlyAMemberOverridesTheLocalFileOfAnotherAgent) {
+  const DesiredState known = make_desired_state("198.18.0.0/24", 1);
+  const DesiredState stored{.fleet = make_desired_state("198.18.1.0/24", 0).fleet};
+  EXPECT_EQ(find_copy_origin(known, stored, *known.fleet, /*has_members=*/true), CopyOrigin::kSameFleet);
+  EXPECT_EQ(find_copy_origin(known, stored, *known.fleet, /*has_members=*/false), CopyOrigin::kUnknown);
+  EXPECT_EQ(find_copy_origin(known, stored, *stored.fleet, /*has_members=*/true), CopyOrigin::kUnknown);
+  EXPECT_EQ(find_copy_origin(stored, {}, *known.fleet, /*has_members=*/false), CopyOrigin::kOtherFleet)
+      << "the copy of a local file has nothing to keep";
 }
 
 TEST(FleetIdentity, IsUndecidedForAFileWithFewHostsAndNoShards) {
@@ -103,6 +113,23 @@ TEST(RestoredEtcd, DiscardsAFileThatRestartsAShardWhichTheBackupLacks) {
   EXPECT_EQ(repair_desired_state(current, outdated).value_or(outdated).fleet, current.fleet);
   restored.fleet = make_copy(20, false).fleet;
   EXPECT_EQ(repair_desired_state(current, restored).value().fleet, restored.fleet) << "it restarts nothing";
+}
+
+TEST(RestoredEtcd, AnOutdatedPlacementDoesNotMakeItsFileTheNewest) {
+  DesiredState current = make_copy(10, true);
+  current.placement.last_member_id = 5;
+  // Its member's machine "3" has since been removed.
+  DesiredState returning = make_copy(5, true);
+  returning.placement.shards.at("north").members[0] = {4, "3"};
+  returning.placement.last_member_id = 4;
+  DesiredState restored = make_copy(20, true);
+  auto applied_fleet = std::make_shared<Fleet>(*restored.fleet);
+  applied_fleet->machines.erase("3");
+  restored.fleet = applied_fleet;
+  const DesiredState outdated = repair_desired_state(returning, restored).value();
+  EXPECT_EQ(outdated.file_version, returning.file_version);
+  EXPECT_EQ(repair_desired_state(current, outdated).value().fleet, current.fleet);
+  EXPECT_FALSE(repair_desired_state(restored, outdated)) << "an agent that has adopted it gives it up";
 }
 
 TEST(RestoredEtcd, DiscardsAFileThatUndoesARestartWhichTheBackupLacks) {

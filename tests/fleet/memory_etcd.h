@@ -18,6 +18,10 @@ class MemoryEtcd {
   void stop() { is_running_ = false; }
   // Renews every lease, and adds an election timeout of 1 s.
   void elect_leader();
+  void erase_data() {
+    entries_.clear();
+    leases_.clear();
+  }
   [[nodiscard]] EtcdRevision get_revision() const { return revision_; }
 
  private:

@@ -101,9 +101,11 @@ SimulatedFleet::~SimulatedFleet() {
   for (auto& [machine, running] : agents_) running.environment->is_running = false;
 }
 
-void SimulatedFleet::remove_shard() {
+void SimulatedFleet::remove_shard() { store_file(fleet_.text.substr(0, fleet_.text.find("[[shard]]"))); }
+
+void SimulatedFleet::store_file(const std::string& text) {
   store_.refresh();
-  const Fleet next = parse_fleet(fleet_.text.substr(0, fleet_.text.find("[[shard]]")), fleet_.path);
+  const Fleet next = parse_fleet(text, fleet_.path);
   if (!store_.write_file(next, store_.get_desired_state().file_version + 1))
     throw std::runtime_error("another file was stored meanwhile");
 }
@@ -138,11 +140,13 @@ void SimulatedFleet::run_until_protected() {
   });
 }
 
-void SimulatedFleet::start_agent(const std::string& machine) {
+void SimulatedFleet::start_agent(const std::string& machine, const std::string& local_text) {
+  const Fleet& local_fleet =
+      local_text.empty() ? fleet_ : local_fleets_.emplace_back(parse_fleet(local_text, fleet_.path));
   std::filesystem::create_directories(fleet_.local.data_directory / machine);
   RunningAgent& running = agents_[machine];
   running.environment = std::make_unique<MachineEnvironment>(*this, machine);
-  running.agent = std::make_unique<Agent>(*running.environment, fleet_, machine);
+  running.agent = std::make_unique<Agent>(*running.environment, local_fleet, machine);
   running.loop = running.environment->start_loop([&running] { return running.agent->run_step(); });
 }
 

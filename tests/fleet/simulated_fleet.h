@@ -34,7 +34,9 @@ class SimulatedFleet {
 
   // Stores the file without s0.
   void remove_shard();
-  void start_agent(const std::string& machine);
+  void store_file(const std::string& text);
+  // local_text is the machine's own file. By default it has that of get_local_fleet().
+  void start_agent(const std::string& machine, const std::string& local_text = "");
   void stop_agent(const std::string& machine);
   // The agent and its nodes end at once.
   void crash_machine(const std::string& machine);
@@ -67,6 +69,7 @@ class SimulatedFleet {
 
   const TemporaryDirectory directory_;
   Fleet fleet_;
+  std::list<Fleet> local_fleets_;
   ManualClock clock_;
   MemoryEtcd etcd_{clock_};
   const bool is_operator_connected_ = true;
