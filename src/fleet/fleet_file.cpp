@@ -7,6 +7,7 @@
 #include "base/socket.h"
 #include "config/group_keys.h"
 #include "config/nat_config.h"
+#include "config/pool_config.h"
 #include "config/validation.h"
 #include "fleet/allocator.h"
 #include "fleet/size_limits.h"
@@ -101,7 +102,23 @@ bool is_routed(const config::Config& config) {
   return config.datapath.xdp.attachment == port::AttachmentKind::kRouted;
 }
 
-void bind_shard(config::TomlTable& table, Entry<Shard>& entry, const config::Config& defaults) {
+// An absent key of a top-level pool or class takes the value of the shard's [nat], as in a group's file.
+void rebind_default_pools_and_classes(config::TomlTable& root, const nat::NatSettings& defaults,
+                                      const config::TomlTable& shard_nat_table, nat::NatSettings& settings) {
+  if (nat::make_class(settings) == nat::make_class(defaults) &&
+      settings.port_block_size == defaults.port_block_size && settings.pairing == defaults.pairing) {
+    return;
+  }
+  // Binding adds a child table for each element, which a copy does not keep for every shard.
+  config::TomlTable default_nat_table = root.bind_table("nat");
+  nat::NatSettings rebound = settings;
+  config::bind_pools_and_classes(default_nat_table, rebound);
+  if (!shard_nat_table.has_key("pool")) settings.pools = std::move(rebound.pools);
+  if (!shard_nat_table.has_key("class")) settings.classes = std::move(rebound.classes);
+}
+
+void bind_shard(config::TomlTable& root, config::TomlTable& table, Entry<Shard>& entry,
+                const config::Config& defaults) {
   entry.table = &table;
   entry.value.config = defaults;
   table.require_keys({"name"});
@@ -111,6 +128,7 @@ void bind_shard(config::TomlTable& table, Entry<Shard>& entry, const config::Con
   if (entry.value.vlan != 0) vlans = {{port::make_vlan_tag(port::kEtherTypeVlan, entry.value.vlan)}};
   const std::vector<port::VlanTags> expected_vlans = vlans;
   config::bind_group_keys(table, entry.value.config);
+  rebind_default_pools_and_classes(root, defaults.nat, table.bind_table("nat"), entry.value.config.nat);
   if (entry.value.vlan != 0 && is_routed(entry.value.config))
     table.reject("vlan", "a routed shard has none; give its machines VLAN interfaces instead");
   if (entry.value.vlan != 0 && vlans != expected_vlans) {
@@ -368,7 +386,7 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
   std::vector<Entry<Shard>> shards;
   root.bind_tables("machine", machines, bind_machine);
   root.bind_tables("shard", shards,
-                   [&](config::TomlTable& table, auto& entry) { bind_shard(table, entry, defaults); });
+                   [&](config::TomlTable& table, auto& entry) { bind_shard(root, table, entry, defaults); });
   root.require_keys({"machine"});
   document.check_keys();
 

@@ -53,6 +53,30 @@ struct RejectedEdit {
   std::string_view message;
 };
 
+TEST(FleetFile, ATopLevelClassTakesItsAbsentKeysFromEachShard) {
+  std::string text(kFile);
+  text.insert(text.find("[[machine]]"),
+              "filtering = 'endpoint_independent'\n"
+              "class = [{name = 'c', subscribers = ['100.64.0.0/15'], max_ports_per_subscriber = 256}]\n");
+  text += "nat.filtering = 'address_dependent'\nnat.max_ports_per_subscriber = 64\nnat.timeouts.udp = 7\n";
+  const Fleet fleet = parse_fleet(text, "fleet.toml");
+  EXPECT_EQ(fleet.shards.at("north").config.nat.classes.at(0).filtering,
+            nat::Filtering::kEndpointIndependent);
+  const nat::SubscriberClass& south_class = fleet.shards.at("south").config.nat.classes.at(0);
+  EXPECT_EQ(south_class.filtering, nat::Filtering::kAddressDependent);
+  EXPECT_EQ(south_class.timeouts.udp_ms, 7000U);
+  EXPECT_EQ(south_class.max_ports_per_subscriber, 256U);
+}
+
+TEST(FleetFile, ATopLevelPoolTakesItsAbsentKeysFromItsShard) {
+  std::string text(kFile);
+  text.insert(text.find("[[machine]]"), "pool = [{name = 'p', prefixes = '198.18.2.0/24'}]\n");
+  text.insert(text.find("nat.inside_prefixes"), "nat.pool = []\nnat.port_block_size = 16\n");
+  const Fleet fleet = parse_fleet(text, "fleet.toml");
+  EXPECT_TRUE(fleet.shards.at("north").config.nat.pools.empty());
+  EXPECT_EQ(fleet.shards.at("south").config.nat.pools.at(0).port_block_size, 32U);
+}
+
 TEST(FleetFile, RejectsInvalidFilesWithLineAndKey) {
   const std::string xdp_segments =
       "datapath.xdp.inside = {interface = 'a', address = '10.0.0.1/24'}\n"
