@@ -83,6 +83,9 @@ nlohmann::json AdminCommands::handle_request(const nlohmann::json& request, cons
       (command == "explain" || command == "subscribers" || command == "pool"))
     return forwarder_.run_request(request, /*is_read_only=*/command != "explain", write_line);
   if (command == "add_mapping" || command == "remove_mapping") return request_mapping_change(request);
+  // The agent's own request is not forwarded.
+  if (command == "finalize_upgrade" && is_fleet_member_ && request.value("should_forward", false))
+    throw InputError("this node is a member of a fleet, so run `ftnat fleet upgrade finalize` instead");
   const bool is_read_only = command == "subscriber" || command == "config" || command == "mappings" ||
                             command == "deterministic" || command == "counters" ||
                             (command == "connections" && !request.value("end", false));
@@ -348,8 +351,10 @@ nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
   next.static_mappings = running.static_mappings;
   const AddressSet pool = (AddressSet(running.external_prefixes) | AddressSet(next.external_prefixes)) -
                           parse_address_set(request.at("removed").get<std::string>()).value();
-  return {{"is_applied", apply_settings(request, nat::restrict_to_addresses(std::move(next), pool),
-                                        /*needs_version=*/false) != nullptr}};
+  const AddressSet retained = (pool - AddressSet(next.external_prefixes)) |
+                              (pool & parse_address_set(request.value("retained", "")).value());
+  next = nat::keep_running_pools(nat::restrict_to_addresses(std::move(next), pool), running, retained);
+  return {{"is_applied", apply_settings(request, next, /*needs_version=*/false) != nullptr}};
 }
 
 nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool is_dry_run) {
@@ -357,7 +362,7 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
   const config::Config& running = node_.get_config();
   const std::string text = request.contains("text") ? request["text"].get<std::string>()
                                                     : read_input_file(running.path, config::kMaxFileBytes);
-  const config::Config next = parse_file(text);
+  config::Config next = parse_file(text);
   const std::vector<std::string> restart_keys = reload_check_.check_own_file(next);
   if (!request.contains("text")) reload_check_.check_key_files(next.replication);
   if (!parse_settings_version(request)) check_peer_addresses(next.nodes);  // A fleet orders its own moves.
@@ -390,6 +395,10 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     reply.update(forward_settings(request, text, reply["settings_digest"]));
     reload_lock.lock();
   } else {
+    if (const auto policy = node_.share_policy(); policy && request.contains("retained")) {
+      next.nat = nat::keep_running_pools(std::move(next.nat), policy->get_settings(),
+                                         parse_address_set(request["retained"].get<std::string>()).value());
+    }
     const auto previous =
         apply_settings(request, next.nat, is_fleet_member_, parse_settings_version(request));
     is_applied = previous != nullptr;

@@ -227,11 +227,9 @@ class AddressPlanner {
       claim.usable = {};
       return;
     }
-    const AddressSet file_addresses = get_file_addresses(fleet_, claim.shard);
-    // A pool cannot be empty, so a group keeps its old addresses until it has a new one.
-    if (!claim.is_granted || file_addresses.overlaps(view_.get_granted_addresses(claim.shard))) {
-      claim.usable = claim.usable & file_addresses;
-    }
+    const nat::NatSettings& settings = fleet_.shards.at(claim.shard).config.nat;
+    if (!claim.is_granted || !awaits_pool_addresses(settings, view_.get_granted_addresses(claim.shard)))
+      claim.usable = claim.usable & get_file_addresses(fleet_, claim.shard);
   }
 
   void grant_claim(AddressClaim& claim) const {

@@ -2,9 +2,18 @@
 
 namespace ftnat::fleet {
 
+bool awaits_pool_addresses(const nat::NatSettings& settings, const AddressSet& granted) {
+  const auto is_awaited = [&](const std::vector<Ipv4Prefix>& prefixes) {
+    return !prefixes.empty() && !granted.overlaps(AddressSet(prefixes));
+  };
+  return is_awaited(nat::list_default_prefixes(settings)) ||
+         std::ranges::any_of(settings.pools, is_awaited, &nat::AddressPool::prefixes);
+}
+
 MemberPool get_member_pool(const DesiredState& desired, const std::string& shard, NodeIndex index) {
   const ShardPlacement& placement = desired.placement.shards.at(shard);
-  const AddressSet file_addresses(desired.fleet->shards.at(shard).config.nat.external_prefixes);
+  const nat::NatSettings& settings = desired.fleet->shards.at(shard).config.nat;
+  const AddressSet file_addresses(settings.external_prefixes);
   MemberPool pool;
   AddressSet granted;
   for (const auto& [id, claim] : desired.ledger.claims) {
@@ -19,7 +28,8 @@ MemberPool get_member_pool(const DesiredState& desired, const std::string& shard
   if (placement.group_id == 0 && !desired.ledger.is_complete && granted.is_empty()) {
     granted = pool.routed = file_addresses;
   }
-  pool.configured = granted.overlaps(file_addresses) ? granted & file_addresses : granted;
+  if (awaits_pool_addresses(settings, granted)) pool.retained = granted - file_addresses;
+  pool.configured = pool.retained ? granted : granted & file_addresses;
   pool.is_complete = pool.configured == file_addresses;
   pool.version.file_version = desired.file_version;
   for (const Ipv4Prefix& prefix : (granted & file_addresses).get_prefixes())

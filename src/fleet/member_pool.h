@@ -10,6 +10,8 @@ struct MemberPool {
   AddressSet configured;  // For the member's file. If it is empty, the node must not start or reload.
   AddressSet addable;     // What this member may add to its group's pool.
   AddressSet routed;      // `configured`, and what may still be draining.
+  // Set while awaits_pool_addresses(): the part of `configured` that the file no longer has.
+  std::optional<AddressSet> retained;
   bool has_revoked_addresses = false;  // The group holds addresses that it must give up.
   bool is_complete = false;            // `configured` has exactly the file's addresses.
   nat::SettingsVersion version;        // Of the file, restricted to `configured`.
@@ -19,6 +21,10 @@ struct MemberPool {
     return !configured.is_empty() && (current_pool | addable).contains(configured);
   }
 };
+
+// Whether a pool of `settings` has prefixes, and `granted` none of their addresses. Until that ends, the
+// shard keeps the addresses that its file no longer has, each in its earlier pool.
+bool awaits_pool_addresses(const nat::NatSettings& settings, const AddressSet& granted);
 
 // desired.is_placed(shard) is true.
 MemberPool get_member_pool(const DesiredState& desired, const std::string& shard, NodeIndex index);

@@ -263,14 +263,15 @@ void MemberRunner::send_foreign_addresses() {
 }
 
 json MemberRunner::send_config(const char* command, const AddressSet& removed) {
-  return process_->send_request(
-      {{"command", command},
-       {"sequence", ++request_sequence_},
-       {"removed", removed},
-       {"text", config::format_config(config_)},
-       {"file_version", config_source_.pool.version.file_version},
-       {"granted_address_count", config_source_.pool.version.granted_address_count}},
-      kOperationTimeoutMs);
+  json request = {{"command", command},
+                  {"sequence", ++request_sequence_},
+                  {"removed", removed},
+                  {"text", config::format_config(config_)},
+                  {"file_version", config_source_.pool.version.file_version},
+                  {"granted_address_count", config_source_.pool.version.granted_address_count}};
+  // Only the shard's state has their pools.
+  if (config_source_.pool.retained) request["retained"] = *config_source_.pool.retained;
+  return process_->send_request(request, kOperationTimeoutMs);
 }
 
 // As after a recovery from a backup. The agent's stored file and ledger are then newer, even without etcd.

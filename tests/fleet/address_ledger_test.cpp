@@ -166,6 +166,75 @@ TEST_F(AddressPlannerTest, GivesAReplacementItsOwnClaimBeforeItAddsAnAddress) {
   EXPECT_TRUE(get_pool().may_reload(other_addresses_));
 }
 
+TEST_F(AddressPlannerTest, RevokesNoAddressUntilEachPoolHasANewOne) {
+  const AddressSet business_addresses = *parse_address_set("203.0.113.0/24");
+  nat::NatSettings& settings = fleet_.shards["s0"].config.nat;
+  settings.pools = {{.name = "business", .prefixes = business_addresses.get_prefixes()}};
+  set_external_prefixes(settings, other_addresses_.get_prefixes());
+  state_.ledger.claims[kClaimId].is_granted = true;
+  state_.ledger.claims[5] = {"s0", kGroupId, 3, true, other_addresses_, other_addresses_};
+  const auto get_pool = [&] {
+    return get_member_pool({std::make_shared<Fleet>(fleet_), 0, state_.placement, state_.ledger}, "s0", 0);
+  };
+  EXPECT_EQ(plan_ledger().claims.at(kClaimId).usable, addresses_);
+  EXPECT_EQ(get_pool().configured, addresses_ | other_addresses_);
+  EXPECT_EQ(get_pool().retained, addresses_);
+  state_.ledger.claims[6] = {"s0", kGroupId, 3, true, business_addresses, business_addresses};
+  EXPECT_TRUE(plan_ledger().claims.at(kClaimId).usable.is_empty());
+  EXPECT_TRUE(get_pool().is_complete);
+  EXPECT_FALSE(get_pool().retained);
+}
+
+// The default pool has 192.0.2.0/31 with one address excluded, and the class business has its own pool.
+class AwaitedPoolTest : public testing::Test {
+ protected:
+  static std::vector<Ipv4Prefix> parse_prefixes(std::string_view text) {
+    return parse_address_set(text).value().get_prefixes();
+  }
+
+  AwaitedPoolTest() { set_external_prefixes(running_, parse_prefixes("192.0.2.0/31")); }
+
+  // What the shard enforces of `file` while it has only the addresses of running_.
+  [[nodiscard]] nat::NatSettings derive_settings(const nat::NatSettings& file) const {
+    const AddressSet granted(running_.external_prefixes);
+    return nat::keep_running_pools(nat::restrict_to_addresses(file, granted), running_,
+                                   granted - AddressSet(file.external_prefixes));
+  }
+
+  nat::NatSettings running_{
+      .inside_prefixes = parse_prefixes("100.64.0.0/16"),
+      .excluded_addresses = parse_prefixes("192.0.2.1"),
+      .pools = {{"business", parse_prefixes("192.0.2.2/31"), parse_prefixes("192.0.2.3")}},
+      .classes = {{"business", parse_prefixes("100.64.1.0/24"), "business"}}};
+};
+
+TEST_F(AwaitedPoolTest, EachAddressKeepsItsPoolAndItsExclusionWhileTheRestOfTheFileApplies) {
+  nat::NatSettings file = running_;
+  file.excluded_addresses.clear();
+  file.pools = {{"business", parse_prefixes("198.51.100.2")}};
+  set_external_prefixes(file, parse_prefixes("198.51.100.1"));
+  file.firewall_rules.emplace_back();
+  nat::NatSettings expected = running_;
+  expected.firewall_rules = file.firewall_rules;
+  EXPECT_EQ(derive_settings(file), expected);
+}
+
+TEST_F(AwaitedPoolTest, AClassKeepsThePoolOfItsSubscribersUntilItsNewOneHasAnAddress) {
+  nat::NatSettings file = running_;
+  file.pools = {{"gold", parse_prefixes("198.51.100.2")}};
+  file.classes = {{"business", parse_prefixes("100.64.1.0/24"), "gold"},
+                  {"former-business", parse_prefixes("100.64.1.0/25"), "gold"},
+                  {"former-default", parse_prefixes("100.64.2.0/24"), "gold"},
+                  {"new", parse_prefixes("100.65.0.0/24"), "gold"}};
+  set_external_prefixes(file, parse_prefixes("192.0.2.0/31"));
+  const nat::NatSettings settings = derive_settings(file);
+  EXPECT_EQ(settings.pools.at(1), running_.pools[0]);
+  EXPECT_EQ(list_default_prefixes(settings), list_default_prefixes(running_));
+  std::vector<std::string> pools;
+  std::ranges::transform(settings.classes, std::back_inserter(pools), &nat::SubscriberClass::pool);
+  EXPECT_EQ(pools, (std::vector<std::string>{"business", "business", "default", "gold"}));
+}
+
 TEST(FleetAddresses, OmitTheStaticMappingsOfAnAddressThatIsNotGranted) {
   const nat::StaticMapping granted{.external = *parse_endpoint("192.0.2.1:80")};
   const nat::NatSettings settings{

@@ -146,6 +146,22 @@ nat.filtering = "address_dependent"
                            for line in (fleet.directory / "routes").read_text().splitlines()))
 
 
+def test_a_pool_keeps_its_address_until_a_new_one_is_granted(fleet):
+    def get_named_pool_sizes():
+        return {pool["name"]: pool["addresses"] for pool in get_pool(fleet, "s1")["pools"]}
+    edit_file(fleet, 'name = "s1"\n',
+              'name = "s1"\nnat.pool = [{name = "business", prefixes = "198.18.9.1"}]\n')
+    remove_prefix_from_s0(fleet)
+    edit_file(fleet, '"198.18.9.1"}]', f'"{MOVED_PREFIX}"}}, {{name = "empty", prefixes = []}}]')
+    fleet.run_command("apply", "--wait", "0")
+    wait_until(lambda: "empty" in get_named_pool_sizes())
+    assert_pool_sizes_stay(fleet, [3, 8])
+    assert get_named_pool_sizes() == {"default": 7, "business": 1, "empty": 0}
+    finish_draining(fleet)
+    fleet.run_command("apply")
+    assert get_named_pool_sizes() == {"default": 7, "business": 4, "empty": 0}
+
+
 def test_agents_undo_a_restore_of_etcd(fleet):
     backup = EtcdBackup(fleet)
     remove_prefix_from_s0(fleet)

@@ -62,6 +62,9 @@ def test_a_fleet_changes_its_release_and_its_key_one_machine_at_a_time():
         for machine in agents:
             restart_agent(machine, FTNAT_NEXT)
         wait_until(lambda: {row.get("newest_level") for row in read_upgrade_status(fleet)["machines"]} == {2})
+        result = subprocess.run([FTNAT_NEXT, "upgrade", "finalize", "--socket",
+                                 fleet.data_directory / "m0/s0/admin.sock"], capture_output=True, text=True)
+        assert result.returncode == 2 and "ftnat fleet upgrade finalize" in result.stderr
         subprocess.run([FTNAT_NEXT, "fleet", "upgrade", "finalize", "--wait", "80", "--config", "fleet.toml"],
                        cwd=fleet.directory, check=True)
         for shard in SHARDS:

@@ -27,4 +27,9 @@ inline NatSettings restrict_to_addresses(NatSettings settings, const AddressSet&
   return settings;
 }
 
+// For settings whose pools await addresses, from restrict_to_addresses(). Gives the `retained` addresses of
+// its default pool the pools and exclusions that they have in `running`. A class whose pool has no address
+// keeps the pool that its subscribers have in `running`.
+NatSettings keep_running_pools(NatSettings settings, const NatSettings& running, const AddressSet& retained);
+
 }  // namespace ftnat::nat
