@@ -113,10 +113,24 @@ auto call_member(LinkTask& link, Function function) {
   return result.get();
 }
 
+// A fleet's shard may have refused its member's file, so the file's MTUs are a condition only for a
+// bootstrap. check_group_requirements() checks those in force.
+config::Config limit_member_mtus(config::Config config, const config::NodeLimits& limits,
+                                 const NodeOptions& options) {
+  if (options.agent_socket.empty() || options.bootstrap) return config;
+  for (const auto& [side, mtu] : {std::pair(Side::kInside, &config.nat.inside_mtu),
+                                  std::pair(Side::kOutside, &config.nat.outside_mtu)}) {
+    if (const std::uint32_t interface_mtu = limits.interface_mtus[to_index(side)]; interface_mtu != 0)
+      *mtu = std::min<std::uint32_t>(*mtu, interface_mtu);
+  }
+  return config;
+}
+
 }  // namespace
 
 Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& options)
     : is_fleet_member_(!options.agent_socket.empty()),
+      limits_(config::read_node_limits(config, self)),
       directory_lock_(config.nodes[self].data_directory),
       run_record_file_(config.nodes[self].data_directory),
       network_(std::make_unique<peer::ClockExchange>(
@@ -124,7 +138,8 @@ Node::Node(const config::Config& config, NodeIndex self, const NodeOptions& opti
       loading_announcer_(*network_, self),
       loading_thread_(start_task_thread(loading_announcer_, "loading")),
       files_(open_state_directory(config, self, directory_lock_, loading_announcer_)),
-      port_(apply_wrapper(create_traffic_port(config, self), options.wrap_port)),
+      port_(apply_wrapper(create_traffic_port(limit_member_mtus(config, limits_, options), self),
+                          options.wrap_port)),
       connection_store_(create_connection_store(config, self)),
       event_exporter_(
           create_event_exporter(config, self, *network_, files_->is_hanging(), *connection_store_)),
@@ -144,6 +159,17 @@ void Node::join_group(bool bootstrap) {
   components_.join_group(components_.host, bootstrap);  // It may wait for the disk.
   loading_thread_ = {};
   threads_.emplace(components_, replay_cpu_clock_, operator_cpu_clock_);
+}
+
+void Node::check_group_requirements(group::Role role) {
+  components_.check_group_requirements(role);
+  const std::shared_ptr<const nat::Policy> policy = share_policy();
+  if (!is_fleet_member_ || !policy || role == group::Role::kWaiting) return;
+  // A file with a lower MTU must be able to start the group that then applies it.
+  const nat::NatSettings& file = get_config().nat;
+  const nat::NatSettings& settings = policy->get_settings();
+  config::check_interface_mtu(limits_, Side::kInside, std::min(file.inside_mtu, settings.inside_mtu));
+  config::check_interface_mtu(limits_, Side::kOutside, std::min(file.outside_mtu, settings.outside_mtu));
 }
 
 NodeEnvironment Node::prepare_environment(const config::Config& config, NodeIndex self,

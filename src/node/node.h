@@ -5,6 +5,7 @@
 #include "audit/audit_trail.h"
 #include "audit/backfill_server.h"
 #include "audit/event_exporter.h"
+#include "config/host_check.h"
 #include "group/loading_announcer.h"
 #include "node/directory_lock.h"
 #include "node/node_threads.h"
@@ -27,7 +28,7 @@ class Node final : public admin::NodeControl {
   // Only for what any thread may call. read_state() gives the rows.
   [[nodiscard]] const nat::NatState& get_state() const { return components_.state; }
   [[nodiscard]] const port::TrafficPort& get_port() const override { return port_; }
-  void check_group_requirements(group::Role role) { components_.check_group_requirements(role); }
+  void check_group_requirements(group::Role role);
   MonotonicNs take_longest_link_iteration_ns() { return components_.link_task->take_longest_iteration_ns(); }
 
   [[nodiscard]] const config::Config& get_config() const override { return components_.config; }
@@ -84,6 +85,7 @@ class Node final : public admin::NodeControl {
       const std::function<std::optional<std::string>(group::Member&)>& request);
 
   const bool is_fleet_member_;
+  const config::NodeLimits limits_;  // At the start.
   const DirectoryLock directory_lock_;
   const RunRecordFile run_record_file_;
   const std::unique_ptr<peer::ClockExchange> network_;

@@ -129,6 +129,9 @@ class RoutedFleet:
 
         return wait_until(find_members, "protected fleet")
 
+    def add_nat_key(self, line: str) -> None:
+        self._path.write_text(self._path.read_text().replace("[nat]", f"[nat]\n{line}"))
+
     def crash_machine(self, name: str) -> None:
         """The machine falls silent. Its node ends with its agent."""
         agent = self._agents.pop(name)

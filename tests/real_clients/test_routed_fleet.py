@@ -1,7 +1,7 @@
 """A fleet whose shards use the routed attachment."""
 import ipaddress
 
-from network import FLEET_NAMES, SERVER_ADDRESS
+from network import FLEET_NAMES, SERVER_ADDRESS, wait_until
 from routed_fleet import METRICS_ADDRESS, SHARDS, FleetNetwork, RoutedFleet
 from servers import WebServer
 from test_crashes import CURL, check_echo, get_tcp_counter, open_idle_connections, run_downloads
@@ -33,3 +33,13 @@ def test_a_spare_machine_protects_each_shard_in_turn(fleet_network: FleetNetwork
             fleet.start_agent(lost_name)
     for host in SHARDS:
         assert get_tcp_counter(fleet_network, host, "TcpEstabResets") == 0
+
+
+def test_a_member_starts_while_its_shard_refuses_an_mtu(fleet_network: FleetNetwork) -> None:
+    fleet = RoutedFleet(fleet_network)
+    lost_name = min(fleet.wait_for_protection()["near"])
+    fleet.add_nat_key("inside_mtu = 3000")
+    fleet.run_command("apply --wait 0")
+    wait_until(lambda: "needs 3000" in fleet.get_status()["shards"]["near"]["reason"], "refusal of the MTU")
+    fleet.crash_machine(lost_name)
+    fleet.wait_for_protection(excluded_name=lost_name)
