@@ -70,7 +70,13 @@ EtcdClient::EtcdClient(const LocalSettings& settings)
   for (const std::string& endpoint : endpoints_) {
     auto client =
         std::make_unique<httplib::Client>(endpoint, settings.etcd_certificate_file, settings.etcd_key_file);
-    if (!client->is_valid()) throw EtcdError("cannot load etcd_certificate_file and etcd_key_file");
+    // The constructor loads only the file's first certificate, and none of an intermediate authority.
+    const bool has_certificate = endpoint.starts_with("https:") && !settings.etcd_certificate_file.empty();
+    if (!client->is_valid() ||
+        (has_certificate && SSL_CTX_use_certificate_chain_file(
+                                client->ssl_context(), settings.etcd_certificate_file.c_str()) != 1)) {
+      throw EtcdError("cannot load etcd_certificate_file and etcd_key_file");
+    }
     if (!settings.etcd_ca_file.empty()) client->set_ca_cert_path(settings.etcd_ca_file);
     client->set_keep_alive(true);
     client->set_tcp_nodelay(true);

@@ -278,6 +278,33 @@ def test_an_agent_authenticates_to_etcd_again_when_its_token_ends():
         wait_until(lambda: fleet.get_status()["controller"] == "m0")
 
 
+def test_a_client_certificate_may_come_from_an_intermediate_authority():
+    with create_fleet() as fleet:
+        host = f"{fleet.network}.100"
+
+        def issue_certificate(name, issuer, extension):
+            signer = ["-CA", f"{issuer}.crt", "-CAkey", f"{issuer}.key"] if issuer else []
+            subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                            "-nodes", "-subj", f"/O={name}", "-addext", extension, *signer,
+                            "-keyout", f"{name}.key", "-out", f"{name}.crt"], cwd=fleet.directory, check=True)
+            return (fleet.directory / f"{name}.crt").read_text()
+        issue_certificate("root", None, "keyUsage=keyCertSign")
+        issue_certificate("server", "root", f"subjectAltName=IP:{host}")
+        intermediate = issue_certificate("intermediate", "root", "keyUsage=keyCertSign")
+        client = issue_certificate("client", "intermediate", "extendedKeyUsage=clientAuth")
+        (fleet.directory / "client.crt").write_text(client + intermediate)
+        url = f"https://{host}:23790"
+        fleet.start_etcd(f"--listen-client-urls={url}", f"--advertise-client-urls={url}",
+                         "--client-cert-auth", "--trusted-ca-file=root.crt", "--cert-file=server.crt",
+                         "--key-file=server.key")
+        edit_file(fleet, f'["http://{host}:23790"]', f"""["{url}"]
+etcd_ca_file = "root.crt"
+etcd_certificate_file = "client.crt"
+etcd_key_file = "client.key"
+""")
+        fleet.run_command("apply", "--wait", "0")
+
+
 def test_a_disabled_json_gateway_is_named():
     with create_fleet() as fleet:
         fleet.start_etcd("--enable-grpc-gateway=false")
