@@ -45,6 +45,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [How often a snapshot is synced](snapshot-sync-window.md)
 - [Power loss on all three nodes](power-loss.md)
 - [Reserved ports](port-reservations.md)
+- [A quarantine of ports instead of blocks](port-quarantine.md)
 - [Invisible reservations](invisible-reservations.md)
 - [How the other layers learn of a recovery](recovery-flag.md)
 - [A clean restart while one node is down](restart-with-one-peer.md)

@@ -155,6 +155,7 @@ class StateLoader {
       if (!uses_log || load_log(state, end)) {
         has_damage_ |= info.is_from_damaged_files != 0 && end.position == info.position;
         if (!needs_rows_) install_logged_history(state);
+        if (needs_rows_) raise_counters_to_bases(state);
         return {end,
                 has_damage_ || !needs_rows_ || has_unsynced_file() ? 0 : file.log_id,
                 info,
@@ -167,6 +168,23 @@ class StateLoader {
     }
     state.clear();
     return {.read_error = read_error_, .may_lack_synced_batches = has_damage_};
+  }
+
+  // The log may have an IPv6 subscriber's binding without the earlier counts of its slot, which would then be
+  // subtracted from its own.
+  static void raise_counters_to_bases(nat::NatState& state) {
+    for (std::uint32_t slot = 1; slot < state.get_policy().get_prefix_end_slot(); ++slot) {
+      if (!state.bindings.get_used_prefixes().contains(slot)) continue;
+      const nat::PrefixRow row = state.bindings.prefixes.load(slot).row;
+      for (const Side side : {Side::kInside, Side::kOutside}) {
+        const std::uint32_t index =
+            nat::get_traffic_counter(state.get_policy().get_prefix_subscriber(slot), side);
+        const nat::CounterRow total = state.counters.load(index);
+        const nat::CounterRow& base = row.counter_bases[to_index(side)];
+        state.counters.restore(index, {std::max(total.packet_count, base.packet_count),
+                                       std::max(total.byte_count, base.byte_count)});
+      }
+    }
   }
 
   void install_logged_history(nat::NatState& state) const {

@@ -228,7 +228,8 @@ TEST_P(Nat64, ReloadEnablesGrowsAndDrains) {
   EXPECT_EQ(send_to(kHostA, make_reply(translated)), "unsolicited");
   deliver(make_reply(ipv4_packet));
   advance_seconds(kUdpExpiryS + kQuarantineEndS);
-  EXPECT_EQ(count_prefixes(), 0U);
+  EXPECT_EQ(count_hosts(), 0U);
+  EXPECT_EQ(count_prefixes(), 2U) << "they keep their counters";
 }
 
 TEST_P(Nat64, RuleWithSubscriberAddressesMatchesNoHost) {

@@ -37,5 +37,66 @@ TEST_F(BackgroundPass, FreesAHostOfALargeTableWithinTwoSeconds) {
   }
 }
 
+class OutdatedPrefixes : public PoolTest {
+ protected:
+  static constexpr std::uint64_t kFirstBits = 0x2001'0DB8'0000'0000;
+
+  OutdatedPrefixes() {
+    settings_.nat64 = {.prefix = parse_ipv6_prefix("64:ff9b::/96").value(),
+                       .inside_prefixes = {{{kFirstBits, 0}, 48}, {{kFirstBits + 0x1'0000, 0}, 48}},
+                       .subscriber_prefix_length = 56,
+                       .max_subscribers = 64};
+    start_nat();
+  }
+  // Binds the subscriber of the /56 with that index, which is then idle and has a spare block.
+  std::uint32_t bind_subscriber(std::uint64_t index) {
+    HostPin pin;
+    EXPECT_EQ(bind_host(nat_->get_executor(), {kFirstBits + (index << 8), 1}, now_, pin),
+              packet::DropReason::kNone);
+    const std::uint32_t subscriber = nat_->get_state().find_subscriber(pin.get_id()).value();
+    nat_->get_executor().reserve_ports(subscriber, now_);
+    return subscriber;
+  }
+  bool is_bound(std::uint64_t index, std::uint8_t length) {
+    const Bindings& bindings = nat_->get_state().bindings;
+    const std::lock_guard guard(bindings.lock);
+    return bindings.find_prefix({{kFirstBits + (index << 8), 0}, length}) != kNoSlot;
+  }
+};
+
+// The row has the bases of the subscriber's counters.
+TEST_F(OutdatedPrefixes, KeepTheirRowsButNoBlock) {
+  const std::uint32_t subscriber = bind_subscriber(0);
+  std::array changed_settings{settings_, settings_, settings_};
+  changed_settings[0].nat64.inside_prefixes.erase(changed_settings[0].nat64.inside_prefixes.begin());
+  changed_settings[1].nat64.subscriber_prefix_length = 64;
+  changed_settings[2].nat64 = {};
+  for (const NatSettings& settings : changed_settings) {
+    nat_->reload(settings);
+    run_idle(100);
+    const std::size_t event_count = events_.size();
+    run_idle(70'000, 100);
+    EXPECT_TRUE(is_bound(0, 56));
+    EXPECT_EQ(count_subscriber_blocks(subscriber), 0);
+    EXPECT_EQ(std::ranges::count_if(std::span(events_).subspan(event_count),
+                                    [](const NatEvent& event) { return event.get_subscriber().is_ipv6(); }),
+              0);
+    nat_->reload(settings_);
+    EXPECT_EQ(bind_subscriber(0), subscriber);
+  }
+}
+
+TEST_F(OutdatedPrefixes, GiveWayBeforeOtherIdleOnes) {
+  for (std::uint64_t index = 0; index < 50; ++index) bind_subscriber(index);
+  settings_.nat64.subscriber_prefix_length = 64;
+  nat_->reload(settings_);
+  for (std::uint64_t index = 0; index < 50; ++index) {
+    run_idle(20);
+    bind_subscriber(index);
+  }
+  run_idle(20);
+  for (std::uint64_t index = 0; index < 50; ++index) EXPECT_TRUE(is_bound(index, 64)) << index;
+}
+
 }  // namespace
 }  // namespace ftnat::nat::pool_test

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "nat/policy/port_forwards.h"
 #include "tests/nat/pool_fixture.h"
 
 namespace ftnat::nat::pool_test {
@@ -95,6 +96,20 @@ TEST_F(UnknownPorts, AnAssignedBlockWithoutOverflowRefusesOnlyItsQuarantinedPort
   run_idle(100);
   start_recovery(/*has_unknown_ports=*/true);
   EXPECT_EQ(open_mappings(0, 0, 1008).size(), 1008 - 2 * Reservations::kMinSetSize);
+}
+
+TEST_F(UnknownPorts, AForwardAvoidsThePortsOfLostForwardsAndTheLowerHalf) {
+  for (const bool is_deterministic : {false, true}) {
+    if (is_deterministic) use_deterministic_pool(26, 900);
+    start_nat();
+    const Ipv4Address address{kFirstExternal + (is_deterministic ? 256 : 0)};
+    const StaticMapping forward{packet::Protocol::kUdp, {{kFirstInside}, 1000}, {address}, 499};
+    const Endpoint lost_endpoint = choose_external_endpoint(nat_->get_state(), forward, now_).external;
+    start_recovery(/*has_unknown_ports=*/true);
+    const StaticMapping chosen = choose_external_endpoint(nat_->get_state(), forward, now_);
+    EXPECT_LT(chosen.get_last_port(Side::kOutside), lost_endpoint.port);
+    EXPECT_GT(chosen.external.port, 40'000);
+  }
 }
 
 TEST_F(UnknownPorts, AvoidingThemLeavesTwoFifthsOfAnAddressFree) {

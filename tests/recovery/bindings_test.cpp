@@ -1,6 +1,7 @@
 // The rows of IPv6 prefixes and hosts reach every other state, while their slots are reused.
 #include <gtest/gtest.h>
 
+#include "recovery/counter_folder.h"
 #include "recovery/replayer.h"
 #include "recovery/snapshot_diff.h"
 #include "recovery/state_loader.h"
@@ -72,6 +73,33 @@ TEST_P(BindingsTest, LogOnDiskLoadsWithoutInputs) {
       load_state(*files, loaded, {}, [](LogPosition, log::BatchView, const nat::NatState&) {}).end.position,
       primary_.log.get_position());
   EXPECT_EQ(loaded.compute_digest(), primary_.state.compute_digest());
+}
+
+TEST_P(BindingsTest, ALogWithoutCountsHidesNoLaterTrafficOfAReusedSlot) {
+  const TemporaryDirectory directory;
+  const std::unique_ptr<FileSystem> files = open_directory(directory.get_path());
+  DiskStore store(*files);
+  store_snapshot(store, primary_.state, batches_.front());
+  for (int step = 0; step < 400; ++step) {
+    primary_.run_step([&](log::BatchView batch) {
+      fold_counters(primary_.state.counters, std::span(&batch, 1));
+      store_batch(store, batch, /*keeps_counts=*/false);
+    });
+  }
+  nat::NatState loaded(layout_, 1);
+  load_state(*files, loaded, {}, [](LogPosition, log::BatchView, const nat::NatState&) {});
+  const nat::Policy& policy = loaded.get_policy();
+  std::size_t reused_count = 0;
+  for (std::uint32_t slot = 1; slot < policy.get_prefix_end_slot(); ++slot) {
+    if (loaded.bindings.prefixes.load(slot).row.counter_bases[0].packet_count == 0) continue;
+    ++reused_count;
+    const std::uint32_t subscriber = policy.get_prefix_subscriber(slot);
+    const std::uint32_t index = nat::get_traffic_counter(subscriber, Side::kInside);
+    const nat::CounterRow total = loaded.counters.load(index);
+    loaded.counters.restore(index, {total.packet_count + 1, total.byte_count + 100});
+    EXPECT_EQ(loaded.load_traffic(policy, subscriber, Side::kInside).byte_count, 100);
+  }
+  EXPECT_GT(reused_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BindingsTest, testing::Range<std::uint64_t>(0, 6));

@@ -54,6 +54,19 @@ bool is_free_for_forward(const NatState& state, Endpoint external, GroupTimeMs n
                                      &QuarantinedBlock::first_port);
 }
 
+// The top, unless a recovery lacks ports: its lost forwards are there, and its lost blocks in the lower half.
+// The start is then in the second highest eighth of the unassigned ports, and differs for each such recovery.
+std::uint16_t choose_start_port(const Policy& policy, Ipv4Address address, GroupTimeMs now) {
+  if (!policy.get_recovery().prefers_upper_half(now)) return UINT16_MAX;
+  const std::uint32_t index = policy.find_address_index(address).value();
+  const BlockLayout::Range& range = policy.get_blocks().find_address_range(index);
+  const std::uint32_t port_count =
+      (range.blocks_per_address - policy.count_assigned_blocks(index)) * range.block_size;
+  const std::uint32_t last_port = kFirstDynamicPort + range.blocks_per_address * range.block_size - 1;
+  const std::uint64_t hash = policy.compute_keyed_hash(address.value, policy.get_recovery().end_tick);
+  return last_port - port_count / 8 - hash % (port_count / 8 + 1);
+}
+
 }  // namespace
 
 std::vector<StaticMapping> fit_port_forwards(const NatSettings& settings,
@@ -87,10 +100,13 @@ StaticMapping choose_external_endpoint(const NatState& state, StaticMapping forw
   if (external.port != 0) return forward;
   if (!state.get_policy().is_external(external.address))
     throw InputError(fmt::format("{} is not in a pool", to_string(external.address)));
-  std::uint32_t free_count = 0;
-  for (external.port = UINT16_MAX; external.port >= kFirstDynamicPort; --external.port) {
-    free_count = is_free_for_forward(state, external, now) ? free_count + 1 : 0;
-    if (free_count > forward.extra_port_count) return forward;
+  for (const std::uint16_t start_port :
+       {choose_start_port(state.get_policy(), external.address, now), std::uint16_t{UINT16_MAX}}) {
+    std::uint32_t free_count = 0;
+    for (external.port = start_port; external.port >= kFirstDynamicPort; --external.port) {
+      free_count = is_free_for_forward(state, external, now) ? free_count + 1 : 0;
+      if (free_count > forward.extra_port_count) return forward;
+    }
   }
   throw InputError(fmt::format("{} has no {} consecutive free ports; name another external address",
                                to_string(external.address), forward.extra_port_count + 1));

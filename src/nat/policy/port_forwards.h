@@ -12,8 +12,8 @@ std::vector<StaticMapping> fit_port_forwards(const NatSettings& settings,
                                              std::vector<StaticMapping> forwards);
 
 // Fills in the external address of `forward` if that is 0, and its port if that is 0. The address is the one
-// that the subscriber uses, and the ports are the highest free ones. For a writer. Throws InputError if there
-// are none.
+// that the subscriber uses, and the ports are the highest free ones, except after a recovery with unknown
+// ports. For a writer. Throws InputError if there are none.
 StaticMapping choose_external_endpoint(const NatState& state, StaticMapping forward, GroupTimeMs now);
 
 }  // namespace ftnat::nat

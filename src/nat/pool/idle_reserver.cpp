@@ -2,6 +2,7 @@
 
 #include "nat/pool/block_reclaimer.h"
 #include "nat/pool/recovery_quarantine.h"
+#include "nat/translate/host_binder.h"
 
 namespace ftnat::nat {
 namespace {
@@ -113,7 +114,7 @@ void IdleReserver::release_unusable_spare_blocks(std::uint32_t subscriber, Group
 bool IdleReserver::may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const {
   const PortPool& pool = state_.pool;
   const ClassPolicy& subscriber_class = state_.find_class(subscriber);
-  if (subscriber_class.is_removed() ||
+  if (subscriber_class.is_removed() || is_outdated_prefix(state_, subscriber) ||
       state_.get_policy().is_static_address(Side::kInside, state_.get_numbering().get_address(subscriber)))
     return false;
   const Reservations row = state_.load_reservations(subscriber).row;

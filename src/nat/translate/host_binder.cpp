@@ -118,6 +118,12 @@ packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeM
   return packet::DropReason::kNone;
 }
 
+bool is_outdated_prefix(const NatState& state, std::uint32_t subscriber) {
+  const std::optional<Ipv6Prefix> prefix = state.find_prefix(state.get_policy(), subscriber);
+  return prefix && (prefix->length != state.get_policy().get_settings().nat64.subscriber_prefix_length ||
+                    state.find_class(subscriber).is_removed());
+}
+
 BatchIndex get_last_binding_batch(const Bindings& bindings) {
   const std::lock_guard guard(bindings.lock);
   return get_binding_dependency(bindings);
@@ -191,23 +197,27 @@ bool BindingSweeper::visit_prefix(std::uint32_t slot, GroupTimeMs now_ms) {
   Bindings& bindings = state_.bindings;
   if (bindings.prefixes.get_derived(slot).host_count.get() != 0) return false;
   const Nat64Settings& settings = state_.get_policy().get_settings().nat64;
-  const Ipv6Prefix prefix = bindings.prefixes.load(slot).row.get_prefix();
   const std::uint32_t subscriber = state_.get_policy().get_prefix_subscriber(slot);
-  const bool is_nearly_full =
-      bindings.get_used_prefixes().get_count() * std::uint64_t{8} > settings.get_max_subscribers() * 7ULL;
-  if (!is_nearly_full && !state_.find_class(subscriber).is_removed() &&
-      prefix.length == settings.subscriber_prefix_length)
-    return false;
-  if (!has_space()) return true;
+  const bool is_outdated = is_outdated_prefix(state_, subscriber);
+  const std::uint64_t used_count = bindings.get_used_prefixes().get_count();
+  // Outdated prefixes give way first, unless the table is 15/16 full.
+  const std::uint64_t sixteenth_count = !is_outdated && now_ms < outdated_end_ms_ ? 15 : 14;
+  const bool needs_slot =
+      settings.is_enabled() && used_count * 16 > settings.max_subscribers * sixteenth_count;
+  if (!needs_slot && !is_outdated) return false;
   SubscriberUsage& usage = state_.subscribers.get_derived(subscriber);
   const auto find_block = [&](unsigned flag) {
     const std::lock_guard guard(usage.lock);
     return BlockTree(state_.pool.blocks, usage).find_block(0, kNoIndex, flag);
   };
+  if (is_outdated) outdated_end_ms_ = now_ms + GroupTimeMs{2 * kBindingCycleMs};
+  if (!needs_slot && usage.root_block.get() == kNoIndex) return false;
+  if (!has_space()) return true;
   if (find_block(BlockUsage::kAllocated) != kNoIndex) return false;  // It is in its quarantine.
   for (std::uint32_t block = 0; (block = find_block(BlockUsage::kSpare)) != kNoIndex;) {
     if (!executor_.release_block(block, now_ms) || !has_space()) return true;
   }
+  if (!needs_slot) return true;
   const std::lock_guard guard(bindings.lock);
   const std::lock_guard subscriber_guard(usage.lock);
   if (bindings.prefixes.load(slot).row.is_used() && state_.is_idle_prefix(subscriber) &&

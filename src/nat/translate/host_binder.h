@@ -37,11 +37,14 @@ void pin_hosts(const Bindings& bindings, std::span<const Ipv6Address> hosts, std
 // holds no lock. A dry run sets the PlannedHost instead.
 packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeMs now_ms, HostPin& pin);
 
+// Whether it is an IPv6 subscriber that a reload has removed, or whose prefix length it has changed.
+bool is_outdated_prefix(const NatState& state, std::uint32_t subscriber);
+
 // A batch that is not before any binding record so far.
 BatchIndex get_last_binding_batch(const Bindings& bindings);
 
-// Frees the hosts without a connection. An idle prefix keeps its counters and its reserved ports until the
-// table is nearly full, or a reload has removed it.
+// Frees the hosts without a connection. An idle prefix keeps its counters until the table is nearly full, and
+// its reserved ports until then or until it is outdated.
 class BindingSweeper {
  public:
   explicit BindingSweeper(Executor& executor) : executor_(executor), state_(executor.get_state()) {}
@@ -64,6 +67,7 @@ class BindingSweeper {
   Executor& executor_;
   NatState& state_;
   std::uint32_t cursor_ = 0;
+  GroupTimeMs outdated_end_ms_ = 0;  // Until then, the table probably has an idle outdated prefix.
 };
 
 }  // namespace ftnat::nat
