@@ -31,7 +31,9 @@ struct Scenario {
   std::uint32_t tcp_percent = 0;
   std::uint32_t steps_between_losses = 80;  // On average.
   nat::FormatLevel format_level = nat::get_release_format_level();
-  int finalization_step = -1;  // Raises format_level to 1.
+  bool has_unknown_ports = false;
+  bool is_deterministic = false;  // Assigns half of the blocks, or more, to the first subscribers.
+  int finalization_step = -1;     // Raises format_level to 1.
 };
 
 struct Outcome {
@@ -47,12 +49,23 @@ class PowerLossRun {
  public:
   PowerLossRun(const Scenario& scenario, std::uint64_t seed)
       : scenario_(scenario), random_(seed), layout_{.max_connections = 100'000} {
-    const nat::NatSettings settings{
-        .inside_prefixes = {{Ipv4Address{kFirstInside}, 20}},
-        .external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
-        .port_block_size = scenario.block_size,
-        .filtering = nat::Filtering::kAddressDependent,
-        .timeouts = {scenario.tcp_established_ms, 500, 500, kTimeoutMs, 500, 500, 200}};
+    nat::NatSettings settings{.inside_prefixes = {{Ipv4Address{kFirstInside}, 20}},
+                              .external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+                              .port_block_size = scenario.block_size,
+                              .filtering = nat::Filtering::kAddressDependent,
+                              .timeouts = {scenario.tcp_established_ms, 500, 500, kTimeoutMs, 500, 500, 200}};
+    if (scenario.is_deterministic) {
+      settings.pools = {{.name = "fixed",
+                         .prefixes = {{Ipv4Address{kFirstExternal + 8}, 32}},
+                         .port_block_size = scenario.block_size,
+                         .allocation = nat::Allocation::kDeterministic}};
+      set_external_prefixes(settings, {{Ipv4Address{kFirstExternal}, 32}});
+      nat::SubscriberClass& keys = settings.classes.emplace_back(make_class(settings));
+      keys.name = keys.pool = "fixed";
+      keys.subscribers = {
+          {Ipv4Address{kFirstInside},
+           static_cast<std::uint8_t>(33 - std::bit_width(nat::kDynamicPortCount / scenario.block_size))}};
+    }
     nat::NatLayout first_layout = layout_;
     first_layout.format_level = scenario.format_level;
     adopt(std::make_unique<nat::StandaloneNat>(first_layout, settings, seed));
@@ -66,7 +79,7 @@ class PowerLossRun {
       if (step == scenario_.finalization_step) finalize_upgrade();
     }
     collect_batches();  // Of a reload in the last step.
-    check_audit_events();
+    if (!scenario_.is_deterministic) check_audit_events();
     check_replicas();
     return outcome_;
   }
@@ -216,7 +229,7 @@ class PowerLossRun {
     now_ = log::BatchView(batches_.back().data()).get_header().group_time_ms;
     adopt(restore_state(/*is_from_disk=*/true));
     nat_->advance_time(now_);
-    if (scenario_.starts_quarantine) nat_->start_recovery_quarantine();
+    if (scenario_.starts_quarantine) nat_->start_recovery_quarantine(scenario_.has_unknown_ports);
     collect_batches();
     if (scenario_.waits_for_disk) nat_->get_executor().set_durable_batch(durable_batch_);
   }
@@ -356,6 +369,22 @@ TEST_P(PowerLossWithTcp, GivesNoLostConnectionsPortAwayOnAFullAddress) {
 
 INSTANTIATE_TEST_SUITE_P(BlockSizeAndReloads, PowerLossWithTcp,
                          testing::Combine(testing::Values(2, 20, 64, 200, 4032), testing::Bool()));
+
+// It has no unknown port in fact, so avoiding them must keep every known one. Assigned blocks have no events.
+TEST(PowerLoss, AvoidingUnknownPortsKeepsTheQuarantineInEveryKindOfPool) {
+  for (const std::uint32_t block_size : {100, 2000}) {
+    for (const bool is_deterministic : {false, true}) {
+      Scenario scenario = kTcpScenario;
+      scenario.block_size = block_size;
+      scenario.active_percent = 20;
+      scenario.has_unknown_ports = true;
+      scenario.is_deterministic = is_deterministic;
+      const Outcome outcome = run_seeds(scenario);
+      EXPECT_EQ(outcome.double_bound_count, 0);
+      EXPECT_GT(outcome.emitted_count, 1000);
+    }
+  }
+}
 
 TEST(PowerLoss, LevelZeroGivesTcpPortsAwayOnAFullAddress) {
   Scenario scenario = kTcpScenario;
