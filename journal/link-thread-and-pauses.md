@@ -20,7 +20,7 @@ The simulator took the primary's digest for a batch when it was sealed, so 41 of
 
 ## The times
 
-Milliseconds of the thread's CPU time, from one run of `microbenchmarks --benchmark_filter='AddStatic|RaiseMax'` on a 32-core virtual machine with a load average of about 50. The tables have no connections.
+Milliseconds of the thread's CPU time, from one run of `microbenchmarks --benchmark_filter='add_static|raise_max'` on a 32-core virtual machine with a load average of about 50. The tables have no connections.
 
 | Change | Operator thread, workers running | Link thread | Workers paused: conflicts | Workers paused: installation |
 | --- | --- | --- | --- | --- |
@@ -53,3 +53,12 @@ So the rule "nothing grows" is not met to the letter. The measured remainder is 
 Removing it would need the pool to apply only a policy's differences.
 
 A replica builds the larger host index on its replay thread. With 64M hosts it would have no read lease for about 2 s, while the primary forwards.
+
+## The real system
+
+One run of each script, on a host with a load average of 50 to 600.
+
+| Script | Before | After |
+| --- | --- | --- |
+| `many_mappings_make_changes_depose_primary` | `mapping add` never ended, and the epoch rose by 170 in 25 s | It took 0.8 and 1.0 s with no election and no lost packet. The epoch rose by 7 during one of the two reloads. It rose by 9 in the control with 500 mappings, so the host is the likely cause |
+| `raising_nat64_limit_pauses_all_nodes`, 4.7M hosts | 44 to 311 packets lost, and delays of up to 1.3 s | None lost in three reloads, and openings waited at most 21 ms |

@@ -72,7 +72,7 @@ NatSettings create_pool_settings(std::uint8_t external_prefix_length) {
 }
 
 // The arguments are the external prefix's length, and how many of the mappings the change adds.
-void BM_AddStaticMappings(benchmark::State& benchmark_state) {
+void add_static_mappings(benchmark::State& benchmark_state) {
   for ([[maybe_unused]] auto iteration : benchmark_state) {
     NatSettings settings = create_pool_settings(benchmark_state.range(0));
     PolicyChanger changer;
@@ -88,13 +88,13 @@ void BM_AddStaticMappings(benchmark::State& benchmark_state) {
     benchmark_state.counters = changer.change_settings(settings);
   }
 }
-BENCHMARK(BM_AddStaticMappings)
+BENCHMARK(add_static_mappings)
     ->ArgsProduct({{22, 14}, {1, kMaxStaticMappingCount}})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
 // The argument is the number of bound hosts.
-void BM_RaiseMaxHosts(benchmark::State& benchmark_state) {
+void raise_max_hosts(benchmark::State& benchmark_state) {
   const auto host_count = static_cast<std::uint32_t>(benchmark_state.range(0));
   for ([[maybe_unused]] auto iteration : benchmark_state) {
     NatSettings settings = create_pool_settings(22);
@@ -110,7 +110,7 @@ void BM_RaiseMaxHosts(benchmark::State& benchmark_state) {
     benchmark_state.counters = changer.change_settings(settings);
   }
 }
-BENCHMARK(BM_RaiseMaxHosts)
+BENCHMARK(raise_max_hosts)
     ->Arg(5'000'000)
     ->Arg(kMaxHostCount - 1)
     ->Iterations(1)
