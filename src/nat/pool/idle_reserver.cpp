@@ -58,7 +58,12 @@ void IdleReserver::run_step(GroupTimeMs now) {
 
 bool IdleReserver::visit_next(GroupTimeMs now) {
   const bool has_subscriber = subscribers_.remaining_count != 0 && !state_.pool.has_deferred_addresses(now);
-  has_visited_address_ = addresses_.remaining_count != 0 && !(has_subscriber && has_visited_address_);
+  // The addresses come first, so that they have made room, unless a policy has interrupted a pass.
+  const auto is_continued = [](const Pass& pass) {
+    return pass.remaining_count != 0 && (pass.next + pass.remaining_count != pass.end);
+  };
+  const bool takes_turns = has_subscriber && (is_continued(addresses_) || is_continued(subscribers_));
+  has_visited_address_ = addresses_.remaining_count != 0 && !(takes_turns && has_visited_address_);
   if (has_visited_address_) {
     visit_address(now);
   } else if (has_subscriber) {
