@@ -55,6 +55,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Opening the data of format version 1](migration.md)
 - [Format 5: one migration for everything that follows](format-5.md)
 - [Upgrades, a larger table and a new key without a stop](upgrades-in-service.md)
+- [The file or the group's settings](file-or-group-settings.md)
 
 ## NAT rules
 

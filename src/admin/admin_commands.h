@@ -28,6 +28,9 @@ class AdminCommands {
   // One step of the thread that start_polling_peers() starts for nat.max_connections. Returns false once the
   // limit of this node's start no longer waits.
   bool poll_pending_limit();
+  // Whether that limit was in force, or another one has replaced it. A later incarnation must then not ask
+  // for it again.
+  [[nodiscard]] bool is_limit_settled() const { return is_limit_settled_.get() || has_replaced_limit_.get(); }
   // Ends the waits of all requests, so that none delays the node's stop.
   void begin_stop();
   // An AdminHandler.
@@ -145,6 +148,7 @@ class AdminCommands {
   std::uint32_t first_limit_ = 0;  // The first that poll_pending_limit() has seen in force.
   // Whether this node has logged another limit since its start. pending_limit_ is polled, and can miss that.
   Relaxed<bool> has_replaced_limit_;
+  Relaxed<bool> is_limit_settled_;  // Whether poll_pending_limit() has returned false.
   // Last, since their threads use the other members.
   RequestForwarder forwarder_;
   std::jthread peer_limits_thread_;

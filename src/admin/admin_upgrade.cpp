@@ -124,7 +124,8 @@ bool AdminCommands::poll_pending_limit() {
   const std::uint32_t limit = policy ? policy->get_settings().max_connections : 0;
   if (limit == 0) return true;
   if (first_limit_ == 0) first_limit_ = limit;
-  const bool is_pending = limit != configured_limit && limit == first_limit_;
+  const bool is_pending = configured_limit != 0 && limit != configured_limit && limit == first_limit_;
+  is_limit_settled_.set(!is_pending);
   pending_limit_.set(is_pending ? configured_limit : 0);
   try {
     if (is_pending && status.is_serving) apply_pending_limit(policy->get_settings());

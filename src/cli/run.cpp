@@ -5,6 +5,7 @@
 #include "base/child_process.h"
 #include "base/errors.h"
 #include "cli/command.h"
+#include "config/node_directories.h"
 #include "node/fallback_config.h"
 #include "node/run_node.h"
 #include "port/dpdk/dpdk_devices.h"
@@ -29,7 +30,7 @@ config::Config load_node_config(RunArguments& arguments) {
   } catch (const InputError& error) {
     std::optional<config::Config> copy;
     try {
-      const config::Config file = config::load_node_list(arguments.config_path);
+      const config::Config file = config::load_node_directories(arguments.config_path);
       copy = node::load_fallback_config(file, config::find_node(file, arguments.node_name));
     } catch (const InputError&) {
       copy.reset();

@@ -8,6 +8,7 @@
 #include "config/dpdk_config.h"
 #include "config/group_keys.h"
 #include "config/nat_config.h"
+#include "config/node_directories.h"
 #include "config/own_addresses.h"
 #include "config/validation.h"
 
@@ -137,6 +138,22 @@ Config load_node_list(const std::filesystem::path& path) {
   replication.bind_path("key_file", config.replication.key_file);
   bind_accepted_key_files(replication, config.replication.accepted_key_files);
   bind_nodes(document.get_root(), config);
+  apply_defaults(config);
+  return config;
+}
+
+Config load_node_directories(const std::filesystem::path& path) {
+  TomlDocument document(path);
+  Config config;
+  config.path = std::filesystem::absolute(path).lexically_normal();
+  document.get_root().bind_tables("node", config.nodes, [](TomlTable& table, NodeConfig& node) {
+    try {
+      table.bind("name", node.name, make_name_type());
+      table.bind_path("data_directory", node.data_directory);
+    } catch (const InputError&) {
+      node.name.clear();  // find_node() then fails for this node alone.
+    }
+  });
   apply_defaults(config);
   return config;
 }

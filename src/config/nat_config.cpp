@@ -10,6 +10,7 @@
 #include "config/group_keys.h"
 #include "config/nat64_config.h"
 #include "config/pool_config.h"
+#include "nat/policy/ipv6_ids.h"
 #include "nat/policy/policy.h"
 
 namespace ftnat::config {
@@ -163,6 +164,14 @@ void check_prefixes(const TomlTable& root, const nat::NatSettings& settings) {
   };
   if (!settings.nat64.is_enabled() || !settings.inside_prefixes.empty())
     check_size("nat.inside_prefixes", settings.inside_prefixes, nat::kMaxSubscriberCount, "");
+  // The IDs of IPv6 hosts and subscribers have these addresses.
+  constexpr Ipv4Prefix kIpv6Ids{{nat::kFirstHostId}, 5};
+  static_assert(nat::kFirstPrefixId + nat::kMaxSubscriberCount - nat::kFirstHostId == 1U << (32 - 5));
+  for (std::size_t index = 0; index < settings.inside_prefixes.size(); ++index) {
+    if (!settings.inside_prefixes[index].overlaps(kIpv6Ids)) continue;
+    root.reject(fmt::format("nat.inside_prefixes[{}]", index),
+                fmt::format("{} has multicast addresses", to_string(settings.inside_prefixes[index])));
+  }
   check_size(settings.pools.empty() ? "nat.external_prefixes" : "nat.pool", settings.external_prefixes,
              nat::kMaxExternalAddressCount, settings.pools.empty() ? "" : " in all pools together");
   std::vector<std::pair<Ipv4Prefix, std::string>> located_prefixes;

@@ -23,6 +23,8 @@ class LoadingAnnouncer final : public Task, private PeerListener {
     bool awaits_peer = false;
     int voter_count = 0;
     bool has_primary = false;
+    int admitted_count = 0;
+    bool has_clean_starter = false;
     for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
       if (peer == self_) continue;
       const bool has_loaded = now_ns < heartbeat_end_ns_[peer];
@@ -37,12 +39,16 @@ class LoadingAnnouncer final : public Task, private PeerListener {
         ++voter_count;
         has_primary |= heartbeat.state.is_serving;
       }
+      admitted_count += has_loaded && !is_peer_starting_[peer] ? 1 : 0;
+      has_clean_starter |= has_loaded && heartbeat.has_flag(Heartbeat::kHasCleanDisk);
       if (has_loaded && summaries_[peer]) continue;
       summaries_[peer].reset();
       awaits_peer |= now_ns < std::max(*start_ns_, notice_ns_[peer]) + kSilenceTimeoutNs;
     }
     have_peers_loaded_ = have_peers_loaded;
     are_both_peers_serving_ = voter_count == kGroupSize - 1 && has_primary;
+    has_admitted_peer_ = admitted_count != 0;
+    is_peer_without_quorum_ = admitted_count == 1 && !has_primary && !has_clean_starter;
     const std::lock_guard guard(mutex_);
     peer_states_ = awaits_peer ? std::nullopt : std::optional(summaries_);
     return now_ns + kIntervalNs;
@@ -53,6 +59,10 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   [[nodiscard]] bool are_both_peers_serving() const { return are_both_peers_serving_; }
   // Whether `peer` last said that it is loading or not admitted, and so no primary. Any thread may call it.
   [[nodiscard]] bool is_peer_starting(NodeIndex peer) const { return is_peer_starting_[peer]; }
+  // Any thread may call these two.
+  [[nodiscard]] bool has_admitted_peer() const { return has_admitted_peer_; }
+  // Whether only one peer is admitted, does not serve, and needs this node for an election.
+  [[nodiscard]] bool is_peer_without_quorum() const { return is_peer_without_quorum_; }
   // For a node that cannot load its state: those that its peers announce, or nothing while one may still be
   // loading. It ends this node's notices to loading peers, so that two such nodes do not wait for each other.
   // Any thread may call it.
@@ -91,6 +101,8 @@ class LoadingAnnouncer final : public Task, private PeerListener {
   StateSummaries summaries_;
   std::atomic<bool> have_peers_loaded_{false};
   std::atomic<bool> are_both_peers_serving_{false};
+  std::atomic<bool> has_admitted_peer_{false};
+  std::atomic<bool> is_peer_without_quorum_{false};
   std::array<std::atomic<bool>, kGroupSize> is_peer_starting_{};
   std::atomic<bool> has_load_failed_{false};
   std::mutex mutex_;

@@ -554,6 +554,8 @@ void Member::request_stop() {
   protocol_->context_.request_control_step();
 }
 
+void Member::end_fetch_wait() { protocol_->fetch_wait_end_ns_ = 0; }
+
 bool Member::has_stopped() const {
   return protocol_->membership_.get_admission_state() == AdmissionState::kStopped;
 }

@@ -59,6 +59,8 @@ class Member {
   // Leaves the group. The node withdraws and serves what still arrives. A primary then ships its last
   // batches, so that a replica takes over at once. The caller repeats step() until has_stopped().
   void request_stop();
+  // After request_stop(), on a node whose fetch of the state cannot succeed.
+  void end_fetch_wait();
   // True in the roles kStopped and kSuperseded.
   [[nodiscard]] bool has_stopped() const;
   // After has_stopped(): what to save once the whole log is on disk. Empty if this node's state is not a

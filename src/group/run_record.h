@@ -39,6 +39,15 @@ struct RunRecord {
   // Not 0: `synced` is of a log that this machine has fetched or extended since its boot. Otherwise it only
   // repeats what the disk had at the first start.
   std::uint64_t is_verified = 0;
+  BatchIndex migrated_batch = 0;  // The last batch of the newest state of an older format that was loaded.
+
+  // For a state of an older format that ends at last_batch. If that is later than one migrated before, the
+  // older release has run since, without updating the record, which then describes an abandoned log.
+  void record_migration(BatchIndex last_batch) {
+    if (last_batch <= migrated_batch) return;
+    if (migrated_batch != 0) *this = {};
+    migrated_batch = last_batch;
+  }
 
   // Whether a state with `history` has every batch that its node has synced, unless `synced` shows a
   // rollback.
@@ -46,6 +55,6 @@ struct RunRecord {
     return is_verified != 0 && synced.group_id == history.group_id;
   }
 };
-static_assert(sizeof(RunRecord) == 96 && std::has_unique_object_representations_v<RunRecord>);
+static_assert(sizeof(RunRecord) == 104 && std::has_unique_object_representations_v<RunRecord>);
 
 }  // namespace ftnat::group

@@ -55,6 +55,12 @@ bool differ_for_dpdk(const config::Config& left, const config::Config& right) {
          });
 }
 
+bool have_same_addresses(std::span<const config::NodeConfig> left,
+                         std::span<const config::NodeConfig> right) {
+  const auto get_address = [](const config::NodeConfig& node) { return std::tie(node.host, node.port); };
+  return std::ranges::equal(left, right, {}, get_address, get_address);
+}
+
 }  // namespace
 
 std::optional<config::Config> load_fallback_config(const config::Config& file, NodeIndex self) {
@@ -68,6 +74,7 @@ std::optional<config::Config> load_fallback_config(const config::Config& file, N
   if (text.wait_for(kCopyTimeout) != std::future_status::ready) return std::nullopt;
   try {
     config::Config copy = config::parse_config(text.get(), file.path);
+    copy.nat.max_connections = 0;  // It may precede a reload, so the node asks for no limit.
     if (self < copy.nodes.size() && copy.nodes[self].data_directory == file.nodes[self].data_directory)
       return copy;
   } catch (const InputError& error) {
@@ -120,19 +127,32 @@ bool FallbackConfig::handle_start_error(const std::exception& error) {
   return true;
 }
 
-void FallbackConfig::watch_node(const admin::NodeControl& node, const group::MemberStatus& status) {
-  if (!is_enabled_ || save_result_.valid() || !current_.replication.enabled) return;
-  if (status.is_protected) {
-    save_result_ = start_detached_operation([config = current_, self = self_] {
-      try {
-        replace_file(get_copy_path(config, self), format_copy(config), 0640);
-      } catch (const std::system_error& error) {
-        log_debug("cannot save a copy of the configuration: {}", error.what());
-      }
-    });
+void FallbackConfig::save_copy(std::vector<config::NodeConfig> nodes) {
+  if (save_result_.valid() && save_result_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return;
+  config::Config copy = current_;
+  copy.nodes = saved_nodes_ = std::move(nodes);
+  save_result_ = start_detached_operation([config = std::move(copy), self = self_] {
+    try {
+      replace_file(get_copy_path(config, self), format_copy(config), 0640);
+    } catch (const std::system_error& error) {
+      log_debug("cannot save a copy of the configuration: {}", error.what());
+    }
+  });
+}
+
+void FallbackConfig::watch_node(const admin::NodeControl& node, const group::MemberStatus& status,
+                                std::vector<config::NodeConfig> nodes) {
+  if (!is_enabled_ || !current_.replication.enabled) return;
+  if (save_result_.valid()) {
+    if (!have_same_addresses(nodes, saved_nodes_)) save_copy(std::move(nodes));
     return;
   }
   const std::optional<std::string> refusal = find_refusal(node, status);
+  const bool is_accepted = !refusal && (status.is_serving || status.role == group::Role::kReplica);
+  // After a reload for a replaced peer, the group is not protected until that peer has joined.
+  if (status.is_protected || (is_accepted && !have_same_addresses(nodes, current_.nodes)))
+    return save_copy(std::move(nodes));
   if (!refusal || !refusal_start_ns_) refusal_start_ns_ = get_monotonic_ns();
   if (!refusal || get_monotonic_ns() - *refusal_start_ns_ < kRefusalTimeoutNs) return;
   refusal_start_ns_.reset();

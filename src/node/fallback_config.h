@@ -1,8 +1,9 @@
 // Lets a crashed node rejoin although its file has a change that waits for a planned stop, or a mistake.
 //
-// Once a node is protected, it saves the configuration that it runs with in its data directory, and a clean
-// stop removes that copy. So a copy exists after a crash. The file always comes first. If the node cannot
-// start with it, or the peers or the gateway refuse it, the node alternates between the copy and the file.
+// Once a node is protected, and after each reload of a peer's address, it saves the configuration that it
+// runs with in its data directory, and a clean stop removes that copy. So a copy exists after a crash. The
+// file always comes first. If the node cannot start with it, or the peers or the gateway refuse it, the node
+// alternates between the copy and the file.
 #pragma once
 
 #include <future>
@@ -33,7 +34,9 @@ struct NewProcessError : std::runtime_error {
   FallbackState state;
 };
 
-// The copy of node `self`, whose `path` is that of `file`. Only the nodes and the path of `file` are used.
+// The copy of node `self`, whose `path` is that of `file`. Only the data directories and the path of `file`
+// are used. The copy sizes the table, but its nat.max_connections is 0, which leaves the group's limit
+// unchanged.
 std::optional<config::Config> load_fallback_config(const config::Config& file, NodeIndex self);
 
 // No function waits long for a disk, or fails because of one. One thread calls them.
@@ -50,13 +53,16 @@ class FallbackConfig {
   // The first two may throw NewProcessError.
   // After a failed start. Returns false if there is nothing else to try.
   bool handle_start_error(const std::exception& error);
-  // Periodically, while `node` runs. Throws OtherConfigError.
-  void watch_node(const admin::NodeControl& node, const group::MemberStatus& status);
+  // Periodically, while `node` runs. `nodes` has the reloaded addresses. Throws OtherConfigError.
+  void watch_node(const admin::NodeControl& node, const group::MemberStatus& status,
+                  std::vector<config::NodeConfig> nodes);
   void handle_clean_stop();
 
  private:
   void load_copy();
   bool switch_config(std::string_view reason);
+  // Does nothing while an earlier call still writes.
+  void save_copy(std::vector<config::NodeConfig> nodes);
 
   config::Config current_;
   std::optional<config::Config> other_;
@@ -66,7 +72,8 @@ class FallbackConfig {
   bool is_using_copy_ = false;
   bool has_start_failed_ = false;
   std::optional<MonotonicNs> refusal_start_ns_;
-  std::future<void> save_result_;  // Valid once the node has been protected.
+  std::future<void> save_result_;                // Valid once the node has begun to save a copy.
+  std::vector<config::NodeConfig> saved_nodes_;  // Of the last copy.
 };
 
 }  // namespace ftnat::node

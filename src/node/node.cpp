@@ -207,7 +207,11 @@ NodeEnvironment Node::prepare_environment(const config::Config& config, NodeInde
                                   },
                               .sizes = {config::get_log_bytes(config), config::get_stream_bytes(config)},
                               .sleep_cost_ns = measure_sleep_cost_ns()};
-  environment.is_peer_starting = [this](NodeIndex peer) { return loading_announcer_.is_peer_starting(peer); };
+  environment.should_skip_probe = [this](NodeIndex peer) {
+    return loading_announcer_.is_peer_starting(peer) || loading_announcer_.is_peer_without_quorum();
+  };
+  environment.has_admitted_peer = [this] { return loading_announcer_.has_admitted_peer(); };
+  environment.has_older_format = has_older_format;
   environment.should_skip_rows = [this, is_large = config.layout.max_connections >= kMinSkippedCapacity] {
     return is_large && loading_announcer_.are_both_peers_serving();
   };
@@ -242,7 +246,12 @@ void Node::dispatch_bulk_request(std::unique_ptr<group::BulkChannel> channel, By
 
 void Node::stop() {
   if (!threads_) return;
-  call_member(*components_.link_task, [](group::Member& member) { member.request_stop(); });
+  const bool can_fetch =
+      components_.fetcher.get_requirements().capacity <= get_config().layout.max_connections;
+  call_member(*components_.link_task, [can_fetch](group::Member& member) {
+    member.request_stop();
+    if (!can_fetch) member.end_fetch_wait();
+  });
   while (!call_member(*components_.link_task, [](group::Member& member) { return member.has_stopped(); })) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }

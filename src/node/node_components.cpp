@@ -115,8 +115,9 @@ transfer::LogFollower::Options NodeComponents::load_state() {
   // It would start a new group, and replace the files.
   if (!config.replication.enabled && start.position.batch == 0 && !disk_store.get_read_error().empty())
     throw std::runtime_error("cannot read the saved state: " + disk_store.get_read_error());
-  // A smaller table takes effect at a start of the whole group. Beside a primary, it must hold that state.
-  if (disk_store.get_loaded_capacity() > state.layout.max_connections) can_fetch_state();
+  if (environment.has_older_format && environment.run_record != nullptr)
+    environment.run_record->record_migration(start.position.batch);
+  check_saved_requirements();
   if (disk_store.is_copy() && start.position.batch != 0)
     log_warning("state/ is a copy, so the node starts as after a crash");
   if (const auto policy = state.share_policy()) fit_log_to_policy(log, *policy);
@@ -145,13 +146,22 @@ void NodeComponents::check_migration_error() try {
 } catch (const recovery::TableTooSmallError&) {
   if (!can_fetch_state()) throw;
 } catch (const recovery::OtherLayoutError& error) {
+  if (has_group_continued(error)) return;
   if (!is_state_outvoted(error)) throw;
   disk_store.set_saved_group_id(error.history.group_id);
 }
 
+bool NodeComponents::has_group_continued(const recovery::OtherLayoutError& saved) {
+  const auto is_later_state = [&](const std::optional<group::StateSummary>& peer) {
+    return peer && peer->history.group_id == saved.history.group_id && peer->position > saved.position;
+  };
+  return config.replication.enabled && saved.history.group_id != 0 &&
+         std::ranges::any_of(environment.wait_for_peer_states(), is_later_state) && can_fetch_state();
+}
+
 bool NodeComponents::can_fetch_state() {
   if (!config.replication.enabled) return false;
-  transfer::SnapshotProbe probe(environment.network, self, environment.is_peer_starting);
+  transfer::SnapshotProbe probe(environment.network, self, environment.should_skip_probe);
   environment.run_task_until(probe, [&] { return probe.is_finished(); });
   check_requirements(probe.get_requirements());
   return probe.can_fetch_snapshot();
@@ -160,11 +170,27 @@ bool NodeComponents::can_fetch_state() {
 void NodeComponents::check_requirements(const recovery::StateRequirements& requirements) const {
   if (!requirements.is_known) return;
   nat::check_format_level("the group", requirements.format_level, state.layout.format_level);
-  if (requirements.capacity <= state.layout.max_connections) return;
+  check_capacity(requirements.capacity);
+}
+
+void NodeComponents::check_capacity(std::uint32_t required_capacity) const {
+  if (required_capacity <= state.layout.max_connections) return;
   throw recovery::TableTooSmallError(
-      fmt::format("the group needs a table of {} connections, and this node has one of {}",
-                  requirements.capacity, state.layout.max_connections),
-      requirements.capacity);
+      fmt::format("the group needs a table of {} connections, and this node has one of {}", required_capacity,
+                  state.layout.max_connections),
+      required_capacity);
+}
+
+// A primary states what the group needs. Without one, this node may win the election, so its table must cover
+// the saved limit. It compacts its slots only at a start of the whole group: a running peer keeps the old
+// ones.
+void NodeComponents::check_saved_requirements() {
+  if (!config.replication.enabled) return;
+  const auto policy = state.share_policy();
+  const std::uint32_t limit = policy ? policy->get_settings().max_connections : 0;
+  const std::uint32_t saved_capacity = std::max(limit, disk_store.get_loaded_capacity());
+  if (saved_capacity <= state.layout.max_connections || can_fetch_state()) return;
+  check_capacity(environment.has_admitted_peer() ? saved_capacity : limit);
 }
 
 void NodeComponents::check_group_requirements(group::Role role) {
@@ -172,12 +198,12 @@ void NodeComponents::check_group_requirements(group::Role role) {
   const BatchIndex applied_batch = follower.state.get_applied_batch();
   const auto policy = state.share_policy();
   const std::uint32_t limit = policy ? policy->get_settings().max_connections : 0;
+  if (role == group::Role::kPrimary && config.replication.enabled) check_capacity(limit);
   if (role != group::Role::kReplica || limit <= state.layout.max_connections)
     return excess_limit_batch_.reset();
-  // A batch that is not replayed yet may lower the limit, as the first one after a start of the group does.
+  // A batch that is not replayed yet may lower the limit.
   if (!excess_limit_batch_) excess_limit_batch_ = log.get_last_batch();
-  if (applied_batch >= *excess_limit_batch_)
-    check_requirements({limit, policy->get_data().format_level, true});
+  if (applied_batch >= *excess_limit_batch_) check_capacity(limit);
 }
 
 void NodeComponents::save_minimum_level(nat::FormatLevel level) {

@@ -42,6 +42,7 @@ struct NodeEnvironment {
   audit::ConnectionStore* connection_store = nullptr;
   transfer::BulkServer::Handler dispatch_bulk_request;
   WallTimeMs migrated_wall_time_ms = 0;  // Of the last batch that a migration of `files` has read.
+  bool has_older_format = false;         // Of `files`, before that migration.
   bool is_migration_unsaved = false;     // See storage::begin_overlay_for_clean_stop().
   std::exception_ptr migration_error;    // The InputError with which that migration has refused `files`.
   // See ReplayDriver::Options.
@@ -57,7 +58,9 @@ struct NodeEnvironment {
   std::function<void(Task&, const std::function<bool()>&)> run_task_until;
   // Waits for the states of the peers that run. See LoadingAnnouncer::poll_peer_states().
   std::function<group::StateSummaries()> wait_for_peer_states = [] { return group::StateSummaries(); };
-  std::function<bool(NodeIndex)> is_peer_starting = [](NodeIndex) { return false; };
+  // Whether the peer is known to be no primary, and to become none before this node has joined.
+  std::function<bool(NodeIndex)> should_skip_probe = [](NodeIndex) { return false; };
+  std::function<bool()> has_admitted_peer = [] { return false; };
   // Whether a node that has crashed leaves its rows on the disk, since it is about to fetch its peers'. If
   // they stop first, a recovery makes it start again.
   std::function<bool()> should_skip_rows = [] { return false; };
@@ -138,8 +141,13 @@ class NodeComponents {
   std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
   void check_migration_error();
+  // Whether a primary can supply a later state of the same group, as after a reload that this node has
+  // missed.
+  bool has_group_continued(const recovery::OtherLayoutError& saved);
   void check_requirements(const recovery::StateRequirements& requirements) const;
-  // Throws as check_group_requirements() does.
+  void check_capacity(std::uint32_t required_capacity) const;
+  // These two throw as check_group_requirements() does.
+  void check_saved_requirements();
   bool can_fetch_state();
   [[nodiscard]] DirectoryOwner describe_owner() const;
   // The StateSummary::flags of the directory at the start.

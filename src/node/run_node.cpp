@@ -65,7 +65,8 @@ void refresh_traffic_port(Node& node, PortPolicy& last_policy) {
 
 // Logs changes of role and protection until a stop signal, and repeats open_admin_socket(). Returns true if
 // it ends earlier, because the node must load its disk.
-bool supervise_node(Node& node, FallbackConfig& fallback, const std::function<void()>& open_admin_socket) {
+bool supervise_node(Node& node, admin::AdminCommands& commands, FallbackConfig& fallback,
+                    const std::function<void()>& open_admin_socket) {
   std::string last_description;
   std::weak_ptr<const nat::Policy> prefaulted_policy;
   std::uint64_t history_id = node.get_member_status().history.get_id();
@@ -73,7 +74,7 @@ bool supervise_node(Node& node, FallbackConfig& fallback, const std::function<vo
     group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
     node.check_group_requirements(status.role);
-    fallback.watch_node(node, status);
+    fallback.watch_node(node, status, commands.get_nodes());
     if (node.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
       status.reason = metrics::kMissingGatewayReason;
     const std::string description =
@@ -105,9 +106,10 @@ bool have_same_device(const std::filesystem::path& first, const std::filesystem:
          first_status.st_dev == second_status.st_dev;
 }
 
-// Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses,
-// and `options` the last foreign addresses.
-bool run_incarnation(FallbackConfig& fallback, NodeIndex self, NodeOptions& options) {
+// Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses
+// and no limit that is settled, and `options` has the last foreign addresses. Sets has_joined once the start
+// is over.
+bool run_incarnation(FallbackConfig& fallback, NodeIndex self, NodeOptions& options, bool& has_joined) {
   config::Config& config = fallback.get_config();
   config::check_node_may_run(config, self);
   std::jthread stop_watchdog = start_stop_watchdog(kLoadStopTimeoutNs);
@@ -169,16 +171,18 @@ bool run_incarnation(FallbackConfig& fallback, NodeIndex self, NodeOptions& opti
     stop_watchdog = {};  // The join removes the clean stop.
     join_group();
     join_result.get();
+    has_joined = true;
     commands.start_polling_peers();
     pool_thread = port::start_pool_thread(node.get_port(), [&] { refresh_traffic_port(node, last_policy); });
     const std::shared_ptr<void> nodes_guard(nullptr,
                                             [&, was_using_copy = fallback.is_using_copy()](void* /*unused*/) {
-                                              if (fallback.is_using_copy() == was_using_copy)
-                                                config.nodes = commands.get_nodes();
+                                              if (fallback.is_using_copy() != was_using_copy) return;
+                                              config.nodes = commands.get_nodes();
+                                              if (commands.is_limit_settled()) config.nat.max_connections = 0;
                                             });
     const std::shared_ptr<void> stop_guard(nullptr, [&](void* /*unused*/) { commands.begin_stop(); });
     if (options.agent_socket.empty()) report_service_started();  // Otherwise the agent is the service.
-    must_load_disk = supervise_node(node, fallback, open_admin_socket);
+    must_load_disk = supervise_node(node, commands, fallback, open_admin_socket);
     if (must_load_disk && !node.get_member_status().must_stop_cleanly) return true;
     options.is_successor = false;  // Only a voter or a recovery makes a node load its disk.
   } catch (const std::runtime_error&) {
@@ -214,8 +218,9 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   FallbackConfig fallback(config, self, /*is_fleet_member=*/!options.agent_socket.empty());
   NodeOptions running_options = options;
   for (bool must_start = true; must_start;) {
+    bool has_joined = false;
     try {
-      must_start = run_incarnation(fallback, self, running_options);
+      must_start = run_incarnation(fallback, self, running_options, has_joined);
     } catch (const recovery::TableTooSmallError& error) {
       enlarge_tables(fallback.get_config(), error);
     } catch (const OtherConfigError&) {
@@ -226,6 +231,8 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
       throw;
     } catch (const InputError& error) {
       if (!fallback.handle_start_error(error)) throw;
+    } catch (const std::runtime_error& error) {
+      if (has_joined || !fallback.handle_start_error(error)) throw;
     }
   }
   fallback.handle_clean_stop();

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "nat/policy/policy_change.h"
+#include "recovery/migration/new_settings.h"
 
 namespace ftnat::primary {
 namespace {
@@ -65,6 +66,10 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   } else if (previous && !nat::has_logged_limit(*previous)) {
     policy = nat::derive_policy(rows_, previous->get_settings(), {});
   }
+  if (previous && !nat::has_logged_limit(*previous))
+    policy = recovery::add_new_settings(*policy, initial_policy_->get_settings(), rows_.layout);
+  const bool has_same_rules =
+      previous && policy && policy->get_settings().firewall_rules == previous->get_settings().firewall_rules;
   if (policy) policy = policy->replace_history(rows_.layout, history);
   if (previous && policy) policy->inherit_mapping_batches(*previous);
   std::optional<PolicyBatch> policy_batch;
@@ -72,8 +77,8 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
   follower_.dispatcher.prepare_epoch(epoch_, is_recovery_, history);
   if (policy)
     policy_batch = {policy,
-                    nat::encode_policy(policy->get_data(),
-                                       previous ? nat::RuleSource::kPrevious : nat::RuleSource::kInline),
+                    nat::encode_policy(policy->get_data(), has_same_rules ? nat::RuleSource::kPrevious
+                                                                          : nat::RuleSource::kInline),
                     true};
   const std::lock_guard guard(seal_mutex_);
   first_policy_batch_ = std::move(policy_batch);

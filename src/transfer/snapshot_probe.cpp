@@ -5,15 +5,15 @@
 namespace ftnat::transfer {
 
 SnapshotProbe::SnapshotProbe(group::PeerNetwork& network, NodeIndex self,
-                             std::function<bool(NodeIndex)> is_peer_starting)
-    : is_peer_starting_(std::move(is_peer_starting)) {
+                             std::function<bool(NodeIndex)> should_skip_peer)
+    : should_skip_peer_(std::move(should_skip_peer)) {
   for (NodeIndex peer = 0; peer < kGroupSize; ++peer) {
     if (peer != self) downloads_.try_emplace(peer, network, peer, SnapshotRequest{.receiver = self});
   }
 }
 
 MonotonicNs SnapshotProbe::step(MonotonicNs now_ns) {
-  std::erase_if(downloads_, [this](const auto& download) { return is_peer_starting_(download.first); });
+  std::erase_if(downloads_, [this](const auto& download) { return should_skip_peer_(download.first); });
   for (auto download = downloads_.begin(); download != downloads_.end();) {
     try {
       if (const std::optional<Bytes> chunk = download->second.poll_chunk(now_ns)) {

@@ -13,8 +13,8 @@ namespace ftnat::transfer {
 
 class SnapshotProbe final : public Task {
  public:
-  // It does not wait for a starting peer, which accepts a connection but refuses it only after seconds.
-  SnapshotProbe(group::PeerNetwork& network, NodeIndex self, std::function<bool(NodeIndex)> is_peer_starting);
+  // A peer that is no primary accepts a connection, but refuses it only after seconds, unless it is skipped.
+  SnapshotProbe(group::PeerNetwork& network, NodeIndex self, std::function<bool(NodeIndex)> should_skip_peer);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
@@ -23,7 +23,7 @@ class SnapshotProbe final : public Task {
   [[nodiscard]] recovery::StateRequirements get_requirements() const { return requirements_; }
 
  private:
-  const std::function<bool(NodeIndex)> is_peer_starting_;
+  const std::function<bool(NodeIndex)> should_skip_peer_;
   std::map<NodeIndex, SnapshotDownload> downloads_;
   bool has_chunk_ = false;
   recovery::StateRequirements requirements_;

@@ -12,3 +12,7 @@ foreach(version version1 version3 version4 "not version1 and not version3 and no
   set_tests_properties(${name} PROPERTIES TIMEOUT 900 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT
     "FTNAT=$<TARGET_FILE:ftnat>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/promise;PYTHONDONTWRITEBYTECODE=1")
 endforeach()
+
+add_test(NAME Upgrade.restarts COMMAND ${PYTEST} -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_restarts.py)
+set_tests_properties(Upgrade.restarts PROPERTIES TIMEOUT 900 LABELS migration PROCESSORS 4 COST 100 ENVIRONMENT
+  "FTNAT=$<TARGET_FILE:ftnat>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/promise;PYTHONDONTWRITEBYTECODE=1")

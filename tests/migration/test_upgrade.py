@@ -218,6 +218,56 @@ def test_the_nodes_of_version4_can_be_reordered_during_the_upgrade(tmp_path):
         check_state(group, read_expected("version4/clean-stop"))
 
 
+@pytest.mark.parametrize("fixture", ["version1/clean-stop", "version4/clean-stop", "version4/crash"])
+def test_the_first_primary_logs_the_keys_that_the_old_format_lacks(fixture, tmp_path):
+    def explain(protocol):
+        return group.send_request(group.wait_for_primary(), command="explain", protocol=protocol,
+                                  inside="100.64.0.200", remote="198.18.0.1")[0]
+
+    with create_group(fixture, tmp_path) as group:
+        # The file also lacks a rule of the state, which no start may apply.
+        policy = SECOND_POLICY.split("rule = ")[0] + 'rule = [{action = "deny", protocol = "gre"}]\n'
+        group.write_config('max_tcp_mss = 65535\npairing = "preferred"\nmax_udp_ports_per_subscriber = 77\n'
+                           + policy)
+        group.start_nodes()
+        if fixture.endswith("crash"):
+            group.recover_group()
+        for name in [None, *NODE_NAMES.replace(group.wait_for_primary(), "")]:
+            if name:
+                group.run_command("switchover", "--to", name)
+            assert explain("gre").get("reason") == "firewall_denied"
+            assert explain("esp")["is_allowed"]
+            text = group.run_command("show-config").stdout
+            for line in ["max_tcp_mss = 65535", 'pairing = "preferred"', "max_udp_ports_per_subscriber = 77",
+                         '"25-26"']:
+                assert line in text
+
+
+@pytest.mark.parametrize("has_old_release_run", [True, False])
+def test_a_second_upgrade_from_version4_resumes_if_the_old_release_has_run(has_old_release_run, tmp_path):
+    fixture = "version4/clean-stop"
+    with create_group(fixture, tmp_path) as group:
+        if has_old_release_run:  # The first upgrade begins at an earlier state of the same group.
+            for name in NODE_NAMES:
+                (tmp_path / name / "state/clean-stop").unlink()
+                max((tmp_path / name).glob("state/*.snapshot")).unlink()
+        group.start_nodes()
+        if has_old_release_run:
+            group.recover_group()
+        group.wait_for_primary()
+        group.stop_nodes(signal.SIGTERM)
+    for path in tmp_path.iterdir():  # The run records stay.
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    with create_group(fixture, tmp_path) as group:
+        group.start_nodes()
+        wait_until(lambda: all(map(group.get_status, NODE_NAMES)), "status")
+        for name in NODE_NAMES:
+            log = (tmp_path / f"{name}.log").read_text()
+            assert ("lacks batches that this node has synced" in log) != has_old_release_run
+        if has_old_release_run:
+            check_state(group, read_expected(fixture))
+
+
 def test_a_state_of_version4_opens_whole_under_a_lower_limit(tmp_path):
     with create_group("version4/clean-stop", tmp_path) as group:
         text = group.config_path.read_text()
@@ -251,6 +301,24 @@ def test_a_state_of_version4_that_does_not_fit_yields_to_the_running_group(setti
         if "max_connections" not in setting:
             kept_files = {path.name: path.read_bytes() for path in tmp_path.glob("a/state/foreign-*/*")}
             assert all(kept_files[name] == old_files[name] for name in old_files if "snapshot" in name)
+
+
+def test_a_node_of_version4_joins_after_its_group_has_reloaded_the_inside_prefixes(tmp_path):
+    with create_group("version4/clean-stop", tmp_path) as group:
+        (tmp_path / "a").rename(tmp_path / "old")
+        group.start_nodes()
+        group.wait_for_primary()
+        group.nodes["a"].terminate()
+        assert group.nodes["a"].wait(WAIT_TIMEOUT_S) == 0
+        shutil.rmtree(tmp_path / "a")
+        (tmp_path / "old").rename(tmp_path / "a")
+        group.wait_for_primary("bc")
+        group.config_path.write_text(group.config_path.read_text().replace("100.64.0.0/24", "100.64.0.0/23"))
+        group.run_command("reload")
+        group.start_nodes(names="a")
+        group.wait_for_primary()
+        group.run_command("switchover", "--to", "a")
+        check_state(group, read_expected("version4/clean-stop"), may_drain=True)
 
 
 def test_a_node_that_ran_alone_has_its_own_history(tmp_path):

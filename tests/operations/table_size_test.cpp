@@ -170,8 +170,9 @@ TEST_F(OperationsTableSize, AReplicaWhoseConnectionsDoNotFitFetchesItsPeersState
   start_node(replica);
   wait_until_protected();
   end_first_connections();
-  stop_nodes({0, 1, 2});
   set_max_connections(100);
+  ASSERT_EQ(run_command({"reload"}).exit_code, 0);  // Otherwise each node sizes its table for the old limit.
+  stop_nodes({0, 1, 2});
   restart_group();
 
   stop_nodes({replica});

@@ -28,9 +28,14 @@ ClassSet find_used_classes(const NatState& state) {
 }
 
 NatSettings fit_connection_limit(NatSettings settings, const NatState& state, const Policy* previous) {
-  if (settings.max_connections == 0)
-    settings.max_connections = previous != nullptr ? previous->get_max_connections() : UINT32_MAX;
-  settings.max_connections = std::min(settings.max_connections, state.layout.max_connections);
+  // A logged limit stays, also on a primary whose table is smaller: that node starts again.
+  if (previous != nullptr && has_logged_limit(*previous) &&
+      (settings.max_connections == 0 ||
+       settings.max_connections == previous->get_settings().max_connections)) {
+    settings.max_connections = previous->get_settings().max_connections;
+  } else if (settings.max_connections == 0 || settings.max_connections > state.layout.max_connections) {
+    settings.max_connections = state.layout.max_connections;
+  }
   return settings;
 }
 
@@ -84,9 +89,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
                                   compiled_rules != nullptr ? compiled_rules : previous.get());
 }
 
-bool has_logged_limit(const Policy& policy) {
-  return policy.get_settings().max_connections == policy.get_max_connections();
-}
+bool has_logged_limit(const Policy& policy) { return policy.get_settings().max_connections != 0; }
 
 std::shared_ptr<Policy> derive_recovery_policy(const NatState& state, GroupTimeMs now,
                                                bool has_unknown_ports) {

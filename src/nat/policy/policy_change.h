@@ -17,7 +17,7 @@ std::shared_ptr<Policy> derive_policy(const NatState& state, const NatSettings& 
                                       std::optional<SettingsVersion> version = {}, GroupTimeMs now = 0,
                                       std::optional<std::vector<StaticMapping>> port_forwards = {});
 
-// False if deriving `policy` again would lower its limit to the capacity.
+// False for a migrated policy, until the first primary has derived it again with its capacity as the limit.
 bool has_logged_limit(const Policy& policy);
 
 // The policy that starts a recovery quarantine at `now`.
