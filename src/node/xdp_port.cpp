@@ -98,12 +98,14 @@ class XdpPort final : public port::QueueSet {
                  datapath.xdp.attachment == port::AttachmentKind::kSegment ? datapath.xdp.group_id : 0,
                  datapath.xdp.sockets.has_multi_buffer, nat.nat64.is_enabled()),
         source_(std::move(source)) {
-    source_->start(devices_);
     if (datapath.xdp.attachment == port::AttachmentKind::kRouted) {
       attachment_ =
           std::make_unique<attach::RoutedAttachment>(devices_, datapath.xdp, AddressSet(nat.inside_prefixes),
                                                      self, [this] { return get_oldest_token_ns(); });
+      // After the attachment, which may delay the sessions: a DPDK source passes waiting BGP packets at once.
+      source_->start(devices_);
     } else {
+      source_->start(devices_);
       attachment_ = std::make_unique<attach::SegmentAttachment>(
           interfaces, datapath.xdp, datapath.steering, self, key, attach::SegmentEnvironment{kSystemClock});
     }
