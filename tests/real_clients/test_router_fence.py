@@ -44,8 +44,9 @@ def test_an_expired_bfd_session_closes_the_fence_while_the_routes_stay(routed_ne
 
         def send_bfd(host: str, header: bytes) -> None:
             peer = bfd_sockets[router if host == node else node]
-            bfd_sockets[host].sendto(header.ljust(24, b"\0"), peer.getsockname())
-            while not peer.recv(100).startswith(header):
+            packet = header.ljust(24, b"\0")
+            bfd_sockets[host].sendto(packet, peer.getsockname())
+            while peer.recv(100) != packet:  # The other router still sends BFD.
                 pass
 
         def send_bgp(message: bytes) -> None:
