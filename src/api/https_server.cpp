@@ -54,7 +54,7 @@ asio::ssl::context load_tls_context(const TlsFiles& files) {
 }
 
 // Runs Asio's asynchronous operations one at a time, since only those can have a deadline. poll_operation()
-// continues one that a start_ function has begun.
+// continues the handshake.
 class TlsConnection final : public HttpsExchange {
  public:
   TlsConnection(const FileDescriptor& socket, const TlsFiles& files, const HttpsLimits& limits)
@@ -65,13 +65,6 @@ class TlsConnection final : public HttpsExchange {
   void start_handshake() {
     stream_.async_handshake(asio::ssl::stream_base::server,
                             [this](ErrorCode error) { handshake_result_ = error; });
-  }
-  // Ends the response, and waits for the client's close. Meanwhile it discards at most max_bytes.
-  void start_close(std::size_t max_bytes) {
-    discarded_bytes_.resize(kBufferBytes);
-    stream_.async_shutdown([this, max_bytes](ErrorCode error) {
-      if (error) discard_input(max_bytes);
-    });
   }
   // Does not wait. Returns whether the operation has ended.
   bool poll_operation() {
@@ -132,10 +125,11 @@ class TlsConnection final : public HttpsExchange {
   void write_error(http::status status, const std::string& message) {
     write_response(static_cast<unsigned>(status), fmt::format("{{\"error\":\"{}\"}}\n", message));
   }
+  // Sends TLS's close_notify, without waiting for the client's.
   void end_response() {
-    start_close(SIZE_MAX);
-    context_.restart();
-    context_.run_for(limits_.transfer_timeout);
+    SSL_set_shutdown(stream_.native_handle(), SSL_RECEIVED_SHUTDOWN);
+    run_write([&](auto on_end) { stream_.async_shutdown(on_end); });
+    shutdown(stream_.next_layer().native_handle(), SHUT_WR);
   }
 
   [[nodiscard]] bool is_disconnected() override {
@@ -145,17 +139,13 @@ class TlsConnection final : public HttpsExchange {
 
  private:
   void write_bytes(std::string_view bytes) {
-    run_operation(limits_.transfer_timeout,
-                  [&](auto on_end) { asio::async_write(stream_, asio::buffer(bytes), on_end); });
+    run_write([&](auto on_end) { asio::async_write(stream_, asio::buffer(bytes), on_end); });
   }
-
-  // A close with unread input would reset the connection, and the client could lose the response.
-  void discard_input(std::size_t max_bytes) {
-    stream_.next_layer().async_read_some(asio::buffer(discarded_bytes_),
-                                         [this, max_bytes](ErrorCode error, std::size_t byte_count) {
-                                           if (!error && byte_count < max_bytes)
-                                             discard_input(max_bytes - byte_count);
-                                         });
+  // After a failed write, Asio would wait for an event that a closed socket never has.
+  void run_write(const auto& start_write) {
+    if (std::exchange(has_failed_write_, true)) throw std::runtime_error("an earlier write has failed");
+    run_operation(limits_.transfer_timeout, start_write);
+    has_failed_write_ = false;
   }
 
   // Throws boost::system::system_error, which is a std::runtime_error.
@@ -178,8 +168,16 @@ class TlsConnection final : public HttpsExchange {
   asio::ssl::stream<Tcp::socket> stream_{context_, tls_context_};
   bool has_header_ = false;
   ErrorCode handshake_result_;
-  std::vector<char> discarded_bytes_;
+  bool has_failed_write_ = false;
 };
+
+// A close with unread input would reset the connection, and the client could lose the response. Does not
+// wait. Returns whether the client has closed.
+bool discard_input(const FileDescriptor& socket) {
+  constexpr std::size_t kMaxDiscardedBytes = 1 << 20;
+  const ssize_t result = recv(socket.get(), nullptr, kMaxDiscardedBytes, MSG_DONTWAIT | MSG_TRUNC);
+  return result == 0 || (result < 0 && errno != EAGAIN);
+}
 
 }  // namespace
 
@@ -199,7 +197,7 @@ class HttpsServer::Listener {
 
  private:
   using TimePoint = std::chrono::steady_clock::time_point;
-  enum class Phase : std::uint8_t { kHandshake, kRefused, kRequest, kFinished };
+  enum class Phase : std::uint8_t { kHandshake, kClosing, kRequest, kFinished };
   // Only kRequest has a thread, so a client without a certificate takes none of the process's tasks.
   struct Client {
     FileDescriptor socket;
@@ -261,17 +259,18 @@ class HttpsServer::Listener {
     } catch (const std::runtime_error& error) {
       if (client.phase == Phase::kHandshake) log_info("the API has refused a client: {}", error.what());
     }
+    shutdown(client.socket.get(), SHUT_RDWR);
     client.phase = Phase::kFinished;
   }
 
   void advance_client(Client& client) {
-    if (!client.connection->poll_operation()) {
-      if (std::chrono::steady_clock::now() >= client.deadline) throw std::runtime_error("timed out");
-    } else if (client.phase == Phase::kHandshake) {
+    if (client.phase == Phase::kHandshake && client.connection->poll_operation()) {
       client.connection->authenticate_client();
       start_request(client);
-    } else {
+    } else if (client.phase == Phase::kClosing && discard_input(client.socket)) {
       client.phase = Phase::kFinished;
+    } else if (std::chrono::steady_clock::now() >= client.deadline) {
+      throw std::runtime_error("timed out");
     }
   }
 
@@ -284,12 +283,10 @@ class HttpsServer::Listener {
     try {
       client.thread = std::jthread([this, &client] {
         run_client_step(client, [&] {
+          const std::shared_ptr<void> count_guard(nullptr, [this](void* /*unused*/) { --request_count_; });
           if (client.connection->read_request()) handler_(*client.connection);
-          client.connection->end_response();
+          end_request(client);
         });
-        --request_count_;
-        shutdown(client.socket.get(), SHUT_RDWR);
-        client.phase = Phase::kFinished;
       });
     } catch (const std::system_error&) {
       --request_count_;
@@ -299,10 +296,14 @@ class HttpsServer::Listener {
 
   // The response fits the socket's empty send buffer, so its write does not wait for the client.
   void refuse_request(Client& client, const std::string& message) const {
-    client.phase = Phase::kRefused;
     client.connection->write_error(http::status::service_unavailable, message);
-    client.connection->start_close(2 * limits_.max_body_bytes);
-    if (client.connection->poll_operation()) client.phase = Phase::kFinished;
+    end_request(client);
+  }
+
+  void end_request(Client& client) const {
+    client.connection->end_response();
+    client.deadline = std::chrono::steady_clock::now() + limits_.transfer_timeout;
+    client.phase = Phase::kClosing;
   }
 
   const std::string address_;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <future>
 
 #include "api/https_server.h"
 #include "base/files.h"
@@ -88,18 +89,22 @@ class OperationsApi : public RunningGroup {
     return sockets;
   }
   // Sends all of `request` before it reads, unlike curl. Returns the response.
-  [[nodiscard]] std::string send_raw_request(const std::string& request) const {
+  // It closes without TLS's close_notify.
+  [[nodiscard]] std::string send_raw_request(const std::string& request, int repetition_count = 1) const {
     constexpr const char* kScript = R"(
 import socket, ssl, sys
-directory, address = sys.argv[1:]
+directory, address, count = sys.argv[1:]
 context = ssl.create_default_context(cafile=directory + "ca.pem")
 context.load_cert_chain(directory + "client.pem", directory + "client.key")
 host, port = address.split(":")
-connection = context.wrap_socket(socket.create_connection((host, port)), server_hostname=host)
-connection.sendall(open(directory + "request", "rb").read())
-print(connection.makefile().read()))";
+for _ in range(int(count)):
+    with context.wrap_socket(socket.create_connection((host, port)), server_hostname=host) as connection:
+        connection.sendall(open(directory + "request", "rb").read())
+        print(connection.makefile().read()))";
     replace_file(get_path("request"), request);
-    return run_program({"python3", "-c", kScript, get_path(""), config_.nodes[0].api_address}).output;
+    return run_program({"python3", "-c", kScript, get_path(""), config_.nodes[0].api_address,
+                        std::to_string(repetition_count)})
+        .output;
   }
 
   const std::string api_host_ = find_free_address().host;
@@ -237,6 +242,76 @@ TEST_F(OperationsApi, AnswersAnOversizedRequestThatIsSentWhole) {
   EXPECT_THAT(
       send_raw_request(header + "Transfer-Encoding: chunked\r\n\r\n2;" + padding + "\r\n{}\r\n0\r\n\r\n"),
       HasSubstr("HTTP/1.1 400"));
+}
+
+TEST_F(OperationsApi, AFinishedRequestDoesNotCountTowardTheLimit) {
+  start_group();
+  wait_for_api(0);
+  const std::string responses = send_raw_request("GET /absent HTTP/1.1\r\n\r\n", 100);
+  int response_count = 0;
+  for (std::size_t offset = 0; (offset = responses.find("HTTP/1.1 404", offset)) != std::string::npos;
+       ++offset)
+    ++response_count;
+  EXPECT_EQ(response_count, 100) << responses;
+}
+
+// The response never ends, and the client reads none of it. A stop that waits for the write has no timeout.
+TEST_F(OperationsApi, AClientThatDoesNotReadDoesNotDelayTheServersStop) {
+  std::atomic<int> part_count = 0;
+  const auto write_endless_response = [&](api::HttpsExchange& exchange) {
+    try {
+      for (;; ++part_count) exchange.write_response(200, std::string(1 << 16, ' '));
+    } catch (const std::runtime_error&) {
+      exchange.write_response(200, "the error");
+    }
+  };
+  std::optional<api::HttpsServer> server;
+  server.emplace(
+      config_.api.address,
+      api::TlsFiles{config_.api.client_ca_file, config_.api.certificate_file, config_.api.key_file},
+      write_endless_response, api::HttpsLimits{.transfer_timeout = std::chrono::hours(1)});
+  const ChildProcess client({"curl",
+                             "--silent",
+                             "--noproxy",
+                             "*",
+                             "--retry",
+                             "100",
+                             "--retry-connrefused",
+                             "--retry-delay",
+                             "1",
+                             "--output",
+                             "/dev/null",
+                             "--limit-rate",
+                             "1",
+                             "--cacert",
+                             get_path("ca.pem"),
+                             "--cert",
+                             get_path("client.pem"),
+                             "--key",
+                             get_path("client.key"),
+                             "https://" + config_.api.address});
+  ASSERT_TRUE(wait_until([&] {
+    const int earlier_count = part_count;
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    return earlier_count != 0 && part_count == earlier_count;
+  }));
+  auto stop = std::async(std::launch::async, [&] { server.reset(); });
+  EXPECT_EQ(stop.wait_for(std::chrono::seconds(kHangTimeoutS)), std::future_status::ready);
+}
+
+TEST_F(OperationsApi, ACaptureReportsThatAStopHasCutItShort) {
+  start_group();
+  auto capture = std::async(std::launch::async, [&] {
+    return run_command({"capture", "--node", "a", "--seconds", "100", "--write", get_path("capture.pcap")});
+  });
+  ASSERT_TRUE(wait_until([&] {
+    return read_input_file(get_path("nodes.log"), 1 << 24).find("[a] [info] a packet capture has started") !=
+           std::string::npos;
+  }));
+  wait_for_api(0);  // Its server then delays the close of the admin socket by most of a poll interval.
+  EXPECT_EQ(nodes_[0]->stop(kHangTimeoutS * 1000), 0);
+  const CommandResult result = capture.get();
+  EXPECT_EQ(result.exit_code, 1) << result.output;
 }
 
 TEST_F(OperationsApi, LogsEveryLookupWithItsMembers) {
