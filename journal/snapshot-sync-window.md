@@ -15,10 +15,11 @@ Only the chosen one was built. The other figures are computed.
 | Sync every 256 KiB | 8 MB/s on a disk whose syncs take 30 ms, so 150 s for the reference state |
 | A window that halves after any sync above 25 ms | The same 8 MB/s, since it takes latency for a backlog |
 | Offset the nodes' snapshots | It leaves the fetch of a returning node, while only two disks count, and a fleet's shared disks |
-| **A window for 25 to 50 ms beyond the shortest sync** | Chosen: `SyncPacer`, from 256 KiB to 32 MiB |
+| **A window for 25 to 50 ms beyond the disk's latency** | Chosen: `SyncPacer`, from 256 KiB to 32 MiB |
 
-The shortest sync alone would keep the window small once a disk becomes slow during a snapshot. Taking each sync of the smallest window as the latency fails on a shared disk, where each writer
-would take the others' backlog for latency and raise its own. So the latency is measured again only after eight slow syncs of the smallest window in a row.
+The first version took the shortest sync for the latency. A tester then gave each sync a random 0 to 160 ms, and the jitter kept the window small: a stop with 2M connections took 21 s instead of 2.2.
+The latency is now the mean of a snapshot's first four syncs, which have the smallest window, and that stop takes 3.0 s. It is measured again only after four slow syncs of that window in a row.
+Measuring it at every small sync would fail on a shared disk, where each writer would take the others' backlog for latency and raise its own.
 
 ## Results
 
@@ -29,4 +30,4 @@ would take the others' backlog for latency and raise its own. So the latency is 
 | `scripts/demo` at full scale, as the first run after the build on a new machine | Failed on one of two machines | Passed on three of three, with outages of 3.9, 4.9 and 3.9 ms |
 | Until a restarted node is protected at the reference load: median and range of 15 crashes | 5.2 s, 3.8 to 6.0 | 5.0 s, 3.8 to 6.1 |
 
-The first three "before" figures are the tester's. The demo's one failure was never reproduced on a real disk, so its cause remains inferred, and three passes do not exclude another.
+The "after" figures are of the first version. The second was run only in the first row, with the same result. The first three "before" figures are the tester's. The demo's one failure was never reproduced on a real disk, so its cause remains inferred, and three passes do not exclude another.

@@ -16,7 +16,8 @@ class SyncPacer {
   static constexpr std::size_t kMinWindowBytes = std::size_t{256} << 10;
   static constexpr std::size_t kMaxWindowBytes = std::size_t{32} << 20;
   static constexpr MonotonicNs kTargetDelayNs = 25 * kMillisecondNs;
-  static constexpr int kMaxSlowSyncCount = 8;
+  static constexpr int kLatencySampleCount = 4;
+  static constexpr int kMaxSlowSyncCount = 4;
 
   explicit SyncPacer(std::size_t min_window_bytes = kMinWindowBytes)
       : min_window_bytes_(min_window_bytes), window_bytes_(min_window_bytes) {}
@@ -31,14 +32,18 @@ class SyncPacer {
   [[nodiscard]] bool is_sync_due() const { return unsynced_bytes_ == window_bytes_; }
   void record_sync(MonotonicNs duration_ns) {
     unsynced_bytes_ = 0;
-    // If even the smallest window stays slow, the disk's latency has risen.
-    latency_ns_ = slow_sync_count_ >= kMaxSlowSyncCount ? duration_ns : std::min(latency_ns_, duration_ns);
+    if (sample_count_ < kLatencySampleCount) {
+      latency_ns_ = (sample_count_++ == 0 ? 0 : latency_ns_) + duration_ns / kLatencySampleCount;
+      return;
+    }
     const MonotonicNs delay_ns = duration_ns - latency_ns_;
     const MonotonicNs target_ns = std::max(latency_ns_, kTargetDelayNs);
-    slow_sync_count_ =
-        delay_ns > 2 * target_ns && window_bytes_ == min_window_bytes_ ? slow_sync_count_ + 1 : 0;
+    const bool is_slow = delay_ns > 2 * target_ns;
+    // If even the smallest window stays slow, the disk's latency has risen.
+    slow_sync_count_ = is_slow && window_bytes_ == min_window_bytes_ ? slow_sync_count_ + 1 : 0;
+    if (slow_sync_count_ == kMaxSlowSyncCount) sample_count_ = slow_sync_count_ = 0;
     if (delay_ns < target_ns) window_bytes_ = std::min(2 * window_bytes_, kMaxWindowBytes);
-    if (delay_ns > 2 * target_ns) window_bytes_ = std::max(window_bytes_ / 2, min_window_bytes_);
+    if (is_slow) window_bytes_ = std::max(window_bytes_ / 2, min_window_bytes_);
   }
 
  private:
@@ -46,7 +51,8 @@ class SyncPacer {
   std::size_t window_bytes_;
   std::size_t unsynced_bytes_ = 0;
   int slow_sync_count_ = 0;
-  MonotonicNs latency_ns_{INT64_MAX};  // Of the shortest sync.
+  int sample_count_ = 0;
+  MonotonicNs latency_ns_ = 0;  // The mean of kLatencySampleCount syncs of the smallest window.
 };
 
 }  // namespace ftnat::storage
