@@ -201,6 +201,7 @@ bool LogWriter::stop() {
   reset_blocked_time();
   policy_batch_.reset();
   install_appended_policy();  // The operator thread may be stalled.
+  has_submitted_policy_ = false;
   if (has_begun_epoch_ && !is_flushed()) append_batch(clock_.get_monotonic_ns());
   follower_.replay.demote(has_begun_epoch_ ? std::optional(end_) : std::nullopt);
   has_begun_epoch_ = false;
@@ -241,6 +242,7 @@ bool LogWriter::run_operator_inputs(Epoch epoch,
                                     const std::function<void(nat::Executor&, GroupTimeMs)>& function,
                                     bool needs_cleanup) {
   return run_in_epoch(epoch, [&] {
+    if (has_submitted_policy_) return;
     rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(),
                                          follower_.dispatcher.get_committed_batch());
     if (needs_cleanup) cleanup_end_ns_.set(clock_.get_monotonic_ns() + kCleanupNs);
@@ -264,6 +266,7 @@ bool LogWriter::submit_policy(Epoch epoch, PolicyBatch policy_batch) {
     const std::lock_guard guard(seal_mutex_);
     FTNAT_ASSERT(!policy_batch_);
     policy_batch_ = std::move(policy_batch);
+    has_submitted_policy_ = true;
   });
 }
 
@@ -274,13 +277,12 @@ BatchIndex LogWriter::finish_policy(Epoch epoch, const nat::Policy& policy) {
     if (policy_batch_ && policy_batch_->policy.get() == &policy) policy_batch_.reset();
   }
   network_.wake();
-  if (policy.get_batch() != 0) {
-    std::unique_lock lock(operator_mutex_);
-    // Otherwise stop() has installed it, and a later epoch may be appending its first batch.
-    if (epoch_ == epoch) install_appended_policy();
-    lock.unlock();
-    network_.wake();
-  }
+  std::unique_lock lock(operator_mutex_);
+  // Otherwise stop() has installed it, and a later epoch may be appending its first batch.
+  if (policy.get_batch() != 0 && epoch_ == epoch) install_appended_policy();
+  has_submitted_policy_ = false;
+  lock.unlock();
+  network_.wake();
   return policy.get_batch();
 }
 

@@ -61,7 +61,7 @@ class LogWriter {
   // For OperatorTask and ResetDemoter. Those that take `epoch` do nothing, and return false or nothing, if it
   // is not open. Calls function(executor, group time), which may log inputs. The rows stay the primary's
   // meanwhile. With needs_cleanup, the group clock then runs for a few seconds even if the traffic is cut
-  // off.
+  // off. Between submit_policy() and finish_policy() it calls nothing, since no writer may run.
   bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function,
                            bool needs_cleanup = true);
   // Adds `rules` to later snapshots. Returns the last cut, which lacks them: their records must follow it.
@@ -143,6 +143,7 @@ class LogWriter {
   std::optional<PolicyBatch> policy_batch_ GUARDED_BY(seal_mutex_);
   AppendedPolicy appended_policy_;  // The link task's while the next is false, and otherwise the installer's.
   std::atomic<bool> has_appended_policy_{false};
+  bool has_submitted_policy_ GUARDED_BY(operator_mutex_) = false;
   bool has_begun_epoch_ GUARDED_BY(seal_mutex_) = false;
   BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
   recovery::StatePosition end_ GUARDED_BY(seal_mutex_);

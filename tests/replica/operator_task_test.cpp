@@ -466,6 +466,23 @@ TEST(OperatorTaskTest, TheLinkTaskLeavesTheInstallationOfAPolicyToTheOperatorTas
   EXPECT_TRUE(node.writer.arm_cut([](const recovery::StatePosition& /*cut*/) {}));
 }
 
+// The ResetDemoter has a thread of its own, which the workers' pause does not stop.
+TEST(OperatorTaskTest, NoOtherTaskLogsInputsUntilAPolicyIsInstalled) {
+  Primary node;
+  int call_count = 0;
+  const auto run_inputs = [&] {
+    return node.writer.run_operator_inputs(node.writer.get_epoch(),
+                                           [&](nat::Executor&, GroupTimeMs) { ++call_count; });
+  };
+  auto result = node.operator_task.change_settings(create_nat64_settings(1));
+  run_until_policy_batch(node);
+  EXPECT_TRUE(run_inputs());
+  EXPECT_EQ(call_count, 0);
+  EXPECT_EQ(node.run_request(std::move(result)), "");
+  EXPECT_TRUE(run_inputs());
+  EXPECT_EQ(call_count, 1);
+}
+
 TEST(OperatorTaskTest, ADemotionInstallsAnAppendedPolicy) {
   Primary node;
   auto result = node.operator_task.change_settings(create_nat64_settings(1));
