@@ -176,17 +176,22 @@ TEST_P(Pcp, NeitherTheResponseNorAnInboundPacketPrecedesTheDisks) {
 }
 
 TEST_P(Pcp, ARepeatedDeletionWaitsForTheDisksAlsoAfterItsRowIsRemoved) {
-  map_port({kSubscriberA});
+  start_nat();
   nat::Executor& executor = get_nat().get_executor();
-  executor.set_durable_batch(get_nat().get_log().get_last_batch());
-  const packet::PcpRequest message{.opcode = packet::PcpOpcode::kMap,
-                                   .protocol = packet::Protocol::kUdp,
-                                   .internal_port = kSubscriberA.port};
-  const auto delete_mapping = [&] {
+  const auto request_mapping = [&](std::uint32_t lifetime_s) {
+    const packet::PcpRequest message{.opcode = packet::PcpOpcode::kMap,
+                                     .lifetime_s = lifetime_s,
+                                     .protocol = packet::Protocol::kUdp,
+                                     .internal_port = kSubscriberA.port};
     return nat::decide_pcp_route(
         executor, {nat::make_pcp_input(message, kSubscriberA.address), {}, nat::RouteRequest::kMayCreate},
         get_time());
   };
+  const auto delete_mapping = [&] { return request_mapping(0); };
+  request_mapping(600);
+  ASSERT_EQ(get_state().slots.get_used_count(), 1);
+  get_nat().seal_batch();
+  executor.set_durable_batch(get_nat().get_log().get_last_batch());
   const BatchIndex deletion_batch = delete_mapping().required_batch;
   pass_time(3);
   ASSERT_EQ(get_state().slots.get_used_count(), 0);
