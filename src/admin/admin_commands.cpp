@@ -112,7 +112,7 @@ nlohmann::json AdminCommands::run_local_request(const nlohmann::json& request,
   if (command == kNodeDropsCommand) return list_node_drops(node_, request);
   if (command == kNodeConnectionsCommand)
     return search_node_connections(node_, forwarder_, request, write_line);
-  if (command == kNodeCaptureCommand) return capture_on_node(node_, forwarder_, request, write_line);
+  if (command == kNodeCaptureCommand) return capture_on_node(node_, request, write_line);
   if (command == "mappings") return list_mappings(*read_committed_policy(node_), request, write_line);
   if (command == "deterministic")
     return list_assigned_ports(read_committed_policy(node_)->get_data(), request, write_line);

@@ -89,15 +89,15 @@ nlohmann::json run_capture(NodeControl& node, const CaptureRequest& request, con
     });
     if (poll % kPollsPerKeepalive == 0) write_line(kKeepaliveLine);
   }
+  check_client();  // A capture that the node's stop has cut short is no success.
   return {{"missed_packets", running.capture->count_missed_packets()}};
 }
 
 }  // namespace
 
-nlohmann::json capture_on_node(NodeControl& node, RequestForwarder& forwarder, const nlohmann::json& request,
+nlohmann::json capture_on_node(NodeControl& node, const nlohmann::json& request,
                                const AdminLineSink& write_line) {
-  return run_capture(node, parse_capture_request(node, request), write_line,
-                     [&] { return forwarder.is_stopping() || has_client_disconnected(); });
+  return run_capture(node, parse_capture_request(node, request), write_line, has_client_disconnected);
 }
 
 nlohmann::json capture_on_all_nodes(NodeControl& node, RequestForwarder& forwarder,

@@ -15,7 +15,7 @@ nlohmann::json capture_on_all_nodes(NodeControl& node, RequestForwarder& forward
 
 // A peer's part. It also writes an empty object now and then, to learn that its client is gone.
 constexpr std::string_view kNodeCaptureCommand = "node_capture";
-nlohmann::json capture_on_node(NodeControl& node, RequestForwarder& forwarder, const nlohmann::json& request,
+nlohmann::json capture_on_node(NodeControl& node, const nlohmann::json& request,
                                const AdminLineSink& write_line);
 
 }  // namespace ftnat::admin

@@ -43,7 +43,8 @@ NodeIndex find_primary(const group::MemberStatus& status) {
 }  // namespace
 
 void check_client() {
-  if (has_client_disconnected()) throw NotPrimaryError("the client is gone, or the node stops");
+  if (has_client_disconnected())
+    throw NotPrimaryError("the client is gone, or the node stops; a change may or may not have taken effect");
 }
 
 void check_repetition(const nlohmann::json& request, const nat::Policy& policy) {
@@ -111,7 +112,9 @@ nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_rea
     check_request();
     const bool is_repetition = history != nullptr && history->was_interrupted;
     if (is_repetition) request["first_policy_batch"] = history->policy_batch.get_value();
-    BatchIndex* const policy_batch = history != nullptr && !is_repetition ? &history->policy_batch : nullptr;
+    // Only the first attempt sets it, since this node may learn late that an election has followed that one.
+    BatchIndex* const policy_batch =
+        history != nullptr && !is_repetition && !attempt_epoch ? &history->policy_batch : nullptr;
     const std::optional<Epoch> previous_attempt_epoch = attempt_epoch;
     try {
       const NodeIndex target =

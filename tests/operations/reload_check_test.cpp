@@ -246,13 +246,9 @@ TEST_F(OperationsReloadCheck, ThePoolMetricCountsBlocksThatNoSubscriberCanTake) 
   };
   ASSERT_TRUE(wait_until(read_pool));
   EXPECT_EQ(status.pool.value().unavailable_blocks, 2U);
-  ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(10, 1), Side::kInside, 200).empty(); }));
-  ASSERT_TRUE(crash_and_recover_group());
-  ASSERT_TRUE(wait_until(read_pool));
-  const metrics::PoolStatus& pool = status.pool.value();
   EXPECT_THAT(metrics::format_metrics(status),
               testing::HasSubstr("\nftnat_pool_used_blocks " +
-                                 std::to_string(pool.used_blocks + pool.spare_blocks + 2) + "\n"));
+                                 std::to_string(status.pool.value().used_blocks + 2) + "\n"));
 }
 
 TEST_F(OperationsReloadCheck, StatusAsksAgainIfNoAnswerIsAPrimarys) {
@@ -269,6 +265,27 @@ TEST_F(OperationsReloadCheck, StatusAsksAgainIfNoAnswerIsAPrimarys) {
                                     return nlohmann::json(status);
                                   });
   EXPECT_THAT(run_command({"status"}).output, testing::HasSubstr("\nDraining"));
+}
+
+TEST_F(OperationsReloadCheck, SmallSpareBlocksStayUnavailableThroughoutARecoverysQuarantine) {
+  config_.nat.port_block_size = 16;
+  config_.replication.wait_for_disk = true;
+  start_group();
+  const auto get_pool = [&] {
+    return admin::get_node_status(config_.nodes[wait_until_protected()].admin_socket).pool.value();
+  };
+  ASSERT_TRUE(wait_until([&] { return get_pool().spare_blocks != 0; }));
+  ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(10, 1), Side::kInside, 200).empty(); }));
+  recover_from_power_loss();
+  const double initial_quarantine_s = get_pool().recovery_quarantine_s;
+  ASSERT_TRUE(wait_until([&] { return get_pool().recovery_quarantine_s < initial_quarantine_s - 3; }));
+  const metrics::NodeStatus status =
+      admin::get_node_status(config_.nodes[wait_until_protected()].admin_socket);
+  const metrics::PoolStatus& pool = status.pool.value();
+  EXPECT_GT(pool.unavailable_blocks, 0U);
+  EXPECT_THAT(metrics::format_metrics(status),
+              testing::HasSubstr("\nftnat_pool_used_blocks " +
+                                 std::to_string(pool.used_blocks + pool.spare_blocks) + "\n"));
 }
 
 }  // namespace
