@@ -5,6 +5,7 @@
 #include "nat/state/row_links.h"
 #include "recovery/slot_numbering.h"
 #include "recovery/snapshot_format.h"
+#include "recovery/snapshot_scanner.h"
 
 namespace ftnat::recovery {
 
