@@ -110,6 +110,10 @@ void add_outages(Report& report, const std::string& name, const Report& shard) {
         find_redundancy_time(report["unprotected_intervals"], name, wall_time_ms);
     report["faults"].push_back(std::move(outage));
   }
+  for (Report delay : shard.at("delays")) {
+    delay["target"] = name;
+    report["delays"].push_back(std::move(delay));
+  }
 }
 
 void check_completeness(Report& report, const std::vector<std::string>& expected_shards,

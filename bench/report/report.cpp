@@ -30,6 +30,17 @@ Report describe_outage(const Outage& outage) {
           {"has_service_resumed", outage.has_ended}};
 }
 
+Report describe_delays(const std::vector<Delay>& delays) {
+  Report result = Report::array();
+  for (const Delay& delay : delays) {
+    result.push_back({{"at_s", delay.start_s},
+                      {"duration_ms", delay.duration_ms},
+                      {"max_us", delay.max_latency_us},
+                      {"max_steady_us", delay.max_steady_latency_us}});
+  }
+  return result;
+}
+
 // The role changes that started an epoch from start_ns until end_ns.
 std::vector<RoleChange> list_elections(const Measurement& measurement, MonotonicNs start_ns,
                                        MonotonicNs end_ns) {
@@ -212,6 +223,7 @@ Report build_report(const Measurement& measurement, const RunResult& totals) {
                    {"elections", describe_elections(measurement)},
                    {"faults", Report::array()},
                    {"unplanned_outages", Report::array()},
+                   {"delays", describe_delays(period.delays)},
                    {"nodes", describe_nodes(measurement)},
                    {"time_series", describe_time_series(period)}};
   for (std::size_t index = 0; index < kViolationNames.size(); ++index) {

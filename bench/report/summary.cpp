@@ -63,6 +63,19 @@ std::string get_outage_label(const std::string& index, const Report& outage) {
   return outage["has_service_resumed"] == true ? label : label + " (service did not resume)";
 }
 
+// The delays with the longest waits.
+ReportTable tabulate_delays(const Report& delays) {
+  std::vector<Report> worst(std::min(delays.size(), kMaxListedOutageCount));
+  std::partial_sort_copy(
+      delays.begin(), delays.end(), worst.begin(), worst.end(),
+      [](const Report& left, const Report& right) { return left["max_us"] > right["max_us"]; });
+  return tabulate_objects(
+      fmt::format("Delays outside outages: {}", delays.size()), worst,
+      {"duration_ms", "max_us", "max_steady_us"}, [](const std::string& /*index*/, const Report& delay) {
+        return fmt::format("at {:.3f} s {}", delay["at_s"].get<double>(), delay.value("target", ""));
+      });
+}
+
 std::string format_table(const ReportTable& table) {
   std::vector<std::size_t> widths(table.rows.front().size());
   for (const auto& row : table.rows) {
@@ -154,6 +167,7 @@ std::vector<ReportTable> build_tables(const Report& report) {
       tabulate_objects(fmt::format("Outages without a fault: {}", outages.size()),
                        Report(outages.begin(), outages.begin() + listed_outage_count),
                        {"at_s", "outage_ms", "lost_packets"}, get_outage_label),
+      tabulate_delays(report["delays"]),
       tabulate_scalars("Subscribers' counters", report.value("counters", Report::object())),
       tabulate_scalars("Violations", report["violations"])};
   std::erase_if(tables, [](const ReportTable& table) { return table.rows.size() == 1; });

@@ -141,6 +141,26 @@ std::vector<Outage> OutageDetector::find_unmarked_outages(
   return outages;
 }
 
+std::vector<Delay> OutageDetector::find_delays() const {
+  std::vector<Delay> delays;
+  std::size_t first = 0;
+  std::size_t end = 0;
+  for (std::size_t index = 0; index < bins_.size(); ++index) {
+    const Bin& bin = bins_[index];
+    if (is_in_outage(index) || bin.max_latency_us <= kMinSlowLatencyUs) continue;
+    if (delays.empty() || index - end >= kMinGapMs) {
+      first = index;
+      delays.push_back({.start_s = static_cast<double>(index) / 1000});
+    }
+    end = index + 1;
+    Delay& delay = delays.back();
+    delay.duration_ms = static_cast<double>(end - first);
+    delay.max_latency_us = std::max(delay.max_latency_us, bin.max_latency_us);
+    delay.max_steady_latency_us = std::max(delay.max_steady_latency_us, bin.max_steady_latency_us);
+  }
+  return delays;
+}
+
 double OutageDetector::get_refusal_share(std::size_t first, std::size_t end) const {
   double valid_count = 0;
   double lost_count = 0;

@@ -26,6 +26,8 @@ class OutageDetector {
   // is_loss_of_one_node(first bin, end bin).
   [[nodiscard]] std::vector<Outage> find_unmarked_outages(
       const std::function<bool(std::size_t, std::size_t)>& is_loss_of_one_node) const;
+  // Its threshold is always kMinSlowLatencyUs, and no loss is required.
+  [[nodiscard]] std::vector<Delay> find_delays() const;
   // Whether the losses of a bin belong to a marked fault.
   [[nodiscard]] bool is_in_outage(std::size_t bin_index) const {
     return fault_indexes_[bin_index] != kNoFault;

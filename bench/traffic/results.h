@@ -64,6 +64,14 @@ struct Outage {
   std::array<std::uint64_t, kGroupSize> lost_packets_by_node{};
 };
 
+// An interval outside the marked faults' outages in which packets took over 1 ms.
+struct Delay {
+  double start_s = 0;  // From the start of the period.
+  double duration_ms = 0;
+  std::uint32_t max_latency_us = 0;
+  std::uint32_t max_steady_latency_us = 0;  // Without first packets, handshakes and closes.
+};
+
 // An interval in which the NAT refused first packets because of a quota or the pool.
 struct RefusalWindow {
   MonotonicNs start_ns = 0;
@@ -107,6 +115,7 @@ struct PeriodResult {
   std::vector<Outage> unmarked_outages;  // No marked fault is behind them. Part of lost_packets.
   double sample_interval_ms = 0;
   std::vector<TimeSample> time_series;
+  std::vector<Delay> delays;
 };
 
 // Totals of the whole run: the warm-up, every period and the final probe.

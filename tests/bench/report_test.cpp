@@ -29,6 +29,18 @@ TEST(Report, JoinsEachFaultWithItsOutage) {
           "ms and 7 packets, 1 faults hit another role; ms/packets of each fault: 42.5/7\n"));
 }
 
+TEST(Report, ListsTheDelaysWithTheLongestWaits) {
+  Measurement measurement;
+  for (std::uint32_t index = 1; index <= 11; ++index)
+    measurement.period.delays.push_back({.start_s = index * 1.0, .max_latency_us = index * 1000});
+  const Report report = build_report(measurement, {});
+  EXPECT_EQ(report["delays"].size(), 11U);
+  const std::string summary = format_summary(report);
+  EXPECT_THAT(summary, HasSubstr("Delays outside outages: 11"));
+  EXPECT_LT(summary.find("at 11.000 s"), summary.find("at 2.000 s"));
+  EXPECT_THAT(summary, Not(HasSubstr("at 1.000 s")));
+}
+
 TEST(Report, EachViolationAndASlowGeneratorFailTheRun) {
   for (std::size_t index = 0; index < kViolationNames.size(); ++index) {
     RunResult totals;

@@ -95,6 +95,13 @@ def main():
         print(key, *(f"{fault[key]:.1f}" for fault in report["faults"]))
     for key in ("all", "first_packet"):
         print("latency_us", key, *(f"{name} {us:.0f}" for name, us in report["latency_us"][key].items()))
+    print("delays", len(report["delays"]), "; the longest waits in ms, of any and of a steady packet:")
+    for delay in sorted(report["delays"], key=lambda delay: -delay["max_us"])[:5]:
+        time_s = report["start_wall_time_ms"] / 1000 + delay["at_s"]
+        names = [name for name, intervals in phases.items() for _, start_s, end_s in intervals
+                 if start_s < time_s <= end_s]
+        print(*(f"{delay[key] / 1000:.1f}" for key in ("max_us", "max_steady_us")), "at", delay["at_s"],
+              *names)
     print("phase: seconds | returning node | survivors, each as", *ACTIVITIES)
     for name, intervals in phases.items():
         totals_s = defaultdict(float)

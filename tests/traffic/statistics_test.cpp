@@ -184,6 +184,24 @@ TEST(OutageAnalysisTest, AnUnmarkedOutageRunsUntilASparseFirstPacketPasses) {
   EXPECT_EQ(result.lost_packets - result.unmarked_outages[0].lost_packets, 1U);
 }
 
+TEST(OutageAnalysisTest, ReportsEveryDelayOutsideTheOutage) {
+  const PeriodResult result = analyze_period(kFault, [](double time_ms, PacketClass packet_class) {
+    const auto is_within = [time_ms](double start_ms, double end_ms) {
+      return time_ms >= start_ms && time_ms < end_ms;
+    };
+    if (is_within(1000, 1005)) return 5.0;
+    if (is_within(1020, 1022) || is_within(1024, 1025)) return 2.0;
+    return is_within(2500, 2700) && packet_class == PacketClass::kFirst ? 150.0 : 0.01;
+  });
+  EXPECT_DOUBLE_EQ(result.faults.at(0).outage_ms, 5);
+  EXPECT_TRUE(result.unmarked_outages.empty());
+  std::vector<std::array<double, 4>> delays;
+  delays.reserve(result.delays.size());
+  for (const auto& [start_s, duration_ms, max_us, max_steady_us] : result.delays)
+    delays.push_back({start_s, duration_ms, static_cast<double>(max_us), static_cast<double>(max_steady_us)});
+  EXPECT_EQ(delays, (std::vector<std::array<double, 4>>{{1.02, 5, 2000, 2000}, {2.5, 200, 150'000, 10}}));
+}
+
 TEST(OutageAnalysisTest, RunsUntilNewConnectionsPass) {
   const PeriodResult result = analyze_period(kFault, [](double time_ms, PacketClass packet_class) {
     const double end_ms = packet_class == PacketClass::kFirst ? 1200 : 1030;
