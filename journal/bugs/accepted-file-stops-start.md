@@ -1,6 +1,6 @@
 # A file that `check-config` accepted stopped a start
 
-- **Found by** an independent tester (a model), area: upgrade.
+- **Found by** an independent tester (a model), area: upgrade. Script: `open-upgrade/accepted_file_stops_start`.
 - **Symptom.** Multicast `inside_prefixes` passed the checks, and a restarted node exited with 2.
 - **Cause.** Only the policy's constructor refused the addresses that serve as IDs of IPv6 subscribers.
 - **Fix.** The file's validation refuses them.

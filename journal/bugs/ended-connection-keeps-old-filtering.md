@@ -1,6 +1,6 @@
 # An ended connection opened again with its old filtering
 
-- **Found by** a model, area: record.
+- **Found by** a model, area: record. Script: `open-record/ended_connection_keeps_old_filtering`.
 - **Symptom.** After a reload to `address_dependent` and `connections --end`, a busy UDP flow was a full cone again. It also kept its old class's timeouts, and so did a reused TCP 5-tuple.
 - **Cause.** Only an unused row took the class and the filtering.
 - **Fix.** Each opening sets the class. A row with another filtering than its class's gets no further connection, because 0.5.0 rejects a record that changes that field. Rows that give no permission, such as a forward's, are not affected.

@@ -1,6 +1,6 @@
 # A large NAT64 table freed its hosts late
 
-- **Found by** a model, area: limits.
+- **Found by** a model, area: limits. Script: `open-limits/large_nat64_table_frees_hosts_late`.
 - **Symptom.** With `max_subscribers = 2300000`, a host counted toward its subscriber's quota for up to 18 s after its last row, instead of 2 s.
 - **Cause.** A step visited at most 1,024 slots, free ones included.
 - **Fix.** One visit skips up to 64 free slots, and a step has up to 4,096 visits.

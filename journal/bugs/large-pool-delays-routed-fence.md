@@ -1,6 +1,6 @@
 # With a large pool, the routers passed a paused node's packet after its lease
 
-- **Found by** an independent tester (a model), area: network.
+- **Found by** an independent tester (a model), area: network. Script: `open-network/large_pool_delays_routed_fence`.
 - **Symptom.** With 32,768 prefixes, a packet that was held for 600 ms reached the server in 6 of 6 pauses.
 - **Cause.** The fence closed for a prefix only when BIRD had removed that route from the router's kernel tables.
 - **Fix.** `fence.nft` closes it for the node's interface when BFD expires. [The options](../fence-by-bfd.md). Other routers still depend on their own speed.

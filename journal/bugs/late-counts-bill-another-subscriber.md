@@ -1,6 +1,6 @@
 # Late counts billed another IPv6 subscriber
 
-- **Found by** a model, area: limits.
+- **Found by** a model, area: limits. Script: `open-limits/late_counts_bill_another_subscriber`.
 - **Symptom.** A node returned from a pause that outlasted its subscribers' connections and blocks. New prefixes had their slots by then, and were billed for the node's unsent counts: up to 16,372 bytes for one packet of 52.
 - **Cause.** A count names only a subscriber index, and a holder repeats counts of any age.
 - **Fix.** A tagged part before each message of counts names a batch that was released when its packets left. The primary discards a count if its prefix's row is newer.

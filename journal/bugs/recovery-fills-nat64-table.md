@@ -1,6 +1,6 @@
 # A recovery kept idle IPv6 subscribers in their table
 
-- **Found by** a model, area: recovery.
+- **Found by** a model, area: recovery. Script: `open-recovery/recovery_fills_nat64_table`.
 - **Symptom.** After one power loss, 472 of 600 new subscribers were refused as `nat64_table_full`, beside 900 idle ones.
 - **Cause.** A subscriber leaves the table only without blocks, and the quarantine pinned its spare block for 8,370 s.
 - **Fix.** From format level 1, [the quarantine pins a block](../port-quarantine.md) only for 1.75 s.

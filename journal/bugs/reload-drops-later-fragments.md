@@ -1,6 +1,6 @@
 # A reload dropped the later fragments of connections that it kept
 
-- **Found by** a model, area: upgrade and features.
+- **Found by** a model, area: upgrade and features. Script: `open-upgrade/reload_drops_later_fragments`.
 - **Symptom.** After a reload removed an exemption, or made a remote address an inside one, the connection passed whole datagrams but no fragmented ones.
 - **Cause.** A later fragment has no ports, and was judged by its addresses under the new policy.
 - **Fix.** Such a fragment follows its first one if the cache has passed that. **This is partial:** one that overtakes its first fragment, or reaches another node before that one's report, is still dropped. Caching all of them would let forged addresses occupy the cache, and count them as `fragment_timeout` 5 s later.

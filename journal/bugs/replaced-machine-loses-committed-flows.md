@@ -1,6 +1,6 @@
 # A replaced machine's disk counted as an intact state
 
-- **Found by** a model, area: recovery, and first by simulator seed 500088091.
+- **Found by** a model, area: recovery, and first by simulator seed 500088091. Script: `open-recovery/k1_replaced_machine_loses_committed_flows`.
 - **Symptom.** With a lagging replica and a second, empty machine, an automatic recovery dropped 1,000 of 1,000 synced flows, and could bind a port block twice.
 - **Cause.** Every start takes a higher incarnation number, so the restarted old machine displaced its successor. Its disk was an original, and so passed for intact.
 - **Fix.** A superseded node writes `state/superseded`, and then refuses to start. Peers also tell a node whose state ends before a batch that it had announced as synced, which is then not intact. See [the design](../stale-disks.md).

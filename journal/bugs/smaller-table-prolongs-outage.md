@@ -1,6 +1,6 @@
 # A smaller table prolonged an outage
 
-- **Found by** an independent tester (a model), area: upgrade.
+- **Found by** an independent tester (a model), area: upgrade. Script: `open-upgrade/smaller_table_prolongs_outage`.
 - **Symptom.** After a reload to a lower limit, the primary crashed while a replica restarted. All traffic then stopped until the crashed machine returned.
 - **Cause.** Only a primary states the group's requirements. Without one, the node waited 5 s, renumbered its slots alone, and could not fetch the survivor's larger state. Its restart then waited 20 s for that fetch.
 - **Fix.** A node keeps its saved capacity if a peer is admitted and none is the primary, and does not probe a peer that cannot win without it. A stop does not wait for a fetch that needs a larger table.

@@ -1,0 +1,7 @@
+# Rolling restarts do not shrink a table
+
+- **Found by** an independent tester (a model), area: upgrade. Script: `open-upgrade/second_round_keeps_large_table`.
+- **Symptom.** After `max_connections` is lowered, a second round of restarts leaves the table at its old size.
+- **Cause.** A node's table must hold the highest slot that the group has used, and only a stop of the whole group numbers the slots again.
+- **Fix.** None yet. The manual no longer promises the second round.
+- **Test.** `test_rolling_restarts_shrink_a_table_whose_connections_have_ended`, expected to fail.
