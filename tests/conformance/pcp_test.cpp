@@ -375,6 +375,12 @@ TEST_P(Pcp, PeerIgnoresTheSuggestionForAnExistingConnection) {
   EXPECT_EQ(send_request(peer).result, kCannotProvideExternal);
 }
 
+// Section 12.3 demands NOT_AUTHORIZED.
+TEST_P(Pcp, ExpectedFailureAPeerWithAnotherNonceSucceeds) {
+  const Endpoint external = map_port({.inside = kSubscriberA, .remote = kServer});
+  EXPECT_EQ(map_port({.inside = kSubscriberA, .last_nonce_byte = 2, .remote = kServer}), external);
+}
+
 // Sections 11.3 and 12.1.
 TEST_P(Pcp, ASuggestedIpv6AddressFailsAPeerButNoMap) {
   const auto send_ipv6_suggestion = [&](std::optional<Endpoint> remote) {
