@@ -1,5 +1,6 @@
-// The task that writes and syncs a node's committed log as it arrives. If the disk is too slow or
-// fails, the log on disk gets a gap, which the next snapshot repairs.
+// The task that writes and syncs a node's committed log as it arrives. While the disk is slow or fails, the
+// batches wait in memory, and the log then continues without a gap. If they exceed their limit, or their
+// write fails a second time, the log on disk gets a gap, which the next snapshot repairs.
 #pragma once
 
 #include "base/clock.h"
@@ -36,8 +37,11 @@ class DiskLogWriter final : public Task {
   // Queues the state records of `batches`, and adds those to `index` unless it is null.
   void queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id,
                      nat::RecordIndex* index = nullptr);
-  // While it is paused it discards the batches. Returns the previous value.
-  bool set_paused(bool is_paused) { return is_paused_.exchange(is_paused); }
+  // While it is paused it writes nothing. If on_error pauses it, the failed write is repeated afterwards.
+  void set_paused(bool is_paused) {
+    is_paused_ = is_paused;
+    wake();
+  }
   void set_short_of_space(bool is_short_of_space) { is_short_of_space_.set(is_short_of_space); }
   // While it is set, each queued batch counts as one that a packet waits for.
   void set_syncs_awaited(bool are_awaited) { are_syncs_awaited_.set(are_awaited); }
@@ -56,6 +60,9 @@ class DiskLogWriter final : public Task {
   [[nodiscard]] bool is_current(std::uint64_t log_id) const;
 
  private:
+  // Puts written_bytes_, which are of log_id, back in front of the queue.
+  void requeue_failed_write(std::uint64_t log_id);
+
   recovery::DiskStore& store_;
   const Clock& clock_;
   const Options options_;
@@ -65,8 +72,11 @@ class DiskLogWriter final : public Task {
   std::uint64_t queued_log_id_ GUARDED_BY(mutex_) = 0;
   LogPosition queued_last_position_ GUARDED_BY(mutex_);
   bool is_awaited_ GUARDED_BY(mutex_) = false;  // A packet waits for a queued batch, or one starts an epoch.
+  // Batches were discarded since the last write, so a paused writer need not keep the later ones.
+  bool has_discarded_batches_ GUARDED_BY(mutex_) = false;
 
   std::vector<std::uint8_t> written_bytes_;
+  bool has_failed_ = false;  // The last write did.
   MonotonicNs next_sync_ns_ = 0;
   // Sequentially consistent: see DiskWriter::resume_log().
   std::atomic<bool> is_paused_{false};

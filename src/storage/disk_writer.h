@@ -1,6 +1,6 @@
 // The task that writes a node's periodic snapshots to its disk. It owns the DiskLogWriter, a second task, for
 // the log since the last snapshot. After a disk error the log is paused. Once the disk works again the log
-// resumes, and a snapshot covers the gap.
+// resumes with the batches that it has kept, and a snapshot covers any gap and replaces the torn files.
 //
 //   After an error:  kIdle --> kResumingLog --> kIdle
 //   A snapshot:      kIdle --> kScanning --> kWritingBuffer --> kAwaitingCommit --> kFinishing --> kIdle
@@ -99,7 +99,7 @@ class DiskWriter final : public Task {
   [[nodiscard]] bool needs_audit_flush() const;
   [[nodiscard]] bool can_retain_log() const;
   void update_reserve(MonotonicNs now_ns);
-  void probe_disk();
+  void probe_disk(MonotonicNs now_ns);
   void start_snapshot();
   // Returns false if the node is fetching no snapshot that it can copy.
   bool start_copy();
@@ -127,10 +127,12 @@ class DiskWriter final : public Task {
 
   Phase phase_ = Phase::kIdle;
   bool is_final_ = false;
-  MonotonicNs attempt_start_ns_ = 0;  // When the task last left kIdle.
-  std::size_t attempt_bytes_ = 0;     // Scanned since then.
-  MonotonicNs retry_time_ns_ = 0;     // The task stays in kIdle until then.
-  MonotonicNs next_resume_ns_ = 0;    // A paused log stays paused until then.
+  MonotonicNs attempt_start_ns_ = 0;           // When the task last left kIdle.
+  std::size_t attempt_bytes_ = 0;              // Scanned since then.
+  MonotonicNs retry_time_ns_ = 0;              // No snapshot starts until then.
+  MonotonicNs next_resume_ns_ = 0;             // A paused log stays paused until then.
+  std::optional<MonotonicNs> first_probe_ns_;  // Since the log last resumed.
+  bool has_failed_snapshot_ = false;           // Since the last one that succeeded.
   std::optional<AuditFlush> audit_flush_;
   std::uint64_t stored_log_id_ = 0;  // Of the last snapshot; 0 if a snapshot is needed whatever the log ID.
   bool has_audit_error_ = false;     // The last flush failed.

@@ -117,9 +117,26 @@ TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {
   EXPECT_LE(replica_->get_synced_batch(), last_durable_batch);
   EXPECT_LE(replica_->disk.list_files().size(), 3) << "each retry must not leave a file";
   replica_->disk.set_fault_hook({});
-  EXPECT_TRUE(run_until([&] { return replica_->get_synced_batch() == last_batch; }));
-  EXPECT_EQ(get_error(), "");
+  EXPECT_TRUE(run_until([&] { return replica_->get_synced_batch() == last_batch && get_error().empty(); }));
   check_new_batch_is_durable();
+}
+
+TEST_P(DiskErrorTest, TheLogResumesPromptlyAndWithoutASnapshot) {
+  start_replica(config::Standby::kHot, kHourS);
+  check_new_batch_is_durable();
+  const MonotonicNs snapshot_ns = replica_->writer.get_last_snapshot_ns();
+  fail_disk(GetParam());
+  BatchIndex last_batch = 0;
+  for (int step = 0; step < 25; ++step) {
+    last_batch = replica_->append_batch();
+    runner_.run_for(50);
+  }
+  replica_->disk.set_fault_hook([](Operation operation, const std::string&) {
+    if (operation == Operation::kRename) throw std::system_error(EIO, std::generic_category());
+  });
+  EXPECT_TRUE(runner_.run_until([&] { return replica_->get_synced_batch() == last_batch; }, 40));
+  EXPECT_EQ(replica_->writer.get_last_snapshot_ns(), snapshot_ns);
+  check_restart(last_batch);
 }
 
 TEST_P(DiskErrorTest, TheSyncedLogSurvivesRetriesAndAFailedFinalSnapshot) {
@@ -219,6 +236,33 @@ TEST_F(DiskWriterTest, APauseDuringAFailedSnapshotDoesNotDelayTheRetry) {
   replica_->disk.set_fault_hook({});
   runner_.run_for(400);
   EXPECT_EQ(get_error(), "");
+}
+
+TEST_F(DiskWriterTest, TheLogContinuesWhileAFailedSnapshotWaitsForItsRetry) {
+  start_replica(config::Standby::kHot, 1);
+  check_new_batch_is_durable();
+  hook_chunk_writes([] { throw std::system_error(EIO, std::generic_category()); });
+  ASSERT_TRUE(run_until([&] { return !get_error().empty(); }));
+  replica_->disk.set_fault_hook({});
+  const BatchIndex batch = replica_->append_batch();
+  EXPECT_TRUE(runner_.run_until([&] { return replica_->get_synced_batch() == batch; }, 40));
+  check_restart(batch);
+}
+
+TEST_F(DiskWriterTest, ABacklogWhoseWriteFailsTwiceIsLeftToASnapshot) {
+  start_replica(config::Standby::kHot, kHourS);
+  check_new_batch_is_durable();
+  int log_write_count = 0;
+  replica_->disk.set_fault_hook([&](Operation operation, const std::string& name) {
+    if (operation != Operation::kAppend || !name.ends_with(".log")) return;
+    ++log_write_count;
+    throw std::system_error(ENOSPC, std::generic_category());
+  });
+  const BatchIndex batch = replica_->append_batch();
+  runner_.run_for(2000);
+  EXPECT_EQ(log_write_count, 2);
+  EXPECT_EQ(replica_->get_synced_batch(), batch);
+  check_restart(batch);
 }
 
 TEST_F(DiskWriterTest, AHangingDiskIsReportedAndDoesNotStopTheFollower) {
