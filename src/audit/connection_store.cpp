@@ -133,10 +133,13 @@ void ConnectionStore::write_blocks(bool is_final) {
   if (options_.clock->get_monotonic_ns() >= next_listing_ns_) list_files();
   const bool has_logging_ended = group_time_ms_.get() - reported_time_ms_.get() > kMaxUnloggedOpenMs;
   is_final |= has_logging_ended;
+  const std::uint64_t ticket = requested_sync_count_;
+  const bool serves_ticket =
+      ticket != completed_sync_count_ && options_.clock->get_monotonic_ns() >= next_sync_ns_;
   std::unique_lock lock(mutex_);
   for (std::size_t count = queued_blocks_.size(); count > 0; --count) {
     if (const ConnectionBlock& next = queued_blocks_.front();
-        !is_final && queued_blocks_.size() == 1 && next.records.empty() &&
+        !is_final && !serves_ticket && queued_blocks_.size() == 1 && next.records.empty() &&
         next.header.time.last_ms - next.header.time.first_ms < kEmptyBlockIntervalMs)
       break;
     ConnectionBlock block = std::move(queued_blocks_.front());
@@ -164,7 +167,12 @@ void ConnectionStore::write_blocks(bool is_final) {
   lock.unlock();
   if (is_final) close_file();
   const MonotonicNs now_ns = options_.clock->get_monotonic_ns();
-  if (!file_.is_open() || !has_unsynced_records_ || now_ns < next_sync_ns_) return;
+  if (file_.is_open() && (serves_ticket || (has_unsynced_records_ && now_ns >= next_sync_ns_)))
+    sync_file(now_ns);
+  if (serves_ticket) completed_sync_count_ = ticket;
+}
+
+void ConnectionStore::sync_file(MonotonicNs now_ns) {
   next_sync_ns_ = now_ns + kConnectionSyncIntervalNs;
   has_unsynced_records_ = false;
   if (fdatasync(file_.get()) == 0) return;
@@ -220,7 +228,10 @@ void ConnectionStore::close_file() {
   if (!file_.is_open()) return;
   const FileDescriptor file = std::exchange(file_, {});
   const MonotonicNs listing_ns = std::exchange(next_listing_ns_, {});  // A listing repairs a failure.
-  check_system_call(fdatasync(file.get()), "fdatasync");
+  if (fdatasync(file.get()) != 0) {
+    ++statistics_.write_error_count;
+    throw std::system_error(errno, std::generic_category(), "fdatasync");
+  }
   ConnectionFileName name = files_.back().name;
   name.is_open = false;
   std::filesystem::rename(options_.directory / files_.back().name.format(),

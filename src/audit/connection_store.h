@@ -66,6 +66,11 @@ class ConnectionStore {
   // Any thread calls the rest. None waits for the disk.
   [[nodiscard]] const std::filesystem::path& get_directory() const { return options_.directory; }
   [[nodiscard]] const ConnectionStatistics& get_statistics() const { return statistics_; }
+  // Returns a ticket for is_synced(). The store syncs at most once a second.
+  std::uint64_t request_sync() { return ++requested_sync_count_; }
+  // Whether each batch that was added before request_sync() returned `ticket` is durable, or counted in
+  // dropped_count or write_error_count.
+  [[nodiscard]] bool is_synced(std::uint64_t ticket) const { return completed_sync_count_ >= ticket; }
   // The node lacks these batches until the next listing of its files, so a peer exports them.
   void report_unreadable_batches(const BatchRange& range);
   [[nodiscard]] BatchSet list_written_batches() const;
@@ -92,6 +97,7 @@ class ConnectionStore {
   // Cuts an open file after its last whole block, and gives it its final name. Empty if it has no block.
   std::optional<ConnectionFileName> repair_file(ConnectionFileName name);
   void write_block(ConnectionBlock& block);
+  void sync_file(MonotonicNs now_ns);
   void close_file();
   // The count of the first of files_ that are not being written.
   [[nodiscard]] std::size_t count_closed_files() const { return files_.size() - (file_.is_open() ? 1 : 0); }
@@ -105,6 +111,8 @@ class ConnectionStore {
   Relaxed<WallTimeMs> group_time_ms_;     // Of the last batch.
   Relaxed<GroupTimeMs> group_clock_ms_;   // Likewise.
   Relaxed<WallTimeMs> reported_time_ms_;  // Of the last add_batch().
+  std::atomic<std::uint64_t> requested_sync_count_{0};
+  std::atomic<std::uint64_t> completed_sync_count_{0};
 
   mutable std::mutex mutex_;
   std::deque<ConnectionBlock> queued_blocks_ GUARDED_BY(mutex_);  // The last one may grow.

@@ -11,6 +11,7 @@
 #include "primary/operator_task.h"
 #include "primary/writer_cuts.h"
 #include "storage/disk_writer.h"
+#include "storage/log_checkpoint_writer.h"
 #include "transfer/bulk_server.h"
 #include "transfer/row_checker.h"
 
@@ -23,6 +24,7 @@ struct BufferSizes {
   std::size_t staging_margin_bytes = transfer::SnapshotFetcher::kDefaultStagingMarginBytes;
   std::size_t snapshot_chunk_entry_count = recovery::SnapshotScanner::kDefaultChunkEntryCount;
   std::size_t fragment_shard_count = nat::FragmentCache::kShardCount;
+  std::size_t log_checkpoint_interval_bytes = storage::LogCheckpointWriter::kDefaultIntervalBytes;
 };
 
 // What its references and pointers name must outlive the components.
@@ -64,6 +66,7 @@ struct NodeEnvironment {
   // Whether a node that has crashed leaves its rows on the disk, since it is about to fetch its peers'. If
   // they stop first, a recovery makes it start again.
   std::function<bool()> should_skip_rows = [] { return false; };
+  bool writes_log_checkpoints = false;  // Only such a start reads them.
   BufferSizes sizes;
   ForwardingLimits limits;
   MonotonicNs sleep_cost_ns = 0;  // See measure_sleep_cost_ns().
@@ -122,6 +125,14 @@ class NodeComponents {
   transfer::SnapshotSource snapshot_source{state, follower, cuts,
                                            environment.sizes.snapshot_chunk_entry_count};
   storage::DiskWriter disk_writer;
+  storage::LogCheckpointWriter checkpoint_writer{
+      environment.files,
+      disk_store,
+      recorder,
+      {.audit_sink = environment.audit_sink,
+       .connection_store = environment.connection_store,
+       .get_log_id = [this] { return follower.state.get_identity().log_id; },
+       .min_interval_bytes = environment.sizes.log_checkpoint_interval_bytes}};
   transfer::SnapshotFetcher fetcher;
   transfer::RowChecker row_checker{
       state,

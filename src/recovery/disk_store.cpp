@@ -77,9 +77,11 @@ DiskStore::StoredFile DiskStore::create_name(std::uint64_t log_id, bool is_log) 
 }
 
 StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options,
-                              const BatchVisitor& visit_batch, std::uint16_t format_version,
-                              LoadScope scope) {
-  const LoadResult result = load_state(files_, state, options, visit_batch, format_version, scope);
+                              const BatchVisitor& visit_batch, std::uint16_t format_version, LoadScope scope,
+                              const CheckpointVisitor& visit_checkpoint) {
+  // A copy's checkpoint says nothing of the audit trail beside it.
+  const LoadResult result = load_state(files_, state, options, visit_batch, format_version, scope,
+                                       is_original_ ? visit_checkpoint : CheckpointVisitor());
   const auto lock = acquire_lock();
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
@@ -89,6 +91,7 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   if (const auto policy = state.share_policy()) {
     is_copy_ |= !saved_owner_.has_file && format_version >= kFirstVersionWithOwner;
     saved_group_id_ = policy->get_data().history.group_id;
+    log_end_ = {.log_id = result.log_id, .snapshot_batch = policy->get_batch()};
   }
   loaded_committed_position_ = result.get_committed_position();
   synced_batch_ = result.end.position.batch;
@@ -130,12 +133,38 @@ void DiskStore::append_log(std::uint64_t log_id, Bytes batches, BatchIndex last_
     log_bytes_ = 0;
   }
   get_last_log().last_batch = last_batch;
-  file->append(log_packer_.pack_batches(batches));
+  const Bytes stored_batches = log_packer_.pack_batches(batches);
+  file->append(stored_batches);
+  advance_log_end(batches, stored_batches.size());
   log_bytes_ += batches.size();
   log_file_ = std::move(file);
   range.last_batch = last_batch;
   log_range_ = range;
   update_synced_batch();
+}
+
+// The caller holds mutex_, and has appended `batches` to the last log in stored_bytes.
+void DiskStore::advance_log_end(Bytes batches, std::size_t stored_bytes) {
+  const StoredFile& file = get_last_log();
+  if (std::exchange(log_end_.log_id, file.log_id) != file.log_id) log_end_.snapshot_batch = 0;
+  const bool is_same_file = std::exchange(log_end_.file_sequence, file.sequence) == file.sequence;
+  const std::uint64_t start_offset = is_same_file ? log_end_.file_offset + log_end_.header.size_bytes : 0;
+  for (; !batches.empty(); batches = batches.subspan(log_end_.header.size_bytes)) {
+    log_end_.header = log::BatchView(batches.data()).get_header();
+    if (log_end_.header.kind == log::BatchKind::kPolicy)
+      log_end_.snapshot_batch = log_end_.header.position.batch;
+  }
+  log_end_.file_offset = start_offset + stored_bytes - log_end_.header.size_bytes;
+}
+
+// The caller holds mutex_.
+void DiskStore::publish_log_checkpoint() {
+  LogCheckpoint checkpoint = log_end_;
+  const BatchIndex policy_batch = std::exchange(checkpoint.snapshot_batch, chain_end_.position.batch);
+  const BatchIndex batch = checkpoint.header.position.batch;
+  const bool is_valid = policy_batch <= checkpoint.snapshot_batch && checkpoint.snapshot_batch < batch &&
+                        batch <= get_synced_batch(checkpoint.log_id);
+  log_checkpoint_.set(is_valid ? std::optional(checkpoint) : std::nullopt);
 }
 
 void DiskStore::sync_log() {
@@ -157,6 +186,7 @@ void DiskStore::sync_log_file() {
   if (files_.is_file_replaced(get_last_log().name)) chain_log_id_ = 0;
   log_range_.synced_batch = log_range_.last_batch;
   update_synced_batch();
+  publish_log_checkpoint();
 }
 
 // The caller holds mutex_.

@@ -5,6 +5,8 @@
 
 #include <mutex>
 
+#include "base/background_loop.h"
+#include "recovery/log_checkpoint.h"
 #include "recovery/log_file.h"
 #include "recovery/state_files.h"
 #include "recovery/state_loader.h"
@@ -35,7 +37,7 @@ class DiskStore {
   StatePosition load(nat::NatState& state, const ReplayOptions& options = {},
                      const BatchVisitor& visit_batch = {},
                      std::uint16_t format_version = kSnapshotFormatVersion,
-                     LoadScope scope = LoadScope::kRows);
+                     LoadScope scope = LoadScope::kRows, const CheckpointVisitor& visit_checkpoint = {});
 
   // After load() from a migration's MemoryOverlay, which is now discarded. The older files on the disk have
   // the loaded batch, but no log can extend them. The next snapshot replaces them.
@@ -64,6 +66,8 @@ class DiskStore {
   // A batch of `log_id` that load() would reach after a power loss, or 0. It falls only when a
   // file is lost: see forget_missing_files().
   [[nodiscard]] BatchIndex get_synced_batch(std::uint64_t log_id) const;
+  // The last synced batch, unless a gap or a policy batch lies between the last snapshot and it.
+  [[nodiscard]] std::optional<LogCheckpoint> find_log_checkpoint() const { return log_checkpoint_.get(); }
   // From adopt_older_files() until the next snapshot.
   [[nodiscard]] bool has_older_chain() const { return has_older_chain_; }
   // Whether the log that was last written cannot be replayed until there is a newer snapshot.
@@ -137,6 +141,8 @@ class DiskStore {
   void write_owner();
   void update_synced_batch();
   void sync_log_file();
+  void advance_log_end(Bytes batches, std::size_t stored_bytes);
+  void publish_log_checkpoint();
   // That of log_file_.
   StoredFile& get_last_log();
   StoredFile create_name(std::uint64_t log_id, bool is_log);
@@ -161,6 +167,8 @@ class DiskStore {
   std::uint64_t log_bytes_ GUARDED_BY(mutex_) = 0;           // Of its batches, before they were packed.
   LogPacker log_packer_ GUARDED_BY(mutex_);
   LogRange log_range_ GUARDED_BY(mutex_);
+  // The last batch that was appended. Its snapshot_batch is the last policy batch.
+  LogCheckpoint log_end_ GUARDED_BY(mutex_);
 
   // Written under mutex_, and read without it. Sequentially consistent: get_synced_batch() reads the batch
   // between two reads of the log ID.
@@ -168,6 +176,7 @@ class DiskStore {
   std::atomic<BatchIndex> synced_batch_{0};
   std::atomic<BatchIndex> gap_end_batch_{0};
   std::atomic<bool> has_older_chain_{false};
+  SharedValue<std::optional<LogCheckpoint>> log_checkpoint_;
 
   // Owned by the thread that writes snapshots.
   bool is_original_ = saved_owner_.is_original;  // The directory has a true owner file now.

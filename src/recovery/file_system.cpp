@@ -22,6 +22,7 @@ constexpr off_t kWritebackBytes = off_t{1} << 20;
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kMinDirectBytes = std::size_t{128} << 10;
 constexpr std::size_t kMaxDirectBytes = std::size_t{2} << 20;
+constexpr std::size_t kReadStepBytes = std::size_t{512} << 10;
 constexpr off_t kTruncationBytes = off_t{32} << 20;
 // A file that another program has just copied may be dirty as a whole, so its sync, like its read, gets the
 // time that it takes at 20 MB/s.
@@ -192,14 +193,28 @@ class FileMapping {
     address_ = address;
   }
   // So that a read error is reported here and not by SIGBUS.
-  void read_pages(std::size_t size_bytes) const {
-    check_system_call(madvise(address_, size_bytes, MADV_POPULATE_READ),
+  void read_pages(std::size_t offset, std::size_t size_bytes) const {
+    check_system_call(madvise(get_page(offset), size_bytes, MADV_POPULATE_READ),
                       "read of " + path_.filename().string());
+  }
+  // One request at a time, and without the device's read-ahead, which may be several MiB.
+  void read_pages_in_steps(std::size_t offset, std::size_t size_bytes) const {
+    madvise(address_, size_bytes_, MADV_RANDOM);
+    const std::size_t end = offset + size_bytes;
+    for (offset -= offset % kPageBytes; offset < end; offset += kReadStepBytes) {
+      const std::size_t step_bytes = std::min(kReadStepBytes, end - offset);
+      madvise(get_page(offset), step_bytes, MADV_WILLNEED);
+      read_pages(offset, step_bytes);
+    }
   }
   [[nodiscard]] const FileDescriptor& get_file() const { return file_; }
   [[nodiscard]] Bytes get_bytes() const { return {static_cast<const std::uint8_t*>(address_), size_bytes_}; }
 
  private:
+  [[nodiscard]] void* get_page(std::size_t offset) const {
+    return static_cast<std::uint8_t*>(address_) + offset;
+  }
+
   const std::filesystem::path path_;
   FileDescriptor file_;
   void* address_ = nullptr;
@@ -248,26 +263,19 @@ class PosixFileSystem : public FileSystem {
     return names;
   }
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
-    read_file_start(name, SIZE_MAX, consume);
-  }
-  void read_file_start(const std::string& name, std::size_t max_bytes,
-                       const std::function<void(Bytes)>& consume) override {
-    // Shared with the threads that read, which may outlive this call.
-    const auto mapping = std::make_shared<FileMapping>(directory_ / name);
-    run_read([mapping] { mapping->open_path(); });
-    const FileDescriptor& file = mapping->get_file();
+    const auto mapping = map_synced_file(name);
     const std::size_t size_bytes = mapping->get_bytes().size();
-    if (size_bytes == 0) return consume({});
-    identities_.record_file(directory_ / name, read_file_status(file));
-    try {
-      sync_new_versions(file, name, size_bytes);
-    } catch (const std::system_error& error) {
-      log_warning("{}", error.what());
-      identities_.record_failed_sync(directory_ / name);
-    }
-    const std::size_t read_bytes = std::min(size_bytes, max_bytes);
-    run_read([mapping, read_bytes] { mapping->read_pages(read_bytes); }, read_bytes);
-    consume(mapping->get_bytes().first(read_bytes));
+    if (size_bytes != 0) run_read([mapping, size_bytes] { mapping->read_pages(0, size_bytes); }, size_bytes);
+    consume(mapping->get_bytes());
+  }
+  void read_file_range(const std::string& name, std::size_t offset, std::size_t max_bytes,
+                       const std::function<void(Bytes)>& consume) override {
+    const auto mapping = map_synced_file(name);
+    const Bytes bytes = select_range(mapping->get_bytes(), offset, max_bytes);
+    if (!bytes.empty())
+      run_read([mapping, offset, bytes] { mapping->read_pages_in_steps(offset, bytes.size()); },
+               bytes.size());
+    consume(bytes);
   }
   // With the directory's, since a backup may consist of hard links.
   std::string read_file_identity(const std::string& name) override {
@@ -315,6 +323,22 @@ class PosixFileSystem : public FileSystem {
   ReserveStatus reserve_space(std::uint64_t size_bytes) override { return reserve_.update_size(size_bytes); }
 
  private:
+  // The mapping is shared with the threads that read, which may outlive the caller.
+  std::shared_ptr<FileMapping> map_synced_file(const std::string& name) {
+    auto mapping = std::make_shared<FileMapping>(directory_ / name);
+    run_read([mapping] { mapping->open_path(); });
+    const FileDescriptor& file = mapping->get_file();
+    const std::size_t size_bytes = mapping->get_bytes().size();
+    if (size_bytes == 0) return mapping;
+    identities_.record_file(directory_ / name, read_file_status(file));
+    try {
+      sync_new_versions(file, name, size_bytes);
+    } catch (const std::system_error& error) {
+      log_warning("{}", error.what());
+      identities_.record_failed_sync(directory_ / name);
+    }
+    return mapping;
+  }
   // A start reads each file several times, and a slow disk takes its time even for a sync of clean pages.
   void sync_new_versions(const FileDescriptor& file, const std::string& name, std::size_t size_bytes) {
     const std::array versions = {read_file_version(file),

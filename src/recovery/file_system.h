@@ -1,6 +1,7 @@
 // The one directory that a DiskStore uses. The simulator injects its own. Failures throw std::system_error.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -24,6 +25,12 @@ struct ReserveStatus {
   bool lacks_inodes = false;  // It is full for that reason alone.
 };
 
+// The part of `bytes` that lies within the max_bytes from `offset` on.
+inline Bytes select_range(Bytes bytes, std::size_t offset, std::size_t max_bytes) {
+  bytes = bytes.subspan(std::min(offset, bytes.size()));
+  return bytes.first(std::min(max_bytes, bytes.size()));
+}
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -31,10 +38,11 @@ class FileSystem {
   // Calls consume() with the file's whole contents, which it first makes durable. If that fails,
   // is_file_replaced() is true from then on. Several threads may read at once.
   virtual void read_file(const std::string& name, const std::function<void(Bytes)>& consume) = 0;
-  // The same, but it may leave out what follows the first size_bytes.
-  virtual void read_file_start(const std::string& name, std::size_t /*size_bytes*/,
+  // Calls consume() with the max_bytes from `offset` on, or with as many of them as the file has. It reads in
+  // short requests, so that a sync on the same disk does not queue behind them.
+  virtual void read_file_range(const std::string& name, std::size_t offset, std::size_t max_bytes,
                                const std::function<void(Bytes)>& consume) {
-    read_file(name, consume);
+    read_file(name, [&](Bytes bytes) { consume(select_range(bytes, offset, max_bytes)); });
   }
   // A value that the file keeps through writes, renames and reboots, and that no copy of it or of the
   // directory has.

@@ -23,9 +23,10 @@ class MemoryOverlay final : public FileSystem {
 
   std::vector<std::string> list_files() override;
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override;
-  void read_file_start(const std::string& name, std::size_t size_bytes,
+  void read_file_range(const std::string& name, std::size_t offset, std::size_t max_bytes,
                        const std::function<void(Bytes)>& consume) override {
-    files_ ? read_file(name, consume) : disk_->read_file_start(name, size_bytes, consume);
+    files_ ? FileSystem::read_file_range(name, offset, max_bytes, consume)
+           : disk_->read_file_range(name, offset, max_bytes, consume);
   }
   std::string read_file_identity(const std::string& name) override {
     return files_ && files_->contains(name) ? "memory" : disk_->read_file_identity(name);

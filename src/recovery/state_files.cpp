@@ -29,13 +29,13 @@ void read_first_unit(FileSystem& files, const std::string& name, const std::func
   constexpr std::size_t kSizeOffset = 8;  // After the checksum.
   constexpr std::size_t kFirstReadBytes = std::size_t{64} << 10;
   std::size_t missing_unit_bytes = 0;
-  files.read_file_start(name, kFirstReadBytes, [&](Bytes bytes) {
+  files.read_file_range(name, 0, kFirstReadBytes, [&](Bytes bytes) {
     const bool is_cut = bytes.size() == kFirstReadBytes;
     const std::size_t unit_bytes = is_cut ? load_unaligned<std::uint32_t>(&bytes[kSizeOffset]) : 0;
     if (unit_bytes <= bytes.size()) return consume(bytes);
     missing_unit_bytes = unit_bytes;
   });
-  if (missing_unit_bytes != 0) files.read_file_start(name, missing_unit_bytes, consume);
+  if (missing_unit_bytes != 0) files.read_file_range(name, 0, missing_unit_bytes, consume);
 }
 
 }  // namespace ftnat::recovery

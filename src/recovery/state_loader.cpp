@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "base/ordered_stage.h"
 #include "recovery/counter_folder.h"
+#include "recovery/log_checkpoint.h"
 #include "recovery/log_file.h"
 #include "recovery/migration/version4_rows.h"
 #include "recovery/snapshot_loader.h"
@@ -33,11 +34,12 @@ std::optional<nat::PolicyData> read_policy(Bytes encoded_policy, const nat::NatL
 class StateLoader {
  public:
   StateLoader(FileSystem& files, const ReplayOptions& options, const BatchVisitor& visit_batch,
-              std::uint16_t format_version)
+              const CheckpointVisitor& visit_checkpoint, std::uint16_t format_version)
       : files_(files),
         state_files_(list_state_files(files)),
         options_(options),
         visit_batch_(visit_batch),
+        visit_checkpoint_(visit_checkpoint),
         format_version_(format_version) {}
 
   LoadResult load(nat::NatState& state, LoadScope scope) {
@@ -235,6 +237,7 @@ class StateLoader {
     std::erase_if(logs, [this](const StateFile& file) {
       return !file.is_log || file.log_id != chain_.back().file.log_id;
     });
+    const std::size_t first_offset = skip_to_checkpoint(logs, end);
     LogApplier applier(state);
     bool is_consistent = true;
     OrderedStage row_stage;
@@ -262,20 +265,41 @@ class StateLoader {
           visit_batch_(std::exchange(predecessor, batch.get_header().position), batch, state);
       });
     };
+    const auto read_file = [&](std::size_t index) {
+      const auto consume = [&](Bytes bytes) { load_file(index, bytes, nullptr); };
+      try {
+        // A summary is for a running group, whose syncs may share the disk.
+        needs_rows_
+            ? files_.read_file(logs[index].name, consume)
+            : files_.read_file_range(logs[index].name, index == 0 ? first_offset : 0, SIZE_MAX, consume);
+      } catch (const std::system_error& error) {
+        load_file(index, {}, &error);
+      }
+    };
     std::atomic<std::size_t> next_index = 0;
     run_on_threads(std::min({options_.thread_count, kMaxOpenLogCount, logs.size()}), options_.cpus,
                    [&](std::size_t /*thread_index*/) {
-                     for (std::size_t index = 0; (index = next_index++) < logs.size();) {
-                       try {
-                         files_.read_file(logs[index].name,
-                                          [&](Bytes bytes) { load_file(index, bytes, nullptr); });
-                       } catch (const std::system_error& error) {
-                         load_file(index, {}, &error);
-                       }
-                     }
+                     for (std::size_t index = 0; (index = next_index++) < logs.size();) read_file(index);
                    });
     for (const OrderedStage* stage : {&row_stage, &counter_stage, &visitor_stage}) stage->rethrow_error();
     return is_consistent;
+  }
+
+  // If a checkpoint follows `end`, advances `end` to it and erases the earlier `logs`. Returns the offset at
+  // which the first of the others continues.
+  std::size_t skip_to_checkpoint(std::vector<StateFile>& logs, StatePosition& end) {
+    if (needs_rows_ || !visit_checkpoint_ || has_damage_) return 0;
+    const std::optional<LogCheckpoint> checkpoint = read_log_checkpoint(files_);
+    if (!checkpoint || checkpoint->log_id != chain_.back().file.log_id ||
+        checkpoint->snapshot_batch > end.position.batch ||
+        checkpoint->header.position.batch <= end.position.batch)
+      return 0;
+    const auto file = std::ranges::find(logs, checkpoint->file_sequence, &StateFile::sequence);
+    if (file == logs.end() || !has_checkpoint_batch(files_, *checkpoint)) return 0;
+    logs.erase(logs.begin(), file);
+    end = {checkpoint->header.position, checkpoint->header.group_time_ms};
+    visit_checkpoint_(checkpoint->header);
+    return checkpoint->file_offset + checkpoint->header.size_bytes;
   }
 
   // The batches that follow `end`, which it advances. Batches after a gap never follow `end`.
@@ -321,6 +345,7 @@ class StateLoader {
   const std::vector<StateFile> state_files_;
   const ReplayOptions& options_;
   const BatchVisitor& visit_batch_;
+  const CheckpointVisitor& visit_checkpoint_;
   const std::uint16_t format_version_;
   std::vector<Snapshot> chain_;  // The newest full snapshot and its consecutive increments.
   bool needs_rows_ = true;
@@ -334,9 +359,11 @@ class StateLoader {
 }  // namespace
 
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options,
-                      const BatchVisitor& visit_batch, std::uint16_t format_version, LoadScope scope) {
-  return options.call_at_priority(
-      [&] { return StateLoader(files, options, visit_batch, format_version).load(state, scope); });
+                      const BatchVisitor& visit_batch, std::uint16_t format_version, LoadScope scope,
+                      const CheckpointVisitor& visit_checkpoint) {
+  return options.call_at_priority([&] {
+    return StateLoader(files, options, visit_batch, visit_checkpoint, format_version).load(state, scope);
+  });
 }
 
 }  // namespace ftnat::recovery

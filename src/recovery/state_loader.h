@@ -50,13 +50,18 @@ struct OtherLayoutError : InputError {
 using BatchVisitor =
     std::function<void(LogPosition predecessor, log::BatchView batch, const nat::NatState& rows)>;
 
+// Gets the batch of a log checkpoint, which the first visited batch then follows.
+using CheckpointVisitor = std::function<void(const log::BatchHeader& header)>;
+
 // Loads the newest state into an empty `state`, ready to run, and calls visit_batch for each batch applied,
 // with the position before it. Stops at corrupt data. Throws OtherLayoutError, TableTooSmallError, or
 // InputError for a later format level. Ignores snapshots of any version but format_version, and converts no
-// row. A version 4 state without a log gets no indexes, and serves only a migration.
+// row. A version 4 state without a log gets no indexes, and serves only a migration. With
+// LoadScope::kSummary and visit_checkpoint, it reads the log only from a valid checkpoint on, and does not
+// notice damage before that.
 LoadResult load_state(FileSystem& files, nat::NatState& state, const ReplayOptions& options = {},
                       const BatchVisitor& visit_batch = {},
                       std::uint16_t format_version = kSnapshotFormatVersion,
-                      LoadScope scope = LoadScope::kRows);
+                      LoadScope scope = LoadScope::kRows, const CheckpointVisitor& visit_checkpoint = {});
 
 }  // namespace ftnat::recovery

@@ -17,11 +17,13 @@ void EventRecorder::record_batch(log::BatchView batch, const nat::RecordIndex& i
   if (header.kind == log::BatchKind::kPolicy) last_policy_batch_ = header.position.batch;
   record_connections(batch, index, /*is_committed=*/true);  // Before the exporter learns of the batch.
   record_held_batches(header);
-  if (audit_sink_ == nullptr && event_exporter_ == nullptr) return;
-  if (header.position.epoch == recovery_epoch_.get()) report_recovered_allocations(header);
-  events_.clear();
-  nat::extract_events(batch, index, events_);
-  report_events(header, events_);
+  if (audit_sink_ != nullptr || event_exporter_ != nullptr) {
+    if (header.position.epoch == recovery_epoch_.get()) report_recovered_allocations(header);
+    events_.clear();
+    nat::extract_events(batch, index, events_);
+    report_events(header, events_);
+  }
+  last_reported_batch_.store(header.position.batch, std::memory_order_release);  // Release: see the getter.
 }
 
 // The rows' policy may be older or newer than the batch, so the settings follow the log's policy batches.
@@ -104,10 +106,17 @@ void EventRecorder::hold_batch(log::BatchView batch, bool was_committed) {
 
 void EventRecorder::skip_to(LogPosition position, bool is_from_disk) {
   last_policy_batch_ = 0;
+  last_reported_batch_ = 0;
   last_connection_batch_ = position.batch;
   if (connection_store_ != nullptr) forget_logging_settings();
   const LogPosition trail_position = cursor_.skip_to(position, is_from_disk);
   if (audit_sink_ != nullptr) audit_sink_->skip_to(trail_position);
+}
+
+void EventRecorder::resume_after(const log::BatchHeader& header) {
+  last_wall_time_ms_.set(header.wall_time_ms);
+  cursor_.advance_to(header);
+  skip_to(header.position, /*is_from_disk=*/true);
 }
 
 void EventRecorder::adopt_held_batches(Bytes encoded_cursor) {

@@ -27,6 +27,9 @@ class EventRecorder {
   void record_held_batches(const log::BatchHeader& header);
   // The next batch follows `position`, which is of a peer's snapshot or of this node's saved state.
   void skip_to(LogPosition position, bool is_from_disk = false);
+  // The next batch follows that of `header`, which is from the log on disk. An earlier process has reported
+  // it, and every batch before it.
+  void resume_after(const log::BatchHeader& header);
   // See AuditCursor::adopt_held_batches(). It also stores their connection records.
   void adopt_held_batches(Bytes encoded_cursor);
   // Tells the audit trail, if it does not know yet, that the batches belong to the group of the rows' policy,
@@ -54,6 +57,10 @@ class EventRecorder {
   void set_snapshot_time(WallTimeMs time_ms) { snapshot_time_ms_ = time_ms; }
   // The last policy batch recorded since skip_to(), or 0.
   [[nodiscard]] BatchIndex get_last_policy_batch() const { return last_policy_batch_; }
+  // The last batch since skip_to() whose events and connection records have been passed on, or 0.
+  [[nodiscard]] BatchIndex get_last_reported_batch() const {
+    return last_reported_batch_.load(std::memory_order_acquire);  // Acquire: those calls.
+  }
 
  private:
   void record_connections(log::BatchView batch, const nat::RecordIndex& index, bool is_committed);
@@ -76,6 +83,7 @@ class EventRecorder {
   Relaxed<WallTimeMs> last_wall_time_ms_;
   WallTimeMs snapshot_time_ms_ = 0;
   std::atomic<BatchIndex> last_policy_batch_{0};
+  std::atomic<BatchIndex> last_reported_batch_{0};
   std::mutex recovery_mutex_;
   Relaxed<Epoch> recovery_epoch_;  // Its first batch reports the list. Changed under recovery_mutex_.
   WallTimeMs recovery_time_ms_ GUARDED_BY(recovery_mutex_) = 0;

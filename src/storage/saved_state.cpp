@@ -42,7 +42,12 @@ recovery::StatePosition load_saved_state(
         last_held_header = batch.get_header();
       }
     };
-    loaded = store.load(rows, options, visit_batch, format_version, scope);
+    const auto visit_checkpoint = [&](const log::BatchHeader& header) {
+      has_started = true;
+      recorder.get_cursor().restore_state(store.load_audit_cursor(), header.position);
+      recorder.resume_after(header);
+    };
+    loaded = store.load(rows, options, visit_batch, format_version, scope, visit_checkpoint);
   } catch (const recovery::TableTooSmallError&) {
     if (!can_fetch_state()) throw;
     loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
