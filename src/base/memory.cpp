@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/background_yield.h"
 #include "base/errors.h"
 #include "base/threads.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 constexpr std::size_t kSliceBytes = 16 * kHugePageBytes;
+constexpr std::size_t kYieldIntervalBytes = 32 * kPageBytes;
 constexpr std::size_t kMaxThreadCount = 8;
 
 std::size_t round_up_to_huge_page(std::size_t size_bytes) {
@@ -27,7 +29,11 @@ void process_slices(std::size_t size_bytes, const std::function<void(std::size_t
   const std::size_t thread_count = std::clamp<std::size_t>(slice_count, 1, kMaxThreadCount);
   run_on_threads(thread_count, [&](std::size_t thread_index) {
     for (std::size_t slice = thread_index; slice < slice_count; slice += thread_count) {
-      function(slice * kSliceBytes, std::min(kSliceBytes, size_bytes - slice * kSliceBytes));
+      const std::size_t end = std::min((slice + 1) * kSliceBytes, size_bytes);
+      for (std::size_t offset = slice * kSliceBytes; offset < end; offset += kYieldIntervalBytes) {
+        if (slice_count > 1) yield_to_foreground();
+        function(offset, std::min(kYieldIntervalBytes, end - offset));
+      }
     }
   });
 }

@@ -6,6 +6,7 @@
 // unusable. Threads may work on different slots of one table at the same time.
 #pragma once
 
+#include "base/background_yield.h"
 #include "nat/state/state.h"
 
 namespace ftnat::nat {
@@ -134,6 +135,7 @@ bool process_in_parallel(std::size_t begin, std::size_t end, std::size_t thread_
       const std::size_t slice_end = std::min(start + kSliceSize, end);
       PrefetchList list;
       for (std::size_t group = start; group < slice_end; group += kPrefetchCount) {
+        yield_to_foreground();
         const std::size_t group_end = std::min(group + kPrefetchCount, slice_end);
         for (std::size_t index = group; index < group_end; ++index) prefetch(index, list);
         list.issue();
