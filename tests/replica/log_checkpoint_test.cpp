@@ -59,11 +59,14 @@ class LogCheckpointTest : public testing::Test {
     for (; count > 0; --count) copy_batch(history_.run_batch(), bytes);
     store_batches(bytes, is_reported);
   }
+  // And the batch that the reload seals before it.
   void append_policy_batch() {
     history_.nat.reload(history_.nat.get_state().get_policy().get_settings());
     std::vector<std::uint8_t> bytes;
-    copy_batch(history_.nat.get_log().get_batch(get_last_batch()), bytes);
-    ASSERT_EQ(log::BatchView(bytes.data()).get_header().kind, log::BatchKind::kPolicy);
+    const log::BatchLog& log = history_.nat.get_log();
+    for (const BatchIndex batch : {get_last_batch() - 1, get_last_batch()})
+      copy_batch(log.get_batch(batch), bytes);
+    ASSERT_EQ(log.get_batch(get_last_batch()).get_header().kind, log::BatchKind::kPolicy);
     store_batches(bytes, /*is_reported=*/true);
   }
   void step_writer() {
@@ -190,7 +193,7 @@ TEST_F(LogCheckpointTest, NonePassesAPolicyThatNoSnapshotHas) {
   append_policy_batch();
   append_batches(3);
   step_writer();
-  EXPECT_EQ(restart().batch_count, 4U);
+  EXPECT_EQ(restart().batch_count, 5U);
   write_snapshot();
   append_batches(2);
   step_writer();
