@@ -75,6 +75,8 @@ class ImpairedBulkChannel : public group::BulkChannel {
   }
 
   [[nodiscard]] std::uint64_t get_progress_count() const override { return channel_->get_progress_count(); }
+  void set_share(double share) override { channel_->set_share(share); }
+  void set_background() override { channel_->set_background(); }
 
   void wait_until_ready(MonotonicNs timeout_ns) override {
     if (!is_held_) return channel_->wait_until_ready(timeout_ns);

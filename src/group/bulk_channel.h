@@ -25,6 +25,13 @@ class BulkChannel {
   [[nodiscard]] virtual std::uint64_t get_progress_count() const = 0;
   // Sleeps for at most timeout_ns, until the last call that returned false or nothing is worth repeating.
   virtual void wait_until_ready(MonotonicNs timeout_ns) = 0;
+  // For an accepted channel. Limits it to `share`, above 0 and at most 1, of the rate and the bytes in flight
+  // that one transfer may have.
+  virtual void set_share(double /*share*/) {}
+  // For the receiver of an extra stream, directly after opening it. try_receive() then calls
+  // yield_to_foreground() within a long message, and wait_until_ready() may last until its timeout for a
+  // short one.
+  virtual void set_background() {}
 };
 
 // Detects a channel that makes no progress while its user waits for it.

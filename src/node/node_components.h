@@ -25,6 +25,7 @@ struct BufferSizes {
   std::size_t snapshot_chunk_entry_count = recovery::SnapshotScanner::kDefaultChunkEntryCount;
   std::size_t fragment_shard_count = nat::FragmentCache::kShardCount;
   std::size_t log_checkpoint_interval_bytes = storage::LogCheckpointWriter::kDefaultIntervalBytes;
+  std::size_t extra_stream_count = 0;  // Of a snapshot transfer.
 };
 
 // What its references and pointers name must outlive the components.
@@ -74,7 +75,17 @@ struct NodeEnvironment {
 
 struct NamedTask {
   // Decides a thread's CPUs and priority.
-  enum class Kind : std::uint8_t { kWorker, kLink, kReplay, kOperator, kDiskSnapshot, kDiskLog, kService };
+  enum class Kind : std::uint8_t {
+    kWorker,
+    kLink,
+    kReplay,
+    kOperator,
+    kDiskSnapshot,
+    kDiskLog,
+    kFetchStream,
+    kBulkStream,
+    kService
+  };
 
   std::string name;
   Task& task;
@@ -141,7 +152,8 @@ class NodeComponents {
       environment.network,
       {self, convert_ms_to_ns(config.replication.row_check_interval_ms), environment.random}};
   transfer::BulkServer bulk_server{environment.network, snapshot_source, self,
-                                   std::bind_front(&NodeComponents::dispatch_bulk_request, this)};
+                                   std::bind_front(&NodeComponents::dispatch_bulk_request, this),
+                                   environment.sizes.extra_stream_count};
   primary::Host host;
   // Empty until join_group().
   std::optional<group::Member> member;

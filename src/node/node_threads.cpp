@@ -1,6 +1,21 @@
 #include "node/node_threads.h"
 
 namespace ftnat::node {
+namespace {
+
+// A node that fetches forwards nothing, so its streams have the CPUs of a load. A primary replays nothing.
+std::jthread start_stream_thread(Task& task, const std::string& name, NamedTask::Kind kind,
+                                 const NodeComponents& components) {
+  const config::NodeConfig& node = components.config.nodes[components.self];
+  std::vector<int> cpus = components.environment.load_threads.cpus;
+  if (kind == NamedTask::Kind::kBulkStream && !node.service_cpus.empty()) {
+    cpus = node.service_cpus;
+    cpus.insert(cpus.end(), node.replay_cpus.begin(), node.replay_cpus.end());
+  }
+  return start_task_thread(task, name, std::move(cpus), lower_thread_priority);
+}
+
+}  // namespace
 
 NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock,
                          ThreadCpuClock& operator_cpu_clock) {
@@ -21,6 +36,10 @@ NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_
       prepare_thread = [&operator_cpu_clock] { operator_cpu_clock.bind_calling_thread(); };
     if (kind == Kind::kDiskSnapshot) prepare_thread = lower_thread_priority;
     if (kind == Kind::kLink) prepare_thread = minimize_timer_slack;
+    if (kind == Kind::kFetchStream || kind == Kind::kBulkStream) {
+      threads_.emplace(kind, start_stream_thread(task, name, kind, components));
+      continue;
+    }
     threads_.emplace(kind, start_task_thread(task, name,
                                              kind == Kind::kLink     ? node.link_cpus
                                              : kind == Kind::kReplay ? node.replay_cpus

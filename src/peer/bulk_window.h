@@ -16,7 +16,8 @@ struct BulkWindow {
 };
 
 BulkWindow compute_bulk_window(std::uint64_t rate_bytes_per_s, MonotonicNs round_trip_ns);
-// Applies it to a connected TCP socket, for the least round trip that the socket has measured.
-void limit_bulk_sender(const FileDescriptor& socket, std::uint64_t rate_bytes_per_s);
+// Applies `share` of the window and of the rate to a connected TCP socket, for the least round trip that the
+// socket has measured.
+void limit_bulk_sender(const FileDescriptor& socket, std::uint64_t rate_bytes_per_s, double share = 1);
 
 }  // namespace ftnat::peer

@@ -12,8 +12,6 @@
 namespace ftnat::peer {
 namespace {
 
-// Bounds the work of one poll, so that batches cannot delay heartbeats by more than about 100 us.
-constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxQueuedBytes = ByteQueue::kResidentBytes / 2;
 constexpr std::uint32_t kKeepaliveLength = UINT32_MAX;
 
@@ -104,12 +102,12 @@ void MessageStream::flush_output() {
   is_socket_full_ = has_queued_output();
 }
 
-bool MessageStream::read_input() {
+bool MessageStream::read_input(std::size_t max_bytes) {
   if (!is_open()) return false;
   // The records are decrypted toward the front of the same space. They start one record further on, because
   // the TLS session may hold the beginning of one from the previous read.
-  const MutableBytes space(input_.reserve(kMaxRecordBytes + kMaxReadBytes), kMaxRecordBytes + kMaxReadBytes);
-  const ssize_t result = recv(get_descriptor(), &space[kMaxRecordBytes], kMaxReadBytes, 0);
+  const MutableBytes space(input_.reserve(kMaxRecordBytes + max_bytes), kMaxRecordBytes + max_bytes);
+  const ssize_t result = recv(get_descriptor(), &space[kMaxRecordBytes], max_bytes, 0);
   Bytes records = space.subspan(kMaxRecordBytes, check_transfer(result));
   bytes_since_progress_ += records.size();
   const std::size_t size = tls_->decrypt_records(records, space);

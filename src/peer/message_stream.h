@@ -39,11 +39,14 @@ class MessageStream {
  public:
   // Less than a TCP segment at any MTU, and more than the keepalives of one silence timeout.
   static constexpr std::size_t kMinProgressBytes = 512;
+  // Bounds the work of one poll, so that batches cannot delay heartbeats by more than about 100 us.
+  static constexpr std::size_t kMaxReadBytes = std::size_t{256} << 10;
 
   void prefault() const;
   void open(Session session);
   void close() { socket_ = {}; }
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+  [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
   // Writes what the socket takes and queues the rest. False, with nothing sent, if closed or full.
@@ -61,7 +64,7 @@ class MessageStream {
   // One bounded read. The caller first takes every complete message. Returns whether it made progress: an
   // authentic record, or a segment's worth of an incomplete one. So a slow link does not count as silent, but
   // one that receives only keepalives after a damaged record length does.
-  bool read_input();
+  bool read_input(std::size_t max_bytes = kMaxReadBytes);
   // The next complete message, valid until read_input() or open().
   std::optional<Bytes> take_message();
   // What has been written to sockets and read from them.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/background_yield.h"
 #include "group/peer_network.h"
 #include "peer/bulk_window.h"
 
@@ -9,6 +10,9 @@ namespace ftnat::peer {
 
 void SocketBulkChannel::open_stream(Session session) {
   limit_bulk_sender(session.socket, rate_bytes_per_s_);
+  // A wake-up for each segment took a fifth of both ends' CPU time.
+  if (is_background_)
+    set_socket_option(session.socket, SOL_SOCKET, SO_RCVLOWAT, MessageStream::kMaxReadBytes);
   stream_.open(std::move(session));
   connector_ = nullptr;
 }
@@ -18,6 +22,10 @@ bool SocketBulkChannel::try_connect() {
   std::optional<Session> session = connector_->advance_bulk_dial(peer_, handshakes_);
   if (session) open_stream(std::move(*session));
   return session.has_value();
+}
+
+void SocketBulkChannel::set_share(double share) {
+  if (stream_.is_open()) limit_bulk_sender(stream_.get_socket(), rate_bytes_per_s_, share);
 }
 
 void SocketBulkChannel::check_open() const {
@@ -43,9 +51,11 @@ bool SocketBulkChannel::try_flush() {
 std::optional<Bytes> SocketBulkChannel::try_receive() {
   is_awaiting_input_ = true;
   if (!try_connect()) return std::nullopt;
+  constexpr std::size_t kBytesPerYield = std::size_t{64} << 10;
   do {
+    if (is_background_) yield_to_foreground();
     if (const auto message = stream_.take_message()) return message;
-  } while (stream_.read_input());
+  } while (stream_.read_input(is_background_ ? kBytesPerYield : MessageStream::kMaxReadBytes));
   stream_.flush_output();
   check_open();
   return std::nullopt;

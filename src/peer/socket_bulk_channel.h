@@ -21,6 +21,8 @@ class SocketBulkChannel final : public group::BulkChannel {
   std::optional<Bytes> try_receive() override;
   [[nodiscard]] std::uint64_t get_progress_count() const override { return stream_.get_transferred_bytes(); }
   void wait_until_ready(MonotonicNs timeout_ns) override;
+  void set_share(double share) override;
+  void set_background() override { is_background_ = true; }
 
  private:
   void open_stream(Session session);
@@ -32,6 +34,7 @@ class SocketBulkChannel final : public group::BulkChannel {
   NodeIndex peer_ = 0;
   HandshakeSet handshakes_;
   MessageStream stream_;
+  bool is_background_ = false;
   bool is_awaiting_input_ = false;  // The last call was try_receive().
 };
 

@@ -290,7 +290,7 @@ void DiskStore::abandon_snapshot() {
   files_.remove_files(std::array{std::string(kUnfinishedSnapshotName)});
 }
 
-void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) {
+void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info, bool awaits_increment) {
   FTNAT_ASSERT(snapshot_file_ != nullptr && info.base_batch <= info.position.batch);
   std::exchange(snapshot_file_, nullptr)->sync();
   const bool retains_files = has_retained_state();
@@ -312,7 +312,7 @@ void DiskStore::finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info) 
     chain_log_id_ = 0;
     synced_batch_ = 0;
   }
-  synced_batch_ = std::max(synced_batch_.load(), info.position.batch);
+  if (!awaits_increment) synced_batch_ = std::max(synced_batch_.load(), info.position.batch);
   chain_log_id_ = log_id;
   update_synced_batch();
   chain_end_ = info;

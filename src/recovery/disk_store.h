@@ -94,7 +94,8 @@ class DiskStore {
   void sync_snapshot();
   // Call it once the cut is committed. Makes the directory an original of its owner. Removes the files that
   // the snapshot supersedes, unless a state is retained.
-  void finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info);
+  // With awaits_increment it is only the base of the next snapshot, and no batch counts as synced until that.
+  void finish_snapshot(std::uint64_t log_id, const SnapshotInfo& info, bool awaits_increment = false);
   void abandon_snapshot();
 
   // See recovery/retained_state.h. Call the first before save_audit_cursor() and finish_snapshot().

@@ -1,8 +1,10 @@
 #include "recovery/snapshot_format.h"
 
-#include <xxhash.h>
+#include <xxh_x86dispatch.h>  // Selects the widest vectors of the processor. The hashes are the same.
 
 #include <algorithm>
+#include <memory>
+#include <utility>
 
 #include "log/batch.h"
 
@@ -32,6 +34,20 @@ void finish_chunk(ChunkKind kind, std::uint64_t index, MutableBytes chunk) {
       .size_bytes = static_cast<std::uint32_t>(chunk.size()), .kind = kind, .index = index};
   std::ranges::copy(get_object_bytes(header), chunk.begin());
   std::ranges::copy(get_object_bytes(compute_checksum(chunk)), chunk.begin());
+}
+
+ChunkHeader renumber_chunk(Bytes chunk, std::uint64_t index) {
+  auto header = load_unaligned<ChunkHeader>(chunk.data());
+  if (std::exchange(header.index, index) == index) return header;
+  const std::unique_ptr<XXH3_state_t, XXH_errorcode (*)(XXH3_state_t*)> state(XXH3_createState(),
+                                                                              XXH3_freeState);
+  if (!state) throw std::bad_alloc();
+  XXH3_64bits_reset(state.get());
+  for (const Bytes part :
+       {get_object_bytes(header).subspan(sizeof header.checksum), chunk.subspan(sizeof header)})
+    XXH3_64bits_update(state.get(), part.data(), part.size());
+  header.checksum = XXH3_64bits_digest(state.get());
+  return header;
 }
 
 std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes) {

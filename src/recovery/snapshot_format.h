@@ -64,6 +64,8 @@ struct Chunk {
 std::optional<Chunk> parse_chunk(Bytes bytes);
 // Writes the header over the front of `chunk`, whose payload is in place.
 void finish_chunk(ChunkKind kind, std::uint64_t index, MutableBytes chunk);
+// The header that the valid `chunk` would have at `index`.
+ChunkHeader renumber_chunk(Bytes chunk, std::uint64_t index);
 // The SnapshotInfo of the start chunk at the front of `bytes`.
 std::optional<SnapshotInfo> parse_snapshot_info(Bytes bytes);
 

@@ -1,5 +1,6 @@
 #include "recovery/snapshot_loader.h"
 
+#include "base/background_yield.h"
 #include "recovery/migration/version4_rows.h"
 
 namespace ftnat::recovery {
@@ -17,6 +18,13 @@ bool SnapshotLoader::load_chunk(Bytes bytes) {
   }
   ++chunk_index_;
   return false;
+}
+
+std::uint64_t SnapshotLoader::load_rows_chunk(Bytes bytes, bool has_yields) const {
+  const auto chunk = parse_chunk(bytes);
+  if (!chunk || chunk->header.kind != ChunkKind::kRows || !load_rows(chunk->payload, has_yields))
+    throw SnapshotError("a snapshot chunk is corrupt or of another format version");
+  return chunk->header.index;
 }
 
 void SnapshotLoader::load_snapshot(Bytes bytes, std::size_t thread_count, std::span<const int> cpus) {
@@ -37,13 +45,16 @@ void SnapshotLoader::load_start(Bytes bytes) {
   state_.slots.extend_to(info_.connection_end_slot);
 }
 
-bool SnapshotLoader::load_rows(Bytes payload) const {
+bool SnapshotLoader::load_rows(Bytes payload, bool has_yields) const {
   if (version_ <= version4::kVersion) return version4::restore_rows(state_, payload, info_.position.batch);
+  constexpr std::size_t kRowsPerYield = 512;
+  std::size_t row_count = 0;
   return visit_entries(state_, payload,
-                       [this]<class Table>(std::uint8_t, Table& table, std::uint32_t end_slot,
-                                           std::uint32_t slot, const std::uint8_t* row) {
+                       [&]<class Table>(std::uint8_t, Table& table, std::uint32_t end_slot,
+                                        std::uint32_t slot, const std::uint8_t* row) {
                          if (slot >= end_slot) return false;
-                         prefetch_for_write(table.locate(std::min(slot + 16, end_slot - 1)));
+                         if (has_yields && ++row_count % kRowsPerYield == 0) yield_to_foreground();
+                         prefetch_for_write(table.locate(std::min(slot + 32, end_slot - 1)));
                          table.restore(slot, load_unaligned<typename Table::RowType>(row),
                                        info_.position.batch);
                          return true;

@@ -15,6 +15,9 @@ class SnapshotLoader {
 
   // Loads the next chunk. Returns true if it was the last.
   bool load_chunk(Bytes bytes);
+  // For any thread, after the first chunk, and in any order. Returns the chunk's index, which the caller
+  // checks. With has_yields it calls yield_to_foreground().
+  [[nodiscard]] std::uint64_t load_rows_chunk(Bytes bytes, bool has_yields) const;
   // Loads a whole snapshot, the concatenation of its chunks.
   void load_snapshot(Bytes bytes, std::size_t thread_count = 1, std::span<const int> cpus = {});
   // Valid after the first chunk.
@@ -22,7 +25,7 @@ class SnapshotLoader {
 
  private:
   void load_start(Bytes bytes);
-  [[nodiscard]] bool load_rows(Bytes payload) const;
+  [[nodiscard]] bool load_rows(Bytes payload, bool has_yields = false) const;
 
   nat::NatState& state_;
   SnapshotInfo info_;

@@ -24,17 +24,21 @@ template <class Visitor>
 bool visit_entries(nat::NatState& state, Bytes payload, Visitor visit) {
   constexpr std::size_t kRowOffset = 1 + sizeof(std::uint32_t);
   while (!payload.empty()) {
-    std::size_t entry_bytes = 0;
-    state.visit_table(payload[0], [&]<class Table>(Table& table, std::uint32_t end_slot) {
+    const std::uint8_t table_index = payload[0];
+    std::size_t run_bytes = 0;  // Of the consecutive entries of this table.
+    state.visit_table(table_index, [&]<class Table>(Table& table, std::uint32_t end_slot) {
       constexpr std::size_t kEntryBytes = kRowOffset + sizeof(typename Table::RowType);
-      if (payload.size() >= kEntryBytes &&
-          visit(payload[0], table, end_slot, load_unaligned<std::uint32_t>(&payload[1]),
-                payload.data() + kRowOffset)) {
-        entry_bytes = kEntryBytes;
+      const std::uint8_t* entry = payload.data();
+      for (std::size_t count = payload.size() / kEntryBytes; count != 0 && entry[0] == table_index;
+           --count, entry += kEntryBytes) {
+        if (!visit(table_index, table, end_slot, load_unaligned<std::uint32_t>(entry + 1),
+                   entry + kRowOffset))
+          return;
       }
+      run_bytes = entry - payload.data();
     });
-    if (entry_bytes == 0) return false;
-    payload = payload.subspan(entry_bytes);
+    if (run_bytes == 0) return false;
+    payload = payload.subspan(run_bytes);
   }
   return true;
 }

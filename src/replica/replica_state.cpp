@@ -133,10 +133,10 @@ void ReplicaState::reset(LogPosition position) {
   set_position({position});
 }
 
-void ReplicaState::adopt_rows(recovery::StatePosition position) {
+void ReplicaState::adopt_rows(recovery::StatePosition position, std::uint64_t slot_layout_id) {
   const std::lock_guard guard(load_mutex_);
   FTNAT_ASSERT(!has_valid_rows_);
-  slot_layout_id_ = log_id_.load();  // As in the copy of the fetched snapshot on disk.
+  slot_layout_id_ = slot_layout_id;  // As in the copy of the fetched snapshot on disk.
   jump_to(position);
   loaded_batch_ = position.position.batch;
   copy_batch_ = log_.get_last_batch();

@@ -124,7 +124,7 @@ class ReplicaState {
   // Invalidates the rows, for a log that now ends at `position`.
   void reset(LogPosition position);
   // Validates the rows that write_rows() has loaded.
-  void adopt_rows(recovery::StatePosition position);
+  void adopt_rows(recovery::StatePosition position, std::uint64_t slot_layout_id);
 
  private:
   enum class Role : std::uint8_t { kFollowing, kPromotionRequested, kPromoting, kWriting };

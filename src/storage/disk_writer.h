@@ -103,6 +103,10 @@ class DiskWriter final : public Task {
   void start_snapshot();
   // Returns false if the node is fetching no snapshot that it can copy.
   bool start_copy();
+  // Returns whether the fetch has ended, and then sets snapshot_log_id_.
+  bool confirm_copy();
+  // Whether the fetch has continued with an increment, so that the log does not extend the copy.
+  [[nodiscard]] bool is_outdated_copy() const;
   // Throws SnapshotError if the node has left the log of the unfinished snapshot.
   void check_log_id() const;
   // Requests a flush unless one is pending, and returns whether it has completed. If the audit trail cannot

@@ -5,16 +5,17 @@
 namespace ftnat::transfer {
 namespace {
 
-constexpr std::size_t kMaxNewChannelCount = 8;
+constexpr std::size_t kMaxNewChannelCount = 16;
 constexpr MonotonicNs kAcceptIntervalNs = 10 * kMillisecondNs;
 
 }  // namespace
 
 BulkServer::BulkServer(group::PeerNetwork& network, SnapshotSource& source, NodeIndex self,
-                       Handler handle_other_request)
+                       Handler handle_other_request, std::size_t extra_stream_count)
     : network_(network),
       handle_other_request_(std::move(handle_other_request)),
-      senders_{{{source, (self + 1) % kGroupSize}, {source, (self + 2) % kGroupSize}}} {}
+      senders_{{{source, (self + 1) % kGroupSize, extra_stream_count},
+                {source, (self + 2) % kGroupSize, extra_stream_count}}} {}
 
 MonotonicNs BulkServer::step(MonotonicNs now_ns) {
   step_count_.add();
@@ -47,18 +48,27 @@ bool BulkServer::accept_channel(std::uint32_t timeout_ms) {
   return true;
 }
 
+SnapshotSender& BulkServer::get_sender(NodeIndex receiver) {
+  auto* const sender = std::ranges::find(senders_, receiver, &SnapshotSender::get_receiver);
+  if (sender == senders_.end()) throw recovery::SnapshotError("invalid snapshot request");
+  return *sender;
+}
+
 void BulkServer::dispatch_request(std::unique_ptr<group::BulkChannel> channel, Bytes request,
                                   MonotonicNs now_ns) {
+  if (request.size() == sizeof(StreamRequest) && request[0] == kStreamChannelTag) {
+    const auto parsed = load_unaligned<StreamRequest>(request.data());
+    return get_sender(parsed.receiver).queue_stream(std::move(channel), parsed);
+  }
   if (!request.empty() && request[0] != kSnapshotChannelTag) {
     if (handle_other_request_) handle_other_request_(std::move(channel), request);
     return;
   }
   if (request.size() != sizeof(SnapshotRequest)) throw recovery::SnapshotError("invalid snapshot request");
   const auto parsed = load_unaligned<SnapshotRequest>(request.data());
-  auto* const sender = std::ranges::find(senders_, parsed.receiver, &SnapshotSender::get_receiver);
-  if (parsed.version != recovery::kSnapshotFormatVersion || sender == senders_.end())
+  if (parsed.version != recovery::kSnapshotFormatVersion)
     throw recovery::SnapshotError("invalid snapshot request");
-  sender->queue_request(std::move(channel), parsed, now_ns);
+  get_sender(parsed.receiver).queue_request(std::move(channel), parsed, now_ns);
 }
 
 }  // namespace ftnat::transfer

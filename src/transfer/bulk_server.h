@@ -14,7 +14,7 @@ class BulkServer final : public Task {
 
   // handle_other_request gets the channels that do not request a snapshot. If it is empty, they are closed.
   BulkServer(group::PeerNetwork& network, SnapshotSource& source, NodeIndex self,
-             Handler handle_other_request = {});
+             Handler handle_other_request = {}, std::size_t extra_stream_count = 0);
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
@@ -31,6 +31,8 @@ class BulkServer final : public Task {
   };
 
   bool accept_channel(std::uint32_t timeout_ms);
+  // Throws SnapshotError if `receiver` is no peer.
+  SnapshotSender& get_sender(NodeIndex receiver);
   void dispatch_request(std::unique_ptr<group::BulkChannel> channel, Bytes request, MonotonicNs now_ns);
 
   group::PeerNetwork& network_;

@@ -16,6 +16,10 @@ class SnapshotDownload {
   std::optional<Bytes> poll_chunk(MonotonicNs now_ns);
   // Whether the link has fallen 3 s behind a rate of 1 MB/s. The work of either end does not count.
   [[nodiscard]] bool is_slow() const { return lag_ns_ > kMaxLagNs; }
+  // Counts bytes that other channels of the transfer have received.
+  void add_received_bytes(std::uint64_t size_bytes) {
+    lag_ns_ -= std::min<MonotonicNs>(lag_ns_, size_bytes * kByteNs);
+  }
   // See BulkChannel::wait_until_ready().
   void wait_until_ready(MonotonicNs timeout_ns) {
     if (channel_) channel_->wait_until_ready(timeout_ns);

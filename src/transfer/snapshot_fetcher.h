@@ -8,11 +8,10 @@
 // the cut of one is in the log: kReceiving (--> kAwaitingReset) --> kPausing
 #pragma once
 
-#include "recovery/snapshot_loader.h"
 #include "recovery/state_requirements.h"
-#include "transfer/fetched_snapshot.h"
 #include "transfer/log_follower.h"
 #include "transfer/snapshot_download.h"
+#include "transfer/stream_receiver.h"
 
 namespace ftnat::transfer {
 
@@ -28,6 +27,9 @@ class SnapshotFetcher final : public Task {
     std::function<BatchIndex()> get_required_batch;
     // Address space for an increment's duplicate entries, port blocks and policy, beyond that of full tables.
     std::size_t staging_margin_bytes = kDefaultStagingMarginBytes;
+    std::size_t extra_stream_count = 0;  // For a whole state.
+    // See ConcurrentLoader::is_fast(). A small state and a slow link get one stream.
+    std::size_t min_bytes_for_streams = std::size_t{4} << 20;
   };
 
   SnapshotFetcher(const config::ReplicationConfig& config, nat::NatState& rows, const log::BatchLog& log,
@@ -35,6 +37,9 @@ class SnapshotFetcher final : public Task {
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
+
+  // The caller runs these tasks too.
+  [[nodiscard]] std::deque<StreamReceiver>& get_streams() { return streams_; }
 
   // For the link task. Increments come from `primary`, until forget_primary().
   void set_primary(NodeIndex primary) { primary_.set(primary); }
@@ -78,10 +83,15 @@ class SnapshotFetcher final : public Task {
   // Pauses the workers until the job ends. Returns whether they have all left their bursts.
   bool poll_worker_pause();
   void start_download(MonotonicNs now_ns);
-  // Returns whether `chunk` is the last one.
-  bool store_chunk(Bytes chunk);
-  // `chunk` of a whole state has been loaded.
-  void copy_chunk_to_disk(Bytes chunk);
+  // One step of kReceiving, for an increment of a cold replica and for a whole state. They return whether the
+  // next step should follow at once.
+  bool receive_increment(MonotonicNs now_ns);
+  bool receive_state(MonotonicNs now_ns);
+  bool await_streams(MonotonicNs now_ns);
+  std::optional<Bytes> poll_chunk(MonotonicNs now_ns);
+  void load_chunk(Bytes chunk, MonotonicNs now_ns);
+  // start_chunk of a whole state has been loaded.
+  void start_disk_copy(Bytes start_chunk);
   void cancel_disk_copy();
   void finish_download();
   // Returns whether the loaded rows need an increment, and then enters the phase that leads to it.
@@ -113,7 +123,7 @@ class SnapshotFetcher final : public Task {
   MonotonicNs job_start_ns_ = 0;
   MonotonicNs download_start_ns_ = 0;
   MonotonicNs download_end_ns_ = 0;
-  MonotonicNs deadline_ns_ = 0;               // Of kAwaitingCut and kBackingOff.
+  MonotonicNs deadline_ns_ = 0;               // Of await_streams(), kAwaitingCut and kBackingOff.
   MonotonicNs last_fetch_ns_ = 0;             // When the last successful job began.
   std::optional<MonotonicNs> last_chunk_ns_;  // Of download_.
   // How long a download continues after its source was deposed. It doubles whenever that was too short.
@@ -121,10 +131,15 @@ class SnapshotFetcher final : public Task {
   std::optional<MonotonicNs> handover_ns_;
   std::optional<recovery::SnapshotInfo> loaded_base_;  // What this job has loaded before download_.
   MonotonicNs base_duration_ns_ = 0;                   // Of the download of loaded_base_.
+  std::uint64_t slot_layout_id_ = 0;  // For the loaded rows: the log ID at the start of their base.
   std::unique_ptr<SnapshotDownload> download_;
-  std::unique_ptr<recovery::SnapshotLoader> loader_;  // Of a whole state.
-  recovery::SnapshotInfo info_;                       // Of the downloaded snapshot.
-  std::vector<std::uint8_t> audit_cursor_;            // See SnapshotRequest::needs_audit_cursor.
+  std::shared_ptr<ConcurrentLoader> loader_;  // Of a whole state.
+  std::deque<StreamReceiver> streams_;
+  bool has_started_streams_ = false;    // For loader_.
+  bool has_lost_stream_chunk_ = false;  // Since the last whole state. The next attempt then has one stream.
+  bool awaits_disk_ = false;
+  recovery::SnapshotInfo info_;             // Of the downloaded snapshot.
+  std::vector<std::uint8_t> audit_cursor_;  // See SnapshotRequest::needs_audit_cursor.
   // A cold replica keeps its last snapshot usable until the next one is complete.
   LargeArray<std::uint8_t> staging_;
   std::size_t staged_bytes_ = 0;

@@ -39,12 +39,12 @@ bool SnapshotInstaller::holds_last_snapshot() const {
 }
 
 bool SnapshotInstaller::adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info,
-                                    Bytes audit_cursor) {
+                                    Bytes audit_cursor, std::optional<std::uint64_t> slot_layout_id) {
   const std::lock_guard guard(state_.get_step_mutex());
   if (!can_install(log_id, info) || info.base_batch != 0) return false;
   dispatcher_.skip_folding_to(info.position.batch);
   dispatcher_.adopt_held_batches(audit_cursor);  // Before this node can make a batch commit.
-  state_.adopt_rows({info.position, info.group_time_ms});
+  state_.adopt_rows({info.position, info.group_time_ms}, slot_layout_id.value_or(log_id));
   last_snapshot_ = info;
   replay_.publish_lag();
   replay_.wake();

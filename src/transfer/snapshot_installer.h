@@ -28,7 +28,9 @@ class SnapshotInstaller {
   bool try_truncate(BatchIndex last_batch);
   // Validates the rows that write_rows() has loaded and linked, once the log has reached their cut. Returns
   // false if the snapshot does not fit the log or the node's role any more. audit_cursor came with it.
-  bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info, Bytes audit_cursor = {});
+  // slot_layout_id is log_id by default.
+  bool adopt_state(std::uint64_t log_id, const recovery::SnapshotInfo& info, Bytes audit_cursor = {},
+                   std::optional<std::uint64_t> slot_layout_id = {});
   void report_failed_fetch(std::uint64_t log_id);
 
   // The info of the primary's snapshot that equals the rows, on which the next one can build.

@@ -2,6 +2,12 @@
 // SnapshotRequest. The primary answers with the chunks, and with empty messages while it has none ready.
 //
 //   SnapshotFetcher -> SnapshotDownload  ==bulk channel==  BulkServer -> SnapshotSender <- SnapshotSource
+//
+// One thread at each end carries under 1 GB/s. So the receiver of a large state opens *extra streams*:
+// further channels, each with a StreamRequest. A rows chunk then arrives on any one of the channels, and the
+// end chunk, on the first, has the highest index. A sender may close an extra stream without having used it.
+//
+//   ConcurrentLoader <- StreamReceiver  ==bulk channel==  BulkServer -> StreamSender <- RunningSnapshot
 #pragma once
 
 #include "recovery/snapshot_format.h"
@@ -10,6 +16,8 @@ namespace ftnat::transfer {
 
 // The first byte of a bulk channel's first message.
 constexpr std::uint8_t kSnapshotChannelTag = 1;
+constexpr std::uint8_t kStreamChannelTag = 7;
+constexpr std::size_t kDefaultExtraStreamCount = 3;
 // The delay between the steps of a task that waits for a bulk channel or for a snapshot's cut.
 constexpr MonotonicNs kTransferPollIntervalNs = kMillisecondNs;
 
@@ -25,5 +33,13 @@ struct SnapshotRequest {
   BatchIndex base_batch = 0;
 };
 static_assert(sizeof(SnapshotRequest) == 24);
+
+struct StreamRequest {
+  std::uint8_t tag = kStreamChannelTag;
+  std::array<std::uint8_t, 3> reserved{};
+  NodeIndex receiver = 0;
+  std::uint64_t start_checksum = 0;  // Of the snapshot's start chunk.
+};
+static_assert(sizeof(StreamRequest) == 16);
 
 }  // namespace ftnat::transfer

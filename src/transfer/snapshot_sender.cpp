@@ -19,14 +19,43 @@ void SnapshotSender::queue_request(std::unique_ptr<group::BulkChannel> channel,
   wake();
 }
 
+void SnapshotSender::queue_stream(std::unique_ptr<group::BulkChannel> channel, const StreamRequest& request) {
+  const std::lock_guard guard(mutex_);
+  if (new_streams_.size() < streams_.size()) new_streams_.emplace_back(std::move(channel), request);
+  wake();
+}
+
+// All streams together have the window and the rate of one, so they queue no more on the link.
+void SnapshotSender::start_stream(NewStream stream) {
+  if (!transfer_ || transfer_->start_checksum != stream.second.start_checksum ||
+      transfer_->extra_stream_count == streams_.size()) {
+    return;
+  }
+  const double share = 1 / static_cast<double>(streams_.size() + 1);
+  stream.first->set_share(share);
+  streams_[transfer_->extra_stream_count++].start_stream(std::move(stream.first), *transfer_->snapshot);
+  transfer_->channel->set_share(1 - share * static_cast<double>(transfer_->extra_stream_count));
+}
+
+void SnapshotSender::end_transfer() {
+  if (!transfer_) return;
+  for (std::size_t index = 0; index < transfer_->extra_stream_count; ++index) streams_[index].end_scan();
+  transfer_.reset();
+}
+
 MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
   std::unique_lock lock(mutex_);
   std::optional<Transfer> new_transfer = std::exchange(new_transfer_, std::nullopt);
+  std::vector<NewStream> new_streams = std::exchange(new_streams_, {});
   lock.unlock();
-  if (new_transfer) transfer_ = std::move(new_transfer);
+  if (new_transfer) {
+    end_transfer();
+    transfer_ = std::move(new_transfer);
+  }
+  for (NewStream& stream : new_streams) start_stream(std::move(stream));
   outcome_ = transfer_ ? advance_transfer(*transfer_, now_ns) : Outcome::kEnded;
   if (outcome_ == Outcome::kEnded) {
-    transfer_.reset();
+    end_transfer();
     return MonotonicNs{INT64_MAX};
   }
   return outcome_ == Outcome::kSentChunk ? now_ns : now_ns + kTransferPollIntervalNs;
@@ -64,14 +93,15 @@ std::optional<Bytes> SnapshotSender::poll_chunk(Transfer& transfer, MonotonicNs 
     };
     transfer.snapshot = source_.start_snapshot({receiver_, get_base, /*needs_primary=*/true});
   }
-  if (transfer.has_sent_start && transfer.request.needs_audit_cursor != 0) {
+  if (transfer.start_checksum && transfer.request.needs_audit_cursor != 0) {
     // The snapshot's next chunk throws if the log has lost these batches meanwhile.
     if (const std::optional<Bytes> chunk = poll_cursor_chunk(transfer); !chunk || !chunk->empty())
       return chunk;
   }
   if (transfer.snapshot) {
     const std::optional<Bytes> chunk = transfer.snapshot->poll_chunk();
-    transfer.has_sent_start |= chunk.has_value();
+    if (chunk && !transfer.start_checksum)
+      transfer.start_checksum = load_unaligned<recovery::ChunkHeader>(chunk->data()).checksum;
     return chunk;
   }
   if (now_ns >= transfer.start_deadline_ns) throw recovery::SnapshotError("this node is not the primary");

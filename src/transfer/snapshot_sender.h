@@ -1,16 +1,16 @@
 // The task that sends snapshots to one peer, one at a time. See snapshot_request.h for the protocol.
 #pragma once
 
-#include "base/task.h"
-#include "group/bulk_channel.h"
-#include "transfer/snapshot_request.h"
-#include "transfer/snapshot_source.h"
+#include <deque>
+
+#include "transfer/stream_sender.h"
 
 namespace ftnat::transfer {
 
 class SnapshotSender final : public Task {
  public:
-  SnapshotSender(SnapshotSource& source, NodeIndex receiver) : source_(source), receiver_(receiver) {}
+  SnapshotSender(SnapshotSource& source, NodeIndex receiver, std::size_t extra_stream_count)
+      : source_(source), receiver_(receiver), streams_(extra_stream_count) {}
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
@@ -20,6 +20,10 @@ class SnapshotSender final : public Task {
   // abandoned that one or has crashed.
   void queue_request(std::unique_ptr<group::BulkChannel> channel, const SnapshotRequest& request,
                      MonotonicNs now_ns);
+  // Any thread. Adds `channel` to the running transfer, or closes it if `request` is for another one.
+  void queue_stream(std::unique_ptr<group::BulkChannel> channel, const StreamRequest& request);
+  // The caller runs these tasks too.
+  [[nodiscard]] std::deque<StreamSender>& get_streams() { return streams_; }
 
  private:
   struct Transfer {
@@ -29,13 +33,17 @@ class SnapshotSender final : public Task {
     MonotonicNs next_keepalive_ns = 0;
     group::BulkTimeout timeout;
     std::unique_ptr<RunningSnapshot> snapshot;
-    bool has_sent_start = false;
+    std::optional<std::uint64_t> start_checksum;  // Once the start chunk is sent.
+    std::size_t extra_stream_count = 0;
     std::optional<std::vector<std::uint8_t>> audit_cursor;
     std::size_t sent_cursor_bytes = 0;
     std::vector<std::uint8_t> cursor_chunk;
   };
   enum class Outcome : std::uint8_t { kSentChunk, kAwaitsChannel, kAwaitsSnapshot, kEnded };
+  using NewStream = std::pair<std::unique_ptr<group::BulkChannel>, StreamRequest>;
 
+  void start_stream(NewStream stream);
+  void end_transfer();
   Outcome advance_transfer(Transfer& transfer, MonotonicNs now_ns);
   // See RunningSnapshot::poll_chunk(). It also starts the snapshot.
   std::optional<Bytes> poll_chunk(Transfer& transfer, MonotonicNs now_ns);
@@ -46,7 +54,9 @@ class SnapshotSender final : public Task {
   const NodeIndex receiver_;
   std::mutex mutex_;
   std::optional<Transfer> new_transfer_ GUARDED_BY(mutex_);
+  std::vector<NewStream> new_streams_ GUARDED_BY(mutex_);
   std::optional<Transfer> transfer_;
+  std::deque<StreamSender> streams_;
   Outcome outcome_ = Outcome::kEnded;  // Of the last step.
 };
 

@@ -22,16 +22,25 @@ bool RunningSnapshot::is_cut_complete() {
 std::optional<Bytes> RunningSnapshot::poll_chunk() {
   const bool can_scan = is_cut_complete();
   std::optional<Bytes> chunk;
-  const auto scan_chunk = [&] {
-    if (can_scan) chunk = scanner_.scan_chunk();
-  };
+  read_rows([&] {
+    if (can_scan) chunk = scanner_.try_scan_chunk();
+  });
+  return chunk;
+}
+
+Bytes RunningSnapshot::scan_rows_chunk(std::vector<std::uint8_t>& buffer) {
+  Bytes chunk;
+  read_rows([&] { chunk = scanner_.scan_rows_chunk(buffer); });
+  return chunk;
+}
+
+void RunningSnapshot::read_rows(const std::function<void()>& scan) const {
   if (follower_.state.get_status() == group::StateStatus::kMissing ||
-      !follower_.state.read_rows(identity_, scan_chunk)) {
+      !follower_.state.read_rows(identity_, scan)) {
     throw recovery::SnapshotError("the state was replaced during the snapshot");
   }
   if (follower_.state.has_lost_cut(capture_index_, get_info().position.batch))
     throw recovery::SnapshotError("the log lost the snapshot's cut");
-  return chunk;
 }
 
 void SnapshotSource::set_last_committed_position(LogPosition position) {

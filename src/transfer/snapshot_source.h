@@ -23,9 +23,12 @@ class SnapshotSource;
 // A snapshot in progress. Destroying it abandons the snapshot.
 class RunningSnapshot {
  public:
-  // Returns nothing while the rows do not yet contain all of the cut; then each chunk, which is valid until
-  // the next call; then an empty one. Throws SnapshotError if the snapshot cannot be completed.
+  // Returns nothing while the rows do not yet contain all of the cut, or other threads have the last slots;
+  // otherwise each chunk, which is valid until the next call; then an empty one. Throws SnapshotError if the
+  // snapshot cannot be completed.
   std::optional<Bytes> poll_chunk();
+  // For other threads, once poll_chunk() has returned a chunk. See SnapshotScanner::scan_rows_chunk().
+  Bytes scan_rows_chunk(std::vector<std::uint8_t>& buffer);
   [[nodiscard]] const recovery::SnapshotInfo& get_info() const { return scanner_.get_info(); }
   [[nodiscard]] std::uint64_t get_log_id() const { return identity_.log_id; }
 
@@ -35,6 +38,8 @@ class RunningSnapshot {
                   const replica::StateIdentity& identity, const recovery::SnapshotInfo& info);
 
   bool is_cut_complete();
+  // Calls scan() while the rows are those of the snapshot, and otherwise throws SnapshotError.
+  void read_rows(const std::function<void()>& scan) const;
 
   const LogFollower& follower_;
   PrimaryCuts& primary_;

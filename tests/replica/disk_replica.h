@@ -25,7 +25,9 @@ class DiskReplica final : public SteppedReplica {
                                }}),
         disk(std::move(before_write)),
         writer(create_config(snapshot_interval_s), store, source, follower, clock,
-               {.audit_sink = &audit_sink, .min_sync_window_bytes = kSyncWindowBytes}) {}
+               {.audit_sink = &audit_sink,
+                .min_sync_window_bytes = kSyncWindowBytes,
+                .max_queued_fetch_bytes = std::size_t{16} << 20}) {}
 
   // Runs a batch on the primary, and stores, commits and delivers it. Returns its index.
   BatchIndex append_batch() {

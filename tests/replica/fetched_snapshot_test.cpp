@@ -17,12 +17,11 @@ std::vector<std::uint8_t> create_chunk(recovery::ChunkKind kind, std::uint64_t i
 class FetchedSnapshotTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(FetchedSnapshotTest, SegmentsHaveEveryByteOnceAndOnlyTheLastEndsTheCopy) {
-  constexpr std::uint64_t kLogId = 7;
   constexpr std::uint64_t kChunkCount = 12;
   constexpr std::size_t kStartBytes = 1000;
-  FetchedSnapshot snapshot(kChunkCount * 2 * FetchedSnapshot::kSegmentBytes);
-  snapshot.start_copy(kLogId, {}, create_chunk(recovery::ChunkKind::kStart, 0, kStartBytes));
-  ASSERT_TRUE(snapshot.claim_copy(kLogId));
+  FetchedSnapshot snapshot(kChunkCount * 2 * FetchedSnapshot::kMinSegmentBytes);
+  snapshot.start_copy({}, create_chunk(recovery::ChunkKind::kStart, 0, kStartBytes));
+  ASSERT_TRUE(snapshot.claim_copy());
   std::vector<std::uint8_t> expected_bytes;
   std::vector<std::uint8_t> copied_bytes;
   std::unique_ptr<FetchedSnapshot::Segment> segment;
@@ -30,7 +29,7 @@ TEST_P(FetchedSnapshotTest, SegmentsHaveEveryByteOnceAndOnlyTheLastEndsTheCopy) 
     const bool is_last = index == kChunkCount;
     // The last chunk is longer than a segment.
     const auto chunk = create_chunk(is_last ? recovery::ChunkKind::kEnd : recovery::ChunkKind::kRows, index,
-                                    index * FetchedSnapshot::kSegmentBytes / (kChunkCount - 1));
+                                    index * FetchedSnapshot::kMinSegmentBytes / (kChunkCount - 1));
     snapshot.add_chunk(chunk);
     expected_bytes.insert(expected_bytes.end(), chunk.begin(), chunk.end());
     while ((is_last || index % GetParam() == 0) && snapshot.take_segment(segment)) {

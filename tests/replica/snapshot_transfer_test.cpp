@@ -19,7 +19,8 @@ constexpr std::int64_t kTransferMs = 200;  // Enough for one transfer, or for a 
 
 class SnapshotTransferTest : public testing::Test {
  protected:
-  SnapshotTransferTest() {
+  explicit SnapshotTransferTest(std::size_t extra_stream_count = 0)
+      : extra_stream_count_(extra_stream_count) {
     config_.standby = config::Standby::kCold;
     config_.cold_snapshot_interval_ms = kIncrementIntervalMs;
     network_.on_reply = [this](Message& chunk) {
@@ -27,8 +28,12 @@ class SnapshotTransferTest : public testing::Test {
       if (++chunk_count_ == corrupt_chunk_number_) chunk.back() ^= 1;
     };
     runner_.add_task(server_);
-    for (transfer::SnapshotSender& sender : server_.get_senders()) runner_.add_task(sender);
+    for (transfer::SnapshotSender& sender : server_.get_senders()) {
+      runner_.add_task(sender);
+      for (Task& stream : sender.get_streams()) runner_.add_task(stream);
+    }
     runner_.add_task(fetcher_);
+    for (Task& stream : fetcher_.get_streams()) runner_.add_task(stream);
     runner_.add_task(replica_.follower.replay);
     runner_.add_task(replica_.follower.dispatcher);
     fetcher_.set_primary(0);
@@ -85,6 +90,7 @@ class SnapshotTransferTest : public testing::Test {
     return probe.can_fetch_snapshot();
   }
 
+  const std::size_t extra_stream_count_;
   std::vector<BatchIndex> base_batches_;  // Of each snapshot that the primary has begun to send.
   int chunk_count_ = 0;
   int corrupt_chunk_number_ = 0;
@@ -98,17 +104,21 @@ class SnapshotTransferTest : public testing::Test {
   RecordingAuditSink audit_sink_;
   SteppedReplica replica_{runner_,
                           {.standby = config::Standby::kCold, .audit_sink = &audit_sink_, .random_seed = 2}};
-  transfer::BulkServer server_{network_, primary_.source, 0, [this](auto, Bytes request) {
-                                 other_requests_.emplace_back(request.begin(), request.end());
-                               }};
-  transfer::SnapshotFetcher fetcher_{
-      config_,
-      replica_.rows,
-      replica_.log,
-      replica_.follower,
-      network_,
-      runner_,
-      {.self = 1, .get_required_batch = [this] { return required_batch_; }, .staging_margin_bytes = 1 << 16}};
+  transfer::BulkServer server_{
+      network_, primary_.source, 0,
+      [this](auto, Bytes request) { other_requests_.emplace_back(request.begin(), request.end()); },
+      extra_stream_count_};
+  transfer::SnapshotFetcher fetcher_{config_,
+                                     replica_.rows,
+                                     replica_.log,
+                                     replica_.follower,
+                                     network_,
+                                     runner_,
+                                     {.self = 1,
+                                      .get_required_batch = [this] { return required_batch_; },
+                                      .staging_margin_bytes = 1 << 16,
+                                      .extra_stream_count = extra_stream_count_,
+                                      .min_bytes_for_streams = 0}};
 };
 
 TEST_F(SnapshotTransferTest, FetchesTheStateAndThenIncrementsAtTheInterval) {
@@ -394,6 +404,112 @@ TEST_F(SnapshotTransferTest, AFetchGivesUpOnADeposedSourceThatIsSilent) {
   fetcher_.set_primary(2);
   EXPECT_FALSE(run_until_status(StateStatus::kMissing, 490));
   EXPECT_TRUE(run_until_status(StateStatus::kMissing, 20));
+}
+
+// Connection 0 is the first channel of the first fetch, and the next three are its extra streams.
+class ExtraStreamTest : public SnapshotTransferTest {
+ protected:
+  static constexpr std::size_t kExtraStreamCount = 3;
+
+  ExtraStreamTest() : SnapshotTransferTest(kExtraStreamCount) {
+    network_.on_open = [this] { server_.wake(); };
+    for (int count = 0; count < 20; ++count) run_batch();
+  }
+
+  void run_into_streams() {
+    request_state();
+    ASSERT_TRUE(runner_.run_until(
+        [&] {
+          return network_.get_connection_count() > kExtraStreamCount &&
+                 network_.get_connection(kExtraStreamCount).reply_count != 0;
+        },
+        kTransferMs));
+  }
+};
+
+TEST_F(ExtraStreamTest, EveryStreamCarriesRowsWithinTheWindowOfOne) {
+  fetch_state();
+  ASSERT_EQ(network_.get_connection_count(), 1 + kExtraStreamCount);
+  for (std::size_t index = 0; index <= kExtraStreamCount; ++index) {
+    EXPECT_GT(network_.get_connection(index).reply_count, 2);
+    EXPECT_EQ(network_.get_connection(index).share, 0.25);
+  }
+}
+
+TEST_F(ExtraStreamTest, WaitsForAStreamThatIsLate) {
+  run_into_streams();
+  network_.get_connection(1).is_stalled = true;
+  EXPECT_FALSE(run_until_status(StateStatus::kReady, 1900));
+  network_.get_connection(1).is_stalled = false;
+  check_replica_catches_up();
+  EXPECT_EQ(base_batches_.size(), 1);
+}
+
+TEST_F(ExtraStreamTest, AStalledStreamFailsTheFetchAndTheNextHasOneStream) {
+  run_into_streams();
+  network_.get_connection(1).is_stalled = true;
+  ASSERT_TRUE(run_until_status(StateStatus::kMissing, 2000 + kTransferMs));
+  fetch_state();
+  EXPECT_EQ(network_.get_connection_count(), 2 + kExtraStreamCount);
+  fetch_state();
+  EXPECT_EQ(network_.get_connection_count(), 3 + 2 * kExtraStreamCount);
+}
+
+TEST_F(ExtraStreamTest, ALostChunkFailsTheFetch) {
+  run_into_streams();
+  network_.get_connection(2).is_stalled = true;
+  runner_.run_for(2);
+  ASSERT_FALSE(network_.get_connection(2).queues[1].empty());
+  network_.get_connection(2) = {.is_closed = true};
+  ASSERT_TRUE(run_until_status(StateStatus::kMissing));
+  fetch_state();
+}
+
+TEST_F(ExtraStreamTest, ACorruptOrRepeatedChunkFailsTheFetch) {
+  for (const bool is_repeated : {false, true}) {
+    const std::size_t index = network_.get_connection_count() + 1;
+    request_state();
+    ASSERT_TRUE(runner_.run_until([&] { return network_.get_connection_count() > index; }, kTransferMs));
+    network_.get_connection(index).is_stalled = true;
+    std::deque<Message>& queue = network_.get_connection(index).queues[1];
+    ASSERT_TRUE(runner_.run_until([&] { return !queue.empty(); }, kTransferMs));
+    if (is_repeated) queue.push_back(queue.front());
+    if (!is_repeated) queue.front().back() ^= 1;
+    network_.get_connection(index).is_stalled = false;
+    ASSERT_TRUE(run_until_status(StateStatus::kMissing));
+  }
+  fetch_state();
+}
+
+// As one of release 0.5.0 does.
+TEST_F(ExtraStreamTest, ASenderMayCloseTheStreams) {
+  network_.max_connection_count = 1;
+  fetch_state();
+  EXPECT_EQ(network_.get_connection_count(), 1 + kExtraStreamCount);
+  EXPECT_EQ(network_.get_connection(0).share, 1);
+  EXPECT_EQ(base_batches_.size(), 1);
+}
+
+TEST_F(ExtraStreamTest, AStreamOfAnotherSnapshotGetsNoChunk) {
+  request_state();
+  ASSERT_TRUE(runner_.run_until([&] { return chunk_count_ != 0; }, kTransferMs));
+  network_.get_connection(0).is_stalled = true;
+  const auto channel = network_.open_bulk_channel(0);
+  ASSERT_TRUE(
+      channel->try_send(get_object_bytes(transfer::StreamRequest{.receiver = 1, .start_checksum = 1})));
+  runner_.run_for(5);
+  EXPECT_THROW(channel->try_receive(), std::runtime_error);
+  network_.get_connection(0).is_stalled = false;
+  EXPECT_TRUE(run_until_status(StateStatus::kReady));
+}
+
+TEST_F(ExtraStreamTest, AFetchThatOutlastsTheLogContinuesWithAnIncrement) {
+  run_into_streams();
+  const BatchIndex cut = primary_.log.get_last_batch();
+  for (int count = 0; count < 5; ++count) run_primary_batch();
+  request_state();
+  check_replica_catches_up();
+  EXPECT_EQ(base_batches_, (std::vector<BatchIndex>{0, cut}));
 }
 
 }  // namespace
