@@ -3,15 +3,35 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/clock.h"
+
 namespace ftnat {
+namespace {
+
+// The next run_tasks() often follows within a task's duration, and a sleep with its wake-up costs about this
+// much CPU time in a virtual machine.
+constexpr MonotonicNs kSignalPollNs = 50 * kMicrosecondNs;
+
+// Returns whether there was a signal within kSignalPollNs.
+bool poll_signal(Event& wakeup) {
+  const MonotonicNs end_ns = get_monotonic_ns() + kSignalPollNs;
+  for (SpinWait wait; !wakeup.take_signal(); wait.pause()) {
+    if (get_monotonic_ns() >= end_ns) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 void ThreadPool::run_tasks(std::size_t task_count, std::size_t thread_count, std::span<const int> cpus,
-                           const TaskFunction& run_task) {
+                           const TaskFunction& run_task, std::size_t borrowed_count,
+                           std::span<const int> borrowed_cpus) {
   if (task_count == 1) return run_task(0, 0);
   run_task_ = &run_task;
   unfinished_count_ = task_count;
   unstarted_count_ = task_count;
-  if (thread_count > 1) wake_threads(thread_count - 1, cpus);
+  if (thread_count > 1) wake_threads(own_threads_, thread_count - 1, cpus);
+  wake_threads(borrowed_threads_, borrowed_count, borrowed_cpus);
   while (try_run_task_as(0)) {
   }
   for (SpinWait wait; unfinished_count_ != 0;) wait.pause();
@@ -39,25 +59,28 @@ bool ThreadPool::try_run_task_as(std::size_t thread_index) {
   return true;
 }
 
-void ThreadPool::wake_threads(std::size_t count, std::span<const int> cpus) {
-  if (threads_.size() < count || !std::ranges::equal(cpus, cpus_)) {
-    while (threads_.size() < count) {
-      PoolThread& added = threads_.emplace_back();
-      added.thread = std::jthread(std::bind_front(&ThreadPool::serve_tasks, this, std::ref(added.wakeup)));
+void ThreadPool::wake_threads(ThreadSet& set, std::size_t count, std::span<const int> cpus) {
+  if (count == 0) return;
+  if (set.threads.size() < count || !std::ranges::equal(cpus, set.cpus)) {
+    while (set.threads.size() < count) {
+      PoolThread& added = set.threads.emplace_back();
+      added.thread = std::jthread(
+          std::bind_front(&ThreadPool::serve_tasks, this, std::ref(added.wakeup), set.is_borrowed));
     }
-    cpus_.assign(cpus.begin(), cpus.end());
-    for (PoolThread& entry : threads_) pin_thread(entry.thread.native_handle(), cpus);
+    set.cpus.assign(cpus.begin(), cpus.end());
+    for (PoolThread& entry : set.threads) pin_thread(entry.thread.native_handle(), cpus);
   }
-  for (std::size_t index = 0; index < count; ++index) threads_[index].wakeup.signal();
+  for (std::size_t index = 0; index < count; ++index) set.threads[index].wakeup.signal();
 }
 
-void ThreadPool::serve_tasks(Event& wakeup, const std::stop_token& stop_token) {
+void ThreadPool::serve_tasks(Event& wakeup, bool is_borrowed, const std::stop_token& stop_token) {
   configure_thread(thread_name_, {});
   const std::stop_callback on_stop(stop_token, [&wakeup] { wakeup.signal(); });
   while (!stop_token.stop_requested()) {
-    wakeup.wait_for(std::chrono::hours(1));
-    while (try_run_task()) {
-    }
+    if (is_borrowed || !poll_signal(wakeup)) wakeup.wait_for(std::chrono::hours(1));
+    do {
+      if (is_borrowed) std::this_thread::yield();
+    } while (try_run_task());
   }
 }
 

@@ -27,8 +27,11 @@ class ThreadPool {
   // Calls run_task for each index below task_count. The caller has thread index 0, and wakes thread_count - 1
   // of the pool's threads, which run on `cpus` if there are any. It waits only for tasks that have started,
   // so a thread that gets no CPU delays nothing.
+  // It also wakes borrowed_count threads on borrowed_cpus, which a polling thread may be using. Those yield
+  // before each task, so they take tasks mostly while their CPUs are otherwise idle.
   void run_tasks(std::size_t task_count, std::size_t thread_count, std::span<const int> cpus,
-                 const TaskFunction& run_task);
+                 const TaskFunction& run_task, std::size_t borrowed_count = 0,
+                 std::span<const int> borrowed_cpus = {});
   // For any thread. Runs one task of the current run_tasks(), if one is left. Never blocks.
   bool try_run_task();
   // For any thread.
@@ -40,9 +43,15 @@ class ThreadPool {
     std::jthread thread;
   };
 
+  struct ThreadSet {
+    const bool is_borrowed;
+    std::vector<int> cpus;
+    std::deque<PoolThread> threads;
+  };
+
   bool try_run_task_as(std::size_t thread_index);
-  void wake_threads(std::size_t count, std::span<const int> cpus);
-  void serve_tasks(Event& wakeup, const std::stop_token& stop_token);
+  void wake_threads(ThreadSet& set, std::size_t count, std::span<const int> cpus);
+  void serve_tasks(Event& wakeup, bool is_borrowed, const std::stop_token& stop_token);
 
   const std::string thread_name_;
   // These three are sequentially consistent: they pass run_task_, and the tasks' data, between threads.
@@ -50,8 +59,9 @@ class ThreadPool {
   std::atomic<std::size_t> unfinished_count_{0};
   std::atomic<std::uint64_t> free_indexes_;
   const TaskFunction* run_task_ = nullptr;
-  alignas(kCacheLineBytes) std::vector<int> cpus_;  // Of threads_.
-  std::deque<PoolThread> threads_;                  // Last, so that they end first.
+  // These two are last, so that their threads end first.
+  alignas(kCacheLineBytes) ThreadSet own_threads_{.is_borrowed = false};
+  ThreadSet borrowed_threads_{.is_borrowed = true};
 };
 
 }  // namespace ftnat

@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kMaxBytesPerThread = std::size_t{512} << 10;
 constexpr std::size_t kMinBytesPerThread = std::size_t{48} << 10;
 constexpr std::size_t kMinBytesPerDivision = std::size_t{96} << 10;
-// About 70 us, for which a worker that runs a lane leaves its packets waiting.
+// About two groups of records.
 constexpr std::size_t kMinBytesPerLane = std::size_t{12} << 10;
 // A thread that starts late then leaves part of its share to the others.
 constexpr std::size_t kLanesPerThread = 4;
@@ -32,6 +32,11 @@ bool has_valid_slot(nat::RowRecordView record, bool has_batch_slots, std::size_t
   if (!has_batch_slots || header.parts.connection_change == nat::ConnectionChange::kNone)
     return !header.has_slot && !header.is_connection_event;
   return header.has_slot && record.get_slot_part().slot - 1 < slot_count - 1;
+}
+
+void prefetch_first_group(std::span<const LoggedRecord> records) {
+  for (const LoggedRecord& record : records.first(std::min(records.size(), nat::kPrefetchGroupSize)))
+    record.view.prefetch_bytes(nat::kTypicalStateRecordBytes);
 }
 
 // The object that orders a record first: its row, or else its subscriber.
@@ -60,7 +65,8 @@ bool LogApplier::apply_batches(std::span<const log::BatchView> batches, const Re
     if (first.kind == log::BatchKind::kPolicy) {
       if (!apply_policy_batch(batches[0])) return false;
     } else {
-      const std::size_t max_round_bytes = get_max_round_bytes(first, options.thread_count);
+      const std::size_t max_round_bytes =
+          get_max_round_bytes(first, options.thread_count + options.borrowed_thread_count);
       std::size_t size_bytes = first.size_bytes;
       for (; count < batches.size(); ++count) {
         const log::BatchHeader header = batches[count].get_header();
@@ -137,12 +143,19 @@ nat::RuleCompiler::Result LogApplier::compile_staged_rules() {
 bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                              const ReplayOptions& options) {
   if (state_.share_policy() == nullptr) return false;
-  const std::size_t thread_count =
-      std::min({options.thread_count, state_.get_writer_count(), size_bytes / kMinBytesPerThread + 1});
-  const std::size_t lane_count = thread_count == 1 && !options.always_divides
-                                     ? 1
-                                     : std::clamp<std::size_t>(size_bytes / kMinBytesPerLane, 1,
-                                                               state_.get_writer_count() * kLanesPerThread);
+  const std::size_t thread_count = std::min({options.thread_count + options.borrowed_thread_count,
+                                             state_.get_writer_count(), size_bytes / kMinBytesPerThread + 1});
+  const auto run_tasks = [&](std::size_t task_count, const ThreadPool::TaskFunction& run_task) {
+    const std::size_t own_count = std::min(thread_count, options.thread_count);
+    pool_.run_tasks(task_count, own_count, options.cpus, run_task, thread_count - own_count,
+                    options.borrowed_cpus);
+  };
+  const std::size_t lane_count =
+      thread_count == 1 && !options.always_divides
+          ? 1
+          : std::clamp<std::size_t>(
+                size_bytes / kMinBytesPerLane, 1,
+                (options.always_divides ? state_.get_writer_count() : thread_count) * kLanesPerThread);
   const auto divisions =
       get_first_elements(divisions_, std::min(thread_count, size_bytes / kMinBytesPerDivision + 1));
   const auto lanes = get_first_elements(lanes_, lane_count);
@@ -150,22 +163,19 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   may_execute_ = execute_record_ != nullptr && header.get_rules_id() == state_.rules_id;
   last_complete_batch_ = lane_count == 1 ? kMaxBatchIndex : header.position.batch - 1;
   std::atomic<bool> is_valid = true;  // The pool orders all other data.
-  pool_.run_tasks(divisions.size(), thread_count, options.cpus,
-                  [&](std::size_t index, std::size_t /*thread_index*/) {
-                    const std::size_t first = batches.size() * index / divisions.size();
-                    const std::size_t end = batches.size() * (index + 1) / divisions.size();
-                    if (!divide_records(batches.subspan(first, end - first), lane_count, divisions[index]))
-                      is_valid = false;
-                  });
+  run_tasks(divisions.size(), [&](std::size_t index, std::size_t /*thread_index*/) {
+    const std::size_t first = batches.size() * index / divisions.size();
+    const std::size_t end = batches.size() * (index + 1) / divisions.size();
+    if (!divide_records(batches.subspan(first, end - first), lane_count, divisions[index])) is_valid = false;
+  });
   if (!is_valid) return false;
-  pool_.run_tasks(lane_count, thread_count, options.cpus, [&](std::size_t index, std::size_t writer) {
+  run_tasks(lane_count, [&](std::size_t index, std::size_t writer) {
     lanes[index].waiting.clear();
     lanes[index].deferred.clear();
     lanes[index].deferred_subscribers.clear();
     lanes[index].pending_subscribers = {};
-    for (Division& division : divisions) {
-      if (is_valid && !execute_records(division.lane_records[index], lanes[index], writer)) is_valid = false;
-    }
+    if (is_valid && !execute_records(join_lane_records(divisions, index, writer), lanes[index], writer))
+      is_valid = false;
   });
   for (const Division& division : divisions) {
     for (const RecordList& records : std::span(division.lane_records).first(lane_count))
@@ -207,13 +217,32 @@ bool LogApplier::apply_round(std::span<const log::BatchView> batches, std::size_
   return is_valid;
 }
 
+// One division has only a few records of each lane, and the cache misses of a short group hardly overlap.
+std::span<LoggedRecord> LogApplier::join_lane_records(std::span<Division> divisions, std::size_t lane_index,
+                                                      std::size_t writer) {
+  if (divisions.size() == 1) return divisions[0].lane_records[lane_index];
+  RecordList& joined = joined_records_[writer];
+  joined.clear();
+  for (const Division& division : divisions) prefetch_for_read(&division.lane_records[lane_index]);
+  for (const Division& division : divisions) {
+    const RecordList& records = division.lane_records[lane_index];
+    for (std::size_t index = 0; index < records.size(); index += kCacheLineBytes / sizeof(LoggedRecord))
+      prefetch_for_read(&records[index]);
+  }
+  for (const Division& division : divisions) {
+    const RecordList& records = division.lane_records[lane_index];
+    joined.insert(joined.end(), records.begin(), records.end());
+  }
+  return joined;
+}
+
 bool LogApplier::execute_records(std::span<LoggedRecord> records, Lane& lane, std::size_t writer) {
+  prefetch_first_group(records);
   while (!records.empty()) {
     const RecordGroup group(records.first(std::min(records.size(), nat::kPrefetchGroupSize)),
                             lane.pending_subscribers);
     records = records.subspan(group.records.size());
-    for (const LoggedRecord& next : records.first(std::min(records.size(), nat::kPrefetchGroupSize)))
-      next.view.prefetch_bytes(nat::kTypicalStateRecordBytes);
+    prefetch_first_group(records);
     if (!execute_group(group, lane, writer)) return false;
   }
   return execute_waiting_records(lane, writer);

@@ -21,6 +21,9 @@ struct ReplayOptions {
   std::vector<int> cpus;          // For the threads other than the caller's. Empty: not pinned.
   bool always_divides = false;    // Into lanes, even for one thread.
   bool has_low_priority = false;  // For a load on the workers' CPUs, which another node may share.
+  // Beyond thread_count, and only for a LogApplier. See ThreadPool::run_tasks().
+  std::size_t borrowed_thread_count = 0;
+  std::vector<int> borrowed_cpus;
 
   // Returns function(). With has_low_priority it runs on a thread that has that and `cpus`, which the threads
   // that it starts inherit.
@@ -87,6 +90,8 @@ class LogApplier {
                                                 std::size_t thread_count) const;
   bool apply_round(std::span<const log::BatchView> batches, std::size_t size_bytes,
                    const ReplayOptions& options);
+  std::span<LoggedRecord> join_lane_records(std::span<Division> divisions, std::size_t lane_index,
+                                            std::size_t writer);
   // Each of these five returns false if a record is invalid.
   bool divide_records(std::span<const log::BatchView> batches, std::size_t lane_count,
                       Division& division) const;
@@ -106,6 +111,8 @@ class LogApplier {
   BatchIndex last_complete_batch_ = 0;  // As every lane may assume.
   std::vector<Division> divisions_;
   std::vector<Lane> lanes_;
+  // By writer: the records of the lane that it runs, from all divisions.
+  std::vector<RecordList> joined_records_{state_.get_writer_count()};
   LogPosition compiled_position_;
   std::shared_ptr<nat::Policy>
       compiled_policy_;  // Of the batch at compiled_position_. Null if it is invalid.

@@ -42,6 +42,8 @@ class LogBackpressure {
     const bool is_shedding = detector_.update(now_ns, served, has_backlog, [backlog] { return backlog; });
     end_ns_.set(is_shedding ? now_ns + kLifetimeNs : 0);
   }
+  // For the task. Whether an overload lasts, even if the backlog is too short to refuse anything now.
+  [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return detector_.is_overloaded(now_ns); }
   // For any thread.
   [[nodiscard]] bool is_active(MonotonicNs now_ns) const { return now_ns < end_ns_.get(); }
 

@@ -22,7 +22,7 @@ class ReplayDriver final : public Task {
     config::Replay replay = config::Replay::kApply;  // A cold replica always executes.
     recovery::ReplayOptions takeover_replay;    // On the workers' CPUs, which are idle on a cold replica.
     recovery::ReplayOptions background_replay;  // On the task's own CPUs.
-    recovery::ReplayOptions lagging_replay;     // On those and the workers', if those do not keep up.
+    recovery::ReplayOptions lagging_replay;     // The same, and it borrows the workers' CPUs.
     // The CPU time of the thread that runs the task. Any thread calls it.
     std::function<MonotonicNs()> read_cpu_time_ns;
     // A step calls it when a promotion has brought the rows to the end of the log.
@@ -96,8 +96,10 @@ class ReplayDriver final : public Task {
   bool undo_lost_tail();
   bool catch_up();
   void promote();
+  [[nodiscard]] std::size_t estimate_lag_records() const;
+  [[nodiscard]] bool has_long_lag() const;
   // Each of these three returns whether it has read any batch.
-  bool replay_hot(MonotonicNs now_ns);
+  bool replay_hot();
   bool replay_cold();
   bool replay_batches(BatchIndex last_batch, std::size_t max_bytes, const recovery::ReplayOptions& options);
 
@@ -113,7 +115,6 @@ class ReplayDriver final : public Task {
   // These two are of the batches that were last replayed.
   std::size_t step_bytes_ = 1;
   double records_per_byte_ = 0;
-  MonotonicNs worker_cpu_use_end_ns_ = 0;
   // A cold replica replays up to this batch, as long as the log has this ID.
   BatchIndex cold_end_batch_ = 0;
   std::uint64_t cold_log_id_ = 0;

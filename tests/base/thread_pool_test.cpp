@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <latch>
 #include <numeric>
 #include <random>
@@ -67,6 +68,26 @@ TEST(ThreadPool, AnEmptyCpuListEndsAnEarlierRestriction) {
   EXPECT_EQ(count_cpus_by_thread({first_cpu})[1], 1);
   const std::vector<int> cpu_counts = count_cpus_by_thread({});
   EXPECT_EQ(cpu_counts[1], cpu_counts[0]);
+}
+
+TEST(ThreadPool, OnlyBorrowedThreadsRunOnTheBorrowedCpus) {
+  cpu_set_t allowed_cpus{};
+  ASSERT_EQ(sched_getaffinity(0, sizeof allowed_cpus, &allowed_cpus), 0);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed_cpus)) cpus.push_back(cpu);
+  }
+  constexpr std::size_t kThreadCount = 4;
+  std::latch all_started(kThreadCount);
+  std::vector<int> thread_cpus(kThreadCount);
+  const auto record_cpu = [&](std::size_t /*task_index*/, std::size_t thread_index) {
+    all_started.arrive_and_wait();
+    thread_cpus.at(thread_index) = sched_getcpu();
+  };
+  ThreadPool("test", kThreadCount)
+      .run_tasks(kThreadCount, 2, std::span(cpus).first(1), record_cpu, 2, std::span(cpus).last(1));
+  std::sort(thread_cpus.begin() + 1, thread_cpus.end());
+  EXPECT_EQ(thread_cpus, (std::vector{thread_cpus[0], cpus.front(), cpus.back(), cpus.back()}));
 }
 
 TEST(ThreadPool, WaitingForAStalledThreadIsNoProgress) {

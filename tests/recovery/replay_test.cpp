@@ -74,7 +74,9 @@ TEST_P(ReplayTest, GivesTheSameDigestOnAnyThreadCount) {
       EXPECT_EQ(count_packets(replica), primary_.passed_count);
 
       nat::NatState applier(primary_.state.layout, ConcurrentNat::kWorkerCount);
-      ASSERT_TRUE(Replayer(applier, ReplayMode::kApply).replay(log, {.thread_count = thread_count}));
+      ASSERT_TRUE(Replayer(applier, ReplayMode::kApply)
+                      .replay(log, {.thread_count = (thread_count + 1) / 2,
+                                    .borrowed_thread_count = thread_count / 2}));
       EXPECT_EQ(applier.compute_digest(), primary_.state.compute_digest()) << thread_count << " threads";
 
       nat::NatState restarted(primary_.state.layout, ConcurrentNat::kWorkerCount);

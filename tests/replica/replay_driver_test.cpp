@@ -146,6 +146,47 @@ TEST(HotReplayTest, PollsWhileBatchesArriveAndIsWokenOnceIdle) {
   EXPECT_FALSE(is_woken_by_commit());
 }
 
+// Each step takes 1 ms of simulated time.
+class ReplayBackpressureTest : public testing::Test {
+ protected:
+  // At `load` times replay's speed. Returns for how many milliseconds the node asked for refusals.
+  int run_load(int duration_ms, std::size_t load) {
+    constexpr std::size_t kStepBytes = std::size_t{160} << 10;
+    int overloaded_ms = 0;
+    for (int step = 0; step < duration_ms; ++step) {
+      EXPECT_TRUE(append_traffic(source_, load * kStepBytes, 1));
+      node_.receive_log(source_);
+      node_.commit_log();
+      replay_.report_commit();
+      replay_.step(std::exchange(node_.clock.now_ns, node_.clock.now_ns + kMillisecondNs));
+      overloaded_ms += replay_.is_overloaded(node_.clock.now_ns) ? 1 : 0;
+    }
+    return overloaded_ms;
+  }
+  void SetUp() override {
+    ASSERT_TRUE(append_traffic(node_, 0));
+    run_load(2, 0);
+  }
+
+  LogNode source_{config::Standby::kCold, 64 * kMebibyte};
+  LogNode node_{config::Standby::kHot, 64 * kMebibyte};
+  ReplayDriver& replay_ = node_.follower.replay;
+};
+
+TEST_F(ReplayBackpressureTest, HalfOfTheSpeedForFortyMillisecondsRefusesNothing) {
+  EXPECT_EQ(run_load(40, 2) + run_load(50, 0), 0);
+  EXPECT_EQ(replay_.get_lag_bytes(), 0);
+}
+
+TEST_F(ReplayBackpressureTest, ALastingOverloadRefusesUntilTheBacklogIsShort) {
+  EXPECT_GT(run_load(75, 2), 0);
+  while (run_load(1, 0) > 0) {
+  }
+  EXPECT_GT(replay_.get_lag_bytes(), 0);
+  run_load(7, 0);
+  EXPECT_EQ(replay_.get_lag_bytes(), 0);
+}
+
 // A snapshot is installed only once the log has reached its cut, so a full log would never be released.
 TEST(ColdReplayTest, ReplaysWhenItsLogFills) {
   LogNode node(config::Standby::kCold, kMebibyte);
