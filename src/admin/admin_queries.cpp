@@ -236,10 +236,10 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
         !is_active && has_pinned_blocks ? 0 : std::min(owned_count, state.pool.count_spare_blocks(index));
     add_count(index, &metrics::PoolCounts::spare_blocks, spare_count);
     // Spare blocks fill at most 90% of an address, so those taken since the recovery raise no false alarm.
-    // A block that an idle subscriber had reserved whole has no port for TCP until the quarantine ends.
+    // An idle subscriber reserves a block of one or two ports whole, so TCP lacks it until the quarantine
+    // ends.
     const bool has_withheld_blocks =
-        policy.get_recovery().is_active(now) &&
-        policy.get_blocks().find_address_range(index).block_size <= 2 * nat::Reservations::kMinSetSize;
+        policy.get_recovery().is_active(now) && policy.get_blocks().find_address_range(index).block_size <= 2;
     if (has_pinned_blocks || has_withheld_blocks)
       add_count(index, &metrics::PoolCounts::unavailable_blocks, spare_count);
     if (is_active) {

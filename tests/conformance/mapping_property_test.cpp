@@ -20,6 +20,7 @@ class MappingProperty : public Stateful {
   void run_seed(std::uint64_t seed) {
     random_.seed(seed);
     flows_.clear();
+    resting_flows_.clear();
     pcp_mappings_.clear();
     forwards_.clear();
     previous_records_.clear();
@@ -201,6 +202,15 @@ class MappingProperty : public Stateful {
     return std::nullopt;
   }
 
+  [[nodiscard]] bool is_remote_host_taken(Protocol protocol, Ipv4Address address, Endpoint remote) const {
+    return find_flow(protocol, {address}, remote) ||
+           std::ranges::any_of(resting_flows_, [&](const auto& entry) {
+             const auto& [key, flow] = entry;
+             return std::get<0>(key) == protocol && flow.external.address == address &&
+                    std::get<2>(key) == remote;
+           });
+  }
+
   // Returns whether the first GRE or ESP packet `request` passed.
   bool check_portless_opening(const PacketSpec& request) {
     const Ipv4Address subscriber = request.source.address;
@@ -208,15 +218,15 @@ class MappingProperty : public Stateful {
     for (const std::uint32_t index : {0, 1}) {
       const Ipv4Address address{get_pool(subscriber).address.value + index};
       if (!may_use_address(subscriber, address)) continue;
-      allowed_verdicts.insert(find_flow(request.protocol, {address}, request.destination) ? "remote_in_use"
-                                                                                          : "pass");
+      allowed_verdicts.insert(
+          is_remote_host_taken(request.protocol, address, request.destination) ? "remote_in_use" : "pass");
     }
     const std::string verdict = send(request);
     EXPECT_TRUE(allowed_verdicts.contains(verdict)) << verdict;
     covered_cases.insert("GRE or ESP: " + verdict);
     if (verdict != "pass") return false;
     EXPECT_TRUE(may_use_address(subscriber, received.source.address));
-    EXPECT_FALSE(find_flow(request.protocol, received.source, request.destination));
+    EXPECT_FALSE(is_remote_host_taken(request.protocol, received.source.address, request.destination));
     known_externals_.push_back(received.source);
     return true;
   }
@@ -228,6 +238,9 @@ class MappingProperty : public Stateful {
     if (const auto flow = flows_.find(key); flow != flows_.end()) {
       if (request.protocol == Protocol::kTcp) return;  // tcp_property_test.cpp covers later segments.
       EXPECT_EQ(deliver(request).source, flow->second.external);
+    } else if (const auto resting = resting_flows_.extract(key)) {
+      covered_cases.insert("GRE or ESP to a resting host");
+      EXPECT_EQ(deliver(request).source, resting.mapped().external);
     } else if (has_ports(request.protocol)) {
       check_external(request.protocol, request.source, deliver(request).source);
     } else if (!check_portless_opening(request)) {
@@ -362,7 +375,9 @@ class MappingProperty : public Stateful {
     for (const auto& [key, external] : list_used_mappings())
       EXPECT_EQ(list_holders(key.first, external, {}), std::vector{key.second.address});
     std::ptrdiff_t portless_count = 0;
-    for (const auto& [key, flow] : flows_) {
+    std::map<FlowKey, Flow> rows = flows_;
+    rows.insert(resting_flows_.begin(), resting_flows_.end());
+    for (const auto& [key, flow] : rows) {
       const auto& [protocol, inside, remote] = key;
       if (has_ports(protocol)) continue;
       ++portless_count;
@@ -373,9 +388,14 @@ class MappingProperty : public Stateful {
 
   void check_expiry() {
     const auto has_expired = [this](const auto& entry) { return entry.second.last_round == round_; };
+    resting_flows_ = flows_;
+    std::erase_if(resting_flows_, [&](const auto& entry) {
+      return !has_expired(entry) || has_ports(std::get<0>(entry.first));
+    });
     std::erase_if(flows_, has_expired);
     std::erase_if(pcp_mappings_, has_expired);
-    EXPECT_EQ(get_state().slots.get_used_count(), flows_.size() + pcp_mappings_.size());
+    EXPECT_EQ(get_state().slots.get_used_count(),
+              flows_.size() + resting_flows_.size() + pcp_mappings_.size());
     previous_records_ = list_open_records();
   }
 
@@ -425,6 +445,8 @@ class MappingProperty : public Stateful {
   std::uint32_t round_ = 0;
   bool are_cones_closed_ = false;
   std::map<FlowKey, Flow> flows_;
+  std::map<FlowKey, Flow>
+      resting_flows_;  // Of GRE or ESP. port_block_quarantine covers one round after the expiry.
   std::map<MappingKey, PcpMapping> pcp_mappings_;
   std::vector<nat::StaticMapping> forwards_;
   std::vector<Endpoint> known_externals_;        // The targets of inbound packets, also after they are freed.
@@ -445,6 +467,7 @@ TEST_P(MappingProperty, EveryPacketAndAuditRecordFollowsTheMappings) {
                                                   "overflow port",
                                                   "GRE or ESP: pass",
                                                   "GRE or ESP: remote_in_use",
+                                                  "GRE or ESP to a resting host",
                                                   "inbound GRE or ESP",
                                                   "inbound through a MAP",
                                                   "inbound to a deleted or disabled MAP",

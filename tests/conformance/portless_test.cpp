@@ -1,5 +1,6 @@
 // GRE and ESP on shared addresses.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/errors.h"
 #include "nat/policy/policy_change.h"
@@ -49,6 +50,10 @@ TEST_P(Portless, OneSubscriberOfAnAddressHasARemoteHostAtATime) {
   EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
   pass_time(42);
   EXPECT_EQ(send(reply), "unsolicited");
+  pass_time(115);  // The remote host rests for port_block_quarantine.
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  EXPECT_EQ(send(reply), "unsolicited");
+  pass_time(5);
   deliver(make_esp(kSubscriberB, kServer));
   EXPECT_EQ(deliver(reply).destination.address, kSubscriberB.address);
   std::vector<std::pair<nat::NatEventKind, Ipv4Address>> holders;
@@ -84,7 +89,7 @@ TEST_P(Portless, DiagnosticsAttributeAnOutsideFrameByItsRemoteAddress) {
 TEST_P(Portless, OnlyTheOpeningIsAConnectionRecord) {
   settings.log_connections = true;
   const PacketSpec sent = deliver(make_esp(kSubscriberA, kServer));
-  pass_time(341);
+  pass_time(461);
   const std::vector<nat::ConnectionEvent> events = get_connection_events();
   ASSERT_EQ(events.size(), 1);
   EXPECT_EQ(std::tuple(events[0].inside.address, events[0].external.address, events[0].remote.address),
@@ -129,8 +134,48 @@ TEST_P(Portless, ARecoveryKeepsTheRemoteHostOfAnEndedConnectionToo) {
   EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
   deliver(request);
   end_connection(key);  // No lost packet follows this one.
+  pass_time(119);
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
   pass_time(5);
   deliver(make_esp(kSubscriberB, kServer));
+}
+
+TEST_P(Portless, ARestingRemoteHostServesItsLastSubscriber) {
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  const Ipv4Address address = deliver(request).source.address;
+  pass_time(400);
+  const PacketSpec sent = deliver(request);
+  EXPECT_EQ(sent.source.address, address);
+  EXPECT_EQ(deliver(make_reply(sent)).destination.address, kSubscriberA.address);
+}
+
+TEST_P(Portless, AnExemptionEndsTheRestOfARemoteHost) {
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  deliver(request);
+  pass_time(341);
+  settings.exempt_destinations = {{kServer.address, 32}};
+  reload_settings();
+  pass_time(2);
+  EXPECT_EQ(deliver(request).source.address, kSubscriberA.address);
+}
+
+// The row would keep the subscriber's tunnel from its new address.
+TEST_P(Portless, ExpectedFailureARemoteHostDoesNotRestIfItsSubscriberMustLeaveTheAddress) {
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  deliver(request);
+  settings.pools = {{.name = "other", .prefixes = {make_prefix("198.51.100.1/32")}}};
+  set_external_prefixes(settings, {{kFirstExternal, 32}});
+  nat::SubscriberClass keys = make_class(settings);
+  keys.name = keys.pool = "other";
+  keys.subscribers = {{kSubscriberA.address, 32}};
+  settings.classes = {keys};
+  reload_settings();
+  end_connection(packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside));
+  pass_time(5);
+  EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
+  const std::string verdict = send(make_esp(kSubscriberB, kServer));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "remote_in_use"), "verdict");
 }
 
 TEST_P(Portless, ALiveConnectionKeepsItsSubscriberPaired) {

@@ -18,6 +18,25 @@ TEST_F(BackgroundPass, ReachesTheLastSubscriberWhileEveryMillisecondHasAReload) 
   EXPECT_EQ(count_subscriber_blocks(2047), 1);
 }
 
+// The rates are 3,200 and 200 subscribers a millisecond. With unknown ports each takes a block.
+TEST_F(BackgroundPass, RenewsReservedPortsAfterARecoveryFasterThanItTakesBlocks) {
+  constexpr std::uint32_t kSubscriberCount = 32'768;
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 17}};
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 24}};
+  for (const bool has_unknown_ports : {false, true}) {
+    start_nat();
+    run_idle(200);
+    start_recovery(has_unknown_ports);
+    events_.clear();
+    run_idle(15, 1);
+    const auto event_count = static_cast<std::uint32_t>(events_.size());
+    EXPECT_NEAR(event_count, has_unknown_ports ? 4000 : 0, 1000);
+    EXPECT_EQ(count_refusals(0, kSubscriberCount, 1), 0);
+    EXPECT_EQ(nat_->get_executor().get_disk_wait_count(),
+              has_unknown_ports ? kSubscriberCount - event_count : 0);
+  }
+}
+
 TEST_F(BackgroundPass, FreesAHostOfALargeTableWithinTwoSeconds) {
   const Ipv6Prefix inside_prefix = parse_ipv6_prefix("2001:db8::/32").value();
   settings_.nat64 = {.prefix = parse_ipv6_prefix("64:ff9b::/96").value(),

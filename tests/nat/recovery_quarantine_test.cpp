@@ -174,6 +174,49 @@ TEST_F(PortQuarantine, ASpareBlockKeepsItsOwnerOnlyWhileLostPacketsMayLeave) {
   EXPECT_TRUE(nat_->get_executor().release_block(block, now_ + kRecoveryOverlapMs + 3 * kTickMs));
 }
 
+// The lost tail may have given each spare block a mapping.
+TEST_F(PortQuarantine, TheBlockOfALostMappingRestsLikeAnUnusedOne) {
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 20}};
+  settings_.timeouts.port_block_quarantine_ms = 20'000;
+  start_nat();
+  run_idle(100);
+  const std::uint32_t spare_count = get_pool().count_spare_blocks(0);
+  start_recovery();
+  run_idle(19'900, 100);
+  EXPECT_EQ(count_refusals(3000, kBlockCount, 1), spare_count);
+  run_idle(500, 100);
+  EXPECT_EQ(count_refusals(3000, kBlockCount, 1), 0);
+}
+
+TEST_F(PortQuarantine, SmallSpareBlocksKeepMostPortsForTcp) {
+  for (const std::uint32_t block_size : {4, 8, 16, 32}) {
+    settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 18}};
+    settings_.port_block_size = block_size;
+    start_nat();
+    run_idle(200);
+    ASSERT_EQ(count_refusals(0, 1000, 1), 0);
+    start_recovery();
+    wait_for_releases();
+    EXPECT_EQ(count_refusals(0, kDynamicPortCount / block_size, 1, 1), 0) << "port_block_size " << block_size;
+  }
+}
+
+// Release 0.5.0 reserved 16 ports in a block of any size.
+TEST_F(PortQuarantine, TheReserverShrinksTheLargerSetsOfAnIdleSubscriber) {
+  settings_.port_block_size = 16;
+  start_nat();
+  run_idle(100);
+  NatState& state = nat_->get_state();
+  auto [row, batch] = state.subscribers.load(0);
+  SubscriberDetailRow details = state.subscriber_details.load(0).row;
+  row.first_set.bits = 0x00FF;
+  details.second_set.bits = 0xFF00;
+  state.subscribers.store(0, row, batch, 0);
+  state.subscriber_details.store(0, details, batch, 0);
+  run_idle(61'000, 100);
+  EXPECT_EQ(state.load_reservations(0).row.count_ports(), 4);
+}
+
 TEST_F(PortQuarantine, IdleIpv6SubscribersGiveWayToNewOnes) {
   const Ipv6Prefix prefix = parse_ipv6_prefix("2001:db8::/48").value();
   settings_.nat64 = {.prefix = parse_ipv6_prefix("64:ff9b::/96").value(),

@@ -112,6 +112,21 @@ TEST_F(UnknownPorts, AForwardAvoidsThePortsOfLostForwardsAndTheLowerHalf) {
   }
 }
 
+// The other two nodes may have added forwards, which take the highest free ports.
+TEST_F(UnknownPorts, MappingsAvoidTheBlocksOfLostForwards) {
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 24}};
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
+  start_nat();
+  run_idle(100);
+  const StaticMapping forward{packet::Protocol::kUdp, {{kFirstInside}, 1000}, {{kFirstExternal}}, 1999};
+  const Endpoint lost_endpoint = choose_external_endpoint(nat_->get_state(), forward, now_).external;
+  start_recovery(/*has_unknown_ports=*/true);
+  run_idle(100);
+  EXPECT_LT(bind_ports(256, 0, 20).rbegin()->port, lost_endpoint.port);
+  // The rest of the upper half is then too small.
+  EXPECT_LT(bind_ports(170, 100, 50).rbegin()->port, lost_endpoint.port);
+}
+
 TEST_F(UnknownPorts, AvoidingThemLeavesTwoFifthsOfAnAddressFree) {
   settings_.pairing = Pairing::kPreferred;  // The busy subscribers may then fill the only address.
   for (const std::uint32_t subscriber_count : {300, 390, 448, 600})

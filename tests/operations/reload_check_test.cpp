@@ -268,7 +268,8 @@ TEST_F(OperationsReloadCheck, StatusAsksAgainIfNoAnswerIsAPrimarys) {
 }
 
 TEST_F(OperationsReloadCheck, SmallSpareBlocksStayUnavailableThroughoutARecoverysQuarantine) {
-  config_.nat.port_block_size = 16;
+  config_.nat.port_block_size = 2;
+  config_.nat.timeouts.port_block_quarantine_ms = 1000;
   config_.replication.wait_for_disk = true;
   start_group();
   const auto get_pool = [&] {

@@ -80,14 +80,14 @@ def check_hold_limit(record):
 def get_release_time(record, binding, extra_s):
     """Only the recovery quarantine keeps the port of a lost tail's TCP connection beyond tcp_transitory.
 
-    extra_s is for a block, which that quarantine keeps only briefly.
+    extra_s is for a block, whose rest begins at the recovery that lost its flow at the latest.
     """
     transit, release_s = binding.transit, binding.expiry_s + extra_s
     for recovery in record.lossy_recoveries:
         if not get_complete_time(recovery) < transit.received_s < recovery["request_s"]:
             continue
         if extra_s:
-            return min(release_s, recovery["request_s"] + settings.RECOVERY_OVERLAP_S)
+            return min(release_s, recovery["request_s"] + settings.RECOVERY_REST_S)
         if transit.sent.protocol == TCP:
             return min(release_s, max(transit.sent_s + settings.TIMEOUTS_S[TCP],
                                       record.get_quarantine_end(recovery, TCP)))
@@ -129,7 +129,7 @@ def check_quarantine(record):
 
 
 def check_recovery_quarantine(record):
-    """A port that was live at a power loss keeps its endpoint after it, and its block briefly its subscriber.
+    """A port that was live at a power loss keeps its endpoint after it, and its block rests.
 
     `double_binding` counts the outage toward a timeout, so a long outage leaves it nothing to compare.
     """
@@ -149,7 +149,7 @@ def check_recovery_quarantine(record):
             if port_holder.inside != binding.inside:
                 yield f"{binding} has the port of {port_holder}"
             elif (block_holder.inside[0] != binding.inside[0]
-                  and time_s < recovery["request_s"] + settings.RECOVERY_OVERLAP_S):
+                  and time_s < recovery["request_s"] + settings.RECOVERY_REST_S):
                 yield f"{binding} has the block of {block_holder}"
 
 

@@ -10,7 +10,7 @@ namespace ftnat::nat {
 // Each of share_count reservers passes over its share of the addresses and of the subscribers, in turns. A
 // pass starts with each new policy, at the end of each phase of a recovery quarantine, and again every
 // minute, since the pool may have room again. It starts where an unfinished one is, so that frequent policies
-// delay no visit.
+// delay no visit. The first pass after a recovery is up to 16 times as fast as the others.
 class IdleReserver {
  public:
   IdleReserver(Executor& executor, std::size_t share_index, std::size_t share_count);
@@ -35,8 +35,11 @@ class IdleReserver {
 
   // `count` is that of all shares.
   void start_pass(Pass& pass, std::uint32_t count) const;
-  void visit_address(GroupTimeMs now);
-  void visit_subscriber(GroupTimeMs now);
+  // These two return false only if they took and returned no block.
+  bool visit_address(GroupTimeMs now);
+  bool visit_subscriber(GroupTimeMs now);
+  void prefetch_reserved_block(std::uint32_t subscriber) const;
+  void maintain_reservations(std::uint32_t subscriber, GroupTimeMs now);
   [[nodiscard]] bool may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const;
   void release_reported_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
   void release_unusable_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
@@ -54,7 +57,10 @@ class IdleReserver {
   GroupTimeMs next_pass_ms_ = 0;
   Pass addresses_;
   Pass subscribers_;
-  bool has_visited_address_ = false;  // In the last visit.
+  bool has_visited_address_ = false;           // In the last visit.
+  double visit_weight_ = 1;                    // The credit that the last visit took.
+  std::uint32_t generation_ = 0;               // Of the last recovery that it has seen.
+  std::uint32_t remaining_renewal_count_ = 0;  // The subscribers that it has not visited since then.
 };
 
 // Returns the spare blocks that would keep the static mappings that `policy` adds from their external ports,

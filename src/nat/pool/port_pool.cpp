@@ -492,8 +492,15 @@ std::uint32_t PortPool::find_free_upper_block(std::uint32_t address_index, std::
     }
     return true;
   };
-  return find_free_block_in(address_index, get_lower_block_count(address_index),
-                            get_blocks_per_address(address_index), hash, has_no_mask, kMaxUpperTestCount);
+  // Forwards take the highest free ports, so the top eighth comes last, and from its lowest block.
+  const std::uint32_t block_count = get_blocks_per_address(address_index);
+  const std::uint32_t top_offset =
+      block_count - (block_count - policy_->count_assigned_blocks(address_index)) / 8;
+  const std::uint32_t block = find_free_block_in(address_index, get_lower_block_count(address_index),
+                                                 top_offset, hash, has_no_mask, kMaxUpperTestCount);
+  return block != kNoIndex ? block
+                           : find_free_block_in(address_index, top_offset, block_count, /*hash=*/0,
+                                                has_no_mask, kMaxUpperTestCount);
 }
 
 bool PortPool::is_free(std::uint32_t block) const {

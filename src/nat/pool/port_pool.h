@@ -137,7 +137,8 @@ class PortPool : private BlockLayout {
   // while the address is under 40% full, if that has one. The caller holds the address's lock.
   [[nodiscard]] std::uint32_t find_free_block(std::uint32_t address_index, std::uint64_t hash,
                                               QuarantineScope scope = QuarantineScope::kNone);
-  // The same, but always in the upper half, and with no port in `scope`.
+  // The same, but always in the upper half, and with no port in `scope`. The likely blocks of forwards come
+  // last.
   [[nodiscard]] std::uint32_t find_free_upper_block(std::uint32_t address_index, std::uint64_t hash,
                                                     QuarantineScope scope) const;
   // Whether a block without an owner has a port that is not in `scope`.

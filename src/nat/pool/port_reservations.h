@@ -14,7 +14,7 @@ namespace ftnat::nat {
 
 // Stored in the two rows of a subscriber (subscriber.h).
 struct Reservations {
-  static constexpr std::uint32_t kMinSetSize = 8;
+  static constexpr std::uint32_t kMinSetSize = 8;  // In blocks of at least 64 ports.
   static constexpr std::uint32_t kMaxSetSize = 64;
 
   std::array<ReservedPorts, 2> sets;  // The older one first.
@@ -25,9 +25,12 @@ struct Reservations {
   // Not 0 if version 0.2.0 took the subscriber's spare blocks, and so reported them as allocated.
   std::uint32_t has_reported_spare_blocks;
 
-  // A mapping lasts for many seconds, so the subscriber's port_count also bounds its steady rate.
-  static std::uint32_t get_set_size(std::uint32_t port_count) {
-    return std::clamp(std::bit_floor(port_count / 4), kMinSetSize, kMaxSetSize);
+  // A mapping lasts for many seconds, so the subscriber's port_count also bounds its steady rate. A recovery
+  // withholds reserved ports, so the two sets of an idle subscriber take at most a quarter of a block, or two
+  // ports.
+  static std::uint32_t get_set_size(std::uint32_t port_count, std::uint32_t block_size) {
+    return std::clamp(std::bit_floor(port_count / 4), std::clamp(block_size / 8, 1U, kMinSetSize),
+                      kMaxSetSize);
   }
   [[nodiscard]] bool has_empty_set() const { return sets[1].bits == 0; }
   [[nodiscard]] std::uint32_t count_ports() const {

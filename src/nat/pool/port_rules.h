@@ -18,6 +18,12 @@ inline bool is_stale_block(const NatState& state, std::uint32_t block) {
   return state.pool.blocks.load(block).row.generation != state.get_policy().get_recovery().generation;
 }
 
+inline bool is_oversized_for_idle_subscriber(const PortPool& pool, ReservedPorts set) {
+  return set.bits != 0 &&
+         std::cmp_greater(std::popcount(set.bits),
+                          Reservations::get_set_size(0, pool.get_group_block_size(set.group)));
+}
+
 // The subscriber has a bound port. address_index may be kNoIndex.
 inline bool has_mapping_on_address(const PortPool& pool, SubscriberUsage& usage,
                                    std::uint32_t address_index) {

@@ -106,6 +106,8 @@ class PortTransaction {
   void load_reservations();
   void drop_reservations();
   void drop_surplus_reservations();
+  [[nodiscard]] std::uint32_t get_set_size(std::uint32_t block_size) const;
+  bool trim_idle_reservations();
   [[nodiscard]] bool is_on_paired_address(std::uint32_t block) const {
     return pool_.get_address_index(block) == changes_.subscriber.get_paired_index();
   }

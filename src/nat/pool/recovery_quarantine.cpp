@@ -84,21 +84,33 @@ RecoveryQuarantine start_recovery_quarantine(const NatState& state, GroupTimeMs 
           .end_tick = end_tick};
 }
 
-// A lookup attributes the last packets of a lost tail to the owner of their block, also of a spare one.
+// A block whose mappings a recovery may have lost rests like one whose last mapping has expired (RFC 6888
+// REQ-8). And a lookup attributes the last packets of a lost tail to the owner of their block, also of a
+// spare one.
 Tick get_pin_end_tick(const Policy& policy) {
   const Tick end_tick = policy.get_recovery().end_tick;
   if (!has_ownerless_masks(policy)) return end_tick;
-  return std::min(end_tick, policy.get_data().recovery_tick + get_tick_after(kTickMs + kRecoveryOverlapMs));
+  const std::uint32_t rest_ms =
+      std::max(policy.get_settings().timeouts.port_block_quarantine_ms, kRecoveryOverlapMs);
+  return std::min(end_tick, policy.get_data().recovery_tick + get_tick_after(kTickMs + rest_ms));
 }
 
 bool is_remote_host_quarantined(const NatState& state, const Connection& row, GroupTimeMs now) {
   const Policy& policy = state.get_policy();
-  if (row.kind != ConnectionKind::kSharedPortless || policy.get_recovery().may_end_early(now)) return false;
-  if (!row.has_flag(Connection::kTerminated)) return true;
-  // A termination after the recovery ends the lost flow too, and no row of a draining address opens again.
-  return get_current_tick(GroupTimeMs{row.deadline_ms}) <= policy.get_data().recovery_tick &&
-         !policy.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
-                                     state.find_class(row.subscriber));
+  if (row.kind != ConnectionKind::kSharedPortless) return false;
+  const bool is_terminated = row.has_flag(Connection::kTerminated);
+  // Such a row never opens again, and would keep its subscriber's tunnel from another address.
+  if (is_terminated && policy.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
+                                                  state.find_class(row.subscriber)))
+    return false;
+  const GroupTimeMs deadline_ms{row.deadline_ms};
+  // A termination after the recovery ends the lost flow too.
+  if (!policy.get_recovery().may_end_early(now) &&
+      (!is_terminated || get_current_tick(deadline_ms) <= policy.get_data().recovery_tick))
+    return true;
+  // A policy change waits for the rows of a closed mapping. No new row can have an exempt remote host.
+  return now < deadline_ms + GroupTimeMs{policy.get_settings().timeouts.port_block_quarantine_ms} &&
+         !state.closed_mappings.has_mapping_of(row) && !policy.is_exempt(row.remote_address);
 }
 
 bool has_ownerless_quarantine(const NatState& state, const Policy& policy, std::uint32_t address_index,

@@ -8,7 +8,7 @@
 //
 // The recovery itself only changes the policy's generation, which makes every owned block stale. The ports of
 // a stale block are still as the recovery found them, and they are recorded (port_masks.h) just before the
-// block next changes. The rows outlive the block's owner.
+// block next changes. The rows outlive the block's owner, who keeps it for port_block_quarantine.
 //
 // Format level 0 records no protocol, and no row of a free block. There the whole quarantine applies to every
 // mapping and pins its blocks, so an address that would refuse a mapping ends it after the short one
@@ -42,8 +42,8 @@ inline bool may_take_tcp_quarantined_ports(const Policy& policy, GroupTimeMs now
 // Until then, a block with a quarantined port stays with its owner.
 Tick get_pin_end_tick(const Policy& policy);
 
-// Whether an expired row is one of GRE or ESP that a lost tail may have refreshed or opened again. It must
-// stay, so that its remote host passes to no other subscriber.
+// Whether an expired row is one of GRE or ESP that ended within port_block_quarantine, or that a lost tail
+// may have refreshed or opened again. It must stay, so that its remote host passes to no other subscriber.
 bool is_remote_host_quarantined(const NatState& state, const Connection& row, GroupTimeMs now);
 
 // Whether a port of the address is quarantined, if none of its blocks has an owner. For any thread.

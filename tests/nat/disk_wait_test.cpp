@@ -1,0 +1,146 @@
+// New mappings do not wait for slow disks, and what that costs in port blocks
+// (journal/reservation-margin.md).
+#include <fmt/format.h>
+
+#include <deque>
+#include <random>
+
+#include "tests/nat/pool_fixture.h"
+
+namespace ftnat::nat::pool_test {
+namespace {
+
+// Subscribers whose mappings arrive at random, with disks that lag.
+class DiskWaits : public PoolTest {
+ protected:
+  static constexpr std::uint64_t kStepMs = 5;
+
+  struct Load {
+    std::vector<double> rates;  // Of each subscriber, in mappings a second.
+    std::uint32_t dns_percent = 0;
+  };
+  struct Result {
+    std::uint64_t created_count = 0;
+    std::uint64_t wait_count = 0;
+    std::uint64_t refusal_count = 0;
+    std::uint32_t max_port_count = 0;  // Of one subscriber.
+    // Averages for the whole pool.
+    double allocated_block_count = 0;
+    double spare_block_count = 0;
+  };
+
+  void start_load(Load load) {
+    load_ = std::move(load);
+    next_ports_.assign(load_.rates.size(), 0);
+    unsynced_batches_.clear();
+    random_.seed(1);
+    now_ = 1;
+    start_nat();
+    run_idle(1000);
+  }
+
+  Result run_load(std::uint32_t duration_s, std::uint64_t sync_ms) {
+    std::discrete_distribution<std::uint32_t> subscribers(load_.rates.begin(), load_.rates.end());
+    std::poisson_distribution<> arrivals(std::reduce(load_.rates.begin(), load_.rates.end()) * kStepMs /
+                                         1000);
+    const Executor& executor = nat_->get_executor();
+    const std::uint64_t old_created_count = executor.get_created_count();
+    const std::uint64_t old_wait_count = executor.get_disk_wait_count();
+    Result result;
+    for (std::uint32_t second = 0; second < duration_s; ++second) {
+      for (std::uint64_t step = 0; step < 1000 / kStepMs; ++step) {
+        for (int count = arrivals(random_); count > 0; --count) open_mapping(subscribers(random_), result);
+        advance_step(sync_ms);
+      }
+      for (std::uint32_t index = 0; index < get_pool().get_address_count(); ++index) {
+        result.allocated_block_count += get_pool().count_allocated_blocks(index);
+        result.spare_block_count += get_pool().count_spare_blocks(index);
+      }
+    }
+    result.allocated_block_count /= duration_s;
+    result.spare_block_count /= duration_s;
+    result.created_count = executor.get_created_count() - old_created_count;
+    result.wait_count = executor.get_disk_wait_count() - old_wait_count;
+    return result;
+  }
+
+  // Every hundredth subscriber of workloads/kenmare.toml.
+  void start_reference_load() {
+    layout_.max_connections = 400'000;
+    settings_ = {.inside_prefixes = {{Ipv4Address{kFirstInside}, 17}},
+                 .external_prefixes = {{Ipv4Address{kFirstExternal}, 24}},
+                 .timeouts = {.udp_ms = 160'000, .dns_ms = 12'000}};
+    Load load{.dns_percent = 50};
+    for (int index = 0; index < 20'000; ++index)
+      load.rates.push_back(std::min(25.0, 900 * std::pow(100 * index + 50, -0.7)));
+    start_load(std::move(load));
+  }
+
+ private:
+  void open_mapping(std::uint32_t subscriber, Result& result) {
+    const std::uint16_t remote_port = random_() % 100 < load_.dns_percent ? 53 : 80;
+    const packet::DropReason reason = send(subscriber, next_ports_[subscriber]++, remote_port).drop_reason;
+    if (reason == packet::DropReason::kPoolExhausted || reason == packet::DropReason::kAddressExhausted)
+      ++result.refusal_count;
+    result.max_port_count = std::max(result.max_port_count,
+                                     nat_->get_state().subscribers.get_derived(subscriber).port_count.get());
+  }
+
+  void advance_step(std::uint64_t sync_ms) {
+    while (sweeper_->is_due(now_)) sweeper_->sweep_step(now_, /*has_spare_time=*/true);
+    while (reserver_->is_due(now_)) reserver_->run_step(now_);
+    nat_->seal_batch();
+    unsynced_batches_.push_back(nat_->get_log().get_last_batch());
+    for (; unsynced_batches_.size() > sync_ms / kStepMs; unsynced_batches_.pop_front())
+      nat_->get_executor().set_durable_batch(unsynced_batches_.front());
+    now_ += kStepMs;
+  }
+
+  Load load_;
+  std::vector<std::uint16_t> next_ports_;
+  std::deque<BatchIndex> unsynced_batches_;
+  std::mt19937 random_;
+};
+
+// Run it with --gtest_also_run_disabled_tests.
+TEST_F(DiskWaits, DISABLED_PrintsTheWaitsAndTheBlocks) {
+  const auto print_rows = [&](const std::string& name, std::uint32_t warm_up_s, std::uint32_t duration_s) {
+    if (warm_up_s != 0) run_load(warm_up_s, 5);
+    for (const std::uint64_t sync_ms : {5, 200}) {
+      const std::uint64_t old_bytes = nat_->get_executor().get_stream().get_appended_bytes();
+      const Result result = run_load(duration_s, sync_ms);
+      fmt::print("| {} | {} | {} of {} | {} | {:.0f} | {:.0f} | {:.1f} |\n", name, sync_ms, result.wait_count,
+                 result.created_count, result.refusal_count, result.allocated_block_count,
+                 result.spare_block_count,
+                 static_cast<double>(nat_->get_executor().get_stream().get_appended_bytes() - old_bytes) /
+                     static_cast<double>(result.created_count));
+    }
+  };
+  start_reference_load();
+  print_rows("Reference", 600, 300);
+  for (const std::uint32_t port_count : {60, 250, 1000, 2500}) {
+    settings_ = {.inside_prefixes = {{Ipv4Address{kFirstInside}, 26}},
+                 .external_prefixes = {{Ipv4Address{kFirstExternal}, 29}},
+                 .timeouts = {.udp_ms = 80'000}};
+    start_load({std::vector(64, port_count / 90.0)});
+    print_rows(fmt::format("64 subscribers with {} mappings", port_count), 600, 600);
+  }
+  for (const std::uint32_t quota : {64, 192, 4096}) {
+    settings_.max_ports_per_subscriber = quota;
+    settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 28}};
+    settings_.timeouts.udp_ms = quota * 15;
+    start_load({std::vector(64, 100.0)});
+    print_rows(fmt::format("64 subscribers at a quota of {}", quota), 200, 100);
+  }
+  // The demand grows to nine tenths of one address within a minute.
+  for (const std::uint32_t port_count : {50, 1000}) {
+    settings_ = {.inside_prefixes = {{Ipv4Address{kFirstInside}, 22}},
+                 .external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
+                 .timeouts = {.udp_ms = 80'000}};
+    start_load({std::vector(kBlockCount * 9 / 10 / (port_count / 64 + 2), port_count / 90.0)});
+    print_rows(fmt::format("A crowded address, {} mappings each", port_count), 0, 600);
+  }
+}
+
+}  // namespace
+}  // namespace ftnat::nat::pool_test
