@@ -102,6 +102,53 @@ class DiskWaits : public PoolTest {
   std::mt19937 random_;
 };
 
+TEST_F(DiskWaits, SubscribersAtTheirQuotaDoNotWaitAndTakeOneMoreBlock) {
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 28}};
+  settings_.max_ports_per_subscriber = 192;
+  settings_.timeouts.udp_ms = 3000;
+  start_load({std::vector(16, 100.0)});
+  const Result result = run_load(30, 20);
+  EXPECT_GT(result.created_count, 20'000);
+  EXPECT_EQ(result.wait_count, 0);
+  EXPECT_EQ(result.max_port_count, 192);
+  for (std::uint32_t subscriber = 0; subscriber < 16; ++subscriber)
+    EXPECT_EQ(count_subscriber_blocks(subscriber), 4);
+}
+
+TEST_F(DiskWaits, AQuotaOfOneBlockTakesNoOther) {
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 28}};
+  settings_.max_ports_per_subscriber = 64;
+  start_load({std::vector(16, 100.0)});
+  EXPECT_EQ(run_load(10, 20).max_port_count, 64);
+  for (std::uint32_t subscriber = 0; subscriber < 16; ++subscriber)
+    EXPECT_EQ(count_subscriber_blocks(subscriber), 1);
+}
+
+// 2,500 mappings need 40 blocks.
+TEST_F(DiskWaits, BusySubscribersOutlastSlowSyncsWithATenthMoreBlocks) {
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 29}};
+  // After the short quarantine, a block is often released while it has reserved ports.
+  for (const auto& [quarantine_ms, max_wait_count] : {std::pair(120'000U, 0), std::pair(500U, 50)}) {
+    settings_.timeouts = {.udp_ms = 80'000, .port_block_quarantine_ms = quarantine_ms};
+    start_load({std::vector(8, 2500 / 90.0)});
+    run_load(150, 5);
+    const Result result = run_load(200, 200);
+    EXPECT_GT(result.created_count, 40'000);
+    EXPECT_LE(result.wait_count, max_wait_count);
+    EXPECT_LE(result.allocated_block_count, 8 * 44);
+  }
+}
+
+// Quotas of three blocks need nine tenths of the address.
+TEST_F(DiskWaits, MarginsEndOnACrowdedAddress) {
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
+  settings_.max_ports_per_subscriber = 192;
+  settings_.timeouts.udp_ms = 3000;
+  start_load({std::vector(kBlockCount / 3 * 9 / 10, 70.0)});
+  EXPECT_EQ(run_load(10, 20).refusal_count, 0);
+  EXPECT_EQ(get_pool().count_allocated_blocks(0), kBlockCount / 3 * 9 / 10 * 3);
+}
+
 // Run it with --gtest_also_run_disabled_tests.
 TEST_F(DiskWaits, DISABLED_PrintsTheWaitsAndTheBlocks) {
   const auto print_rows = [&](const std::string& name, std::uint32_t warm_up_s, std::uint32_t duration_s) {
@@ -125,7 +172,7 @@ TEST_F(DiskWaits, DISABLED_PrintsTheWaitsAndTheBlocks) {
     start_load({std::vector(64, port_count / 90.0)});
     print_rows(fmt::format("64 subscribers with {} mappings", port_count), 600, 600);
   }
-  for (const std::uint32_t quota : {64, 192, 4096}) {
+  for (const std::uint32_t quota : {128, 192, 4096}) {
     settings_.max_ports_per_subscriber = quota;
     settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 28}};
     settings_.timeouts.udp_ms = quota * 15;
