@@ -106,8 +106,17 @@ bool LoadShedder::update_detector(MonotonicNs now_ns, std::size_t received_count
     return (received_count == 0 ? 0 : port_.measure_backlog()) +
            kDeferredWeight * static_cast<double>(openings_.get_frame_count()) * frame_share_;
   };
-  return detector_.update(now_ns, static_cast<double>(received_count + requested_count) * frame_share_,
-                          received_count == kMaxBurstSize || measure_backlog() > 0, measure_backlog);
+  const bool is_burst_full = received_count == kMaxBurstSize;
+  const bool is_shedding =
+      detector_.update(now_ns, static_cast<double>(received_count + requested_count) * frame_share_,
+                       is_burst_full || measure_backlog() > 0, measure_backlog);
+  RefusalLatch::Signs signs{detector_.is_overloaded(now_ns), is_burst_full};
+  if (signs.is_overloaded && !latch_.is_set()) [[unlikely]] {
+    signs.is_deferral_exhausted = openings_.is_exhausted(now_ns);
+    signs.port_backlog = port_.measure_backlog();
+  }
+  latch_.update(now_ns, signs);
+  return is_shedding;
 }
 
 LoadShedder::Admission LoadShedder::admit_burst(std::span<Frame> frames, MonotonicNs now_ns,

@@ -3,7 +3,8 @@
 //
 //   Sign                                Heavy sources lose          New connections are
 //   The queueing delay is over 1 ms     nothing                     deferred (opening_queue.h)
-//   It keeps growing                    all packets                 refused in excess, unless those cause it
+//   It keeps growing                    all packets                 deferred
+//   And deferral does not suffice       all packets                 refused in excess, unless those cause it
 //   The primary reports an overload     the packets that it needs   refused by the primary
 //   The barrier waits are 7/8 full      inbound ones of no connection
 //   The hold queue is 5/8 full          those without a connection  refused from 3/4, unless those fill it
@@ -21,6 +22,7 @@
 #include "datapath/burst_processor.h"
 #include "datapath/load_sources.h"
 #include "datapath/opening_limiter.h"
+#include "datapath/refusal_latch.h"
 
 namespace ftnat::datapath {
 
@@ -44,9 +46,9 @@ class LoadShedder {
     limiter_.record_openings(count);
     if (!are_deferred) limiter_.record_requests(count);
   }
-  // Whether the worker is overloaded, and heavy sources do not explain it.
+  // Whether the worker is overloaded beyond what it can defer, and heavy sources do not explain it.
   [[nodiscard]] bool limits_openings(MonotonicNs now_ns) const {
-    return detector_.is_overloaded(now_ns) && !is_congestion_from_heavy_sources(now_ns);
+    return latch_.is_set() && detector_.is_overloaded(now_ns) && !is_congestion_from_heavy_sources(now_ns);
   }
   // For a step that has received no frame, so that it is not taken for a stall.
   void record_empty_queue(MonotonicNs now_ns) { update_detector(now_ns, 0); }
@@ -97,6 +99,7 @@ class LoadShedder {
   const double frame_share_;                 // Of the port's buffers.
   std::uint64_t removed_opening_count_ = 0;  // As of the last update_detector().
   OverloadDetector detector_;
+  RefusalLatch latch_;
   OpeningLimiter limiter_;
   MonotonicNs shedding_start_ns_ = 0;  // Since when every burst has been shed from.
   MonotonicNs congestion_end_ns_ = 0;

@@ -15,6 +15,11 @@ constexpr std::size_t kPrefetchDistance = 8;
 OpeningQueue::OpeningQueue(HoldQueue& held_frames, RequestClient& client)
     : held_frames_(held_frames), client_(client), max_frame_count_(held_frames.get_capacity() / 2) {}
 
+bool OpeningQueue::is_exhausted(MonotonicNs now_ns) const {
+  return entries_.size() >= max_frame_count_ * 15 / 16 ||
+         (!entries_.empty() && now_ns - entries_.front().arrival_ns >= kMaxDeferralNs * 15 / 16);
+}
+
 void OpeningQueue::request_flow(std::uint64_t flow_hash) {
   HeldFrame* const held = held_frames_.find_last_frame(flow_hash);
   if (held != nullptr && held->is_deferred()) client_.add_request(*held);

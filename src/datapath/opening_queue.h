@@ -23,6 +23,8 @@ class OpeningQueue {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   // An upper bound.
   [[nodiscard]] std::size_t get_frame_count() const { return entries_.size(); }
+  // Whether it is about to reach a limit, beyond which it requests frames even without spare time.
+  [[nodiscard]] bool is_exhausted(MonotonicNs now_ns) const;
   // Since construction.
   [[nodiscard]] std::uint64_t get_removed_count() const { return removed_count_; }
 

@@ -1,6 +1,6 @@
-// The OverloadDetector and the OpeningLimiter on a model of a worker that defers openings, with simulated
-// time. A connection has five packets, of which the last four arrive one and two round trips after an
-// admitted opening.
+// The OverloadDetector, the RefusalLatch and the OpeningLimiter on a model of a worker that defers openings,
+// with simulated time. A connection has five packets, of which the last four arrive one and two round trips
+// after an admitted opening.
 #include "datapath/opening_limiter.h"
 
 #include <gtest/gtest.h>
@@ -10,6 +10,7 @@
 
 #include "base/overload_detector.h"
 #include "datapath/opening_queue.h"
+#include "datapath/refusal_latch.h"
 
 namespace ftnat::datapath {
 namespace {
@@ -21,6 +22,7 @@ constexpr double kRefusalCostUs = 0.1;
 constexpr double kStepCostUs = 2;
 constexpr double kCapacityPerUs = 1 / (kOpeningCostUs + 4 * kPacketCostUs);
 constexpr double kRoundTripUs = 20'000;
+constexpr double kRetryIntervalUs = 1e6;
 constexpr std::size_t kBurstSize = 256;
 constexpr double kQueueCapacity = 80'000;  // 58 ms at the capacity.
 constexpr std::size_t kMaxDeferredCount = 20'000;
@@ -42,7 +44,7 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
       const std::size_t requested_count =
           count < kBurstSize ? std::min<std::size_t>(deferred_count_, 128) : 0;
       deferred_count_ -= requested_count;
-      if (detector_.is_overloaded(now_ns) && deferred_count_ > OpeningQueue::kMaxOverloadFrameCount) {
+      if (latch_.is_set() && deferred_count_ > OpeningQueue::kMaxOverloadFrameCount) {
         refuse_openings(requested_count, slowdown);
       } else {
         request_openings(requested_count, slowdown);
@@ -53,10 +55,13 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
             return (static_cast<double>(queue_.size() - count) + 2.5 * static_cast<double>(deferred_count_)) /
                    kQueueCapacity;
           });
+      latch_.update(now_ns, {detector_.is_overloaded(now_ns), count == kBurstSize,
+                             deferred_count_ >= kMaxDeferredCount * 15 / 16,
+                             static_cast<double>(queue_.size()) / kQueueCapacity});
       std::size_t limit = kBurstSize;
-      if (detector_.is_overloaded(now_ns)) {
+      if (latch_.is_set()) {
         limit = limiter_.compute_limit(now_ns, detector_.get_delay_ns());
-      } else if (detector_.is_growing()) {
+      } else if (detector_.is_growing() || detector_.is_overloaded(now_ns)) {
         limiter_.compute_limit(now_ns, 0);
       }
       const bool defers_openings = deferred_count_ > 0 || detector_.is_overloaded(now_ns) ||
@@ -73,6 +78,7 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
   // The successor has been idle, and gets the traffic that arrives after a gap.
   void replace_worker(double gap_ms) {
     detector_ = {};
+    latch_ = {};
     limiter_ = {};
     deferred_count_ = 0;
     detector_.update(kSecondNs + MonotonicNs{std::llround(now_us_ * 1000)}, 0, false, [] { return 0.0; });
@@ -80,11 +86,13 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
   }
 
   Result result_;
+  int max_retry_count_ = 0;  // Of a refused opening.
 
  private:
   struct Arrival {
     double time_us;
     bool is_opening;
+    int retry_count = 0;  // So far.
   };
 
   void add_arrivals(double load) {
@@ -96,6 +104,8 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
         queue_.insert(queue_.end(), 2, {replies.front(), false});
         replies.pop_front();
       } else if (next_opening_us_ <= now_us_) {
+        for (; !retries_.empty() && retries_.front().time_us <= next_opening_us_; retries_.pop_front())
+          queue_.push_back(retries_.front());
         queue_.push_back({next_opening_us_, true});
         next_opening_us_ += std::exponential_distribution(load * kCapacityPerUs)(random_);
       } else {
@@ -107,6 +117,12 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
   void refuse_openings(std::size_t count, double slowdown) {
     now_us_ += static_cast<double>(count) * (kOpeningCostUs - kDeferralCostUs) * slowdown;
     result_.refused_count += static_cast<double>(count);
+    for (; count > 0; --count) schedule_retry({now_us_, true});
+  }
+
+  void schedule_retry(const Arrival& opening) {
+    if (opening.retry_count < max_retry_count_)
+      retries_.push_back({opening.time_us + kRetryIntervalUs, true, opening.retry_count + 1});
   }
 
   void request_openings(std::size_t count, double slowdown) {
@@ -133,18 +149,21 @@ class OverloadControl : public testing::TestWithParam<unsigned> {
       } else {
         now_us_ += kRefusalCostUs * slowdown;
         ++result_.refused_count;
+        schedule_retry(queue_.front());
       }
     }
     return opened_count;
   }
 
   OverloadDetector detector_;
+  RefusalLatch latch_;
   OpeningLimiter limiter_;
   std::mt19937 random_{GetParam()};
   std::size_t deferred_count_ = 0;
   double now_us_ = 0;
   double next_opening_us_ = 0;
   std::deque<Arrival> queue_;
+  std::deque<Arrival> retries_;
   std::array<std::deque<double>, 2> replies_;
 };
 
@@ -161,6 +180,14 @@ TEST_P(OverloadControl, HalfOfTheSpeedForFortyMillisecondsRefusesNothing) {
   run_worker(100, 0.8);
   run_worker(40, 0.8, 2);
   run_worker(300, 0.8);
+  EXPECT_EQ(result_.refused_count, 0);
+}
+
+// The detector reports an overload, but the deferred openings stay within their limit.
+TEST_P(OverloadControl, HalfOfTheSpeedForAHundredMillisecondsRefusesNothing) {
+  run_worker(100, 0.8);
+  run_worker(100, 0.8, 2);
+  run_worker(800, 0.8);
   EXPECT_EQ(result_.refused_count, 0);
 }
 
@@ -214,7 +241,41 @@ TEST_P(OverloadControl, RefusalsEndSoonAfterTheOverload) {
   EXPECT_EQ(result_.refused_count, 0);
 }
 
+// The retries outlast the burst, but they are finite, and the worker opens more than arrives.
+TEST_P(OverloadControl, RetriesDoNotSustainAnOverloadAtSevenTenthsOfTheCapacity) {
+  max_retry_count_ = 3;
+  run_worker(2000, 3);
+  result_ = {};
+  run_worker(3000, 0.7);
+  EXPECT_GT(result_.refused_count, 0);
+  run_worker(5000, 0.7);
+  result_ = {};
+  run_worker(1500, 0.7);
+  EXPECT_EQ(result_.refused_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadControl, testing::Range(0U, 2U));
+
+TEST(RefusalLatch, AnOverloadSetsItOnceDeferralDoesNotSufficeAndItsEndClearsIt) {
+  using Signs = RefusalLatch::Signs;
+  for (const auto& [signs, delay_ms] : {std::pair(Signs{.is_deferral_exhausted = true}, 1),
+                                        {Signs{.port_backlog = 0.75}, 1},
+                                        {Signs{.is_burst_full = true}, 60}}) {
+    RefusalLatch latch;
+    MonotonicNs now_ns = kSecondNs;
+    latch.update(now_ns, {.is_overloaded = true});
+    Signs overload_signs = signs;
+    overload_signs.is_overloaded = true;
+    for (int step = 0; step < delay_ms; ++step) {
+      EXPECT_FALSE(latch.is_set());
+      latch.update(now_ns += kMillisecondNs, overload_signs);
+    }
+    latch.update(now_ns, {.is_overloaded = true});
+    EXPECT_TRUE(latch.is_set());
+    latch.update(now_ns, signs);
+    EXPECT_FALSE(latch.is_set());
+  }
+}
 
 }  // namespace
 }  // namespace ftnat::datapath
