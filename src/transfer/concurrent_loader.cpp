@@ -24,8 +24,11 @@ void ConcurrentLoader::load_rows(Bytes chunk, MonotonicNs now_ns, bool has_yield
   const std::shared_lock load_lock(load_mutex_);
   if (is_closed_) return;
   const std::uint64_t index = loader_.load_rows_chunk(chunk, has_yields);
-  if (disk_copy_ != nullptr)
-    disk_copy_->add_chunk(chunk.first(load_unaligned<recovery::ChunkHeader>(chunk.data()).size_bytes));
+  // After the end chunk only what the streams' sockets hold is left, and that does not wait for the disk.
+  if (disk_copy_ != nullptr) {
+    disk_copy_->add_chunk(chunk.first(load_unaligned<recovery::ChunkHeader>(chunk.data()).size_bytes),
+                          /*may_exceed_limit=*/has_end_);
+  }
   const std::lock_guard guard(mutex_);
   if (index < first_missing_index_ || !later_indexes_.insert(index).second)
     throw recovery::describe_invalid_chunk(index);
@@ -52,7 +55,7 @@ bool ConcurrentLoader::try_finish() {
   if (first_missing_index_ != end_index || !later_indexes_.empty())
     throw recovery::describe_invalid_chunk(end_index);
   lock.unlock();
-  if (disk_copy_ != nullptr) disk_copy_->add_chunk(end_chunk_);
+  if (disk_copy_ != nullptr) disk_copy_->add_chunk(end_chunk_, /*may_exceed_limit=*/true);
   return true;
 }
 

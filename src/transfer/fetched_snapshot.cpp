@@ -30,10 +30,10 @@ void FetchedSnapshot::confirm_copy(std::uint64_t log_id) {
   log_id_ = log_id;
 }
 
-void FetchedSnapshot::add_chunk(Bytes chunk) {
+void FetchedSnapshot::add_chunk(Bytes chunk, bool may_exceed_limit) {
   std::unique_lock lock(mutex_);
   if (phase_ == Phase::kCancelled) return;
-  const bool is_full = queued_bytes_ + chunk.size() > max_queued_bytes_;
+  const bool is_full = !may_exceed_limit && queued_bytes_ + chunk.size() > max_queued_bytes_;
   lock.unlock();
   is_full ? cancel_copy() : append_chunk(chunk);
 }

@@ -45,7 +45,7 @@ class FetchedSnapshot {
   void confirm_copy(std::uint64_t log_id);
   // For any thread. Gives the valid `chunk` the next index. The end chunk follows all other calls. Does
   // nothing after a cancellation.
-  void add_chunk(Bytes chunk);
+  void add_chunk(Bytes chunk, bool may_exceed_limit = false);
   // For any thread. At 1 the copy is cancelled.
   [[nodiscard]] double compute_fill();
 

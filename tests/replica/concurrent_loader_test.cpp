@@ -88,16 +88,17 @@ class DiskWaitTest : public testing::Test {
 
   DiskWaitTest() { load_start(scanner_, loader_, copy_); }
 
-  // Loads chunks at last_load_ns_, each of which repeats one unused counter.
-  void fill_queue(double fill) {
+  // Loads 1 MB at last_load_ns_, which repeats one unused counter.
+  void load_chunk() {
     constexpr std::size_t kEntryBytes = 5 + sizeof(nat::CounterRow);
     std::vector<std::uint8_t> chunk(sizeof(recovery::ChunkHeader) + 50'000 * kEntryBytes);
     for (std::size_t offset = sizeof(recovery::ChunkHeader); offset < chunk.size(); offset += kEntryBytes)
       chunk[offset] = nat::kCounterTable;
-    while (copy_.compute_fill() < fill) {
-      recovery::finish_chunk(recovery::ChunkKind::kRows, ++chunk_count_, chunk);
-      loader_.load_rows(chunk, last_load_ns_);
-    }
+    recovery::finish_chunk(recovery::ChunkKind::kRows, ++chunk_count_, chunk);
+    loader_.load_rows(chunk, last_load_ns_);
+  }
+  void fill_queue(double fill) {
+    while (copy_.compute_fill() < fill) load_chunk();
   }
 
   ConcurrentNat primary_{nat::Filtering::kAddressDependent};
@@ -121,6 +122,17 @@ TEST_F(DiskWaitTest, TheExtraStreamsWaitFirstAndAllEndTheirWaitAtAStall) {
   last_load_ns_ = 300 * kMillisecondNs;
   fill_queue(0.95);
   EXPECT_FALSE(loader_.should_wait_for_disk(/*is_extra_stream=*/true, last_load_ns_));
+}
+
+TEST_F(DiskWaitTest, TheChunksThatWereInFlightAtTheEndDoNotCancelTheCopy) {
+  fill_queue(0.9);
+  std::vector<std::uint8_t> end_chunk(sizeof(recovery::ChunkHeader));
+  recovery::finish_chunk(recovery::ChunkKind::kEnd, chunk_count_ + 21, end_chunk);
+  loader_.load_end(end_chunk);
+  EXPECT_FALSE(loader_.should_wait_for_disk(/*is_extra_stream=*/true, 0));
+  for (int count = 0; count < 20; ++count) load_chunk();
+  ASSERT_TRUE(loader_.try_finish());
+  EXPECT_GT(copy_.compute_fill(), 1);
 }
 
 TEST_F(DiskWaitTest, NoStreamWaitsForADiskThatIsSlowerThanOneStream) {
