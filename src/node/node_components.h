@@ -68,6 +68,7 @@ struct NodeEnvironment {
   // they stop first, a recovery makes it start again.
   std::function<bool()> should_skip_rows = [] { return false; };
   bool writes_log_checkpoints = false;  // Only such a start reads them.
+  transfer::TransferBudget transfer_budget;
   BufferSizes sizes;
   ForwardingLimits limits;
   MonotonicNs sleep_cost_ns = 0;  // See measure_sleep_cost_ns().
@@ -151,9 +152,12 @@ class NodeComponents {
       cuts,
       environment.network,
       {self, convert_ms_to_ns(config.replication.row_check_interval_ms), environment.random}};
-  transfer::BulkServer bulk_server{environment.network, snapshot_source, self,
+  transfer::BulkServer bulk_server{environment.network,
+                                   snapshot_source,
+                                   self,
                                    std::bind_front(&NodeComponents::dispatch_bulk_request, this),
-                                   environment.sizes.extra_stream_count};
+                                   environment.sizes.extra_stream_count,
+                                   environment.transfer_budget};
   primary::Host host;
   // Empty until join_group().
   std::optional<group::Member> member;

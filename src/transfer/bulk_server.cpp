@@ -11,11 +11,12 @@ constexpr MonotonicNs kAcceptIntervalNs = 10 * kMillisecondNs;
 }  // namespace
 
 BulkServer::BulkServer(group::PeerNetwork& network, SnapshotSource& source, NodeIndex self,
-                       Handler handle_other_request, std::size_t extra_stream_count)
+                       Handler handle_other_request, std::size_t extra_stream_count,
+                       const TransferBudget& budget)
     : network_(network),
       handle_other_request_(std::move(handle_other_request)),
-      senders_{{{source, (self + 1) % kGroupSize, extra_stream_count},
-                {source, (self + 2) % kGroupSize, extra_stream_count}}} {}
+      senders_{{{source, (self + 1) % kGroupSize, extra_stream_count, budget},
+                {source, (self + 2) % kGroupSize, extra_stream_count, budget}}} {}
 
 MonotonicNs BulkServer::step(MonotonicNs now_ns) {
   step_count_.add();

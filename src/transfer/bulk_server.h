@@ -14,7 +14,8 @@ class BulkServer final : public Task {
 
   // handle_other_request gets the channels that do not request a snapshot. If it is empty, they are closed.
   BulkServer(group::PeerNetwork& network, SnapshotSource& source, NodeIndex self,
-             Handler handle_other_request = {}, std::size_t extra_stream_count = 0);
+             Handler handle_other_request = {}, std::size_t extra_stream_count = 0,
+             const TransferBudget& budget = {});
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;

@@ -1,7 +1,7 @@
 // The task that fetches snapshots from the primary: the whole state for a joining node, which it loads as
 // the chunks arrive, and a cold replica's periodic increments, which it stages until they are complete.
 //
-//   idle --> kPausing --> kReceiving --> kAwaitingCut --> kInstalling --> idle
+//   idle (--> kAwaitingPermit) --> kPausing --> kReceiving --> kAwaitingCut --> kInstalling --> idle
 //   After any error: kBackingOff --> idle
 //
 // If the log is reset during the download of a whole state, that continues, and increments follow it until
@@ -12,6 +12,7 @@
 #include "transfer/log_follower.h"
 #include "transfer/snapshot_download.h"
 #include "transfer/stream_receiver.h"
+#include "transfer/transfer_permit.h"
 
 namespace ftnat::transfer {
 
@@ -30,6 +31,7 @@ class SnapshotFetcher final : public Task {
     std::size_t extra_stream_count = 0;  // For a whole state.
     // See ConcurrentLoader::is_fast(). A small state and a slow link get one stream.
     std::size_t min_bytes_for_streams = std::size_t{4} << 20;
+    TransferBudget budget;
   };
 
   SnapshotFetcher(const config::ReplicationConfig& config, nat::NatState& rows, const log::BatchLog& log,
@@ -58,6 +60,7 @@ class SnapshotFetcher final : public Task {
 
   enum class Phase : std::uint8_t {
     kIdle,
+    kAwaitingPermit,
     kPausing,
     kReceiving,
     kAwaitingReset,
@@ -73,6 +76,8 @@ class SnapshotFetcher final : public Task {
   };
 
   std::optional<Job> take_job(MonotonicNs now_ns);
+  // Returns whether the download of job_, which a newer request replaces, may start.
+  bool poll_permit(MonotonicNs now_ns);
   [[nodiscard]] bool is_log_filling() const;
   [[nodiscard]] bool is_increment_due(MonotonicNs now_ns) const;
   // The log was reset. Returns false until the request for the new one arrives, and then makes that job_.
@@ -117,6 +122,7 @@ class SnapshotFetcher final : public Task {
   std::optional<Job> requested_job_ GUARDED_BY(mutex_);
   std::optional<Epoch> unfinished_epoch_ GUARDED_BY(mutex_);  // Of the last request, until its job ends.
 
+  TransferPermit permit_{options_.budget, "fetch"};
   Phase phase_ = Phase::kIdle;
   Job job_;
   std::optional<log::WorkerPause> pause_;  // While a job writes rows. The node does not forward then.

@@ -41,6 +41,7 @@ void SnapshotSender::end_transfer() {
   if (!transfer_) return;
   for (std::size_t index = 0; index < transfer_->extra_stream_count; ++index) streams_[index].end_scan();
   transfer_.reset();
+  permit_.release();
 }
 
 MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
@@ -68,6 +69,7 @@ void SnapshotSender::wait_for_work(MonotonicNs timeout_ns) {
 
 SnapshotSender::Outcome SnapshotSender::advance_transfer(Transfer& transfer, MonotonicNs now_ns) try {
   group::BulkChannel& channel = *transfer.channel;
+  permit_.renew(0, now_ns);
   if (!channel.try_flush()) {
     transfer.timeout.check_progress(channel, now_ns);
     return Outcome::kAwaitsChannel;
@@ -76,6 +78,7 @@ SnapshotSender::Outcome SnapshotSender::advance_transfer(Transfer& transfer, Mon
     if (chunk->empty()) return Outcome::kEnded;
     const bool is_sent = channel.try_send(*chunk);
     FTNAT_ASSERT(is_sent);
+    permit_.renew(chunk->size() * (1 + transfer.extra_stream_count), now_ns);
     return Outcome::kSentChunk;
   }
   if (now_ns >= transfer.next_keepalive_ns && channel.try_send({}))
@@ -86,8 +89,21 @@ SnapshotSender::Outcome SnapshotSender::advance_transfer(Transfer& transfer, Mon
   return Outcome::kEnded;
 }
 
+// Only the fetch of a whole state needs one. An increment is short, and its receiver's log is filling.
+bool SnapshotSender::poll_permit(Transfer& transfer, MonotonicNs now_ns) {
+  const LogFollower& follower = source_.get_follower();
+  if (transfer.request.needs_audit_cursor == 0 || transfer.request.base_batch != 0 ||
+      follower.state.is_following() ||
+      permit_.try_acquire(follower.dispatcher.get_committed_batch(), now_ns)) {
+    return true;
+  }
+  transfer.start_deadline_ns = now_ns + kStartTimeoutNs;
+  return false;
+}
+
 std::optional<Bytes> SnapshotSender::poll_chunk(Transfer& transfer, MonotonicNs now_ns) {
   if (!transfer.snapshot) {
+    if (!poll_permit(transfer, now_ns)) return std::nullopt;
     const auto get_base = [&](const replica::StateIdentity& identity) {
       return identity.slot_layout_id == transfer.request.slot_layout_id ? transfer.request.base_batch : 0;
     };

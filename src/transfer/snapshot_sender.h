@@ -4,13 +4,15 @@
 #include <deque>
 
 #include "transfer/stream_sender.h"
+#include "transfer/transfer_permit.h"
 
 namespace ftnat::transfer {
 
 class SnapshotSender final : public Task {
  public:
-  SnapshotSender(SnapshotSource& source, NodeIndex receiver, std::size_t extra_stream_count)
-      : source_(source), receiver_(receiver), streams_(extra_stream_count) {}
+  SnapshotSender(SnapshotSource& source, NodeIndex receiver, std::size_t extra_stream_count,
+                 const TransferBudget& budget)
+      : source_(source), receiver_(receiver), streams_(extra_stream_count), permit_(budget, "send") {}
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;
@@ -45,6 +47,8 @@ class SnapshotSender final : public Task {
   void start_stream(NewStream stream);
   void end_transfer();
   Outcome advance_transfer(Transfer& transfer, MonotonicNs now_ns);
+  // Returns false while the snapshot must not start.
+  bool poll_permit(Transfer& transfer, MonotonicNs now_ns);
   // See RunningSnapshot::poll_chunk(). It also starts the snapshot.
   std::optional<Bytes> poll_chunk(Transfer& transfer, MonotonicNs now_ns);
   // The same for the chunks of the audit cursor.
@@ -57,6 +61,7 @@ class SnapshotSender final : public Task {
   std::vector<NewStream> new_streams_ GUARDED_BY(mutex_);
   std::optional<Transfer> transfer_;
   std::deque<StreamSender> streams_;
+  TransferPermit permit_;
   Outcome outcome_ = Outcome::kEnded;  // Of the last step.
 };
 

@@ -69,6 +69,7 @@ class SnapshotSource {
   // Null if the node has no state to offer now.
   std::unique_ptr<RunningSnapshot> start_snapshot(const Request& request);
   [[nodiscard]] std::size_t get_chunk_entry_count() const { return chunk_entry_count_; }
+  [[nodiscard]] const LogFollower& get_follower() const { return follower_; }
   // See CommitDispatcher.
   std::optional<std::vector<std::uint8_t>> try_encode_held_batches(BatchIndex cut) {
     return follower_.dispatcher.try_encode_held_batches(cut);

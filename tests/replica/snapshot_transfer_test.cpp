@@ -1,6 +1,8 @@
 // Drives the fetcher of node 1 and the bulk server of node 0, the primary, step by step.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "tests/replica/log_node.h"
 #include "tests/replica/memory_bulk_network.h"
 #include "tests/replica/stepped_replica.h"
@@ -17,10 +19,31 @@ using group::StateStatus;
 constexpr std::uint32_t kIncrementIntervalMs = 1000;
 constexpr std::int64_t kTransferMs = 200;  // Enough for one transfer, or for a failure and its back-off.
 
+// Another member of the machine holds the locks that are in held_names.
+class FakeMachineLock final : public transfer::MachineLock {
+ public:
+  FakeMachineLock(std::set<std::string>& held_names, std::string_view name)
+      : held_names_(held_names), name_(name) {}
+
+  bool try_lock(MonotonicNs /*now_ns*/) override {
+    is_holder_ = is_holder_ || held_names_.insert(name_).second;
+    return is_holder_;
+  }
+  void unlock() override {
+    if (std::exchange(is_holder_, false)) held_names_.erase(name_);
+  }
+
+ private:
+  std::set<std::string>& held_names_;
+  const std::string name_;
+  bool is_holder_ = false;
+};
+
 class SnapshotTransferTest : public testing::Test {
  protected:
-  explicit SnapshotTransferTest(std::size_t extra_stream_count = 0)
-      : extra_stream_count_(extra_stream_count) {
+  explicit SnapshotTransferTest(std::size_t extra_stream_count = 0, bool has_budget = false)
+      : extra_stream_count_(extra_stream_count),
+        budget_(has_budget ? create_budget() : transfer::TransferBudget()) {
     config_.standby = config::Standby::kCold;
     config_.cold_snapshot_interval_ms = kIncrementIntervalMs;
     network_.on_reply = [this](Message& chunk) {
@@ -38,6 +61,11 @@ class SnapshotTransferTest : public testing::Test {
     runner_.add_task(replica_.follower.dispatcher);
     fetcher_.set_primary(0);
     for (int count = 0; count < 5; ++count) run_batch();
+  }
+
+  transfer::TransferBudget create_budget() {
+    return {[this](std::string_view name) { return std::make_unique<FakeMachineLock>(held_locks_, name); },
+            /*rate_bytes_per_s=*/250'000'000};
   }
 
   void run_primary_batch() {
@@ -91,6 +119,8 @@ class SnapshotTransferTest : public testing::Test {
   }
 
   const std::size_t extra_stream_count_;
+  std::set<std::string> held_locks_;
+  const transfer::TransferBudget budget_;
   std::vector<BatchIndex> base_batches_;  // Of each snapshot that the primary has begun to send.
   int chunk_count_ = 0;
   int corrupt_chunk_number_ = 0;
@@ -105,9 +135,12 @@ class SnapshotTransferTest : public testing::Test {
   SteppedReplica replica_{runner_,
                           {.standby = config::Standby::kCold, .audit_sink = &audit_sink_, .random_seed = 2}};
   transfer::BulkServer server_{
-      network_, primary_.source, 0,
+      network_,
+      primary_.source,
+      0,
       [this](auto, Bytes request) { other_requests_.emplace_back(request.begin(), request.end()); },
-      extra_stream_count_};
+      extra_stream_count_,
+      budget_};
   transfer::SnapshotFetcher fetcher_{config_,
                                      replica_.rows,
                                      replica_.log,
@@ -118,7 +151,8 @@ class SnapshotTransferTest : public testing::Test {
                                       .get_required_batch = [this] { return required_batch_; },
                                       .staging_margin_bytes = 1 << 16,
                                       .extra_stream_count = extra_stream_count_,
-                                      .min_bytes_for_streams = 0}};
+                                      .min_bytes_for_streams = 0,
+                                      .budget = budget_}};
 };
 
 TEST_F(SnapshotTransferTest, FetchesTheStateAndThenIncrementsAtTheInterval) {
@@ -510,6 +544,86 @@ TEST_F(ExtraStreamTest, AFetchThatOutlastsTheLogContinuesWithAnIncrement) {
   request_state();
   check_replica_catches_up();
   EXPECT_EQ(base_batches_, (std::vector<BatchIndex>{0, cut}));
+}
+
+class TransferBudgetTest : public SnapshotTransferTest {
+ protected:
+  TransferBudgetTest() : SnapshotTransferTest(0, /*has_budget=*/true) {}
+
+  void run_with_commits(int duration_ms) {
+    constexpr int kCommitIntervalMs = 400;
+    for (int time_ms = 0; time_ms < duration_ms; time_ms += kCommitIntervalMs) {
+      runner_.run_for(kCommitIntervalMs);
+      run_batch();
+    }
+  }
+};
+
+// The parameter is the name of the lock that another member has.
+class BusyMachineTest : public TransferBudgetTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(BusyMachineTest, AFetchWaitsForTheOtherMembersTransfer) {
+  held_locks_ = {GetParam()};
+  request_state();
+  run_with_commits(6000);
+  EXPECT_EQ(chunk_count_, 0);
+  held_locks_.erase(GetParam());
+  run_into_transfer();
+  EXPECT_EQ(held_locks_, (std::set<std::string>{"fetch", "send"}));
+  check_replica_catches_up();
+  EXPECT_EQ(base_batches_.size(), 1);
+  EXPECT_TRUE(held_locks_.empty());
+}
+
+TEST_P(BusyMachineTest, AFetchDoesNotWaitWhileItsGroupCommitsNothing) {
+  held_locks_ = {GetParam()};
+  request_state();
+  check_replica_catches_up(500 + kTransferMs);
+  EXPECT_EQ(held_locks_, std::set<std::string>{GetParam()});
+}
+
+TEST_P(BusyMachineTest, AProbeAndAnIncrementDoNotWait) {
+  fetch_state();
+  held_locks_ = {GetParam()};
+  required_batch_ = primary_.log.get_last_batch() + 1;
+  run_batch();
+  check_replica_catches_up();
+  const MonotonicNs start_ns = runner_.now_ns;
+  EXPECT_TRUE(run_probe());
+  EXPECT_LT(runner_.now_ns - start_ns, kTransferMs * kMillisecondNs);
+}
+
+INSTANTIATE_TEST_SUITE_P(Locks, BusyMachineTest, testing::Values("fetch", "send"));
+
+TEST_F(TransferBudgetTest, AWaitingFetchFollowsALogReset) {
+  held_locks_ = {"fetch"};
+  request_state();
+  run_with_commits(800);
+  request_state();
+  held_locks_.clear();
+  check_replica_catches_up();
+  EXPECT_EQ(base_batches_.size(), 1);
+}
+
+TEST_F(TransferBudgetTest, AFailedFetchReleasesBothLocks) {
+  request_state();
+  run_into_transfer();
+  network_.reset_channels();
+  ASSERT_TRUE(run_until_status(StateStatus::kMissing));
+  EXPECT_TRUE(held_locks_.empty());
+}
+
+TEST_F(TransferBudgetTest, ATransferKeepsTheLockOnlyAtATenthOfTheRate) {
+  for (const std::uint64_t rate_bytes_per_s : {25'000'000, 12'500'000}) {
+    transfer::TransferPermit permit(budget_, "other");
+    ASSERT_TRUE(permit.try_acquire(1, 0));
+    permit.renew(0, 60 * kSecondNs);  // The sender has waited for its own lock.
+    for (int second = 0; second < 10; ++second) {
+      EXPECT_EQ(held_locks_.size(), rate_bytes_per_s == 25'000'000 || second <= 6 ? 1 : 0) << second;
+      permit.renew(rate_bytes_per_s, (60 + second) * kSecondNs);
+    }
+    permit.release();
+  }
 }
 
 }  // namespace

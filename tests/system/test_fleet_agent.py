@@ -4,6 +4,7 @@ import ctypes
 import os
 import shutil
 import signal
+import socket
 import time
 
 import pytest
@@ -67,6 +68,19 @@ def test_a_hanging_disk_blocks_neither_a_nodes_restart_nor_the_agents_stop(fleet
     agent_pid = fleet.read_pid(f"agent-{machine}")
     os.kill(agent_pid, signal.SIGTERM)
     wait_until(lambda: has_exited(agent_pid))
+
+
+def test_a_restarted_member_requests_its_machines_turn_to_fetch(fleet):
+    machine = get_machines(fleet.get_status(), "s0")[0]
+    name = str(fleet.data_directory / machine / "fetch")[-96:]
+    with socket.socket(socket.AF_UNIX) as lock:  # As another member of the machine holds it.
+        lock.bind(f"\0ftnat-lock:{name}".ljust(108, "\0"))
+        lock.listen()
+        lock.settimeout(60)
+        node_pid, = fleet.find_node_pids([machine], ["s0"])
+        kill_process(node_pid)
+        lock.accept()[0].close()
+    wait_until(lambda: fleet.get_node_status(machine, "s0").get("is_protected"), 60)
 
 
 def test_a_node_that_cannot_be_reaped_blocks_no_drain(fleet):
