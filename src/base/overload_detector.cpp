@@ -33,6 +33,8 @@ bool OverloadDetector::is_growing() const {
          episode_.standing_window_count == kMinStandingWindowCount - 1;
 }
 
+void OverloadDetector::expect_burst(MonotonicNs now_ns) { set_allowance_ns(now_ns, kMaxAllowanceNs); }
+
 bool OverloadDetector::record_step(MonotonicNs now_ns, double served, bool has_backlog) {
   if (has_backlog && served == 0) return false;  // The thread is blocked, so its next step lasts longer.
   const MonotonicNs elapsed_ns = updated_ns_ == 0 ? 0 : now_ns - updated_ns_;

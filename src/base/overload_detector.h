@@ -32,6 +32,8 @@ class OverloadDetector {
     return has_backlog && is_overloaded(now_ns);
   }
   void reset_state() { *this = {}; }
+  // Raises the limits as the longest stall does, for a sender that is known to have a backlog.
+  void expect_burst(MonotonicNs now_ns);
   [[nodiscard]] bool is_overloaded(MonotonicNs now_ns) const { return now_ns < end_ns_; }
   // Whether an overload may be about to begin.
   [[nodiscard]] bool is_growing() const;

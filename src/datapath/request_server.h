@@ -132,6 +132,7 @@ class RequestServer {
   Counter outbound_message_count_;
 
   Epoch epoch_ = 0;
+  bool has_previous_epoch_ = false;
   bool is_writing_ = false;             // As of the last run_step().
   MonotonicNs step_ns_ = 0;             // Likewise.
   MonotonicNs step_group_time_ns_ = 0;  // Likewise.

@@ -734,6 +734,26 @@ TEST_P(WorkerTest, AnOverloadEndsWithItsEpoch) {
   EXPECT_EQ(node_.workers.get_statistics().created_connection_count, 2U);
 }
 
+TEST_P(WorkerTest, TheRequestsThatAnElectionRepeatsAreNoOverloadUnlessTheyGoOn) {
+  node_.controller.set_writable_epoch(0);
+  node_.run_until_idle();
+  ASSERT_TRUE(sequencer_.seal_batch({.position = {6, 0}}, log_));
+  node_.commit_batches(log_.get_last_batch());
+  node_.controller.set_writable_epoch(6);
+  node_.run_until_idle();
+  RequestServer& server = node_.worker.get_server();
+  const std::vector<Request> requests(kMaxRequestsPerMessage);
+  for (int step = 0; step < 90; ++step) {
+    ASSERT_FALSE(step <= 30 && server.refuses_connections()) << step;
+    for (int count = 0; count < 4; ++count)
+      server.get_backlog().push_request({.epoch = 6, .holder = {.node = 1}},
+                                        get_array_bytes<Request>(requests));
+    clock_.now_ns += kMillisecondNs;
+    node_.run_step();
+  }
+  EXPECT_TRUE(server.refuses_connections());
+}
+
 TEST_P(WorkerTest, BoundsTheRequestsThatItsLinkCannotTake) {
   node_.controller.set_writable_epoch(0);
   ASSERT_TRUE(sequencer_.seal_batch({.position = {4, 0}}, log_));
