@@ -18,9 +18,11 @@ class ResetTimeTable {
 
   void record_reset(std::uint32_t slot, const packet::FlowInput& reset, MonotonicNs time_ns) {
     Entry& entry = entries_[slot % entries_.size()];
-    entry.sequence = reset.tcp.sequence;
-    entry.side = reset.key.side;
-    entry.time_and_slot = encode_entry(slot, time_ns);
+    // Release: these three keep their order. A sequentially consistent store would wait for the line, which
+    // another core usually has, and no later load of the caller depends on it.
+    entry.sequence.store(reset.tcp.sequence, std::memory_order_release);
+    entry.side.store(reset.key.side, std::memory_order_release);
+    entry.time_and_slot.store(encode_entry(slot, time_ns), std::memory_order_release);
   }
   // Whether a RST followed `segment`, which passed another node no later than time_ns. False if that is
   // unknown.
