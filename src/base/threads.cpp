@@ -4,6 +4,8 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -62,6 +64,22 @@ void configure_thread(const std::string& name, std::span<const int> cpus) {
 
 // On Linux the nice value belongs to the thread.
 void lower_thread_priority() { setpriority(PRIO_PROCESS, 0, 10); }
+
+void shorten_time_slice() {
+  // The kernel's sched_attr, which glibc declares only from 2.41.
+  struct {
+    std::uint32_t size_bytes, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
+    return;
+  attributes.runtime_ns = 100'000;  // The least that the kernel allows.
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 void minimize_timer_slack() { prctl(PR_SET_TIMERSLACK, 1); }
 

@@ -29,6 +29,10 @@ void pin_process(pid_t pid, std::span<const int> cpus);
 // Lets other threads on the same CPUs run before the calling one.
 void lower_thread_priority();
 
+// Lets the calling thread run as soon as it wakes, instead of after another thread's time slice. Its share of
+// a CPU stays the same. Linux before 6.12 ignores it.
+void shorten_time_slice();
+
 // Makes the calling thread's timeouts end on time. By default the kernel may add 50 us to each.
 void minimize_timer_slack();
 
