@@ -46,10 +46,7 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
   bool has_relayed = false;
   for (std::size_t index = 0; index < workers_.get_worker_count(); ++index) {
     Worker& worker = workers_.get_worker(index);
-    if (worker.get_inbox().publish_messages()) {
-      worker.wake_if_asleep();
-      has_relayed = true;
-    }
+    has_relayed |= publish_inbox(index);
     worker.get_outbox().take_messages([this](const MessageQueue::Message& message) {
       if (message.header.kind == MessageKind::kFragments) {
         for (auto& [peer, reports] : unsent_reports_)
@@ -61,6 +58,20 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
   }
   send_reports();
   return send_requests() || has_relayed;
+}
+
+// A worker that has something to repeat in a new epoch sleeps only briefly. Waking all the others would delay
+// the acknowledgement of the epoch's first batch by about 20 us each.
+bool RequestRelay::publish_inbox(std::size_t index) {
+  Worker& worker = workers_.get_worker(index);
+  MessageQueue& messages = get_inbox(index);
+  if (messages.is_empty()) return false;
+  const bool has_only_notice = messages.get_first().header.kind == MessageKind::kEpoch &&
+                               messages.get_bytes().size() == sizeof(MessageHeader) + sizeof(EpochNotice);
+  const bool has_published = worker.get_inbox().publish_messages();
+  // Other messages may wait for the worker to take a notice.
+  if (!has_only_notice) worker.wake_if_asleep();
+  return has_published;
 }
 
 void RequestRelay::send_reports() {

@@ -44,6 +44,8 @@ class RequestRelay {
   void release_answers(BatchIndex released_batch);
   // Makes the workers repeat their requests in `epoch`, and discards what they have sent so far.
   void restart_requests(Epoch epoch);
+  // Returns whether the worker got messages.
+  bool publish_inbox(std::size_t index);
   bool send_requests();
   void send_reports();
   MessageQueue& get_inbox(std::size_t worker) {
