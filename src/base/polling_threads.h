@@ -24,7 +24,8 @@ class PollingThreads {
     std::string name;       // Thread i is named NAME-i.
     std::vector<int> cpus;  // Thread i runs on one of them, if there are any.
     bool may_pack = true;
-    MonotonicNs sleep_cost_ns = 0;  // See measure_sleep_cost_ns().
+    MonotonicNs sleep_cost_ns = 0;       // See measure_sleep_cost_ns().
+    std::size_t heap_reserve_bytes = 0;  // For each thread. See HeapReserve.
   };
 
   // There are 1 to kMaxPackedTaskCount tasks.

@@ -1,5 +1,7 @@
 #include "node/node_threads.h"
 
+#include "base/heap_reserve.h"
+
 namespace ftnat::node {
 namespace {
 
@@ -20,22 +22,34 @@ std::jthread start_stream_thread(Task& task, const std::string& name, NamedTask:
 NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock,
                          ThreadCpuClock& operator_cpu_clock) {
   using Kind = NamedTask::Kind;
+  constexpr std::size_t kHeapReserveBytes = std::size_t{2} << 20;
   const config::NodeConfig& node = components.config.nodes[components.self];
   std::vector<PolledTask*> workers;
   for (std::size_t index = 0; index < components.workers.get_worker_count(); ++index)
     workers.push_back(&components.workers.get_worker(index));
-  worker_threads_.emplace(workers, PollingThreads::Options{"worker", node.worker_cpus,
-                                                           components.config.datapath.busy_poll_us == 0,
-                                                           components.environment.sleep_cost_ns});
+  worker_threads_.emplace(
+      workers,
+      PollingThreads::Options{"worker", node.worker_cpus, components.config.datapath.busy_poll_us == 0,
+                              components.environment.sleep_cost_ns, kHeapReserveBytes});
   for (const auto& [name, task, kind] : components.list_tasks()) {
     if (kind == Kind::kWorker) continue;
     std::function<void()> prepare_thread;
-    if (kind == Kind::kReplay)
-      prepare_thread = [&replay_cpu_clock] { replay_cpu_clock.bind_calling_thread(); };
+    if (kind == Kind::kReplay) {
+      prepare_thread = [&replay_cpu_clock] {
+        replay_cpu_clock.bind_calling_thread();
+        shorten_time_slice();  // A takeover waits for its wake-up.
+      };
+    }
     if (kind == Kind::kOperator)
       prepare_thread = [&operator_cpu_clock] { operator_cpu_clock.bind_calling_thread(); };
     if (kind == Kind::kDiskSnapshot) prepare_thread = lower_thread_priority;
-    if (kind == Kind::kLink) prepare_thread = minimize_timer_slack;
+    if (kind == Kind::kLink) {
+      prepare_thread = [] {
+        minimize_timer_slack();
+        shorten_time_slice();
+        thread_local const HeapReserve heap_reserve(kHeapReserveBytes);
+      };
+    }
     if (kind == Kind::kFetchStream || kind == Kind::kBulkStream) {
       threads_.emplace(kind, start_stream_thread(task, name, kind, components));
       continue;

@@ -87,6 +87,9 @@ class ExpirySchedule {
   void prefetch_page(std::size_t page, Tick now) const;
   void prefault(std::size_t end_slot, std::size_t first_slot = 0) const {
     ticks_.prefault(end_slot, first_slot);
+    // A new primary would write pages that replay has only read, and each such fault interrupts all workers.
+    page_ticks_.prefault(count_pages(end_slot), first_slot / kPageSlots);
+    is_page_complete_.prefault(count_pages(end_slot), first_slot / kPageSlots);
   }
   void clear(std::size_t slot_count) const {
     ticks_.clear(slot_count);
