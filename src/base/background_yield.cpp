@@ -1,7 +1,10 @@
 #include "base/background_yield.h"
 
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <utility>
 
@@ -10,19 +13,18 @@
 namespace ftnat {
 namespace {
 
-constexpr MonotonicNs kYieldIntervalNs = 25 * kMicrosecondNs;
+constexpr MonotonicNs kBulkYieldIntervalNs = 25 * kMicrosecondNs;
 // A longer yield gave the CPU to a thread that is not a bulk thread.
 constexpr MonotonicNs kMaxUncontendedYieldNs = kMillisecondNs;
 // Longer than one wait at nice 10, so that a thread tries at least two CPUs.
 constexpr MonotonicNs kMinStarvationNs = 50 * kMillisecondNs;
 // A thread that runs for this long between two waits does not starve.
 constexpr MonotonicNs kMinRunNs = 5 * kMillisecondNs;
-// While they starve, the threads take the share that their priority gives them.
-constexpr MonotonicNs kSuspensionNs = 2 * kSecondNs;
+// A thread that starves takes the share that its priority gives it.
+constexpr MonotonicNs kSuspensionNs = kSecondNs;
 
-// Relaxed: both are hints.
-alignas(kCacheLineBytes) std::atomic<std::uint64_t> yield_count{0};
-alignas(kCacheLineBytes) std::atomic<MonotonicNs> suspension_end_ns{0};
+// The time that all threads have worked between two yields. Relaxed: it is a hint.
+alignas(kCacheLineBytes) std::atomic<std::int64_t> total_progress_ns{0};
 
 // The kernel balances busy CPUs only about twice a second.
 void leave_current_cpu() {
@@ -40,18 +42,21 @@ void yield_to_foreground() {
   thread_local MonotonicNs next_yield_ns = 0;
   thread_local StarvationDetector detector;
   const MonotonicNs start_ns = get_monotonic_ns();
-  if (start_ns < next_yield_ns || start_ns < suspension_end_ns.load(std::memory_order_relaxed)) return;
+  if (start_ns < next_yield_ns) return;
+  const std::int64_t work_ns =
+      std::min(start_ns - next_yield_ns + kBulkYieldIntervalNs, kMaxUncontendedYieldNs).get_value();
+  const std::int64_t start_progress_ns =
+      total_progress_ns.fetch_add(work_ns, std::memory_order_relaxed) + work_ns;
   const int cpu = sched_getcpu();
-  const std::uint64_t start_count = yield_count.fetch_add(1, std::memory_order_relaxed);
-  sched_yield();
+  // Not sched_yield(), which the simulator takes for a wait for another task.
+  syscall(SYS_sched_yield);
   MonotonicNs end_ns = get_monotonic_ns();
-  next_yield_ns = end_ns + kYieldIntervalNs;
+  next_yield_ns = end_ns + kBulkYieldIntervalNs;
   if (end_ns - start_ns <= kMaxUncontendedYieldNs) return;
   if (sched_getcpu() == cpu) leave_current_cpu();
   end_ns = get_monotonic_ns();
-  const std::uint64_t other_count = yield_count.load(std::memory_order_relaxed) - start_count;
-  if (detector.record_wait(start_ns, end_ns, kYieldIntervalNs * other_count))
-    suspension_end_ns.store(end_ns + kSuspensionNs, std::memory_order_relaxed);
+  const MonotonicNs progress_ns{total_progress_ns.load(std::memory_order_relaxed) - start_progress_ns};
+  next_yield_ns = end_ns + (detector.record_wait(start_ns, end_ns, progress_ns) ? kSuspensionNs : 0);
 }
 
 bool StarvationDetector::record_wait(MonotonicNs start_ns, MonotonicNs end_ns, MonotonicNs progress_ns) {
