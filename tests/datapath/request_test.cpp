@@ -143,6 +143,26 @@ TEST_P(RequestTest, ARuleHitSurvivesADemotionRightAfterItsRequest) {
   EXPECT_EQ(state_.counters.load(0).packet_count, 1);
 }
 
+TEST_P(RequestTest, ANewEpochWakesAnIdleWorkerOnlyOnceARequestWaitsBehindIt) {
+  run_without_faults();
+  committed_batch_ = log_.get_last_batch();
+  change_epoch();
+  test::WorkerNode& primary = get_primary();
+  primary.run_until_idle();
+  primary.worker.get_wakeup().take_signal();
+  primary.commit_batches(log_.get_last_batch());
+  EXPECT_TRUE(primary.relay.relay_messages(log_.get_last_batch()));
+  EXPECT_FALSE(primary.worker.get_wakeup().take_signal());
+
+  test::WorkerNode& replica = *nodes_[(primary.self + 1) % kGroupSize];
+  replica.commit_batches(log_.get_last_batch());
+  send_packet(replica.self);
+  replica.run_until_idle();
+  primary.receive_requests(replica);
+  primary.relay.relay_messages(log_.get_last_batch());
+  EXPECT_TRUE(primary.worker.get_wakeup().take_signal());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RequestTest, testing::Range<std::uint64_t>(0, 16));
 
 TEST(Mailbox, PassesEachMessageOnceAndInOrderBetweenTwoThreads) {
