@@ -32,8 +32,10 @@ struct Scenario {
   std::uint32_t steps_between_losses = 80;  // On average.
   nat::FormatLevel format_level = nat::get_release_format_level();
   bool has_unknown_ports = false;
-  bool is_deterministic = false;  // Assigns half of the blocks, or more, to the first subscribers.
-  int finalization_step = -1;     // Raises format_level to 1.
+  bool is_deterministic = false;        // Assigns half of the blocks, or more, to the first subscribers.
+  int finalization_step = -1;           // Raises format_level to 1.
+  std::uint32_t inside_port_count = 0;  // Of each subscriber. 0: twice block_size.
+  std::uint32_t port_quota = 4096;
 };
 
 struct Outcome {
@@ -53,6 +55,7 @@ class PowerLossRun {
                               .external_prefixes = {{Ipv4Address{kFirstExternal}, 32}},
                               .port_block_size = scenario.block_size,
                               .filtering = nat::Filtering::kAddressDependent,
+                              .max_ports_per_subscriber = scenario.port_quota,
                               .timeouts = {scenario.tcp_established_ms, 500, 500, kTimeoutMs, 500, 500, 200}};
     if (scenario.is_deterministic) {
       settings.pools = {{.name = "fixed",
@@ -115,6 +118,8 @@ class PowerLossRun {
     for (const packet::FlowKey& key : std::exchange(waiting_keys_, {})) send(key);
     const std::uint32_t active_count =
         std::max(2U, nat::kDynamicPortCount / scenario_.block_size * scenario_.active_percent / 100);
+    const std::uint32_t inside_port_count =
+        scenario_.inside_port_count != 0 ? scenario_.inside_port_count : scenario_.block_size * 2;
     for (int index = 0; index < 40; ++index) {
       // The active subscribers drift, and a few send in bursts. Few inside ports make mappings recur.
       const auto subscriber = static_cast<std::uint32_t>(
@@ -122,7 +127,7 @@ class PowerLossRun {
       for (int count = random_() % 40 == 0 ? 30 : 1; count > 0; --count) {
         send({{kFirstInside + subscriber},
               {0xC6130000 + static_cast<std::uint32_t>(random_() % 2)},
-              static_cast<std::uint16_t>(random_() % (scenario_.block_size * 2)),
+              static_cast<std::uint16_t>(random_() % inside_port_count),
               80,
               scenario_.tcp_percent != 0 && random_() % 100 < scenario_.tcp_percent
                   ? packet::Protocol::kTcp
@@ -369,6 +374,25 @@ TEST_P(PowerLossWithTcp, GivesNoLostConnectionsPortAwayOnAFullAddress) {
 
 INSTANTIATE_TEST_SUITE_P(BlockSizeAndReloads, PowerLossWithTcp,
                          testing::Combine(testing::Values(2, 20, 64, 200, 4032), testing::Bool()));
+
+// Their margins are often in a spare block, and the choice of a set is then an input of the replay.
+TEST(PowerLoss, BusySubscribersWithMarginsBindNoPortTwice) {
+  for (const nat::FormatLevel level : {0, 1}) {
+    for (const std::uint32_t port_quota : {128, 4096}) {
+      const Outcome outcome = run_seeds({.active_percent = 3,
+                                         .tcp_established_ms = level == 0 ? kTimeoutMs : 6000,
+                                         .tcp_percent = level == 0 ? 0U : 40U,
+                                         .steps_between_losses = 150,
+                                         .format_level = level,
+                                         .inside_port_count = 2000,
+                                         .port_quota = port_quota});
+      EXPECT_EQ(outcome.double_bound_count, 0);
+      EXPECT_EQ(outcome.unaudited_count, 0);
+      EXPECT_GT(outcome.lost_mapping_count, 0);
+      EXPECT_GT(outcome.emitted_count, 1000);
+    }
+  }
+}
 
 // It has no unknown port in fact, so avoiding them must keep every known one. Assigned blocks have no events.
 TEST(PowerLoss, AvoidingUnknownPortsKeepsTheQuarantineInEveryKindOfPool) {
