@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include "base/background_yield.h"
@@ -15,8 +16,9 @@ namespace {
 
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
-constexpr std::size_t kSliceBytes = 16 * kHugePageBytes;
+constexpr std::size_t kSliceBytes = 4 * kHugePageBytes;
 constexpr std::size_t kYieldIntervalBytes = 32 * kPageBytes;
+constexpr std::size_t kMinSlicesPerThread = 2;
 constexpr std::size_t kMaxThreadCount = 8;
 
 std::size_t round_up_to_huge_page(std::size_t size_bytes) {
@@ -26,12 +28,12 @@ std::size_t round_up_to_huge_page(std::size_t size_bytes) {
 // Calls function(offset, length) for slices that cover size_bytes.
 void process_slices(std::size_t size_bytes, const std::function<void(std::size_t, std::size_t)>& function) {
   const std::size_t slice_count = (size_bytes + kSliceBytes - 1) / kSliceBytes;
-  const std::size_t thread_count = std::clamp<std::size_t>(slice_count, 1, kMaxThreadCount);
-  run_on_threads(thread_count, [&](std::size_t thread_index) {
-    for (std::size_t slice = thread_index; slice < slice_count; slice += thread_count) {
+  std::atomic<std::size_t> next_slice = 0;
+  run_on_threads(std::min(slice_count / kMinSlicesPerThread, kMaxThreadCount), [&](std::size_t) {
+    for (std::size_t slice = 0; (slice = next_slice++) < slice_count;) {
       const std::size_t end = std::min((slice + 1) * kSliceBytes, size_bytes);
       for (std::size_t offset = slice * kSliceBytes; offset < end; offset += kYieldIntervalBytes) {
-        if (slice_count > 1) yield_to_foreground();
+        if (slice_count > 2 * kMinSlicesPerThread) yield_to_foreground();
         function(offset, std::min(kYieldIntervalBytes, end - offset));
       }
     }

@@ -11,6 +11,9 @@
 namespace ftnat::config {
 namespace {
 
+// What a start needs for a moment: the pieces of recovery::UnitReader, or the buffers of the index rebuild.
+constexpr std::size_t kLoadBufferBytes = std::size_t{192} << 20;
+
 std::uint32_t read_interface_mtu(const std::string& name) try {
   return port::read_interface(name).mtu;
 } catch (const std::runtime_error&) {
@@ -39,8 +42,9 @@ NodeLimits read_node_limits(const Config& config, NodeIndex self) {
 }
 
 std::size_t check_memory(const Config& config) {
-  return check_memory({read_memory_bytes(), get_log_bytes(config)}, config.layout,
-                      nat::measure_table_demand(nullptr, config.nat));
+  return check_memory({read_memory_bytes(), get_log_bytes(config) + kLoadBufferBytes}, config.layout,
+                      nat::measure_table_demand(nullptr, config.nat)) -
+         kLoadBufferBytes;
 }
 
 std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout,

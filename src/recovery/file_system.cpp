@@ -207,6 +207,27 @@ class FileMapping {
       read_pages(offset, step_bytes);
     }
   }
+  // Does not use the mapping. The page cache would cost an allocation and a fault for each page, and keep
+  // gigabytes that nothing reads again.
+  void copy_range(std::size_t offset, std::size_t size_bytes, const MemoryRegion& buffer,
+                  bool is_direct) const {
+    // The last page is read whole. A direct read pins its pages, and would commit small ones.
+    const std::size_t page_bytes = (size_bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
+    buffer.prefault(page_bytes);
+    is_direct = is_direct && fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
+    for (std::size_t read_bytes = 0; read_bytes < size_bytes;) {
+      const ssize_t result = pread(file_.get(), buffer.data() + read_bytes, page_bytes - read_bytes,
+                                   static_cast<off_t>(offset + read_bytes));
+      if (result < 0 && errno == EINVAL && std::exchange(is_direct, false)) {
+        fcntl(file_.get(), F_SETFL, 0);  // The device's blocks are larger than a page.
+      } else if (result > 0) {
+        read_bytes += result;
+      } else if (result == 0 || errno != EINTR) {
+        throw std::system_error(result == 0 ? EIO : errno, std::generic_category(),
+                                "read of " + path_.filename().string());
+      }
+    }
+  }
   [[nodiscard]] const FileDescriptor& get_file() const { return file_; }
   [[nodiscard]] Bytes get_bytes() const { return {static_cast<const std::uint8_t*>(address_), size_bytes_}; }
 
@@ -276,6 +297,16 @@ class PosixFileSystem : public FileSystem {
       run_read([mapping, offset, bytes] { mapping->read_pages_in_steps(offset, bytes.size()); },
                bytes.size());
     consume(bytes);
+  }
+  std::size_t read_file_into(const std::string& name, std::size_t offset, std::size_t max_bytes,
+                             const std::shared_ptr<MemoryRegion>& buffer) override {
+    const auto mapping = map_synced_file(name);
+    const std::size_t size_bytes = select_range(mapping->get_bytes(), offset, max_bytes).size();
+    // After a failed sync, only the page cache may have the bytes.
+    const bool is_direct = !is_file_replaced(name);
+    if (size_bytes != 0)
+      run_read([=] { mapping->copy_range(offset, size_bytes, *buffer, is_direct); }, size_bytes);
+    return size_bytes;
   }
   // With the directory's, since a backup may consist of hard links.
   std::string read_file_identity(const std::string& name) override {

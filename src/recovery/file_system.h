@@ -7,6 +7,8 @@
 #include <memory>
 #include <vector>
 
+#include "base/copy_bytes.h"
+#include "base/memory.h"
 #include "base/types.h"
 
 namespace ftnat::recovery {
@@ -24,6 +26,8 @@ struct ReserveStatus {
   bool is_disk_full = false;  // Until the disk has room to restore the reserve.
   bool lacks_inodes = false;  // It is full for that reason alone.
 };
+
+constexpr std::size_t kReadAlignmentBytes = 4096;
 
 // The part of `bytes` that lies within the max_bytes from `offset` on.
 inline Bytes select_range(Bytes bytes, std::size_t offset, std::size_t max_bytes) {
@@ -43,6 +47,16 @@ class FileSystem {
   virtual void read_file_range(const std::string& name, std::size_t offset, std::size_t max_bytes,
                                const std::function<void(Bytes)>& consume) {
     read_file(name, [&](Bytes bytes) { consume(select_range(bytes, offset, max_bytes)); });
+  }
+  // The same into `buffer`, and past the page cache where that is possible. Returns the count of the bytes.
+  // `offset` and max_bytes are multiples of kReadAlignmentBytes. After an error, a thread may still write to
+  // `buffer`.
+  virtual std::size_t read_file_into(const std::string& name, std::size_t offset, std::size_t max_bytes,
+                                     const std::shared_ptr<MemoryRegion>& buffer) {
+    std::size_t size_bytes = 0;
+    read_file_range(name, offset, max_bytes,
+                    [&](Bytes bytes) { size_bytes = copy_bytes(bytes, buffer->data()) - buffer->data(); });
+    return size_bytes;
   }
   // A value that the file keeps through writes, renames and reboots, and that no copy of it or of the
   // directory has.

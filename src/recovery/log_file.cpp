@@ -270,7 +270,9 @@ std::uint8_t* LogPacker::write_body(Bytes batches, std::uint8_t* const output) c
                      0);
 }
 
-ParsedLog::ParsedLog(Bytes bytes) : invalid_bytes_(bytes) {
+void ParsedLog::parse_bytes(Bytes bytes) {
+  batches_.clear();
+  invalid_bytes_ = bytes;
   // The first pass finds the size of the one buffer that all units are unpacked into.
   std::vector<std::pair<Bytes, std::size_t>> units;  // Each with the size of its batches if it is packed.
   std::size_t total_bytes = 0;
@@ -280,12 +282,13 @@ ParsedLog::ParsedLog(Bytes bytes) : invalid_bytes_(bytes) {
     total_bytes += units.emplace_back(unit, header ? header->batch_bytes : 0).second;
     bytes = bytes.subspan(unit.size());
   }
-  std::uint8_t* output = nullptr;
-  if (total_bytes != 0) {
-    const MemoryRegion& region = unpacked_bytes_.emplace(total_bytes);
-    region.prefault(total_bytes);
-    output = region.data();
+  if (total_bytes > (unpacked_bytes_ ? unpacked_bytes_->size() : 0)) {
+    committed_bytes_ = 0;
+    unpacked_bytes_.emplace(2 * total_bytes);  // Room for a later call.
   }
+  if (total_bytes > committed_bytes_)
+    unpacked_bytes_->prefault(total_bytes, std::exchange(committed_bytes_, total_bytes));
+  std::uint8_t* output = unpacked_bytes_ ? unpacked_bytes_->data() : nullptr;
   for (const auto& [unit, batch_bytes] : units) {
     if (batch_bytes == 0) {
       batches_.emplace_back(unit.data());

@@ -53,7 +53,11 @@ class LogPacker {
 // the file's bytes.
 class ParsedLog {
  public:
-  explicit ParsedLog(Bytes bytes);
+  explicit ParsedLog(Bytes bytes) { parse_bytes(bytes); }
+  ParsedLog() = default;
+
+  // Replaces the batches with those of `bytes`, and reuses their memory.
+  void parse_bytes(Bytes bytes);
 
   [[nodiscard]] std::span<const log::BatchView> get_batches() const { return batches_; }
   // From that unit on.
@@ -63,6 +67,7 @@ class ParsedLog {
   bool add_packed_batches(Bytes unit, MutableBytes output);
 
   std::optional<MemoryRegion> unpacked_bytes_;
+  std::size_t committed_bytes_ = 0;  // Of those.
   std::vector<log::BatchView> batches_;
   Bytes invalid_bytes_;
 };

@@ -28,6 +28,11 @@ class MemoryOverlay final : public FileSystem {
     files_ ? FileSystem::read_file_range(name, offset, max_bytes, consume)
            : disk_->read_file_range(name, offset, max_bytes, consume);
   }
+  std::size_t read_file_into(const std::string& name, std::size_t offset, std::size_t max_bytes,
+                             const std::shared_ptr<MemoryRegion>& buffer) override {
+    return files_ ? FileSystem::read_file_into(name, offset, max_bytes, buffer)
+                  : disk_->read_file_into(name, offset, max_bytes, buffer);
+  }
   std::string read_file_identity(const std::string& name) override {
     return files_ && files_->contains(name) ? "memory" : disk_->read_file_identity(name);
   }

@@ -37,6 +37,11 @@ class RetainedStateView final : public FileSystem {
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
     files_.read_file(name == kAuditCursorName ? marker_name_ : name, consume);
   }
+  // Only for snapshots and logs.
+  std::size_t read_file_into(const std::string& name, std::size_t offset, std::size_t max_bytes,
+                             const std::shared_ptr<MemoryRegion>& buffer) override {
+    return files_.read_file_into(name, offset, max_bytes, buffer);
+  }
   std::string read_file_identity(const std::string& name) override { return files_.read_file_identity(name); }
   std::unique_ptr<OutputFile> create_file(const std::string& /*name*/) override { refuse_write(); }
   void rename_file(const std::string& /*name*/, const std::string& /*new_name*/) override { refuse_write(); }

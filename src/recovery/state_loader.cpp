@@ -7,14 +7,17 @@
 #include "recovery/log_checkpoint.h"
 #include "recovery/log_file.h"
 #include "recovery/migration/version4_rows.h"
-#include "recovery/snapshot_loader.h"
+#include "recovery/snapshot_file.h"
+#include "recovery/snapshot_reader.h"
 #include "recovery/state_copy.h"
 #include "recovery/state_files.h"
+#include "recovery/unit_reader.h"
 
 namespace ftnat::recovery {
 namespace {
 
-constexpr std::size_t kMaxOpenLogCount = 8;  // One in each of the three stages; the others are being read.
+// A summary is for a running group, whose syncs may wait for each read on a shared disk.
+constexpr std::size_t kSummaryPieceBytes = std::size_t{1} << 20;
 
 // Such an error is no damage of the disk, so the load must fail instead of ignoring the file.
 bool is_out_of_memory(const std::exception& error) {
@@ -212,9 +215,7 @@ class StateLoader {
                           [&](Bytes bytes) { state.install_policy(read_snapshot_policy(state, bytes)); });
           continue;
         }
-        files_.read_file(chain_[index].file.name, [&](Bytes bytes) {
-          SnapshotLoader(state).load_snapshot(bytes, options_.thread_count, options_.cpus);
-        });
+        load_snapshot_file(files_, chain_[index].file.name, state, options_);
         if (index + 1 == chain_.size() &&
             !(needs_indexes_ ? state.rebuild_derived_state(options_.thread_count, options_.cpus)
                              : version4::count_connections(state, options_.thread_count)))
@@ -230,7 +231,7 @@ class StateLoader {
     return true;
   }
 
-  // Advances `end`. Returns false if a batch does not fit the rows before it. Each file has a thread, which
+  // Advances `end`. Returns false if a batch does not fit the rows before it. Each piece has a thread, which
   // reads and checks it, and then takes it through the three stages.
   bool load_log(nat::NatState& state, StatePosition& end) {
     std::vector<StateFile> logs = state_files_;
@@ -238,51 +239,68 @@ class StateLoader {
       return !file.is_log || file.log_id != chain_.back().file.log_id;
     });
     const std::size_t first_offset = skip_to_checkpoint(logs, end);
+    std::vector<std::string> names;
+    for (const StateFile& file : logs) names.push_back(file.name);
+    UnitReader reader(files_, names, needs_rows_ ? kLoadPieceBytes : kSummaryPieceBytes, first_offset);
     LogApplier applier(state);
     bool is_consistent = true;
+    std::size_t first_open_file = 0;  // Each earlier one has ended at an invalid unit.
     OrderedStage row_stage;
     OrderedStage counter_stage;
     OrderedStage visitor_stage;
-    const auto load_file = [&](std::size_t index, Bytes bytes, const std::system_error* read_error) {
-      const ParsedLog parsed(bytes);
+    const auto load_piece = [&](const FilePiece& piece, const ParsedLog& parsed) {
       LogPosition predecessor;
       std::vector<log::BatchView> applied_batches;
-      row_stage.run_item(index, [&] {
-        if (!is_consistent) return;
-        if (read_error != nullptr && is_out_of_memory(*read_error)) throw std::system_error(*read_error);
-        if (read_error != nullptr) report_damage(read_error->what());
+      row_stage.run_item(piece.index, [&] {
+        if (!is_consistent || piece.file_index < first_open_file) return;
+        if (piece.error) return report_read_error(*piece.error);
         predecessor = end.position;
         std::vector<log::BatchView> batches = select_next_batches(parsed, state.layout, end);
+        if (const Bytes invalid_bytes = parsed.get_invalid_bytes(); !invalid_bytes.empty()) {
+          first_open_file = piece.file_index + 1;
+          search_file_end(names[piece.file_index], piece, invalid_bytes, end.position.batch);
+        }
         is_consistent = !needs_rows_ || applier.apply_batches(batches, options_);
         if (is_consistent) applied_batches = std::move(batches);
       });
-      counter_stage.run_item(index, [&] {
+      counter_stage.run_item(piece.index, [&] {
         if (needs_rows_) fold_counters(state.counters, applied_batches);
       });
-      visitor_stage.run_item(index, [&] {
+      visitor_stage.run_item(piece.index, [&] {
         if (!visit_batch_) return;
         for (const log::BatchView batch : applied_batches)
           visit_batch_(std::exchange(predecessor, batch.get_header().position), batch, state);
       });
     };
-    const auto read_file = [&](std::size_t index) {
-      const auto consume = [&](Bytes bytes) { load_file(index, bytes, nullptr); };
-      try {
-        // A summary is for a running group, whose syncs may share the disk.
-        needs_rows_
-            ? files_.read_file(logs[index].name, consume)
-            : files_.read_file_range(logs[index].name, index == 0 ? first_offset : 0, SIZE_MAX, consume);
-      } catch (const std::system_error& error) {
-        load_file(index, {}, &error);
+    run_on_threads(std::min(options_.thread_count, kMaxOpenPieceCount), options_.cpus, [&](std::size_t) {
+      std::shared_ptr<MemoryRegion> buffer;
+      ParsedLog parsed;
+      while (std::optional<FilePiece> piece = reader.read_piece(buffer)) {
+        try {
+          parsed.parse_bytes(piece->bytes);
+        } catch (const std::system_error& error) {
+          piece->error = error;
+        }
+        load_piece(*piece, parsed);
       }
-    };
-    std::atomic<std::size_t> next_index = 0;
-    run_on_threads(std::min({options_.thread_count, kMaxOpenLogCount, logs.size()}), options_.cpus,
-                   [&](std::size_t /*thread_index*/) {
-                     for (std::size_t index = 0; (index = next_index++) < logs.size();) read_file(index);
-                   });
+    });
     for (const OrderedStage* stage : {&row_stage, &counter_stage, &visitor_stage}) stage->rethrow_error();
     return is_consistent;
+  }
+
+  void report_read_error(const std::system_error& error) {
+    if (is_out_of_memory(error)) throw error;
+    report_damage(error.what());
+  }
+
+  // find_later_batch() for the file from invalid_bytes on, which end `piece`.
+  void search_file_end(const std::string& name, const FilePiece& piece, Bytes invalid_bytes,
+                       BatchIndex end_batch) try {
+    if (piece.reaches_file_end) return find_later_batch(invalid_bytes, end_batch);
+    files_.read_file_range(name, piece.file_offset + piece.bytes.size() - invalid_bytes.size(), SIZE_MAX,
+                           [&](Bytes bytes) { find_later_batch(bytes, end_batch); });
+  } catch (const std::system_error& error) {
+    report_read_error(error);
   }
 
   // If a checkpoint follows `end`, advances `end` to it and erases the earlier `logs`. Returns the offset at
@@ -320,7 +338,6 @@ class StateLoader {
       batches.push_back(batch);
       end = {header.position, header.group_time_ms};
     }
-    find_later_batch(parsed.get_invalid_bytes(), end.position.batch);
     return batches;
   }
 
