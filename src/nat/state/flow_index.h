@@ -72,7 +72,7 @@ class FlowIndex {
     return kNoSlot;
   }
 
-  void insert(std::uint64_t hash, std::uint32_t slot);
+  void insert(std::uint64_t hash, std::uint32_t slot) { insert_from(get_home(hash), get_tag(hash), slot); }
   // The pair must be present.
   void erase(std::uint64_t hash, std::uint32_t slot);
 
@@ -82,9 +82,18 @@ class FlowIndex {
     buckets_.prefault(end_offset / sizeof(Bucket), begin_offset / sizeof(Bucket));
   }
   void clear() const { buckets_.clear(); }
+  // The memory of an empty index, for another use. clear(size_bytes) of the part that was written ends that.
+  [[nodiscard]] MutableBytes get_unused_bytes() const {
+    return {reinterpret_cast<std::uint8_t*>(buckets_.data()), get_size_bytes()};
+  }
+  void clear(std::size_t size_bytes) const {
+    buckets_.clear((size_bytes + sizeof(Bucket) - 1) / sizeof(Bucket));
+  }
   [[nodiscard]] std::size_t get_size_bytes() const { return buckets_.size() * sizeof(Bucket); }
 
  private:
+  friend class FlowIndexBuilder;
+
   static constexpr std::size_t kBucketSize = 10;
   static constexpr std::uint16_t kFreeTag = 0;
 
@@ -108,19 +117,21 @@ class FlowIndex {
   [[nodiscard]] std::size_t get_next(std::size_t index) const {
     return index + 1 == buckets_.size() ? 0 : index + 1;
   }
+  // The spill counts of the buckets between the key's home and first_bucket include it already.
+  void insert_from(std::size_t first_bucket, std::uint16_t tag, std::uint32_t slot);
 
   TableHash hash_;
   LargeArray<Bucket> buckets_;
 };
 
-inline void FlowIndex::insert(std::uint64_t hash, std::uint32_t slot) {
-  for (std::size_t index = get_home(hash);; index = get_next(index)) {
+inline void FlowIndex::insert_from(std::size_t first_bucket, std::uint16_t tag, std::uint32_t slot) {
+  for (std::size_t index = first_bucket;; index = get_next(index)) {
     Bucket& bucket = buckets_[index];
     for (unsigned matches = match_tag(bucket, kFreeTag); matches != 0; matches &= matches - 1) {
       const int element = std::countr_zero(matches);
       std::uint16_t expected = kFreeTag;
       // Acquire: the previous owner's store of kNoSlot precedes ours.
-      if (bucket.tags[element].compare_exchange_strong(expected, get_tag(hash), std::memory_order_acquire)) {
+      if (bucket.tags[element].compare_exchange_strong(expected, tag, std::memory_order_acquire)) {
         bucket.slots[element].store(slot, std::memory_order_relaxed);  // Relaxed: see find().
         return;
       }

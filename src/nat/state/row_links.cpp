@@ -137,10 +137,7 @@ bool link_row(NatState& state, std::uint32_t slot, const Connection& before, con
     state.update_flag_state(before, after);
     return true;
   }
-  if (slot == kNoSlot ||
-      state.find_subscriber(after.get_local_endpoint(Side::kInside).address) != after.subscriber) {
-    return false;
-  }
+  if (!is_valid_in_slot(state, slot, after)) return false;
   const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
   if (!can_link_connection(state, after)) return false;
   state.link_connection(slot, after);

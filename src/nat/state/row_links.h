@@ -61,6 +61,12 @@ inline bool is_same_flow(const Connection& left, const Connection& right) {
          left.filtering == right.filtering && ((left.flags ^ right.flags) & kMappingFlags) == 0;
 }
 
+// What a used row needs whatever the other connections are.
+inline bool is_valid_in_slot(const NatState& state, std::uint32_t slot, const Connection& row) {
+  return slot != kNoSlot && is_supported_row(row) &&
+         state.find_subscriber(row.get_local_endpoint(Side::kInside).address) == row.subscriber;
+}
+
 bool is_valid_shared_portless(const NatState& state, const Connection& connection);
 
 // Whether the connection's external endpoint is its inside endpoint's, and no other's (P3).

@@ -269,7 +269,7 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   subscriber_details.get_derived(connection.subscriber).exempt_count += change;
 }
 
-[[gnu::flatten]] void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
+[[gnu::flatten]] void NatState::link_connection_without_keys(const Connection& connection) {
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   const ConnectionLinks links = connection.get_links();
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
@@ -281,7 +281,11 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
     pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
   update_flag_state({}, connection);
-  if (!links.has_flow_keys) return;
+}
+
+[[gnu::flatten]] void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
+  link_connection_without_keys(connection);
+  if (!connection.get_links().has_flow_keys) return;
   flow_index.insert(flow_index.compute_hash(connection.get_key(Side::kInside)), slot);
   flow_index.insert(flow_index.compute_hash(connection.get_key(Side::kOutside)), slot);
 }

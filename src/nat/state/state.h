@@ -150,7 +150,9 @@ class NatState {
   // These keep the derived state in step with the connection rows, under the subscriber's lock.
   void link_connection(std::uint32_t slot, const Connection& connection);
   void unlink_connection(std::uint32_t slot, const Connection& connection);
-  // The lines that those two need. Returns the connection's block, or kNoIndex.
+  // The first, but it leaves the flow index to the caller. See StagedRow for the fields that it may read.
+  void link_connection_without_keys(const Connection& connection);
+  // The lines that the first two need. Returns the connection's block, or kNoIndex.
   std::uint32_t add_link_prefetches(const Connection& connection, PrefetchList& list) const;
   // The part of those lines that belongs to the connection's mapping.
   std::uint32_t add_mapping_prefetches(const Connection& connection, PrefetchList& list) const;

@@ -1,4 +1,5 @@
 // NatState::rebuild_derived_state(): validates loaded rows and links them into the indexes, in parallel.
+#include "nat/state/connection_linker.h"
 #include "nat/state/row_links.h"
 
 namespace ftnat::nat {
@@ -9,7 +10,11 @@ bool NatState::rebuild_derived_state(std::size_t thread_count, std::span<const i
   constexpr std::uint32_t kRowPrefetchDistance = 32;
   bool is_valid = true;
   const auto link_table = [&]<class Table>(Table& table, std::uint32_t table_end_slot) {
-    if constexpr (LinkedTable<Table>) {
+    if constexpr (std::same_as<Table, ConnectionTable>) {
+      const std::optional<std::uint32_t> used_count = link_all_connections(*this, thread_count, cpus);
+      is_valid = used_count.has_value();
+      slots.reset(table_end_slot, used_count.value_or(0));
+    } else if constexpr (LinkedTable<Table>) {
       is_valid = process_in_parallel(
           0, table_end_slot, thread_count, cpus,
           [&](std::uint32_t slot, PrefetchList& list) {
@@ -23,10 +28,6 @@ bool NatState::rebuild_derived_state(std::size_t thread_count, std::span<const i
     visit_table(table_index, link_table);
     if (!is_valid) return false;
   }
-  std::uint32_t used_count = 0;
-  for (std::uint32_t index = 0; index < subscribers.get_slot_count(); ++index)
-    used_count += subscribers.get_derived(index).connection_count.get();
-  slots.reset(get_connection_end_slot(), used_count);
   return true;
 }
 
