@@ -116,6 +116,47 @@ TEST_F(UnitReaderTest, ASnapshotInPiecesLoadsOnlyIfEveryChunkIsIntactAndInOrder)
   EXPECT_FALSE(can_load_snapshot(changed));
 }
 
+// Records the longest read of a snapshot or a log.
+class MeasuredDirectory final : public FileSystem {
+ public:
+  explicit MeasuredDirectory(FileSystem& disk) : disk_(disk) {}
+
+  void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
+    read_file_range(name, 0, SIZE_MAX, consume);
+  }
+  void read_file_range(const std::string& name, std::size_t offset, std::size_t max_bytes,
+                       const std::function<void(Bytes)>& consume) override {
+    disk_.read_file_range(name, offset, max_bytes, [&](Bytes bytes) {
+      max_read_bytes = std::max(max_read_bytes, bytes.size());
+      consume(bytes);
+    });
+  }
+  std::vector<std::string> list_files() override { return disk_.list_files(); }
+  std::string read_file_identity(const std::string& name) override { return disk_.read_file_identity(name); }
+  std::unique_ptr<OutputFile> create_file(const std::string& name) override {
+    return disk_.create_file(name);
+  }
+  void rename_file(const std::string& name, const std::string& new_name) override {
+    disk_.rename_file(name, new_name);
+  }
+  void remove_files(std::span<const std::string> names) override { disk_.remove_files(names); }
+
+  std::size_t max_read_bytes = 0;
+
+ private:
+  FileSystem& disk_;
+};
+
+TEST_F(UnitReaderTest, ALoadHoldsOnlyAPieceOfALogFile) {
+  DiskStore writer(*files_);
+  store_snapshot(writer, history_.nat.get_state(), history_.run_batch());
+  write_file(StateFile::create(9, kTestLogId, /*is_log=*/true).name, build_long_log(10));
+  MeasuredDirectory files(*files_);
+  nat::NatState state(SampleHistory::get_layout(), 1);
+  EXPECT_EQ(DiskStore(files).load(state).position.batch, history_.nat.get_log().get_last_batch() + 10);
+  EXPECT_EQ(files.max_read_bytes, kLoadPieceBytes);
+}
+
 TEST_F(UnitReaderTest, DamageInAnyPieceOfALogEndsItAndDiffersFromATornWrite) {
   constexpr std::size_t kBatchCount = 14;  // Four pieces.
   DiskStore writer(*files_);
