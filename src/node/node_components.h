@@ -54,6 +54,8 @@ struct NodeEnvironment {
   recovery::ReplayOptions lagging_replay;
   recovery::ReplayOptions load_threads;  // For a state from a peer, and except in a migration from the disk.
   recovery::ReplayOptions disk_load = load_threads;
+  // For the kernel's work of a start, which cannot yield, while a peer on this machine may be serving.
+  recovery::ReplayOptions background_load;
   std::function<MonotonicNs()> read_replay_cpu_ns;
   std::function<MonotonicNs()> read_operator_cpu_ns = [] { return MonotonicNs{0}; };
   primary::Host::LockStallMeter measure_lock_stall_ns = [](MonotonicNs) { return MonotonicNs{0}; };

@@ -291,7 +291,8 @@ class PosixFileSystem : public FileSystem {
   }
   void read_file_range(const std::string& name, std::size_t offset, std::size_t max_bytes,
                        const std::function<void(Bytes)>& consume) override {
-    const auto mapping = map_synced_file(name);
+    // Each sync is a flush of the disk's cache, and a start reads the version of hundreds of logs.
+    const auto mapping = name.ends_with(".log") ? map_file(name) : map_synced_file(name);
     const Bytes bytes = select_range(mapping->get_bytes(), offset, max_bytes);
     if (!bytes.empty())
       run_read([mapping, offset, bytes] { mapping->read_pages_in_steps(offset, bytes.size()); },
@@ -355,9 +356,13 @@ class PosixFileSystem : public FileSystem {
 
  private:
   // The mapping is shared with the threads that read, which may outlive the caller.
-  std::shared_ptr<FileMapping> map_synced_file(const std::string& name) {
+  std::shared_ptr<FileMapping> map_file(const std::string& name) {
     auto mapping = std::make_shared<FileMapping>(directory_ / name);
     run_read([mapping] { mapping->open_path(); });
+    return mapping;
+  }
+  std::shared_ptr<FileMapping> map_synced_file(const std::string& name) {
+    auto mapping = map_file(name);
     const FileDescriptor& file = mapping->get_file();
     const std::size_t size_bytes = mapping->get_bytes().size();
     if (size_bytes == 0) return mapping;

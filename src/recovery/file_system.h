@@ -43,14 +43,14 @@ class FileSystem {
   // is_file_replaced() is true from then on. Several threads may read at once.
   virtual void read_file(const std::string& name, const std::function<void(Bytes)>& consume) = 0;
   // Calls consume() with the max_bytes from `offset` on, or with as many of them as the file has. It reads in
-  // short requests, so that a sync on the same disk does not queue behind them.
+  // short requests, so that a sync on the same disk does not queue behind them. It may leave a log unsynced.
   virtual void read_file_range(const std::string& name, std::size_t offset, std::size_t max_bytes,
                                const std::function<void(Bytes)>& consume) {
     read_file(name, [&](Bytes bytes) { consume(select_range(bytes, offset, max_bytes)); });
   }
-  // The same into `buffer`, and past the page cache where that is possible. Returns the count of the bytes.
-  // `offset` and max_bytes are multiples of kReadAlignmentBytes. After an error, a thread may still write to
-  // `buffer`.
+  // The same into `buffer`, but it first makes any file durable, and bypasses the page cache. Returns the
+  // count of the bytes. `offset` and max_bytes are multiples of kReadAlignmentBytes. After an error, a thread
+  // may still write to `buffer`.
   virtual std::size_t read_file_into(const std::string& name, std::size_t offset, std::size_t max_bytes,
                                      const std::shared_ptr<MemoryRegion>& buffer) {
     std::size_t size_bytes = 0;
