@@ -29,7 +29,7 @@ A temporary patch printed each onset of each `OverloadDetector`, with the queues
 
 | Build | Refused | Who began an overload |
 | --- | --- | --- |
-| Before | 5.9M | Replay, at 18 to 35 ms of work, and the workers. Another program used one of replay's CPUs |
+| Before | 5.9M | The workers. In the warm-up also replay, at 18 to 35 ms of work. Another program used one of replay's CPUs |
 | [Replay stays on its CPUs](replay-speed.md), and its overload begins at 50 ms | 2.7M | Only workers, in waves |
 | And the `RefusalLatch` | 8,543 | One request server, 23 ms after a false election |
 | The same with `--workers 13` | 0 | Nobody. It failed `counters`: see below |
@@ -69,7 +69,7 @@ and the run failed `resumption`. The remedy is a cheaper refusal, above all of a
 ## Wrong guesses
 
 - **The bug fixes had slowed the opening path.** They cost 2%.
-- **Replay lacks CPUs.** Four of its ten were idle, while its threads waited on the workers'.
+- **Replay lacks CPUs.** About three of its ten were idle, while its threads waited on the workers'.
 - **The disks refuse.** No run had a `disk_wait` or a `hold_timeout`.
 
 ## Also seen
