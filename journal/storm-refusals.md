@@ -63,8 +63,17 @@ It does, but the retries prolong it, and more so near the capacity. Each refused
 | The same with 500,000 after 1.9M, before the latch. They opened about 470,000 meanwhile | Over 8 s: 470,000 packets a second were still refused, and falling |
 | `overload.toml`, after each of its bursts | Under 0.5 s |
 
-**Open:** refusals take time too. In the 6 s of `overload-crash.toml` they reach 5M to 6M a second. On a host that ran the workers 1.4 times as slowly as usual, the two workers then opened almost nothing, 137,000 a second on average,
-and the run failed `resumption`. The remedy is a cheaper refusal, above all of a datagram, which needs a look-up and a copy until the next read barrier.
+**Open:** refusals take time too. In the 6 s of `overload-crash.toml` they reach 5M to 6M a second, and on a slow host the two workers then open almost nothing. The remedy is a cheaper refusal, above all of a datagram,
+which needs a look-up and a copy until the next read barrier. These are two pairs of runs beside other programs, with 2M and 500,000 live connections:
+
+| | With the latch | 45238dd6 | With the latch | 45238dd6 |
+| --- | --- | --- | --- | --- |
+| A worker's median burst, us | 48 | 34 | 45 | 39 |
+| Opened each second | 137,000 | 564,000 | 195,000 | 133,000 |
+| p99 of established packets, ms | 96 | 3.8 | 30 | 10 |
+| Verdict | **Failed** `resumption` | Passed | Passed | **Failed** `outage` |
+
+Both versions collapse. These runs cannot tell whether the latch raises the p99, since it includes the later onset, and the host differed.
 
 ## Wrong guesses
 
