@@ -21,7 +21,10 @@ Now `admit_connection` has the firewall, the rate and the quotas for both paths,
 | **Refuse, except for a SYN on a TCP row that is not closed and an inbound packet on an expired row of a mapping in use** | Chosen. The scheduled seeds and 1,000 new ones pass |
 
 The two exceptions keep the old mode, as a connection that had never stopped would. Neither applies to a row that the operator has ended. An inbound packet on such a row is refused for up to 2.5 s although the filter admits it,
-which the simulator would report as P2; none of the 1,000 seeds reached that. Changing the field from format level 1 on would remove the exceptions and the refusal, and is the next step.
+which the simulator would report as P2; none of the 1,000 seeds reached that. All of that now applies only at format level 0.
+
+From level 1, each opening changes the field, so there is neither a refusal nor an exception. The permission moves in `apply_row_changes`, and the plain replay paths leave such a record to it. A test in
+`store_connection_update` would have been shorter, but every refresh runs that function. Treating the row as another flow in an undo or an increment would have needed no code, but takes it out of the flow index while workers read.
 
 ## Hairpins
 

@@ -192,6 +192,7 @@ class NodeComponents {
   std::string_view find_service_stall(MonotonicNs now_ns);
 
   StallDetector bulk_stall_detector_{bulk_server.get_step_counter()};
+  StallDetector reset_scan_stall_detector_{reset_demoter.get_step_counter()};
   Relaxed<nat::FormatLevel> minimum_level_;
   // The end of the log when check_group_requirements() first saw a limit above the capacity.
   std::optional<BatchIndex> excess_limit_batch_;

@@ -1,10 +1,13 @@
 // The task that turns the recent RSTs of established connections into unconfirmed ones
 // (nat/state/reset_reclaim.h), after a node has failed that may have passed a segment which refutes one. Such
-// a connection survives if its hosts kept it, and otherwise stays until its room is needed.
+// a connection survives if its hosts kept it.
 //
-// It logs the two segments that have that effect, as of the RST's time: the subscriber's ACK that may have
-// been lost, and then a RST that is too far from the watermark to be confirmed. So every release replays it.
+// From format level 1 it also *pins* their rows, which then stay even if room is short. Most of them are
+// dead, so a node that fails repeatedly must not fill the table with them: only the RSTs of the latest
+// kMaxPinnedTickCount ticks that have any stay pinned.
 #pragma once
+
+#include <set>
 
 #include "primary/log_writer.h"
 
@@ -12,6 +15,10 @@ namespace ftnat::primary {
 
 class ResetDemoter final : public Task {
  public:
+  // 32 s, of which a failure takes about 2. A confirmed RST keeps its row for 135 s or more by default.
+  static constexpr std::size_t kMaxPinnedTickCount = 256;
+  static constexpr MonotonicNs kMaxStepIntervalNs = 100 * kMillisecondNs;
+
   explicit ResetDemoter(LogWriter& writer) : writer_(writer) {}
 
   // For one other thread. Requests a scan for the rows that have changed since first_batch.
@@ -21,17 +28,27 @@ class ResetDemoter final : public Task {
   }
   // Scans a part of the table.
   MonotonicNs step(MonotonicNs now_ns) override;
+  // For any thread. A stalled scan demotes nothing, and may hold the lock that the end of an epoch needs.
+  [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
 
  private:
   struct Scan {
     Epoch epoch = 0;
     BatchIndex first_batch = 0;
     std::uint32_t next_slot = 0;
+    std::set<nat::Tick> pinned_ticks;  // The latest kMaxPinnedTickCount of the slots so far.
+    // Of this pass and of the previous one: the rows with an earlier tick exceed the limit.
+    nat::Tick next_min_tick = 0;
+    nat::Tick min_tick = 0;
   };
+
+  // Returns false if the slot must be visited again.
+  static bool visit_slot(Scan& scan, nat::Executor& executor, GroupTimeMs now_ms);
 
   LogWriter& writer_;
   std::atomic<BatchIndex> requested_batch_{0};  // 0: none. A later request covers an earlier one.
   std::optional<Scan> scan_;
+  Counter step_count_;
 };
 
 }  // namespace ftnat::primary

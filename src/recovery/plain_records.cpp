@@ -29,7 +29,7 @@ class PlainRecordStore {
     nat::Connection after = before;
     after.flags = part.flags;
     if (!logged.view.is_plain() || !logged.view.follows_row(before) || !read_words(logged.view, after) ||
-        !nat::is_same_flow(before, after))
+        !nat::is_same_flow(before, after) || after.filtering != before.filtering)
       return false;
     return change_subscriber(logged, [&](nat::SubscriberRow& /*subscriber*/) {
       nat::apply_connection_update(state_, part.slot, before, after, logged.batch, writer_,

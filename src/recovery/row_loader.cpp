@@ -50,6 +50,10 @@ bool has_valid_connection(const nat::NatState& state, const nat::RowChanges& cha
       state.get_policy().find_address_index(connection.get_local_endpoint(Side::kOutside).address) !=
           changes.address_index)
     return false;
+  if (changes.connection_change != nat::ConnectionChange::kInsert &&
+      connection.filtering != changes.old_connection.filtering &&
+      (changes.is_ordered_by_row || !nat::can_change_filtering(state.get_policy())))
+    return false;
   if (changes.connection_change != nat::ConnectionChange::kInsert)
     return connection.subscriber == changes.subscriber_index &&
            nat::is_same_flow(changes.old_connection, connection);

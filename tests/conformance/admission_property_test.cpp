@@ -23,6 +23,7 @@ class AdmissionProperty : public Stateful {
     recent_packets_.clear();
     externals_ = {kForward, kSecondForward};
     layout.max_connections = 400;
+    layout.format_level = seed % 4 == 3 ? 0 : 1;
     draw_settings();
     start_nat(seed);
     for (int round = 0; round < 40 && !HasFailure(); ++round) {
@@ -139,7 +140,8 @@ class AdmissionProperty : public Stateful {
     }
     for (std::uint32_t index = 0; index < kSubscriberCount; ++index) {
       const Filtering filtering = get_class(get_subscriber(index)).filtering;
-      if (filtering == Filtering::kAddressAndPortDependent) closed_cones_.insert(get_subscriber(index));
+      if (filtering == Filtering::kAddressAndPortDependent && layout.format_level >= 1)
+        closed_cones_.insert(get_subscriber(index));
       if (filtering == Filtering::kEndpointIndependent) closed_cones_.erase(get_subscriber(index));
     }
   }
@@ -306,10 +308,11 @@ class AdmissionProperty : public Stateful {
       const bool is_exempt = !settings.exempt_destinations.empty() && remote.address == kOtherServer.address;
       EXPECT_EQ(row->second.get_local_endpoint(Side::kOutside) == inside, is_exempt);
     }
-    // These keep their filtering: a TCP connection that is not closed, which none here is, and as a known
-    // issue an expired row that an inbound packet opens.
-    const bool keeps_filtering = is_reuse || (side == Side::kOutside && old_row != before.end() &&
-                                              !old_row->second.has_flag(nat::Connection::kTerminated));
+    // A known issue of format level 0, where these keep their filtering: a TCP connection that is not closed,
+    // which none here is, and an expired row that an inbound packet opens.
+    const bool keeps_filtering =
+        layout.format_level == 0 && (is_reuse || (side == Side::kOutside && old_row != before.end() &&
+                                                  !old_row->second.has_flag(nat::Connection::kTerminated)));
     histories_[key] = {side, keeps_filtering ? histories_.at(key).filtering : keys.filtering};
     return true;
   }

@@ -51,6 +51,22 @@ class Admission : public Nat64 {
     deliver(make_next_segment(syn, packet::kTcpAck, syn_ack));
     return syn_ack;
   }
+  // Returns the verdict on a stranger's packet, after the row of a former full cone has opened again.
+  std::string probe_expired_row_after_inbound_opening() {
+    settings.filtering = Filtering::kEndpointIndependent;
+    settings.timeouts.udp_ms = 8000;
+    start_nat();
+    advance_seconds(0.01);  // The deadline is within a tick, until whose end the row stays.
+    const PacketSpec request = make_udp(kSubscriberA, kServer);
+    const PacketSpec reply = make_reply(deliver(request));
+    reload_filtering(Filtering::kAddressDependent);
+    advance_seconds(8);
+    deliver(make_udp(kSubscriberA, kServerOtherPort));
+    advance_seconds(1.05);
+    deliver(reply);
+    deliver(request);
+    return send_unsolicited(reply.destination);
+  }
 
  private:
   std::uint32_t probe_count_ = 0;
@@ -114,6 +130,7 @@ TEST_P(Admission, APingWithIdentifierZeroLetsNoGreOrEspPassAnIsolationRule) {
 }
 
 TEST_P(Admission, AnEndedConnectionDoesNotOpenAgainWithItsOldFiltering) {
+  layout.format_level = 0;
   settings.filtering = Filtering::kEndpointIndependent;
   const PacketSpec request = make_udp(kSubscriberA, kServer);
   deliver(request);
@@ -127,6 +144,7 @@ TEST_P(Admission, AnEndedConnectionDoesNotOpenAgainWithItsOldFiltering) {
 }
 
 TEST_P(Admission, AnInboundPacketDoesNotOpenAnEndedRowWithItsOldFiltering) {
+  layout.format_level = 0;
   settings.filtering = Filtering::kEndpointIndependent;
   const PacketSpec request = make_udp(kSubscriberA, kServer);
   const PacketSpec reply = make_reply(deliver(request));
@@ -138,21 +156,48 @@ TEST_P(Admission, AnInboundPacketDoesNotOpenAnEndedRowWithItsOldFiltering) {
   EXPECT_EQ(send(reply), "pass");
 }
 
-TEST_P(Admission, ExpectedFailureAnInboundPacketOpensAnExpiredRowWithItsOldFiltering) {
+TEST_P(Admission, AnEndedRowOpensAgainAtOnceWithThePresentFiltering) {
   settings.filtering = Filtering::kEndpointIndependent;
-  settings.timeouts.udp_ms = 8000;
-  start_nat();
-  advance_seconds(0.01);  // The deadline is within a tick, until whose end the row stays.
   const PacketSpec request = make_udp(kSubscriberA, kServer);
-  const PacketSpec reply = make_reply(deliver(request));
+  const Endpoint external = deliver(request).source;
   reload_filtering(Filtering::kAddressDependent);
-  advance_seconds(8);
-  deliver(make_udp(kSubscriberA, kServerOtherPort));
-  advance_seconds(1.05);
-  deliver(reply);
-  deliver(request);
-  const std::string verdict = send_unsolicited(reply.destination);
+  end_flow(request);
+  EXPECT_EQ(deliver(request).source, external);
+  EXPECT_EQ(send_unsolicited(external), "unsolicited");
+  EXPECT_EQ(send(make_udp(kServerOtherPort, external)), "pass");
+}
+
+TEST_P(Admission, AnInboundPacketOpensAnExpiredRowWithThePresentFiltering) {
+  EXPECT_EQ(probe_expired_row_after_inbound_opening(), "unsolicited");
+}
+
+TEST_P(Admission, ExpectedFailureAtLevelZeroAnExpiredRowKeepsItsFiltering) {
+  layout.format_level = 0;
+  const std::string verdict = probe_expired_row_after_inbound_opening();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "unsolicited"), "verdict");
+}
+
+TEST_P(Admission, ATupleThatIsReusedWithoutACloseTakesThePresentFiltering) {
+  for (const Side opener : {Side::kInside, Side::kOutside}) {
+    for (const Filtering old_filtering :
+         {Filtering::kEndpointIndependent, Filtering::kAddressAndPortDependent}) {
+      settings.filtering = old_filtering;
+      start_nat();
+      const PacketSpec syn = make_request(Protocol::kTcp, kSubscriberA, kServer);
+      const Endpoint external = establish_connection(syn).destination;
+      reload_filtering(Filtering::kAddressDependent);
+      if (opener == Side::kInside) {
+        deliver(syn.with(&PacketSpec::sequence, syn.sequence + 100'000'000));
+      } else {
+        const PacketSpec syn_ack = make_reply(deliver(make_request(Protocol::kTcp, kServer, external)));
+        // The SYN alone may be forged.
+        EXPECT_EQ(get_row(syn).get_filtering(), old_filtering);
+        deliver(syn_ack.with(&PacketSpec::sequence, syn.sequence + 100'000'000));
+      }
+      EXPECT_EQ(send_unsolicited(external, Protocol::kTcp), "unsolicited");
+      EXPECT_EQ(send(make_request(Protocol::kTcp, kServerOtherPort, external)), "pass");
+    }
+  }
 }
 
 TEST_P(Admission, AnEndedConnectionOfAForwardOpensAgainAtOnceAfterAChangeOfFiltering) {
@@ -165,6 +210,7 @@ TEST_P(Admission, AnEndedConnectionOfAForwardOpensAgainAtOnceAfterAChangeOfFilte
 }
 
 TEST_P(Admission, AReusedTupleDoesNotKeepItsOldFiltering) {
+  layout.format_level = 0;
   settings.filtering = Filtering::kEndpointIndependent;
   const PacketSpec syn = make_request(Protocol::kTcp, kSubscriberA, kServer);
   const PacketSpec syn_ack = establish_connection(syn);
@@ -276,6 +322,17 @@ TEST_P(Admission, FormatLevelZeroRemembersNoFilteringMode) {
   start_nat();
   reload_filtering(Filtering::kAddressDependent);
   EXPECT_TRUE(get_state().get_policy().get_data().closed_cones == nat::ClosedCones());
+}
+
+TEST_P(Admission, ExpectedFailureAtFormatLevelZeroAClosedFullConeOpensAgain) {
+  layout.format_level = 0;
+  settings.filtering = Filtering::kEndpointIndependent;
+  const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
+  reload_filtering(Filtering::kAddressAndPortDependent);
+  EXPECT_EQ(send_unsolicited(external), "unsolicited");
+  reload_filtering(Filtering::kAddressDependent);
+  const std::string verdict = send_unsolicited(external);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "unsolicited"), "verdict");
 }
 
 TEST_P(Admission, AHostOfAnOldSubscriberOpensConnectionsUnderItsOwnClass) {

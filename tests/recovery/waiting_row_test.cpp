@@ -72,6 +72,40 @@ TEST_F(WaitingRow, ANewExemptionApplies) {
   expect_identical_replay();
 }
 
+TEST_F(WaitingRow, ANewFilteringApplies) {
+  settings_.filtering = Filtering::kEndpointIndependent;
+  start_nat();
+  ASSERT_EQ(send(0, 1000).drop_reason, packet::DropReason::kDiskWait);
+  settings_.filtering = Filtering::kAddressDependent;
+  reload_settings();
+  const Endpoint external = send(0, 1000).translated;
+  const auto send_from = [&](Ipv4Address remote) {
+    const packet::FlowKey key =
+        packet::make_flow_key(external, {remote, 81}, packet::Protocol::kUdp, Side::kOutside);
+    return nat_->get_executor().process({key}, now_, true).drop_reason;
+  };
+  EXPECT_EQ(send_from({0xC6130002}), packet::DropReason::kUnsolicited);
+  EXPECT_EQ(send_from({0xC6130001}), packet::DropReason::kNone);
+  expect_identical_replay();
+}
+
+// No packet of the ended connection has left, so the one that waits equals a retransmission.
+TEST_F(WaitingRow, ItsPacketIsANewOpeningAfterATermination) {
+  start_nat();
+  for (const std::uint16_t port : {25, 80}) {
+    ASSERT_EQ(send(0, 1000, port).drop_reason, packet::DropReason::kDiskWait);
+    const packet::FlowKey key{{kFirstInside}, {0xC6130001}, 1000, port, packet::Protocol::kUdp};
+    ASSERT_NE(
+        nat_->get_executor().execute({.type = RecordType::kTermination, .input = {key}, .time_ms = now_}),
+        0U);
+  }
+  settings_.firewall_rules = {{.destination_ports = {{25, 25}}}};
+  reload_settings();
+  EXPECT_EQ(send(0, 1000, 25).drop_reason, packet::DropReason::kFirewallDenied);
+  EXPECT_EQ(send(0, 1000, 80).drop_reason, packet::DropReason::kNone);
+  expect_identical_replay();
+}
+
 // Such a row equals one whose SYN expired at its holder, so a repeated SYN is no reason to judge it again.
 TEST_F(WaitingRow, AnEmittedSynIsRepeatedDespiteANewDenyRule) {
   start_nat();

@@ -17,7 +17,7 @@ TEST_F(LatentStallTest, AColdReplicaWithStalledReplayIsNoProtection) {
 
 TEST_F(LatentStallTest, APrimaryThatCannotRunCommandsHandsOver) {
   start_group();
-  for (const std::string name : {"operator", "bulk"}) {
+  for (const std::string name : {"operator", "bulk", "reset-scan"}) {
     wait_for_protection(world_);
     const NodeIndex stalled = world_.find_primary()->get_node();
     get_process(stalled).stall_tasks(name, 3 * kSecondNs);

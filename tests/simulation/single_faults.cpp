@@ -180,9 +180,11 @@ class SingleFaults {
     const bool delays_syncs =
         is_primary && world_.settings.waits_for_disk && (name.starts_with("disk") || name == "dispatch");
     // An idle operator task may have slept for a second before its stall.
-    const bool hands_over = name == "dispatch" ||
-                            (name == "operator" && duration_ns_ > kWorkerStallTimeoutNs) ||
-                            (name == "bulk" && duration_ns_ > kWorkerStallTimeoutNs + kSecondNs);
+    const bool hands_over =
+        name == "dispatch" || (name == "operator" && duration_ns_ > kWorkerStallTimeoutNs) ||
+        (name == "reset-scan" &&
+         duration_ns_ > kWorkerStallTimeoutNs + kSecondNs - primary::ResetDemoter::kMaxStepIntervalNs) ||
+        (name == "bulk" && duration_ns_ > kWorkerStallTimeoutNs + kSecondNs);
     Allowance allowance = is_primary && hands_over ? allow_switchover() : Allowance();
     if (delays_syncs) allowance = {.delay_ns = allow_outage(true).delay_ns, .takeover_count = 1};
     // The node withdraws before its log is full.

@@ -55,6 +55,21 @@ class StaleRowTest : public MemberTest {
     return send_segment(Side::kInside, kTcpAck, 1001, 2001, node);
   }
 
+  // Returns whether the connection outlives the reclaim of unconfirmed RSTs.
+  bool survives_lost_ack_at_quota(std::uint32_t reset_sequence) {
+    establish_connection();
+    nat::NatSettings settings = get_process(0).get_components().state.get_policy().get_settings();
+    settings.max_connections_per_subscriber = 1;
+    get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+    world_.scheduler.run_for(kSecondNs);
+    get_process(1).stall_tasks("replay", 8 * kRoundNs);
+    EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, reset_sequence, 0));
+    EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+    get_process(1).crash();
+    world_.scheduler.run_for(8 * kSecondNs);
+    return is_established_after_idling();
+  }
+
   // A RST beside a crash becomes an unconfirmed one, which only a segment that undoes the RST clears.
   bool is_reset_after_idling() {
     world_.scheduler.run_for(convert_ms_to_ns(2 * transitory_timeout_ms_));
@@ -63,21 +78,21 @@ class StaleRowTest : public MemberTest {
 
   [[nodiscard]] bool has_unconfirmed_reset(NodeIndex node) {
     const nat::NatState& state = get_process(node).get_components().state;
-    return state.find_connection(kFlow.get_outbound_key()).version.row.has_unconfirmed_reset;
+    return state.find_connection(flow_.get_outbound_key()).version.row.has_unconfirmed_reset;
   }
 
   static constexpr std::uint32_t kUnconfirmedSequence = 500'000;
-  static constexpr Flow kFlow{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
+  Flow flow_{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
 
   WorldSettings world_settings_;
   std::uint32_t transitory_timeout_ms_ = kFlowTimeoutMs;
   std::uint32_t closed_timeout_ms_ = kClosedTcpTimeoutMs;
 
-  void start_idle_group() {
+  void start_idle_group(std::uint32_t established_timeout_ms = 100 * kFlowTimeoutMs) {
     start_group(world_settings_);
     world_.is_traffic_paused = true;
     nat::NatSettings settings = create_nat_settings(0);
-    settings.timeouts.tcp_established_ms = 100 * kFlowTimeoutMs;
+    settings.timeouts.tcp_established_ms = established_timeout_ms;
     settings.timeouts.tcp_transitory_ms = transitory_timeout_ms_;
     settings.timeouts.tcp_closed_ms = closed_timeout_ms_;
     get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
@@ -93,16 +108,16 @@ class StaleRowTest : public MemberTest {
   // Returns whether it was emitted.
   bool send_segment(Side side, std::uint8_t flags, std::uint32_t sequence, std::uint32_t acknowledgment,
                     NodeIndex node = 0) {
-    Packet packet{kFlow,
+    Packet packet{flow_,
                   side,
-                  {.protocol = kFlow.protocol,
-                   .source = kFlow.inside,
-                   .destination = kFlow.remote,
+                  {.protocol = flow_.protocol,
+                   .source = flow_.inside,
+                   .destination = flow_.remote,
                    .tcp_flags = flags,
                    .sequence = sequence,
                    .acknowledgment = acknowledgment}};
     if (side == Side::kOutside) {
-      const auto found = get_process(0).get_components().state.find_connection(kFlow.get_outbound_key());
+      const auto found = get_process(0).get_components().state.find_connection(flow_.get_outbound_key());
       packet.spec.source = std::exchange(packet.spec.destination, found.version.row.get_local_endpoint(side));
     }
     const std::uint64_t emitted_count = world_.packet_checker.get_emitted_count();
@@ -173,6 +188,7 @@ TEST_F(StaleRowTest, ANewPrimaryTakesTheTimeOfAnUnconfirmedResetFromItsRow) {
 TEST_F(StaleRowTest, ANewPrimaryReclaimsARowWithAnUnconfirmedResetOnceItsRoomIsNeeded) {
   establish_connection();
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, kUnconfirmedSequence, 0));
+  world_.scheduler.run_for(kSecondNs);  // A RST beside the crash would be pinned.
   get_process(0).crash();
   world_.scheduler.run_for(3 * kSecondNs);
   ASSERT_TRUE(has_unconfirmed_reset(2));
@@ -182,7 +198,7 @@ TEST_F(StaleRowTest, ANewPrimaryReclaimsARowWithAnUnconfirmedResetOnceItsRoomIsN
   primary.change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
   const nat::NatState& state = get_process(2).get_components().state;
   EXPECT_TRUE(world_.run_until(
-      [&] { return state.find_connection(kFlow.get_outbound_key()).slot == nat::kNoSlot; }, 9 * kSecondNs));
+      [&] { return state.find_connection(flow_.get_outbound_key()).slot == nat::kNoSlot; }, 9 * kSecondNs));
 }
 
 TEST_F(StaleRowTest, ASegmentAtAStaleReplicaUndoesTheSubscribersReset) {
@@ -230,8 +246,7 @@ INSTANTIATE_TEST_SUITE_P(, LostChallengeAckTest,
                          testing::Combine(testing::Values(0, 1),
                                           testing::Values(Side::kOutside, Side::kInside)));
 
-// A known issue: no RST after its sender's FIN can be an unconfirmed one.
-TEST_F(StaleRowTest, ExpectedFailureACrashLosesTheChallengeAckOfAHalfClosedConnection) {
+TEST_F(StaleRowTest, AHalfClosedConnectionSurvivesTheLossOfItsChallengeAck) {
   establish_connection();
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpFin | kTcpAck, 2001, 1001));
   run_rounds(1);
@@ -239,8 +254,43 @@ TEST_F(StaleRowTest, ExpectedFailureACrashLosesTheChallengeAckOfAHalfClosedConne
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
   EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2002, 1));
   get_process(1).crash();
-  const bool is_established = is_established_after_idling();
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, ALostChallengeAckOfAConfirmedResetEndsNothingWhileRoomIsShort) {
+  EXPECT_TRUE(survives_lost_ack_at_quota(2500));
+}
+
+TEST_F(StaleRowTest, ALostChallengeAckOfAnUnconfirmedResetEndsNothingWhileRoomIsShort) {
+  EXPECT_TRUE(survives_lost_ack_at_quota(kUnconfirmedSequence));
+}
+
+TEST_F(StaleRowTest, ExpectedFailureAtLevelZeroALostChallengeAckEndsAConnectionWhileRoomIsShort) {
+  for (Machine& machine : world_.machines) machine.newest_level = 0;
+  const bool is_established = survives_lost_ack_at_quota(2500);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_established), "is_established");
+}
+
+TEST_F(StaleRowTest, RepeatedFailuresPinOnlyTheLatestResets) {
+  constexpr std::size_t kPinnedCount = primary::ResetDemoter::kMaxPinnedTickCount;
+  constexpr std::size_t kFlowCount = kPinnedCount + 8;
+  start_idle_group(/*established_timeout_ms=*/1'000'000);
+  node::NodeComponents& components = get_process(0).get_components();
+  for (std::size_t index = 0; index < kFlowCount; ++index) {
+    flow_.remote.port = 1000 + index;
+    start_handshake(1000, 2000);
+    ASSERT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001));
+    ASSERT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+    components.reset_demoter.request_scan(1);
+    world_.scheduler.run_for(convert_ms_to_ns(nat::kTickMs.get_value()));
+  }
+  for (std::size_t index = 0; index < kFlowCount; ++index) {
+    flow_.remote.port = 1000 + index;
+    const nat::Connection row =
+        get_process(2).get_components().state.find_connection(flow_.get_outbound_key()).version.row;
+    EXPECT_TRUE(row.has_unconfirmed_reset) << index;
+    EXPECT_EQ(row.is_pinned != 0, index >= kFlowCount - kPinnedCount) << index;
+  }
 }
 
 TEST_F(StaleRowTest, AResetBesideARestartBecomesUnconfirmedOnEveryNode) {

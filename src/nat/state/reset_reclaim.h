@@ -1,5 +1,6 @@
 // A connection with an *unconfirmed RST* (tcp_tracker.h) is most likely dead, but keeps the established
-// timeout while there is room for it. Without room, the sweeper ends it when a confirmed RST would have.
+// timeout while there is room for it. Without room, the sweeper ends it when a confirmed RST would have,
+// unless it is pinned (primary/reset_demoter.h).
 #pragma once
 
 #include "nat/state/state.h"

@@ -96,6 +96,9 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
   } else if (changes.connection_change == ConnectionChange::kUpdate) {
     apply_connection_update(state, changes.slot, changes.old_connection, changes.connection, batch, writer,
                             changes.is_replayed);
+    if (changes.connection.filtering != changes.old_connection.filtering &&
+        changes.connection.flags == changes.old_connection.flags) [[unlikely]]
+      state.update_flag_state(changes.old_connection, changes.connection);
   }
   if (!changes.is_ordered_by_row) apply_subscriber_change(state, changes, batch, writer);
 }

@@ -121,7 +121,7 @@ void apply_block_change(NatState& state, std::uint32_t subscriber, std::uint32_t
 }
 
 // The part of apply_row_changes() for ConnectionChange::kUpdate. If the flags are equal it needs no
-// subscriber's lock.
+// subscriber's lock, and the filtering must be equal too.
 [[gnu::always_inline]] inline void apply_connection_update(NatState& state, std::uint32_t slot,
                                                            const Connection& before, Connection after,
                                                            BatchIndex batch, std::size_t writer,

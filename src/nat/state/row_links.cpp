@@ -132,7 +132,7 @@ bool link_row(NatState& state, std::uint32_t slot, const Connection& before, con
   if (!is_supported_row(after)) return false;
   state.expiries.mark_incomplete(slot);
   if (is_same_flow(before, after)) {
-    if (before.flags == after.flags) return true;
+    if (before.flags == after.flags && before.filtering == after.filtering) return true;
     const std::lock_guard guard(state.subscribers.get_derived(after.subscriber).lock);
     state.update_flag_state(before, after);
     return true;

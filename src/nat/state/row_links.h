@@ -50,15 +50,18 @@ bool is_in_own_prefix(const NatState& state, const HostRow& row);
 inline bool is_supported_row(const Connection& row) {
   return (row.kind <= ConnectionKind::kSharedPortless ||
           (row.kind == ConnectionKind::kPcpMapping && row.has_flag(Connection::kWaitsForDisk))) &&
-         row.get_filtering() <= Filtering::kEndpointIndependent && row.spare == 0;
+         row.get_filtering() <= Filtering::kEndpointIndependent && row.is_pinned <= row.has_unconfirmed_reset;
 }
+
+// Release 0.5.0 rejects a record that changes a row's filtering.
+inline bool can_change_filtering(const Policy& policy) { return policy.get_data().format_level >= 1; }
 
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
 inline bool is_same_flow(const Connection& left, const Connection& right) {
   constexpr std::uint8_t kMappingFlags = Connection::kStatic | Connection::kExempt | Connection::kExtended;
   return left.has_key(right.get_key(Side::kInside)) && left.has_key(right.get_key(Side::kOutside)) &&
          left.subscriber == right.subscriber && left.kind == right.kind &&
-         left.filtering == right.filtering && ((left.flags ^ right.flags) & kMappingFlags) == 0;
+         ((left.flags ^ right.flags) & kMappingFlags) == 0;
 }
 
 // What a used row needs whatever the other connections are.

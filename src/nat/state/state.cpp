@@ -247,11 +247,10 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
   };
   if (before.has_flag(Connection::kTerminated)) count_termination(before, -1);
   if (after.has_flag(Connection::kTerminated)) count_termination(after, 1);
-  if (has_permission(before) == has_permission(after)) return;
-  if (has_permission(before)) {
+  if (has_permission(before) && has_permission(after) && before.filtering == after.filtering) return;
+  if (has_permission(before))
     permissions.remove_reference(get_permission_key(before.get_key(Side::kOutside), before.get_filtering()));
-    return;
-  }
+  if (!has_permission(after)) return;
   const auto [address, port] = after.get_local_endpoint(Side::kInside);
   permissions.add_reference(get_permission_key(after.get_key(Side::kOutside), after.get_filtering()),
                             {is_host_id(address) ? address : Ipv4Address{}, port});

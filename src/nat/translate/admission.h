@@ -9,8 +9,8 @@
 
 namespace ftnat::nat {
 
-// Fills in what the key of the first packet tells about `connection`, and its class. A row's filtering never
-// changes, so only a new row gets that.
+// Fills in what the key of the first packet tells about `connection`, and its class. Only a new row gets the
+// filtering here: see Transaction::take_present_class().
 inline void set_first_key(Connection& connection, const packet::FlowKey& key, std::uint32_t subscriber,
                           const ClassPolicy& connection_class) {
   if (connection.protocol == packet::Protocol::kNone)

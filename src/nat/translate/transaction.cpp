@@ -1,5 +1,6 @@
 #include "nat/translate/transaction.h"
 
+#include "nat/state/row_links.h"
 #include "nat/translate/admission.h"
 #include "nat/translate/connection_update.h"
 #include "nat/translate/hairpin.h"
@@ -99,7 +100,8 @@ ConnectionChange Transaction::plan_packet() {
   Connection& after = changes_.connection;
   const bool exists = find_own_connection();
   if (record_.input.is_hint &&
-      !before.is_steady(record_.input, record_.time_ms, policy_.get_timeouts(before)))
+      !before.is_steady(record_.input, record_.time_ms, policy_.get_timeouts(before)) &&
+      !(Connection::is_reset_demotion(record_.input) && reads_only_its_row(record_, before)))
     return ConnectionChange::kNone;
   if (before.has_flag(Connection::kWaitsForDisk)) {
     if (before.kind == ConnectionKind::kPcpMapping) {
@@ -118,6 +120,7 @@ ConnectionChange Transaction::plan_packet() {
       if (drop_reason_ != packet::DropReason::kNone) return plan_refused_row_end();
     }
     after.flags &= ~Connection::kWaitsForDisk;
+    take_present_class();
   }
   if (exists && before.is_live(record_.time_ms)) {
     if (before.has_flag(Connection::kUnverified) && TcpTracker::is_opening_segment(record_.input.tcp) &&
@@ -126,7 +129,14 @@ ConnectionChange Transaction::plan_packet() {
       return ConnectionChange::kNone;
     }
     if (before.is_reopened_by(record_.input)) return plan_reopening();
+    const Connection old_row = after;
     drop_reason_ = advance_connection();
+    // The subscriber has accepted an inbound SYN on a row that was still established.
+    if (after.has_flag(Connection::kUnverified) && !before.has_flag(Connection::kUnverified)) {
+      after = old_row;
+      take_present_class();
+      drop_reason_ = advance_connection();
+    }
     return after == before ? ConnectionChange::kNone : ConnectionChange::kUpdate;
   }
   // A connection that is past its deadline but not yet removed is judged as a new one, and keeps its mapping.
@@ -164,8 +174,7 @@ ConnectionChange Transaction::plan_reopening() {
   Connection& after = changes_.connection;
   const Side side = record_.input.key.side;
   // An inbound SYN may be forged, so it changes no established connection's class and ends no row.
-  if (side == Side::kInside || after.tcp.get_phase() != TcpPhase::kEstablished)
-    after.class_index = get_connection_class().index;
+  if (side == Side::kInside || after.tcp.get_phase() != TcpPhase::kEstablished) take_present_class();
   drop_reason_ = advance_connection();
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   drop_reason_ = judge_first_packet();
@@ -200,8 +209,17 @@ packet::DropReason Transaction::plan_opening() {
     }
   }
   set_first_key(after, input.key, record_.subscriber, get_connection_class());
+  if (changes_.slot != kNoSlot) take_present_class();
   after.open(input, record_.time_ms, policy_.get_timeouts(after));
   return judge_first_packet();
+}
+
+void Transaction::take_present_class() {
+  const ClassPolicy& connection_class = get_connection_class();
+  if (connection_class.is_removed()) return;
+  changes_.connection.class_index = connection_class.index;
+  if (can_change_filtering(policy_))
+    changes_.connection.filtering = static_cast<std::uint8_t>(connection_class.filtering);
 }
 
 const ClassPolicy& Transaction::get_connection_class() {
@@ -242,7 +260,8 @@ packet::DropReason Transaction::judge_first_packet() {
   if (after.protocol == packet::Protocol::kTcp && !TcpTracker::is_opening_segment(record_.input.tcp))
     return packet::DropReason::kTcpNoState;
   const bool has_row = changes_.slot != kNoSlot;
-  // A row's exemption and filtering never change, so it gets no connection for which a new row would differ.
+  // A row's exemption never changes, nor its filtering at format level 0. So it gets no connection for which
+  // a new row would differ.
   if (has_row && has_obsolete_exemption()) {
     if (opener == Side::kInside) return packet::DropReason::kInvalidDestination;
     if (after.has_flag(Connection::kExempt)) return packet::DropReason::kUnsolicited;
@@ -311,13 +330,14 @@ bool Transaction::has_obsolete_exemption() const {
   return row.has_flag(Connection::kExempt) != policy_.is_exempt(row.remote_address);
 }
 
-// A refusal would hit a live flow (P2) in two cases, in which the row keeps its filtering: a TCP connection
-// that is not closed, and an inbound packet on an expired row of a mapping that is in use.
+// For format level 0. A refusal would hit a live flow (P2) in two cases, in which the row keeps its
+// filtering: a TCP connection that is not closed, and an inbound packet on an expired row of a mapping that
+// is in use.
 bool Transaction::has_obsolete_filtering() {
   const Connection& row = changes_.old_connection;
   const ClassPolicy& connection_class = get_connection_class();
-  if (!row.uses_filtering() || row.get_filtering() == connection_class.filtering ||
-      connection_class.is_removed())
+  if (can_change_filtering(policy_) || !row.uses_filtering() ||
+      row.get_filtering() == connection_class.filtering || connection_class.is_removed())
     return false;
   if (row.is_live(record_.time_ms)) return row.tcp.get_phase() == TcpPhase::kClosed;
   return record_.input.key.side == Side::kInside || row.has_flag(Connection::kTerminated) ||

@@ -66,6 +66,8 @@ class Transaction {
   bool plan_inside_endpoint();
   // NatState::find_connection_class() of the planned row, which has its inside endpoint.
   const ClassPolicy& get_connection_class();
+  // Gives an existing row that starts a connection the timeouts and the filtering of that class.
+  void take_present_class();
   packet::DropReason check_remote_address(Side opener);
   // These two need a row.
   [[nodiscard]] bool has_obsolete_exemption() const;
