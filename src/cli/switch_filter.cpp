@@ -19,7 +19,10 @@ void add_action(CLI::App& parent, const std::string& name, const std::string& de
   command->add_option("--group-id", options->group_id, "datapath.xdp.group_id of the group")
       ->check(CLI::Range(1, UINT8_MAX))
       ->capture_default_str();
-  command->add_option("PORT", options->interfaces, "Every switch port that faces a node")->required();
+  command
+      ->add_option("PORT", options->interfaces,
+                   "Every switch port that faces a node, and for an on-link pool an outside router")
+      ->required();
   command->callback([options, run_action] { run_action(options->group_id, options->interfaces); });
 }
 

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/if_ether.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
@@ -968,6 +969,81 @@ TEST_F(XdpPortTest, TheVirtualMacFollowsTheClaimAndTheFilterDropsAStaleOne) {
   ControlSocket(read_interface("a-out"), FrameClass::kOther)
       .send(build_control_frame({kBroadcastMac, source, {}, kEtherTypeProbe}, {}));
   EXPECT_FALSE(poll_until([&] { return is_virtual_mac_at("a"); }, kSilenceMs));
+}
+
+// The paused node does not learn that its claim has moved, so it still takes frames for the virtual MAC.
+class FloodedFrameTest : public XdpPortTest {
+ protected:
+  // How many nodes receive a frame that the switch floods after a takeover.
+  int count_receivers() {
+    const std::array nodes = {open_primary("a", 3), open_replica("b")};
+    const auto is_virtual_mac_at = [](const std::string& node) {
+      return std::system(fmt::format("bridge fdb show dev to-{}-out | grep -q ^16:07", node).c_str()) == 0;
+    };
+    EXPECT_TRUE(poll_until([&] { return is_virtual_mac_at("a"); }));
+    nodes[0]->pause();
+    EXPECT_TRUE(poll_until([&] { return is_virtual_mac_at("b"); }));
+    run_shell("ip link set bridge-out type bridge ageing_time 0");
+    server->send_ip(kVirtualMac, kOnLinkPoolAddress, 1);
+    for (const char* name : {"a-out", "b-out"})
+      server->send_ip(read_interface(name).mac, kOnLinkPoolAddress, 2);
+    int receiver_count = 0;
+    for (const auto& node : nodes) {
+      Frame frame{};
+      EXPECT_TRUE(poll_until([&] { return node->get_queue().receive({&frame, 1}) == 1; }));
+      const bool has_received = frame.data != nullptr && load_unaligned<iphdr>(frame.data + ETH_HLEN).id == 1;
+      EXPECT_TRUE(has_received || node == nodes[0]);
+      receiver_count += has_received ? 1 : 0;
+    }
+    return receiver_count;
+  }
+};
+
+TEST_F(FloodedFrameTest, TheFilterOnTheRoutersPortGivesItToOneNode) {
+  std::vector<std::string> ports = kNodePorts;
+  ports.emplace_back("to-host-out");
+  attach_switch_filter(kGroupId, ports);
+  EXPECT_EQ(count_receivers(), 1);
+}
+
+TEST_F(FloodedFrameTest, ExpectedFailureWithoutThatFilterAPausedNodeGetsItToo) {
+  const int receiver_count = count_receivers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receiver_count, 1), "receiver_count");
+}
+
+TEST_F(XdpPortTest, TheFilterKeepsAVirtualMacThatAnotherGroupOrAnOlderReleaseAnnounces) {
+  Host node("a-out");
+  Host other_node("b-out");
+  const auto announce = [&](Host& host, std::optional<std::uint32_t> group_address,
+                            port::VlanTags tags = {}) {
+    VirtualMacAnnouncement announcement{};
+    if (group_address) {
+      announcement = {{kProbeVersion, kVirtualMacAnnouncement, kGroupId}, {*group_address, *group_address}};
+      std::ranges::copy(host.interface.mac, announcement.owner_mac);
+    }
+    host.socket.send(build_control_frame({kBroadcastMac, kVirtualMac, tags, kEtherTypeProbe},
+                                         get_object_bytes(announcement)));
+  };
+  const auto is_addressed_to = [&](Host& host, const port::MacAddress& mac) {
+    return poll_until([&] {
+      server->send_ip(kVirtualMac, kOnLinkPoolAddress, 1);
+      const auto frame = host.receive_ip(10);
+      return frame && frame->header.destination == mac;
+    });
+  };
+  node.socket.enable_promiscuous_mode();
+  node.socket.accept_destination(kVirtualMac);
+  for (const std::optional<std::uint32_t> other_address :
+       {std::optional(2U), std::optional<std::uint32_t>()}) {
+    attach_switch_filter(kGroupId, {"to-a-out", "to-b-out", "to-host-out"});
+    announce(other_node, 1, {0x88A80005, 0x81000006});
+    EXPECT_TRUE(is_addressed_to(other_node, other_node.interface.mac));
+    announce(node, 1);
+    EXPECT_TRUE(is_addressed_to(node, node.interface.mac));
+    announce(other_node, other_address);
+    announce(node, 1);
+    EXPECT_TRUE(is_addressed_to(node, kVirtualMac));
+  }
 }
 
 TEST_F(XdpPortTest, ANodeWithoutTheClaimDropsAFloodedFrameForTheVirtualMac) {

@@ -305,6 +305,7 @@ TEST(VirtualMac, IsForwardedFromItsAnnouncementUntilAnotherNodesLaterOne) {
   SimulatedSwitch ethernet(clock, 1);
   const port::Interface interface { .name = "simulated", .mac = {2, 0, 0, 0, 0, 1}, .mtu = 1500 };
   port::XdpSettings settings;
+  settings.segments[0].addresses = {{0x64400001}};
   settings.segments[1].subnet = {{0xC6336400}, 24};
   settings.segments[1].addresses = {{0xC6336401}};
   SimulatedInterface link(ethernet, ethernet.add_port(), interface, settings.group_id);

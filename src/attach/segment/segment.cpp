@@ -299,11 +299,16 @@ MonotonicNs Segment::send_due_announcements(MonotonicNs now_ns) {
 void Segment::announce_claim(std::size_t claim_index) {
   if (claim_index < link_.addresses.size()) announce_address(link_.addresses[claim_index]);
   if (!has_on_link_pool_ || is_port_silent_) return;
+  VirtualMacAnnouncement announcement{.header = {kProbeVersion, kVirtualMacAnnouncement, settings_.group_id}};
+  for (const std::size_t side : {0, 1})
+    announcement.group_addresses[side] = htonl(settings_.segments[side].addresses.at(0).value);
+  std::ranges::copy(interface_.mac, announcement.owner_mac);
   // Also for a claim without a pool address: a neighbour may have its virtual MAC from an earlier
   // configuration.
   for (const port::VlanTags& tags : settings_.vlans) {
     send_steering_frame(claim_index, true, [&](const port::MacAddress& source) {
-      return build_control_frame({kBroadcastMac, source, tags, kEtherTypeProbe}, {});
+      return build_control_frame({kBroadcastMac, source, tags, kEtherTypeProbe},
+                                 get_object_bytes(announcement));
     });
   }
 }

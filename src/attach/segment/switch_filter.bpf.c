@@ -1,5 +1,7 @@
 // The fence (P6), on the ingress hook of each switch port that faces a node. A frame whose token is older
 // than the read lease is dropped before the switch learns from it. wire_format.h describes the frames.
+//
+// On the ports that face a router, it also chooses the one node that gets a frame for a virtual MAC.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <linux/pkt_cls.h>
@@ -23,6 +25,58 @@ struct {
   __type(key, __u64);
   __type(value, struct EpochRecord);
 } epochs SEC(".maps");
+
+// Several times the longest interval between an owner's announcements.
+static const __u64 kAnnouncementLifetimeNs = 10000000000ULL;
+
+// Each member is read and written whole, without a lock.
+struct VirtualMacOwner {
+  volatile __u64 mac;  // In its first six bytes.
+  volatile __u64 group_addresses;
+  volatile __u64 expiry_ns;
+  // Until then, frames keep the virtual MAC: two groups on different segments announce it, or the node that
+  // has announced it has not named itself.
+  volatile __u64 conflict_end_ns;
+};
+struct VirtualMacOwner owners[1 << (32 - kTokenBits)];  // By claim.
+
+static __always_inline struct VirtualMacOwner* get_owner(const struct TokenMac* virtual_mac) {
+  return &owners[(((const __u8*)virtual_mac)[2] >> (kTokenBits - 24)) & 3];
+}
+
+// The kernel has removed the outer VLAN tag.
+static __always_inline void record_announcement(struct __sk_buff* frame, const struct ethhdr* header) {
+  __be16 type = header->h_proto;
+  __u32 offset = ETH_HLEN;
+  if (type == bpf_htons(ETH_P_8021Q)) {
+    if (bpf_skb_load_bytes(frame, offset + 2, &type, sizeof type) < 0) return;
+    offset += 4;
+  }
+  struct VirtualMacAnnouncement announcement;
+  if (type != bpf_htons(kEtherTypeProbe) ||
+      bpf_skb_load_bytes(frame, offset, &announcement, sizeof announcement) < 0)
+    return;
+  struct VirtualMacOwner* owner = get_owner((const struct TokenMac*)header->h_source);
+  const __u64 now_ns = bpf_ktime_get_ns();
+  const __u64 group_addresses = (__u64)announcement.group_addresses[0] << 32 | announcement.group_addresses[1];
+  if (announcement.header.operation != kVirtualMacAnnouncement ||
+      (now_ns < owner->expiry_ns && owner->group_addresses != group_addresses))
+    owner->conflict_end_ns = now_ns + kAnnouncementLifetimeNs;
+  __u64 mac = 0;
+  __builtin_memcpy(&mac, announcement.owner_mac, ETH_ALEN);
+  owner->mac = mac;
+  owner->group_addresses = group_addresses;
+  owner->expiry_ns = now_ns + kAnnouncementLifetimeNs;
+}
+
+static __always_inline int address_to_owner(struct __sk_buff* frame, const struct TokenMac* destination) {
+  const struct VirtualMacOwner* owner = get_owner(destination);
+  const __u64 now_ns = bpf_ktime_get_ns();
+  if (now_ns >= owner->expiry_ns) return TC_ACT_UNSPEC;
+  const __u64 mac = owner->mac;
+  if (now_ns < owner->conflict_end_ns) return TC_ACT_UNSPEC;
+  return bpf_skb_store_bytes(frame, 0, &mac, ETH_ALEN, 0) < 0 ? TC_ACT_SHOT : TC_ACT_UNSPEC;
+}
 
 static __always_inline __u32 get_current_tick(void) {
   return (bpf_ktime_get_ns() >> kTickShift) & kTokenMask;
@@ -69,11 +123,22 @@ int filter_frame(struct __sk_buff* frame) {
   struct ethhdr header;
   if (bpf_skb_load_bytes(frame, 0, &header, sizeof header) < 0) return TC_ACT_UNSPEC;
   struct TokenMac* source = (struct TokenMac*)header.h_source;
-  if ((source->marker != kTokenMacMarker && source->marker != kVirtualTokenMacMarker) || source->group_id != group_id)
+  const struct TokenMac* destination = (const struct TokenMac*)header.h_dest;
+  // From a node that has no token yet.
+  if (source->marker == kVirtualMacMarker && source->group_id == group_id) record_announcement(frame, &header);
+  if ((source->marker != kTokenMacMarker && source->marker != kVirtualTokenMacMarker) ||
+      source->group_id != group_id) {
+    if (destination->marker == kVirtualMacMarker && destination->group_id == group_id &&
+        (destination->node_and_token & bpf_htonl(kTokenMask)) == 0)
+      return address_to_owner(frame, destination);
     return header.h_proto == bpf_htons(kEtherTypeProbe) ? answer_probe(frame, &header) : TC_ACT_UNSPEC;
+  }
   const __u32 age_ticks = (get_current_tick() - bpf_ntohl(source->node_and_token)) & kTokenMask;
   if (age_ticks >= kTokenLifetimeTicks) return TC_ACT_SHOT;
   source->node_and_token &= ~bpf_htonl(kTokenMask);
-  if (source->marker == kVirtualTokenMacMarker) source->marker = kVirtualMacMarker;
+  if (source->marker == kVirtualTokenMacMarker) {
+    source->marker = kVirtualMacMarker;
+    record_announcement(frame, &header);
+  }
   return bpf_skb_store_bytes(frame, ETH_ALEN, source, ETH_ALEN, 0) < 0 ? TC_ACT_SHOT : TC_ACT_UNSPEC;
 }

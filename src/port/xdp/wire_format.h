@@ -37,6 +37,7 @@ enum {
   kVlanAnswer = 8,
   kNeighbourList = 9,
   kRouterProbe = 11,
+  kVirtualMacAnnouncement = 12,
   // In ProbeHeader::node of a kFenceReply: the filter knows kVirtualTokenMacMarker.
   kFencesVirtualMacs = 1,
 };
@@ -62,4 +63,13 @@ struct FenceProbe {
   __be32 token;
   __be64 epoch;
   __be32 group_addresses[2];  // The first of each side. Groups on other segments may have the same ID.
+};
+
+// The payload of a broadcast from a virtual MAC. The filter then addresses the frames for that virtual MAC to
+// owner_mac, so that only one node takes a frame, even if the switch floods it. Release 0.5.0 sends zeros.
+struct VirtualMacAnnouncement {
+  struct ProbeHeader header;
+  __be32 group_addresses[2];  // As in FenceProbe.
+  __u8 owner_mac[6];
+  __u8 reserved[2];
 };
