@@ -16,5 +16,9 @@ With 32,768 prefixes and the same nodes, at a load average of 60 to 120 on 32 CP
 The first idea was one set that any Up packet clears. But a machine that resumes can send Up before it notices its own timeout, just when its late frame leaves. So each end has a set, which only its own Up clears.
 A BGP session can also return before its BFD does, so the router's OPEN clears both. Only a session that was up can close the fence.
 
-Still open: other routers, and Linux routers with the old file, depend on their speed, and a node cannot see that. The IPv6 fence still waits for its one route.
+Other routers, and Linux routers with the old file, depend on their speed. No node can fence for them: the late frame leaves a process or machine that is paused until that moment, and in copy mode it passes no `tc` hook.
+So `fence.nft` now marks the router's BFD packets by their IP identification, and beside an outside router without that mark a reload refuses growth beyond 4,096 prefixes, and a larger pool is not `protected`.
+A key that asserts a fast fence was the alternative, but would stay true after a router's replacement. Two marked packets in a row count, since a counter reaches any one value.
+
+Still open: such a router can pass a late packet of a large pool, which the status now says. A router that is fast enough but has no `fence.nft` is not `protected` with one either. The IPv6 fence still waits for its one route.
 The routers also move inbound traffic route by route, so with 32,768 prefixes a crash costs over a second (`tests/known_bugs/large_pool_prolongs_crash`).

@@ -12,14 +12,14 @@ namespace {
 constexpr MonotonicNs kAnnouncementRequestTimeoutNs = 2 * kSecondNs;
 constexpr std::chrono::seconds kRoutePropagationTime(1);
 
+}  // namespace
+
 std::vector<Ipv4Prefix> list_source_prefixes(const nat::NatSettings& settings) {
   std::vector<Ipv4Prefix> prefixes = settings.external_prefixes;
   if (!settings.exempt_destinations.empty())
     prefixes.insert(prefixes.end(), settings.inside_prefixes.begin(), settings.inside_prefixes.end());
   return prefixes;
 }
-
-}  // namespace
 
 void announce_added_prefixes(NodeControl& node, RequestForwarder& forwarder, const nat::NatSettings& current,
                              const nat::NatSettings& next) {

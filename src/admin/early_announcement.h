@@ -8,6 +8,9 @@ namespace ftnat::admin {
 
 constexpr std::string_view kAnnouncePrefixesCommand = "announce_prefixes";
 
+// What a routed node announces on the outside under `settings`, once nothing drains.
+std::vector<Ipv4Prefix> list_source_prefixes(const nat::NatSettings& settings);
+
 // On the primary. If `next` has sources that `current` lacks, it returns once the routers have had time to
 // learn them. A peer that fails or is of an earlier version announces them with the policy.
 void announce_added_prefixes(NodeControl& node, RequestForwarder& forwarder, const nat::NatSettings& current,

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "admin/early_announcement.h"
 #include "base/errors.h"
 #include "base/files.h"
 #include "config/host_check.h"
@@ -97,6 +98,7 @@ nlohmann::json ReloadCheck::describe_requirements(const config::Config& next, co
           {"settings_digest", config::compute_settings_digest(next.nat)},
           {"log_bytes", config::get_policy_log_bytes(next.nat, policy ? &policy->get_data() : nullptr)},
           {"max_connections", next.nat.max_connections},
+          {"prefix_count", list_source_prefixes(next.nat).size()},
           {"has_nat64", next.nat.nat64.is_enabled()},
           {"mtus", {next.nat.inside_mtu, next.nat.outside_mtu}}};
 }
@@ -136,6 +138,17 @@ void ReloadCheck::check_limits(const config::NodeLimits& limits, const nlohmann:
 void ReloadCheck::check_requirements(const nlohmann::json& request) const {
   const config::Config& running = node_.get_config();
   check_limits(config::read_node_limits(running, node_.get_index()), request);
+  if (const std::optional<std::size_t> max_count = node_.get_port().get_max_prefix_count()) {
+    const auto policy = find_policy(node_);
+    if (const std::size_t count = request.value("prefix_count", 0U);  // Release 0.5.0 sends none.
+        count >
+        std::max(*max_count, list_source_prefixes(policy ? policy->get_settings() : running.nat).size())) {
+      throw InputError(
+          fmt::format("these settings announce {} prefixes, and an outside router that has not loaded this "
+                      "release's fence.nft fences a paused node in time only with up to {}",
+                      count, *max_count));
+    }
+  }
   // The steering program is loaded once.
   if (request.at("has_nat64") && running.datapath.port != config::PortKind::kRing &&
       !running.nat.nat64.is_enabled())

@@ -17,6 +17,8 @@ class Attachment : public port::Steering {
   virtual void set_pool(const AddressSet& /*pool*/) {}
   virtual void set_announced_prefixes(const std::vector<Ipv4Prefix>& /*prefixes*/) {}
   virtual void set_early_prefixes(const std::vector<Ipv4Prefix>& /*prefixes*/) {}
+  // See TrafficPort::get_max_prefix_count.
+  [[nodiscard]] virtual std::optional<std::size_t> get_max_prefix_count() const { return std::nullopt; }
   // Those to which the inside needs routes. Any thread may call it.
   virtual void set_inside_addresses(const AddressSet& /*addresses*/) {}
   // See TrafficPort::set_nat64. Any thread may call it.

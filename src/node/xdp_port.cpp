@@ -128,6 +128,9 @@ class XdpPort final : public port::QueueSet {
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
     attachment_->set_early_prefixes(prefixes);
   }
+  [[nodiscard]] std::optional<std::size_t> get_max_prefix_count() const {
+    return attachment_->get_max_prefix_count();
+  }
   void set_inside_addresses(const AddressSet& addresses) { attachment_->set_inside_addresses(addresses); }
   void set_nat64(const Ipv6Prefix& prefix, const std::vector<Ipv6Prefix>& inside_prefixes) {
     attachment_->set_nat64(prefix, inside_prefixes);
@@ -195,7 +198,8 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
        .set_inside_addresses = std::bind_front(&XdpPort::set_inside_addresses, xdp_port),
        .set_nat64 = std::bind_front(&XdpPort::set_nat64, xdp_port),
        .set_mtus = std::bind_front(&XdpPort::set_mtus, xdp_port),
-       .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port)});
+       .set_announced_prefixes = std::bind_front(&XdpPort::set_announced_prefixes, xdp_port),
+       .get_max_prefix_count = std::bind_front(&XdpPort::get_max_prefix_count, xdp_port)});
   if (datapath.xdp.attachment == port::AttachmentKind::kRouted)
     port.set_early_prefixes = std::bind_front(&XdpPort::set_early_prefixes, xdp_port);
   return port;

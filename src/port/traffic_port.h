@@ -65,6 +65,8 @@ struct TrafficPort {
       [](const std::vector<Ipv4Prefix>&) {};
   // Any thread calls it with the prefixes of a reload that is about to be applied. Empty unless it is routed.
   std::function<void(const std::vector<Ipv4Prefix>& prefixes)> set_early_prefixes;
+  // Any thread. For how many announced prefixes the present routers close their fence in time, if limited.
+  std::function<std::optional<std::size_t>()> get_max_prefix_count = [] { return std::nullopt; };
 };
 
 }  // namespace ftnat::port

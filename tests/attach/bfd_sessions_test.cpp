@@ -25,6 +25,7 @@ class BfdSessionsTest : public testing::Test {
     std::uint8_t ttl = 255;
     std::uint32_t discriminator = 7;  // Of both ends.
     std::size_t packet_bytes = 52;
+    std::uint16_t identification = 0;
   };
 
   void record_packet(bool is_outgoing, const Fields& fields) {
@@ -34,6 +35,7 @@ class BfdSessionsTest : public testing::Test {
       std::array<std::uint8_t, 4> header;
       std::array<std::uint32_t, 5> words;
     } packet{{.ihl = 5,
+              .id = htons(fields.identification),
               .ttl = fields.ttl,
               .protocol = IPPROTO_UDP,
               .saddr = htonl((is_outgoing ? kNode : kRouter).value),
@@ -56,6 +58,16 @@ class BfdSessionsTest : public testing::Test {
 
   BfdSessions sessions_;
 };
+
+TEST_F(BfdSessionsTest, TwoMarkedPacketsInARowShowTheRoutersFence) {
+  EXPECT_EQ(sessions_.find_router_without_bfd_fence(), std::nullopt);
+  record_packet(true, {.identification = kBfdFenceIdentification});
+  for (const auto& [is_marked, has_fence] :
+       {std::pair(false, false), {true, false}, {true, true}, {true, true}, {false, false}, {true, false}}) {
+    record_packet(false, {.identification = is_marked ? kBfdFenceIdentification : std::uint16_t{1}});
+    EXPECT_EQ(sessions_.find_router_without_bfd_fence() != kRouter, has_fence);
+  }
+}
 
 TEST_F(BfdSessionsTest, EachEndMustDetectAFailureWithin300Ms) {
   EXPECT_FALSE(is_slow({}, {}));

@@ -1,8 +1,11 @@
-"""fence.nft alone. Sockets stand for the daemons, and the router never removes the node's route."""
+"""fence.nft, and routers that lack its rules for BFD."""
 import socket
 from contextlib import ExitStack
 
-from network import DEFAULT_TIMEOUT_S, wait_until
+import pytest
+
+from group import Group, GroupOptions
+from network import DEFAULT_TIMEOUT_S, EXTERNAL_PREFIX, wait_until
 from routed_network import FENCE_TABLE, RoutedNetwork, get_edge_address, get_link_address
 from test_routed import count_fenced_packets
 
@@ -12,6 +15,7 @@ BGP_OPEN, BGP_KEEPALIVE = (b"\xff" * 16 + b"\x00\x13" + message_type for message
 
 
 def test_an_expired_bfd_session_closes_the_fence_while_the_routes_stay(routed_network: RoutedNetwork) -> None:
+    """Sockets stand for the daemons, and the router never removes the node's route."""
     network, node, router = routed_network, "a", "outside1"
     addresses = {host: get_link_address(node, "outside", host) for host in (node, router)}
     addresses["border"] = get_edge_address("outside", "border")
@@ -81,3 +85,36 @@ def test_an_expired_bfd_session_closes_the_fence_while_the_routes_stay(routed_ne
             check_fence(is_open=False)
             send_bgp(BGP_OPEN)
             check_fence(is_open=True)
+
+
+def test_a_large_pool_needs_the_fence_that_closes_with_bfd(routed_network: RoutedNetwork) -> None:
+    group = Group(routed_network, GroupOptions(nat_keys="port_block_size = 4096"))
+    prefixes = '", "'.join([EXTERNAL_PREFIX, *(f"198.18.{index // 128}.{index % 128 * 2}/32"
+                                               for index in range(4096))])
+    group.edit_config(EXTERNAL_PREFIX, prefixes)
+
+    def is_refused() -> bool:
+        try:
+            group.run_command("reload --dry-run")
+        except RuntimeError as error:
+            assert "announce 4097 prefixes" in str(error)
+            return True
+        return False
+
+    def set_fence(has_mark: bool) -> None:
+        routed_network.run("outside2", "nft flush chain ip ftnat_fence record_router_bfd")
+        if has_mark:
+            routed_network.run("outside2", "nft add rule ip ftnat_fence record_router_bfd ip id set 0x6674")
+
+    wait_until(lambda: not is_refused(), "accepted file")
+    set_fence(has_mark=False)
+    wait_until(is_refused, "refused file")
+    with pytest.raises(RuntimeError, match="announce 4097 prefixes"):
+        group.run_command("reload")
+    set_fence(has_mark=True)
+    wait_until(lambda: not is_refused(), "accepted file")
+    group.run_command("reload")
+    set_fence(has_mark=False)
+    router = get_link_address("a", "outside", "outside2")
+    wait_until(lambda: f"the router {router} has not loaded" in routed_network.read_log("node-a"), "warning")
+    assert not group.wait_for_status("a")["is_protected"]

@@ -64,6 +64,8 @@ void BfdSessions::record_packet(Bytes packet, bool is_outgoing, const port::MacA
     entry->second.remote = parameters;
     entry->second.remote_mac = source_mac;
     entry->second.receive_ns = now_ns;
+    int& count = entry->second.fence_packet_count;
+    count = ntohs(ip.id) == kBfdFenceIdentification ? std::min(count + 1, 2) : 0;
     return;
   }
   Session& session = sessions_[{destination, source}];
@@ -109,6 +111,13 @@ std::optional<Ipv4Address> BfdSessions::find_slow_router() const {
     if (session.local.is_up && (!session.remote || is_detection_slow(session.local, *session.remote) ||
                                 is_detection_slow(*session.remote, session.local)))
       return addresses.first;
+  }
+  return std::nullopt;
+}
+
+std::optional<Ipv4Address> BfdSessions::find_router_without_bfd_fence() const {
+  for (const auto& [addresses, session] : sessions_) {
+    if (session.local.is_up && session.fence_packet_count < 2) return addresses.first;
   }
   return std::nullopt;
 }

@@ -18,6 +18,11 @@ constexpr std::uint16_t kBfdPort = 3784;
 // With this, the routers have removed a paused node's routes before its read lease ends.
 constexpr MonotonicNs kMaxBfdDetectionTimeNs = 300 * kMillisecondNs;
 
+// A router that closes its fence by removing a node's routes was measured to do so in time up to this many.
+constexpr std::int64_t kMaxRouteFencedPrefixCount = 4096;
+// fence.nft, which closes it when BFD expires, gives the router's BFD packets this IP identification.
+constexpr std::uint16_t kBfdFenceIdentification = 0x6674;
+
 using RouterMacs = std::map<Ipv4Address, port::MacAddress>;
 
 class BfdSessions {
@@ -33,6 +38,8 @@ class BfdSessions {
   [[nodiscard]] RouterMacs list_active_routers(MonotonicNs now_ns) const;
   // A router whose session is up with a detection time above kMaxBfdDetectionTimeNs, at either end.
   [[nodiscard]] std::optional<Ipv4Address> find_slow_router() const;
+  // A router whose session is up, and whose last two packets did not both have kBfdFenceIdentification.
+  [[nodiscard]] std::optional<Ipv4Address> find_router_without_bfd_fence() const;
   // Whether a session that is not up has a source port below 49152, which a router may refuse.
   [[nodiscard]] bool has_invalid_source_port() const;
 
@@ -54,6 +61,7 @@ class BfdSessions {
     port::MacAddress remote_mac{};  // The source of the packet that `remote` is from.
     MonotonicNs receive_ns = 0;     // Of that packet.
     MonotonicNs expiry_ns = 0;
+    int fence_packet_count = 0;  // Consecutive ones with kBfdFenceIdentification, up to 2.
   };
 
   static std::optional<Parameters> parse_parameters(Bytes datagram);

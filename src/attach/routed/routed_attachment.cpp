@@ -34,8 +34,8 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       probers_{RouterProber(devices.get_interfaces()[0], [this] { return list_routers(0); }),
                RouterProber(devices.get_interfaces()[1], [this] { return list_routers(1); })},
       announcer_(devices.get_interfaces(), settings),
-      sessions_{SessionMonitor(devices, devices.get_interfaces()[0], routes_[0], announcer_),
-                SessionMonitor(devices, devices.get_interfaces()[1], routes_[1], announcer_)} {
+      sessions_{SessionMonitor(devices, Side::kInside, routes_[0], announcer_),
+                SessionMonitor(devices, Side::kOutside, routes_[1], announcer_)} {
   for (KernelRoutes& routes : routes_) routes.ignore_route_writer(announcer_.get_netlink_port_id());
   // Until the first deadline, the XDP program passes the sessions' packets.
   if (routes_[0].is_ipv6_address_pending()) devices_.set_session_deadline(get_monotonic_ns());

@@ -35,6 +35,10 @@ class RoutedAttachment final : public Attachment {
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
     announcer_.set_early_prefixes(prefixes);
   }
+  [[nodiscard]] std::optional<std::size_t> get_max_prefix_count() const override {
+    if (!sessions_[1].has_route_fence()) return std::nullopt;
+    return kMaxRouteFencedPrefixCount;
+  }
   void set_inside_addresses(const AddressSet& addresses) override { routes_[0].set_destinations(addresses); }
   void set_nat64(const Ipv6Prefix& prefix, const std::vector<Ipv6Prefix>& inside_prefixes) override;
   void set_mtus(port::SideMtus mtus) override;

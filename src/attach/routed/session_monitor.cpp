@@ -50,13 +50,14 @@ FileDescriptor open_bfd_capture(const port::Interface& interface) {
 
 }  // namespace
 
-SessionMonitor::SessionMonitor(const port::XdpDevices& devices, const port::Interface& interface,
-                               const KernelRoutes& routes, const RouteAnnouncer& announcer)
+SessionMonitor::SessionMonitor(const port::XdpDevices& devices, Side side, const KernelRoutes& routes,
+                               const RouteAnnouncer& announcer)
     : devices_(devices),
-      own_addresses_(interface.addresses),
+      side_(side),
+      own_addresses_(devices.get_interfaces()[to_index(side)].addresses),
       routes_(routes),
       announcer_(announcer),
-      bfd_socket_(open_bfd_capture(interface)) {}
+      bfd_socket_(open_bfd_capture(devices.get_interfaces()[to_index(side)])) {}
 
 MonotonicNs SessionMonitor::step(MonotonicNs now_ns) {
   const std::vector<Ipv4Address> routers = routes_.list_gateways();
@@ -108,7 +109,13 @@ void SessionMonitor::update_peers_without_bfd(const std::vector<Ipv4Address>& ro
 void SessionMonitor::check_bfd(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns) {
   const std::optional<Ipv4Address> slow_router = bfd_sessions_.find_slow_router();
   update_peers_without_bfd(routers, now_ns);
-  lacks_bfd_.set(slow_router || !peers_without_bfd_.empty());
+  // The inside has one route.
+  const std::optional<Ipv4Address> route_fence_router =
+      side_ == Side::kOutside ? bfd_sessions_.find_router_without_bfd_fence() : std::nullopt;
+  has_route_fence_.set(route_fence_router.has_value());
+  const std::int64_t prefix_count = announcer_.get_prefix_count();
+  const bool is_fence_slow = route_fence_router && prefix_count > kMaxRouteFencedPrefixCount;
+  lacks_bfd_.set(slow_router || is_fence_slow || !peers_without_bfd_.empty());
   has_invalid_bfd_port_.set(bfd_sessions_.has_invalid_source_port());
   if (!lacks_bfd()) return bfd_warning_ns_.reset();
   if (!bfd_warning_ns_) bfd_warning_ns_ = now_ns + kBfdStartTimeoutNs;  // A new session starts slowly.
@@ -119,6 +126,11 @@ void SessionMonitor::check_bfd(const std::vector<Ipv4Address>& routers, Monotoni
         "the BFD session with {} has a detection time above {} ms; at both ends, set intervals of 100 ms, a "
         "multiplier of 3, and neither echo nor demand mode",
         to_string(*slow_router), convert_to_whole_ms(kMaxBfdDetectionTimeNs));
+  } else if (is_fence_slow) {
+    log_warning(
+        "the router {} has not loaded this release's fence.nft, and may not remove the {} announced prefixes "
+        "within a paused node's lease; load that file, or announce at most {} prefixes",
+        to_string(*route_fence_router), prefix_count, kMaxRouteFencedPrefixCount);
   } else {
     std::string addresses;
     for (const Ipv4Address router : peers_without_bfd_) addresses += " " + to_string(router);

@@ -1,7 +1,8 @@
 // Watches the routing daemon's sessions with the routers of one side. It finds:
 //
-// - Routers that would not fence this node in time, because BFD is missing or slow. That includes one which
-//   the node has no route through, such as a backup upstream, since it has routes to the node.
+// - Routers that would not fence this node in time, because BFD is missing or slow, or because they
+//   must first remove the routes of a large pool. That includes one which the node has no route through, such
+//   as a backup upstream, since it has routes to the node.
 // - Routers whose BGP session has ended while their routes stay, as those of a stalled daemon do. That
 //   daemon's BFD may go on. Until then, a DaemonMonitor finds it at the next change of the routes.
 #pragma once
@@ -23,14 +24,16 @@ enum class StaleRoutes : std::uint8_t { kNone, kSome, kAll };
 class SessionMonitor final : public Task {
  public:
   // `devices`, `routes` and `announcer` outlive the monitor.
-  SessionMonitor(const port::XdpDevices& devices, const port::Interface& interface,
-                 const KernelRoutes& routes, const RouteAnnouncer& announcer);
+  SessionMonitor(const port::XdpDevices& devices, Side side, const KernelRoutes& routes,
+                 const RouteAnnouncer& announcer);
 
   MonotonicNs step(MonotonicNs now_ns) override;
 
   [[nodiscard]] StaleRoutes get_stale_routes() const { return stale_routes_.get(); }
   // See PathQuality::lacks_bfd.
   [[nodiscard]] bool lacks_bfd() const { return lacks_bfd_.get(); }
+  // Whether an outside router is not known to close its fence as soon as BFD expires.
+  [[nodiscard]] bool has_route_fence() const { return has_route_fence_.get(); }
   [[nodiscard]] bool has_invalid_bfd_port() const { return has_invalid_bfd_port_.get(); }
   // See BfdSessions::list_active_routers.
   [[nodiscard]] RouterMacs get_active_routers() const { return active_routers_.get(); }
@@ -45,6 +48,7 @@ class SessionMonitor final : public Task {
   void update_stale_routes(const std::vector<Ipv4Address>& routers, MonotonicNs now_ns);
 
   const port::XdpDevices& devices_;
+  const Side side_;
   const std::vector<Ipv4Address> own_addresses_;  // Sorted.
   const KernelRoutes& routes_;
   const RouteAnnouncer& announcer_;
@@ -62,6 +66,7 @@ class SessionMonitor final : public Task {
   SharedValue<RouterMacs> active_routers_;
   Relaxed<StaleRoutes> stale_routes_;
   Relaxed<bool> lacks_bfd_;
+  Relaxed<bool> has_route_fence_;
   Relaxed<bool> has_invalid_bfd_port_;
   Relaxed<UnsentChange> unsent_change_;
 };
