@@ -27,4 +27,7 @@ None was built, so they have no figures.
 
 ## What remains
 
-Machines that have neither a copy nor a current file, and are a majority of that file, begin a new fleet in an emptied etcd. Nothing that they can read differs from a first start.
+Machines that have neither a copy nor a current file, and are a majority of that file, begin a new fleet in an emptied etcd. Nothing that they can read differs from a first start:
+their disks and etcd are empty, and their file need not name any machine of the running fleet. An agent is a function of those inputs, so it either begins a fleet in both cases or in neither.
+Neither would mean that every new fleet needs an `apply`, as a group needs `--bootstrap`. That would close the case, but the released manual starts a fleet with its agents alone, so it was not built.
+`OutdatedFileTest.ExpectedFailureRemovedMachinesWithErasedDisksStartTheShardAgain` shows it.

@@ -1,5 +1,6 @@
 // Agents whose local files are outdated start while etcd is empty.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fleet/fleet_file.h"
@@ -70,6 +71,16 @@ TEST_F(OutdatedFileTest, RemovedMachinesDoNotStartTheShardAgain) {
   EXPECT_EQ(read_desired_state().fleet, nullptr);
   start_agents(members_, text);
   expect_restored_fleet(text);
+}
+
+// Their disks, their files and etcd are as at the first start of a fleet, which needs no `apply`.
+TEST_F(OutdatedFileTest, ExpectedFailureRemovedMachinesWithErasedDisksStartTheShardAgain) {
+  store_file_and_lose_power(remove_machines(spares_));
+  for (const std::string& machine : spares_)
+    std::filesystem::remove_all(fleet_.get_local_fleet().local.data_directory / machine);
+  start_agents(spares_, remove_machines(members_));
+  const bool is_placed = read_desired_state().is_placed("s0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_placed), "is_placed");
 }
 
 TEST_F(OutdatedFileTest, TheFileOfASpareWithoutACopyStopsNoAgent) {
