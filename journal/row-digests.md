@@ -45,3 +45,22 @@ that is older than the fetch, so the right result for both is a tie. A test had 
 | **A node can be outvoted only if it has matched either peer since both last loaded their rows** | Chosen: one batch index in the answer, and one in the checker |
 
 The price is that an error within two passes after any node's restart is only reported. A cold standby's increments copy rows too, but counting them would prevent every repair.
+
+## Indexes and counters
+
+The comparison left out the indexes and the traffic counters (K8). A lost index entry drops a live connection's packets, and a wrong mapping or port bit can bind a port twice.
+
+| Option | Verdict |
+| --- | --- |
+| Compare digests of the indexes | Each node has its own hash seeds, and the order of insertion decides the buckets |
+| Rebuild them beside the live ones | It doubles their memory, and needs a frozen table |
+| **Look up each row in its own node's indexes** | Chosen. It needs no peer and no vote, and adds nothing to a writer. It finds a missing or changed entry, but no wrong count |
+| Compare the counters at an agreed batch | The dispatchers of two nodes would have to stop at it, and a cold replica passes it by an increment |
+| Compare only counters that stood still | It never checks a busy subscriber |
+| **A parity byte in each total, in the top of its packet count** | Chosen. Only a carry computes it, which is one addition in hundreds, and it takes no memory. A carry keeps a parity error, or it would hide it. The count wraps at 2^56 packets |
+
+The mappings need the subscriber's lock, which a service thread should seldom hold, so a pass looks up a sixteenth of a large table: 32,000 rows a second at 20M, and every row within 7 minutes. The lock is only tried.
+`IndexCheckTest` corrupts each of the six on a primary and on a replica, and `CounterParity` flips each bit of a total.
+
+Not covered: reference counts, a subscriber's usage, the allocators, the NAT64 indexes and a counter's delta. A snapshot that copies a wrong total before the next pass gives it a new parity.
+A row that is wrong on all three nodes, because the primary computed it wrongly, is found only if a replica executes its record.

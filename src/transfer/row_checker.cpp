@@ -211,6 +211,11 @@ void RowChecker::discard_state() {
 
 // Each range has the share of the interval that it has of the slots.
 MonotonicNs RowChecker::finish_range() {
+  if (const auto error = index_checker_.check_range(range_, pass_count_.get())) {
+    log_error("{}", *error);
+    differing_row_count_.add();
+    outvoted_log_id_.set(range_log_id_);
+  }
   std::uint64_t slot_count = 1;
   for (const nat::TableIndex table_index : nat::kLinkOrder) slot_count += get_end_slot(table_index);
   const double share = static_cast<double>(range_.slot_count) / static_cast<double>(slot_count);

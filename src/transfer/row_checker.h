@@ -4,7 +4,7 @@
 // A pass goes through every table, a range of slots at a time, and asks one peer for its digests
 // (row_digests.h). Only if a row differs does it ask the other peer. The node is *outvoted* if those two
 // agree on that row. It then discards its state, a primary after it has handed over. A node judges only
-// itself.
+// itself. An error that its IndexChecker finds has the same result.
 //
 // A copy repeats its source's errors. So the peers count as two only if this node's rows have matched a
 // peer's since either peer last loaded its own: in a whole pass without a difference, or by a fetch.
@@ -14,6 +14,7 @@
 
 #include "group/peer_network.h"
 #include "transfer/digest_server.h"
+#include "transfer/index_checker.h"
 
 namespace ftnat::transfer {
 
@@ -77,6 +78,7 @@ class RowChecker final : public Task {
   std::array<std::unique_ptr<group::BulkChannel>, kGroupSize> channels_;
 
   RowDigestReader reader_;
+  IndexChecker index_checker_{rows_, follower_, reader_};
   NodeIndex first_peer_;  // It changes with each pass, and when its answer is of no use.
   DigestRequest range_;
   std::uint64_t range_log_id_ = 0;

@@ -55,5 +55,23 @@ TEST(CounterTableTest, AReaderSeesEachRowWholeAndNeverFalling) {
   }
 }
 
+TEST(CounterParity, EachFlippedBitOfATotalStaysVisibleThroughCarries) {
+  constexpr std::uint32_t kIndex = 3;
+  CounterTable table(8, 8);
+  std::vector<std::uint8_t> entries(1000 * kTrafficEntryBytes, 1);
+  for (std::size_t offset = 0; offset < entries.size(); offset += kTrafficEntryBytes)
+    std::memcpy(&entries[offset], &kIndex, sizeof kIndex);
+  auto* bytes = static_cast<std::uint8_t*>(const_cast<void*>(table.locate(kIndex)));  // NOLINT(*-const-cast)
+  for (unsigned bit = 0; bit < 8 * sizeof(CounterRow); ++bit) {
+    table.restore(kIndex, {123'456'789'012, 98'765'432'109'876});
+    table.add_entries(entries);
+    ASSERT_TRUE(table.has_valid_parity(kIndex));
+    ASSERT_EQ(table.load(kIndex).packet_count, 123'456'790'012U);
+    bytes[bit / 8] ^= 1U << bit % 8;
+    table.add_entries(entries);
+    EXPECT_FALSE(table.has_valid_parity(kIndex)) << bit;
+  }
+}
+
 }  // namespace
 }  // namespace ftnat::nat

@@ -206,6 +206,10 @@ class PortPool : private BlockLayout {
            (get_groups_per_block(block) == 1 ? 0 : (port - get_first_port(block)) / kGroupPortCount);
   }
   [[nodiscard]] bool is_port_used(std::uint32_t block, std::uint16_t port) const;
+  // The bound ports of a group of a block that has several.
+  [[nodiscard]] std::uint64_t get_large_bitmap_word(std::uint32_t group) const {
+    return large_bitmaps_[group].get();
+  }
   void add_allocation_prefetches(std::uint32_t block, PrefetchList& list) const;
 
   // The BlockUsage::get_flags() that an owned block should have.

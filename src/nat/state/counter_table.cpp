@@ -37,7 +37,7 @@ void CounterTable::clear() const {
 }
 
 CounterRow CounterTable::add_delta(std::uint32_t index, std::uint32_t delta) const {
-  return {totals_[index].packet_count.get() + delta / kDeltaPacket,
+  return {(totals_[index].packet_count.get() & kPacketCountMask) + delta / kDeltaPacket,
           totals_[index].byte_count.get() + delta % kDeltaPacket};
 }
 
@@ -49,10 +49,20 @@ CounterRow CounterTable::load(std::uint32_t index) const {
   }
 }
 
+bool CounterTable::has_valid_parity(std::uint32_t index) const {
+  if (get_parity_error(index) == 0) [[likely]]
+    return true;
+  for (SpinWait wait;; wait.pause()) {
+    const std::uint64_t version = carry_version_.get();
+    const bool is_valid = get_parity_error(index) == 0;
+    if (version % 2 == 0 && carry_version_.get() == version) return is_valid;
+  }
+}
+
 void CounterTable::carry_row(std::uint32_t index, const CounterRow& row) {
   const std::uint64_t version = carry_version_.get();
   carry_version_.set(version + 1);
-  restore(index, row);
+  store_row(index, row, get_parity_error(index));
   carry_version_.set(version + 2);
 }
 

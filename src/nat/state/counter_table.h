@@ -3,6 +3,8 @@
 // Each packet's addition is a random access, whose cost grows with the table. So it goes to a 32-bit *delta*,
 // which is *carried* to the 128-bit totals every 512 packets or 2 MiB. A row is the sum of the two.
 //
+// The top byte of the total of packets is the parity of the totals' other bytes, which shows a memory error.
+//
 // Nearly every row changes within a second, so a snapshot copies the whole table at its cut, not row by row:
 // the adding thread does so before its first later batch, unless the scan has already.
 #pragma once
@@ -37,10 +39,10 @@ class CounterTable {
   void subtract_entries(Bytes entries);
   // Several threads may restore different rows.
   void restore(std::uint32_t index, const CounterRow& row, BatchIndex /*batch*/ = 0) {
-    deltas_[index].set(0);
-    totals_[index].packet_count.set(row.packet_count);
-    totals_[index].byte_count.set(row.byte_count);
+    store_row(index, row, /*parity_error=*/0);
   }
+  // Any thread. It stays false until restore(), and may be false during that.
+  [[nodiscard]] bool has_valid_parity(std::uint32_t index) const;
   void reset_rule_counters();
   // Restores the rule counters that the last reset_rule_counters() cleared.
   void undo_rule_reset();
@@ -87,6 +89,24 @@ class CounterTable {
     std::atomic<BatchIndex> pending_cut{0};
   };
 
+  static constexpr unsigned kParityShift = 56;
+  static constexpr std::uint64_t kPacketCountMask = (std::uint64_t{1} << kParityShift) - 1;
+
+  static std::uint8_t compute_parity(std::uint64_t first, std::uint64_t second) {
+    std::uint64_t word = first ^ second;
+    for (const unsigned shift : {32, 16, 8}) word ^= word >> shift;
+    return word;
+  }
+  [[nodiscard]] std::uint8_t get_parity_error(std::uint32_t index) const {
+    return compute_parity(totals_[index].packet_count.get(), totals_[index].byte_count.get());
+  }
+  void store_row(std::uint32_t index, const CounterRow& row, std::uint8_t parity_error) {
+    const std::uint64_t packet_count = row.packet_count & kPacketCountMask;
+    const std::uint64_t parity = compute_parity(packet_count, row.byte_count) ^ parity_error;
+    deltas_[index].set(0);
+    totals_[index].packet_count.set(parity << kParityShift | packet_count);
+    totals_[index].byte_count.set(row.byte_count);
+  }
   [[nodiscard]] CounterRow add_delta(std::uint32_t index, std::uint32_t delta) const;
   // Replaces a row, so that load() sees either value whole.
   void carry_row(std::uint32_t index, const CounterRow& row);

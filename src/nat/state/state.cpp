@@ -20,6 +20,20 @@ bool has_permission(const Connection& connection) {
          connection.uses_filtering();
 }
 
+MappingKey make_permission_key(const Policy& policy, const packet::FlowKey& inbound_key,
+                               Filtering filtering) {
+  const bool checks_address = filtering == Filtering::kAddressDependent;
+  return MappingKey::for_permission(policy.find_address_index(inbound_key.local_address).value_or(0),
+                                    inbound_key.protocol, inbound_key.local_port,
+                                    checks_address ? inbound_key.remote_address : Ipv4Address{});
+}
+
+// The value of the connection's permission.
+Endpoint get_permitted_endpoint(const Connection& connection) {
+  const auto [address, port] = connection.get_local_endpoint(Side::kInside);
+  return {is_host_id(address) ? address : Ipv4Address{}, port};
+}
+
 bool is_verified(const Connection& connection) {
   return connection.protocol != packet::Protocol::kNone && !connection.has_flag(Connection::kUnverified);
 }
@@ -189,10 +203,7 @@ FoundConnection NatState::find_connection(const packet::FlowKey& key) const {
 }
 
 MappingKey NatState::get_permission_key(const packet::FlowKey& inbound_key, Filtering filtering) const {
-  const bool checks_address = filtering == Filtering::kAddressDependent;
-  return MappingKey::for_permission(policy_->find_address_index(inbound_key.local_address).value_or(0),
-                                    inbound_key.protocol, inbound_key.local_port,
-                                    checks_address ? inbound_key.remote_address : Ipv4Address{});
+  return make_permission_key(*policy_, inbound_key, filtering);
 }
 
 std::optional<ConnectionTable::Version> NatState::find_pcp_mapping(std::uint32_t subscriber,
@@ -251,9 +262,8 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
   if (has_permission(before))
     permissions.remove_reference(get_permission_key(before.get_key(Side::kOutside), before.get_filtering()));
   if (!has_permission(after)) return;
-  const auto [address, port] = after.get_local_endpoint(Side::kInside);
   permissions.add_reference(get_permission_key(after.get_key(Side::kOutside), after.get_filtering()),
-                            {is_host_id(address) ? address : Ipv4Address{}, port});
+                            get_permitted_endpoint(after));
 }
 
 [[gnu::noinline]] void NatState::count_shared_portless(const Connection& connection, int change) {
@@ -305,6 +315,34 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   if (connection.kind == ConnectionKind::kSharedPortless) count_shared_portless(connection, -1);
   if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
     pool.unlink_port(usage, policy_->find_block(external), connection.protocol, external.port);
+}
+
+bool NatState::has_index_entries(const Policy& policy, std::uint32_t slot,
+                                 const Connection& connection) const {
+  const ConnectionLinks links = connection.get_links();
+  const Endpoint external = connection.get_local_endpoint(Side::kOutside);
+  const auto has_key = [&](Side side) {
+    return flow_index.find(flow_index.compute_hash(connection.get_key(side)),
+                           [slot](std::uint32_t found_slot) { return found_slot == slot; }) == slot;
+  };
+  if (links.has_flow_keys && (!has_key(Side::kInside) || !has_key(Side::kOutside))) return false;
+  if (links.has_mapping && mappings.find(get_mapping_key(connection)) != external) return false;
+  if (links.binds_port) {
+    const std::uint32_t block = policy.find_block(external);
+    if (block == kNoIndex) return false;
+    // Not PortPool::is_port_used(), whose layout a reload replaces.
+    const BlockLayout& blocks = policy.get_blocks();
+    const std::uint32_t offset = external.port - blocks.get_first_port(block);
+    const std::uint64_t word =
+        blocks.get_groups_per_block(block) == 1
+            ? pool.blocks.get_derived(block).bound_ports.get()
+            : pool.get_large_bitmap_word(blocks.get_first_group(block) + offset / kGroupPortCount);
+    if ((word >> offset % kGroupPortCount & 1) == 0) return false;
+  }
+  return !has_permission(connection) ||
+         permissions.find(
+             make_permission_key(policy, connection.get_key(Side::kOutside), connection.get_filtering())) ==
+             get_permitted_endpoint(connection);
 }
 
 void NatState::complete_expiry_page(std::size_t page) {

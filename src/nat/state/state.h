@@ -164,6 +164,10 @@ class NatState {
   void add_second_set_prefetches(std::uint32_t subscriber, PrefetchList& list) const;
   // Updates what is derived from a connection's flags: its filter permission and its subscriber's counts.
   void update_flag_state(const Connection& before, const Connection& after);
+  // Whether the indexes have what link_connection() has added for the used row in `slot`. The caller holds
+  // the lock of its subscriber.
+  [[nodiscard]] bool has_index_entries(const Policy& policy, std::uint32_t slot,
+                                       const Connection& connection) const;
   // For the sweeper that has the page: schedules the rows that this node has not changed as the primary.
   void complete_expiry_page(std::size_t page);
   // The inside endpoint that a permission admits inbound_key to. A connection gives the permission of the

@@ -1,0 +1,87 @@
+// A node whose index or traffic counter has a memory error fetches the state.
+#include "tests/simulation/member_fixture.h"
+
+namespace ftnat::simulation {
+namespace {
+
+enum class Corruption : std::uint8_t { kInsideKey, kOutsideKey, kMapping, kPort, kPermission, kCounter };
+
+// The parameters are also the node, of which 0 is the primary, and whether the standbys are cold.
+class IndexCheckTest : public MemberTest,
+                       public testing::WithParamInterface<std::tuple<Corruption, NodeIndex, bool>> {
+ protected:
+  static void corrupt_state(nat::NatState& state, Corruption corruption) {
+    const auto [slot, version] = state.find_connection(kFlow.get_outbound_key());
+    ASSERT_NE(slot, nat::kNoSlot);
+    const nat::Connection& row = version.row;
+    const Endpoint external = row.get_local_endpoint(Side::kOutside);
+    switch (corruption) {
+      case Corruption::kInsideKey:
+      case Corruption::kOutsideKey: {
+        const Side side = corruption == Corruption::kInsideKey ? Side::kInside : Side::kOutside;
+        return state.flow_index.erase(state.flow_index.compute_hash(row.get_key(side)), slot);
+      }
+      case Corruption::kMapping:
+        state.mappings.remove_reference(nat::get_mapping_key(row));
+        state.mappings.add_reference(nat::get_mapping_key(row), {external.address, 1});
+        return;
+      case Corruption::kPort:
+        return state.pool.unlink_port(state.subscribers.get_derived(row.subscriber),
+                                      state.get_policy().find_block(external), row.protocol, external.port);
+      case Corruption::kPermission:
+        state.permissions.remove_reference(
+            nat::MappingKey::for_permission(state.get_policy().find_address_index(external.address).value(),
+                                            row.protocol, external.port, {}));
+        return;
+      case Corruption::kCounter: {
+        const void* total = state.counters.locate(nat::get_traffic_counter(row.subscriber, Side::kInside));
+        static_cast<std::uint8_t*>(const_cast<void*>(total))[12] ^=
+            4;  // NOLINT(*-const-cast): a memory error.
+      }
+    }
+  }
+
+  static constexpr Flow kFlow{packet::Protocol::kUdp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
+};
+
+TEST_P(IndexCheckTest, OnlyTheCorruptedNodeFetches) {
+  const auto [corruption, node, is_cold] = GetParam();
+  WorldSettings world_settings{.max_replay_ns = is_cold ? 16 * kMillisecondNs : 0};
+  world_settings.filtering = nat::Filtering::kEndpointIndependent;
+  world_settings.row_check_interval_ms = 100;
+  world_settings.compares_digests = false;  // That checker would report the corruption first.
+  start_group(world_settings);
+  world_.is_traffic_paused = true;
+  world_.scheduler.run_for(4 * kSecondNs);  // No other row then changes the corrupted index.
+  nat::NatSettings settings = get_process(0).get_components().state.get_policy().get_settings();
+  settings.timeouts.udp_ms = 100'000;
+  get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+  world_.scheduler.run_for(kSecondNs);
+  world_.stray_node = 0;
+  world_.send_packet({kFlow,
+                      Side::kInside,
+                      {.protocol = kFlow.protocol, .source = kFlow.inside, .destination = kFlow.remote}});
+  world_.scheduler.run_for(3 * kSecondNs);
+  auto expected_counts = world_.fetch_counts;
+  ++expected_counts[node];
+  world_.corrupted_node = node;
+  corrupt_state(get_process(node).get_components().state, corruption);
+  ASSERT_TRUE(world_.run_until([&] { return world_.fetch_counts == expected_counts; }, 5 * kSecondNs,
+                               kMillisecondNs));
+  ASSERT_TRUE(world_.run_until([&] { return world_.is_protected(); }, 5 * kSecondNs));
+  world_.scheduler.run_for(kSecondNs);
+  EXPECT_EQ(world_.fetch_counts, expected_counts);
+  check_traffic_counts(world_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hot, IndexCheckTest,
+                         testing::Combine(testing::Values(Corruption::kInsideKey, Corruption::kOutsideKey,
+                                                          Corruption::kMapping, Corruption::kPort,
+                                                          Corruption::kPermission, Corruption::kCounter),
+                                          testing::Values(0, 1), testing::Values(false)));
+INSTANTIATE_TEST_SUITE_P(Cold, IndexCheckTest,
+                         testing::Combine(testing::Values(Corruption::kMapping), testing::Values(0, 1),
+                                          testing::Values(true)));
+
+}  // namespace
+}  // namespace ftnat::simulation
