@@ -195,6 +195,7 @@ void AuditTrail::serve_backfill(peer::BlockingChannel& channel, Bytes request) {
 
 void AuditTrail::run_writer(const std::stop_token& stop_token) {
   configure_thread("audit-writer", {});
+  lower_thread_priority();  // Sealing a file takes a second of CPU time.
   // Without the directory, a lookup before the first write would take the trail for disabled.
   try_operation("creating the directory", [&] { std::filesystem::create_directories(options_.directory); });
   try_operation("reserving space", [this] { reserve_.maintain_file(); });
@@ -410,6 +411,7 @@ void AuditTrail::close_journal() {
 
 void AuditTrail::run_maintenance(const std::stop_token& stop_token) {
   configure_thread("audit-backfill", {});
+  lower_thread_priority();
   LogPosition limit;
   std::uint32_t delay_ms = options_.flush_interval_ms;
   std::uint32_t waited_ms = 0;

@@ -40,7 +40,14 @@ std::string read_input_file(const std::filesystem::path& path, std::size_t max_b
 void replace_file(const std::filesystem::path& path, std::string_view contents, unsigned mode) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode);
-  write_all(file, {reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size()}, temporary_path);
+  Bytes bytes(reinterpret_cast<const std::uint8_t*>(contents.data()), contents.size());
+  // Any other sync on the same disk, such as the log's, waits for all that one sync submits.
+  constexpr std::size_t kMaxUnsyncedBytes = std::size_t{2} << 20;
+  for (; bytes.size() > kMaxUnsyncedBytes; bytes = bytes.subspan(kMaxUnsyncedBytes)) {
+    write_all(file, bytes.first(kMaxUnsyncedBytes), temporary_path);
+    check_system_call(::fdatasync(file.get()), "cannot synchronize " + temporary_path.string());
+  }
+  write_all(file, bytes, temporary_path);
   check_system_call(::fsync(file.get()), "cannot synchronize " + temporary_path.string());
   std::filesystem::rename(temporary_path, path);
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();

@@ -82,6 +82,7 @@ struct NamedTask {
     kWorker,
     kLink,
     kReplay,
+    kDispatch,
     kOperator,
     kDiskSnapshot,
     kDiskLog,

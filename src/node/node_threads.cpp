@@ -42,7 +42,6 @@ NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_
     }
     if (kind == Kind::kOperator)
       prepare_thread = [&operator_cpu_clock] { operator_cpu_clock.bind_calling_thread(); };
-    if (kind == Kind::kDiskSnapshot) prepare_thread = lower_thread_priority;
     if (kind == Kind::kLink) {
       prepare_thread = [] {
         minimize_timer_slack();
@@ -50,6 +49,10 @@ NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_
         thread_local const HeapReserve heap_reserve(kHeapReserveBytes);
       };
     }
+    // First packets or the group's protection wait for these threads, and each write to the disk wakes its
+    // thread several times.
+    if (kind == Kind::kDispatch || kind == Kind::kDiskLog || kind == Kind::kDiskSnapshot)
+      prepare_thread = shorten_time_slice;
     if (kind == Kind::kFetchStream || kind == Kind::kBulkStream) {
       threads_.emplace(kind, start_stream_thread(task, name, kind, components));
       continue;

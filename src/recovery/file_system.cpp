@@ -8,22 +8,22 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
 #include "base/logging.h"
 #include "base/memory.h"
 #include "recovery/file_identity.h"
 #include "recovery/space_reserve.h"
+#include "recovery/sync_pacer.h"
 
 namespace ftnat::recovery {
 namespace {
 
-constexpr off_t kWritebackBytes = off_t{1} << 20;
-constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kMinDirectBytes = std::size_t{128} << 10;
-constexpr std::size_t kMaxDirectBytes = std::size_t{2} << 20;
 constexpr std::size_t kReadStepBytes = std::size_t{512} << 10;
-constexpr off_t kTruncationBytes = off_t{32} << 20;
+constexpr std::size_t kMaxDirectBytes = std::size_t{8} << 20;
+constexpr std::size_t kMinTruncationBytes = std::size_t{2} << 20;
 // A file that another program has just copied may be dirty as a whole, so its sync, like its read, gets the
 // time that it takes at 20 MB/s.
 constexpr MonotonicNs kByteTimeoutNs = 50;
@@ -40,21 +40,25 @@ bool create_private_directory(const std::filesystem::path& directory) {
   return true;
 }
 
-// A sync of the log waits for the journal transaction that frees a file's blocks, so a large file is freed in
-// several.
-void free_unlinked_file(FileDescriptor file, const std::filesystem::path& directory, SpaceReserve& reserve) {
+// A sync of the log waits for the journal transaction that frees a file's blocks, or for their discards, so a
+// large file is freed in steps.
+void free_unlinked_file(FileDescriptor file, const std::filesystem::path& directory, SpaceReserve& reserve,
+                        SyncPacer& pacer) {
   if (!file.is_open()) return;
   struct stat status {};
   check_system_call(fstat(file.get(), &status), "fstat of a removed file");
   if (status.st_nlink != 0) return;  // A backup has a hard link to it.
   // Or a power loss could bring the file back truncated.
-  if (status.st_size > kTruncationBytes) sync_directory(directory);
-  off_t size_bytes = status.st_size;
-  while (size_bytes > kTruncationBytes) {
-    size_bytes -= kTruncationBytes;
-    check_system_call(ftruncate(file.get(), size_bytes), "truncation of a removed file");
-    reserve.reclaim_space(kTruncationBytes);
+  std::size_t size_bytes = status.st_size;
+  if (size_bytes > kMinTruncationBytes) sync_directory(directory);
+  while (size_bytes > kMinTruncationBytes) {
+    const MonotonicNs start_ns = get_monotonic_ns();
+    const std::size_t step_bytes = pacer.take_bytes(size_bytes);
+    size_bytes -= step_bytes;
+    check_system_call(ftruncate(file.get(), static_cast<off_t>(size_bytes)), "truncation of a removed file");
+    reserve.reclaim_space(step_bytes);
     check_system_call(fdatasync(file.get()), "fdatasync of a removed file");
+    if (pacer.is_sync_due()) pacer.record_sync(get_monotonic_ns() - start_ns);
   }
   file = {};
   reserve.reclaim_space(size_bytes + status.st_blksize);
@@ -88,8 +92,8 @@ FileVersion read_file_version(const FileDescriptor& file) {
   return {status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
-// Writes back as it goes, with at most two ranges in flight, since a sync of the log queues behind whatever a
-// snapshot has submitted (journal/disk-writers.md). Written pages are dropped from the page cache.
+// Each call that waits for the disk or for another CPU delays the log, so there is no early writeback and no
+// POSIX_FADV_DONTNEED, which can wait for a kernel thread on every CPU (journal/disk-under-load.md).
 class PosixFile : public OutputFile {
  public:
   PosixFile(std::filesystem::path path, SpaceReserve& reserve, FileIdentities& identities)
@@ -113,14 +117,7 @@ class PosixFile : public OutputFile {
     size_bytes_ += static_cast<off_t>(bytes.size());
     status.st_size = size_bytes_;
     if (!is_damaged_) identities_.record_file(path_, status);
-    if (size_bytes_ - submitted_bytes_ < kWritebackBytes) return;
-    const off_t earlier_bytes = std::exchange(submitted_bytes_, size_bytes_);
-    write_back(earlier_bytes, size_bytes_ - earlier_bytes, SYNC_FILE_RANGE_WRITE);
-    if (earlier_bytes == 0) return;
-    write_back(0, earlier_bytes, SYNC_FILE_RANGE_WAIT_BEFORE);
-    posix_fadvise(file_.get(), 0, earlier_bytes, POSIX_FADV_DONTNEED);
   }
-  // Keeps the cache, or the next append would have to read the file's last page from the disk.
   void sync() override { check_system_call(fdatasync(file_.get()), "fdatasync of " + path_.string()); }
 
  private:
@@ -128,10 +125,10 @@ class PosixFile : public OutputFile {
   // at its two ends are cached. They keep the file's size exact, and overlap no direct write.
   void write_bytes(Bytes bytes) {
     if (bytes.size() >= kMinDirectBytes && supports_direct_writes_) {
-      const std::size_t head_bytes = (kPageBytes - size_bytes_ % kPageBytes) % kPageBytes;
+      const std::size_t head_bytes = (kDiskPageBytes - size_bytes_ % kDiskPageBytes) % kDiskPageBytes;
       write_all(file_, bytes.first(head_bytes), path_);
       bytes = bytes.subspan(head_bytes);
-      bytes = bytes.subspan(write_directly(bytes.first(bytes.size() / kPageBytes * kPageBytes)));
+      bytes = bytes.subspan(write_directly(bytes.first(bytes.size() / kDiskPageBytes * kDiskPageBytes)));
     }
     write_all(file_, bytes, path_);
   }
@@ -140,13 +137,12 @@ class PosixFile : public OutputFile {
     const int flags = fcntl(file_.get(), F_GETFL);
     supports_direct_writes_ = fcntl(file_.get(), F_SETFL, flags | O_DIRECT) == 0;
     if (!supports_direct_writes_) return 0;
-    if (!aligned_buffer_) aligned_buffer_.emplace(kMaxDirectBytes);
     std::size_t written_bytes = 0;
     int error = 0;
     while (written_bytes < pages.size() && error == 0) {
       const std::size_t size_bytes = std::min(pages.size() - written_bytes, kMaxDirectBytes);
-      std::memcpy(aligned_buffer_->data(), &pages[written_bytes], size_bytes);
-      const ssize_t result = write(file_.get(), aligned_buffer_->data(), size_bytes);
+      const ssize_t result =
+          write(file_.get(), align_pages(pages.subspan(written_bytes, size_bytes)), size_bytes);
       if (result < 0) error = errno;
       written_bytes += std::max<ssize_t>(result, 0);
       if (result >= 0 && static_cast<std::size_t>(result) < size_bytes) break;
@@ -157,10 +153,11 @@ class PosixFile : public OutputFile {
       throw std::system_error(error, std::generic_category(), "write of " + path_.string());
     return written_bytes;
   }
-  // A write error that this call reports is not reported again by sync().
-  void write_back(off_t offset, off_t size_bytes, unsigned flags) const {
-    check_system_call(sync_file_range(file_.get(), offset, size_bytes, flags),
-                      "writeback of " + path_.string());
+  // The result is valid until the thread's next call.
+  static const void* align_pages(Bytes pages) {
+    if (is_page_aligned(pages)) return pages.data();
+    thread_local const MemoryRegion buffer(kMaxDirectBytes);
+    return std::memcpy(buffer.data(), pages.data(), pages.size());
   }
 
   std::filesystem::path path_;
@@ -169,9 +166,7 @@ class PosixFile : public OutputFile {
   FileDescriptor file_;
   bool is_damaged_ = false;
   bool supports_direct_writes_ = true;
-  std::optional<MemoryRegion> aligned_buffer_;
   off_t size_bytes_ = 0;
-  off_t submitted_bytes_ = 0;
 };
 
 // A whole file in memory.
@@ -201,7 +196,7 @@ class FileMapping {
   void read_pages_in_steps(std::size_t offset, std::size_t size_bytes) const {
     madvise(address_, size_bytes_, MADV_RANDOM);
     const std::size_t end = offset + size_bytes;
-    for (offset -= offset % kPageBytes; offset < end; offset += kReadStepBytes) {
+    for (offset -= offset % kDiskPageBytes; offset < end; offset += kReadStepBytes) {
       const std::size_t step_bytes = std::min(kReadStepBytes, end - offset);
       madvise(get_page(offset), step_bytes, MADV_WILLNEED);
       read_pages(offset, step_bytes);
@@ -212,7 +207,7 @@ class FileMapping {
   void copy_range(std::size_t offset, std::size_t size_bytes, const MemoryRegion& buffer,
                   bool is_direct) const {
     // The last page is read whole. A direct read pins its pages, and would commit small ones.
-    const std::size_t page_bytes = (size_bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
+    const std::size_t page_bytes = (size_bytes + kDiskPageBytes - 1) / kDiskPageBytes * kDiskPageBytes;
     buffer.prefault(page_bytes);
     is_direct = is_direct && fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
     for (std::size_t read_bytes = 0; read_bytes < size_bytes;) {
@@ -318,6 +313,10 @@ class PosixFileSystem : public FileSystem {
     forget_synced_versions();  // The new file can have an earlier one's inode, within one tick of its clock.
     // The disk may have been replaced.
     if (create_private_directory(directory_)) sync_directory(directory_ / "..");
+    // Truncation would free a file at once, such as the snapshot that a crash has left unfinished.
+    std::error_code error;
+    if (std::filesystem::file_size(directory_ / name, error) > kMinTruncationBytes && !error)
+      remove_files({&name, 1});
     auto file = std::make_unique<PosixFile>(directory_ / name, reserve_, identities_);
     sync_directory(directory_);
     return file;
@@ -332,16 +331,18 @@ class PosixFileSystem : public FileSystem {
     });
     if (!subdirectory.empty()) sync_directory(directory_ / subdirectory);
     identities_.rename_file(directory_ / name, directory_ / new_name);
-    free_unlinked_file(std::move(replaced_file), directory_, reserve_);
+    SyncPacer pacer(kMinTruncationBytes);
+    free_unlinked_file(std::move(replaced_file), directory_, reserve_, pacer);
     sync_directory(directory_);
   }
   void remove_files(std::span<const std::string> names) override {
     check_overdue_call();
+    SyncPacer pacer(kMinTruncationBytes);
     for (const std::string& name : names) {
       identities_.forget_file(directory_ / name);
       FileDescriptor file = open_for_removal(directory_ / name);
       std::filesystem::remove(directory_ / name);
-      free_unlinked_file(std::move(file), directory_, reserve_);
+      free_unlinked_file(std::move(file), directory_, reserve_, pacer);
     }
     sync_directory(directory_);
   }

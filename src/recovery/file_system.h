@@ -13,6 +13,13 @@
 
 namespace ftnat::recovery {
 
+constexpr std::size_t kDiskPageBytes = 4096;
+
+// Whether `bytes` are whole, aligned pages. At an aligned file offset, those are written without a copy.
+inline bool is_page_aligned(Bytes bytes) {
+  return (reinterpret_cast<std::uintptr_t>(bytes.data()) | bytes.size()) % kDiskPageBytes == 0;
+}
+
 class OutputFile {
  public:
   virtual ~OutputFile() = default;

@@ -12,6 +12,8 @@ namespace {
 // A disk with less free space is full.
 constexpr std::uint64_t kMinFreeBytes = std::uint64_t{256} << 10;
 constexpr std::uint64_t kMinGrowthBytes = 4096;
+// For each update. The log waits for the discards of freed blocks, and a restarted node needs them again.
+constexpr std::uint64_t kMaxShrinkBytes = std::uint64_t{8} << 20;
 constexpr int kMaxAttemptCount = 4;
 // Freed once when the disk fills, so that the audit trail can store the records of the log so far.
 constexpr std::uint64_t kMaxAuditShareBytes = std::uint64_t{16} << 20;
@@ -97,7 +99,7 @@ ReserveStatus SpaceReserve::update_size(std::uint64_t target_bytes) {
     const std::uint64_t new_bytes =
         std::min(target_bytes, std::max({size_bytes, restored_bytes, (size_bytes + free_bytes) / 2}));
     if (new_bytes > size_bytes) grow_by(new_bytes - size_bytes);
-    if (new_bytes < size_bytes) shrink_by(size_bytes - new_bytes);
+    if (new_bytes < size_bytes) shrink_by(std::min(size_bytes - new_bytes, kMaxShrinkBytes));
     // Under a quota, the free space is not available.
     if (get_size_bytes() + kMinGrowthBytes > restored_bytes) size_before_full_bytes_.reset();
   }

@@ -119,9 +119,14 @@ std::optional<std::vector<std::uint8_t>> CommitDispatcher::try_encode_held_batch
 std::size_t CommitDispatcher::fold_batches(BatchIndex last_batch) {
   progress_count_.add();
   if (!state_.has_valid_rows()) return 0;
-  const auto [batches, size_bytes] =
+  auto [batches, size_bytes] =
       read_batches(log_, folded_batch_, std::min(last_batch, state_.get_applied_batch()), kStepBytes);
   if (batches.empty()) return 0;
+  // A snapshot's copy of the counters takes tens of milliseconds, during which delivery must continue.
+  counters_.continue_copies_before(get_folded_batch() + 1, kStepBytes / sizeof(nat::CounterRow));
+  while (!batches.empty() && counters_.has_cut_before(batches.back().get_header().position.batch))
+    batches.pop_back();
+  if (batches.empty()) return kStepBytes;
   recovery::fold_counters(counters_, batches, index_);
   folded_batch_ = batches.back().get_header().position.batch;
   return size_bytes;

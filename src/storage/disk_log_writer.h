@@ -14,6 +14,12 @@ class DiskLogWriter final : public Task {
  public:
   static constexpr std::size_t kDefaultMaxQueuedBytes = std::size_t{96} << 20;
 
+  // For Options::max_queued_bytes: about 5 s of the log at the load that fills the table. An overflow costs a
+  // snapshot of eight times as many bytes.
+  static constexpr std::size_t choose_max_queued_bytes(std::size_t max_connections) {
+    return std::max(kDefaultMaxQueuedBytes, 8 * max_connections);
+  }
+
   struct Options {
     // The least time between the starts of two syncs, unless a packet waits for a queued batch or one
     // starts an epoch. A longer one saves I/O, and a power loss loses more.
@@ -26,6 +32,8 @@ class DiskLogWriter final : public Task {
     bool keeps_counts = false;
     // If the disk is further behind, the queued batches are discarded.
     std::size_t max_queued_bytes = kDefaultMaxQueuedBytes;
+    // A backlog is synced in parts of about this size, so that its first batches do not wait for its last.
+    std::size_t max_write_bytes = std::size_t{16} << 20;
   };
 
   DiskLogWriter(recovery::DiskStore& store, const Clock& clock, Options options);
@@ -60,6 +68,8 @@ class DiskLogWriter final : public Task {
   [[nodiscard]] bool is_current(std::uint64_t log_id) const;
 
  private:
+  // Writes and syncs every part of `batches` but the last, which it returns.
+  Bytes write_backlog(std::uint64_t log_id, Bytes batches);
   // Puts written_bytes_, which are of log_id, back in front of the queue.
   void requeue_failed_write(std::uint64_t log_id);
 

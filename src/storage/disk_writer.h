@@ -21,7 +21,7 @@
 #include "audit/audit_cursor.h"
 #include "audit/audit_sink.h"
 #include "storage/disk_log_writer.h"
-#include "storage/sync_pacer.h"
+#include "storage/paced_snapshot_output.h"
 #include "transfer/fetched_snapshot.h"
 #include "transfer/snapshot_source.h"
 
@@ -36,7 +36,7 @@ class DiskWriter final : public Task {
     // With wait_for_disk, the DiskLogWriter calls it after each sync.
     std::function<void()> wake_link;
     std::size_t max_queued_log_bytes = DiskLogWriter::kDefaultMaxQueuedBytes;
-    std::size_t min_sync_window_bytes = SyncPacer::kMinWindowBytes;
+    std::size_t min_sync_window_bytes = recovery::SyncPacer::kMinWindowBytes;
     std::size_t max_queued_fetch_bytes = 0;  // See FetchedSnapshot.
   };
 
@@ -85,7 +85,6 @@ class DiskWriter final : public Task {
   bool flush_audit(MonotonicNs now_ns);
   bool resume_log(MonotonicNs now_ns);
   bool scan_chunk();
-  void append_chunk(Bytes chunk);
   bool copy_fetched_segment();
   void write_buffered_chunk();
   bool await_commit();
@@ -93,6 +92,7 @@ class DiskWriter final : public Task {
   void publish_snapshot();
 
   [[nodiscard]] bool is_snapshot_due(MonotonicNs now_ns) const;
+  [[nodiscard]] MonotonicNs get_snapshot_interval_ns() const;
   [[nodiscard]] bool needs_repair() const;
   // Whether the log has used its share of the disk, so that it can continue only after a snapshot.
   [[nodiscard]] bool is_log_too_long() const;
@@ -123,7 +123,7 @@ class DiskWriter final : public Task {
   const replica::ReplicaState& state_;
   const replica::CommitDispatcher& dispatcher_;
   const Clock& clock_;
-  SyncPacer sync_pacer_;
+  PacedSnapshotOutput output_;
   audit::AuditSink* const audit_sink_;
   const audit::AuditCursor* const audit_cursor_;
   const NodeIndex self_;
@@ -140,6 +140,7 @@ class DiskWriter final : public Task {
   std::optional<AuditFlush> audit_flush_;
   std::uint64_t stored_log_id_ = 0;  // Of the last snapshot; 0 if a snapshot is needed whatever the log ID.
   bool has_audit_error_ = false;     // The last flush failed.
+  bool is_first_interval_ = false;   // The last snapshot was neither periodic nor fetched.
   recovery::ReserveStatus reserve_;
   std::uint64_t snapshot_bytes_ = 0;  // The estimated size of the next full snapshot.
   MonotonicNs next_reserve_update_ns_ = 0;

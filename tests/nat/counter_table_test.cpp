@@ -41,6 +41,22 @@ TEST(CounterTableTest, RowsAreExactAcrossCarriesSubtractionsAndCopies) {
   EXPECT_EQ(get_pair(table.load(0)), get_pair({7, 700}));
 }
 
+TEST(CounterTableTest, ACopyInPartsStartsAgainWithEachRequest) {
+  CounterTable table(kRowCount, kRowCount);
+  table.request_copy(0, 1);
+  table.continue_copies_before(2, kRowCount - 1);
+  for (std::uint32_t index = 0; index < kRowCount; ++index) table.restore(index, {index + 1, 100});
+  table.request_copy(0, 1);
+  for (std::uint32_t index = 0; index < kRowCount; ++index) {
+    EXPECT_TRUE(table.has_cut_before(2));
+    table.continue_copies_before(2, 1);
+  }
+  EXPECT_FALSE(table.has_cut_before(2));
+  table.clear();
+  for (std::uint32_t index = 0; index < kRowCount; ++index)
+    EXPECT_EQ(get_pair(table.get_copy(0)[index]), get_pair({index + 1, 100}));
+}
+
 TEST(CounterTableTest, AReaderSeesEachRowWholeAndNeverFalling) {
   CounterTable table(kRowCount, kRowCount);
   TrafficRecord record;

@@ -51,6 +51,20 @@ TEST_F(FileSystemTest, ReadsAFirstUnitOfAnySizeWithoutTheRest) {
   }
 }
 
+TEST_F(FileSystemTest, TheReserveShrinksInSteps) {
+  constexpr std::uint64_t kStepBytes = std::uint64_t{8} << 20;
+  ASSERT_EQ(files_->reserve_space(3 * kStepBytes).size_bytes, 3 * kStepBytes);
+  for (const int step_count : {2, 1, 1})
+    EXPECT_EQ(files_->reserve_space(kStepBytes).size_bytes, step_count * kStepBytes);
+}
+
+TEST_F(FileSystemTest, ReplacesALargeUnfinishedFile) {
+  files_->create_file("file")->append(std::vector<std::uint8_t>(5'000'000));
+  files_->create_file("file")->append(std::vector<std::uint8_t>(10));
+  EXPECT_EQ(file_size(directory_.get_path() / "state/file"), 10);
+  EXPECT_FALSE(files_->is_file_replaced("file"));
+}
+
 TEST_F(FileSystemTest, RemovesLargeFilesAndLeavesAHardLinkWhole) {
   constexpr std::uintmax_t kSizeBytes = 100'000'000;
   for (const char* name : {"linked", "other"}) {

@@ -157,6 +157,24 @@ TEST_F(DiskLogWriterTest, OnlyABatchThatAPacketWaitsForEndsTheSyncInterval) {
   EXPECT_TRUE(is_durable());
 }
 
+TEST_F(DiskLogWriterTest, ABacklogBecomesDurableInParts) {
+  history_.run_batch();
+  write_snapshot(history_.take_snapshot(0));
+  std::vector<BatchIndex> synced_batches;
+  storage::DiskLogWriter writer(
+      store_, clock_,
+      {.on_sync = [&] { synced_batches.push_back(store_.get_synced_batch(kHistory)); },
+       .max_write_bytes = 1});
+  std::vector<BatchIndex> expected_batches;
+  for (int index = 0; index < 3; ++index) {
+    writer.queue_batches(std::array{history_.run_batch()}, kHistory);
+    expected_batches.push_back(history_.nat.get_log().get_last_batch());
+  }
+  writer.step(0);
+  EXPECT_EQ(synced_batches, expected_batches);
+  EXPECT_EQ(load_last_batch(), expected_batches.back());
+}
+
 TEST_F(DiskLogWriterTest, NothingAfterAFailedSyncIsDurableUntilASnapshotCoversIt) {
   write_snapshot(history_.take_snapshot(0));
   const BatchIndex last_synced_batch = write_batch();

@@ -18,14 +18,15 @@ class DiskReplica final : public SteppedReplica {
   // See FaultyDisk for before_write(). The caller runs the tasks `writer` and writer.get_log().
   DiskReplica(
       const Clock& clock, audit::AuditSink& audit_sink, config::Standby standby,
-      std::uint32_t snapshot_interval_s, std::function<void()> before_write = [] {})
+      std::uint32_t snapshot_interval_s, std::function<void()> before_write = [] {}, NodeIndex self = 0)
       : SteppedReplica(clock, {standby, &audit_sink,
                                [this](auto batches, std::uint64_t log_id, auto& index) {
                                  writer.get_log().queue_batches(batches, log_id, &index);
                                }}),
         disk(std::move(before_write)),
         writer(create_config(snapshot_interval_s), store, source, follower, clock,
-               {.audit_sink = &audit_sink,
+               {.self = self,
+                .audit_sink = &audit_sink,
                 .min_sync_window_bytes = kSyncWindowBytes,
                 .max_queued_fetch_bytes = std::size_t{16} << 20}) {}
 

@@ -101,6 +101,20 @@ TEST_F(DiskWriterTest, ASnapshotIsSyncedWhileItIsWritten) {
   EXPECT_THAT(operations, testing::MatchesRegex("(a+s){2,}s?"));
 }
 
+TEST_F(DiskWriterTest, TheLastNodeHalvesOnlyItsFirstInterval) {
+  replica_ = std::make_unique<DiskReplica>(
+      runner_, audit_sink_, config::Standby::kHot, 4, [] {}, 2);
+  runner_.add_task(replica_->writer.get_log());
+  runner_.add_task(replica_->writer);
+  check_new_batch_is_durable();
+  for (const int expected_s : {2, 4, 4}) {
+    const MonotonicNs last_ns = replica_->writer.get_last_snapshot_ns();
+    replica_->append_batch();
+    ASSERT_TRUE(runner_.run_until([&] { return replica_->writer.get_last_snapshot_ns() != last_ns; }, 5000));
+    EXPECT_EQ(convert_to_whole_ms(replica_->writer.get_last_snapshot_ns() - last_ns) / 1000, expected_s);
+  }
+}
+
 class DiskErrorTest : public DiskWriterTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DiskErrorTest, TheBacklogIsWrittenOnceTheDiskReturns) {

@@ -113,7 +113,10 @@ void CounterTable::undo_rule_reset() {
 }
 
 void CounterTable::request_copy(std::size_t capture_index, BatchIndex cut) {
-  copies_[capture_index].pending_cut = cut;
+  Copy& copy = copies_[capture_index];
+  const std::lock_guard guard(copy.mutex);
+  copy.filled_row_count = 0;
+  copy.pending_cut = cut;
 }
 
 bool CounterTable::has_cut_before(BatchIndex batch) const {
@@ -121,23 +124,30 @@ bool CounterTable::has_cut_before(BatchIndex batch) const {
                              [batch](const Copy& copy) { return is_cut_before(copy.pending_cut, batch); });
 }
 
-void CounterTable::copy_cuts_before(BatchIndex batch) {
-  for (Copy& copy : copies_) fill_copy(copy, batch);
+void CounterTable::copy_cuts_before(BatchIndex batch) { continue_copies_before(batch, SIZE_MAX); }
+
+void CounterTable::continue_copies_before(BatchIndex batch, std::size_t max_row_count) {
+  for (Copy& copy : copies_) {
+    if (is_cut_before(copy.pending_cut, batch)) fill_copy(copy, batch, max_row_count);
+  }
 }
 
 std::span<const CounterRow> CounterTable::get_copy(std::size_t capture_index) {
   Copy& copy = copies_[capture_index];
-  fill_copy(copy, BatchIndex{UINT64_MAX});
+  fill_copy(copy, BatchIndex{UINT64_MAX}, SIZE_MAX);
   return {copy.rows.data(), copy.rows.size()};
 }
 
-void CounterTable::fill_copy(Copy& copy, BatchIndex end_batch) const {
+void CounterTable::fill_copy(Copy& copy, BatchIndex end_batch, std::size_t max_row_count) const {
   const std::lock_guard guard(copy.mutex);
-  BatchIndex cut = copy.pending_cut;
-  if (!is_cut_before(cut, end_batch)) return;
-  for (std::uint32_t index = 0; index < get_slot_count(); ++index)
+  if (!is_cut_before(copy.pending_cut, end_batch)) return;
+  const std::size_t slot_count = get_slot_count();
+  const std::size_t end_index =
+      copy.filled_row_count + std::min(max_row_count, slot_count - copy.filled_row_count);
+  for (std::uint32_t index = copy.filled_row_count; index < end_index; ++index)
     copy.rows[index] = add_delta(index, deltas_[index].get());
-  copy.pending_cut.compare_exchange_strong(cut, 0);  // Fails if a later snapshot has replaced this one.
+  copy.filled_row_count = end_index;
+  if (end_index == slot_count) copy.pending_cut = 0;
 }
 
 }  // namespace ftnat::nat

@@ -53,6 +53,9 @@ class CounterTable {
   [[nodiscard]] bool has_cut_before(BatchIndex batch) const;
   // Every batch before `batch` has been added, and no other.
   void copy_cuts_before(BatchIndex batch);
+  // The same in parts, of up to max_row_count rows of each copy. Nothing is added until has_cut_before(batch)
+  // is false.
+  void continue_copies_before(BatchIndex batch, std::size_t max_row_count);
   // The rows at the requested cut, up to which everything has been added.
   std::span<const CounterRow> get_copy(std::size_t capture_index);
 
@@ -86,6 +89,7 @@ class CounterTable {
     explicit Copy(std::size_t slot_count) : rows(slot_count) {}
     LargeArray<CounterRow> rows;
     std::mutex mutex;
+    std::size_t filled_row_count GUARDED_BY(mutex) = 0;
     std::atomic<BatchIndex> pending_cut{0};
   };
 
@@ -110,7 +114,7 @@ class CounterTable {
   [[nodiscard]] CounterRow add_delta(std::uint32_t index, std::uint32_t delta) const;
   // Replaces a row, so that load() sees either value whole.
   void carry_row(std::uint32_t index, const CounterRow& row);
-  void fill_copy(Copy& copy, BatchIndex end_batch) const;
+  void fill_copy(Copy& copy, BatchIndex end_batch, std::size_t max_row_count) const;
 
   LargeArray<Delta> deltas_;
   LargeArray<Totals> totals_;

@@ -1,11 +1,11 @@
-#include "storage/sync_pacer.h"
+#include "recovery/sync_pacer.h"
 
 #include <gtest/gtest.h>
 
 #include <functional>
 #include <random>
 
-namespace ftnat::storage {
+namespace ftnat::recovery {
 namespace {
 
 struct PacedWrite {
@@ -37,7 +37,7 @@ PacedWrite write_paced_snapshot(double megabytes_per_s, const std::function<doub
 TEST(SyncPacer, KeepsSyncsShortAndUsesMostOfTheBandwidth) {
   for (const double megabytes_per_s : {15.0, 100.0, 500.0, 3000.0}) {
     const PacedWrite result = write_paced_snapshot(megabytes_per_s, [](int) { return 0.001; });
-    EXPECT_LT(result.longest_sync_s, 0.08) << megabytes_per_s;
+    EXPECT_LT(result.longest_sync_s, megabytes_per_s < 100 ? 0.08 : 0.012) << megabytes_per_s;
     EXPECT_GT(result.megabytes_per_s, 0.8 * megabytes_per_s);
   }
 }
@@ -61,4 +61,4 @@ TEST(SyncPacer, AVaryingLatencyDoesNotKeepTheWindowSmall) {
 }
 
 }  // namespace
-}  // namespace ftnat::storage
+}  // namespace ftnat::recovery
