@@ -240,7 +240,7 @@ class StateLoader {
     });
     const std::size_t first_offset = skip_to_checkpoint(logs, end);
     std::vector<std::string> names;
-    for (const StateFile& file : logs) names.push_back(file.name);
+    std::ranges::transform(logs, std::back_inserter(names), &StateFile::name);
     UnitReader reader(files_, names, needs_rows_ ? kLoadPieceBytes : kSummaryPieceBytes, first_offset);
     LogApplier applier(state);
     bool is_consistent = true;

@@ -72,6 +72,7 @@ TEST_P(RebuildTest, RefusesTwoInsideEndpointsOnOnePortAndAWrongSubscriber) {
     changes_port ? void(row.local_ports[to_index(Side::kInside)] = 999) : void(row.subscriber ^= 1);
     state.connections.restore(slot, row, 1);
     EXPECT_FALSE(state.rebuild_derived_state(3));
+    EXPECT_TRUE(std::ranges::all_of(state.flow_index.get_unused_bytes(), std::logical_not()));
   }
   load_rows(state);  // Nothing of the failed attempts is left.
   ASSERT_TRUE(state.rebuild_derived_state(3));

@@ -46,7 +46,10 @@ class ConnectionLinker {
       : state_(state), thread_count_(thread_count), cpus_(cpus) {}
 
   std::optional<std::uint32_t> link_rows() {
-    if (!stage_rows() || !link_staged_rows()) return std::nullopt;
+    const bool is_valid = stage_rows() && link_staged_rows();
+    // Also after a failure, since a look-up would take the staged bytes for slots.
+    state_.flow_index.clear(std::min(staged_count_ * sizeof(StagedRow), staging_bytes_.size()));
+    if (!is_valid) return std::nullopt;
     build_flow_index();
     return link_other_rows() ? std::optional(row_count_.load()) : std::nullopt;
   }
@@ -177,14 +180,12 @@ class ConnectionLinker {
 
   bool link_staged_rows() {
     const std::vector<Task> tasks = list_tasks();
-    const bool is_valid = run_tasks(tasks.size(), [&](const auto& take_task) {
+    return run_tasks(tasks.size(), [&](const auto& take_task) {
       while (const auto index = take_task()) {
         if (!link_partition(tasks[*index])) return false;
       }
       return true;
     });
-    state_.flow_index.clear(std::min(staged_count_ * sizeof(StagedRow), staging_bytes_.size()));
-    return is_valid;
   }
 
   [[nodiscard]] Bytes get_staged_bytes(std::uint32_t partition, std::size_t slice) {
