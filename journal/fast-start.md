@@ -32,6 +32,10 @@ The exporter's refusals between its last saved state and the checkpoint are no l
 
 A start also read 8 MiB of every log for its version, because of the device's read-ahead, and flushed the disk for each. It now reads 64 KiB, and syncs only the logs that it uses.
 
+With checkpoints, three crashes at the reference load had starts of 0.75, 0.86 and 2.04 s, against a limit of 0.3 s and a median of 1.88 s before. Of those, 0.55, 0.62 and 1.66 s lay between the first page of the commit and the end of the read,
+and that build did not time the two apart. During the third, first packets waited up to 278 ms; during the others, under 50 ms. The suspected cause of both is memory that the host had taken back: eight threads then hold the service CPUs, which the
+survivors' disk threads share, for milliseconds at each page. So the commit now has a low priority and the replay CPUs too, and the log gives its duration. **That change is unmeasured:** its one run was on an overloaded machine.
+
 ## A load in pieces
 
 The power loss leaves each node a snapshot of 9 MB and 2.1 GB of log, 4.2 GB unpacked. A fifth of the load's CPU time was the kernel's, for the page cache and for a new buffer for each file.
