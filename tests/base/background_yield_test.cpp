@@ -42,6 +42,7 @@ TEST(YieldToForeground, KeepsTheAffinityOnBusyCpus) {
     if (CPU_ISSET(cpu, &allowed_cpus)) cpus.push_back(cpu);
   }
   std::vector<std::jthread> spinning_threads;
+  spinning_threads.reserve(cpus.size());
   for (const int cpu : cpus) {
     spinning_threads.emplace_back([cpu](const std::stop_token& stop_token) {
       configure_thread("spin", {&cpu, 1});
