@@ -27,8 +27,8 @@ struct GroupContext {
   const std::array<NodeIndex, 2> peers = {(self + 1) % kGroupSize, (self + 2) % kGroupSize};
 
   // Set by the FailureDetector.
-  MonotonicNs election_timeout_ns = 0;
-  MonotonicNs median_timeout_ns = 0;  // Of the three nodes' election timeouts.
+  MonotonicNs election_timeout_ns = 0;  // The longer of those for the two peers.
+  MonotonicNs median_timeout_ns = 0;    // Of that, and the peers' timeouts for this node.
   MonotonicNs heartbeat_interval_ns = 0;
   MonotonicNs near_round_trip_ns = 0;     // To the nearer peer, unless only the other one answers.
   MonotonicNs distant_round_trip_ns = 0;  // To the more distant one.

@@ -422,7 +422,7 @@ bool Member::Protocol::should_probe_link(NodeIndex peer) const {
 void Member::Protocol::send_heartbeats() {
   for (const NodeIndex peer : context_.peers) {
     Heartbeat heartbeat{.sent_ns = context_.now_ns,
-                        .election_timeout_ns = context_.election_timeout_ns,
+                        .election_timeout_ns = detector_.get_timeout_ns(peer),
                         .position = receiver_.get_vote_position(),
                         .committed_batch = context_.committed_batch,
                         .synced_batch = context_.host.get_synced_batch(),

@@ -69,6 +69,20 @@ TEST_F(FailureDetectorTest, TheTimeoutFollowsTheGapsUpAndDown) {
   EXPECT_LT(context_.election_timeout_ns, 3 * kMillisecondNs);
 }
 
+TEST_F(FailureDetectorTest, TheGapsOfOnePeerDoNotDelayTheSuspicionOfTheOther) {
+  run_gaps(kSecondNs, 80);
+  EXPECT_GT(detector_.get_timeout_ns(1), 6 * kMillisecondNs);
+  Heartbeat heartbeat{.sequence = 1, .echo_sent_ns = context_.now_ns - kTickNs / 2};
+  heartbeat.state.incarnations[2] = {1, 2};
+  heartbeat.state.echo_nonce = membership_.get_incarnation().nonce;
+  membership_.handle_heartbeat(2, heartbeat, std::nullopt);
+  advance_time(0);
+  EXPECT_FALSE(detector_.is_suspected(2));
+  EXPECT_LT(context_.heartbeat_interval_ns, 750 * kMicrosecondNs);
+  EXPECT_FALSE(answer_after(3 * kMillisecondNs));
+  EXPECT_TRUE(detector_.is_suspected(2));
+}
+
 TEST_F(FailureDetectorTest, TrafficMovesBeforeALivePeerStartsAnElection) {
   context_.options.election_timeout_ms = 20;
   answer_after(kTickNs);
