@@ -39,6 +39,8 @@ the loss was in the division among threads.
 With the other changes in place, leaving out the join alone made no difference at eight threads (444 ns), and two lanes for each thread gave 461. So the lane count, the first prefetch and the polling have the gain; they were not measured apart.
 The join stays for nodes with more threads, whose lists shrink with the square of that count.
 
+A returning node's catch-up and the load after a power loss were not timed with this change alone.
+
 ## Wrong guesses
 
 - **The deferred records, which one thread runs last, are the serial part.** They were under one in a thousand, and took 0.1 ns for each record.

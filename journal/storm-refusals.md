@@ -50,6 +50,22 @@ a thread's own stalls, so it took the following burst for an overload. The worke
 The model's detector begins later than the real one, whose steps are slower under a backlog, so the real gain is larger than the model's.
 A new primary's request server now also allows for the requests that the holders repeat, as it does after a stall of its own.
 
+## Result: the target is missed, with seven of ten seeds
+
+`connection-storm.toml --duration 11`, strict, with ten new seeds on a machine that ran nothing else. 0.5.0 had the same bench, and ran before every third seed.
+
+| Seed | 211 | 212 | 213 | 221 | 222 | 223 | 231 | 232 | 233 | 234 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Refused packets | **667,840** | **224,102** | 0 | 0 | 0 | 0 | 0 | 0 | 0 | **123,151** |
+| Outage, ms | 11.6 | 6.9 | 6.8 | 2.9 | 49.7 | 8.8 | 3.8 | 3.8 | 8.8 | 21.8 |
+| CPU time that the host withheld, s | 64 | 82 | 1 | 0 | 3 | 1 | 1 | 0 | 5 | 2 |
+| The generator's longest lag, ms | 35 | 30 | 1 | 2 | 6 | 10 | 4 | 13 | 22 | 26 |
+| 0.5.0: refused packets | **29,804** | | | 0 | | | 0 | | | |
+| 0.5.0: withheld, s | 9 | | | 1 | | | 2 | | | |
+
+The seven other runs passed every check. Seed 234 also failed `counters`, and was not traced. Each failure had a generator that was over 25 ms late, and no pass had. So stalls that exceed the buffers probably stand in the way,
+and those of 30 ms suffice in a real run. These runs are too few to show a gain over 0.5.0, and replay's cores are the same within their spread: 1.44 to 1.83 against 1.61 to 1.73.
+
 ## Whether an overload ends by itself
 
 It does, but the retries prolong it, and more so near the capacity. Each refused connection returns up to three times, a second apart, and only the capacity that new connections leave serves those.

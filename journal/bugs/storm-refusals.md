@@ -8,4 +8,4 @@
 - **Tests.** `ReplayBackpressureTest.*`, `ThreadPool.OnlyBorrowedThreadsRunOnTheBorrowedCpus`, `OverloadControl.HalfOfTheSpeedForAHundredMillisecondsRefusesNothing`,
   `WorkerTest.TheRequestsThatAnElectionRepeatsAreNoOverloadUnlessTheyGoOn`.
 - **Cost.** A takeover can have 50 to 80 ms of replay before it, if it strikes at the onset of an overload of replay. At the onset of a worker's overload, new connections wait for up to 100 ms before any is refused.
-- **Open.** A stall of about 50 ms or more still exceeds a storm's buffers.
+- **Open.** Three of ten new seeds still had refusals, each with a generator that was 26 to 35 ms late.
