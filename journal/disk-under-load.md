@@ -45,6 +45,19 @@ A probe build timed each step, with its CPU time and its wait for a CPU.
 
 The changes were measured together, not one by one.
 
+## Result
+
+One run of `crashes.toml` with three crashes, with the other speed work up to 7d21ae46:
+
+| Figure | Value | Target |
+| --- | --- | --- |
+| The disk's writes in the best second of each fetch, with about 100 MB/s of logs | 740, 838 and 1,134 MB/s | The disk's 1,300 or more |
+| Until `protected` | 6.2, 6.1 and 4.8 s. The download and the indexes took 3.7, 3.9 and 2.4 s | 2.5 s: **missed** |
+| The longest wait outside an outage | 85 ms, with a p99 of 12.7 ms | 20 ms: **missed** |
+
+Steady packets, which wait for no disk, waited for 83 ms in the same interval. That was not traced, and it hides what the disk still adds.
+`open-recovery/snapshot_stalls_log_on_cached_disk` still passes. The carrier load was not run again.
+
 ## Wrong guesses
 
 - **Busy vCPUs slow the device.** With 20 to 32 spinning threads a sync of 150 kB stayed at 1.1 to 1.5 ms.
