@@ -20,7 +20,17 @@ refuses the recovery from batch 440, and later recovers from the successor's bat
 
 A fleet's member writes no marker. Its agent runs it only while the placement names it, and a marker on the right machine would need an operator.
 
-What remains: the old machine was off during the replacement, and every peer that saw the successor has restarted before they meet. That is a rolled-back volume after a reboot.
+That left an old machine that was off during the replacement, if every peer that saw the successor had restarted before they met.
+
+| Option | Result |
+| --- | --- |
+| No automatic recovery from two unverified disks and an empty one | Not built. It takes a documented recovery away, and `ftnat recover` would lose the same batches |
+| Log each replacement | Not built. It needs a policy batch and a format level, and a lagging disk may lack exactly that batch |
+| Add the positions to `owner.json` | Not built. Only a snapshot replaces that, minutes later |
+| **Each node keeps its peers' positions in `state/peer-disks.json`** | Chosen. A thread of its own writes it, so no heartbeat or sync waits. 0.5.0 ignores the file |
+
+What remains needs the surviving peer's disk to have recorded nothing since the successor's first sync: it failed, or lost power within about 50 ms. Then the three disks equal those of a run without any replacement, in which
+the later batches reached only the disk that is now empty, and that run must recover. Counting the successor's disk only once both peers have recorded it would close that, but one failed disk would then keep a repaired group from opening connections.
 Beside an empty disk and a lagging one, the recovery then loses the later batches, and uses the quarantine for unknown ports.
 
 ## Two disks

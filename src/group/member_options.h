@@ -48,6 +48,10 @@ struct MemberOptions {
   LogPosition committed_position;
   std::uint64_t state_flags = 0;  // See StateSummary::flags.
   bool has_read_error = false;    // An empty log then does not show that the disk is empty.
+  // How far the peers' disks have been, as this node's disk recorded it.
+  std::array<SyncedPosition, kGroupSize> peer_synced_positions{};
+  // Gets each later position of a peer's disk, with the nonce of its incarnation. It must not block.
+  std::function<void(NodeIndex, std::uint64_t, const SyncedPosition&)> record_peer_position;
   std::function<MonotonicNs()> read_clock;
   std::function<WallTimeMs()> read_wall_clock = [] { return WallTimeMs{0}; };
   // When the last batch that the host has loaded or dispatched was sealed, roughly, or 0.

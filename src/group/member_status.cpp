@@ -28,7 +28,7 @@ std::string explain_unready_replica(std::string_view name, std::string_view faul
 
 std::string describe_missing_bfd(const std::string& name) {
   return "a router has a BGP session without BFD with node " + name +
-         ", or its detection time exceeds 300 ms";
+         ", or its detection time exceeds 300 ms, or it lacks fence.nft with over 4096 prefixes";
 }
 
 }  // namespace

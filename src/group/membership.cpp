@@ -29,6 +29,7 @@ bool displaces(const Incarnation& reported, const Incarnation& incarnation) {
 
 Membership::Membership(GroupContext& context) : context_(context), clean_disk_(context.options.clean_stop) {
   incarnations_[context_.self].nonce = context_.create_id();
+  synced_positions_ = context_.options.peer_synced_positions;
   if (context_.options.run_record != nullptr) read_run_record(*context_.options.run_record);
   // Another node's clean stop says nothing of this node's votes and acknowledgements.
   if (!clean_disk_ || clean_disk_->position != context_.log.get_position() ||
@@ -143,8 +144,11 @@ void Membership::handle_heartbeat(NodeIndex peer, const Heartbeat& heartbeat,
 void Membership::check_peer_disk(NodeIndex peer) {
   const Heartbeat& heartbeat = get_heartbeat(peer);
   const BatchIndex batch = std::min(heartbeat.synced_batch, heartbeat.committed_batch);
-  if (batch != 0 && heartbeat.state.history_id == context_.history.get_lineage_id())
+  if (batch != 0 && heartbeat.state.history_id == context_.history.get_lineage_id()) {
     synced_positions_[peer] = SyncedPosition::create(context_.history, batch);
+    if (const auto& record_position = context_.options.record_peer_position)
+      record_position(peer, heartbeat.state.incarnations[peer].nonce, synced_positions_[peer]);
+  }
   std::optional<StateSummary>& state = summaries_[peer];
   if (state && state->is_intact() && heartbeat.committed_batch == 0 &&
       synced_positions_[peer].shows_rollback(state->history, state->position.batch))

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "node/link_task.h"
+#include "node/peer_disk_recorder.h"
 #include "primary/operator_task.h"
 #include "primary/writer_cuts.h"
 #include "storage/disk_writer.h"
@@ -136,6 +137,7 @@ class NodeComponents {
                             environment.network, initial_policy};
   primary::OperatorTask operator_task{state, follower, writer, environment.limits};
   primary::ResetDemoter reset_demoter{writer};
+  PeerDiskRecorder peer_disk_recorder{environment.files, config};
   primary::WriterCuts cuts{writer, state.worker_gate};
   transfer::SnapshotSource snapshot_source{state, follower, cuts,
                                            environment.sizes.snapshot_chunk_entry_count};

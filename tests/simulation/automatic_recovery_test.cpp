@@ -401,11 +401,21 @@ TEST_P(ReplacedMachineTest, ItsStateIsNotIntactAfterAnyRestart) {
   EXPECT_TRUE(has_unknown_ports(recover_on(2)));
 }
 
+TEST_P(ReplacedMachineTest, ARebootedPeersDiskStillShowsThatItWasReplaced) {
+  test_rule("trust_replaced_machine");
+  return_old_machine();
+  cut_power({2});
+  world_.reboot_machine(1);
+  start_nodes({0, 1, 2});
+  EXPECT_EQ(resumes_service(), !GetParam());
+}
+
 TEST_P(ReplacedMachineTest, ItStaysStaleWhenThePeerThatKnewRestarts) {
   test_rule("forget_rollback_report");
   return_old_machine();
   start_nodes({1});
   cut_power({2});
+  ASSERT_EQ(world_.machines[2].disk.erase(node::kPeerDisksName), 1U);  // As if its disk had refused the file.
   kill_processes({1});
   start_nodes({0, 1, 2});
   EXPECT_EQ(resumes_service(), !GetParam());

@@ -33,7 +33,8 @@ class DirectoryOwnerTest : public HistoryTest {
     const std::uint64_t foreign_id = get_process(0).get_components().disk_store.get_saved_owner()->group_id;
     stop_nodes({0, 1, 2});
     for (const auto& [name, file] : foreign_disk) {
-      if (name == recovery::kCleanStopName || name == kOwnerFileName) continue;
+      if (name == recovery::kCleanStopName || name == kOwnerFileName || name == node::kPeerDisksName)
+        continue;
       const auto moved = world_.machines[0].disk.find(fmt::format("foreign-{:016x}/{}", foreign_id, name));
       ASSERT_NE(moved, world_.machines[0].disk.end()) << name;
       EXPECT_EQ(moved->second.bytes, file.bytes) << name;
