@@ -49,8 +49,21 @@ A quota of under two blocks gets no margin: it would double the blocks of a pool
 No row has a refusal for lack of a block, and no subscriber exceeds its quota of ports. The log has 0.5% fewer bytes at the reference load, since sets are larger.
 The waits that remain at a quota come from 50 or more mappings a second, which take more than 16 ports during some syncs.
 
+### On real processes
+
+The command of the tester's find (`demo.toml --scale 0.1`, a quota of 192, a SYN flood from 2,500 subscribers, one crash):
+
+| Machine | Before: waits; outage in ms | After |
+| --- | --- | --- |
+| A quiet 32-vCPU AMD EPYC VM, alternated | 11,965; 4.7 | 0; 1.8 and 0; 1.7 |
+| The shared 32-vCPU Xeon VM | 10,731; 28.8 | Not run |
+
+Three more runs on the first machine met their timeout in an earlier workload, while its host withheld CPUs.
+
 ## Wrong guesses
 
+- **The simulation has every cause.** At full size, `crashes.toml` still had 1,871 to 5,250 waits, against 4,637 before. A probe showed that none was a busy subscriber's: they were idle ones that the new group's
+  [first pass](pace-of-the-reserver.md) had not reached.
 - **The flag `waits_for_disk` is free in a reservation.** It makes the disk log sync at once. A search for its readers showed that, and no test.
 - **Small sets are the only cause.** The sweeper also released blocks that had a busy subscriber's second set. With a block quarantine of 0.5 s that left 115 waits in 44,000 connections.
   A release now waits up to 3 s if it would take the margin, which leaves 38 there, and turned the last 4 of the row with 1,000 mappings into 0.

@@ -18,6 +18,18 @@ TEST_F(BackgroundPass, ReachesTheLastSubscriberWhileEveryMillisecondHasAReload) 
   EXPECT_EQ(count_subscriber_blocks(2047), 1);
 }
 
+// The first primary has taken blocks for 150 of the 165 ms that its pass needs.
+TEST_F(BackgroundPass, ANewPrimarySoonReachesTheSubscribersWithoutReservedPorts) {
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 17}};
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 24}};
+  start_nat();
+  run_idle(150, 1);
+  ASSERT_EQ(count_subscriber_blocks(32'767), 0);
+  reserver_.emplace(nat_->get_executor(), 0, 1);
+  run_idle(30, 1);
+  EXPECT_EQ(count_subscriber_blocks(32'767), 1);
+}
+
 // The rates are 3,200 and 200 subscribers a millisecond. With unknown ports each takes a block.
 TEST_F(BackgroundPass, RenewsReservedPortsAfterARecoveryFasterThanItTakesBlocks) {
   constexpr std::uint32_t kSubscriberCount = 32'768;

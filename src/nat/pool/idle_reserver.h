@@ -10,7 +10,7 @@ namespace ftnat::nat {
 // Each of share_count reservers passes over its share of the addresses and of the subscribers, in turns. A
 // pass starts with each new policy, at the end of each phase of a recovery quarantine, and again every
 // minute, since the pool may have room again. It starts where an unfinished one is, so that frequent policies
-// delay no visit. The first pass after a recovery is up to 16 times as fast as the others.
+// delay no visit. It is 16 times as fast where it finds no work, or only renews ports after a recovery.
 class IdleReserver {
  public:
   IdleReserver(Executor& executor, std::size_t share_index, std::size_t share_count);
@@ -35,11 +35,12 @@ class IdleReserver {
 
   // `count` is that of all shares.
   void start_pass(Pass& pass, std::uint32_t count) const;
-  // These two return false only if they took and returned no block.
+  // These two return whether the visit takes a whole credit.
   bool visit_address(GroupTimeMs now);
   bool visit_subscriber(GroupTimeMs now);
   void prefetch_reserved_block(std::uint32_t subscriber) const;
-  void maintain_reservations(std::uint32_t subscriber, GroupTimeMs now);
+  // Returns whether it ran a transaction.
+  bool maintain_reservations(std::uint32_t subscriber, GroupTimeMs now);
   [[nodiscard]] bool may_gain_ports(std::uint32_t subscriber, GroupTimeMs now) const;
   void release_reported_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
   void release_unusable_spare_blocks(std::uint32_t subscriber, GroupTimeMs now);
