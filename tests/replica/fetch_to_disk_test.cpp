@@ -88,7 +88,7 @@ TEST_P(FetchToDiskTest, TheDownloadedStateIsWrittenOnceAndTheChangesSinceFollowA
   for (int count = 0; count < GetParam(); ++count) cut = restart_log();
   ASSERT_TRUE(runner_.run_until([&] { return replica_.get_synced_batch() != 0; }, kTimeoutMs));
   EXPECT_EQ(replica_.get_synced_batch(), cut);
-  std::vector<std::pair<BatchIndex, BatchIndex>> expected_snapshots{{0, base_cut}};
+  std::vector<std::pair<BatchIndex, BatchIndex>> expected_snapshots{{BatchIndex{0}, base_cut}};
   if (cut != base_cut) expected_snapshots.emplace_back(base_cut, cut);
   EXPECT_EQ(list_snapshots(), expected_snapshots);
 
