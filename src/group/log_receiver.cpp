@@ -22,6 +22,7 @@ void LogReceiver::follow_primary(std::optional<NodeIndex> primary) {
       context_.history = state->history;
   }
   catch_up_position_.reset();
+  takes_tail_ &= is_fetching();
   is_log_unusable_ = false;
   start_session();
   if (primary && has_early_session(*primary) && !is_snapshot_requested_) {
@@ -102,6 +103,7 @@ void LogReceiver::advance_session() {
     discarded_position_.reset();
     context_.discarded_state.reset();
     failed_fetch_epoch_ = 0;
+    takes_tail_ = false;
   }
   if (!primary_) return;
   const NodeIndex primary = *primary_;
@@ -152,10 +154,20 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   const LogPosition position = get_vote_position();
   const bool is_retry =
       is_fetching() && fetch_epoch_ == epoch_ && context_.host.get_state_status() == StateStatus::kMissing;
-  if (!context_.schedule_retry_unless(
-          context_.host.fetch_state(primary, membership_.get_heartbeat(primary).position))) {
+  const TailStatus tail_status =
+      may_keep_loaded_state(primary_state->history)
+          ? context_.host.fetch_log_tail(primary, primary_state->history.recoveries[0])
+          : TailStatus::kUnavailable;
+  // A tail also fails if the primary has crashed, and the next recovery then needs the loaded rows.
+  if (std::exchange(takes_tail_, tail_status != TailStatus::kUnavailable) && !takes_tail_)
+    tail_failure_ns_ = context_.now_ns;
+  if (!takes_tail_ && tail_failure_ns_ && membership_.get_heartbeat(primary).echo_sent_ns < tail_failure_ns_)
     return;
-  }
+  const bool has_started =
+      tail_status == TailStatus::kUnavailable
+          ? context_.host.fetch_state(primary, membership_.get_heartbeat(primary).position)
+          : tail_status == TailStatus::kStarted;
+  if (!context_.schedule_retry_unless(has_started)) return;
   discarded_position_ = position;
   fetch_source_ = primary;
   fetch_epoch_ = epoch_;
@@ -173,6 +185,18 @@ void LogReceiver::fetch_snapshot(NodeIndex primary) {
   context_.committed_batch = 0;
   membership_.trust_log();
   start_session();
+}
+
+// Whether this node has loaded an intact state after a crash, and the last recovery of `history` may have
+// resumed from a continuation of it. Only the primary can tell whether it has.
+bool LogReceiver::may_keep_loaded_state(const log::History& history) const {
+  const LogPosition end = context_.log.get_position();
+  const LogPosition origin = history.recoveries[0].origin;
+  return !membership_.is_log_trusted() && !is_fetching() && context_.committed_batch == 0 &&
+         (context_.state_flags & ~StateSummary::kIsUnverified) == 0 &&
+         history.group_id == context_.history.group_id &&
+         history.recovery_count == context_.history.recovery_count + 1 && end.epoch <= origin.epoch &&
+         end.batch <= origin.batch;
 }
 
 bool LogReceiver::has_state_on_disk() const {

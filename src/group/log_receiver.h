@@ -1,5 +1,5 @@
 // The replica's end of log replication: stores and acknowledges batches. If the primary cannot extend
-// the log, it truncates the log or fetches a snapshot.
+// the log, it truncates the log or fetches a snapshot. After a recovery, a fetch may keep the loaded rows.
 //
 // A session is one unbroken run of batches. The replica starts one whenever it has a new primary or has
 // missed a batch. The primary's heartbeat answers whether it streams from the replica's position.
@@ -35,6 +35,8 @@ class LogReceiver {
   // The end of the log, or, until a fetch completes, of the log that it replaces.
   [[nodiscard]] LogPosition get_vote_position() const;
   [[nodiscard]] bool is_fetching() const { return discarded_position_.has_value(); }
+  // Whether it waits for StateHost::fetch_log_tail(), or for the state that this has started.
+  [[nodiscard]] bool takes_tail() const { return takes_tail_; }
   [[nodiscard]] bool is_ready() const {
     return !is_fetching() && context_.host.get_state_status() == StateStatus::kReady;
   }
@@ -65,6 +67,7 @@ class LogReceiver {
   void repeat_request();
   void truncate_log(LogPosition shared_limit);
   void fetch_snapshot(NodeIndex primary);
+  [[nodiscard]] bool may_keep_loaded_state(const log::History& history) const;
   [[nodiscard]] bool needs_snapshot() const;
   [[nodiscard]] bool is_storing() const;
   [[nodiscard]] bool has_other_replica_failed_fetch(NodeIndex primary) const;
@@ -81,6 +84,7 @@ class LogReceiver {
   bool is_log_unusable_ = false;  // It diverges from the primary's before any batch that can be truncated.
   bool is_frozen_ = false;
   bool keeps_state_ = false;
+  bool takes_tail_ = false;
   bool is_ack_due_ = false;
   bool has_stored_batches_ = false;
   bool was_storing_ = false;         // As of the last Ack.
@@ -89,10 +93,11 @@ class LogReceiver {
   std::optional<LogPosition> discarded_position_;
   std::uint64_t received_bytes_ = 0;
   MonotonicNs next_fetch_ns_ = 0;
-  NodeIndex fetch_source_ = kNoNode;  // Of the last fetch.
-  Epoch fetch_epoch_ = 0;             // In which the last fetch began.
-  Epoch failed_fetch_epoch_ = 0;      // In which a fetch last failed. 0 once one has completed.
-  bool is_disk_outdated_ = false;     // A discarded state had commits of this run, or was not a voter's.
+  std::optional<MonotonicNs> tail_failure_ns_;  // A fetch waits for an answer to a later heartbeat.
+  NodeIndex fetch_source_ = kNoNode;            // Of the last fetch.
+  Epoch fetch_epoch_ = 0;                       // In which the last fetch began.
+  Epoch failed_fetch_epoch_ = 0;                // In which a fetch last failed. 0 once one has completed.
+  bool is_disk_outdated_ = false;  // A discarded state had commits of this run, or was not a voter's.
 };
 
 }  // namespace ftnat::group

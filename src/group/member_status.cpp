@@ -360,6 +360,8 @@ std::string Member::Protocol::explain_replica(NodeIndex primary) const {
                                    context_.host.get_backlog().has_replay_lag,
                                    context_.options.waits_for_disk && context_.host.get_synced_batch() == 0);
   }
+  if (receiver_.takes_tail())
+    return fmt::format("fetching the end of the log from {}", context_.options.node_names[primary]);
   if (receiver_.is_fetching() && context_.host.get_backlog().has_fetch_outlasted_log) {
     return fmt::format("fetching a snapshot from {}, for longer than replication.log_buffer_mb lasts",
                        context_.options.node_names[primary]);

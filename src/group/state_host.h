@@ -15,6 +15,9 @@ enum class StateStatus : std::uint8_t {
   kReady,    // The node can reach the state at the end of its log by replay.
 };
 
+// See StateHost::fetch_log_tail().
+enum class TailStatus : std::uint8_t { kPending, kUnavailable, kStarted };
+
 // Work that a node has not finished.
 struct HostBacklog {
   // True if replaying the pending log would take longer than the 1 s takeover limit.
@@ -63,6 +66,10 @@ class StateHost {
   // `position` from `primary`. The caller then appends the batches after `position` as they arrive.
   // Returns false, and must be repeated, while earlier work still uses the state or the log.
   virtual bool fetch_state(NodeIndex primary, LogPosition position) = 0;
+  // A faster fetch_state() at recovery.origin, for a node whose loaded log `primary` proves to be a prefix of
+  // its own. It keeps the rows and the disk's files, and takes only the batches in between. Nothing changes
+  // unless it returns kStarted, and it must be repeated while it returns kPending.
+  virtual TailStatus fetch_log_tail(NodeIndex primary, const log::RecoveryRecord& recovery) = 0;
   // Removes the uncommitted batches after last_batch from the log and the state, or else makes the status
   // kMissing. Must be repeated until it returns true.
   virtual bool truncate_log(BatchIndex last_batch) = 0;

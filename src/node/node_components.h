@@ -151,6 +151,8 @@ class NodeComponents {
        .get_log_id = [this] { return follower.state.get_identity().log_id; },
        .min_interval_bytes = environment.sizes.log_checkpoint_interval_bytes}};
   transfer::SnapshotFetcher fetcher;
+  storage::LogTailFetcher tail_fetcher;
+  storage::LogTailServer tail_server;
   transfer::RowChecker row_checker{
       state,
       follower,
@@ -172,6 +174,8 @@ class NodeComponents {
   // Returns the policy of a new group.
   std::shared_ptr<nat::Policy> prefault_memory();
   transfer::LogFollower::Options load_state();
+  // Empty unless a log has brought the rows to their position, and a peer could continue that log.
+  [[nodiscard]] std::optional<storage::LoadedLog> describe_loaded_log() const;
   void check_migration_error();
   // Whether a primary can supply a later state of the same group, as after a reload that this node has
   // missed.

@@ -10,6 +10,8 @@
 #include "primary/log_writer.h"
 #include "primary/reset_demoter.h"
 #include "storage/disk_log_writer.h"
+#include "storage/log_tail_fetcher.h"
+#include "storage/log_tail_server.h"
 #include "transfer/snapshot_fetcher.h"
 
 namespace ftnat::primary {
@@ -25,7 +27,8 @@ class Host final : public group::StateHost {
   Host(const datapath::WorkerEnvironment& environment, const log::BatchLog& log,
        transfer::LogFollower& follower, datapath::WorkerPool& workers,
        datapath::EmitController& emit_controller, LogWriter& writer, ResetDemoter& reset_demoter,
-       port::Steering& steering, transfer::SnapshotFetcher& fetcher, storage::DiskLogWriter& disk_log,
+       port::Steering& steering, transfer::SnapshotFetcher& fetcher, storage::LogTailFetcher& tail_fetcher,
+       storage::LogTailServer& tail_server, storage::DiskLogWriter& disk_log,
        const audit::AuditSink* audit_sink, LockStallMeter measure_lock_stall_ns,
        ServiceStallFinder find_service_stall);
 
@@ -40,11 +43,13 @@ class Host final : public group::StateHost {
   }
   void follow_primary(NodeIndex primary) override { fetcher_.set_primary(primary); }
   bool fetch_state(NodeIndex primary, LogPosition position) override;
+  group::TailStatus fetch_log_tail(NodeIndex primary, const log::RecoveryRecord& recovery) override;
   bool truncate_log(BatchIndex last_batch) override { return follower_.installer.try_truncate(last_batch); }
   void set_committed_batch(BatchIndex batch) override;
   [[nodiscard]] BatchIndex get_applied_batch() const override { return follower_.state.get_applied_batch(); }
   [[nodiscard]] BatchIndex get_synced_batch() const override {
-    return disk_log_.is_paused() ? 0 : disk_log_.get_synced_batch(follower_.state.get_identity().log_id);
+    const BatchIndex batch = disk_log_.get_synced_batch(follower_.state.get_identity().log_id);
+    return disk_log_.is_paused() || batch < min_synced_batch_ ? 0 : batch;
   }
   void set_durable_batch(BatchIndex batch) override { emit_controller_.set_durable_batch(batch); }
 
@@ -95,6 +100,8 @@ class Host final : public group::StateHost {
   ResetDemoter& reset_demoter_;
   port::Steering& steering_;
   transfer::SnapshotFetcher& fetcher_;
+  storage::LogTailFetcher& tail_fetcher_;
+  storage::LogTailServer& tail_server_;
   storage::DiskLogWriter& disk_log_;
   const audit::AuditSink* audit_sink_;
   const LockStallMeter measure_lock_stall_ns_;
@@ -104,6 +111,9 @@ class Host final : public group::StateHost {
   Counter replay_progress_;
   StallDetector replay_detector_{replay_progress_};
   MonotonicNs readable_state_ns_ = 0;  // When the loaded rows were last released, or not yet committed.
+  // After fetch_log_tail(): the recovery's batch. Until the disk has that, it may be a rolled-back volume,
+  // which the RunRecord must not verify.
+  BatchIndex min_synced_batch_ = 0;
   bool has_fetched_ = false;
   bool has_path_fault_ = false;
   std::uint64_t outbound_message_count_ = 0;  // As of the last is_traffic_cut_off().

@@ -79,9 +79,16 @@ DiskStore::StoredFile DiskStore::create_name(std::uint64_t log_id, bool is_log) 
 StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options,
                               const BatchVisitor& visit_batch, std::uint16_t format_version, LoadScope scope,
                               const CheckpointVisitor& visit_checkpoint) {
+  std::optional<log::BatchHeader> last_header;
+  const auto visit_loaded_batch = [&](LogPosition predecessor, log::BatchView batch,
+                                      const nat::NatState& rows) {
+    last_header = batch.get_header();
+    if (visit_batch) visit_batch(predecessor, batch, rows);
+  };
   // A copy's checkpoint says nothing of the audit trail beside it.
-  const LoadResult result = load_state(files_, state, options, visit_batch, format_version, scope,
+  const LoadResult result = load_state(files_, state, options, visit_loaded_batch, format_version, scope,
                                        is_original_ ? visit_checkpoint : CheckpointVisitor());
+  loaded_header_ = last_header && last_header->position == result.end.position ? last_header : std::nullopt;
   const auto lock = acquire_lock();
   chain_log_id_ = result.log_id;
   chain_end_ = result.last_snapshot;
@@ -96,6 +103,15 @@ StatePosition DiskStore::load(nat::NatState& state, const ReplayOptions& options
   loaded_committed_position_ = result.get_committed_position();
   synced_batch_ = result.end.position.batch;
   return result.end;
+}
+
+std::vector<std::string> DiskStore::list_log_names() const {
+  const auto lock = acquire_lock();
+  std::vector<std::string> names;
+  for (const StoredFile& file : stored_files_) {
+    if (file.is_log && file.log_id == chain_log_id_) names.push_back(file.name);
+  }
+  return names;
 }
 
 void DiskStore::adopt_older_files() {

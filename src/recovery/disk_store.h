@@ -47,6 +47,10 @@ class DiskStore {
   [[nodiscard]] bool has_skipped_rows() const { return has_skipped_rows_; }
   // After load(): the last loaded position that is known to be committed.
   [[nodiscard]] LogPosition get_loaded_committed_position() const { return loaded_committed_position_; }
+  // After load(): the header of the last loaded batch. Empty if the state ends with a snapshot.
+  [[nodiscard]] const std::optional<log::BatchHeader>& get_loaded_header() const { return loaded_header_; }
+  // The log files that load() would use, in their order.
+  [[nodiscard]] std::vector<std::string> list_log_names() const;
   // After load(): LoadResult::read_error.
   [[nodiscard]] const std::string& get_read_error() const { return read_error_; }
   // After load(): LoadResult::may_lack_synced_batches.
@@ -156,6 +160,7 @@ class DiskStore {
   const StateOwner saved_owner_;
   bool is_copy_ = false;
   LogPosition loaded_committed_position_;
+  std::optional<log::BatchHeader> loaded_header_;
   std::string read_error_;
   bool is_damaged_ = false;
   bool has_skipped_rows_ = false;

@@ -62,13 +62,42 @@ void CommitDispatcher::dispatch_to_end() {
 bool CommitDispatcher::try_reset_log(LogPosition position, const std::function<void()>& invalidate_rows) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return false;
+  restart_log(position, invalidate_rows);
+  awaits_stored_batches_ = false;
+  recorder_.skip_to(position);
+  return true;
+}
+
+bool CommitDispatcher::try_extend_log(LogPosition position, const std::function<void()>& invalidate_rows) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return false;
+  restart_log(position, invalidate_rows);
+  awaits_stored_batches_ = true;
+  return true;
+}
+
+void CommitDispatcher::restart_log(LogPosition position, const std::function<void()>& invalidate_rows) {
   committed_batch_ = 0;  // First, so that nobody takes it for a commit index of the new log.
   invalidate_rows();
   log_.reset(position);
   index_.clear();
   folded_batch_ = delivered_batch_ = position.batch;
-  recorder_.skip_to(position);
+}
+
+bool CommitDispatcher::record_stored_batches(std::span<const log::BatchView> batches) {
+  const std::lock_guard guard(mutex_);
+  if (!awaits_stored_batches_) return false;
+  progress_count_.add();
+  for (const log::BatchView batch : batches) recorder_.record_batch(batch);
   return true;
+}
+
+void CommitDispatcher::resume_delivery() {
+  {
+    const std::lock_guard guard(mutex_);
+    awaits_stored_batches_ = false;
+  }
+  wake();
 }
 
 bool CommitDispatcher::try_truncate_log(BatchIndex last_batch, const std::function<void()>& retreat_rows) {
@@ -133,6 +162,7 @@ std::size_t CommitDispatcher::fold_batches(BatchIndex last_batch) {
 }
 
 std::size_t CommitDispatcher::deliver_batches(BatchIndex last_batch) {
+  if (awaits_stored_batches_) return 0;
   // Until a fetch ends, the policy may be that of an earlier group, and until a commit, that of a group that
   // never starts. Replay may install it after the delivery of its batch, so this needs no new batches.
   if (last_batch != 0 && state_.get_status() == group::StateStatus::kReady)

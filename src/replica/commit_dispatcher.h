@@ -46,6 +46,9 @@ class CommitDispatcher final : public Task {
   // Calls invalidate_rows() and empties the log, so that it ends at `position`. Returns false, with no
   // effect, during a step.
   bool try_reset_log(LogPosition position, const std::function<void()>& invalidate_rows);
+  // The same, but the batches up to `position` will go to record_stored_batches(). No later one is delivered
+  // until resume_delivery() or try_reset_log().
+  bool try_extend_log(LogPosition position, const std::function<void()>& invalidate_rows);
   // Removes the batches after last_batch from the counters and from the log, and calls retreat_rows() before
   // the next step.
   // Returns false, with no effect, during a step.
@@ -58,6 +61,10 @@ class CommitDispatcher final : public Task {
   void adopt_held_batches(Bytes encoded_cursor);
 
   // Any thread calls the rest.
+  // `batches` are from a peer's disk, and follow the last recorded one. Returns false, with no effect, if the
+  // log has been reset since try_extend_log().
+  bool record_stored_batches(std::span<const log::BatchView> batches);
+  void resume_delivery();
   // For the receiver of a snapshot, which may commit its batches without this node: the audit cursor with the
   // events of every unrecorded batch up to `cut`. Empty if `cut` is committed. Returns nothing during a step.
   std::optional<std::vector<std::uint8_t>> try_encode_held_batches(BatchIndex cut);
@@ -74,6 +81,7 @@ class CommitDispatcher final : public Task {
   [[nodiscard]] bool has_waiters() const { return mutex_.has_waiters(); }
 
  private:
+  void restart_log(LogPosition position, const std::function<void()>& invalidate_rows);
   // Each takes one step's share of the batches, and returns their size in bytes.
   std::size_t fold_batches(BatchIndex last_batch = kMaxBatchIndex);
   std::size_t deliver_batches(BatchIndex last_batch);
@@ -86,6 +94,7 @@ class CommitDispatcher final : public Task {
   const StoreBatches store_batches_;
 
   nat::RecordIndex index_ GUARDED_BY(mutex_);  // Of the batches that were delivered last.
+  bool awaits_stored_batches_ GUARDED_BY(mutex_) = false;
   LogBackpressure backpressure_;
   CommitHistory history_;
   StepMutex mutex_;

@@ -133,6 +133,25 @@ void ReplicaState::reset(LogPosition position) {
   set_position({position});
 }
 
+void ReplicaState::begin_extension(LogPosition position) {
+  FTNAT_ASSERT(is_following() && !has_lost_tail_);
+  has_valid_rows_ = false;
+  // A truncation of the next batch then makes the state missing, as it does after a fetch.
+  undo_limit_ = position.batch + 1;
+  status_ = group::StateStatus::kLoading;
+  slot_layout_id_ = random_();
+  set_position({position});
+}
+
+void ReplicaState::finish_extension(recovery::StatePosition position) {
+  const std::lock_guard guard(load_mutex_);
+  FTNAT_ASSERT(!has_valid_rows_);
+  advance_to(position);
+  loaded_batch_ = position.position.batch;
+  copy_batch_ = log_.get_last_batch();
+  has_valid_rows_ = true;
+}
+
 void ReplicaState::adopt_rows(recovery::StatePosition position, std::uint64_t slot_layout_id) {
   const std::lock_guard guard(load_mutex_);
   FTNAT_ASSERT(!has_valid_rows_);

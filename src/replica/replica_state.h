@@ -125,6 +125,9 @@ class ReplicaState {
   void reset(LogPosition position);
   // Validates the rows that write_rows() has loaded.
   void adopt_rows(recovery::StatePosition position, std::uint64_t slot_layout_id);
+  // Like reset() and adopt_rows(), for rows that batches from a peer's disk advance. The log ID stays.
+  void begin_extension(LogPosition position);
+  void finish_extension(recovery::StatePosition position);
 
  private:
   enum class Role : std::uint8_t { kFollowing, kPromotionRequested, kPromoting, kWriting };

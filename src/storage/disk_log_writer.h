@@ -10,6 +10,17 @@
 
 namespace ftnat::storage {
 
+// Consecutive batches as a disk stores them.
+struct StoredBatches {
+  struct Part {
+    std::vector<std::uint8_t> bytes;
+    BatchIndex last_batch = 0;
+  };
+
+  std::uint64_t log_id = 0;
+  std::vector<Part> parts;
+};
+
 class DiskLogWriter final : public Task {
  public:
   static constexpr std::size_t kDefaultMaxQueuedBytes = std::size_t{96} << 20;
@@ -45,6 +56,8 @@ class DiskLogWriter final : public Task {
   // Queues the state records of `batches`, and adds those to `index` unless it is null.
   void queue_batches(std::span<const log::BatchView> batches, std::uint64_t log_id,
                      nat::RecordIndex* index = nullptr);
+  // Precedes queue_batches() for the batches that follow, and is written with the first of those.
+  void queue_stored_batches(StoredBatches batches);
   // While it is paused it writes nothing. If on_error pauses it, the failed write is repeated afterwards.
   void set_paused(bool is_paused) {
     is_paused_ = is_paused;
@@ -79,6 +92,7 @@ class DiskLogWriter final : public Task {
 
   std::mutex mutex_;
   std::vector<std::uint8_t> queued_bytes_ GUARDED_BY(mutex_);
+  StoredBatches stored_batches_ GUARDED_BY(mutex_);
   std::uint64_t queued_log_id_ GUARDED_BY(mutex_) = 0;
   LogPosition queued_last_position_ GUARDED_BY(mutex_);
   bool is_awaited_ GUARDED_BY(mutex_) = false;  // A packet waits for a queued batch, or one starts an epoch.

@@ -9,6 +9,22 @@ std::optional<std::uint64_t> SnapshotInstaller::try_reset(LogPosition position) 
   return state_.get_identity().log_id;
 }
 
+bool SnapshotInstaller::try_begin_extension(LogPosition position) {
+  const std::unique_lock lock(state_.get_step_mutex(), std::try_to_lock);
+  return lock && dispatcher_.try_extend_log(position, [&] { state_.begin_extension(position); });
+}
+
+bool SnapshotInstaller::try_finish_extension(std::uint64_t log_id, recovery::StatePosition position) {
+  const std::lock_guard guard(state_.get_step_mutex());
+  if (log_id != state_.get_identity().log_id || state_.get_status() != group::StateStatus::kLoading)
+    return true;
+  if (log_.get_last_batch() == position.position.batch) return false;
+  state_.finish_extension(position);
+  replay_.publish_lag();
+  replay_.wake();
+  return true;
+}
+
 bool SnapshotInstaller::try_truncate(BatchIndex last_batch) {
   const std::unique_lock lock(state_.get_step_mutex(), std::try_to_lock);
   if (!lock) return false;

@@ -22,6 +22,11 @@ class SnapshotInstaller {
   // Invalidates the rows and empties the log, so that it ends at `position`. Returns the new log ID; or
   // nothing, without blocking, if another task is reading the log.
   std::optional<std::uint64_t> try_reset(LogPosition position);
+  // The same for rows that storage::LogTailFetcher will advance to `position`. The log ID stays.
+  bool try_begin_extension(LogPosition position);
+  // For that task: validates those rows, unless they have been given up. Returns false, and must be repeated,
+  // while the log ends at `position`: no ready state lacks the first batch of its recovery.
+  bool try_finish_extension(std::uint64_t log_id, recovery::StatePosition position);
   // Removes the uncommitted batches after last_batch from the log, and has their changes undone. If they
   // cannot be, it marks the state as missing instead. Returns false, without blocking, if another task is
   // reading the log.

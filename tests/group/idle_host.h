@@ -11,6 +11,9 @@ struct IdleHost : group::StateHost {
   [[nodiscard]] group::HostBacklog get_backlog() const override { return {}; }
   void follow_primary(NodeIndex) override {}
   bool fetch_state(NodeIndex, LogPosition) override { return false; }
+  group::TailStatus fetch_log_tail(NodeIndex, const log::RecoveryRecord&) override {
+    return group::TailStatus::kUnavailable;
+  }
   bool truncate_log(BatchIndex) override { return false; }
   void set_committed_batch(BatchIndex) override {}
   [[nodiscard]] BatchIndex get_applied_batch() const override { return 0; }

@@ -33,6 +33,7 @@ int main(int argc, char** argv) {
     total.automatic_recovery_count += result.automatic_recovery_count;
     total.operation_count += result.operation_count;
     total.truncation_count += result.truncation_count;
+    total.tail_fetch_count += result.tail_fetch_count;
     total.simulated_ns += result.simulated_ns;
     if (result.violation.empty()) continue;
     ++failure_count;
@@ -41,9 +42,9 @@ int main(int argc, char** argv) {
   }
   fmt::print(
       "{} seeds, {} failed, {} faults, {} epochs, {} requested and {} automatic recoveries, {} operations, "
-      "{} truncations, {} packets, {} simulated seconds\n",
+      "{} truncations, {} fetched tails, {} packets, {} simulated seconds\n",
       seed_count, failure_count, total.fault_count, total.epoch_count, total.recovery_count,
-      total.automatic_recovery_count, total.operation_count, total.truncation_count, total.emitted_count,
-      total.simulated_ns / ftnat::kSecondNs);
+      total.automatic_recovery_count, total.operation_count, total.truncation_count, total.tail_fetch_count,
+      total.emitted_count, total.simulated_ns / ftnat::kSecondNs);
   return failure_count == 0 ? 0 : 1;
 }

@@ -61,6 +61,7 @@ class MemoryDisk final : public recovery::FileSystem {
     return names;
   }
   void read_file(const std::string& name, const std::function<void(Bytes)>& consume) override {
+    if (!image_.contains(name)) throw std::system_error(ENOENT, std::generic_category(), name);
     if (!image_.at(name).is_readable) throw std::system_error(EACCES, std::generic_category(), name);
     consume(image_.at(name).bytes);
   }

@@ -167,6 +167,21 @@ bool ObservedHost::fetch_state(NodeIndex primary, LogPosition position) {
   return true;
 }
 
+group::TailStatus ObservedHost::fetch_log_tail(NodeIndex primary, const log::RecoveryRecord& recovery) {
+  if (epoch_ != 0) throw Violation("fetch_log_tail() was called on a primary");
+  const LogPosition end = process_.get_components().log.get_position();
+  const group::TailStatus status = host_.fetch_log_tail(primary, recovery);
+  if (status != group::TailStatus::kStarted || process_.has_exited()) return status;
+  world_.trace("node {} takes the batches from {} to {} from node {}", process_.get_node(), end.batch + 1,
+               recovery.origin.batch, primary);
+  if (!world_.log_checker.is_prefix(end, recovery.origin))
+    throw Violation(fmt::format("P5: node {} continues a log that is no prefix of the recovered one",
+                                process_.get_node()));
+  ++world_.tail_fetch_counts[process_.get_node()];
+  world_.handle_transition(process_.get_node());
+  return status;
+}
+
 void ObservedHost::set_committed_batch(BatchIndex batch) {
   committed_batch_ = batch;
   if (!process_.has_exited()) {

@@ -46,6 +46,7 @@ class ObservedHost final : public group::StateHost {
 
   [[nodiscard]] group::HostBacklog get_backlog() const override;
   bool fetch_state(NodeIndex primary, LogPosition position) override;
+  group::TailStatus fetch_log_tail(NodeIndex primary, const log::RecoveryRecord& recovery) override;
   void set_committed_batch(BatchIndex batch) override;
   void set_durable_batch(BatchIndex batch) override;
   void prepare_takeover() override;

@@ -125,6 +125,7 @@ void run_power_losses(World& world, RunResult& result) {
   }
   scheduler.run_for(8 * kRoundNs);
   if (world.settings.waits_for_disk && world.settings.holds_all_packets) check_traffic_counts(world);
+  check_equal_counters(world);
 }
 
 }  // namespace ftnat::simulation

@@ -301,6 +301,22 @@ void check_traffic_counts(World& world, MonotonicNs extra_delay_ns) {
   world.is_traffic_paused = false;
 }
 
+void check_equal_counters(World& world) {
+  const auto list_counts = [&](NodeIndex node) {
+    const nat::CounterTable& counters = world.machines[node].process->get_components().state.counters;
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> counts;
+    for (std::uint32_t index = 0; index < counters.get_slot_count(); ++index)
+      counts.emplace_back(counters.load(index).packet_count, counters.load(index).byte_count);
+    return counts;
+  };
+  world.is_traffic_paused = true;
+  world.scheduler.run_for(4 * kRoundNs);
+  if (!world.run_until([&] { return list_counts(0) == list_counts(1) && list_counts(0) == list_counts(2); },
+                       2 * kSecondNs, 4 * kRoundNs))
+    throw Violation("P2: the nodes have different counters");
+  world.is_traffic_paused = false;
+}
+
 void change_disk(World& world, NodeIndex node, const DiskImage& backup) {
   Scheduler& scheduler = world.scheduler;
   DiskImage& disk = world.machines[node].disk;
@@ -341,7 +357,9 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     constexpr std::array<void (*)(World&, RunResult&), kScheduleCount> kSchedules = {
         run_single_faults, run_overlapping_faults, run_partition_rounds, run_scripted_faults,
         run_power_losses};
-    if (seed >= kFirstMappingSeed) {
+    if (seed >= kFirstTailSeed) {
+      run_tail_faults(world, result);
+    } else if (seed >= kFirstMappingSeed) {
       run_mapping_faults(world, result);
     } else if (seed >= kFirstUpgradeSeed) {
       run_upgrade_faults(world, result);
@@ -359,6 +377,7 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
   result.epoch_count = world.log_checker.get_epoch_count();
   result.automatic_recovery_count = world.recovery_checker.get_recovery_count();
   result.truncation_count = world.truncation_count;
+  for (const std::uint64_t count : world.tail_fetch_counts) result.tail_fetch_count += count;
   result.simulated_ns = world.scheduler.get_time_ns();
   result.last_random_word = world.scheduler.draw_word();
   return result;

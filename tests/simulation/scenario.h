@@ -22,6 +22,7 @@ constexpr std::uint64_t kFirstRecoverySeed = 5'000'000'000'000;
 constexpr std::uint64_t kFirstStartSeed = 9'000'000'000'000;
 constexpr std::uint64_t kFirstUpgradeSeed = 10'000'000'000'000;  // run_upgrade_faults()
 constexpr std::uint64_t kFirstMappingSeed = 45'000'000'000'000;  // run_mapping_faults()
+constexpr std::uint64_t kFirstTailSeed = 90'000'000'000'000;     // run_tail_faults()
 
 struct SeedSequence {
   std::uint64_t first_seed = 0;
@@ -49,6 +50,7 @@ struct RunResult {
   std::uint64_t portless_use_count = 0;  // The same for GRE on a shared address.
   std::uint64_t pcp_check_count = 0;     // PCP responses that were compared with a confirmed mapping.
   std::uint64_t truncation_count = 0;
+  std::uint64_t tail_fetch_count = 0;
   MonotonicNs simulated_ns = 0;
   std::uint64_t last_random_word = 0;  // Differs if two runs differ in any event.
   bool operator==(const RunResult&) const = default;
@@ -94,6 +96,8 @@ void run_upgrade_faults(World& world, RunResult& result);
 // Port forwards, a static address and a deterministic pool come and go among crashes, elections, cuts and
 // power losses.
 void run_mapping_faults(World& world, RunResult& result);
+// Power losses, and faults while the replicas continue their loaded states.
+void run_tail_faults(World& world, RunResult& result);
 
 // The faults of a link whose heartbeats still pass.
 enum class LinkFault : std::uint8_t { kLoss, kSmallMtu, kThrottle };
@@ -133,6 +137,8 @@ void restore_service(World& world, RunResult& result, bool may_need_recovery);
 // Pauses the traffic of a protected group until the last packets have left, which takes up to extra_delay_ns
 // more than usual. Every node must then have the counts that the CountChecker expects.
 void check_traffic_counts(World& world, MonotonicNs extra_delay_ns = 0);
+// Pauses the traffic too. The nodes must then have the same counters, whatever a recovery has lost.
+void check_equal_counters(World& world);
 // Leaves the disk of a node that is down as it is, empties it, corrupts it, or restores `backup`.
 void change_disk(World& world, NodeIndex node, const DiskImage& backup);
 

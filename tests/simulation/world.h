@@ -138,7 +138,8 @@ class World {
   MonotonicNs count_loss_ns = kNeverNs;  // A process that exits may lose the counts of so long.
   MonotonicNs counts_settled_ns = 0;
   MonotonicNs max_log_blocked_ns = 0;  // For how long another task has kept a primary from sealing.
-  std::array<std::uint64_t, kGroupSize> fetch_counts{};  // Of whole snapshots, by node.
+  std::array<std::uint64_t, kGroupSize> fetch_counts{};       // Of whole snapshots, by node.
+  std::array<std::uint64_t, kGroupSize> tail_fetch_counts{};  // That have kept the loaded rows.
   std::uint64_t truncation_count = 0;
   std::optional<NodeIndex> corrupted_node;  // A test has changed one of its rows.
   std::uint64_t disk_load_count = 0;        // Of the nodes that an election has started again.
