@@ -79,7 +79,9 @@ class Election {
   DrainDetector backlog_;   // Of the batches that waited while this node could not store them.
   Epoch commit_lag_epoch_ = 0;
   bool has_probe_since_lag_ = false;
-  MonotonicNs grace_ns_ = 0;  // From the start of that epoch, for which its log may lag.
+  bool is_promotion_pending_ = false;       // That epoch's owner has announced no batch of it.
+  bool follows_stalled_promotion_ = false;  // The last one's log lagged for that reason.
+  MonotonicNs grace_ns_ = 0;                // From the start of that epoch, for which its log may lag.
   MonotonicNs grace_end_ns_ = 0;
   MonotonicNs first_commits_ns_ = 0;  // The epoch's log may lag until then too.
   MonotonicNs backoff_end_ns_ = 0;

@@ -1,3 +1,4 @@
+#include "tests/mutants/mutant_switch.h"
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
@@ -37,6 +38,50 @@ TEST_F(SuccessorTest, AStopEndsAlthoughEachAttemptIsAbandonedBeforeItsTimeout) {
   }
   EXPECT_FALSE(world_.machines[0].process);
 }
+
+// The parameter is whether a primary is deposed or hands over.
+class StalledWinnersTest : public MemberTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr MonotonicNs kStallNs = 250 * kMillisecondNs;
+
+  // Every winner's replay stalls. Returns the number of winners until one serves.
+  int count_winners() {
+    start_group({.log_bytes = 4 << 20});
+    int winner_count = 0;
+    world_.handle_transition = [&](NodeIndex winner) {
+      ++winner_count;
+      get_process(winner).stall_tasks("replay", kStallNs);
+    };
+    const MonotonicNs start_ns = world_.scheduler.get_time_ns();
+    if (GetParam()) {
+      force_election(world_, 0);
+    } else {
+      EXPECT_EQ(get_process(0).request_switchover(1), std::nullopt);
+    }
+    EXPECT_TRUE(world_.run_until(
+        [&] { return world_.log_checker.get_epoch_count() > 1 && world_.find_primary() != nullptr; },
+        10 * kSecondNs));
+    outage_ns_ = world_.scheduler.get_time_ns() - start_ns;
+    world_.handle_transition = [](NodeIndex) {};
+    RecordProperty("outage_ms", static_cast<int>(convert_to_whole_ms(outage_ns_)));
+    RecordProperty("winner_count", winner_count);
+    return winner_count;
+  }
+
+  MonotonicNs outage_ns_ = 0;
+};
+
+TEST_P(StalledWinnersTest, OnlyTheFirstIsReplaced) {
+  EXPECT_EQ(count_winners(), 2);
+  EXPECT_LT(outage_ns_, kStallNs + 100 * kMillisecondNs);
+}
+
+TEST_P(StalledWinnersTest, ReplacingEachOneProlongsTheOutage) {
+  const mutants::ScopedMutant mutant("replace_every_stalled_winner");
+  EXPECT_GT(count_winners(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsDeposed, StalledWinnersTest, testing::Bool());
 
 class DistantSuccessorTest : public MemberTest, public testing::WithParamInterface<NodeIndex> {};
 
