@@ -38,6 +38,8 @@ class LogSender {
   [[nodiscard]] bool has_slow_link(NodeIndex peer) const {
     return context_.now_ns < link_health_[peer].slow_end_ns;
   }
+  // Whether `peer` has refused a batch, as when its log is full, and has not been up to date since.
+  [[nodiscard]] bool has_refused_batch(NodeIndex peer) const { return link_health_[peer].has_refused_batch; }
   // Whether a policy batch that `batch` does not include may still be in transit on a link that works.
   [[nodiscard]] bool is_policy_in_transit(BatchIndex batch) const {
     return batch < policy_batch_ && context_.running_ns < policy_transit_end_ns_;
@@ -77,6 +79,7 @@ class LogSender {
   struct LinkHealth {
     std::uint64_t nonce = 0;
     bool was_up_to_date = false;  // At the last check.
+    bool has_refused_batch = false;
     MonotonicNs slow_end_ns = 0;
   };
 

@@ -151,9 +151,11 @@ std::array<NodeIndex, 2> Primary::sort_peers_by_health() const {
   return is_sorted ? context_.peers : std::array{second, first};
 }
 
-bool Primary::can_take_over(NodeIndex peer) const {
+bool Primary::can_take_over(NodeIndex peer) const { return sender_.is_caught_up(peer) && could_serve(peer); }
+
+bool Primary::could_serve(NodeIndex peer) const {
   const Heartbeat& heartbeat = membership_.get_heartbeat(peer);
-  return sender_.is_caught_up(peer) && heartbeat.state.is_eligible && !heartbeat.state.has_fault &&
+  return heartbeat.state.is_eligible && !heartbeat.state.has_fault &&
          (!heartbeat.has_flag(Heartbeat::kHasImpairedPath) || context_.has_fault() ||
           !context_.condition.path.impairment.empty());
 }
@@ -229,12 +231,16 @@ std::optional<std::string> Primary::start_switchover(std::optional<NodeIndex> ta
 
 void Primary::advance_switchover(NodeIndex target) {
   const bool has_timed_out = context_.check_deadline(phase_deadline_ns_);
-  if (!can_take_over(target) || has_timed_out) {
+  // A cold target's log can fill up during its replay, which then frees it.
+  const bool awaits_log_space = sender_.has_refused_batch(target) && membership_.is_live_member(target) &&
+                                !sender_.needs_snapshot(target) && could_serve(target);
+  if ((!can_take_over(target) && !awaits_log_space) || has_timed_out) {
     preparation_timeout_counts_[target] += has_timed_out ? 1 : 0;
     is_target_excluded_[target] = has_timed_out && last_attempt_ns_ != kNeverNs;
     successor_.reset();
     phase_ = Phase::kServing;
-  } else if (membership_.get_heartbeat(target).state.switchover_id == switchover_id_) {
+  } else if (can_take_over(target) &&
+             membership_.get_heartbeat(target).state.switchover_id == switchover_id_) {
     begin_stop();
   }
 }

@@ -57,6 +57,8 @@ class Primary {
   [[nodiscard]] bool has_first_batch() const { return context_.log.get_position().epoch == epoch_; }
   void record_recovery();
   void check_promotion();
+  // Whether `peer` could take over once it has the log.
+  [[nodiscard]] bool could_serve(NodeIndex peer) const;
   [[nodiscard]] bool has_newer_epoch() const;
   [[nodiscard]] bool has_admitted_peer() const;
   // The better successor is first. Of two cold standbys, one may still forward.

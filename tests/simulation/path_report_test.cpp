@@ -15,8 +15,7 @@ constexpr PathMeasurement kSilentLink{.lost_count = 350};
 class PathReportTest : public MemberTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
-    // A cold replay can outlast the default log of 64 KiB, and its link then counts as slow for a second.
-    start_group({.max_replay_ns = GetParam() ? 300 * kMillisecondNs : MonotonicNs{0}, .log_bytes = 4 << 20});
+    start_group({.max_replay_ns = GetParam() ? 300 * kMillisecondNs : MonotonicNs{0}});
     measured_.fill({kIntactLink, kIntactLink});
     for (NodeIndex node = 0; node < kGroupSize; ++node) {
       get_process(node).get_port().judge_paths = [this, node, judge = port::PathJudge(attach::describe_link)](

@@ -39,6 +39,16 @@ TEST_F(SuccessorTest, AStopEndsAlthoughEachAttemptIsAbandonedBeforeItsTimeout) {
   EXPECT_FALSE(world_.machines[0].process);
 }
 
+TEST_F(SuccessorTest, ASwitchoverContinuesIfTheLogOfItsColdTargetFillsDuringTheReplay) {
+  constexpr MonotonicNs kReplayNs = 400 * kMillisecondNs;
+  start_group({.min_replay_ns = kReplayNs, .max_replay_ns = kReplayNs});
+  wait_for_protection(world_);
+  ASSERT_EQ(get_process(0).request_switchover(1), std::nullopt);
+  ASSERT_TRUE(world_.run_until([&] { return get_process(1).get_components().log.is_full(); }, kReplayNs));
+  EXPECT_TRUE(world_.run_until([&] { return get_status(1).is_serving; }, kReplayNs))
+      << world_.describe_nodes();
+}
+
 // The parameter is whether a primary is deposed or hands over.
 class StalledWinnersTest : public MemberTest, public testing::WithParamInterface<bool> {
  protected:
