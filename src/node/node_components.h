@@ -176,6 +176,9 @@ class NodeComponents {
   transfer::LogFollower::Options load_state();
   // Empty unless a log has brought the rows to their position, and a peer could continue that log.
   [[nodiscard]] std::optional<storage::LoadedLog> describe_loaded_log() const;
+  [[nodiscard]] bool expects_recovery() const {
+    return describe_loaded_log() && !environment.has_admitted_peer();
+  }
   void check_migration_error();
   // Whether a primary can supply a later state of the same group, as after a reload that this node has
   // missed.

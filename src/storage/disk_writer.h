@@ -100,6 +100,7 @@ class DiskWriter final : public Task {
   [[nodiscard]] bool can_retain_log() const;
   void update_reserve(MonotonicNs now_ns);
   void probe_disk(MonotonicNs now_ns);
+  bool defers_first_snapshot(MonotonicNs now_ns);
   void start_snapshot();
   // Returns false if the node is fetching no snapshot that it can copy.
   bool start_copy();
@@ -138,6 +139,7 @@ class DiskWriter final : public Task {
   std::optional<MonotonicNs> first_probe_ns_;  // Since the log last resumed.
   bool has_failed_snapshot_ = false;           // Since the last one that succeeded.
   std::optional<AuditFlush> audit_flush_;
+  std::optional<MonotonicNs> first_snapshot_ns_;  // See defers_first_snapshot().
   std::uint64_t stored_log_id_ = 0;  // Of the last snapshot; 0 if a snapshot is needed whatever the log ID.
   bool has_audit_error_ = false;     // The last flush failed.
   bool is_first_interval_ = false;   // The last snapshot was neither periodic nor fetched.

@@ -60,7 +60,18 @@ group::TailStatus LogTailFetcher::fetch_tail(NodeIndex primary, const log::Recov
   return group::TailStatus::kStarted;
 }
 
+// Replay would otherwise fault these pages in one by one, each twice, while the first connections wait for
+// it.
+void LogTailFetcher::prefault_quarantine() const {
+  const auto policy = rows_.share_policy();
+  if (!policy) return;
+  const auto recovery_policy = policy->copy_with(
+      rows_.layout, [](nat::PolicyData& data) { data.recovery.end_tick = nat::kNoTick + 1; });
+  options_.threads.call_at_priority([&] { rows_.pool.prefault(*recovery_policy); });
+}
+
 MonotonicNs LogTailFetcher::step(MonotonicNs now_ns) {
+  if (std::exchange(needs_prefault_, false)) prefault_quarantine();
   const std::lock_guard guard(mutex_);
   if ((phase_ == Phase::kDownloading || phase_ == Phase::kDownloaded) && !has_loaded_state())
     end_download(Phase::kFailed);

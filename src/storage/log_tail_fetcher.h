@@ -23,6 +23,7 @@ class LogTailFetcher final : public Task {
     NodeIndex self = 0;
     std::optional<LoadedLog> loaded;  // Empty: it never asks for a tail.
     recovery::ReplayOptions threads;
+    bool expects_recovery = false;  // The task then commits the memory that a recovery needs.
   };
 
   LogTailFetcher(nat::NatState& rows, const log::BatchLog& log, transfer::LogFollower& follower,
@@ -57,6 +58,7 @@ class LogTailFetcher final : public Task {
   };
 
   [[nodiscard]] bool has_loaded_state() const;
+  void prefault_quarantine() const;
   // Returns false if it must wait for the channel. These two throw std::runtime_error if the download fails.
   bool receive_message(MonotonicNs now_ns);
   void add_batches(Bytes bytes);
@@ -75,6 +77,7 @@ class LogTailFetcher final : public Task {
   const Options options_;
   const replica::StateIdentity loaded_identity_;
 
+  bool needs_prefault_ = options_.expects_recovery;
   std::mutex mutex_;  // Held for each step.
   Phase phase_ GUARDED_BY(mutex_) = Phase::kIdle;
   Download download_ GUARDED_BY(mutex_);

@@ -25,6 +25,18 @@ std::uint8_t* write_leb128(std::uint64_t value, std::uint8_t* output) {
   return output;
 }
 
+// A packed unit has the header of its last batch, so the earlier units of a log file need no unpacking.
+Bytes skip_units_before(Bytes bytes, BatchIndex batch) {
+  while (bytes.size() >= sizeof(log::BatchHeader)) {
+    const auto header = load_unaligned<log::BatchHeader>(bytes.data());
+    if (header.position.batch >= batch || header.size_bytes < sizeof header ||
+        header.size_bytes > bytes.size())
+      break;
+    bytes = bytes.subspan(header.size_bytes);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 LogTailServer::LogTailServer(const nat::CounterTable& counters, const transfer::LogFollower& follower,
@@ -75,10 +87,23 @@ MonotonicNs LogTailServer::step(MonotonicNs now_ns) {
   return next_step_ns;
 }
 
+void LogTailServer::prepare_offer(MonotonicNs now_ns) {
+  offer_end_ns_ = now_ns + kOfferDurationNs;
+  encode_counters();
+  try {
+    // The load may have bypassed the page cache.
+    if (!options_.log_names.empty() && !files_.is_file_replaced(options_.log_names.back()))
+      files_.read_file(options_.log_names.back(), [](Bytes /*bytes*/) {});
+  } catch (const std::system_error& error) {
+    log_debug("cannot read the last log file: {}", error.what());
+  }
+}
+
 void LogTailServer::update_offer(MonotonicNs now_ns) {
+  if (std::exchange(needs_preparation_, false)) prepare_offer(now_ns);
   if (const std::uint64_t id = offered_recovery_id_; std::exchange(recovery_id_, id) != id) {
     offer_end_ns_ = now_ns + kOfferDurationNs;
-    encode_counters();
+    if (counter_messages_.empty()) encode_counters();
   }
   if (now_ns >= offer_end_ns_) counter_messages_.clear();
 }
@@ -157,7 +182,7 @@ void LogTailServer::read_previous_file(Session& session) {
   const log::BatchHeader& replica_header = session.request.loaded.last_header;
   const log::BatchHeader& origin_header = options_.loaded.value().last_header;
   files_.read_file(name, [&](Bytes bytes) {
-    const recovery::ParsedLog parsed(bytes);
+    const recovery::ParsedLog parsed(skip_units_before(bytes, replica_header.position.batch));
     const std::span<const log::BatchView> batches = parsed.get_batches();
     std::size_t first_index = batches.size();
     for (; first_index > 0; --first_index, session.next_batch = session.next_batch - 1) {

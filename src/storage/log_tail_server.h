@@ -20,6 +20,7 @@ class LogTailServer final : public Task {
     std::optional<LoadedLog> loaded;
     std::vector<std::string> log_names;  // Of the files of that log, in their order.
     std::size_t max_tail_bytes = 0;
+    bool expects_recovery = false;  // The task then prepares its offer while the group waits for one.
   };
 
   LogTailServer(const nat::CounterTable& counters, const transfer::LogFollower& follower,
@@ -51,6 +52,7 @@ class LogTailServer final : public Task {
   };
 
   void update_offer(MonotonicNs now_ns);
+  void prepare_offer(MonotonicNs now_ns);
   void encode_counters();
   // Returns false if it must wait for the channel. Throws std::runtime_error if that fails.
   bool advance_session(Session& session, MonotonicNs now_ns);
@@ -69,7 +71,8 @@ class LogTailServer final : public Task {
   std::mutex mutex_;
   std::array<Session, kGroupSize> new_sessions_ GUARDED_BY(mutex_);  // By sender, as is the next.
   std::array<Session, kGroupSize> sessions_;
-  std::uint64_t recovery_id_ = 0;  // Of counter_messages_.
+  bool needs_preparation_ = options_.expects_recovery;
+  std::uint64_t recovery_id_ = 0;  // Of the last offer.
   MonotonicNs offer_end_ns_ = 0;
   // The counters at the origin, and kEnd. Empty if there is no offer.
   std::vector<std::shared_ptr<const LogTailMessage>> counter_messages_;
