@@ -22,8 +22,11 @@ class RetransmissionMonitor {
     is_lossy_ = std::popcount(lossy_samples_) >= (is_lossy_ ? 1 : 4);
   }
   [[nodiscard]] bool is_lossy() const { return is_lossy_; }
-  // An idle link has one full packet in each sample, which is too few to confirm a first loss soon.
-  [[nodiscard]] bool needs_more_probes() const { return !is_lossy_ && (lossy_samples_ & 0b11) != 0; }
+  // An idle link has one full packet in each sample, which is too few to confirm a first loss soon, or
+  // to show, before the last lossy sample expires, that the loss has ended.
+  [[nodiscard]] bool needs_more_probes() const {
+    return is_lossy_ ? (lossy_samples_ & 0xfff) == 0 : (lossy_samples_ & 0b11) != 0;
+  }
 
  private:
   SegmentCounts last_counts_;

@@ -53,15 +53,27 @@ TEST_F(MemberTest, ExpectedFailureUnevenLossAtThePrimaryDelaysOneReplicasPackets
   start_group({.log_bytes = 1 << 20, .election_timeout_ms = 9, .holds_all_packets = true});
   world_.stray_node = 1;
   const PacketChecker& checker = world_.packet_checker;
-  const PacketId first_id = checker.get_next_packet_id();
-  world_.links[1][0].is_stream_stalled = true;
-  for (int round = 0; round < 8; ++round) {
-    world_.links[2][0].is_stream_stalled = true;
-    world_.scheduler.run_for(2 * kMillisecondNs);
-    world_.links[2][0].is_stream_stalled = false;
-    world_.scheduler.run_for(kRoundNs - 2 * kMillisecondNs);
+  PacketId first_id = 0;
+  // Some schedules cause an election, which ends the delay.
+  for (int attempt = 0;; ++attempt) {
+    ASSERT_LT(attempt, 20) << "every attempt has caused an election";
+    const std::size_t epoch_count = world_.log_checker.get_epoch_count();
+    first_id = checker.get_next_packet_id();
+    world_.links[1][0].is_stream_stalled = true;
+    for (int round = 0; round < 8; ++round) {
+      world_.links[2][0].is_stream_stalled = true;
+      world_.scheduler.run_for(2 * kMillisecondNs);
+      world_.links[2][0].is_stream_stalled = false;
+      world_.scheduler.run_for(kRoundNs - 2 * kMillisecondNs);
+    }
+    if (world_.log_checker.get_epoch_count() == epoch_count) break;
+    world_.links = {};
+    world_.scheduler.run_for(2 * kSecondNs);
+    if (!get_status(0).is_serving) {
+      ASSERT_EQ(world_.find_primary()->request_switchover(0), std::nullopt);
+    }
+    world_.scheduler.run_for(2 * kSecondNs);
   }
-  EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
   EXPECT_FALSE(world_.far_end.update_forwarders().contains(1));
   world_.links = {};
   run_rounds(4);
