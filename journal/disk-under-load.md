@@ -5,7 +5,7 @@
 A first packet without a reserved port waits for a sync on two nodes. At the reference load such packets waited for 140 to 180 ms while a node returned, against a target of 20.
 At the carrier load, periodic snapshots made the group `degraded`. The returning node's copy to disk must also be fast, since `protected` waits for it.
 
-All figures are single runs on one VM with 32 vCPUs and one virtio disk (ext4 without a journal, with `discard`), which three nodes share. Other builds ran between the runs, and the host withheld CPUs at times.
+All figures are single runs on one VM with 32 vCPUs and one virtio disk (ext4 without a journal, with `discard`), which three nodes share. Other work shared the VM between the runs, and the host withheld CPUs at times.
 
 ## The disk's limits
 

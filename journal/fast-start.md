@@ -4,7 +4,7 @@
 
 At the reference load a returning node spent 1.9 s on its start and 0.85 s on its indexes, of a target of 2.5 s for the whole return. After `power-loss.toml`, three nodes needed 8 to 14 s to load their disks, of a target of 7 s until new connections pass.
 
-All figures are from one virtual machine with 32 vCPUs (AMD EPYC) that other work shared. Each is one run unless it says otherwise. † marks a run while compilers ran.
+All figures are from one virtual machine with 32 vCPUs (AMD EPYC) that other work shared. Each is one run unless it says otherwise. † marks a run beside other CPU-bound work.
 
 ## What the machine can do
 

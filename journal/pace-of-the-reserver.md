@@ -11,7 +11,7 @@ The reserver visited 200 subscribers a millisecond, because a visit can take a b
 
 | Option | Result |
 | --- | --- |
-| Eight times the rate during the quarantine (the tester's patch) | It saved 4.4 of 5 s at half size. But with unknown ports every visit takes a block, so the trail would get 1.6M records a second. It also speeds up every pass of the next 8,370 s |
+| Eight times the rate during the quarantine (the first proposal) | It saved 4.4 of 5 s at half size. But with unknown ports every visit takes a block, so the trail would get 1.6M records a second. It also speeds up every pass of the next 8,370 s |
 | A third set that only a recovery releases | Not built: the rows have no room, and it would hold ports of every subscriber for ever |
 | **Charge a visit by its work** | Chosen. One that finds no work costs 1/16, and so does one in the first pass after a recovery that takes no block |
 

@@ -16,7 +16,7 @@ and dropped its synced ports in a spare block as soon as one port was freed else
 | --- | --- |
 | Larger sets | Not built. The sets were small for lack of free ports in one group, not because of their limit |
 | Reserve a port in the record that frees it, with its old batch | Not built. A port that the disks know as UDP's is withheld from TCP only for 338 s, two sets cover two groups, and it is in the expiry's fast path |
-| Never drop a spare set, and reserve 64 ports beyond the quota (the tester's patch) | Not measured again. It allocates a spare block that nothing needs, at any fill, and leaves the small sets |
+| Never drop a spare set, and reserve 64 ports beyond the quota (the first proposal) | Not measured again. It allocates a spare block that nothing needs, at any fill, and leaves the small sets |
 | **One set always has a margin, in a spare block if need be, which serves only in place of a wait** | Chosen |
 
 The margin is 4 ports and one more for each 128 mappings, up to 16. Two decisions read what a replica cannot know, and are logged:
@@ -51,7 +51,7 @@ The waits that remain at a quota come from 50 or more mappings a second, which t
 
 ### On real processes
 
-The command of the tester's find (`demo.toml --scale 0.1`, a quota of 192, a SYN flood from 2,500 subscribers, one crash):
+The command that first showed it (`demo.toml --scale 0.1`, a quota of 192, a SYN flood from 2,500 subscribers, one crash):
 
 | Machine | Before: waits; outage in ms | After |
 | --- | --- | --- |
