@@ -8,6 +8,6 @@
   A binding reads its slot's counters, which lag behind the log, so an accepted late count also keeps the slot for 2 s.
 - **Test.** `LateRequest.ACountDoesNotReachTheNextSubscriberOfItsSlot`, `ARepeatedCountDoesNotReachTheNextSubscriberOfItsSlot`, `ACountPostponesTheReuseOfItsSlot`.
 - **Cost.** Only with NAT64: 52 bytes for each message of counts, and a clock read for each burst. Rows from a snapshot have the snapshot's batch, so a primary that has loaded one
-  discards the older late counts of all IPv6 subscribers. 0.5.0 skips the part and sends none, so the fix needs both the holder and the primary upgraded, and no format level.
+  discarded the older counts of all IPv6 subscribers, which [was a bug](snapshot-makes-primary-discard-ipv6-counts.md). 0.5.0 skips the part and sends none, so the fix needs both the holder and the primary upgraded, and no format level.
 - **Elsewhere.** Rule hits are logged by the primary under the policy that they index. IPv4 indexes are never reused. Answers and fragment reports expire before a slot can be freed.
   A hint names an IPv6 host by its slot, and [now expires too](late-request-starts-idle-time-late.md).

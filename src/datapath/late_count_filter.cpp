@@ -8,6 +8,14 @@ constexpr MonotonicNs kMaxRecentCountAgeNs = 200 * kMillisecondNs;
 // A binding reads its slot's counters, which follow the log by a few milliseconds.
 constexpr GroupTimeMs kLateCountRetentionMs = 2000;
 
+// Whether the slot was provably freed or bound after `batch`. A row from a snapshot has the snapshot's batch,
+// which proves neither.
+bool has_changed_after(const nat::Bindings& bindings, std::uint32_t slot, BatchIndex batch) {
+  const auto [row, row_batch] = bindings.prefixes.load(slot);
+  const bool is_from_snapshot = row.is_used() && row_batch <= bindings.snapshot_batch.get();
+  return (is_from_snapshot ? BatchIndex{std::uint64_t{row.binding_batch}} : row_batch) > batch;
+}
+
 bool accept_late_count(nat::NatState& state, std::uint32_t counter, BatchIndex count_batch,
                        GroupTimeMs now_ms) {
   constexpr std::uint32_t kFirstCounter = nat::get_traffic_counter(0, Side::kInside);
@@ -17,7 +25,7 @@ bool accept_late_count(nat::NatState& state, std::uint32_t counter, BatchIndex c
   const std::uint32_t slot = policy.find_prefix_slot(subscriber);
   if (slot == nat::kNoSlot) return true;  // No other subscriber ever gets an IPv4 one's index.
   const std::lock_guard guard(state.subscribers.get_derived(subscriber).lock);
-  if (state.bindings.prefixes.get_batch(slot) > count_batch) return false;
+  if (has_changed_after(state.bindings, slot, count_batch)) return false;
   state.bindings.prefixes.get_derived(slot).retention_end_tick.set(
       nat::get_tick_after(now_ms + kLateCountRetentionMs));
   return true;

@@ -14,9 +14,8 @@ class LateCountFilter {
  public:
   // Call it in each step of the primary. No batch from open_batch on is released yet.
   void record_open_batch(BatchIndex open_batch, MonotonicNs now_ns);
-  // Fills `record` with those of `entries` whose subscriber is still that of count_batch. Rows from a
-  // snapshot have the snapshot's batch, so older counts of IPv6 subscribers are lost on a primary that has
-  // loaded one.
+  // Fills `record` with those of `entries` whose subscriber is still that of count_batch. The caller
+  // answers all of them, so an entry is left out only if its subscriber is provably gone.
   void fill_record(nat::NatState& state, Bytes entries, BatchIndex count_batch, GroupTimeMs now_ms,
                    nat::TrafficRecord& record) const;
 

@@ -133,6 +133,7 @@ bool SnapshotDiff::apply(const StepCallback& start_step) {
   if (policy_) state_.install_policy(policy_);
   state_.rule_stage.set_rules(std::move(staged_rules_));
   state_.slots.extend_to(info_.connection_end_slot);
+  state_.bindings.snapshot_batch.set(info_.position.batch);
   for (const nat::TableIndex table_index : nat::kLinkOrder) {
     if (!link_table(table_index, start_step)) return false;
   }

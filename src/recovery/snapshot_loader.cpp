@@ -43,6 +43,7 @@ void SnapshotLoader::load_start(Bytes bytes) {
   // A migration has not committed the tables that depend on the policy.
   if (version_ <= version4::kVersion) state_.prefault_tables(*policy);
   state_.slots.extend_to(info_.connection_end_slot);
+  state_.bindings.snapshot_batch.set(info_.position.batch);
 }
 
 bool SnapshotLoader::load_rows(Bytes payload, bool has_yields) const {

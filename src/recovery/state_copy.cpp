@@ -44,6 +44,7 @@ bool copy_state(nat::NatState& source, LogPosition position, nat::NatState& dest
       });
     });
   }
+  destination.bindings.snapshot_batch.set(source.bindings.snapshot_batch.get());
   if (!destination.rebuild_derived_state(options.thread_count, options.cpus))
     throw SnapshotError("its rows contradict each other");
   return needs_other_slots;

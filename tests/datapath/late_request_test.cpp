@@ -3,11 +3,14 @@
 
 #include "nat/policy/policy_change.h"
 #include "recovery/counter_folder.h"
+#include "recovery/snapshot_diff.h"
+#include "recovery/snapshot_loader.h"
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/worker_node.h"
 #include "tests/packet/ipv6_packet_builder.h"
 #include "tests/packet/pcp_builder.h"
 #include "tests/port/memory_port.h"
+#include "tests/recovery/concurrent_nat.h"
 
 namespace ftnat::datapath {
 namespace {
@@ -19,7 +22,8 @@ class LateRequest : public testing::Test {
   static constexpr Ipv4Address kFirstAddress{0x64400000};
   static constexpr Endpoint kRemote{{0xC0000201}, 443};
 
-  LateRequest() {
+  explicit LateRequest(nat::FormatLevel format_level = nat::get_release_format_level())
+      : state_({.max_connections = 1000, .format_level = format_level}, 1) {
     sequencer_.open_batch(1);
     const auto policy = nat::derive_policy(state_, settings_, {});
     nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
@@ -104,7 +108,7 @@ class LateRequest : public testing::Test {
     return settings;
   }();
   const log::BatchHeader header_{.position = {3, 0}};
-  nat::NatState state_{{.max_connections = 1000}, 1};
+  nat::NatState state_;
   log::BatchLog log_{std::size_t{16} << 20};
   log::Sequencer sequencer_{1, std::size_t{512} << 10};
   std::array<MemoryPort, 2> ports_;
@@ -157,6 +161,80 @@ TEST_F(LateRequest, ACountPostponesTheReuseOfItsSlot) {
   EXPECT_EQ(count_ipv6_packets(), 1 + kLateCount);
   run_until_prefix_is_freed();
 }
+
+// The primary's rows are from a snapshot that is newer than the counts. The parameter is the format level.
+class LateCountAfterSnapshot : public LateRequest, public testing::WithParamInterface<nat::FormatLevel> {
+ protected:
+  LateCountAfterSnapshot() : LateRequest(GetParam()) {}
+
+  std::vector<std::uint8_t> create_snapshot() {
+    recovery::SnapshotScanner scanner(state_, 1, {.position = log_.get_position()});
+    return scan_snapshot(scanner);
+  }
+  void load_snapshot(Bytes snapshot) {
+    recovery::SnapshotLoader(state_).load_snapshot(snapshot);
+    ASSERT_TRUE(state_.rebuild_derived_state(1));
+  }
+};
+
+// With output_commit = "all", the answer to a discarded count would release an uncounted packet.
+TEST_P(LateCountAfterSnapshot, ReachesASubscriberThatStillHasItsSlot) {
+  delay_counts();
+  run_for_ms(300);
+  load_snapshot(create_snapshot());
+  ASSERT_EQ(count_ipv6_packets(), 1U);
+  resume_link();
+  EXPECT_EQ(count_ipv6_packets(), 2U);
+}
+
+TEST_P(LateCountAfterSnapshot, ReachesASubscriberThatADifferenceHasAdded) {
+  const std::vector<std::uint8_t> empty_snapshot = create_snapshot();
+  delay_counts();
+  run_for_ms(300);
+  const std::vector<std::uint8_t> snapshot = create_snapshot();
+  load_snapshot(empty_snapshot);
+  recovery::SnapshotDiff difference(state_);
+  difference.compute(snapshot, 1);
+  const recovery::ReplayOptions options;
+  ASSERT_TRUE(difference.apply([&]() -> const recovery::ReplayOptions& { return options; }));
+  ASSERT_EQ(count_ipv6_packets(), 1U);
+  resume_link();
+  EXPECT_EQ(count_ipv6_packets(), 2U);
+}
+
+TEST_P(LateCountAfterSnapshot, DoesNotReachASubscriberThatWasBoundAfterTheSnapshot) {
+  delay_counts();
+  load_snapshot(create_snapshot());
+  run_until_prefix_is_freed();
+  send_ipv6_packet(0, 1);
+  resume_link();
+  EXPECT_EQ(count_ipv6_packets(), 1U);
+}
+
+// Release 0.5.0 reads the whole word as the prefix's length.
+TEST_P(LateCountAfterSnapshot, ARowHasItsBindingBatchOnlyFromLevel1) {
+  send_ipv6_packet(0, 0);
+  const auto words = std::bit_cast<std::array<std::uint64_t, 6>>(state_.bindings.prefixes.load(1).row);
+  const std::uint64_t expected_batch =
+      GetParam() == 0 ? 0 : state_.bindings.prefixes.get_batch(1).get_value();
+  EXPECT_EQ(words[1], expected_batch << 8 | 64);
+}
+
+INSTANTIATE_TEST_SUITE_P(FormatLevels, LateCountAfterSnapshot, testing::Values(0, 1));
+
+using LateCountAfterLevel1Snapshot = LateCountAfterSnapshot;
+
+TEST_P(LateCountAfterLevel1Snapshot, DoesNotReachTheNextSubscriberOfItsSlot) {
+  delay_counts();
+  run_until_prefix_is_freed();
+  send_ipv6_packet(0, 1);
+  load_snapshot(create_snapshot());
+  resume_link();
+  EXPECT_EQ(count_ipv6_packets(), 1U);
+  EXPECT_EQ(count_packets(0), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(FormatLevels, LateCountAfterLevel1Snapshot, testing::Values(1));
 
 TEST_F(LateRequest, ARequestThatWasDelayedOnItsWayOpensNoConnection) {
   for (const int delay_ms : {700, 800}) {

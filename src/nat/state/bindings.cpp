@@ -81,6 +81,7 @@ void Bindings::clear() {
   hosts.clear(hosts.get_slot_count());
   used_prefixes_.clear();
   used_hosts_.clear();
+  snapshot_batch.set(0);
 }
 
 std::uint64_t Bindings::compute_digest() const {

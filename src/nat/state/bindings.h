@@ -21,8 +21,11 @@
 namespace ftnat::nat {
 
 struct PrefixRow {
-  std::uint64_t high_bits;  // The first 64 of the prefix.
-  std::uint64_t length;     // 0: the slot is free.
+  std::uint64_t high_bits;   // The first 64 of the prefix.
+  std::uint64_t length : 8;  // 0: the slot is free.
+  // The batch that was open at the binding, since a snapshot does not store a row's batch. 0 if the prefix
+  // was bound at format level 0.
+  std::uint64_t binding_batch : 56;
   // By Side: the subscriber index's counters at the binding, which belong to earlier prefixes.
   std::array<CounterRow, 2> counter_bases;
 
@@ -98,6 +101,8 @@ class Bindings {
 
   log::RowTable<PrefixRow, PrefixUsage> prefixes;
   log::RowTable<HostRow, HostUsage> hosts;
+  // Of the last loaded snapshot. A row's batch up to this one is only an upper bound of its last change.
+  Relaxed<BatchIndex> snapshot_batch;
 
   // What the primary needs to bind and to free. Replay takes no part in it.
   alignas(kCacheLineBytes) mutable SpinLock lock;

@@ -47,8 +47,11 @@ std::uint32_t bind_prefix(Executor& executor, const Ipv6Prefix& prefix, GroupTim
   if (slot == kNoSlot || executor.is_dry_run()) return slot;
   const std::uint32_t subscriber = policy.get_prefix_subscriber(slot);
   // The counts of the previous prefix ended before its last block's quarantine.
+  const BatchIndex binding_batch =
+      policy.get_data().format_level >= 1 ? executor.get_stream().get_open_batch() : 0;
   const PrefixRow row{prefix.address.high,
                       prefix.length,
+                      binding_batch.get_value(),
                       {state.counters.load(get_traffic_counter(subscriber, Side::kInside)),
                        state.counters.load(get_traffic_counter(subscriber, Side::kOutside))}};
   const std::lock_guard guard(state.subscribers.get_derived(subscriber).lock);
