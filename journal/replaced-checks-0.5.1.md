@@ -60,7 +60,7 @@ No seed was replaced, and no bound on a delay or a loss was raised. None of thes
 | `simulation/half_working_test`: `ExpectedFailureUnevenLoss...` | It repeats its fault up to 20 times, until no election occurs | **Looser** | Changed because a new schedule failed it. An election ends the bug that it shows, so the repetition is fair, but the bound of 250 ms skips the discarded attempts |
 | Mutant `delay_promotion` | It computes for 250 ms instead of sleeping | Equal | Changed because its control failed. A switchover to a sleeping target is undone, so the control showed no delay. The bounds are the same, and `StalledWinnersTest` has the sleeping winners |
 | `simulation/single_faults` | A stall of `reset-scan` for over 1.2 s may cause a switchover | **Looser**, intended | That thread is now watched, and `LatentStallTest` requires the switchover. Shorter stalls still may cost nothing |
-| `nat/spare_blocks_test`: `ADrainingBlockKeeps...` | No wait for the disks instead of 1 in 10,000; 161 blocks instead of 160 | Stricter for waits, **looser** by one block | The block is the documented cost of the margin |
+| `nat/spare_blocks_test`: `ADrainingBlockKeeps...` | No wait for the disks instead of 1 in 10,000; 161 blocks instead of 160 | Was looser by one block; both limits are restored | The block was the cost of the margin, which [is removed](bugs/margin-exhausts-pool.md) |
 | `simulation/stale_row_test`: `ANewPrimaryReclaims...` | The RST is 1 s before the crash | **Looser**, intended | A RST beside the crash is now pinned. `RepeatedFailuresPinOnlyTheLatestResets` bounds the pins |
 | `simulation/stale_row_test`: half-closed; `conformance/admission_test`: an expired row | Expected failures became passing cases | Stricter | Level 0 keeps the second as an expected failure |
 | `conformance/admission_test`: three refusals of a row with its old filtering | They run at level 0 | Equal | Level 1 opens the row with the present filtering, which three cases and `AdmissionProperty` check |
@@ -74,5 +74,5 @@ No seed was replaced, and no bound on a delay or a loss was raised. None of thes
 | `recovery/sync_pacer_test` | 12 ms instead of 80, from 100 MB/s | Stricter | |
 | `simulation/path_report_test` | The default log again, not 4 MiB | Stricter | |
 | `recovery/replay_test` | Half of the threads that apply are borrowed | Equal | The total is the same |
-| `.ci/run`, `known_bugs/run` | The step `previous-release` and `subscribers_at_quota_wait_for_disks` must pass | Stricter | |
+| `.ci/run`, `known_bugs/run` | The step `previous-release` and `subscribers_at_quota_wait_for_disks` must pass | Stricter | Without the margin, the script is expected to fail again, as in 0.5.0 |
 | `replica/snapshot_transfer_test`, `fetched_snapshot_test`, `recovery/power_loss_test`, `next_release.toml` | New parameters and signatures, with the old defaults | Equal | The old transfer cases and the simulator use no extra streams, which a real node does |

@@ -1,5 +1,7 @@
 # A margin of reserved ports
 
+The margin was built and then [removed](#why-it-was-removed), since it [exhausted pools](bugs/margin-exhausts-pool.md). The sections before that one describe it as it was built.
+
 ## The problem
 
 Two symptoms had one cause.
@@ -17,7 +19,7 @@ and dropped its synced ports in a spare block as soon as one port was freed else
 | Larger sets | Not built. The sets were small for lack of free ports in one group, not because of their limit |
 | Reserve a port in the record that frees it, with its old batch | Not built. A port that the disks know as UDP's is withheld from TCP only for 338 s, two sets cover two groups, and it is in the expiry's fast path |
 | Never drop a spare set, and reserve 64 ports beyond the quota (the first proposal) | Not measured again. It allocates a spare block that nothing needs, at any fill, and leaves the small sets |
-| **One set always has a margin, in a spare block if need be, which serves only in place of a wait** | Chosen |
+| **One set always has a margin, in a spare block if need be, which serves only in place of a wait** | Chosen, and later removed |
 
 The margin is 4 ports and one more for each 128 mappings, up to 16. Two decisions read what a replica cannot know, and are logged:
 
@@ -71,7 +73,35 @@ Three more runs on the first machine met their timeout in an earlier workload, w
 
 ## Changed checks
 
-`SpareBlocks.ADrainingBlockKeepsItsSyncedReservations` allowed 9 waits and 160 blocks. It now allows no wait and 161 blocks.
+`SpareBlocks.ADrainingBlockKeepsItsSyncedReservations` allowed 9 waits and 160 blocks. With the margin it allowed no wait and 161 blocks. Its limits are restored.
+
+## Why it was removed
+
+The claim that a margin causes no refusal unless an address fills faster than the extra blocks drain was true, and no protection: a block with one long-lived mapping never drains.
+The required invariant is that avoiding a wait never causes a refusal. A mapping whose allocated blocks have only unsynced free ports can wait, or allocate another block.
+That block cannot be taken back, and the address's later demand is unknown. So the mapping must wait.
+
+| Option | Result |
+| --- | --- |
+| No block beyond those that the quota fills, or only for large quotas | Not built. With the default quota of 4,096, the same traffic gave the same 756 blocks and 5,632 refusals |
+| A lower threshold than three quarters, or a budget of extra blocks for each address | Not built. It bounds the refusals and breaks the invariant. A budget needs a count of each address's extra blocks. The reference load needed 0.4%, so this is the option to try if a pool may be that much smaller |
+| A margin only where the pool has a quota and one more block for every subscriber | Not built. The reference load has two blocks for each subscriber, and a quota of 64 blocks |
+| Keep the margin's sets, but use a spare one only when the allocated blocks are full | Measured below. It has more waits than no margin in most rows, probably since the unusable spare set occupies one of the two |
+| **No margin** | Chosen |
+
+Waits from `DiskWaits.DISABLED_PrintsTheWaitsAndTheBlocks`, with syncs of 5 ms and of 200 ms:
+
+| Load | Connections | With the margin | Its sets, no allocation | No margin |
+| --- | --- | --- | --- | --- |
+| Reference | 670,000 | 0; 0 | 608; 10,451 | 6; 4,931 |
+| 64 subscribers with 250 mappings | 106,000 | 0; 0 | 0; 13 | 5; 76 |
+| With 2,500 | 1,066,000 | 0; 0 | 5,371; 117,465 | 109; 42,205 |
+| At a quota of 192 | 319,000 | 0; 21,170 | 67,137; 318,185 | 39,458; 318,013 |
+
+The last two columns are from one build with a temporary switch, which kept the sweeper's delay of releases. That delay is removed too.
+
+What is left to try is the second of the [first options](#options): a freed port stays reserved without a gap in the log, so it needs neither a sync nor a block.
+It changes what a recovery must quarantine.
 
 ## A new IPv6 subscriber
 

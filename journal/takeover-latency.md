@@ -26,7 +26,7 @@ Times are from the crash, in ms.
 | Packed workers yield after work too | 1.2-1.6 | 1.9-2.2 | 2.1-2.5 | 39.8, 14.6, 3.5, 6.6, 8.8, 3.1, 7.9 | 1.2 |
 
 - **The target of 2.5 ms at a threshold of 1 ms is not shown.** The outages follow the threshold, and not the build. About a fifth of all milliseconds had a first packet that took about 2 ms, with no slow steady packet,
-  also far from any crash. Those are probably waits for the disks. They either raise the threshold or extend an outage, which ends only after three clean milliseconds. The margin of reserved ports should make them rarer, which was not measured here.
+  also far from any crash. Those are probably waits for the disks. They either raise the threshold or extend an outage, which ends only after three clean milliseconds. The margin of reserved ports was meant to make them rarer, but [is removed](bugs/margin-exhausts-pool.md).
 - The new primary is writable 0.2 to 0.4 ms after the election in most crashes.
 - **On the quiet host, neither the timeout for each peer nor `HeapReserve` with the yield showed a gain.** They address what the contended host showed, where they were not measured apart.
 - Traffic went first to the election's loser in a third of the crashes, with no visible cost. So the router still picks by index.

@@ -1,9 +1,7 @@
-# Subscribers at their port quota waited for the disks
+# Subscribers at their port quota wait for the disks
 
 - **Found by** a model, area: full size. Script: `open-fullsize/subscribers_at_quota_wait_for_disks`.
-- **Symptom.** Their connections after an expiry waited for two disks, which prolonged a crash's outage to 60 ms.
-- **Cause.** A subscriber reserved no more ports than its quota had left, and dropped those of a spare block once another block had a free port.
-- **Fix.** [A margin of reserved ports](../reservation-margin.md). The quota still limits the bound ports exactly.
-- **Test.** `DiskWaits.SubscribersAtTheirQuotaDoNotWaitAndTakeOneMoreBlock`, `PowerLoss.BusySubscribersWithMarginsBindNoPortTwice`, and the script in `tests/known_bugs`.
-- **Cost.** Such a subscriber holds one more block, or up to a tenth more, while its address is under three quarters allocated.
-- **What remains.** The waits on a fuller address, in a deterministic pool, and with a block of over half the quota or of over 64 ports and a quarter of the mappings.
+- **Symptom.** Their connections after an expiry wait for two disks, which prolonged a crash's outage to 60 ms.
+- **Cause.** A subscriber reserves no more ports than its quota has left, and drops those of a spare block once another block has a free port.
+- **Fix.** None: the bug is open. [A margin of reserved ports](../reservation-margin.md) ended the waits, but [exhausted pools](margin-exhausts-pool.md) and was removed.
+- **Test.** The script in `tests/known_bugs`, which is expected to fail. `DiskWaits.DISABLED_PrintsTheWaitsAndTheBlocks` counts the waits.

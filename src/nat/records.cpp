@@ -11,7 +11,7 @@ namespace {
 // The last word of a state record.
 struct InputTrailer {
   std::uint64_t time_ms : 50;
-  std::uint64_t is_hint : 1;  // In a reservation: StateRecord::keeps_margin.
+  std::uint64_t is_hint : 1;
   std::uint64_t has_acknowledgment : 1;
   std::uint64_t waits_for_disk : 1;
   std::uint64_t row_record_bytes : 11;  // Without padding.
@@ -120,9 +120,7 @@ Bytes encode_state_record(const StateRecord& record, const RowChanges& changes, 
   const std::size_t row_record_bytes =
       encode_row_record(changes, record.input.key.side, record.has_pool_access ? &record.pool : nullptr,
                         port_block_size, buffer.data());
-  packet::FlowInput input = record.input;
-  input.is_hint |= record.keeps_margin;
-  return {buffer.data(), append_input(record.type, input, record.time_ms, record.waits_for_disk,
+  return {buffer.data(), append_input(record.type, record.input, record.time_ms, record.waits_for_disk,
                                       row_record_bytes, buffer.data())};
 }
 
@@ -158,10 +156,7 @@ Bytes finish_state_record(RecordType type, GroupTimeMs time_ms, std::size_t row_
   record.subscriber = header.subscriber;
   record.time_ms = GroupTimeMs{trailer.time_ms};
   if (record.has_pool_access) record.pool = view.get_pool_access();
-  if (!has_flow(record.type)) {
-    record.keeps_margin = trailer.is_hint;
-    return true;
-  }
+  if (!has_flow(record.type)) return true;
   if (!header.has_slot) return false;
   const SlotPart part = view.get_slot_part();
   record.predicted_slot = part.slot;

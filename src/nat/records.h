@@ -72,7 +72,6 @@ struct StateRecord {
   RecordType type = RecordType::kPacket;
   // An input: the disks did not yet have the record that set the new connection's port aside.
   bool waits_for_disk = false;
-  bool keeps_margin = false;  // An input of a reservation: the address was not crowded (port_transaction.h).
   bool has_pool_access = false;
   std::uint32_t subscriber = 0;
   packet::FlowInput input;

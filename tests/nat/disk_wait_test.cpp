@@ -1,4 +1,4 @@
-// New mappings do not wait for slow disks, and what that costs in port blocks
+// How often new mappings wait for slow disks, and that avoiding a wait costs no port block
 // (journal/reservation-margin.md).
 #include <fmt/format.h>
 
@@ -102,17 +102,16 @@ class DiskWaits : public PoolTest {
   std::mt19937 random_;
 };
 
-TEST_F(DiskWaits, SubscribersAtTheirQuotaDoNotWaitAndTakeOneMoreBlock) {
+TEST_F(DiskWaits, SubscribersAtTheirQuotaTakeOnlyTheBlocksThatItFills) {
   settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 28}};
   settings_.max_ports_per_subscriber = 192;
   settings_.timeouts.udp_ms = 3000;
   start_load({std::vector(16, 100.0)});
   const Result result = run_load(30, 20);
   EXPECT_GT(result.created_count, 20'000);
-  EXPECT_EQ(result.wait_count, 0);
   EXPECT_EQ(result.max_port_count, 192);
   for (std::uint32_t subscriber = 0; subscriber < 16; ++subscriber)
-    EXPECT_EQ(count_subscriber_blocks(subscriber), 4);
+    EXPECT_EQ(count_subscriber_blocks(subscriber), 3);
 }
 
 TEST_F(DiskWaits, AQuotaOfOneBlockTakesNoOther) {
@@ -125,28 +124,50 @@ TEST_F(DiskWaits, AQuotaOfOneBlockTakesNoOther) {
 }
 
 // 2,500 mappings need 40 blocks.
-TEST_F(DiskWaits, BusySubscribersOutlastSlowSyncsWithATenthMoreBlocks) {
+TEST_F(DiskWaits, SlowSyncsCostBusySubscribersNoBlocks) {
   settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 29}};
-  // After the short quarantine, a block is often released while it has reserved ports.
-  for (const auto& [quarantine_ms, max_wait_count] : {std::pair(120'000U, 0), std::pair(500U, 50)}) {
-    settings_.timeouts = {.udp_ms = 80'000, .port_block_quarantine_ms = quarantine_ms};
+  settings_.timeouts = {.udp_ms = 80'000};
+  const auto count_blocks = [&](std::uint64_t sync_ms) {
     start_load({std::vector(8, 2500 / 90.0)});
-    run_load(150, 5);
-    const Result result = run_load(200, 200);
+    const Result result = run_load(200, sync_ms);
     EXPECT_GT(result.created_count, 40'000);
-    EXPECT_LE(result.wait_count, max_wait_count);
-    EXPECT_LE(result.allocated_block_count, 8 * 44);
-  }
+    return result.allocated_block_count;
+  };
+  EXPECT_EQ(count_blocks(200), count_blocks(5));
 }
 
 // Quotas of three blocks need nine tenths of the address.
-TEST_F(DiskWaits, MarginsEndOnACrowdedAddress) {
+TEST_F(DiskWaits, QuotasThatFitTheAddressCauseNoRefusal) {
   settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
   settings_.max_ports_per_subscriber = 192;
   settings_.timeouts.udp_ms = 3000;
   start_load({std::vector(kBlockCount / 3 * 9 / 10, 70.0)});
   EXPECT_EQ(run_load(10, 20).refusal_count, 0);
   EXPECT_EQ(get_pool().count_allocated_blocks(0), kBlockCount / 3 * 9 / 10 * 3);
+}
+
+// 430 subscribers with 128 mappings need 860 of the 1,008 blocks. The first 260 replace 8 expired mappings
+// within one sync. With the larger quota, nothing but their demand limits their blocks.
+TEST_F(DiskWaits, MappingsWithinOneSyncCauseNoLaterRefusal) {
+  constexpr std::uint32_t kEarlySubscriberCount = 260;
+  settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 23}};
+  settings_.external_prefixes = {{Ipv4Address{kFirstExternal}, 32}};
+  settings_.timeouts = {.udp_ms = 300'000, .dns_ms = 2000};
+  for (const std::uint32_t quota : {128, 4096}) {
+    SCOPED_TRACE(quota);
+    settings_.max_ports_per_subscriber = quota;
+    start_load({});
+    ASSERT_EQ(count_refusals(0, kEarlySubscriberCount, 120), 0);
+    for (std::uint32_t index = 0; index < kEarlySubscriberCount * 8; ++index) {
+      sync_disks();
+      ASSERT_EQ(send(index / 8, 3000 + index % 8, 53).drop_reason, packet::DropReason::kNone);
+    }
+    run_idle(6000, 100);
+    ASSERT_EQ(nat_->get_state().subscribers.get_derived(0).port_count.get(), 120);
+    EXPECT_EQ(count_refusals(0, kEarlySubscriberCount, 8, 120), 0);
+    EXPECT_EQ(get_pool().count_allocated_blocks(0), 2 * kEarlySubscriberCount);
+    EXPECT_EQ(count_refusals(kEarlySubscriberCount, 170, 128), 0);
+  }
 }
 
 // Run it with --gtest_also_run_disabled_tests.

@@ -110,8 +110,8 @@ TEST_F(SpareBlocks, ADrainingBlockKeepsItsSyncedReservations) {
     now_ += 10;
     while (!sweeper_->sweep_all(now_)) seal_batch();
   }
-  EXPECT_EQ(nat_->get_executor().get_disk_wait_count(), 0);
-  EXPECT_LE(get_pool().count_allocated_blocks(0), 5 * kSubscriberCount + 1);  // One for a margin.
+  EXPECT_LT(nat_->get_executor().get_disk_wait_count(), kConnectionCount / 10'000);
+  EXPECT_LE(get_pool().count_allocated_blocks(0), 5 * kSubscriberCount);
 }
 
 TEST_F(SpareBlocks, GoFirstToSubscribersThatHaveBeenActive) {

@@ -375,8 +375,8 @@ TEST_P(PowerLossWithTcp, GivesNoLostConnectionsPortAwayOnAFullAddress) {
 INSTANTIATE_TEST_SUITE_P(BlockSizeAndReloads, PowerLossWithTcp,
                          testing::Combine(testing::Values(2, 20, 64, 200, 4032), testing::Bool()));
 
-// Their margins are often in a spare block, and the choice of a set is then an input of the replay.
-TEST(PowerLoss, BusySubscribersWithMarginsBindNoPortTwice) {
+// Their blocks are often full, so their reserved ports are in a spare block or have just been freed.
+TEST(PowerLoss, BusySubscribersBindNoPortTwice) {
   for (const nat::FormatLevel level : {0, 1}) {
     for (const std::uint32_t port_quota : {128, 4096}) {
       const Outcome outcome = run_seeds({.active_percent = 3,

@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::uint64_t kSampleSize = 16;
 constexpr GroupTimeMs kScanIntervalMs = 1000;
-constexpr GroupTimeMs kMaxReleaseDelayMs = 3000;
-constexpr std::uint32_t kMinBusyPortCount = 256;
 
 // Calls change(block) for the address's blocks, and returns whether any call returned true. After one has, it
 // stops if the stream is a quarter full, so that it causes no packet to be dropped as overload.
@@ -116,18 +114,6 @@ bool revoke_block(Executor& executor, std::uint32_t block, GroupTimeMs now) {
                            .subscriber = owner,
                            .time_ms = now,
                            .pool = access}) != 0;
-}
-
-bool has_needed_reservations(const NatState& state, std::uint32_t block, GroupTimeMs now) {
-  const BlockRow row = state.pool.blocks.load(block).row;
-  if (row.owner == 0 || now >= row.quarantine_end_tick * kTickMs + kMaxReleaseDelayMs) return false;
-  const std::uint32_t port_count = state.subscribers.get_derived(row.owner - 1).port_count.get();
-  if (port_count < kMinBusyPortCount) return false;
-  const Reservations reservations = state.load_reservations(row.owner - 1).row;
-  std::uint32_t remaining_count = 0;
-  for (const ReservedPorts& set : reservations.sets)
-    remaining_count += state.pool.get_block(set.group) != block ? std::popcount(set.bits) : 0;
-  return remaining_count < std::min(reservations.count_ports(), Reservations::get_margin_size(port_count));
 }
 
 bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now,

@@ -15,10 +15,6 @@ bool release_spare_block(Executor& executor, std::uint32_t address_index, GroupT
 // another group has the address, or this one is ending. Returns whether it did.
 bool revoke_block(Executor& executor, std::uint32_t block, GroupTimeMs now);
 
-// Whether the release of a block whose quarantine has ended should wait, for up to 3 s, since it would leave
-// a busy subscriber too few reserved ports for a slow sync.
-bool has_needed_reservations(const NatState& state, std::uint32_t block, GroupTimeMs now);
-
 // Whether reclaim_blocks() may succeed. It is cheap enough for every refused packet.
 bool may_reclaim_blocks(const NatState& state, std::uint32_t address_index, GroupTimeMs now,
                         std::uint32_t subscriber);

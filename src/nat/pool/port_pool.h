@@ -123,11 +123,6 @@ class PortPool : private BlockLayout {
   // Whether a subscriber with port_count bound ports must leave the address's free blocks to others: the last
   // sixteenth is for those of its holders that have less than an equal share.
   [[nodiscard]] bool is_kept_for_others(std::uint32_t address_index, std::uint32_t port_count) const;
-  // Whether three quarters of its blocks are neither free nor spare.
-  [[nodiscard]] bool is_crowded(std::uint32_t address_index) const {
-    return count_used_blocks(address_index) >=
-           count_spare_blocks(address_index) + get_blocks_per_address(address_index) * 3 / 4;
-  }
   // Whether its share of allocated blocks, less one block, is over 10 percentage points above its pool's.
   [[nodiscard]] bool is_overloaded(std::uint32_t address_index) const;
   // Any address of `pool`, or kNoIndex.

@@ -32,11 +32,6 @@ struct Reservations {
     return std::clamp(std::bit_floor(port_count / 4), std::clamp(block_size / 8, 1U, kMinSetSize),
                       kMaxSetSize);
   }
-  // The synced ports that outlast a slow sync: with mappings that last for 90 s, a subscriber opens
-  // port_count / 450 in 200 ms. Each of its blocks can keep almost as many unused, hence the upper limit.
-  static std::uint32_t get_margin_size(std::uint32_t port_count) {
-    return std::min(4 + port_count / 128, 16U);
-  }
   [[nodiscard]] bool has_empty_set() const { return sets[1].bits == 0; }
   [[nodiscard]] std::uint32_t count_ports() const {
     return std::popcount(sets[0].bits) + std::popcount(sets[1].bits);

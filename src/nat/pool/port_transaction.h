@@ -2,16 +2,11 @@
 // the subscriber's lock, and takes an address's lock for a block. At most one plan function is called, and it
 // writes only the RowChanges.
 //
-// On a crowded address, reservations do not change how many blocks a subscriber needs. A spare block gets a
-// mapping only when the allocated ones have no free port, and ports are reserved in as few blocks as would
-// hold the mappings.
+// Reservations do not change how many blocks a subscriber needs. A spare block gets a mapping only when the
+// allocated ones have no free port, and ports are reserved in as few blocks as would hold the mappings.
 //
-// Elsewhere a subscriber keeps a *margin*: one of its sets always has enough ports to outlast a slow sync,
-// even at its quota. If its allocated blocks lack those, that set is in a spare block. It serves only a
-// mapping that would otherwise wait for the disks (journal/reservation-margin.md).
-//
-// Another exception is a recovery quarantine with unknown ports. A subscriber then takes a new block in the
-// upper half of its address, if that has room, before it uses a free port of its other blocks.
+// The exception is a recovery quarantine with unknown ports. A subscriber then takes a new block in the upper
+// half of its address, if that has room, before it uses a free port of its other blocks.
 //
 // While a recovery quarantine withholds ports from TCP alone, another protocol takes one of those once its
 // subscriber is short of reserved ports. That leaves the rest to TCP.
@@ -34,9 +29,8 @@ class PortTransaction {
   PortTransaction(NatState& state, StateRecord& record, RowChanges& changes, BatchIndex& dependency)
       : state_(state), pool_(state.pool), record_(record), changes_(changes), dependency_(dependency) {}
 
-  // Chooses the external endpoint of a new mapping: a reserved port, or else any free one. Two disks have
-  // the log up to durable_batch.
-  packet::DropReason plan_binding(bool is_replay, BatchIndex durable_batch);
+  // Chooses the external endpoint of a new mapping: a reserved port, or else any free one.
+  packet::DropReason plan_binding(bool is_replay);
   // For the removal of a connection with a dynamic mapping.
   void plan_unbinding();
   // For a new ConnectionKind::kSharedPortless: the address with which the subscriber is, or now becomes,
@@ -109,23 +103,11 @@ class PortTransaction {
   bool update_pairing();
   void pair_with_assigned_block();
   [[nodiscard]] bool needs_only_first_set() const;
-  void remove_unusable_ports(ReservedPorts& set) const;
   void load_reservations();
   void drop_reservations();
   void drop_surplus_reservations();
   [[nodiscard]] std::uint32_t get_set_size(std::uint32_t block_size) const;
   bool trim_idle_reservations();
-  [[nodiscard]] bool may_keep_margin() const;
-  [[nodiscard]] int get_margin_port_count() const;
-  [[nodiscard]] bool is_in_allocated_block(GroupPorts ports) const {
-    return ports.bits != 0 && pool_.is_allocated(pool_.get_block(ports.group));
-  }
-  [[nodiscard]] bool is_in_allocated_block(ReservedPorts set) const {
-    return is_in_allocated_block(GroupPorts{set.group, set.bits});
-  }
-  std::size_t choose_reserved_set(bool is_replay, BatchIndex durable_batch);
-  void drop_second_spare_set();
-  GroupPorts choose_margin_ports(std::uint64_t hash, int expected_count, bool is_replay);
   [[nodiscard]] bool is_on_paired_address(std::uint32_t block) const {
     return pool_.get_address_index(block) == changes_.subscriber.get_paired_index();
   }

@@ -469,7 +469,7 @@ packet::DropReason Transaction::plan_mapping() {
     return packet::DropReason::kMappingRemoved;
   if (!has_ports) return plan_shared_portless();
   if (!is_within_port_quota(ports_.get_class(), usage_, after)) return packet::DropReason::kPortQuota;
-  const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay, durable_batch_);
+  const packet::DropReason reason = ports_.plan_binding(mode_ == CreationMode::kReplay);
   after.set_local_endpoint(Side::kOutside, ports_.get_external_endpoint());
   return reason == packet::DropReason::kNone && takes_closed_block() ? packet::DropReason::kMappingRemoved
                                                                      : reason;
