@@ -9,6 +9,6 @@
 - **Fix.** A count is discarded only if the slot has provably changed. The state remembers the batch of its last snapshot, and a row's batch counts as proof only above it.
   For the other rows, format level 1 stores the batch of the binding in the unused bits of the row's length.
 - **Options.** Telling the holder to drop the packets restores P1, but still loses the counts of the default setting. Accepting every count for a loaded row needs no format, but bills a slot's next subscriber again.
-- **Test.** `LateCountAfterSnapshot` (both levels, a full load and a difference), `LateCountAfterLevel1Snapshot`. In the failing binary, a debugger showed the discards, and the seed passed with that branch disabled.
+- **Test.** `LateCountAfterSnapshot` (both levels, a full load and a difference), `LateCountAfterLevel1Snapshot`. In the failing binary, a debugger showed the discards. On a commit with the failing schedule, seed 17 fails with the old condition and passes with the fix.
 - **Cost.** None for a packet, and no space. A prefix that was bound at level 0 has no batch in its row. If its slot is reused while a holder is paused, and the primary then loads a snapshot,
   that holder's late counts reach the new subscriber, as in 0.5.0.
