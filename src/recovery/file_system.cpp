@@ -1,6 +1,7 @@
 #include "recovery/file_system.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -47,7 +48,8 @@ void free_unlinked_file(FileDescriptor file, const std::filesystem::path& direct
   if (!file.is_open()) return;
   struct stat status {};
   check_system_call(fstat(file.get(), &status), "fstat of a removed file");
-  if (status.st_nlink != 0) return;  // A backup has a hard link to it.
+  if (status.st_nlink != 0) return;                       // A backup has a hard link to it.
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return;  // A FileMapping reads it, and will free it.
   // Or a power loss could bring the file back truncated.
   std::size_t size_bytes = status.st_size;
   if (size_bytes > kMinTruncationBytes) sync_directory(directory);
@@ -180,9 +182,12 @@ class FileMapping {
   }
 
   void open_path() {
-    size_bytes_ = std::filesystem::file_size(path_);
-    if (size_bytes_ == 0) return;
+    if (std::filesystem::file_size(path_) == 0) return;
     file_ = open_file(path_, O_RDONLY);
+    // Keeps free_unlinked_file() from truncating the mapped pages.
+    check_system_call(flock(file_.get(), LOCK_SH | LOCK_NB), "flock of " + path_.filename().string());
+    size_bytes_ = read_file_status(file_).st_size;
+    if (size_bytes_ == 0) return;
     void* address = mmap(nullptr, size_bytes_, PROT_READ, MAP_PRIVATE, file_.get(), 0);
     if (address == MAP_FAILED) check_system_call(-1, "mmap of " + path_.filename().string());
     address_ = address;

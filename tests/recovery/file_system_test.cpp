@@ -35,6 +35,20 @@ TEST_F(FileSystemTest, ReadsWhatWasWrittenBackInPieces) {
   EXPECT_TRUE(is_equal);
 }
 
+// A truncation would end the reader by SIGBUS.
+TEST_F(FileSystemTest, AReaderKeepsTheBytesOfAFileThatIsRemoved) {
+  const std::string name = "file";
+  const std::vector<std::uint8_t> expected(8 << 20, 1);
+  files_->create_file(name)->append(expected);
+  bool is_equal = false;
+  files_->read_file(name, [&](Bytes bytes) {
+    files_->remove_files({&name, 1});
+    is_equal = std::ranges::equal(bytes, expected);
+  });
+  EXPECT_TRUE(is_equal);
+  EXPECT_TRUE(files_->list_files().empty());
+}
+
 TEST_F(FileSystemTest, ReadsAFirstUnitOfAnySizeWithoutTheRest) {
   constexpr std::size_t kRestBytes = 1'000'000;
   for (const std::size_t unit_bytes : {100, 65'536, 65'537, 300'000}) {
