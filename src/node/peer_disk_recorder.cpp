@@ -28,6 +28,9 @@ PeerDiskRecorder::Positions PeerDiskRecorder::load_positions() {
                          entry->at("recovery_count").get<std::uint64_t>(),
                          BatchIndex{entry->at("batch").get<std::uint64_t>()}};
     }
+  } catch (const nlohmann::json::parse_error& error) {  // Its message quotes the file's raw bytes.
+    log_warning("ignoring {}: it is not valid JSON at byte {}", kPeerDisksName, error.byte);
+    return {};
   } catch (const std::exception& error) {
     log_warning("ignoring {}: {}", kPeerDisksName, error.what());
     return {};
