@@ -99,6 +99,17 @@ Each entry records one design decision: the problem, the options with their numb
 - [The shedder asks the packet path](shedder-asks-the-packet-path.md)
 - [Deferred openings](deferred-openings.md)
 - [The largest loads](largest-loads.md)
+- [The milliseconds of a takeover](takeover-latency.md)
+- [Background threads on the workers' CPUs](background-threads.md)
+- [The start of a node: its log, its memory and its indexes](fast-start.md)
+- [A transfer over several streams](parallel-transfer.md)
+- [What delays a sync of the log](disk-under-load.md)
+- [Replicas keep their rows after a power loss](log-tail-after-recovery.md)
+- [A margin of reserved ports](reservation-margin.md)
+- [The pace of the reserver](pace-of-the-reserver.md)
+- [Replay's speed](replay-speed.md)
+- [Refusals in a storm](storm-refusals.md)
+- [The reference state on separate machines](reference-state-on-separate-machines.md)
 
 ## Networks
 

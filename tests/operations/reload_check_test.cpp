@@ -249,6 +249,14 @@ TEST_F(OperationsReloadCheck, ThePoolMetricCountsBlocksThatNoSubscriberCanTake) 
   EXPECT_THAT(metrics::format_metrics(status),
               testing::HasSubstr("\nftnat_pool_used_blocks " +
                                  std::to_string(status.pool.value().used_blocks + 2) + "\n"));
+  // A recovery pins the spare blocks.
+  ASSERT_TRUE(wait_until([&] { return !send_datagrams(make_requests(10, 1), Side::kInside, 200).empty(); }));
+  ASSERT_TRUE(crash_and_recover_group());
+  ASSERT_TRUE(wait_until(read_pool));
+  const metrics::PoolStatus& pool = status.pool.value();
+  EXPECT_THAT(metrics::format_metrics(status),
+              testing::HasSubstr("\nftnat_pool_used_blocks " +
+                                 std::to_string(pool.used_blocks + pool.spare_blocks + 2) + "\n"));
 }
 
 TEST_F(OperationsReloadCheck, StatusAsksAgainIfNoAnswerIsAPrimarys) {

@@ -53,6 +53,7 @@ TEST_F(MemberTest, ExpectedFailureUnevenLossAtThePrimaryDelaysOneReplicasPackets
   start_group({.log_bytes = 1 << 20, .election_timeout_ms = 9, .holds_all_packets = true});
   world_.stray_node = 1;
   const PacketChecker& checker = world_.packet_checker;
+  const PacketId initial_id = checker.get_next_packet_id();
   PacketId first_id = 0;
   // Some schedules cause an election, which ends the delay.
   for (int attempt = 0;; ++attempt) {
@@ -78,13 +79,13 @@ TEST_F(MemberTest, ExpectedFailureUnevenLossAtThePrimaryDelaysOneReplicasPackets
   world_.links = {};
   run_rounds(4);
   MonotonicNs delay_ns = 0;
-  for (PacketId id = first_id; id < checker.get_next_packet_id(); ++id) {
+  for (PacketId id = initial_id; id < checker.get_next_packet_id(); ++id) {
     const PacketOutcome& outcome = checker.get_outcome(id);
-    if (outcome.end_ns != kNeverNs && checker.get_packet(id).part == DatagramPart::kWhole)
-      delay_ns = std::max(delay_ns, outcome.end_ns - outcome.arrival_ns);
+    if (outcome.end_ns == kNeverNs || checker.get_packet(id).part != DatagramPart::kWhole) continue;
+    EXPECT_LT(outcome.end_ns - outcome.arrival_ns, 250 * kMillisecondNs) << id;
+    if (id >= first_id) delay_ns = std::max(delay_ns, outcome.end_ns - outcome.arrival_ns);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ns, 114 * kMillisecondNs), "delay_ns");  // ServiceChecker's bound.
-  EXPECT_LT(delay_ns, 250 * kMillisecondNs);
 }
 
 TEST_F(MemberTest, AReplicaOnASlowLinkStaysDegraded) {

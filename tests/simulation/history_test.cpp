@@ -1,5 +1,6 @@
 // Starts and recoveries with disks of different histories. The checker would report any lost record.
 #include "group/messages.h"
+#include "recovery/log_file.h"
 #include "tests/simulation/history_fixture.h"
 
 namespace ftnat::simulation {
@@ -207,6 +208,21 @@ TEST_F(HistoryTest, WithoutRunRecordsOnlyARecoveryFromThreeStatesKnowsThePorts) 
 TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
   start_unobserved_group();
   world_.scheduler.run_for(2 * kSecondNs);
+  // Each snapshot starts a log file, whose middle must precede the last write for the damage to be no tear.
+  const auto has_long_log = [&](NodeIndex node) {
+    const auto count_batches = [](Bytes bytes) { return recovery::ParsedLog(bytes).get_batches().size(); };
+    bool is_long = false;
+    for (const auto& [name, file] : get_process(node).get_disk().create_crash_image(world_.scheduler)) {
+      if (!name.ends_with(".log") || file.bytes.empty()) continue;
+      const Bytes bytes = file.bytes;
+      is_long = count_batches(bytes.first(bytes.size() / 2)) + 2 <= count_batches(bytes);
+    }
+    return is_long;
+  };
+  for (int step = 0; !has_long_log(0) || !has_long_log(1); ++step) {
+    ASSERT_LT(step, 50);
+    world_.scheduler.run_for(100 * kMillisecondNs);
+  }
   crash_nodes({0, 1, 2});
   const std::array disks = {world_.machines[0].disk, world_.machines[1].disk, world_.machines[2].disk};
   const auto recovers_with_unknown_ports = [&](Nodes nodes, NodeIndex damaged_node, bool is_torn) {

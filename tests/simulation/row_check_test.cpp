@@ -153,10 +153,8 @@ TEST_P(IncrementRowTest, ARowThatAnIncrementHasCopiedDoesNotOutvoteTheThirdNode)
   const BatchIndex earlier_batch = get_applied_batch(2);
   ASSERT_TRUE(world_.run_until([&] { return get_applied_batch(2) > earlier_batch; }, kSecondNs));
   get_process(2).stall_tasks("fetch", 500 * kMillisecondNs);
-  const BatchIndex change_batch = get_applied_batch(2) + 1;
-  ASSERT_TRUE(
-      world_.run_until([&] { return get_components(0).log.get_last_batch() >= change_batch; }, kSecondNs));
-  ASSERT_LT(get_applied_batch(1), change_batch);
+  // After the cut of any increment that node 1 is fetching, which would otherwise miss the change.
+  const BatchIndex change_batch = get_components(0).log.get_last_batch() + 2;
   world_.corrupted_node = 0;
   store_idle_row(0, 1, change_batch);
   ASSERT_TRUE(world_.run_until([&] { return read_idle_row(1) == 1; }, kSecondNs));
