@@ -1,5 +1,7 @@
 #include "node/peer_disk_recorder.h"
 
+#include <xxhash.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/logging.h"
@@ -12,6 +14,11 @@ constexpr MonotonicNs kReportPollIntervalNs = 50 * kMillisecondNs;
 constexpr MonotonicNs kMinPeerSaveIntervalNs = kSecondNs;
 constexpr MonotonicNs kMaxPeerSaveIntervalNs = 512 * kSecondNs;
 
+std::uint64_t compute_peers_checksum(const nlohmann::json& peers) {
+  const std::string text = peers.dump();
+  return XXH3_64bits(text.data(), text.size());
+}
+
 }  // namespace
 
 PeerDiskRecorder::Positions PeerDiskRecorder::load_positions() {
@@ -21,9 +28,12 @@ PeerDiskRecorder::Positions PeerDiskRecorder::load_positions() {
     nlohmann::json file;
     files_.read_file(kPeerDisksName,
                      [&](Bytes bytes) { file = nlohmann::json::parse(bytes.begin(), bytes.end()); });
+    const nlohmann::json& peers = file.at("peers");
+    if (file.at("checksum").get<std::uint64_t>() != compute_peers_checksum(peers))
+      throw std::runtime_error("its checksum is wrong");
     for (NodeIndex node = 0; node < std::min<std::size_t>(config_.nodes.size(), kGroupSize); ++node) {
-      const auto entry = file.find(config_.nodes[node].name);
-      if (entry == file.end()) continue;
+      const auto entry = peers.find(config_.nodes[node].name);
+      if (entry == peers.end()) continue;
       positions[node] = {entry->at("group_id").get<std::uint64_t>(),
                          entry->at("recovery_count").get<std::uint64_t>(),
                          BatchIndex{entry->at("batch").get<std::uint64_t>()}};
@@ -45,13 +55,14 @@ void PeerDiskRecorder::record_position(NodeIndex peer, std::uint64_t nonce,
 }
 
 void PeerDiskRecorder::save_reports(const Reports& reports) {
-  nlohmann::json file = nlohmann::json::object();
+  nlohmann::json peers = nlohmann::json::object();
   for (NodeIndex node = 0; node < kGroupSize; ++node) {
     if (const auto& [group_id, recovery_count, batch] = reports[node].position; group_id != 0) {
-      file[config_.nodes[node].name] = {
+      peers[config_.nodes[node].name] = {
           {"group_id", group_id}, {"recovery_count", recovery_count}, {"batch", batch.get_value()}};
     }
   }
+  const nlohmann::json file = {{"checksum", compute_peers_checksum(peers)}, {"peers", peers}};
   const std::string text = file.dump() + '\n';
   const std::string temporary_name = std::string(kPeerDisksName) + ".tmp";
   {

@@ -21,5 +21,20 @@ TEST(PeerDiskRecorder, LogsNoByteOfACorruptFile) {
   EXPECT_THAT(output, testing::Not(testing::HasSubstr("\x91")));
 }
 
+TEST(PeerDiskRecorder, IgnoresAFileWithAChangedDigit) {
+  const TemporaryDirectory directory;
+  const auto files = recovery::open_directory(directory.get_path());
+  config::Config config;
+  config.nodes = {{.name = "a"}, {.name = "b"}, {.name = "c"}};
+  PeerDiskRecorder recorder(*files, config);
+  recorder.record_position(1, 1, {7, 0, BatchIndex{1234}});
+  recorder.step(kSecondNs);
+  EXPECT_EQ(PeerDiskRecorder(*files, config).load_positions()[1].group_id, 7U);
+  std::string text = read_input_file(directory.get_path() / kPeerDisksName, 1000);
+  text.at(text.find(":1234,") + 1) = '9';
+  replace_file(directory.get_path() / kPeerDisksName, text);
+  EXPECT_EQ(PeerDiskRecorder(*files, config).load_positions()[1].group_id, 0U);
+}
+
 }  // namespace
 }  // namespace ftnat::node
