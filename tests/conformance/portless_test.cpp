@@ -159,6 +159,18 @@ TEST_P(Portless, AnExemptionEndsTheRestOfARemoteHost) {
   EXPECT_EQ(deliver(request).source.address, kSubscriberA.address);
 }
 
+TEST_P(Portless, AnExpiredConnectionDoesNotReopenOnARemovedAddress) {
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  deliver(request);
+  pass_time(341);
+  settings.external_prefixes = {make_prefix("198.51.100.1/32")};
+  reload_settings();
+  pass_time(2);
+  EXPECT_EQ(deliver(make_udp(kSubscriberA, kServer)).source.address, make_address("198.51.100.1"));
+  EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
+}
+
 // The row would keep the subscriber's tunnel from its new address.
 TEST_P(Portless, ExpectedFailureARemoteHostDoesNotRestIfItsSubscriberMustLeaveTheAddress) {
   use_one_address();

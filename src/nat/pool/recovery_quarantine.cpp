@@ -99,17 +99,19 @@ bool is_remote_host_quarantined(const NatState& state, const Connection& row, Gr
   const Policy& policy = state.get_policy();
   if (row.kind != ConnectionKind::kSharedPortless) return false;
   const bool is_terminated = row.has_flag(Connection::kTerminated);
-  // Such a row never opens again, and would keep its subscriber's tunnel from another address.
-  if (is_terminated && policy.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
-                                                  state.find_class(row.subscriber)))
-    return false;
+  // Such a row would keep its subscriber's next tunnel from the new address. Only a recovery keeps it, and
+  // only if it can open again.
+  const bool is_draining = policy.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
+                                                      state.find_class(row.subscriber));
+  if (is_terminated && is_draining) return false;
   const GroupTimeMs deadline_ms{row.deadline_ms};
   // A termination after the recovery ends the lost flow too.
   if (!policy.get_recovery().may_end_early(now) &&
       (!is_terminated || get_current_tick(deadline_ms) <= policy.get_data().recovery_tick))
     return true;
   // A policy change waits for the rows of a closed mapping. No new row can have an exempt remote host.
-  return now < deadline_ms + GroupTimeMs{policy.get_settings().timeouts.port_block_quarantine_ms} &&
+  return !is_draining &&
+         now < deadline_ms + GroupTimeMs{policy.get_settings().timeouts.port_block_quarantine_ms} &&
          !state.closed_mappings.has_mapping_of(row) && !policy.is_exempt(row.remote_address);
 }
 
