@@ -7,10 +7,17 @@ constexpr MonotonicNs kCommitSampleIntervalNs = 100 * kMillisecondNs;
 constexpr std::size_t kMaxCommitSampleCount = 16;
 // Several times the duration of a scan of the largest table.
 constexpr MonotonicNs kDemotionTimeoutNs = 5 * kSecondNs;
+// Each window is over a second long, and only the RSTs of 32 s stay pinned.
+constexpr std::size_t kMaxWindowCount = 64;
+
+GroupTimeMs convert_to_group_time(MonotonicNs clock_ns) {
+  return GroupTimeMs{convert_to_whole_ms(std::max<MonotonicNs>(clock_ns, 0))};
+}
 
 }  // namespace
 
 void LostReportDetector::advance(Epoch serving_epoch, bool has_primary) {
+  observe_group_clock(serving_epoch != 0);
   for (const NodeIndex peer : context_.peers) watch_peer(peer);
   if (!failure_) return;
   Failure& failure = *failure_;
@@ -22,9 +29,19 @@ void LostReportDetector::advance(Epoch serving_epoch, bool has_primary) {
       (failure.requested_epoch != serving_epoch || failure.was_lease_over != is_lease_over)) {
     failure.requested_epoch = serving_epoch;
     failure.was_lease_over = is_lease_over;
-    context_.host.demote_resets(failure.first_batch);
+    context_.host.demote_resets(failure.first_batch, failure.windows);
   }
   if (now_ns >= failure.end_ns) failure_.reset();
+}
+
+void LostReportDetector::observe_group_clock(bool is_serving) {
+  MonotonicNs clock_ns = 0;
+  for (const NodeIndex peer : context_.peers)
+    clock_ns = std::max(clock_ns, membership_.get_heartbeat(peer).group_clock_ns);
+  if (is_serving) clock_ns = context_.host.read_group_clock_ns(context_.now_ns);
+  if (clock_ns == 0 || clock_ns == group_clock_ns_) return;
+  group_clock_ns_ = clock_ns;
+  clock_change_ns_ = context_.now_ns;
 }
 
 // A peer that returns from a short pause reports its segments itself, and so does one that stops cleanly.
@@ -56,15 +73,25 @@ void LostReportDetector::add_sample(WatchedPeer& watched) const {
     samples.pop_front();
   if (context_.committed_batch != 0 && samples.size() < kMaxCommitSampleCount &&
       (samples.empty() || context_.running_ns - samples.back().time_ns >= kCommitSampleIntervalNs))
-    samples.push_back({context_.running_ns, context_.committed_batch});
+    samples.push_back({context_.running_ns, context_.committed_batch, group_clock_ns_});
 }
 
 void LostReportDetector::record_failure(const WatchedPeer& watched) {
   if (watched.samples.empty()) return;
   const BatchIndex first_batch =
       std::min(watched.samples.front().committed_batch, failure_ ? failure_->first_batch : kMaxBatchIndex);
-  const MonotonicNs lease_end_ns = context_.running_ns + context_.options.limits.read_lease_ns;
-  failure_ = {first_batch, lease_end_ns, lease_end_ns + kDemotionTimeoutNs};
+  const MonotonicNs lease_ns = context_.options.limits.read_lease_ns;
+  const MonotonicNs lease_end_ns = context_.running_ns + lease_ns;
+  std::vector<FailureWindow> windows;
+  if (failure_) windows = std::move(failure_->windows);
+  if (windows.size() == kMaxWindowCount) windows.erase(windows.begin());
+  // The group clock is up to 9/8 of a lease ahead of the committed batch, and a RST's time is rounded down.
+  const MonotonicNs first_ns = watched.samples.front().group_clock_ns - 2 * lease_ns;
+  // It runs no faster than this node's clock. Half a lease allows for the delay of a heartbeat.
+  const MonotonicNs last_ns = group_clock_ns_ + (context_.now_ns - clock_change_ns_) + lease_ns * 3 / 2;
+  windows.push_back({convert_to_group_time(first_ns),
+                     group_clock_ns_ == 0 ? GroupTimeMs{UINT64_MAX} : convert_to_group_time(last_ns)});
+  failure_ = {first_batch, lease_end_ns, lease_end_ns + kDemotionTimeoutNs, 0, false, std::move(windows)};
 }
 
 }  // namespace ftnat::group

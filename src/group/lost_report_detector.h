@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "group/membership.h"
 
@@ -21,10 +22,11 @@ class LostReportDetector {
   void advance(Epoch serving_epoch, bool has_primary);
 
  private:
-  // All times are in GroupContext::running_ns.
+  // Times are in GroupContext::running_ns, unless they are group times.
   struct Sample {
     MonotonicNs time_ns;
     BatchIndex committed_batch;
+    MonotonicNs group_clock_ns;
   };
   // A peer's incarnation that may have unreported segments.
   struct WatchedPeer {
@@ -41,8 +43,10 @@ class LostReportDetector {
     // Of the last request.
     Epoch requested_epoch = 0;
     bool was_lease_over = false;
+    std::vector<FailureWindow> windows;  // Of each failure that this one includes, the oldest first.
   };
 
+  void observe_group_clock(bool is_serving);
   void watch_peer(NodeIndex peer);
   void add_sample(WatchedPeer& watched) const;
   void record_failure(const WatchedPeer& watched);
@@ -51,6 +55,8 @@ class LostReportDetector {
   const Membership& membership_;
   std::array<WatchedPeer, kGroupSize> watched_peers_;
   std::optional<Failure> failure_;
+  MonotonicNs group_clock_ns_ = 0;   // The last value that a primary had. 0: none is known.
+  MonotonicNs clock_change_ns_ = 0;  // GroupContext::now_ns when group_clock_ns_ last changed.
 };
 
 }  // namespace ftnat::group

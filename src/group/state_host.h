@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "base/forwarding.h"
 #include "log/history.h"
@@ -30,6 +31,14 @@ struct HostBacklog {
   bool is_fetch_slow = false;
   // True until a snapshot has replaced the files of a migration, which no log extends.
   bool has_older_files = false;
+};
+
+// The group times, both inclusive, of the RSTs that a failed peer's unreported segments may refute.
+struct FailureWindow {
+  GroupTimeMs first_ms = 0;
+  GroupTimeMs last_ms = 0;
+
+  bool operator==(const FailureWindow&) const = default;
 };
 
 // The host's part of the answer to "could this node forward now?".
@@ -121,8 +130,9 @@ class StateHost {
   // Whether a peer's packets wait for every sync, which this node then does not delay.
   virtual void set_syncs_awaited(bool are_awaited) = 0;
   // On a writable primary: a failed peer may have passed a segment that refutes a RST from first_batch on.
-  // The host gives those connections an unconfirmed RST, unless the epoch ends first.
-  virtual void demote_resets(BatchIndex first_batch) = 0;
+  // The host gives those connections an unconfirmed RST, unless the epoch ends first. It pins only those
+  // whose RST is in one of `windows`.
+  virtual void demote_resets(BatchIndex first_batch, std::span<const FailureWindow> windows) = 0;
   // On the primary: `body` follows the RequestsHeader of a message from `peer`.
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;
   // In every role: `body` follows a FragmentsHeader.

@@ -73,7 +73,9 @@ class Host final : public group::StateHost {
   void set_reserver_paused(bool is_paused) override { emit_controller_.set_reserver_paused(is_paused); }
   void set_syncs_awaited(bool are_awaited) override { disk_log_.set_syncs_awaited(are_awaited); }
   void set_log_overloaded(bool is_overloaded) override { emit_controller_.set_log_overloaded(is_overloaded); }
-  void demote_resets(BatchIndex first_batch) override { reset_demoter_.request_scan(first_batch); }
+  void demote_resets(BatchIndex first_batch, std::span<const group::FailureWindow> windows) override {
+    reset_demoter_.request_scan(first_batch, windows);
+  }
   void handle_requests(NodeIndex peer, Bytes body) override { relay_.handle_requests(peer, body); }
   void handle_fragment_reports(NodeIndex peer, Bytes body) override {
     relay_.handle_fragment_reports(peer, body);

@@ -1,5 +1,8 @@
 #include "primary/reset_demoter.h"
 
+#include <algorithm>
+#include <mutex>
+
 #include "nat/translate/connection_update.h"
 
 namespace ftnat::primary {
@@ -40,6 +43,15 @@ bool demote_reset(nat::Executor& executor, std::uint32_t slot, const nat::Connec
 
 }  // namespace
 
+void ResetDemoter::request_scan(BatchIndex first_batch, std::span<const group::FailureWindow> windows) {
+  {
+    const std::lock_guard guard(windows_mutex_);
+    requested_windows_.assign(windows.begin(), windows.end());
+  }
+  requested_batch_ = first_batch;
+  wake();
+}
+
 bool ResetDemoter::visit_slot(Scan& scan, nat::Executor& executor, GroupTimeMs now_ms) {
   const auto [row, batch] = executor.get_state().connections.load(scan.next_slot);
   if ((batch < scan.first_batch && !row.is_pinned) || row.protocol != packet::Protocol::kTcp ||
@@ -49,7 +61,14 @@ bool ResetDemoter::visit_slot(Scan& scan, nat::Executor& executor, GroupTimeMs n
   const GroupTimeMs reset_ms = get_reset_time(policy, row, now_ms);
   if (row.has_unconfirmed_reset && !row.is_pinned && reset_ms + kMaxResetAgeMs < now_ms) return true;
   const nat::Tick tick = nat::get_current_tick(reset_ms);
-  const bool pins_row = policy.get_data().format_level >= 1 && tick >= scan.min_tick;
+  // The batch does not date a RST: a repeated request may come much later, and a snapshot's rows have its
+  // batch.
+  const auto contains_reset = [&](const group::FailureWindow& window) {
+    return window.first_ms <= reset_ms && reset_ms <= window.last_ms;
+  };
+  const bool pins_row =
+      policy.get_data().format_level >= 1 && tick >= scan.min_tick &&
+      (row.is_pinned || std::any_of(scan.windows.begin(), scan.windows.end(), contains_reset));
   if (pins_row && scan.pinned_ticks.insert(tick).second && scan.pinned_ticks.size() > kMaxPinnedTickCount) {
     scan.pinned_ticks.erase(scan.pinned_ticks.begin());
     scan.next_min_tick = *scan.pinned_ticks.begin();
@@ -60,8 +79,16 @@ bool ResetDemoter::visit_slot(Scan& scan, nat::Executor& executor, GroupTimeMs n
 
 MonotonicNs ResetDemoter::step(MonotonicNs now_ns) {
   step_count_.add();
-  if (const BatchIndex first_batch = requested_batch_.exchange(0); first_batch != 0)
-    scan_ = {writer_.get_epoch(), scan_ ? std::min(first_batch, scan_->first_batch) : first_batch};
+  if (const BatchIndex first_batch = requested_batch_.exchange(0); first_batch != 0) {
+    Scan next_scan{writer_.get_epoch(), scan_ ? std::min(first_batch, scan_->first_batch) : first_batch};
+    if (scan_) next_scan.windows = std::move(scan_->windows);
+    const std::lock_guard guard(windows_mutex_);
+    for (const group::FailureWindow& window : requested_windows_) {
+      if (std::find(next_scan.windows.begin(), next_scan.windows.end(), window) == next_scan.windows.end())
+        next_scan.windows.push_back(window);
+    }
+    scan_ = std::move(next_scan);
+  }
   if (!scan_) return now_ns + kMaxStepIntervalNs;
   Scan& scan = *scan_;
   bool is_finished = false;

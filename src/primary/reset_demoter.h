@@ -2,13 +2,16 @@
 // (nat/state/reset_reclaim.h), after a node has failed that may have passed a segment which refutes one. Such
 // a connection survives if its hosts kept it.
 //
-// From format level 1 it also *pins* their rows, which then stay even if room is short. Most of them are
-// dead, so a node that fails repeatedly must not fill the table with them: only the RSTs of the latest
-// kMaxPinnedTickCount ticks that have any stay pinned.
+// From format level 1 it also *pins* the rows whose RST is in a failure's window, which then stay even if
+// room is short. Most of them are dead, so a node that fails repeatedly must not fill the table with them:
+// only the RSTs of the latest kMaxPinnedTickCount ticks that have any stay pinned.
 #pragma once
 
 #include <set>
+#include <span>
+#include <vector>
 
+#include "group/state_host.h"
 #include "primary/log_writer.h"
 
 namespace ftnat::primary {
@@ -22,10 +25,7 @@ class ResetDemoter final : public Task {
   explicit ResetDemoter(LogWriter& writer) : writer_(writer) {}
 
   // For one other thread. Requests a scan for the rows that have changed since first_batch.
-  void request_scan(BatchIndex first_batch) {
-    requested_batch_ = first_batch;
-    wake();
-  }
+  void request_scan(BatchIndex first_batch, std::span<const group::FailureWindow> windows);
   // Scans a part of the table.
   MonotonicNs step(MonotonicNs now_ns) override;
   // For any thread. A stalled scan demotes nothing, and may hold the lock that the end of an epoch needs.
@@ -40,6 +40,7 @@ class ResetDemoter final : public Task {
     // Of this pass and of the previous one: the rows with an earlier tick exceed the limit.
     nat::Tick next_min_tick = 0;
     nat::Tick min_tick = 0;
+    std::vector<group::FailureWindow> windows;
   };
 
   // Returns false if the slot must be visited again.
@@ -47,6 +48,8 @@ class ResetDemoter final : public Task {
 
   LogWriter& writer_;
   std::atomic<BatchIndex> requested_batch_{0};  // 0: none. A later request covers an earlier one.
+  WatchedMutex windows_mutex_;                  // Held only for a copy.
+  std::vector<group::FailureWindow> requested_windows_ GUARDED_BY(windows_mutex_);
   std::optional<Scan> scan_;
   Counter step_count_;
 };

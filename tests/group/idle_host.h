@@ -32,7 +32,7 @@ struct IdleHost : group::StateHost {
   void set_reserver_paused(bool) override {}
   void set_syncs_awaited(bool) override {}
   void set_writable(bool) override {}
-  void demote_resets(BatchIndex) override {}
+  void demote_resets(BatchIndex, std::span<const group::FailureWindow>) override {}
   void handle_requests(NodeIndex, Bytes) override {}
   void handle_fragment_reports(NodeIndex, Bytes) override {}
   void handle_connection_reset(NodeIndex) override {}

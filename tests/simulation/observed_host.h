@@ -70,7 +70,9 @@ class ObservedHost final : public group::StateHost {
   [[nodiscard]] std::uint64_t get_replay_progress() const override { return host_.get_replay_progress(); }
   [[nodiscard]] Epoch get_fence_epoch() const override { return host_.get_fence_epoch(); }
   [[nodiscard]] Epoch get_durable_fence_epoch() const override { return host_.get_durable_fence_epoch(); }
-  void demote_resets(BatchIndex first_batch) override { host_.demote_resets(first_batch); }
+  void demote_resets(BatchIndex first_batch, std::span<const group::FailureWindow> windows) override {
+    host_.demote_resets(first_batch, windows);
+  }
   void follow_primary(NodeIndex primary) override { host_.follow_primary(primary); }
   void send_steering_heartbeat(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) override {
     host_.send_steering_heartbeat(heartbeat, now_ns);

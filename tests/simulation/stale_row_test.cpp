@@ -81,6 +81,18 @@ class StaleRowTest : public MemberTest {
     return state.find_connection(flow_.get_outbound_key()).version.row.has_unconfirmed_reset;
   }
 
+  [[nodiscard]] bool is_row_pinned(NodeIndex node) {
+    const auto found = get_process(node).get_components().state.find_connection(flow_.get_outbound_key());
+    EXPECT_NE(found.slot, nat::kNoSlot);
+    return found.version.row.is_pinned != 0;
+  }
+
+  void switch_primary(NodeIndex target) {
+    ASSERT_EQ(world_.find_primary()->request_switchover(target), std::nullopt);
+    run_rounds(4);
+    ASSERT_TRUE(get_status(target).is_serving);
+  }
+
   static constexpr std::uint32_t kUnconfirmedSequence = 500'000;
   Flow flow_{packet::Protocol::kTcp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
 
@@ -281,7 +293,7 @@ TEST_F(StaleRowTest, RepeatedFailuresPinOnlyTheLatestResets) {
     start_handshake(1000, 2000);
     ASSERT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001));
     ASSERT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
-    components.reset_demoter.request_scan(1);
+    components.reset_demoter.request_scan(1, std::array{group::FailureWindow{0, GroupTimeMs{UINT64_MAX}}});
     world_.scheduler.run_for(convert_ms_to_ns(nat::kTickMs.get_value()));
   }
   for (std::size_t index = 0; index < kFlowCount; ++index) {
@@ -291,6 +303,55 @@ TEST_F(StaleRowTest, RepeatedFailuresPinOnlyTheLatestResets) {
     EXPECT_TRUE(row.has_unconfirmed_reset) << index;
     EXPECT_EQ(row.is_pinned != 0, index >= kFlowCount - kPinnedCount) << index;
   }
+}
+
+TEST_F(StaleRowTest, ARepeatedScanPinsNoResetAfterTheFailureWindow) {
+  transitory_timeout_ms_ = 20'000;
+  establish_connection();
+  restart_node(1);
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  switch_primary(2);
+  EXPECT_FALSE(is_row_pinned(2));
+}
+
+TEST_F(StaleRowTest, AResetBetweenTwoFailureWindowsIsNotPinned) {
+  transitory_timeout_ms_ = 20'000;
+  establish_connection();
+  restart_node(1);
+  world_.scheduler.run_for(2 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  world_.scheduler.run_for(3 * kSecondNs);
+  restart_node(1);
+  world_.scheduler.run_for(kSecondNs);
+  EXPECT_FALSE(is_row_pinned(0));
+}
+
+TEST_F(StaleRowTest, AFetchedRowWithAResetBeforeTheFailureWindowIsNotPinned) {
+  transitory_timeout_ms_ = 20'000;
+  establish_connection();
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  world_.scheduler.run_for(4 * kSecondNs);
+  get_process(1).crash();
+  world_.machines[1].disk = {};
+  world_.start_process(1);
+  ASSERT_TRUE(world_.run_until([&] { return world_.is_protected(); }, 3 * kSecondNs));
+  get_process(2).crash();
+  run_rounds(12);
+  switch_primary(1);
+  EXPECT_FALSE(is_row_pinned(1));
+}
+
+TEST_F(StaleRowTest, ASuccessorPinsAResetInTheFailureWindowAndALaterFailureKeepsThePin) {
+  transitory_timeout_ms_ = 20'000;
+  establish_connection();
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  restart_node(0);
+  world_.scheduler.run_for(8 * kSecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
+  restart_node(1);
+  world_.scheduler.run_for(kSecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
 }
 
 TEST_F(StaleRowTest, AResetBesideARestartBecomesUnconfirmedOnEveryNode) {
