@@ -76,3 +76,8 @@ No seed was replaced, and no bound on a delay or a loss was raised. None of thes
 | `recovery/replay_test` | Half of the threads that apply are borrowed | Equal | The total is the same |
 | `.ci/run`, `known_bugs/run` | The step `previous-release` and `subscribers_at_quota_wait_for_disks` must pass | Stricter | Without the margin, the script is expected to fail again, as in 0.5.0 |
 | `replica/snapshot_transfer_test`, `fetched_snapshot_test`, `recovery/power_loss_test`, `next_release.toml` | New parameters and signatures, with the old defaults | Equal | The old transfer cases and the simulator use no extra streams, which a real node does |
+
+## After that review
+
+The 250 ms bound of `ExpectedFailureUnevenLoss...` covers every attempt again, and `ThePoolMetricCountsBlocks...` has its recovery again.
+`ALogWithACorruptBatchIsNoSecondState` now waits until each log's middle precedes its last write, and `IncrementRowTest` dates its row after any running increment. Two `DiskWaits` cases check blocks instead of waits, since the margin is removed.
