@@ -81,3 +81,4 @@ No seed was replaced, and no bound on a delay or a loss was raised. None of thes
 
 The 250 ms bound of `ExpectedFailureUnevenLoss...` covers every attempt again, and `ThePoolMetricCountsBlocks...` has its recovery again.
 `ALogWithACorruptBatchIsNoSecondState` now waits until each log's middle precedes its last write, and `IncrementRowTest` dates its row after any running increment. Two `DiskWaits` cases check blocks instead of waits, since the margin is removed.
+Another model judged the first two changes equal, and found that one `DiskWaits` case had also lost its limit of blocks and its short quarantine, which are restored.

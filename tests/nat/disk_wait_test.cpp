@@ -126,14 +126,18 @@ TEST_F(DiskWaits, AQuotaOfOneBlockTakesNoOther) {
 // 2,500 mappings need 40 blocks.
 TEST_F(DiskWaits, SlowSyncsCostBusySubscribersNoBlocks) {
   settings_.inside_prefixes = {{Ipv4Address{kFirstInside}, 29}};
-  settings_.timeouts = {.udp_ms = 80'000};
   const auto count_blocks = [&](std::uint64_t sync_ms) {
     start_load({std::vector(8, 2500 / 90.0)});
     const Result result = run_load(200, sync_ms);
     EXPECT_GT(result.created_count, 40'000);
+    EXPECT_LE(result.allocated_block_count, 8 * 44);
     return result.allocated_block_count;
   };
+  settings_.timeouts = {.udp_ms = 80'000};
   EXPECT_EQ(count_blocks(200), count_blocks(5));
+  // After the short quarantine, a block is often released while it has reserved ports.
+  settings_.timeouts.port_block_quarantine_ms = 500;
+  count_blocks(200);
 }
 
 // Quotas of three blocks need nine tenths of the address.
