@@ -10,6 +10,7 @@ struct ControlFlow {
   bool is_tagged = false;
   std::uint16_t ether_type = 0;
   rte_be32_t destination = 0;
+  rte_flow_item_type transport = RTE_FLOW_ITEM_TYPE_END;
 };
 
 std::vector<ControlFlow> list_control_flows(const SteeringConstants& constants) {
@@ -23,7 +24,10 @@ std::vector<ControlFlow> list_control_flows(const SteeringConstants& constants) 
       flows.push_back({is_tagged, kEtherTypeProbe});
     }
     for (const rte_be32_t address : constants.host_addresses[side]) {
-      if (address != 0) flows.push_back({is_tagged, 0, address});
+      if (address == 0) continue;
+      // On i40e, a rule without a transport protocol matches neither TCP nor UDP.
+      for (const auto transport : {RTE_FLOW_ITEM_TYPE_END, RTE_FLOW_ITEM_TYPE_TCP, RTE_FLOW_ITEM_TYPE_UDP})
+        flows.push_back({is_tagged, 0, address, transport});
     }
   }
   return flows;
@@ -48,6 +52,7 @@ bool create_flow(QueueAddress queue, const ControlFlow& flow, rte_flow_error& er
   if (flow.is_tagged) pattern.push_back({RTE_FLOW_ITEM_TYPE_VLAN});
   if (flow.ether_type == 0) {
     pattern.push_back({RTE_FLOW_ITEM_TYPE_IPV4, &ip, nullptr, &ip_mask});
+    pattern.push_back({flow.transport});
   } else if (flow.is_tagged) {
     pattern.back() = {RTE_FLOW_ITEM_TYPE_VLAN, &vlan, nullptr, &vlan_mask};
   } else {
@@ -68,7 +73,7 @@ std::string install_control_flows(QueueAddress control_queue, const SteeringCons
   rte_flow_error error{};
   rte_flow_flush(control_queue.port_id, &error);
   for (const ControlFlow& flow : list_control_flows(constants)) {
-    if (create_flow(control_queue, flow, error)) continue;
+    if (create_flow(control_queue, flow, error) || flow.transport != RTE_FLOW_ITEM_TYPE_END) continue;
     std::string reason = error.message != nullptr ? error.message : "no reason given";
     rte_flow_flush(control_queue.port_id, &error);
     return reason;

@@ -40,12 +40,8 @@ DeviceControlQueue::DeviceControlQueue(const EthernetDevice& device, std::size_t
 }
 
 bool DeviceControlQueue::receive_frames(const std::function<void(Bytes)>& handle_frame) {
-  bool has_frames = false;
-  if (input_.has_control_frames_in_traffic) {
-    poll_for_stalled_workers();
-  } else {
-    has_frames = consume_burst(address_, handle_frame);
-  }
+  if (input_.has_control_frames_in_traffic) poll_for_stalled_workers();
+  bool has_frames = !input_.has_traffic_in_control_queue && consume_burst(address_, handle_frame);
   for (const WatchedWorker& worker : workers_)
     has_frames |= worker.receiver->take_control_frames(device_index_, handle_frame);
   return has_frames;
@@ -69,7 +65,7 @@ void DeviceControlQueue::wait_for_frames(int descriptor) {
   constexpr MonotonicNs kStallPollIntervalNs = 2 * kMillisecondNs;
   std::array descriptors = {pollfd{descriptor, POLLIN, 0}, input_.waker.create_poll_entry()};
   input_.waker.wait(descriptors,
-                    input_.has_control_frames_in_traffic ? kStallPollIntervalNs : kRingPollIntervalNs);
+                    input_.has_traffic_in_control_queue ? kStallPollIntervalNs : kRingPollIntervalNs);
 }
 
 }  // namespace ftnat::dpdk

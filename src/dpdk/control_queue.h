@@ -12,7 +12,7 @@ bool consume_burst(QueueAddress queue, const std::function<void(Bytes)>& handle_
 
 class DeviceControlQueue final : public port::ControlQueue {
  public:
-  // `inputs` is by device. Unless its element has_control_frames_in_traffic, no worker polls `address`.
+  // `inputs` is by device. Unless its element has_traffic_in_control_queue, no worker polls `address`.
   DeviceControlQueue(const EthernetDevice& device, std::size_t device_index, QueueAddress address,
                      rte_mempool* pool, std::shared_ptr<std::deque<DeviceInput>> inputs,
                      std::vector<std::shared_ptr<Receiver>> receivers);

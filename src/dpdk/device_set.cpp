@@ -157,7 +157,7 @@ std::vector<ReceiveRing> DeviceSet::list_receive_rings(std::size_t worker_index,
     for (std::size_t queue = worker_index; queue < traffic_queue_count_; queue += worker_count_)
       rings.push_back(
           {devices_[index].get_queue(queue), device_index, static_cast<std::uint8_t>(queue / worker_count_)});
-    if (inputs[index].has_control_frames_in_traffic && worker_index == get_control_worker())
+    if (inputs[index].has_traffic_in_control_queue && worker_index == get_control_worker())
       rings.push_back({devices_[index].get_queue(traffic_queue_count_), device_index, 0});
   }
   return rings;
@@ -172,7 +172,10 @@ port::DpdkQueues DeviceSet::create_queues(std::span<const SteeringConstants> con
     DeviceInput& input = (*inputs)[index];
     input.constants = constants[index];
     input.has_control_thread = has_control;
-    input.has_control_frames_in_traffic = !separate_control_frames(devices_[index], constants[index]);
+    input.has_traffic_in_control_queue = !separate_control_frames(devices_[index], constants[index]);
+    // No flow rule is as exact as classify_frame(), and a driver may match less than a rule that it accepts.
+    input.has_control_frames_in_traffic =
+        input.has_traffic_in_control_queue || settings_.control == port::DpdkControl::kTap;
   }
   devices_.front().accept_mac(std::bit_cast<port::MacAddress>(constants.front().macs[0]));
   devices_.back().accept_mac(std::bit_cast<port::MacAddress>(constants.back().macs[1]));

@@ -27,7 +27,7 @@ class DeviceSet final : public port::DpdkDevices {
   void check_connections() override;
 
  private:
-  // Returns false if control frames arrive among the traffic.
+  // Returns false if the control queue does not get control frames alone.
   [[nodiscard]] bool separate_control_frames(const EthernetDevice& device,
                                              const SteeringConstants& constants) const;
   [[nodiscard]] std::vector<ReceiveRing> list_receive_rings(std::size_t worker_index,

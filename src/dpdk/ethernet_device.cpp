@@ -1,11 +1,24 @@
 #include "dpdk/ethernet_device.h"
 
+#include <rte_mbuf_dyn.h>
+#include <rte_pmd_mlx5.h>
+
 #include "base/errors.h"
 #include "base/logging.h"
 #include "dpdk/eal.h"
 #include "port/xdp/wire_format.h"
 
 namespace ftnat::dpdk {
+
+std::uint64_t get_no_inline_flag() {
+  static const std::uint64_t flag = [] {
+    const rte_mbuf_dynflag description{.name = RTE_PMD_MLX5_FINE_GRANULARITY_INLINE};
+    const int bit = rte_mbuf_dynflag_register(&description);
+    check_dpdk_call(bit < 0 ? -rte_errno : 0, "registering an mbuf flag");
+    return std::uint64_t{1} << bit;
+  }();
+  return flag;
+}
 
 EthernetDevice::EthernetDevice(const std::string& device, const DeviceShape& shape)
     : name_(port::get_device_name(device)) {
@@ -25,13 +38,16 @@ EthernetDevice::EthernetDevice(const std::string& device, const DeviceShape& sha
   check_dpdk_call(rte_eth_dev_adjust_nb_rx_tx_desc(port_id_, &receive_ring_size, &transmit_ring_size),
                   "choosing the ring sizes of device " + name_);
   const int socket = rte_eth_dev_socket_id(port_id_);
+  rte_eth_rxconf ring_configuration = information.default_rxconf;
+  ring_configuration.rx_drop_en = 1;  // Otherwise one full ring stops all queues of an ixgbe or igb device.
   for (std::size_t queue = 0; queue < shape.pools.size(); ++queue) {
     const std::string operation = fmt::format("setting up queue {} of device {}", queue, name_);
-    check_dpdk_call(
-        rte_eth_rx_queue_setup(port_id_, queue, receive_ring_size, socket, nullptr, shape.pools[queue]),
-        operation);
+    check_dpdk_call(rte_eth_rx_queue_setup(port_id_, queue, receive_ring_size, socket, &ring_configuration,
+                                           shape.pools[queue]),
+                    operation);
     check_dpdk_call(rte_eth_tx_queue_setup(port_id_, queue, transmit_ring_size, socket, nullptr), operation);
   }
+  get_no_inline_flag();  // The driver looks for it when a device starts.
   check_dpdk_call(rte_eth_dev_start(port_id_), "starting device " + device);
   is_control_queue_hashed_ = !restrict_hash(shape.traffic_queue_count);
 }
@@ -48,6 +64,8 @@ void EthernetDevice::configure(const std::string& device, const rte_eth_dev_info
                     queue_count > shape.traffic_queue_count ? " and the control queue" : ""));
   }
   rte_eth_conf configuration{};
+  // Otherwise is_link_up() calls the driver, where mlx5 waits for the kernel's network configuration lock.
+  configuration.intr_conf.lsc = (*information.dev_flags & RTE_ETH_DEV_INTR_LSC) != 0 ? 1 : 0;
   // memif carries frames of any size, but reports the standard MTU as its highest.
   if (!device.starts_with("net_memif")) configuration.rxmode.mtu = shape.mtu;
   if (configuration.rxmode.mtu >
@@ -70,13 +88,18 @@ bool EthernetDevice::restrict_hash(std::uint16_t traffic_queue_count) const {
   rte_eth_dev_info information{};
   check_dpdk_call(rte_eth_dev_info_get(port_id_, &information), "querying device " + name_);
   if (information.reta_size == 0 || information.nb_rx_queues == traffic_queue_count) return true;
-  std::vector<rte_eth_rss_reta_entry64> groups((information.reta_size - 1) / RTE_ETH_RETA_GROUP_SIZE + 1);
-  for (std::size_t index = 0; index < information.reta_size; ++index) {
-    rte_eth_rss_reta_entry64& group = groups[index / RTE_ETH_RETA_GROUP_SIZE];
-    group.mask |= std::uint64_t{1} << index % RTE_ETH_RETA_GROUP_SIZE;
-    group.reta[index % RTE_ETH_RETA_GROUP_SIZE] = index % traffic_queue_count;
-  }
-  return rte_eth_dev_rss_reta_update(port_id_, groups.data(), information.reta_size) == 0;
+  const auto update_table = [&](std::uint16_t entry_count) {
+    std::vector<rte_eth_rss_reta_entry64> groups((entry_count - 1) / RTE_ETH_RETA_GROUP_SIZE + 1);
+    for (std::size_t index = 0; index < entry_count; ++index) {
+      rte_eth_rss_reta_entry64& group = groups[index / RTE_ETH_RETA_GROUP_SIZE];
+      group.mask |= std::uint64_t{1} << index % RTE_ETH_RETA_GROUP_SIZE;
+      group.reta[index % RTE_ETH_RETA_GROUP_SIZE] = index % traffic_queue_count;
+    }
+    return rte_eth_dev_rss_reta_update(port_id_, groups.data(), entry_count) == 0;
+  };
+  // mlx5 can have one entry for each queue, which would give queue 0 a double share. It takes a larger table.
+  return (information.reta_size == information.nb_rx_queues && update_table(RTE_ETH_RSS_RETA_SIZE_512)) ||
+         update_table(information.reta_size);
 }
 
 port::MacAddress EthernetDevice::get_mac() const {

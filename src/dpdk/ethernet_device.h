@@ -15,6 +15,10 @@ struct QueueAddress {
   std::uint16_t queue_id = 0;
 };
 
+// The bit of rte_mbuf::ol_flags that keeps mlx5 from copying a short frame into its transmit descriptor.
+// Other drivers ignore it.
+std::uint64_t get_no_inline_flag();
+
 struct DeviceShape {
   std::vector<rte_mempool*> pools;        // For each queue, that of its received frames.
   std::uint16_t traffic_queue_count = 0;  // A further queue is the control queue.

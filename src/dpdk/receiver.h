@@ -1,7 +1,7 @@
 // The receive rings of one worker. It classifies each frame, and passes copies of the control frames to their
 // device's control thread.
 //
-// A device that cannot separate control frames has them in these rings, behind NAT traffic. So that they
+// The control frames that no flow rule matches are in these rings, behind NAT traffic. So that they
 // still arrive, the rings are emptied even when the worker has no room, and by the control thread while the
 // worker does not poll them.
 #pragma once
@@ -28,7 +28,8 @@ struct DeviceInput {
   SteeringConstants constants{};
   bool has_control_thread = false;
   bool has_control_frames_in_traffic = false;
-  PollWaker waker;  // Of the control thread.
+  bool has_traffic_in_control_queue = false;  // Then a worker polls that ring, and not the control thread.
+  PollWaker waker;                            // Of the control thread.
 };
 
 // A frame of NAT traffic, which still has its side's VLAN tag.

@@ -44,7 +44,11 @@ bool TransmitQueue::send_burst() {
   const std::size_t count = std::min(get_waiting_count(), kMaxTransmitBurstSize);
   const std::span burst(&mbufs_[first_index_], count);
   if (erases_late_frames_) {
-    for (rte_mbuf* mbuf : burst) rte_mbuf_refcnt_set(mbuf, 2);
+    const std::uint64_t no_inline_flag = get_no_inline_flag();  // No erasure would reach such a copy.
+    for (rte_mbuf* mbuf : burst) {
+      rte_mbuf_refcnt_set(mbuf, 2);
+      mbuf->ol_flags |= no_inline_flag;
+    }
   }
   const std::size_t sent_count = rte_eth_tx_burst(address_.port_id, address_.queue_id, burst.data(), count);
   if (erases_late_frames_) {

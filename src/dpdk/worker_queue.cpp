@@ -82,7 +82,7 @@ bool WorkerQueue::enqueue(Frame frame, std::uint32_t /*flow_hash*/, MonotonicNs 
   if (const std::uint32_t tag = options_.vlan_tags[to_index(frame.side)]) port::insert_vlan_tag(frame, tag);
   mbuf->data_off = frame.data - static_cast<std::uint8_t*>(mbuf->buf_addr);
   mbuf->pkt_len = mbuf->data_len = frame.length;
-  mbuf->ol_flags = 0;
+  mbuf->ol_flags &= RTE_MBUF_F_EXTERNAL | RTE_MBUF_F_INDIRECT;  // These say who owns the buffer.
   prefetch_for_write(&mbuf->cacheline1);  // The driver reads it when it frees the buffer.
   queue.push_frame(mbuf, expiry_ns);
   ++waiting_count_;

@@ -94,6 +94,12 @@ TEST_F(XdpSocketsTest, RequiredZeroCopyIsAnErrorOnADriverWithoutIt) {
               testing::ThrowsMessage<InputError>(testing::HasSubstr("require_zero_copy needs a driver")));
 }
 
+TEST_F(XdpSocketsTest, AControlQueueNeedsAnRssTable) {
+  create_links(2);
+  EXPECT_THAT([] { port::check_control_queue({.name = "in", .queue_count = 2}); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("has no RSS table")));
+}
+
 TEST_F(XdpSocketsTest, TheControlQueueHasNoSocket) {
   create_links(2);
   open_sockets({.has_control_queue = true});

@@ -211,11 +211,16 @@ void restrict_kernel_arp(const std::string& name) {
 
 void check_control_queue(const Device& device) {
   ethtool_rxfh_indir size_request{.cmd = ETHTOOL_GRXFHINDIR};
-  if (!query_interface(device.name, SIOCETHTOOL, &size_request)) return;  // It has no RSS table.
+  const auto read_table = [&](void* request) {
+    require_property(query_interface(device.name, SIOCETHTOOL, request).has_value(), device.name,
+                     "has no RSS table that could keep flows off its control queue; set "
+                     "datapath.xdp.control_queue = false");
+  };
+  read_table(&size_request);
   constexpr std::size_t kHeaderWordCount = sizeof size_request / sizeof(std::uint32_t);
   std::vector<std::uint32_t> request = {ETHTOOL_GRXFHINDIR, size_request.size};
   request.resize(kHeaderWordCount + size_request.size);
-  if (!query_interface(device.name, SIOCETHTOOL, request.data())) return;
+  read_table(request.data());
   const std::uint32_t control_queue = device.queue_count - 1;
   require_property(std::ranges::count(std::span(request).subspan(kHeaderWordCount), control_queue) == 0,
                    device.name, "hashes flows to its control queue, {1}; run `ethtool -X {0} equal {1}`",

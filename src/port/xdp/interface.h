@@ -55,7 +55,7 @@ void disable_kernel_forwarding(const std::string& name);
 // other interfaces, whose packets would then go to the workers. Logs a failure.
 void restrict_kernel_arp(const std::string& name);
 
-// Throws InputError if the device's RSS table spreads flows over its last queue, which is to have no socket.
+// Throws InputError unless the device's RSS table keeps flows off its last queue, which is to have no socket.
 void check_control_queue(const Device& device);
 
 // The entries of each of the NIC's own receive rings, or 0 if the driver does not tell.
