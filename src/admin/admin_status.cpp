@@ -97,6 +97,8 @@ void add_telemetry_status(const NodeStatistics& statistics, metrics::NodeStatus&
                     .write_errors = audit->write_error_count.get(),
                     .gaps = audit->gap_count.get()};
   }
+  if (!statistics.pending_record_sources.empty())
+    status.pending_record_sources = statistics.pending_record_sources;
   status.ipfix = describe_export(statistics.ipfix);
   status.syslog = describe_export(statistics.syslog);
 }

@@ -31,6 +31,7 @@ struct NodeStatistics {
   const audit::ConnectionStatistics* connection_records = nullptr;  // Null unless a class is or was logged.
   const audit::ExportStatistics* ipfix = nullptr;                   // These two are null without a collector.
   const audit::ExportStatistics* syslog = nullptr;
+  std::vector<std::string> pending_record_sources;  // See metrics::NodeStatus.
 };
 
 // Any thread may call its functions.

@@ -1,5 +1,5 @@
-// Answers the peers' requests for audit records and for the export state, each on a thread of its own, since
-// it waits for the disk.
+// Answers the peers' requests for audit records, connection records and the export state, each on a thread of
+// its own, since it waits for the disk.
 #pragma once
 
 #include <future>
@@ -13,8 +13,9 @@ namespace ftnat::audit {
 class BackfillServer {
  public:
   // Each is null if it is disabled.
-  explicit BackfillServer(AuditTrail* trail, EventExporter* exporter = nullptr)
-      : trail_(trail), exporter_(exporter) {}
+  explicit BackfillServer(AuditTrail* trail, EventExporter* exporter = nullptr,
+                          ConnectionStore* connection_store = nullptr)
+      : trail_(trail), exporter_(exporter), connection_store_(connection_store) {}
 
   // `request` is the first message of `channel`, and is not empty. Closes the channel if it is of another
   // kind.
@@ -23,6 +24,7 @@ class BackfillServer {
  private:
   AuditTrail* const trail_;
   EventExporter* const exporter_;
+  ConnectionStore* const connection_store_;
   std::vector<std::future<void>> transfers_;  // AuditTrail::serve_backfill() limits the running ones.
 };
 

@@ -138,9 +138,10 @@ class ConnectionFileReader {
   // Returns false if the block is damaged.
   bool read_block(std::uint64_t offset, const ConnectionBlockHeader& header, ConnectionBlock& block) const;
 
- private:
+  // Returns false if the file is shorter.
   bool read_bytes(std::uint64_t offset, void* data, std::size_t size_bytes) const;
 
+ private:
   std::filesystem::path path_;
   FileDescriptor file_;
   mutable std::uint64_t known_size_bytes_ = 0;

@@ -164,6 +164,7 @@ class DirectorySearch {
     const auto may_have_key = [&](std::uint64_t key) { return reader.may_have_key(offset, header, key); };
     if (header.record_count == 0 || !std::ranges::all_of(keys_, may_have_key)) return true;
     if (!reader.read_block(offset, header, block_)) return false;
+    const std::size_t event_count = events.size();
     for (auto record = block_.records.rbegin(); record != block_.records.rend() && !is_full(); ++record) {
       if (!query_.remote.prefix.contains(record->remote_address) ||
           !query_.external.prefix.contains(record->external_address))
@@ -171,10 +172,14 @@ class DirectorySearch {
       const nat::ConnectionEvent event = block_.get_event(*record);
       const WallTimeRange time{event.wall_time_ms, event.wall_time_ms};
       if (!query_.matches(event) || !get_widened_time(error_ms).contains(time)) continue;
+      // A copied file may overlap another, and a duplicate must not count toward the limit.
+      if (searched_batches_.contains({header.batches.branch_id, header.batches.first + record->batch_offset}))
+        continue;
       events.push_back(event);
       if (!get_widened_time(-error_ms).contains(time))
         doubtful_error_ms = std::max(doubtful_error_ms, error_ms);
     }
+    if (events.size() != event_count) searched_batches_.add_range(header.batches);
     return true;
   }
 
@@ -182,6 +187,7 @@ class DirectorySearch {
   const std::vector<std::uint64_t> keys_;
   WallTimeMs step_ms_ = 0;
   ConnectionBlock block_;
+  BatchSet searched_batches_;  // Of the blocks of `events`.
 };
 
 // The parts of `time` that no span covers.

@@ -28,6 +28,10 @@ constexpr std::size_t kMaxQueuedBlockCount = 4096;
 constexpr std::size_t kMaxSpareBufferCount = 4;
 constexpr std::size_t kMaxRemovedFileCount = 1024;
 
+std::uint64_t get_kept_free_bytes(const std::filesystem::space_info& space) {
+  return std::min<std::uint64_t>(space.capacity / 10, kMaxKeptFreeBytes);
+}
+
 LogPosition get_stored_position(const log::BatchHeader& header, bool is_committed) {
   const std::uint64_t branch_id = header.get_branch_id();
   if (is_committed) return {branch_id != 0 ? Epoch{branch_id} : header.position.epoch, header.position.batch};
@@ -130,7 +134,11 @@ void ConnectionStore::write_blocks(bool is_final) {
     file_ = {};
     next_listing_ns_ = 0;
   }
-  if (options_.clock->get_monotonic_ns() >= next_listing_ns_) list_files();
+  if (const std::uint64_t added_bytes = unlisted_bytes_;
+      added_bytes != 0 || options_.clock->get_monotonic_ns() >= next_listing_ns_) {
+    list_files();
+    unlisted_bytes_ -= added_bytes;
+  }
   const bool has_logging_ended = group_time_ms_.get() - reported_time_ms_.get() > kMaxUnloggedOpenMs;
   is_final |= has_logging_ended;
   const std::uint64_t ticket = requested_sync_count_;
@@ -302,13 +310,21 @@ void ConnectionStore::list_files() {
   files_.swap(files);
   written_batches_ = std::move(batches);
   unreadable_batches_ = {};
+  has_listed_files_ = true;
+}
+
+bool ConnectionStore::has_space_for(std::uint64_t size_bytes) const {
+  const std::filesystem::space_info space = options_.read_disk_space(options_.directory.parent_path());
+  return size_bytes == 0 ||
+         (unlisted_bytes_ + statistics_.size_bytes.get() + size_bytes <= options_.max_bytes &&
+          get_kept_free_bytes(space) + size_bytes <= space.available);
 }
 
 // The records grow only into the space beyond the kept part. If other files take that part, the limit falls
 // gradually, and only if the records can make up for it.
 void ConnectionStore::update_space_limit() {
   const std::filesystem::space_info space = options_.read_disk_space(options_.directory);
-  const std::uint64_t kept_bytes = std::min<std::uint64_t>(space.capacity / 10, kMaxKeptFreeBytes);
+  const std::uint64_t kept_bytes = get_kept_free_bytes(space);
   const std::uint64_t minute_bytes = kept_bytes / kSpaceReturnMinuteCount;
   const std::uint64_t size_bytes = statistics_.size_bytes.get();
   const MonotonicNs now_ns = options_.clock->get_monotonic_ns();

@@ -1,8 +1,8 @@
 // Writes a node's connection records to its own files, and removes the oldest ones.
 //
-// Every node derives the records from the committed batches, so the nodes copy no files: what one lacks after
-// a crash, another has. Look-ups and the export merge them. A slow or full disk leaves a gap, and delays
-// nothing.
+// Every node derives the records from the committed batches, and what one lacks after a crash, another has.
+// Look-ups and the export merge them, so only a fleet's members copy files (ConnectionBackfill). A slow or
+// full disk leaves a gap, and delays nothing.
 #pragma once
 
 #include <deque>
@@ -73,6 +73,14 @@ class ConnectionStore {
   [[nodiscard]] bool is_synced(std::uint64_t ticket) const { return completed_sync_count_ >= ticket; }
   // The node lacks these batches until the next listing of its files, so a peer exports them.
   void report_unreadable_batches(const BatchRange& range);
+  // Until then it knows none of the batches in its directory.
+  [[nodiscard]] bool has_listed_files() const { return has_listed_files_; }
+  // The next write_blocks() lists the directory again.
+  void report_added_file(std::uint64_t size_bytes) { unlisted_bytes_ += size_bytes; }
+  // Whether the limits would keep every file if one of size_bytes were added. It alone waits for the disk.
+  [[nodiscard]] bool has_space_for(std::uint64_t size_bytes) const;
+  // They were not added, for lack of that space.
+  void report_omitted_records(std::uint64_t count) { statistics_.removed_early_count += count; }
   [[nodiscard]] BatchSet list_written_batches() const;
   // Those and the ones that wait for the disk.
   [[nodiscard]] BatchSet list_accepted_batches() const;
@@ -113,6 +121,8 @@ class ConnectionStore {
   Relaxed<WallTimeMs> reported_time_ms_;  // Of the last add_batch().
   std::atomic<std::uint64_t> requested_sync_count_{0};
   std::atomic<std::uint64_t> completed_sync_count_{0};
+  std::atomic<bool> has_listed_files_ = false;
+  std::atomic<std::uint64_t> unlisted_bytes_{0};
 
   mutable std::mutex mutex_;
   std::deque<ConnectionBlock> queued_blocks_ GUARDED_BY(mutex_);  // The last one may grow.

@@ -358,6 +358,9 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   report_.is_peer_caught_up = {};
   for (const metrics::PeerStatus& peer : status.peers)
     report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;
+  report_.lacks_records_of = {};
+  for (const std::string& name : status.pending_record_sources.value_or(std::vector<std::string>()))
+    report_.lacks_records_of[config::find_node(config_, name)] = true;
   report_.reason = status.is_primary() ? status.reason : "";
   if (status.role == group::Role::kReplica || status.is_primary()) may_be_abandoned_ = false;
   has_seen_epoch_ |= status.epoch != 0;

@@ -82,9 +82,6 @@ class Planner {
       return !is_moving() && placement.switchover_epoch == 0 && placement.restarting_member_id == 0;
     }
     [[nodiscard]] bool is_idle() const { return is_unchanged() && health.is_protected(); }
-    [[nodiscard]] bool can_move(NodeIndex index) const {
-      return is_unchanged() && health.can_spare_member(index) && health.primary != index;
-    }
     [[nodiscard]] bool can_switch_over() const {
       return is_unchanged() && health.is_serving && health.can_spare_member(get_next_primary());
     }
@@ -94,6 +91,11 @@ class Planner {
     for (Group& group : groups_) {
       for (NodeIndex index = 0; index < kGroupSize; ++index) (this->*visit)(group, index);
     }
+  }
+
+  [[nodiscard]] bool can_move(const Group& group, NodeIndex index) const {
+    return group.is_unchanged() && group.health.can_spare_member(index) && group.health.primary != index &&
+           !is_record_source(state_, group.placement, group.health, index);
   }
 
   [[nodiscard]] bool is_lost(const std::string& machine) const { return !state_.reports.contains(machine); }
@@ -240,7 +242,7 @@ class Planner {
   }
 
   void move_drained_member(Group& group, NodeIndex index) {
-    if (group.can_move(index) && state_.drains.contains(group.get_machine(index))) {
+    if (can_move(group, index) && state_.drains.contains(group.get_machine(index))) {
       start_copy(group, index, find_targets(group, index));
     }
   }
@@ -260,7 +262,7 @@ class Planner {
       for (NodeIndex index = 0; emptiest != available_machines_.end() && index < kGroupSize; ++index) {
         const std::string& source = group.get_machine(index);
         // Ranking the machines is the expensive step, and a balanced fleet needs none.
-        if (!group.can_move(index) || !is_move_balancing(source, *emptiest)) continue;
+        if (!can_move(group, index) || !is_move_balancing(source, *emptiest)) continue;
         std::vector<std::string> machines = allocator_.find_replacements(group.name, index);
         std::erase_if(machines, [&](const std::string& target) {
           return !is_move_balancing(source, target) || timers_.avoided_machines.contains(target);

@@ -91,4 +91,18 @@ ShardHealth get_shard_health(const FleetState& state, const std::string& shard) 
   return health;
 }
 
+bool is_record_source(const FleetState& state, const ShardPlacement& placement, const ShardHealth& health,
+                      NodeIndex index) {
+  const std::string& machine = placement.members[index].machine;
+  const auto release = state.releases.find(machine);
+  const auto drain = state.drains.find(machine);
+  // Release 0.5.0 sends none.
+  const bool can_send = release != state.releases.end() && release->second.newest_level != 0 &&
+                        health.reports[index] && !health.reports[index]->is_disk_failing;
+  return can_send && (drain == state.drains.end() || drain->second != Drain::kForced) &&
+         std::ranges::any_of(health.reports, [&](const MemberReport* report) {
+           return report && report->lacks_records_of[index];
+         });
+}
+
 }  // namespace ftnat::fleet

@@ -110,6 +110,7 @@ struct MemberReport {
   std::uint64_t free_disk_bytes = 0;
   std::int64_t file_version = 0;  // On a primary: of the fleet file whose settings are in force.
   std::array<bool, kGroupSize> is_peer_caught_up{};  // On a primary.
+  std::array<bool, kGroupSize> lacks_records_of{};   // It has yet to copy that peer's connection records.
   std::string reason;                                // On a primary: why the group is not protected.
   AddressSet pool;  // On a primary: the active and draining addresses. Empty if they are not known.
   std::int64_t policy_file_version = 0;  // On a primary: in the shard's state, even without the whole pool.
@@ -187,6 +188,9 @@ const MemberReport* find_report(const FleetState& state, const std::string& shar
 // The machines of the shard's slot owners that have not answered its poll_id, and are not declared dead.
 std::vector<std::string> find_unpolled_machines(const FleetState& state, const std::string& shard);
 ShardHealth get_shard_health(const FleetState& state, const std::string& shard);
+// Whether a move of member `index` must wait until its peers have copied its connection records.
+bool is_record_source(const FleetState& state, const ShardPlacement& placement, const ShardHealth& health,
+                      NodeIndex index);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberPlacement, id, machine, slot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberMove, phase, index, old_member, new_member)
@@ -205,6 +209,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     poll_id, written_file_version, needs_restart, failed_move_id, may_have_voted, is_abandoned,
     abandoned_incarnation, is_hook_failing, hook_error, error, is_withdrawn, required_disk_bytes,
     free_disk_bytes, is_start_blocked, silence_timeout_s, is_export_failing, memory_bytes, needs_larger_table,
-    format_level)
+    format_level, lacks_records_of)
 
 }  // namespace ftnat::fleet

@@ -109,6 +109,9 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
                        .is_caught_up = health.is_caught_up[index]});
     problems.push_back(describe_member_problem(state, member.machine, report, health.is_confirmed[index],
                                                silent_machines.contains(member.machine)));
+    if (state.drains.contains(member.machine) && is_record_source(state, placement, health, index))
+      problems.push_back(
+          fmt::format("the drain of {} waits for a copy of its connection records", member.machine));
   }
   if (health.primary && health.reports[*health.primary])
     problems.push_back(health.reports[*health.primary]->reason);

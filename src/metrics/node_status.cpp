@@ -61,6 +61,7 @@ void visit_optional_members(auto& status, const auto& visit) {
   visit("ipfix", status.ipfix);
   visit("syslog", status.syslog);
   visit("recovery", status.recovery);
+  visit("pending_record_sources", status.pending_record_sources);
 }
 
 }  // namespace

@@ -135,6 +135,8 @@ struct NodeStatus : CommonStatus {
   std::optional<ExportStatus> ipfix;                         // If enabled.
   std::optional<ExportStatus> syslog;                        // If enabled.
   std::optional<RecoveryStatus> recovery;                    // If the group has had one.
+  // On a fleet's member, while there are any: the peers whose connection records it has yet to copy.
+  std::optional<std::vector<std::string>> pending_record_sources;
   bool is_network_unreachable = false;  // See PathQuality. Only for the metrics, so it has no key.
 };
 

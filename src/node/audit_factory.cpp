@@ -10,6 +10,15 @@ std::vector<NodeIndex> list_audit_peers(const config::Config& config, NodeIndex 
   return {(self + 1) % kGroupSize, (self + 2) % kGroupSize};
 }
 
+audit::ConnectionBackfill::ChannelFactory make_channel_factory(group::PeerNetwork& network) {
+  return [&network](NodeIndex peer, const std::stop_token& stop_token) {
+    return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer), [stop_token] {
+      if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");
+      return false;
+    });
+  };
+}
+
 }  // namespace
 
 std::unique_ptr<audit::ConnectionStore> create_connection_store(const config::Config& config,
@@ -23,18 +32,20 @@ std::unique_ptr<audit::ConnectionStore> create_connection_store(const config::Co
   return store;
 }
 
+std::unique_ptr<audit::ConnectionBackfill> create_connection_backfill(const config::Config& config,
+                                                                      NodeIndex self,
+                                                                      group::PeerNetwork& network,
+                                                                      audit::ConnectionStore& store) {
+  return std::make_unique<audit::ConnectionBackfill>(store, list_audit_peers(config, self),
+                                                     make_channel_factory(network));
+}
+
 std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config& config, NodeIndex self,
                                                             group::PeerNetwork& network, bool is_disk_hanging,
                                                             audit::ConnectionStore& connection_store) {
-  const auto open_channel = [&network](NodeIndex peer, const std::stop_token& stop_token) {
-    return std::make_unique<peer::BlockingBulkChannel>(network.open_bulk_channel(peer), [stop_token] {
-      if (stop_token.stop_requested()) throw std::runtime_error("the node is stopping");
-      return false;
-    });
-  };
   return audit::create_event_exporter(config.telemetry, {.data_directory = config.nodes[self].data_directory,
                                                          .peers = list_audit_peers(config, self),
-                                                         .open_channel = open_channel,
+                                                         .open_channel = make_channel_factory(network),
                                                          .is_disk_hanging = is_disk_hanging,
                                                          .connection_store = &connection_store});
 }

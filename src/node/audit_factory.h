@@ -2,6 +2,7 @@
 #pragma once
 
 #include "audit/audit_trail.h"
+#include "audit/connection_backfill.h"
 #include "audit/event_exporter.h"
 #include "group/peer_network.h"
 
@@ -18,5 +19,9 @@ std::unique_ptr<audit::EventExporter> create_event_exporter(const config::Config
 std::unique_ptr<audit::AuditTrail> create_audit_trail(const config::Config& config, NodeIndex self,
                                                       group::PeerNetwork& network, const Clock& clock,
                                                       audit::EventExporter* exporter);
+std::unique_ptr<audit::ConnectionBackfill> create_connection_backfill(const config::Config& config,
+                                                                      NodeIndex self,
+                                                                      group::PeerNetwork& network,
+                                                                      audit::ConnectionStore& store);
 
 }  // namespace ftnat::node

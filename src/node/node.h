@@ -4,6 +4,7 @@
 #include "admin/node_control.h"
 #include "audit/audit_trail.h"
 #include "audit/backfill_server.h"
+#include "audit/connection_backfill.h"
 #include "audit/event_exporter.h"
 #include "config/host_check.h"
 #include "group/loading_announcer.h"
@@ -29,6 +30,8 @@ class Node final : public admin::NodeControl {
   [[nodiscard]] const nat::NatState& get_state() const { return components_.state; }
   [[nodiscard]] const port::TrafficPort& get_port() const override { return port_; }
   void check_group_requirements(group::Role role);
+  // One thread calls it repeatedly, with the member's current role.
+  void start_backfill_if_due(group::Role role);
   MonotonicNs take_longest_link_iteration_ns() { return components_.link_task->take_longest_iteration_ns(); }
 
   [[nodiscard]] const config::Config& get_config() const override { return components_.config; }
@@ -94,9 +97,10 @@ class Node final : public admin::NodeControl {
   const std::unique_ptr<recovery::MemoryOverlay> files_;
   const port::TrafficPort port_;
   const std::unique_ptr<audit::ConnectionStore> connection_store_;
-  const std::unique_ptr<audit::EventExporter> event_exporter_;  // The trail calls it.
+  const std::unique_ptr<audit::ConnectionBackfill> connection_backfill_;  // Null outside a fleet.
+  const std::unique_ptr<audit::EventExporter> event_exporter_;            // The trail calls it.
   const std::unique_ptr<audit::AuditTrail> audit_trail_;
-  audit::BackfillServer backfill_server_{audit_trail_.get(), event_exporter_.get()};
+  audit::BackfillServer backfill_server_{audit_trail_.get(), event_exporter_.get(), connection_store_.get()};
   std::mutex admin_channel_mutex_;
   transfer::BulkServer::Handler admin_channel_handler_ GUARDED_BY(admin_channel_mutex_);
   ThreadCpuClock replay_cpu_clock_;

@@ -74,6 +74,7 @@ bool supervise_node(Node& node, admin::AdminCommands& commands, FallbackConfig& 
     group::MemberStatus status = node.get_member_status();
     if (status.role == group::Role::kSuperseded) throw std::runtime_error(status.reason);
     node.check_group_requirements(status.role);
+    node.start_backfill_if_due(status.role);
     fallback.watch_node(node, status, commands.get_nodes());
     if (node.get_port().lacks_gateway() && std::exchange(status.is_protected, false))
       status.reason = metrics::kMissingGatewayReason;

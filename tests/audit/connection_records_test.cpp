@@ -4,9 +4,11 @@
 #include <fstream>
 #include <random>
 
+#include "audit/connection_backfill.h"
 #include "audit/connection_feed.h"
 #include "audit/connection_lookup.h"
 #include "base/errors.h"
+#include "tests/audit/audit_fixture.h"
 #include "tests/base/manual_clock.h"
 #include "tests/base/test_support.h"
 
@@ -462,6 +464,89 @@ TEST_F(ConnectionRecords, AReplicaExportsOnlyWhatThePrimaryLacks) {
   std::ranges::sort(exported);
   EXPECT_TRUE(exported == expected);
   EXPECT_EQ(dropped_count, 0U);
+}
+
+class ConnectionRecordCopy : public ConnectionRecords {
+ protected:
+  // Returns whether a peer is still pending. `peers` are the nodes 1 and 2.
+  static bool copy_records(ConnectionStore& store, const std::vector<ConnectionStore*>& peers) {
+    ConnectionBackfill backfill(store, {1, 2}, [&](NodeIndex index, const std::stop_token& /*stop_token*/) {
+      return std::make_unique<DirectoryChannel>([&, index](peer::BlockingChannel& channel, Bytes request) {
+        serve_connection_records(channel, *peers.at(index - 1), request);
+      });
+    });
+    store.write_blocks();
+    backfill.copy_from_peer(1);
+    backfill.copy_from_peer(2);
+    store.write_blocks();
+    return backfill.is_peer_pending(1) || backfill.is_peer_pending(2);
+  }
+
+  ConnectionStore first_{make_options("a")};
+  ConnectionStore second_{make_options("b")};
+  ConnectionStore joined_{make_options("c")};
+};
+
+TEST_F(ConnectionRecordCopy, ANewMemberAloneFindsAndExportsWhatEitherPeerHad) {
+  record_batches(first_, 1, 40);
+  record_batches(first_, 61, 100);
+  record_batches(second_, 30, 100);
+  record_batches(joined_, 95, 100);
+  EXPECT_FALSE(copy_records(joined_, {&first_, &second_}));
+  // The copies overlap.
+  EXPECT_EQ(summarize(look_up({"c"}, 2, 99, {{"remote", "192.0.2.1"}, {"limit", 98U}})),
+            std::pair(98UL, true));
+  std::multiset<std::uint16_t> batches;
+  export_batches(joined_, joined_, batches);
+  EXPECT_EQ(batches.size(), 100);
+  EXPECT_EQ(std::set(batches.begin(), batches.end()).size(), 100);
+}
+
+TEST_F(ConnectionRecordCopy, ARestartedMemberCopiesOnlyTheBlocksOfItsGap) {
+  record_batches(first_, 1, 700);
+  record_batches(joined_, 1, 350);
+  record_batches(joined_, 358, 700);
+  EXPECT_FALSE(copy_records(joined_, {&first_, &first_}));
+  EXPECT_EQ(joined_.get_statistics().size_bytes.get(), first_.get_statistics().size_bytes.get());
+  EXPECT_EQ(summarize(look_up({"c"}, 2, 699)), std::pair(698UL, true));
+}
+
+TEST_F(ConnectionRecordCopy, AFileOfSeveralChunksArrivesWhole) {
+  for (std::uint64_t batch = 1; batch <= 4; ++batch)
+    first_.add_batch(make_header(batch), std::vector(50'000, make_events(batch)[0]));
+  first_.write_blocks(/*is_final=*/true);
+  EXPECT_FALSE(copy_records(joined_, {&first_, &first_}));
+  EXPECT_TRUE(read_input_file(get_first_path("c"), 1 << 24) == read_input_file(get_first_path("a"), 1 << 24));
+}
+
+TEST_F(ConnectionRecordCopy, APeerStaysPendingUntilItHasWrittenItsRecords) {
+  record_batches(first_, 1, 10);
+  first_.add_batch(make_header(11), make_events(11));
+  EXPECT_TRUE(copy_records(joined_, {&first_, &first_}));
+  first_.write_blocks();
+  EXPECT_FALSE(copy_records(joined_, {&first_, &first_}));
+  EXPECT_EQ(joined_.list_written_batches(), first_.list_written_batches());
+}
+
+TEST_F(ConnectionRecordCopy, TheOtherPeerCoversADamagedFile) {
+  record_batches(first_, 1, 70);
+  record_batches(second_, 1, 70);
+  const std::filesystem::path path = get_first_path("a");
+  damage_byte(path, std::filesystem::file_size(path) / 2 + 8);  // In the header of the sixth block.
+  EXPECT_FALSE(copy_records(joined_, {&first_, &second_}));
+  EXPECT_EQ(summarize(look_up({"c"}, 2, 69)), std::pair(68UL, true));
+}
+
+TEST_F(ConnectionRecordCopy, TheNewestRecordsThatFitAreCopiedAndTheRestRaisesTheAlert) {
+  record_skewed_file(first_, 1, 70, 0);
+  record_skewed_file(first_, 71, 140, 0);
+  ConnectionStoreOptions options = make_options("small");
+  options.max_bytes = first_.get_statistics().size_bytes.get() * 3 / 4;
+  ConnectionStore small(options);
+  EXPECT_FALSE(copy_records(small, {&first_, &first_}));
+  EXPECT_EQ(summarize(look_up({"small"}, 72, 139)), std::pair(68UL, true));
+  EXPECT_LE(small.get_statistics().size_bytes.get(), options.max_bytes);
+  EXPECT_NE(small.get_statistics().removed_early_count, 0);
 }
 
 }  // namespace

@@ -103,6 +103,7 @@ class FleetModel {
   ExpiredTimers timers{.may_rebalance = true};
   std::set<std::string> silent_machines;  // Cut off from etcd only.
   std::set<MemberId> broken_members;
+  std::array<bool, kGroupSize> lacks_records_of{};  // In each member's report.
   std::size_t replacement_count = 0;
 
  private:
@@ -132,6 +133,7 @@ class FleetModel {
             .is_protected = is_working(member),
             .is_peer_caught_up = {is_working(shard.members[0]), is_working(shard.members[1]),
                                   is_working(shard.members[2])},
+            .lacks_records_of = lacks_records_of,
             .poll_id = shard.poll_id};
         if (shard.move.new_member == member && !is_working(member))
           state.reports[member.machine][name].role = "joining";
@@ -307,6 +309,24 @@ TEST(FleetPlanner, EmptiesADrainedMachineAndFillsAnAddedOne) {
   EXPECT_EQ(model.get_members("added").size(), 3);
   EXPECT_EQ(model.get_max_primary_count(), 1);
   EXPECT_EQ(model.get_protected_count(), 5);
+}
+
+TEST(FleetPlanner, MovesAMemberOnlyOnceItsPeersHaveItsConnectionRecords) {
+  FleetModel model = start_fleet(make_fleet(4, 4, 1, 1));
+  model.state.releases["m0001"].newest_level = 1;
+  model.lacks_records_of = {false, true, false};
+  model.state.drains["m0001"] = Drain::kSafe;
+  model.run_until_stable();
+  EXPECT_EQ(model.get_members("m0001").size(), 1);
+  FleetModel forced = model;
+  FleetModel outdated = model;
+  model.lacks_records_of = {true, false, true};
+  forced.state.drains["m0001"] = Drain::kForced;
+  outdated.state.releases["m0001"].newest_level = 0;
+  for (FleetModel* variant : {&model, &forced, &outdated}) {
+    variant->run_until_stable();
+    EXPECT_TRUE(variant->get_members("m0001").empty());
+  }
 }
 
 TEST(FleetPlanner, ReplacesTwoLostMembersOnlyWhenForced) {

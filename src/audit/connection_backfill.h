@@ -1,0 +1,63 @@
+// Copies the connection records that a fleet's member lacks from its peers, once after each start. A fleet
+// replaces members routinely, and nothing reads the files of a retired one.
+//
+// Each channel carries one request and one reply, so the requester uses its disk only between channels. It
+// lists a peer's batches, asks for the *segment* that has the newest one that it lacks, reads that in chunks,
+// and stores it as a file. A segment is the consecutive blocks of one file.
+#pragma once
+
+#include <array>
+
+#include "audit/connection_store.h"
+#include "peer/blocking_channel.h"
+
+namespace ftnat::audit {
+
+// The first byte of a bulk channel's first message. Release 0.5.0 closes such a channel.
+constexpr std::uint8_t kConnectionChannelTag = 16;
+
+// Throws std::runtime_error if the channel fails, or `request` is invalid.
+void serve_connection_records(peer::BlockingChannel& channel, ConnectionStore& store, Bytes request);
+
+class ConnectionBackfill {
+ public:
+  // The function and its result throw std::runtime_error if the peer is unreachable, or after a stop request.
+  using ChannelFactory =
+      std::function<std::unique_ptr<peer::BlockingChannel>(NodeIndex, const std::stop_token&)>;
+
+  // `store` outlives it.
+  ConnectionBackfill(ConnectionStore& store, const std::vector<NodeIndex>& peers,
+                     ChannelFactory open_channel);
+  ~ConnectionBackfill();
+
+  // Call it once the node follows the log, so that it records every later batch itself. It may be repeated.
+  void start_thread();
+  // The thread's step. It returns early if the peer has yet to write a batch. Throws std::runtime_error if
+  // the peer or the disk fails; the next call continues.
+  void copy_from_peer(NodeIndex peer);
+  // Whether that peer may have records that this node lacks and has room for. Any thread may call it.
+  [[nodiscard]] bool is_peer_pending(NodeIndex peer) const { return peers_[peer].is_pending; }
+
+  struct Request;
+  struct Segment;
+
+ private:
+  struct PeerProgress {
+    std::atomic<bool> is_pending = false;
+    std::optional<BatchSet> remaining_batches;  // Of its first list.
+    RetriedStep step{"copy of connection records"};
+  };
+
+  std::vector<std::uint8_t> send_request(NodeIndex peer, const Request& request);
+  // Returns false if the peer cannot read it.
+  bool copy_segment(NodeIndex peer, const Segment& segment);
+
+  ConnectionStore& store_;
+  const ChannelFactory open_channel_;
+  std::array<PeerProgress, kGroupSize> peers_;
+  BatchSet copied_batches_;  // The store lists them later, and may remove them.
+  std::stop_source stop_source_;
+  std::jthread thread_;
+};
+
+}  // namespace ftnat::audit
