@@ -240,7 +240,9 @@ void PortHistory::check_branches(LookupResult& result) const {
   for (std::size_t index = 1; index < history_.spans.size(); ++index) {
     const AuditSpan& previous = history_.spans[index - 1];
     const AuditSpan& span = history_.spans[index];
-    if (span.last.epoch == previous.last.epoch) continue;
+    const bool follows_fork_baseline =
+        previous.has_flag(AuditSpan::kBaseline) && span.has_flag(AuditSpan::kFollowsRecovery);
+    if (span.last.epoch == previous.last.epoch && !follows_fork_baseline) continue;
     const WallTimeMs start_ms = timeline_.get_last_bounds(previous).first_ms;
     const WallTimeMs end_ms = timeline_.get_first_bounds(span).last_ms;
     const bool is_truncated = previous.has_flag(AuditSpan::kTruncated);
@@ -273,8 +275,14 @@ void PortHistory::check_reservations(const WallTimeRange& tail, LookupResult& re
     const WallTimeRange period{timeline_.get_bounds(holding.start, holding.start_ms).first_ms,
                                timeline_.get_bounds(holding.end, holding.end_ms).last_ms};
     const nat::SubscriberName subscriber = holding.allocation.get_subscriber();
+    // A listing states when each holding began, so a later allocation does not stand for the lost one.
+    const WallTimeMs first_use_ms = std::max({period.first_ms, tail.first_ms, query_.time.first_ms});
+    const auto includes_use = [&](const Holding& other) {
+      return other.allocation.get_subscriber() == subscriber &&
+             (!query_.is_listing() || (other.start_ms <= first_use_ms && first_use_ms < other.end_ms));
+    };
     if (!period.overlaps(tail) || !period.overlaps(query_.time) ||
-        get_subscribers(result.holdings).contains(subscriber))
+        std::ranges::any_of(result.holdings, includes_use))
       continue;
     holding.allocation.wall_time_ms = WallTimeMs{INT64_MIN};
     result.holdings.push_back(holding);

@@ -120,7 +120,65 @@ std::optional<AuditSpan> choose_baseline(const std::vector<AuditFile>& files, co
   return baseline;
 }
 
+// The history of the batches before `span`, from the files of `group` that later baselines hide. Nothing
+// unless it begins with the log.
+std::optional<AuditHistory> find_hidden_history(const GroupFiles& group, const AuditSpan& span) {
+  std::vector<AuditSpan> spans = collect_spans(group.files);
+  std::erase_if(spans, [&](const AuditSpan& other) {
+    return other.has_flag(AuditSpan::kBaseline) && other.last.batch > span.predecessor.batch;
+  });
+  const AuditCoverage coverage(std::move(spans));
+  if (!coverage.contains(coverage.find_predecessor(span))) return std::nullopt;
+  for (AuditHistory& history : list_histories(coverage)) {
+    if (!history.contains(span.get_first()) || history.spans.front().predecessor.batch != 0) continue;
+    std::erase_if(history.spans,
+                  [&](const AuditSpan& other) { return other.predecessor.batch >= span.predecessor.batch; });
+    return std::move(history);
+  }
+  return std::nullopt;
+}
+
+std::optional<AuditHistory> find_branch_history(const AuditCoverage& coverage, Epoch branch_id) {
+  for (AuditHistory& history : list_histories(coverage)) {
+    if (history.spans.back().last.epoch == branch_id) return std::move(history);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+bool write_fork_baseline(const std::vector<GroupFiles>& groups, Epoch branch_id, const RetentionHooks& hooks,
+                         const std::stop_token& stop_token) {
+  const GroupFiles& current = groups.front();
+  const AuditCoverage& coverage = current.coverage;
+  const AuditHistory branch_history = find_branch_history(coverage, branch_id).value_or(AuditHistory());
+  for (const AuditSpan& span : branch_history.spans) {
+    if (span.predecessor.batch == 0 || span.predecessor.epoch == span.last.epoch ||
+        coverage.contains(coverage.find_predecessor(span)))
+      continue;
+    // With an earlier time, the other branch's baseline would replace it.
+    AuditSpan baseline{.last = {span.last.epoch, span.predecessor.batch},
+                       .last_time = span.first_time,
+                       .flags = AuditSpan::kBaseline | AuditSpan::kLossy,
+                       .clock_error = span.clock_error};
+    if (coverage.contains(baseline)) continue;
+    const GroupFiles joined = std::move(hooks.join_former_trail(groups).front());
+    const std::optional<AuditHistory> history = find_hidden_history(joined, span);
+    if (!history) continue;
+    baseline.first_time = history->spans.front().first_time;
+    baseline.flags |= history->spans.front().flags & AuditSpan::kIncomplete;
+    if (!history->find_gaps().empty()) baseline.flags |= AuditSpan::kIncomplete;
+    AuditFile output{.path = make_audit_path(current.directory, baseline, current.id), .spans = {baseline}};
+    for (nat::NatEvent event : list_open_holdings(joined, *history, MonotonicNs{INT64_MAX},
+                                                  /*includes_reservations=*/true, stop_token)) {
+      event.wall_time_ms = std::min(event.wall_time_ms, baseline.last_time.wall_ms);
+      output.records.push_back({baseline.last.batch, event});
+    }
+    write_sealed_audit_file(std::move(output));
+    return true;
+  }
+  return false;
+}
 
 WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs retention_ms, WallTimeMs now_ms) {
   const std::vector<AuditSpan>& spans = coverage.get_spans();
@@ -132,10 +190,8 @@ WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs rete
 bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
                            WallTimeMs now_ms, const RetentionHooks& hooks) {
   const GroupFiles& current = groups.front();
-  const std::vector<AuditHistory> histories = list_histories(current.coverage);
-  const auto history = std::ranges::find(
-      histories, branch_id, [](const AuditHistory& entry) { return entry.spans.back().last.epoch; });
-  if (history == histories.end()) return false;
+  const std::optional<AuditHistory> history = find_branch_history(current.coverage, branch_id);
+  if (!history) return false;
   const WallTimeMs archive_horizon_ms = get_archive_horizon_ms(current.coverage, retention_ms, now_ms);
   for (const GroupFiles& archive : std::span(groups).subspan(1)) {
     const std::vector<AuditSpan>& spans = archive.coverage.get_spans();

@@ -20,6 +20,13 @@ struct RetentionHooks {
 bool apply_audit_retention(const std::vector<GroupFiles>& groups, Epoch branch_id, WallTimeMs retention_ms,
                            WallTimeMs now_ms, const RetentionHooks& hooks = {});
 
+// A branch can fork inside another branch's baseline, which hides the files up to the fork: a node was
+// stopped for longer than the retention period, and then recovered alone. If this node has those files, this
+// writes a *fork baseline* from them: one of the forking branch, which ends directly before its first batch
+// and at that batch's time. Returns whether it has written one.
+bool write_fork_baseline(const std::vector<GroupFiles>& groups, Epoch branch_id,
+                         const RetentionHooks& hooks = {}, const std::stop_token& stop_token = {});
+
 // An archive that ends before this time has expired. `coverage` is of the current group.
 WallTimeMs get_archive_horizon_ms(const AuditCoverage& coverage, WallTimeMs retention_ms, WallTimeMs now_ms);
 

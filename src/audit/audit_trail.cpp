@@ -452,6 +452,12 @@ bool AuditTrail::run_maintenance_pass(const std::stop_token& stop_token) {
                                          .channel_tag = options_.channel_tag});
     });
   }
+  // Before the export sees the files, and before retention folds the branch without its fork.
+  try_operation("writing the baseline of a fork", [&] {
+    store_.run_on_groups([&](const std::vector<GroupFiles>& groups) {
+      write_fork_baseline(groups, limit.epoch, options_.retention_hooks, stop_token);
+    });
+  });
   try_operation("maintenance", [&] {
     store_.run_on_groups([&](const std::vector<GroupFiles>& groups) { maintain_files(groups); });
     apply_retention(limit.epoch, stop_token);

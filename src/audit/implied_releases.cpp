@@ -35,6 +35,7 @@ bool is_allocation(const AuditRecord& record) {
 struct FoldEnd {
   BatchIndex batch = kMaxBatchIndex;
   WallTimeMs time_ms{INT64_MAX};
+  bool includes_reservations = false;
 };
 
 // A recovery's branch begins with the batches that it has committed for the earlier one.
@@ -65,7 +66,8 @@ RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history,
     const AuditFile file = read_audit_file(listed.path, kAllAddresses);
     if (file.spans.empty()) throw std::runtime_error(listed.path.string() + " is damaged or gone");
     for (const AuditRecord& record : file.records) {
-      if (nat::is_reservation_event(record.event.kind) || record.batch <= start_batch ||
+      if ((nat::is_reservation_event(record.event.kind) && !end.includes_reservations) ||
+          record.batch <= start_batch ||
           (record.batch > end.batch && record.event.wall_time_ms > end.time_ms) ||
           (!is_baseline && !history.contains({span.last.epoch, record.batch})))
         continue;
@@ -108,8 +110,12 @@ std::optional<EndedHistory> describe_abandoned_history(std::size_t group_index, 
                                                        const std::vector<AuditHistory>& histories,
                                                        const AuditHistory& history) {
   const std::vector<AuditSpan>& spans = coverage.get_spans();
-  const auto next_span = std::ranges::upper_bound(spans, history.spans.back().last.epoch, {},
-                                                  [](const AuditSpan& span) { return span.last.epoch; });
+  auto next_span = std::ranges::upper_bound(spans, history.spans.back().last.epoch, {},
+                                            [](const AuditSpan& span) { return span.last.epoch; });
+  // A branch may have a baseline of its fork.
+  if (spans.end() - next_span > 1 && next_span->has_flag(AuditSpan::kBaseline) &&
+      next_span->last == LogPosition{next_span[1].last.epoch, next_span[1].predecessor.batch})
+    ++next_span;
   if (next_span == spans.end() || !next_span->has_flag(AuditSpan::kFollowsRecovery)) return std::nullopt;
   const auto successor = std::ranges::find_if(
       histories, [&](const AuditHistory& entry) { return entry.contains(next_span->get_first()); });
@@ -117,6 +123,10 @@ std::optional<EndedHistory> describe_abandoned_history(std::size_t group_index, 
   EndedHistory ended = describe_end(group_index, history, *next_span);
   ended.successor = *successor;
   ended.fork_batch = find_fork_batch(history, *successor);
+  // No peer can supply a fork that retention has folded.
+  if (const AuditSpan* baseline = history.find_baseline();
+      ended.fork_batch == 0 && baseline != nullptr && baseline->last.batch > next_span->predecessor.batch)
+    return ended;
   const auto hides_records = [&](const AuditGap& gap) {
     return gap.end > ended.fork_batch && gap.start <= next_span->predecessor.batch;
   };
@@ -190,7 +200,13 @@ std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>
                                                    const std::stop_token& stop_token) {
   const GroupFiles& group = groups.at(ended.group_index);
   const RecordsByPort lost = fold_history(group, ended.history, ended.fork_batch, {}, stop_token);
-  const RecordsByPort kept = ended.successor ? fold_history(group, *ended.successor, ended.fork_batch,
+  // Without a common batch, only a record that no gap follows shows that the successor has a holding. If it
+  // has any other one, the recovery's repeats begin that again.
+  BatchIndex kept_start_batch = ended.fork_batch;
+  for (const AuditGap& gap : ended.successor ? ended.successor->find_gaps() : std::vector<AuditGap>()) {
+    if (gap.end < ended.next_position.batch) kept_start_batch = std::max(kept_start_batch, gap.end);
+  }
+  const RecordsByPort kept = ended.successor ? fold_history(group, *ended.successor, kept_start_batch,
                                                             get_recovery_end(ended), stop_token)
                                              : RecordsByPort();
   std::vector<nat::NatEvent> releases;
@@ -205,7 +221,7 @@ std::vector<nat::NatEvent> derive_implied_releases(const std::vector<GroupFiles>
     const auto kept_port = kept.find(key);
     const bool is_changed = kept_port != kept.end();
     const AuditRecord& record = is_changed ? kept_port->second.last : port.first;
-    const bool is_held = ended.successor && is_allocation(record) == is_changed;
+    const bool is_held = is_changed ? is_allocation(record) : ended.fork_batch != 0 && !is_allocation(record);
     if (!is_held || record.event.get_subscriber() != port.last.event.get_subscriber())
       add_release(port.last.event);
   }
@@ -229,10 +245,13 @@ std::vector<nat::NatEvent> derive_recovered_allocations(const GroupFiles& group,
 }
 
 std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
-                                              MonotonicNs deadline_ns) {
+                                              MonotonicNs deadline_ns, bool includes_reservations,
+                                              const std::stop_token& stop_token) {
   std::vector<nat::NatEvent> allocations;
-  for (const auto& [key, port] : fold_history(group, history, 0, {}, {}, deadline_ns)) {
-    if (is_allocation(port.last)) allocations.push_back(port.last.event);
+  for (const auto& [key, port] : fold_history(
+           group, history, 0, {.includes_reservations = includes_reservations}, stop_token, deadline_ns)) {
+    if (is_allocation(port.last) || port.last.event.kind == nat::NatEventKind::kPortsReserved)
+      allocations.push_back(port.last.event);
   }
   sort_by_time(allocations);
   return allocations;

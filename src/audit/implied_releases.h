@@ -24,7 +24,8 @@ struct EndedHistory {
   WallTimeMs release_ms = 0;
   std::size_t group_index = 0;
   AuditHistory history;
-  // These two only after a recovery: the history that goes on, and the last batch that both have.
+  // These two only after a recovery: the history that goes on, and the last batch that both have, or 0 if
+  // retention has folded it.
   std::optional<AuditHistory> successor;
   BatchIndex fork_batch = 0;
 };
@@ -47,6 +48,8 @@ std::vector<nat::NatEvent> derive_recovered_allocations(const GroupFiles& group,
 // The allocations in force at the end of `history`, as they were recorded, in the order of their times.
 // It omits those in the oldest files that it has not read by deadline_ns.
 std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
-                                              MonotonicNs deadline_ns = MonotonicNs{INT64_MAX});
+                                              MonotonicNs deadline_ns = MonotonicNs{INT64_MAX},
+                                              bool includes_reservations = false,
+                                              const std::stop_token& stop_token = {});
 
 }  // namespace ftnat::audit

@@ -58,6 +58,31 @@ TEST_F(AuditReservationTest, ASpareBlocksHolderIsACandidateOnlyAroundARecoveryEv
             nullptr);
 }
 
+TEST_F(AuditReservationTest, ALaterAllocationDoesNotHideTheLostOneFromAListing) {
+  add_event(nat::NatEventKind::kPortsReserved, 1);
+  ++epoch_;
+  add_batch();
+  log_.back().header.flags = log::BatchHeader::kFollowsRecovery;
+  for (int count = 0; count < 3; ++count) add_batch();
+  add_event(nat::NatEventKind::kPortsAllocated, 1);
+  for (int count = 0; count < 2; ++count) add_batch();
+  record_batches("a", 1, 8);
+  const auto list_holdings = [&](std::int64_t first_offset_ms) {
+    return look_up_port(make_options("a").directory, {.external = get_block_endpoint(0),
+                                                      .time = {kStartMs + first_offset_ms, kStartMs + 7000},
+                                                      .scope = LookupScope::kPort});
+  };
+  // The recovery is at 2 s, and the allocation at 6 s.
+  for (const std::int64_t first_offset_ms : {1500, 2500}) {
+    const LookupResult result = list_holdings(first_offset_ms);
+    EXPECT_THAT(result.warnings, testing::Contains(testing::HasSubstr("had reserved the port")));
+    EXPECT_EQ(result.holdings.size(), 2U);
+  }
+  const LookupResult result = list_holdings(4000);
+  EXPECT_THAT(result.warnings, testing::IsEmpty());
+  EXPECT_EQ(result.holdings.size(), 1U);
+}
+
 TEST_F(AuditReservationTest, AFirstMappingInAGapLeavesTheAnswerUncertain) {
   add_event(nat::NatEventKind::kPortsReserved, 1);
   add_event(nat::NatEventKind::kPortsAllocated, 1);

@@ -234,16 +234,99 @@ TEST_F(ImpliedReleases, AListingNoticesThatABackupHasShortenedASealedFile) {
   EXPECT_EQ(store.list_groups()[0].coverage.get_end().batch, 10U);
 }
 
-TEST_F(ImpliedReleases, ExpectedFailureALostTailThatRetentionHasFoldedHasNone) {
-  run_branch(50);
-  const std::vector<Batch> stopped_log = log_;
-  run_branch(50);
+// Node "stopped" misses two branches, which node "a" folds. It then recovers alone, and "a" returns.
+class FoldedFork : public ImpliedReleases {
+ protected:
+  void SetUp() override {
+    run_branch(50);
+    const std::vector<Batch> stopped_log = log_;
+    std::filesystem::copy(make_options("a").directory, make_options("stopped").directory);
+    run_branch(50);
+    run_branch(50);
+    lost_holders_ = get_logged_holders();
+    lost_time_ms_ = log_.back().header.wall_time_ms;
+    epoch_ = Epoch{log_.back().header.get_branch_id()};
+    apply_retention("a", 10'000);
+    std::filesystem::rename(make_options("a").directory, make_options("peer").directory);
+    std::filesystem::rename(make_options("stopped").directory, make_options("a").directory);
+    log_ = stopped_log;
+    recovery_index_ = log_.size();
+    recover_group(0, 0);
+    epoch_ = Epoch{log_.back().header.get_branch_id()};
+  }
+
+  // One pass of the node's maintenance, after its recovery.
+  void maintain_trail(const std::string& node, const std::string& peer) const {
+    AuditOptions options = make_options_with_peer(node, peer);
+    options.has_threads = false;
+    AuditTrail trail(options);
+    trail.skip_to({epoch_, log_.back().header.position.batch});
+    trail.set_group(group_, false);
+    trail.write_queue();
+    trail.run_maintenance_pass();
+    trail.finish();
+  }
+
+  // The holders that a collector has after the lost tail and the implied releases.
+  [[nodiscard]] Holders apply_implied_releases() const {
+    Holders holders = lost_holders_;
+    const std::vector<GroupFiles> groups = list_groups();
+    for (const nat::NatEvent& event : derive_implied_releases(groups, list_ended_histories(groups).at(0))) {
+      EXPECT_EQ(holders[Endpoint(event.external_address, event.first_port)], event.inside_address.value);
+      EXPECT_EQ(event.wall_time_ms, log_[recovery_index_].header.wall_time_ms - 1);
+      holders.erase({event.external_address, event.first_port});
+    }
+    return holders;
+  }
+
+  Holders lost_holders_;
+  WallTimeMs lost_time_ms_ = 0;
+  std::size_t recovery_index_ = 0;
+};
+
+TEST_F(FoldedFork, TheRecoveryEndsExactlyTheHoldingsThatItLacks) {
+  maintain_trail("a", "peer");
+  Holders expected = lost_holders_;
+  std::erase_if(expected, [&](const auto& entry) {
+    for (std::uint32_t block = 0; block < kBlockCount; ++block) {
+      if (get_block_endpoint(block) == entry.first)
+        return log_[recovery_index_].holders[block] != entry.second;
+    }
+    return false;
+  });
+  ASSERT_GT(expected.size(), 0U);
+  ASSERT_LT(expected.size(), lost_holders_.size());
+  EXPECT_EQ(apply_implied_releases(), expected);
+}
+
+TEST_F(FoldedFork, WithoutTheFilesOfTheForkTheRecoveryEndsEveryHolding) {
+  const std::filesystem::path directory = make_options("a").directory;
+  std::filesystem::remove(list_audit_files(directory).at(0));
+  maintain_trail("a", "peer");
+  EXPECT_THAT(apply_implied_releases(), testing::IsEmpty());
+}
+
+TEST_F(FoldedFork, EveryNodeKnowsTheHoldersFromBeforeTheFork) {
+  maintain_trail("a", "peer");
+  const std::size_t file_count = list_groups()[0].files.size();
+  maintain_trail("peer", "a");
+  maintain_trail("a", "peer");
+  EXPECT_EQ(list_groups()[0].files.size(), file_count);
+  for (const std::string node : {"a", "peer"}) {
+    EXPECT_EQ(check_lookups(node, recovery_index_ + 2), 0U) << node;
+    // The abandoned branch answers for its own time.
+    for (std::uint32_t block = 0; block < kBlockCount; ++block) {
+      const LookupResult result = look_up(node, block, lost_time_ms_);
+      EXPECT_THAT(result.warnings, testing::IsEmpty());
+      const auto holder = lost_holders_.find(get_block_endpoint(block));
+      EXPECT_EQ(get_holder(result), holder == lost_holders_.end() ? kNoSubscriber : holder->second);
+      EXPECT_THAT(look_up(node, block, lost_time_ms_ + 500).warnings, testing::Not(testing::IsEmpty()));
+    }
+  }
   run_branch(50);
   epoch_ = Epoch{log_.back().header.get_branch_id()};
   apply_retention("a", 10'000);
-  log_ = stopped_log;
-  recover_group(0, 0);
-  EXPECT_THAT(list_ended_histories(list_groups()), testing::IsEmpty());
+  EXPECT_EQ(check_lookups("a", log_.size() - 10), 0U);
 }
 
 TEST_F(ImpliedReleases, RandomRestartsRecoveriesAndNewGroups) {
