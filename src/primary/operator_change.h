@@ -18,6 +18,8 @@ class OperatorChange {
   // Returns the time of the next step, or nothing once the whole change is logged. Throws std::runtime_error
   // if the change fails.
   virtual std::optional<MonotonicNs> step(MonotonicNs now_ns) = 0;
+  // Whether it only waits for the workers, so that a change which leaves the policy alone may run meanwhile.
+  [[nodiscard]] virtual bool is_interruptible() const { return false; }
   // Of the last batch that has a part of the change. Its batch is 0 if there is none.
   [[nodiscard]] LogPosition get_last_position() const { return {epoch_, last_batch_}; }
 

@@ -50,6 +50,38 @@ std::future<void> OperatorTask::change_port_forwards(PortForwardEdit edit, bool 
       epoch);
 }
 
+std::future<void> OperatorTask::remove_port_forwards(PortForwardEdit edit, Epoch epoch) {
+  const auto create_change = [this, edit, epoch] {
+    auto change = std::make_unique<SettingsChange>(writer_, rows_, std::nullopt);
+    const std::vector<PortForwardEdit> later_edits = list_queued_removals(epoch);
+    change->edit_port_forwards(
+        [&](const nat::NatState& state, GroupTimeMs now, std::vector<nat::StaticMapping>& forwards) {
+          edit(state, now, forwards);
+          for (const PortForwardEdit& later_edit : later_edits) {
+            try {
+              later_edit(state, now, forwards);
+            } catch (const InputError&) {
+              // Its own request reports that.
+            }
+          }
+        },
+        /*ends_connections=*/false);
+    return change;
+  };
+  return submit_request(create_change, epoch, /*may_overtake=*/false, std::move(edit));
+}
+
+std::vector<PortForwardEdit> OperatorTask::list_queued_removals(Epoch epoch) {
+  std::vector<PortForwardEdit> edits;
+  const std::lock_guard guard(mutex_);
+  for (const Request& request : queued_requests_) {
+    if (request.may_overtake) continue;
+    if (!request.removal || request.epoch != epoch) break;
+    edits.push_back(request.removal);
+  }
+  return edits;
+}
+
 std::future<void> OperatorTask::raise_format_level(nat::FormatLevel level) {
   return submit_request([this, level] {
     auto change = std::make_unique<SettingsChange>(writer_, rows_, std::nullopt);
@@ -59,9 +91,11 @@ std::future<void> OperatorTask::raise_format_level(nat::FormatLevel level) {
 }
 
 std::future<void> OperatorTask::terminate_connections(std::vector<ConnectionKey> keys) {
-  return submit_request([this, keys = std::move(keys)]() mutable {
-    return std::make_unique<ConnectionTermination>(writer_, std::move(keys));
-  });
+  return submit_request(
+      [this, keys = std::move(keys)]() mutable {
+        return std::make_unique<ConnectionTermination>(writer_, std::move(keys));
+      },
+      {}, /*may_overtake=*/true);
 }
 
 std::future<void> OperatorTask::release_addresses(
@@ -72,12 +106,15 @@ std::future<void> OperatorTask::release_addresses(
 }
 
 std::future<void> OperatorTask::confirm_change(BatchIndex batch) {
-  return submit_request([this, batch] { return std::make_unique<Confirmation>(writer_, batch); });
+  return submit_request([this, batch] { return std::make_unique<Confirmation>(writer_, batch); }, {},
+                        /*may_overtake=*/true);
 }
 
-std::future<void> OperatorTask::submit_request(ChangeFactory create_change, std::optional<Epoch> epoch) {
+std::future<void> OperatorTask::submit_request(ChangeFactory create_change, std::optional<Epoch> epoch,
+                                               bool may_overtake, PortForwardEdit removal) {
+  if (!epoch) epoch = get_epoch();
   // Between two terms of this node, another primary may confirm a newer change.
-  auto create_in_epoch = [create = std::move(create_change), epoch = epoch.value_or(get_epoch())] {
+  auto create_in_epoch = [create = std::move(create_change), epoch] {
     std::unique_ptr<OperatorChange> change = create();
     if (change->get_last_position().epoch != epoch)
       throw NotPrimaryError("the primary changed; nothing was applied");
@@ -85,7 +122,7 @@ std::future<void> OperatorTask::submit_request(ChangeFactory create_change, std:
   };
   std::unique_lock lock(mutex_, std::defer_lock);
   for (; !lock.try_lock(); std::this_thread::yield()) check_stall();
-  queued_requests_.push_back({std::move(create_in_epoch)});
+  queued_requests_.push_back({std::move(create_in_epoch), *epoch, may_overtake, std::move(removal)});
   wake();
   return queued_requests_.back().result.get_future();
 }
@@ -109,7 +146,7 @@ void OperatorTask::check_stall() const {
 MonotonicNs OperatorTask::step(MonotonicNs now_ns) {
   step_count_.add();
   // The request is last, since now_ns is stale after a step that compiles a policy.
-  return std::min({retire_drained_addresses(now_ns), poll_commits(now_ns), step_request(now_ns)});
+  return std::min({retire_drained_addresses(now_ns), poll_commits(now_ns), step_requests(now_ns)});
 }
 
 MonotonicNs OperatorTask::retire_drained_addresses(MonotonicNs now_ns) {
@@ -173,14 +210,26 @@ bool OperatorTask::poll_durability(const PendingCommit& commit, MonotonicNs visi
   return false;
 }
 
-MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
+MonotonicNs OperatorTask::step_requests(MonotonicNs now_ns) {
+  if (overtaking_request_) return step_request(overtaking_request_, now_ns);
   if (!running_request_) {
     const std::lock_guard guard(mutex_);
     if (queued_requests_.empty()) return kNoStepNs;
     running_request_ = std::move(queued_requests_.front());
     queued_requests_.pop_front();
   }
-  auto& [create_change, result, change] = *running_request_;
+  const MonotonicNs next_step_ns = step_request(running_request_, now_ns);
+  if (!running_request_ || !running_request_->change->is_interruptible()) return next_step_ns;
+  const std::lock_guard guard(mutex_);
+  const auto request = std::ranges::find_if(queued_requests_, &Request::may_overtake);
+  if (request == queued_requests_.end()) return next_step_ns;
+  overtaking_request_ = std::move(*request);
+  queued_requests_.erase(request);
+  return now_ns;
+}
+
+MonotonicNs OperatorTask::step_request(std::optional<Request>& request, MonotonicNs now_ns) {
+  auto& [create_change, epoch, may_overtake, removal, result, change] = request.value();
   try {
     if (!change) change = create_change();
     if (const auto next_step_ns = change->step(now_ns)) return *next_step_ns;
@@ -189,7 +238,7 @@ MonotonicNs OperatorTask::step_request(MonotonicNs now_ns) {
   } catch (const std::exception&) {
     result.set_exception(std::current_exception());
   }
-  running_request_.reset();
+  request.reset();
   return now_ns;
 }
 

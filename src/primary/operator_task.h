@@ -1,6 +1,7 @@
 // The task that applies the operator's changes on the primary, one at a time in the order of submission, and
 // reports when each is visible and durable. A change is visible one read lease after its commit, when no node
-// can emit without it, and durable once two disks have it. The task also retires the external addresses that
+// can emit without it, and durable once two disks have it. Only a termination or a confirmation can overtake,
+// while a change waits for the rows of removed mappings. The task also retires the external addresses that
 // have drained.
 #pragma once
 
@@ -47,6 +48,9 @@ class OperatorTask final : public Task {
   // The same for the port forwards. See SettingsChange::edit_port_forwards().
   std::future<void> change_port_forwards(PortForwardEdit edit, bool ends_connections = false,
                                          std::optional<Epoch> epoch = {});
+  // The same for an edit that only removes forwards, does nothing if they are gone, and changes nothing if it
+  // throws. It may be called twice: consecutive removals share the first one's wait for the rows.
+  std::future<void> remove_port_forwards(PortForwardEdit edit, Epoch epoch);
   // The last step of finalize_upgrade().
   std::future<void> raise_format_level(nat::FormatLevel level);
   // Ends the live connections with these keys.
@@ -72,6 +76,9 @@ class OperatorTask final : public Task {
   using ChangeFactory = std::function<std::unique_ptr<OperatorChange>()>;
   struct Request {
     ChangeFactory create_change;  // Called when the request's turn comes.
+    Epoch epoch = 0;
+    bool may_overtake = false;
+    PortForwardEdit removal;  // Only from remove_port_forwards().
     std::promise<void> result;
     std::unique_ptr<OperatorChange> change;
   };
@@ -84,7 +91,10 @@ class OperatorTask final : public Task {
     bool is_committed = false;
   };
 
-  std::future<void> submit_request(ChangeFactory create_change, std::optional<Epoch> epoch = {});
+  std::future<void> submit_request(ChangeFactory create_change, std::optional<Epoch> epoch = {},
+                                   bool may_overtake = false, PortForwardEdit removal = {});
+  // Those of the removals of `epoch` at the front of the queue.
+  std::vector<PortForwardEdit> list_queued_removals(Epoch epoch);
   // Throws if a client should no longer wait for this task.
   void check_stall() const;
   // For a visible change. Returns whether it is durable, and throws if the wait has failed.
@@ -92,7 +102,9 @@ class OperatorTask final : public Task {
   // These return the time of the next step that they need.
   MonotonicNs retire_drained_addresses(MonotonicNs now_ns);
   MonotonicNs poll_commits(MonotonicNs now_ns);
-  MonotonicNs step_request(MonotonicNs now_ns);
+  MonotonicNs step_requests(MonotonicNs now_ns);
+  // Resets `request` once it is logged or has failed.
+  MonotonicNs step_request(std::optional<Request>& request, MonotonicNs now_ns);
 
   nat::NatState& rows_;
   const replica::ReplicaState& state_;
@@ -104,6 +116,7 @@ class OperatorTask final : public Task {
   std::deque<Request> queued_requests_ GUARDED_BY(mutex_);
 
   std::optional<Request> running_request_;
+  std::optional<Request> overtaking_request_;  // running_request_ does not step meanwhile.
   std::vector<PendingCommit> pending_commits_;
   std::future<void> retirement_;  // Valid while a retirement is pending.
   MonotonicNs next_retirement_ns_ = 0;

@@ -27,6 +27,7 @@ class SettingsChange final : public OperatorChange {
 
   // Throws InputError if the settings conflict with the state.
   std::optional<MonotonicNs> step(MonotonicNs now_ns) override;
+  [[nodiscard]] bool is_interruptible() const override { return phase_ == Phase::kRemoveMappings; }
 
  private:
   enum class Phase : std::uint8_t {

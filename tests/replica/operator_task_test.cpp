@@ -525,7 +525,7 @@ TEST(OperatorTaskTest, LargerHostIndexesAreCompleteBeforeTheWorkersPause) {
 }
 
 // Changes run one at a time, and the removal of a mapping waits about 2 s for the sweeper.
-TEST(OperatorTaskTest, ExpectedFailureARemovedMappingDelaysAnUnrelatedTermination) {
+TEST(OperatorTaskTest, ATerminationOvertakesRemovalsThatWaitForTheirRows) {
   Primary node;
   node.is_sweeping = true;
   node.executor.set_durable_batch(kMaxBatchIndex);
@@ -536,12 +536,57 @@ TEST(OperatorTaskTest, ExpectedFailureARemovedMappingDelaysAnUnrelatedTerminatio
   node.send_packet(500);
   node.send_packet(1000);
   auto removal = node.operator_task.change_settings(LogNode::get_initial_settings());
+  auto addition = node.operator_task.change_settings(settings);
   auto termination = node.operator_task.terminate_connections({{LogNode::get_key(1000)}});
-  node.run_steps(1000);
-  EXPECT_TRUE(is_connection_live(node, LogNode::get_key(1000))) << "the bug is fixed; invert this check";
-  EXPECT_EQ(node.run_request(std::move(removal)), "");
+  auto confirmation = node.operator_task.confirm_change(node.log.get_last_batch());
   EXPECT_EQ(node.run_request(std::move(termination)), "");
+  EXPECT_EQ(node.run_request(std::move(confirmation)), "");
   EXPECT_FALSE(is_connection_live(node, LogNode::get_key(1000)));
+  EXPECT_EQ(node.rows.get_policy().get_static_mappings().size(), 1U);
+  EXPECT_FALSE(is_ready(removal));
+  EXPECT_EQ(node.run_request(std::move(removal)), "");
+  // The changes of the policy keep their order.
+  EXPECT_EQ(node.run_request(std::move(addition)), "");
+  EXPECT_EQ(node.rows.get_policy().get_static_mappings().size(), 1U);
+}
+
+TEST(OperatorTaskTest, ConsecutiveRemovalsShareOneWaitForTheirRows) {
+  Primary node;
+  node.is_sweeping = true;
+  node.executor.set_durable_batch(kMaxBatchIndex);
+  const auto make_forward = [](std::uint16_t port) {
+    return nat::StaticMapping{
+        packet::Protocol::kUdp, {LogNode::kSubscriberAddress, port}, {LogNode::kExternalAddress, port}};
+  };
+  const auto add_forward = [&](std::uint16_t port) {
+    return node.operator_task.change_port_forwards(
+        [=](const nat::NatState& /*state*/, GroupTimeMs /*now*/, std::vector<nat::StaticMapping>& forwards) {
+          forwards.push_back(make_forward(port));
+        });
+  };
+  const auto remove_forward = [&](std::uint16_t port) {
+    return node.operator_task.remove_port_forwards(
+        [=](const nat::NatState& /*state*/, GroupTimeMs /*now*/, std::vector<nat::StaticMapping>& forwards) {
+          if (port == 0) throw InputError("invalid port");
+          std::erase(forwards, make_forward(port));
+        },
+        node.operator_task.get_epoch());
+  };
+  for (const std::uint16_t port : {500, 501, 502}) {
+    ASSERT_EQ(node.run_request(add_forward(port)), "");
+    node.send_packet(port);
+  }
+  auto first_removal = remove_forward(500);
+  auto invalid_removal = remove_forward(0);
+  auto second_removal = remove_forward(501);
+  auto addition = add_forward(503);
+  auto last_removal = remove_forward(503);
+  EXPECT_EQ(node.run_request(std::move(first_removal)), "");
+  EXPECT_EQ(std::ranges::count(node.rows.get_policy().get_static_mappings(), make_forward(501)), 0);
+  EXPECT_EQ(node.run_request(std::move(invalid_removal)), "invalid port");
+  for (auto* result : {&second_removal, &addition, &last_removal})
+    EXPECT_EQ(node.run_request(std::move(*result)), "");
+  EXPECT_EQ(node.rows.get_policy().get_static_mappings(), std::vector{make_forward(502)});
 }
 
 TEST(OperatorTaskTest, DemotionInterruptsATermination) {
