@@ -54,10 +54,12 @@ void WorkerObserver::capture_frames(std::span<const Frame> frames, bool is_recei
 void WorkerObserver::copy_frame(Frame frame, const ObservedFrame& observed, CapturedPacket packet) {
   packet.side = observed.side;
   packet.is_received = observed.is_received;
+  packet.datagram_hash = observed.fragment.datagram_hash;
   for (const std::shared_ptr<PacketCapture>& capture : captures_) {
     const CaptureFilter& filter = capture->get_filter();
-    if ((!filter.has_only_drops || packet.drop_reason != packet::DropReason::kNone) &&
-        filter.matches(observed))
+    if (filter.has_only_drops && packet.drop_reason == packet::DropReason::kNone) continue;
+    packet.is_tentative = !filter.matches(observed);
+    if (!packet.is_tentative || observed.fragment.lacks_ports)
       capture->add_packet(worker_index_, packet, frame);
   }
 }

@@ -11,11 +11,11 @@ namespace {
 
 // `frame.side` is the side on which the frame arrived, or would have.
 std::optional<packet::FlowKey> read_flow_key(const Frame& frame, FragmentPorts* fragment_ports,
-                                             MonotonicNs now_ns) {
+                                             MonotonicNs now_ns, ObservedFragment& fragment) {
   packet::Packet packet;
   const packet::DropReason reason = packet::parse_packet(frame, packet);
   if (reason == packet::DropReason::kNone) {
-    if (fragment_ports != nullptr) fragment_ports->match_fragment(frame, packet, now_ns);
+    if (fragment_ports != nullptr) fragment = fragment_ports->match_fragment(frame, packet, now_ns);
     packet::FlowKey quoted_key;
     const bool has_quote = packet.kind == packet::PacketKind::kIcmpError &&
                            packet::parse_icmp_error(frame, packet, quoted_key) == packet::DropReason::kNone;
@@ -58,30 +58,35 @@ void observe_ipv6_frame(const nat::Policy& policy, const Frame& frame, ObservedF
 
 }  // namespace
 
-void FragmentPorts::match_fragment(const Frame& frame, packet::Packet& packet, MonotonicNs now_ns) {
+ObservedFragment FragmentPorts::match_fragment(const Frame& frame, packet::Packet& packet,
+                                               MonotonicNs now_ns) {
   constexpr std::uint8_t kMaxAgeS = 2;
   const bool is_first = packet.kind == packet::PacketKind::kFirstFragment;
-  if (!is_first && packet.kind != packet::PacketKind::kLaterFragment) return;
+  if (!is_first && packet.kind != packet::PacketKind::kLaterFragment) return {};
   const packet::FlowKey datagram_key = packet::get_datagram_key(frame, packet);
   const std::uint64_t hash = XXH3_64bits_withSeed(&datagram_key, sizeof datagram_key, hash_key_);
   Relaxed<std::uint64_t>& word = entries_[hash % entries_.size()];
   const auto tag = static_cast<std::uint32_t>(hash >> 40);
   const auto time_s = static_cast<std::uint8_t>(now_ns / kSecondNs);
   packet::FlowKey& key = packet.flow.key;
-  if (is_first)
-    return word.set(std::bit_cast<std::uint64_t>(Entry{tag, time_s, key.local_port, key.remote_port}));
+  if (is_first) {
+    word.set(std::bit_cast<std::uint64_t>(Entry{tag, time_s, key.local_port, key.remote_port}));
+    return {hash};
+  }
   const auto entry = std::bit_cast<Entry>(word.get());
   // Another worker's step may have begun in a later second.
-  if (entry.tag != tag || static_cast<std::uint8_t>(time_s + 1 - entry.time_s) > kMaxAgeS + 1) return;
+  if (entry.tag != tag || static_cast<std::uint8_t>(time_s + 1 - entry.time_s) > kMaxAgeS + 1)
+    return {hash, /*lacks_ports=*/true};
   key.local_port = entry.local_port;
   key.remote_port = entry.remote_port;
+  return {hash};
 }
 
 ObservedFrame observe_frame(const nat::NatState& state, const nat::Policy* policy, Frame frame,
                             bool is_received, FragmentPorts* fragment_ports, MonotonicNs now_ns) {
   ObservedFrame observed{frame.side, is_received};
   if (!is_received) frame.side = get_opposite(frame.side);
-  observed.key = read_flow_key(frame, fragment_ports, now_ns);
+  observed.key = read_flow_key(frame, fragment_ports, now_ns, observed.fragment);
   if (observed.side == Side::kInside && observed.key) {
     observed.subscriber = nat::SubscriberId::from_address(observed.key->local_address);
   } else if (observed.side == Side::kInside && policy != nullptr) {
@@ -135,8 +140,10 @@ void PacketCapture::add_packet(std::size_t worker_index, CapturedPacket packet, 
   packet.captured_length = std::min(frame.length, filter_.snap_length);
   const std::uint64_t offset = ring.write_offset.load(std::memory_order_relaxed);
   const std::uint64_t end_offset = offset + sizeof packet + packet.captured_length;
-  if (end_offset - ring.read_offset.load(std::memory_order_acquire) > kRingBytes)
-    return ring.missed_count.add();
+  const std::uint64_t used_bytes = end_offset - ring.read_offset.load(std::memory_order_acquire);
+  // Other subscribers' fragments must not displace the packets that match.
+  if (packet.is_tentative && used_bytes > kRingBytes / 2) return;
+  if (used_bytes > kRingBytes) return ring.missed_count.add();
   ring.write_bytes(offset, get_object_bytes(packet));
   ring.write_bytes(offset + sizeof packet, {frame.data, packet.captured_length});
   ring.write_offset.store(end_offset, std::memory_order_release);
@@ -154,9 +161,34 @@ void PacketCapture::take_packets(const std::function<void(const CapturedPacket&,
       ring.read_bytes(offset + sizeof packet, bytes);
       offset += sizeof packet + bytes.size();
       ring.read_offset.store(offset, std::memory_order_release);
-      visit(packet, bytes);
+      packet.datagram_hash == 0 ? visit(packet, bytes) : take_fragment(packet, bytes, visit);
     }
   }
+}
+
+void PacketCapture::take_fragment(const CapturedPacket& packet, const std::vector<std::uint8_t>& bytes,
+                                  const std::function<void(const CapturedPacket&, Bytes)>& visit) {
+  constexpr MonotonicNs kPeriodNs = kSecondNs;
+  for (RecentFragments& fragments : recent_fragments_) {
+    if (packet.time_ns - fragments.start_ns >= 2 * kPeriodNs) fragments = {};
+  }
+  auto& [newer, older] = recent_fragments_;
+  if (packet.time_ns - newer.start_ns >= kPeriodNs || newer.size_bytes >= kRingBytes)
+    older = std::exchange(newer, {.start_ns = packet.time_ns});
+  const std::uint64_t hash = packet.datagram_hash;
+  if (packet.is_tentative && !newer.matched_hashes.contains(hash) && !older.matched_hashes.contains(hash)) {
+    newer.tentative_packets[hash].emplace_back(packet, bytes);
+    newer.size_bytes += sizeof packet + bytes.size();
+    return;
+  }
+  newer.matched_hashes.insert(hash);
+  newer.size_bytes += sizeof packet;
+  for (RecentFragments* fragments : {&older, &newer}) {
+    const auto entry = fragments->tentative_packets.extract(hash);
+    if (entry.empty()) continue;
+    for (const auto& [earlier, earlier_bytes] : entry.mapped()) visit(earlier, earlier_bytes);
+  }
+  visit(packet, bytes);
 }
 
 std::uint64_t PacketCapture::count_missed_packets() const {

@@ -2,6 +2,9 @@
 // and an admin thread reads the rings. A full ring loses the copy, so a slow reader delays no frame.
 #pragma once
 
+#include <unordered_map>
+#include <unordered_set>
+
 #include "base/endpoint_filter.h"
 #include "base/frame.h"
 #include "nat/subscriber_id.h"
@@ -9,6 +12,11 @@
 #include "packet/parse.h"
 
 namespace ftnat::datapath {
+
+struct ObservedFragment {
+  std::uint64_t datagram_hash = 0;  // 0 unless the frame is an IPv4 fragment.
+  bool lacks_ports = false;         // It is a later fragment, and this node has not seen the first one.
+};
 
 // What the diagnostics know of one frame.
 struct ObservedFrame {
@@ -18,6 +26,7 @@ struct ObservedFrame {
   std::optional<packet::FlowKey> key;
   std::optional<nat::SubscriberId> subscriber;
   std::optional<nat::SubscriberId> hairpin_peer;
+  ObservedFragment fragment;
 };
 
 // The ports of the last seconds' first fragments, for their later ones. Any thread may use it.
@@ -26,7 +35,7 @@ class FragmentPorts {
   explicit FragmentPorts(std::uint64_t hash_key) : hash_key_(hash_key) {}
 
   // Records those of a first fragment, and adds them to the key of a later one.
-  void match_fragment(const Frame& frame, packet::Packet& packet, MonotonicNs now_ns);
+  ObservedFragment match_fragment(const Frame& frame, packet::Packet& packet, MonotonicNs now_ns);
 
  private:
   struct Entry {
@@ -66,6 +75,10 @@ struct CapturedPacket {
   Side side = Side::kInside;
   bool is_received = true;
   packet::DropReason drop_reason = packet::DropReason::kNone;
+  // A fragment without ports that has not matched. It is captured only if another one of its datagram
+  // matches.
+  bool is_tentative = false;
+  std::uint64_t datagram_hash = 0;  // See ObservedFragment.
 };
 
 class PacketCapture {
@@ -79,7 +92,8 @@ class PacketCapture {
   // For that worker. It sets the two lengths of `packet`.
   void add_packet(std::size_t worker_index, CapturedPacket packet, Frame frame);
 
-  // For one other thread. Calls visit(packet, bytes) for each packet that was added before the call.
+  // For one other thread. Calls visit(packet, bytes) for each packet that was added before the call. A
+  // tentative one waits for at least a second, unless 2 MiB of fragments follow it.
   void take_packets(const std::function<void(const CapturedPacket&, Bytes)>& visit);
   // The packets that matched and found their ring full.
   [[nodiscard]] std::uint64_t count_missed_packets() const;
@@ -96,8 +110,21 @@ class PacketCapture {
     alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_offset{0};
   };
 
+  // The fragments of a period. Two such periods are kept.
+  struct RecentFragments {
+    std::unordered_set<std::uint64_t> matched_hashes;
+    std::unordered_map<std::uint64_t, std::vector<std::pair<CapturedPacket, std::vector<std::uint8_t>>>>
+        tentative_packets;
+    std::size_t size_bytes = 0;
+    MonotonicNs start_ns = 0;
+  };
+
+  void take_fragment(const CapturedPacket& packet, const std::vector<std::uint8_t>& bytes,
+                     const std::function<void(const CapturedPacket&, Bytes)>& visit);
+
   const CaptureFilter filter_;
   std::vector<Ring> rings_;
+  std::array<RecentFragments, 2> recent_fragments_;  // The newer is first. Owned by the reading thread.
 };
 
 }  // namespace ftnat::datapath

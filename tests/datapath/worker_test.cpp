@@ -712,6 +712,32 @@ TEST_P(WorkerTest, ACaptureOfASubscriberHasItsLaterFragmentsOnBothSides) {
   EXPECT_EQ(counts, (std::array<std::size_t, 2>{4, 4}));
 }
 
+TEST_P(WorkerTest, ACaptureOfASubscriberHasAFragmentThatPrecedesTheFirstOne) {
+  send_segments({packet::kTcpSyn});
+  const Endpoint external = test::read_translation({}, queue_.take_output().at(0).bytes).source;
+  const auto start_capture = [&](Ipv4Address address) {
+    const nat::SubscriberId subscriber = nat::SubscriberId::from_address(address);
+    return node_.workers.get_diagnostics().start_capture({.subscribers = std::pair(subscriber, subscriber)});
+  };
+  const auto capture = start_capture(kSubscriber);
+  const auto other_capture = start_capture({kSubscriber.value + 1});
+  const test::PacketSpec spec{
+      .source = {{0xC0000201}, 1000}, .destination = external, .payload = test::make_payload(24)};
+  const auto count_received_packets = [](PacketCapture& source) {
+    std::size_t count = 0;
+    source.take_packets(
+        [&](const CapturedPacket& packet, Bytes /*bytes*/) { count += packet.is_received ? 1 : 0; });
+    return count;
+  };
+  queue_.add_input({test::build_fragment_frame(spec, 16, SIZE_MAX), Side::kOutside});
+  send_segments({});
+  EXPECT_EQ(count_received_packets(*capture), 0U);
+  queue_.add_input({test::build_fragment_frame(spec, 0, 16), Side::kOutside});
+  send_segments({});
+  EXPECT_EQ(count_received_packets(*capture), 2U);
+  EXPECT_EQ(count_received_packets(*other_capture), 0U);
+}
+
 TEST_P(WorkerTest, AnOverloadEndsWithItsEpoch) {
   RequestServer& server = node_.worker.get_server();
   const std::vector<Request> requests(kMaxRequestsPerMessage);
