@@ -35,8 +35,24 @@ std::optional<nat::SettingsVersion> parse_settings_version(const nlohmann::json&
 // A later reload may have applied the new contents, and the old ones must not undo that.
 void check_file_unchanged(const std::filesystem::path& path, const std::string& text) {
   // A pipe can be read only once.
-  if (!std::filesystem::is_fifo(path) && read_input_file(path, config::kMaxFileBytes) != text)
+  if (!std::filesystem::is_fifo(path) && read_config_text(path) != text)
     throw std::runtime_error(path.string() + " has changed during the reload; repeat the command");
+}
+
+// In the form of a reply's "changes". The node's own address is among its "restart_keys".
+nlohmann::json describe_peer_changes(const std::vector<config::NodeConfig>& before,
+                                     const std::vector<config::NodeConfig>& after, NodeIndex self) {
+  const auto format_address = [](const config::NodeConfig& node) {
+    return fmt::format("{}:{}", node.host, node.port);
+  };
+  nlohmann::json changes = nlohmann::json::array();
+  for (std::size_t index = 0; index < std::min(before.size(), after.size()); ++index) {
+    if (index == self || format_address(before[index]) == format_address(after[index])) continue;
+    changes.push_back({{"key", fmt::format("node[{}].address", index)},
+                       {"before", format_address(before[index])},
+                       {"after", format_address(after[index])}});
+  }
+  return changes;
 }
 
 class StaleDigestError : public std::runtime_error {
@@ -233,15 +249,18 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
     // An IPv6 subscriber has no rows while all of its packets are dropped.
     const nlohmann::json drops = collect_drops(node_, forwarder_, address).at("drops");
     if (drops.empty()) throw;
-    throw InputError(fmt::format("{}; its last packet was dropped as {} at {}", error.what(),
-                                 drops[0].at("reason").get<std::string>(),
-                                 drops[0].at("last_time").get<std::string>()));
+    const std::string reason = drops[0].at("reason");
+    const std::string message = fmt::format("{}; its last packet was dropped as {} at {}", error.what(),
+                                            reason, drops[0].at("last_time").get<std::string>());
+    if (reason == packet::get_name(packet::DropReason::kNat64TableFull)) throw std::runtime_error(message);
+    throw InputError(message);
   }
   result.value.update(collect_drops(node_, forwarder_, address));
   return result.value;
 }
 
 const config::Config& AdminCommands::parse_file(const std::string& text) {
+  if (forwarder_.is_stopping()) throw NotPrimaryError("the node stops; nothing was applied");
   if (!pending_file_ || pending_file_->text != text)
     pending_file_ = ParsedFile{config::parse_config(text, node_.get_config().path), text};
   return pending_file_->config;
@@ -360,8 +379,8 @@ nlohmann::json AdminCommands::reload_pool(const nlohmann::json& request) {
 nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool is_dry_run) {
   std::unique_lock reload_lock(reload_mutex_);
   const config::Config& running = node_.get_config();
-  const std::string text = request.contains("text") ? request["text"].get<std::string>()
-                                                    : read_input_file(running.path, config::kMaxFileBytes);
+  const std::string text =
+      request.contains("text") ? request["text"].get<std::string>() : read_config_text(running.path);
   config::Config next = parse_file(text);
   const std::vector<std::string> restart_keys = reload_check_.check_own_file(next);
   if (!request.contains("text")) reload_check_.check_key_files(next.replication);
@@ -377,6 +396,8 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     requirements.erase("file_checksum");  // Each agent writes its own file.
   if (request.value("should_forward", false) || request.contains("file_version"))
     reply["peers"] = reload_check_.check_peers(forwarder_, peer_limits_, next.nodes, requirements);
+  if (!is_fleet_member_)
+    reply["peer_changes"] = describe_peer_changes(get_nodes(), next.nodes, node_.get_index());
   if (!request.contains("file_version")) reply["warnings"] = config::find_warnings(next);
   if (is_dry_run) {
     reload_lock.unlock();

@@ -5,6 +5,7 @@
 #include "admin/config_monitor.h"
 #include "admin/request_forwarder.h"
 #include "admin/request_order.h"
+#include "admin/unconfirmed_removals.h"
 #include "metrics/node_status.h"
 
 namespace ftnat::admin {
@@ -69,7 +70,7 @@ class AdminCommands {
   // Has the primary run one of the next two.
   nlohmann::json request_mapping_change(const nlohmann::json& request);
   nlohmann::json add_mapping(const nlohmann::json& request);
-  // The reply has "mapping" only if there was one.
+  // The reply has "mapping" only if there was one, and "is_repetition" if it confirms a removal that failed.
   nlohmann::json remove_mapping(const nlohmann::json& request);
   // Returns once the change is visible and durable. Several can wait for that together.
   void change_port_forwards(const nlohmann::json& request, primary::PortForwardEdit edit);
@@ -140,6 +141,7 @@ class AdminCommands {
       GUARDED_BY(nodes_mutex_);  // With the peer addresses of the last reload.
   RequestOrder foreign_address_order_;
   RequestOrder peer_address_order_;
+  UnconfirmedRemovals unconfirmed_removals_;  // Those that this node has received, or run as the primary.
   PeerLimits peer_limits_;
   std::mutex minimum_level_mutex_;
   // The nat.max_connections of this node's start, while the group has the other one of that time. Otherwise

@@ -43,6 +43,7 @@ nlohmann::json AdminCommands::list_counters(const nlohmann::json& request, const
   std::uint64_t count = 0;
   fmt::memory_buffer line;
   for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
+    check_client();
     std::vector<SubscriberCounters> rows;
     node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
       rows = read_counters(state, policy, index);

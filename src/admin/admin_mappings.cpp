@@ -52,10 +52,16 @@ nlohmann::json AdminCommands::request_mapping_change(const nlohmann::json& reque
       if (requested.external.port == 0 && attempt < kPortChoiceAttemptCount) continue;
       if (!history.was_interrupted) throw;
       throw std::runtime_error(describe_failed_repetition(error.what()));
+    } catch (const std::runtime_error&) {
+      if (is_removal) unconfirmed_removals_.add_removal(requested);
+      throw;
     }
   }
-  // The interrupted attempt may have removed it.
-  if (!reply.contains("mapping") && !history.was_interrupted) {
+  if (!is_removal) return reply;
+  // An earlier command, or the interrupted attempt, may have removed it.
+  const bool is_repetition = reply.erase("is_repetition") != 0;
+  if (!unconfirmed_removals_.confirm_removal(requested) && !is_repetition && !reply.contains("mapping") &&
+      !history.was_interrupted) {
     throw InputError(fmt::format("no port forward has {} {}; see `ftnat mapping list`",
                                  packet::get_name(requested.protocol),
                                  nat::format_mapping_side(requested, Side::kOutside)));
@@ -73,7 +79,9 @@ void AdminCommands::change_port_forwards(const nlohmann::json& request, primary:
   check_client();
   ++reload_count_;
   const std::shared_future<void> change =
-      task.change_port_forwards(std::move(edit), request.value("end_connections", false), epoch);
+      request.at("command") == "remove_mapping"
+          ? task.remove_port_forwards(std::move(edit), epoch)
+          : task.change_port_forwards(std::move(edit), request.value("end_connections", false), epoch);
   reload_lock.unlock();
   task.wait_for_change(change);
 }
@@ -102,13 +110,13 @@ nlohmann::json AdminCommands::add_mapping(const nlohmann::json& request) {
 nlohmann::json AdminCommands::remove_mapping(const nlohmann::json& request) {
   const nat::StaticMapping requested = parse_removed_mapping(request);
   const auto reply = std::make_shared<nlohmann::json>(nlohmann::json::object());
-  change_port_forwards(request, [request, requested, reply](const nat::NatState& state, GroupTimeMs /*now*/,
-                                                            std::vector<nat::StaticMapping>& forwards) {
+  const auto edit = [request, requested, reply](const nat::NatState& state, GroupTimeMs /*now*/,
+                                                std::vector<nat::StaticMapping>& forwards) {
     const nat::StaticMapping* mapping = state.get_policy().get_static_index().find_mapping(
         Side::kOutside, requested.protocol, requested.external);
     if (mapping == nullptr) return;
     check_repetition(request, state.get_policy());
-    if (std::erase(forwards, *mapping) == 0) {
+    if (std::ranges::count(state.get_policy().get_data().port_forwards, *mapping) == 0) {
       throw InputError(fmt::format("{} is in the configuration file; remove it there, and reload",
                                    nat::describe_mapping(*mapping)));
     }
@@ -116,8 +124,16 @@ nlohmann::json AdminCommands::remove_mapping(const nlohmann::json& request) {
       throw InputError(fmt::format("the port forward is {}; name its whole external range",
                                    nat::describe_mapping(*mapping)));
     }
+    std::erase(forwards, *mapping);
     (*reply)["mapping"] = describe_static_mapping(*mapping, /*is_port_forward=*/true);
-  });
+  };
+  try {
+    change_port_forwards(request, edit);
+  } catch (const primary::NotDurableError&) {
+    if (reply->contains("mapping")) unconfirmed_removals_.add_removal(requested);
+    throw;
+  }
+  if (unconfirmed_removals_.confirm_removal(requested)) (*reply)["is_repetition"] = true;
   if (reply->contains("mapping")) log_info("removed the port forward {}", reply->at("mapping").dump());
   return *reply;
 }

@@ -2,6 +2,7 @@
 
 #include "admin/admin_queries.h"
 #include "admin/pending_terminations.h"
+#include "admin/request_forwarder.h"
 #include "admin/row_removal.h"
 #include "base/logging.h"
 
@@ -107,6 +108,7 @@ nlohmann::json list_connections(NodeControl& node, const nlohmann::json& request
   bool needs_another_scan = false;
   int scan_count = 1;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && count < limit;) {
+    check_client();
     QueryResult<std::vector<ListedConnection>> found;
     GroupTimeMs now_ms = 0;
     const auto version =

@@ -2,7 +2,9 @@
 
 #include <xxhash.h>
 
+#include "admin/all_nodes.h"
 #include "admin/early_announcement.h"
+#include "base/detached_operation.h"
 #include "base/errors.h"
 #include "base/files.h"
 #include "config/host_check.h"
@@ -168,6 +170,21 @@ void ReloadCheck::check_requirements(const nlohmann::json& request) const {
   }
 }
 
+std::string read_config_text(const std::filesystem::path& path) {
+  // The error is text, since ThreadSanitizer cannot see the reference count of a shared exception.
+  auto result = start_detached_operation([path]() -> std::pair<std::string, std::string> {
+    try {
+      return {read_input_file(path, config::kMaxFileBytes), ""};
+    } catch (const InputError& error) {
+      return {"", error.what()};
+    }
+  });
+  wait_with_checks(result, check_client);
+  auto [text, error_message] = result.get();
+  if (!error_message.empty()) throw InputError(error_message);
+  return std::move(text);
+}
+
 nlohmann::json ReloadCheck::answer_request(const nlohmann::json& request) const {
   check_requirements(request);
   const std::filesystem::path& path = node_.get_config().path;
@@ -175,7 +192,7 @@ nlohmann::json ReloadCheck::answer_request(const nlohmann::json& request) const 
   if (!request.contains("file_checksum")) return reply;
   if (std::filesystem::is_fifo(path)) return reply;  // A pipe can be read only once.
   try {
-    const std::string text = read_input_file(path, config::kMaxFileBytes);
+    const std::string text = read_config_text(path);
     if (request.at("file_checksum") == compute_file_checksum(text)) return reply;
     const config::Config file = config::parse_config(text, path);
     reply["has_same_settings"] = request.at("settings_digest") == config::compute_settings_digest(file.nat);

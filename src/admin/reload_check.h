@@ -43,4 +43,7 @@ class ReloadCheck {
   const std::optional<peer::KeyRing> running_keys_;  // Empty if the node runs without one.
 };
 
+// For a request: reads the configuration file. Throws as check_client() does, even if the read hangs.
+std::string read_config_text(const std::filesystem::path& path);
+
 }  // namespace ftnat::admin

@@ -83,6 +83,15 @@ RequestForwarder::~RequestForwarder() {
   node_.set_admin_channel_handler({});
 }
 
+void RequestForwarder::begin_stop() {
+  if (!is_stopping()) stop_deadline_ns_.set(clock_.get_monotonic_ns() + kChannelStopTimeoutNs);
+}
+
+void RequestForwarder::check_stop_deadline() const {
+  if (is_stopping() && clock_.get_monotonic_ns() >= stop_deadline_ns_.get())
+    throw NotPrimaryError("the node stops");
+}
+
 nlohmann::json RequestForwarder::run_request(nlohmann::json request, bool is_read_only,
                                              const AdminLineSink& write_line,
                                              const std::function<void()>& check_request,
@@ -155,7 +164,8 @@ peer::BlockingBulkChannel RequestForwarder::wrap_channel(std::unique_ptr<group::
   const MonotonicNs deadline_ns = get_monotonic_ns() + timeout_ns;
   return peer::BlockingBulkChannel(std::move(channel), [this, peer, deadline_ns, stop_token] {
     if (stop_token.stop_requested()) throw std::runtime_error("the node stops");
-    return !is_stopping_.get() && !has_client_disconnected() && get_monotonic_ns() < deadline_ns &&
+    check_stop_deadline();
+    return !has_client_disconnected() && get_monotonic_ns() < deadline_ns &&
            node_.get_member_status().peers[peer].is_reachable;
   });
 }
@@ -226,6 +236,7 @@ BatchIndex RequestForwarder::get_policy_batch() const {
 void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer) try {
   peer::BlockingBulkChannel blocking_channel = wrap_channel(std::move(channel), peer);
   const AdminLineSink write_line = [&](std::string_view line) {
+    check_stop_deadline();
     blocking_channel.send(get_line_bytes(line));
     if (line == kAnnouncementPrefix) blocking_channel.receive();
   };
@@ -239,8 +250,8 @@ void RequestForwarder::serve_request(std::unique_ptr<group::BulkChannel> channel
     return request;
   };
   write_line(std::to_string(get_policy_batch().get_value()));
-  write_line(format_admin_line(
-      answer_admin_request(read_request, handler_, write_line, [this] { return is_stopping(); })));
+  blocking_channel.send(get_line_bytes(format_admin_line(
+      answer_admin_request(read_request, handler_, write_line, [this] { return is_stopping(); }))));
 } catch (const std::runtime_error& error) {
   log_warning("the reply to a command from node {} failed: {}", node_.get_config().nodes[peer].name,
               error.what());

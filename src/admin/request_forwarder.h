@@ -23,6 +23,8 @@ namespace ftnat::admin {
 
 constexpr std::uint8_t kAdminChannelTag = 3;
 constexpr MonotonicNs kRequestTimeoutNs = 110 * kSecondNs;  // Less than the command line's timeout.
+// A stop leaves the running requests this long to send or receive their last line.
+constexpr MonotonicNs kChannelStopTimeoutNs = 250 * kMillisecondNs;
 
 // Throws if has_client_disconnected(): an abandoned command must not undo a later one. The error is a
 // NotPrimaryError, so that a peer repeats its request on the next primary.
@@ -51,7 +53,7 @@ class RequestForwarder {
   // `handler` runs a request on this node, also for a peer.
   RequestForwarder(NodeControl& node, AdminHandler handler, StateDescriber describe_state,
                    const Clock& clock = kSystemClock);
-  // Waits for the peers' running requests, except those whose channel makes no progress.
+  // Waits for the peers' running requests; see begin_stop().
   ~RequestForwarder();
 
   // For any admin thread. Repeats `request` after each NotPrimaryError, with its "limit" reduced by the lines
@@ -71,24 +73,27 @@ class RequestForwarder {
                               const std::stop_token& stop_token = {},
                               const std::function<void()>& check_request = check_client,
                               BatchIndex* policy_batch = nullptr);
-  // Refuses the peers' new requests, and ends the waits of their running ones.
-  void begin_stop() { is_stopping_.set(true); }
-  [[nodiscard]] bool is_stopping() const { return is_stopping_.get(); }
+  // Refuses the peers' new requests, and ends the waits of their running ones. After kChannelStopTimeoutNs,
+  // no channel waits or carries a listing any more.
+  void begin_stop();
+  [[nodiscard]] bool is_stopping() const { return stop_deadline_ns_.get() != 0; }
 
  private:
   // The channel may be silent for the whole time of a request, while `peer` answers heartbeats. Once the
-  // client is gone or the node stops, a group::BulkTimeout applies.
+  // client is gone, a group::BulkTimeout applies.
   peer::BlockingBulkChannel wrap_channel(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer,
                                          MonotonicNs timeout_ns = kRequestTimeoutNs,
                                          const std::stop_token& stop_token = {});
+  // Throws NotPrimaryError once kChannelStopTimeoutNs has passed since begin_stop().
+  void check_stop_deadline() const;
   [[nodiscard]] BatchIndex get_policy_batch() const;
   void serve_request(std::unique_ptr<group::BulkChannel> channel, NodeIndex peer);
 
   NodeControl& node_;
   const AdminHandler handler_;
   const StateDescriber describe_state_;
-  const Clock& clock_;  // For run_request().
-  Relaxed<bool> is_stopping_;
+  const Clock& clock_;                            // For run_request() and the stop.
+  Relaxed<MonotonicNs> stop_deadline_ns_;         // 0 until begin_stop().
   std::vector<std::future<void>> peer_requests_;  // Owned by the bulk thread.
 };
 

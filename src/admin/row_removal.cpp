@@ -20,6 +20,7 @@ std::vector<packet::FlowKey> find_ended_keys(const NodeControl& node, const Insi
   std::vector<packet::FlowKey> keys;
   bool has_live_row = false;
   for (std::uint32_t slot = 0, end_slot = 1; slot < end_slot && !has_live_row; slot += kScanSlotCount) {
+    if (has_client_disconnected()) return {};
     node.read_state([&](const nat::NatState& state, const nat::Policy& /*policy*/) {
       end_slot = state.get_connection_end_slot();
       for (std::uint32_t index = slot; index < std::min(end_slot, slot + kScanSlotCount); ++index) {

@@ -21,6 +21,7 @@ void scan_state(NodeControl& node, const std::function<std::uint32_t(const nat::
   std::uint32_t position = 0;
   std::uint32_t end = 1;
   while (position < end) {
+    check_client();
     node.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
       end = count_positions(policy);
       for (const std::uint32_t step_end = std::min(end, position + step_count); position < step_end;

@@ -36,7 +36,7 @@ LookupQuery parse_lookup_query(const LookupRequest& request) {
     check_protocol_port(request.protocol, endpoint->port);
     query.external = *endpoint;
   } else {
-    throw InputError(fmt::format("expected ADDRESS:PORT, ADDRESS or --subscriber ADDRESS, found \"{}\"",
+    throw InputError(fmt::format("expected ADDRESS:PORT, ADDRESS or --subscriber ADDRESS, found {:?}",
                                  request.endpoint + request.subscriber));
   }
   return query;

@@ -245,7 +245,7 @@ WallTimeRange parse_wall_time(const std::string& text) try {
   return parse_calendar_time(normalized,
                              is_match(normalized, R"((?:[a-z]{3}, )?\d\d? [a-z]{3} \d+ [\d:]+ [a-z]+)"));
 } catch (const InputError& error) {
-  throw InputError(fmt::format("invalid time \"{}\": {}", text.substr(0, kMaxTextBytes), error.what()));
+  throw InputError(fmt::format("invalid time {:?}: {}", text.substr(0, kMaxTextBytes), error.what()));
 }
 
 }  // namespace ftnat::audit

@@ -20,7 +20,7 @@ std::string_view describe_drop_reason(std::string_view reason) {
       {kConnectionRate, "the subscriber exceeds max_connection_rate_per_subscriber"},
       {kAddressExhausted, "the subscriber's external address has no free port block; see `ftnat pool`"},
       {kPoolExhausted, "no address of the pool has a free port block; see `ftnat pool`"},
-      {kAddressDraining, "the mapping is on an address that a reload has removed"},
+      {kAddressDraining, "the mapping is on an address that a reload has removed or excluded"},
       {kTableFull, "the group has reached nat.max_connections"},
       {kTooBig, "the packet exceeds inside_mtu or outside_mtu, and has the Don't Fragment bit"},
       {kTtlExpired, "the packet's TTL ran out, as in a traceroute or a routing loop"},

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "audit/audit_file.h"
 #include "audit/audit_group.h"
 #include "audit/lookup_request.h"
 #include "base/address_set.h"
@@ -227,7 +228,16 @@ ShardResults look_up_in_fleet(const LookupArguments& options, const audit::Looku
 
 ShardResults look_up_in_trails(const LookupArguments& options, const audit::LookupQuery& query) {
   if (!options.fleet_path.empty()) return look_up_in_fleet(options, query);
-  if (!options.directory.empty()) return {{"", wait_for_answer({options.directory}, query)}};
+  if (!options.directory.empty()) {
+    const std::filesystem::path trail = options.directory / audit::kAuditDirectoryName;
+    if (std::error_code error;
+        std::filesystem::is_directory(trail, error) && audit::list_audit_files(options.directory).empty()) {
+      throw InputError(
+          fmt::format("--directory: {} has no audit file; expected an audit directory, such as {}",
+                      options.directory.string(), trail.string()));
+    }
+    return {{"", wait_for_answer({options.directory}, query)}};
+  }
   const config::Config config = config::load_node_list(options.common.config_path);
   const TrailDirectories directories = find_node_trails(config, options.common.node_name);
   TrailOwners owners;

@@ -18,7 +18,8 @@ struct MappingArguments {
 
 void print_mapping_change(const MappingArguments& options, std::string_view verb, nlohmann::json reply) {
   if (options.common.is_json) return print_json(reply);
-  if (!reply.contains("mapping")) return fmt::print("{} {} {}\n", verb, options.protocol, options.external);
+  if (!reply.contains("mapping"))
+    return fmt::print("No port forward has {} {} now\n", options.protocol, options.external);
   const nlohmann::json& mapping = reply["mapping"];
   fmt::print("{} {} {} -> {}\n", verb, format_cell(mapping["protocol"]), format_cell(mapping["external"]),
              format_cell(mapping["inside"]));

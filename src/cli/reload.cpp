@@ -34,6 +34,8 @@ void print_changes(const nlohmann::json& changes, std::size_t change_count) {
 void print_reply(const nlohmann::json& reply) {
   fmt::print("{}: {} {}\n", format_cell(reply["node"]), format_cell(reply["path"]), describe_outcome(reply));
   if (reply.contains("changes")) print_changes(reply["changes"], reply["change_count"]);
+  if (const nlohmann::json changes = reply.value("peer_changes", nlohmann::json::array()); !changes.empty())
+    print_changes(changes, changes.size());
   for (const nlohmann::json& peer : reply.value("peers", nlohmann::json::array())) {
     if (peer.contains("error"))
       fmt::print("  Node {} and its file were not checked: {}\n", format_cell(peer["node"]),

@@ -22,11 +22,14 @@ struct PrimaryNode final : NodeControl {
     status.role = group::Role::kPrimary;
     status.primary = 0;
     status.epoch = epoch;
+    status.peers[1].is_reachable = true;
     return status;
   }
-  void set_admin_channel_handler(transfer::BulkServer::Handler /*handler*/) override {}
+  void set_admin_channel_handler(transfer::BulkServer::Handler handler) override {
+    channel_handler = std::move(handler);
+  }
 
-  [[nodiscard]] const config::Config& get_config() const override { std::abort(); }
+  [[nodiscard]] const config::Config& get_config() const override { return config; }
   [[nodiscard]] const port::TrafficPort& get_port() const override { std::abort(); }
   [[nodiscard]] NodeStatistics get_statistics() const override { std::abort(); }
   [[nodiscard]] GroupTimeMs get_group_time() const override { std::abort(); }
@@ -51,7 +54,61 @@ struct PrimaryNode final : NodeControl {
   primary::OperatorTask& get_operator_task() override { std::abort(); }
 
   Epoch epoch = 1;
+  const config::Config config{.nodes = std::vector<config::NodeConfig>(kGroupSize)};
+  transfer::BulkServer::Handler channel_handler;
 };
+
+// A peer that sends one request, and takes wait_count waits to read each message. It always makes progress.
+struct SlowReaderChannel final : group::BulkChannel {
+  SlowReaderChannel(ManualClock& clock, int wait_count) : clock(clock), wait_count(wait_count) {}
+
+  bool try_send(Bytes /*message*/) override {
+    remaining_wait_count = wait_count;
+    return true;
+  }
+  bool try_flush() override { return remaining_wait_count == 0; }
+  std::optional<Bytes> try_receive() override {
+    const std::string_view text = std::exchange(request, {});
+    return Bytes(reinterpret_cast<const std::uint8_t*>(text.data()), text.size());
+  }
+  [[nodiscard]] std::uint64_t get_progress_count() const override { return clock.now_ns.get_value(); }
+  void wait_until_ready(MonotonicNs timeout_ns) override {
+    clock.now_ns += timeout_ns;
+    --remaining_wait_count;
+  }
+
+  ManualClock& clock;
+  const int wait_count;
+  int remaining_wait_count = 0;
+  std::string_view request = R"({"command": "connections"})";
+};
+
+TEST(RequestForwarder, AStopEndsAPeersListingHoweverFastThatIsRead) {
+  for (const int wait_count : {0, 1, 1000}) {
+    PrimaryNode node;
+    ManualClock clock;
+    MonotonicNs stop_ns = 0;
+    std::promise<void> stop_promise;
+    std::future<void> stop_future = stop_promise.get_future();
+    {
+      RequestForwarder forwarder(
+          node,
+          [&](const nlohmann::json& /*request*/, const AdminLineSink& write_line) {
+            forwarder.begin_stop();
+            stop_ns = clock.now_ns;
+            stop_promise.set_value();
+            for (int count = 0; count < 10'000; ++count, clock.now_ns += kMillisecondNs) write_line("{}");
+            return nlohmann::json();
+          },
+          [] { return nlohmann::json(); }, clock);
+      node.channel_handler(std::make_unique<SlowReaderChannel>(clock, wait_count),
+                           std::array<std::uint8_t, 2>{kAdminChannelTag, 1});
+      stop_future.wait();
+    }
+    EXPECT_GE(clock.now_ns - stop_ns, kChannelStopTimeoutNs) << wait_count;
+    EXPECT_LT(clock.now_ns - stop_ns, 2 * kChannelStopTimeoutNs) << wait_count;
+  }
+}
 
 // Runs a termination whose attempts take a minute each. An election ends all but the fifth.
 void run_slow_termination(bool writes_lines) {

@@ -1,15 +1,18 @@
 // The admin commands over HTTPS, with curl as the client.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <future>
+#include <list>
 
 #include "api/https_server.h"
 #include "base/files.h"
 #include "base/socket.h"
 #include "peer/shared_key.h"
 #include "tests/base/free_port.h"
-#include "tests/operations/running_group.h"
+#include "tests/operations/stop_deadline.h"
 
 namespace ftnat {
 namespace {
@@ -297,6 +300,90 @@ TEST_F(OperationsApi, AClientThatDoesNotReadDoesNotDelayTheServersStop) {
   }));
   auto stop = std::async(std::launch::async, [&] { server.reset(); });
   EXPECT_EQ(stop.wait_for(std::chrono::seconds(kHangTimeoutS)), std::future_status::ready);
+}
+
+// Every command runs on the nodes a and c, through the API and the admin socket, and no client reads its
+// reply. Node c holds back a part of each request that it forwards.
+class OperationsApiStop : public OperationsApi {
+ protected:
+  // `delayed_part` is for the file of delaying_node.
+  MonotonicNs measure_stop_beside_commands(NodeIndex stopped, const std::string& delayed_part) {
+    const std::string hold_path = config_.path.string() + ".hold";
+    std::filesystem::remove(hold_path);
+    if (!nodes_[0]->is_running()) start_node(0);
+    EXPECT_EQ(nodes_[2]->stop(kHangTimeoutS * 1000), 0);
+    std::filesystem::remove(config_.path.string() + ".held");
+    nodes_[2] = std::make_unique<ChildProcess>(
+        std::vector<std::string>{FTNAT_DELAYING_NODE, config_.path, "c"}, get_path("nodes.log"));
+    wait_until_protected();
+    EXPECT_TRUE(wait_until([&] { return run_command({"switchover", "--to", "a"}).exit_code == 0; }));
+    send_datagrams(make_requests(0, 256), Side::kInside);
+    for (const NodeIndex node : {0, 2}) wait_for_api(node);
+    const json paths = run_curl(0, "/openapi.json", {}).body.at("paths");
+    std::ofstream(hold_path) << "command " << delayed_part;
+    std::list<ChildProcess> api_clients;
+    std::vector<admin::AdminConnection> admin_clients;
+    for (const NodeIndex node : {0, 2}) {
+      for (const auto& [path, methods] : paths.items()) {
+        if (!methods.contains("post")) continue;
+        const std::string command = methods["post"].at("operationId");
+        json request = kMembers.at(command);
+        api_clients.emplace_back(std::vector<std::string>{
+            "curl", "--silent", "--noproxy", "*", "--output", "/dev/null", "--limit-rate", "1", "--cacert",
+            get_path("ca.pem"), "--cert", get_path("client.pem"), "--key", get_path("client.key"), "--json",
+            request.dump(), "https://" + config_.nodes[node].api_address + path});
+        request.update({{"command", command}, {"should_forward", true}});
+        admin_clients.push_back(
+            admin::AdminConnection::connect(config_.nodes[node].admin_socket, kHangTimeoutS * 1000));
+        admin_clients.back().write_line(admin::format_admin_line(request));
+        admin_clients.back().flush();
+      }
+    }
+    EXPECT_TRUE(wait_until([&] { return std::filesystem::exists(config_.path.string() + ".held"); }));
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));  // For the other requests.
+    return measure_stop_ns(config_, nodes_, {stopped});
+  }
+
+  inline static const json kMembers = json::parse(R"({
+    "status": {"node": "b"}, "connections": {"end": true, "all": true}, "subscriber": {"address": "100.64.0.1"},
+    "explain": {"protocol": "udp", "inside": "100.64.0.1:1", "remote": "198.19.0.1:443"},
+    "subscribers": {"sort": "bytes_per_s"}, "pool": {}, "capture": {"seconds": 100},
+    "add_mapping": {"protocol": "udp", "inside": "100.64.0.1:5000", "end_connections": true},
+    "remove_mapping": {"protocol": "udp", "external": "203.0.113.1:500"}, "mappings": {},
+    "deterministic": {"address": "100.64.0.1"}, "counters": {}, "lookup": {"remote": "198.19.0.1", "at": "now"},
+    "config": {}, "reload": {}, "reload_dry_run": {}, "switchover": {"target": "a"}, "upgrade_status": {},
+    "finalize_upgrade": {}, "recover": {}})");
+};
+
+TEST_F(OperationsApiStop, NoCommandDelaysThePrimary) {
+  start_group();
+  expect_prompt_stop([&] { return measure_stop_beside_commands(0, "request"); });
+}
+
+TEST_F(OperationsApiStop, NoCommandDelaysTheNodeThatHasForwardedIt) {
+  start_group();
+  expect_prompt_stop([&] { return measure_stop_beside_commands(2, "reply"); });
+}
+
+TEST_F(OperationsApiStop, AReloadWhoseReadHangsDoesNotDelayIt) {
+  start_group();
+  expect_prompt_stop([&] {
+    if (!nodes_[0]->is_running()) start_node(0);
+    wait_until_protected();
+    EXPECT_EQ(mkfifo(get_path("fifo").c_str(), 0600), 0);
+    std::filesystem::rename(get_path("fifo"), config_.path);
+    auto client = admin::AdminConnection::connect(config_.nodes[0].admin_socket, kHangTimeoutS * 1000);
+    client.write_line(R"({"command": "reload"})");
+    client.flush();
+    FileDescriptor writer;  // It opens only once the node reads.
+    EXPECT_TRUE(wait_until([&] {
+      writer = FileDescriptor(open(config_.path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+      return writer.is_open();
+    }));
+    const MonotonicNs stop_ns = measure_stop_ns(config_, nodes_, {0});
+    write_config();
+    return stop_ns;
+  });
 }
 
 TEST_F(OperationsApi, ACaptureReportsThatAStopHasCutItShort) {

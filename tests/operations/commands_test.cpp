@@ -154,6 +154,7 @@ TEST_F(Operations, ReloadAdmitsReplacementAtNewAddress) {
       wait_until([&] { return run_command({"status"}).output.find(": degraded: ") != std::string::npos; }));
   config_.nodes[replaced].host = find_free_address().host;
   write_config();
+  expect_output({"reload", "--dry-run"}, 0, fmt::format("~ node[{}].address: ", replaced));
   expect_output({"reload"}, 0, "applied to the group");
   start_node(replaced);
   wait_until_protected();

@@ -109,6 +109,18 @@ TEST_F(LookupCommand, FindsPortsAddressesAndSubscribersInEveryShard) {
             "0 south:100.64.1.1");
 }
 
+TEST_F(LookupCommand, AnErrorShowsInvisibleBytesAndAMistakenDirectory) {
+  EXPECT_THAT(run_lookup({"203.0.113.0:1030\r", "--at", "now"}).output,
+              testing::HasSubstr(R"("203.0.113.0:1030\r")"));
+  EXPECT_THAT(run_lookup({"203.0.113.0:1030", "--at", "\uFEFFnow"}).output,
+              testing::HasSubstr(R"("\ufeffnow")"));
+  const std::filesystem::path member = data_directory_ / "m2/north/member-4";
+  const CommandResult result = run_program(
+      {FTNAT_PROGRAM, "lookup", "203.0.113.0:1030", "--at", "@1700000015", "--directory", member});
+  EXPECT_EQ(result.exit_code, 2);
+  EXPECT_THAT(result.output, testing::HasSubstr((member / "audit").string()));
+}
+
 TEST_F(LookupCommand, AMissingShardMakesEveryAnswerUncertainExceptAHolder) {
   std::filesystem::remove_all(data_directory_ / "m1/south");
   EXPECT_EQ(summarize_lookup({"203.0.113.0:1030", "--at", "@1700000015"}), "0 north:100.64.0.1");

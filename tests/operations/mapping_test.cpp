@@ -3,7 +3,7 @@
 
 #include "audit/wall_time.h"
 #include "nat/policy/static_mappings.h"
-#include "tests/operations/running_group.h"
+#include "tests/operations/stop_deadline.h"
 
 namespace ftnat {
 namespace {
@@ -36,17 +36,38 @@ class OperationsMappings : public RunningGroup {
 // Without replicas, the removal would wait for 20 s.
 TEST_F(OperationsMappings, ARunningRemovalDoesNotDelayAStop) {
   start_group();
-  EXPECT_THAT(run_mapping_command({"add", "udp", "100.64.0.1:5000", "203.0.113.1:500"}), HasSubstr("Added"));
-  const Endpoint external = parse_endpoint("203.0.113.1:500").value();
-  ASSERT_EQ(find_receiver(external, true), kForwardedEndpoint);
-  const auto removal = std::async(std::launch::async, [&] {
-    return run_command({"mapping", "remove", "udp", "203.0.113.1:500"});
+  std::uint16_t port = 500;
+  expect_prompt_stop([&] {
+    for (NodeIndex index = 0; index < kGroupSize; ++index) {
+      if (!nodes_[index]->is_running()) start_node(index);
+    }
+    wait_until_protected();
+    const Endpoint external{parse_address("203.0.113.1").value(), ++port};
+    const Endpoint inside{kForwardedEndpoint.address, port};
+    EXPECT_THAT(run_mapping_command({"add", "udp", to_string(inside), to_string(external)}),
+                HasSubstr("Added"));
+    EXPECT_EQ(find_receiver(external, true), inside);
+    const auto removal = std::async(std::launch::async, [&] {
+      return run_command({"mapping", "remove", "udp", to_string(external)});
+    });
+    EXPECT_TRUE(wait_until([&] { return !find_receiver(external, false); }));
+    return measure_stop_ns(config_, nodes_, {0, 1, 2});
   });
-  ASSERT_TRUE(wait_until([&] { return !find_receiver(external, false); }));
-  const MonotonicNs start_ns = get_monotonic_ns();
-  for (const auto& node : nodes_) node->send_signal(SIGTERM);
-  for (const auto& node : nodes_) EXPECT_EQ(node->wait_for_exit(kHangTimeoutS * 1000), 0);
-  EXPECT_LT(get_monotonic_ns() - start_ns, (is_quiet_host() ? 2 : 15) * kSecondNs);
+}
+
+// The paused replicas confirm nothing, so the removal fails with an unknown outcome.
+TEST_F(OperationsMappings, TheRepetitionOfAFailedRemovalSucceedsOnce) {
+  start_group();
+  EXPECT_THAT(run_mapping_command({"add", "udp", "100.64.0.1:5000", "203.0.113.1:500"}), HasSubstr("Added"));
+  const std::vector<std::string> arguments = {"remove", "udp", "203.0.113.1:500", "--node", "a"};
+  for (const NodeIndex index : {1, 2}) nodes_[index]->send_signal(SIGSTOP);
+  EXPECT_THAT(run_mapping_command(arguments, 1), testing::Not(HasSubstr("Removed")));
+  for (const NodeIndex index : {1, 2}) nodes_[index]->send_signal(SIGCONT);
+  wait_until_protected();
+  // Whatever that outcome was, the forward is gone after this.
+  std::ignore = run_command({"mapping", "remove", "udp", "203.0.113.1:500", "--node", "b"});
+  EXPECT_EQ(run_mapping_command(arguments), "No port forward has udp 203.0.113.1:500 now\n");
+  EXPECT_THAT(run_mapping_command(arguments, 2), HasSubstr("no port forward has"));
 }
 
 TEST_F(OperationsMappings, AForwardIsAddedListedKeptAndRemoved) {
