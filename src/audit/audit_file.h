@@ -25,6 +25,13 @@ enum class FileDefect : std::uint8_t {
 };
 
 struct AuditFile {
+  // That of the span that has `batch`.
+  [[nodiscard]] ClockError find_clock_error(BatchIndex batch) const {
+    const auto span =
+        std::ranges::lower_bound(spans, batch, {}, [](const AuditSpan& entry) { return entry.last.batch; });
+    return span == spans.end() ? ClockError::kUnmeasured : span->clock_error;
+  }
+
   std::filesystem::path path;
   std::vector<AuditSpan> spans;  // Empty if the file is gone, unreadable, or sealed and damaged.
   std::vector<AuditRecord> records;

@@ -37,7 +37,7 @@ bool is_folding_lossy(const AuditHistory& history, const AuditTimeline& timeline
 }
 
 // The allocations in force after `last`, if `joined` has records up to there that `group` lacks.
-std::optional<std::vector<nat::NatEvent>> list_joined_holdings(const GroupFiles& group,
+std::optional<std::vector<ExportedEvent>> list_joined_holdings(const GroupFiles& group,
                                                                const GroupFiles& joined, LogPosition last) {
   for (AuditHistory& history : list_histories(joined.coverage)) {
     if (!history.contains(last)) continue;
@@ -169,7 +169,7 @@ bool write_fork_baseline(const std::vector<GroupFiles>& groups, Epoch branch_id,
     baseline.flags |= history->spans.front().flags & AuditSpan::kIncomplete;
     if (!history->find_gaps().empty()) baseline.flags |= AuditSpan::kIncomplete;
     AuditFile output{.path = make_audit_path(current.directory, baseline, current.id), .spans = {baseline}};
-    for (nat::NatEvent event : list_open_holdings(joined, *history, MonotonicNs{INT64_MAX},
+    for (ExportedEvent event : list_open_holdings(joined, *history, MonotonicNs{INT64_MAX},
                                                   /*includes_reservations=*/true, stop_token)) {
       event.wall_time_ms = std::min(event.wall_time_ms, baseline.last_time.wall_ms);
       output.records.push_back({baseline.last.batch, event});

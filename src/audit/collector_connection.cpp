@@ -81,6 +81,7 @@ void CollectorConnection::send_events(std::span<const PositionedEvent> events,
 }
 
 void CollectorConnection::send_connections(std::span<const nat::ConnectionEvent> events,
+                                           ClockError clock_error,
                                            const std::function<void()>& check_deadline) {
   constexpr std::size_t kWriteBytes = std::size_t{64} << 10;
   std::vector<std::uint8_t> stream;
@@ -90,7 +91,8 @@ void CollectorConnection::send_connections(std::span<const nat::ConnectionEvent>
   };
   while (!events.empty()) {
     const std::size_t count = std::min(events.size(), EventEncoder::kMaxEventCount);
-    encoder_->encode_connections(std::exchange(events, events.subspan(count)).first(count), add_message);
+    encoder_->encode_connections(std::exchange(events, events.subspan(count)).first(count), clock_error,
+                                 add_message);
     if (!uses_tcp_) std::this_thread::sleep_for(kDatagramInterval);
     if (stream.size() < kWriteBytes && !events.empty()) continue;
     send_message(stream, check_deadline);

@@ -39,7 +39,7 @@ class CollectorConnection {
   // wait.
   void send_events(
       std::span<const PositionedEvent> events, const std::function<void()>& check_deadline = [] {});
-  void send_connections(std::span<const nat::ConnectionEvent> events,
+  void send_connections(std::span<const nat::ConnectionEvent> events, ClockError clock_error,
                         const std::function<void()>& check_deadline);
   void check_open() const;
   // Ends this side of a TCP connection. The collector answers with the end of its own.

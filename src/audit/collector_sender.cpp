@@ -120,7 +120,8 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
     const auto check_deadline = [&] { check_stop_deadline(stop_token); };
     if (!connection_) open_connection();
     if (!round.events.empty()) connection_->send_events(round.events, check_deadline);
-    if (!round.connections.empty()) connection_->send_connections(round.connections, check_deadline);
+    if (!round.connections.empty())
+      connection_->send_connections(round.connections, round.connection_clock_error, check_deadline);
   }
   if (const MonotonicNs end_ns = clock_.get_monotonic_ns(); end_ns - now_ns > kMaxPromptCloseNs)
     backlog_end_ns_ = end_ns;

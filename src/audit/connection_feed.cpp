@@ -65,6 +65,8 @@ BatchIndex ConnectionFeed::read_block(const BatchRange& range, ExportBatches& ro
     if (batch >= batches.first && batch <= batches.last)
       round.connections.push_back(block_.get_event(record));
   }
+  round.connection_clock_error =
+      std::max(round.connection_clock_error, block_.header.get_context().clock_error);
   round.batches.add_range(to_cursor_range(batches));
   return batches.last;
 }

@@ -20,7 +20,7 @@ class EventEncoder {
   // `events` has at most kMaxEventCount elements, and no reservation event.
   virtual void encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) = 0;
   // Likewise at most kMaxEventCount.
-  virtual void encode_connections(std::span<const nat::ConnectionEvent> events,
+  virtual void encode_connections(std::span<const nat::ConnectionEvent> events, ClockError clock_error,
                                   const MessageSink& send_message) = 0;
 };
 

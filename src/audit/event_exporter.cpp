@@ -117,17 +117,18 @@ void EventExporter::set_primary(bool is_primary) {
 }
 
 void EventExporter::append(LogPosition position, std::span<const nat::NatEvent> events,
-                           const QuotaLimits& limits) {
+                           const QuotaLimits& limits, ClockError clock_error) {
   for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = position});
   last_position_.set(position);
-  count_dropped_events(source_.append_batch(position, events, limits));
+  count_dropped_events(source_.append_batch(position, events, limits, clock_error));
 }
 
 void EventExporter::append_recovered_allocations(WallTimeMs recovery_time_ms,
-                                                 std::span<const nat::NatEvent> events) {
+                                                 std::span<const nat::NatEvent> events,
+                                                 ClockError clock_error) {
   const LogPosition position = get_recovery_position(recovery_time_ms);
   for (auto& [name, destination] : destinations_) destination.cursor.merge_progress({.first = position});
-  source_.add_unrecorded_batch(position, events);
+  source_.add_unrecorded_batch(position, events, clock_error);
 }
 
 // Version 1 of the state has them as batch 0 of the recovery's branch, which began a little later.
@@ -265,7 +266,7 @@ void EventExporter::add_implied_releases() {
   for (const EndedHistory& ended : list_unexported_histories(*groups)) {
     const std::vector<nat::NatEvent> releases =
         derive_implied_releases(*groups, ended, stop_source_.get_token());
-    source_.add_unrecorded_batch(ended.position, releases);
+    source_.add_unrecorded_batch(ended.position, releases, ended.clock_error);
     if (releases.empty()) continue;
     log_info("exporting the releases of {} holdings that {} has ended", releases.size(),
              ended.successor ? "a recovery" : "a new group");

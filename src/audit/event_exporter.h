@@ -53,12 +53,14 @@ class EventExporter {
   void set_primary(bool is_primary);
   // One thread reports each committed batch's events, on every node. `position` is from get_trail_position().
   // It never waits for the network or the disk.
-  void append(LogPosition position, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {});
+  void append(LogPosition position, std::span<const nat::NatEvent> events, const QuotaLimits& limits = {},
+              ClockError clock_error = {});
 
   // Any thread calls the rest.
   // A recovery undoes the releases of the lost tail, which may have been exported and be in no trail. So its
   // winner reports every allocation in force again. recovery_time_ms is that of the log::History.
-  void append_recovered_allocations(WallTimeMs recovery_time_ms, std::span<const nat::NatEvent> events);
+  void append_recovered_allocations(WallTimeMs recovery_time_ms, std::span<const nat::NatEvent> events,
+                                    ClockError clock_error = {});
   // Whether a collector was configured before that recovery, and this node has not got its allocations.
   // False for the time 0, which a history without a recovery has.
   [[nodiscard]] bool lacks_recovered_allocations(WallTimeMs recovery_time_ms) const;

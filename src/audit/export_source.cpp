@@ -31,7 +31,7 @@ ExportBatches collect_file_events(const AuditFile& file, const BatchSet& batches
   for (const AuditRecord& record : file.records) {
     const LogPosition position{file.spans.at(0).last.epoch, record.batch};
     if (!nat::is_reservation_event(record.event.kind) && result.batches.contains(position))
-      result.events.push_back({position, {record.event}});
+      result.events.push_back({position, {record.event, 0, file.find_clock_error(record.batch)}});
   }
   // Stable, as is the sealing, so the events of one address stay in the order of the log.
   std::ranges::stable_sort(result.events, {}, &PositionedEvent::position);
@@ -39,12 +39,13 @@ ExportBatches collect_file_events(const AuditFile& file, const BatchSet& batches
 }
 
 ExportBatches ExportSource::append_batch(LogPosition position, std::span<const nat::NatEvent> events,
-                                         const QuotaLimits& limits) {
+                                         const QuotaLimits& limits, ClockError clock_error) {
   std::vector<ExportedEvent> port_events;
   std::vector<ExportedEvent> refusals;
   for (const nat::NatEvent& event : events) {
     if (!nat::is_reservation_event(event.kind))
-      (nat::is_port_event(event.kind) ? port_events : refusals).push_back({event, limits.get_limit(event)});
+      (nat::is_port_event(event.kind) ? port_events : refusals)
+          .push_back({event, limits.get_limit(event), clock_error});
   }
   const std::scoped_lock lock(mutex_);
   recent_.add_batch(position, port_events);
@@ -55,10 +56,11 @@ ExportBatches ExportSource::append_batch(LogPosition position, std::span<const n
   return evicted;
 }
 
-void ExportSource::add_unrecorded_batch(LogPosition position, std::span<const nat::NatEvent> events) {
+void ExportSource::add_unrecorded_batch(LogPosition position, std::span<const nat::NatEvent> events,
+                                        ClockError clock_error) {
   std::vector<ExportedEvent> exported_events;
   exported_events.reserve(events.size());
-  for (const nat::NatEvent& event : events) exported_events.push_back({event});
+  for (const nat::NatEvent& event : events) exported_events.push_back({event, 0, clock_error});
   const std::scoped_lock lock(mutex_);
   unrecorded_.add_batch(position, exported_events);
 }

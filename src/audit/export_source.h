@@ -40,8 +40,9 @@ class ExportSource {
 
   // A committed batch of the log. Returns the refusals that had to go.
   ExportBatches append_batch(LogPosition position, std::span<const nat::NatEvent> events,
-                             const QuotaLimits& limits = {});
-  void add_unrecorded_batch(LogPosition position, std::span<const nat::NatEvent> events);
+                             const QuotaLimits& limits = {}, ClockError clock_error = {});
+  void add_unrecorded_batch(LogPosition position, std::span<const nat::NatEvent> events,
+                            ClockError clock_error = {});
   // From a peer or the saved state.
   void merge_buffers(const SharedBuffers<ExportBatches>& buffers);
   // Replaces the last list. The files need not have their records.

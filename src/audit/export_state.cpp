@@ -14,7 +14,7 @@ struct StoredExportEvent {
   LogPosition position;
   nat::PackedEvent event;
   std::uint32_t limit;
-  std::uint32_t reserved;
+  std::uint32_t clock_error;  // Release 0.5.0 writes 0, and ignores it.
 };
 static_assert(sizeof(BatchRange) == 24 && sizeof(StoredExportEvent) == 48);
 
@@ -55,14 +55,18 @@ nlohmann::json encode_export_batches(const ExportBatches& batches) {
   std::vector<StoredExportEvent> events;
   events.reserve(batches.events.size());
   for (const auto& [position, event] : batches.events)
-    events.push_back({position, nat::pack_event(event), event.limit});
+    events.push_back(
+        {position, nat::pack_event(event), event.limit, static_cast<std::uint32_t>(event.clock_error)});
   return {{"queued", encode_array(batches.batches.list_ranges())}, {"events", encode_array(events)}};
 }
 
 ExportBatches decode_export_batches(const nlohmann::json& value) {
   ExportBatches result{decode_batch_set(value.at("queued"))};
   for (const StoredExportEvent& stored : decode_array<StoredExportEvent>(value.at("events")))
-    result.events.push_back({stored.position, {nat::unpack_event(stored.event), stored.limit}});
+    result.events.push_back(
+        {stored.position,
+         {nat::unpack_event(stored.event), stored.limit,
+          std::min(static_cast<ClockError>(stored.clock_error), ClockError::kUnbounded)}});
   const auto has_valid_kind = [](const PositionedEvent& entry) {
     return entry.event.kind >= nat::NatEventKind::kPortsAllocated &&
            entry.event.kind <= nat::NatEventKind::kTableFull;

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/clock_error.h"
 #include "nat/events.h"
 #include "nat/policy/settings.h"
 
@@ -10,7 +11,15 @@ namespace ftnat::audit {
 
 struct ExportedEvent : nat::NatEvent {
   std::uint32_t limit = 0;  // The value of the quota that was reached; 0 for other events.
+  ClockError clock_error = ClockError::kUnmeasured;  // Of its time.
 };
+
+// The bound on a time's error that a collector gets with it. 0 if it is under a second, since a busy host
+// causes such bounds too.
+constexpr WallTimeMs get_exported_error_ms(ClockError error) {
+  const WallTimeMs error_ms = get_max_error_ms(std::min(error, ClockError::kUnbounded));
+  return error_ms < 1000 ? 0 : error_ms;
+}
 
 // The values of the [nat] keys with these names.
 struct QuotaLimits {

@@ -17,6 +17,7 @@ constexpr BatchIndex kImpliedReleaseOffset{kMaxBatchIndex.get_value() / 2};
 struct PortRecords {
   AuditRecord first;
   AuditRecord last;
+  ClockError last_clock_error = ClockError::kUnmeasured;
 };
 using PortKey = std::pair<std::uint64_t, std::uint64_t>;
 using RecordsByPort = std::unordered_map<PortKey, PortRecords, boost::hash<PortKey>>;
@@ -74,13 +75,15 @@ RecordsByPort fold_history(const GroupFiles& group, const AuditHistory& history,
       PortRecords& port =
           records.try_emplace(pack_port_key(record.event), PortRecords{record, record}).first->second;
       if (record.batch < port.first.batch) port.first = record;
-      if (record.batch >= port.last.batch) port.last = record;
+      if (record.batch < port.last.batch) continue;
+      port.last = record;
+      port.last_clock_error = is_baseline ? ClockError::kUnmeasured : file.find_clock_error(record.batch);
     }
   }
   return records;
 }
 
-void sort_by_time(std::vector<nat::NatEvent>& events) {
+void sort_by_time(auto& events) {
   std::ranges::sort(events, {}, [](const nat::NatEvent& event) {
     return std::pair(event.wall_time_ms, pack_port_key(event));
   });
@@ -101,6 +104,7 @@ EndedHistory describe_end(std::size_t group_index, const AuditHistory& history, 
   return {.position = {last.epoch, kImpliedReleaseOffset + last.batch.get_value()},
           .next_position = next_span.get_first(),
           .release_ms = next_span.first_time.wall_ms - 1,
+          .clock_error = next_span.clock_error,
           .group_index = group_index,
           .history = history};
 }
@@ -244,14 +248,14 @@ std::vector<nat::NatEvent> derive_recovered_allocations(const GroupFiles& group,
   return allocations;
 }
 
-std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
+std::vector<ExportedEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
                                               MonotonicNs deadline_ns, bool includes_reservations,
                                               const std::stop_token& stop_token) {
-  std::vector<nat::NatEvent> allocations;
+  std::vector<ExportedEvent> allocations;
   for (const auto& [key, port] : fold_history(
            group, history, 0, {.includes_reservations = includes_reservations}, stop_token, deadline_ns)) {
     if (is_allocation(port.last) || port.last.event.kind == nat::NatEventKind::kPortsReserved)
-      allocations.push_back(port.last.event);
+      allocations.push_back({port.last.event, 0, port.last_clock_error});
   }
   sort_by_time(allocations);
   return allocations;

@@ -13,6 +13,7 @@
 #include "audit/audit_history.h"
 #include "audit/audit_store.h"
 #include "audit/batch_set.h"
+#include "audit/exported_event.h"
 
 namespace ftnat::audit {
 
@@ -22,6 +23,7 @@ struct EndedHistory {
   LogPosition position;
   LogPosition next_position;  // The first batch of the history or group that follows.
   WallTimeMs release_ms = 0;
+  ClockError clock_error = ClockError::kUnmeasured;  // Of that time.
   std::size_t group_index = 0;
   AuditHistory history;
   // These two only after a recovery: the history that goes on, and the last batch that both have, or 0 if
@@ -47,7 +49,7 @@ std::vector<nat::NatEvent> derive_recovered_allocations(const GroupFiles& group,
                                                         const EndedHistory& ended);
 // The allocations in force at the end of `history`, as they were recorded, in the order of their times.
 // It omits those in the oldest files that it has not read by deadline_ns.
-std::vector<nat::NatEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
+std::vector<ExportedEvent> list_open_holdings(const GroupFiles& group, const AuditHistory& history,
                                               MonotonicNs deadline_ns = MonotonicNs{INT64_MAX},
                                               bool includes_reservations = false,
                                               const std::stop_token& stop_token = {});

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <stdexcept>
 #include <vector>
 
@@ -36,6 +37,12 @@ enum TemplateId : std::uint16_t {
   kInternalSession
 };
 
+// A record whose time is inexact has the template with this much higher an ID, which adds absoluteError.
+constexpr int kInexactTemplateOffset = 256;
+// Fewer of those fit into a message.
+constexpr std::size_t kMaxInexactEventCount = EventEncoder::kMaxEventCount / 2;
+constexpr const char* kErrorElementName = "absoluteError";
+
 // Values of natEvent and natQuotaExceededEvent.
 constexpr std::uint8_t kAddressesExhausted = 3;
 constexpr std::uint8_t kNat44SessionCreate = 4;
@@ -54,6 +61,7 @@ constexpr std::uint32_t kMaxEntriesPerUser = 3;
 
 struct Record {
   std::uint64_t time_ms;
+  double time_error_ms;
   std::uint32_t inside_address;
   std::uint32_t first_subscriber;
   std::uint32_t external_address;
@@ -71,7 +79,7 @@ struct Record {
   std::array<std::uint8_t, 16> prefix;
   std::uint8_t prefix_length;
 };
-static_assert(offsetof(Record, prefix_length) == 66);
+static_assert(offsetof(Record, prefix_length) == 74);
 
 struct Element {
   const char* name;
@@ -82,6 +90,7 @@ struct Element {
 // In the order of Record's fields.
 const std::vector<Element> kElements = {
     {"observationTimeMilliseconds", 8, {}},
+    {kErrorElementName, 8, {}},
     {"sourceIPv4Address", 4, {kPortless, kBlock, kMapping, kNoPort, kSubscriberQuota, kMappingRange}},
     // Not sourceIPv4Address, or a collector would attribute all of the ports to that one subscriber.
     {"sourceIPv4Prefix", 4, {kAssignment}},
@@ -105,6 +114,7 @@ const std::vector<Element> kElements = {
 
 struct SessionRecord {
   std::uint64_t time_ms;
+  double time_error_ms;
   std::array<std::uint8_t, 16> ipv6_host;
   std::uint32_t inside_address;
   std::uint32_t external_address;
@@ -120,6 +130,7 @@ struct SessionRecord {
 // Of RFC 8158. The source is the subscriber's end, whichever end has opened the connection.
 const std::vector<Element> kSessionElements = {
     {"observationTimeMilliseconds", 8, {}},
+    {kErrorElementName, 8, {}},
     {"sourceIPv6Address", 16, {kNat64Session}},
     {"sourceIPv4Address", 4, {kNat44Session}},
     {"postNATSourceIPv4Address", 4, {}},
@@ -179,6 +190,7 @@ struct IpfixEncoder::Session {
   fbExporter_t* exporter = fbExporterAllocBuffer(message.data(), message.size());
   std::unique_ptr<fBuf_t, void (*)(fBuf_t*)> buffer{nullptr, fBufFree};
   GError* error = nullptr;
+  std::set<TemplateId> inexact_template_ids;
 
   void check_result(int result) {
     if (result != 0) return;
@@ -187,16 +199,31 @@ struct IpfixEncoder::Session {
     throw std::runtime_error("libfixbuf: " + text);
   }
 
-  void add_template(TemplateId id) {
+  void add_template(TemplateId id, bool is_inexact = false) {
     const bool is_internal = id == kInternal || id == kInternalSession;
     fbTemplate_t* new_template = fbTemplateAlloc(model.get());
     for (const Element& element : id <= kInternal ? kElements : kSessionElements) {
       if (!is_internal && !element.templates.empty() && std::ranges::count(element.templates, id) == 0)
         continue;
+      if (!is_internal && !is_inexact && element.name == kErrorElementName) continue;
       fbInfoElementSpec_t specification{const_cast<char*>(element.name), element.size_bytes, 0};
       check_result(fbTemplateAppendSpec(new_template, &specification, 0, &error));
     }
-    check_result(fbSessionAddTemplate(session, is_internal, id, new_template, &error));
+    check_result(fbSessionAddTemplate(session, is_internal, id + (is_inexact ? kInexactTemplateOffset : 0),
+                                      new_template, &error));
+  }
+
+  // A collector gets such a template only with its first record. No message may be open.
+  void send_inexact_template(TemplateId id, const MessageSink& send_message) {
+    if (!inexact_template_ids.insert(id).second) return;
+    add_template(id, /*is_inexact=*/true);
+    send_message(emit_message());
+  }
+
+  void append_record(TemplateId id, auto& record) {
+    const int offset = record.time_error_ms == 0 ? 0 : kInexactTemplateOffset;
+    check_result(fBufSetExportTemplate(buffer.get(), id + offset, &error));
+    check_result(fBufAppend(buffer.get(), reinterpret_cast<std::uint8_t*>(&record), sizeof record, &error));
   }
 
   Bytes emit_message() {
@@ -205,8 +232,9 @@ struct IpfixEncoder::Session {
   }
 };
 
-IpfixEncoder::IpfixEncoder(config::ExportTransport transport, std::uint32_t observation_domain)
-    : transport_(transport), session_(std::make_unique<Session>()) {
+IpfixEncoder::IpfixEncoder(config::ExportTransport transport, std::uint32_t observation_domain,
+                           const Clock& clock)
+    : transport_(transport), clock_(clock), session_(std::make_unique<Session>()) {
   fbSessionSetDomain(session_->session, observation_domain);
   for (int id = kBlock; id <= kInternal; ++id) session_->add_template(static_cast<TemplateId>(id));
   session_->buffer.reset(fBufAllocForExport(session_->session, session_->exporter));
@@ -215,7 +243,7 @@ IpfixEncoder::IpfixEncoder(config::ExportTransport transport, std::uint32_t obse
 IpfixEncoder::~IpfixEncoder() = default;
 
 void IpfixEncoder::send_templates_if_due(const MessageSink& send_message) {
-  if (const MonotonicNs now_ns = get_monotonic_ns(); now_ns >= next_template_ns_) {
+  if (const MonotonicNs now_ns = clock_.get_monotonic_ns(); now_ns >= next_template_ns_) {
     session_->check_result(fbSessionExportTemplates(session_->session, &session_->error));
     send_message(session_->emit_message());
     next_template_ns_ = transport_ == config::ExportTransport::kUdp ? now_ns + kUdpTemplateIntervalNs
@@ -227,10 +255,19 @@ void IpfixEncoder::send_templates_if_due(const MessageSink& send_message) {
 void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) {
   FTNAT_ASSERT(events.size() <= kMaxEventCount);
   send_templates_if_due(send_message);
+  for (const ExportedEvent& event : events) {
+    if (get_exported_error_ms(event.clock_error) == 0) continue;
+    if (events.size() > kMaxInexactEventCount) {
+      encode_events(events.first(kMaxInexactEventCount), send_message);
+      return encode_events(events.subspan(kMaxInexactEventCount), send_message);
+    }
+    session_->send_inexact_template(get_event_type(event).template_id, send_message);
+  }
   session_->check_result(fBufSetInternalTemplate(session_->buffer.get(), kInternal, &session_->error));
   for (const ExportedEvent& event : events) {
     const EventType type = get_event_type(event);
     Record record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
+                  .time_error_ms = static_cast<double>(get_exported_error_ms(event.clock_error).get_value()),
                   .inside_address = event.inside_address.value,
                   .first_subscriber = event.inside_address.value,
                   .external_address = event.external_address.value,
@@ -246,15 +283,12 @@ void IpfixEncoder::encode_events(std::span<const ExportedEvent> events, const Me
                   .protocol = static_cast<std::uint8_t>(event.protocol),
                   .prefix_length = event.prefix_length};
     store_ipv6_address(record.prefix.data(), {event.prefix_bits, 0});
-    fBuf_t* buffer = session_->buffer.get();
-    session_->check_result(fBufSetExportTemplate(buffer, type.template_id, &session_->error));
-    session_->check_result(
-        fBufAppend(buffer, reinterpret_cast<std::uint8_t*>(&record), sizeof record, &session_->error));
+    session_->append_record(type.template_id, record);
   }
   send_message(session_->emit_message());
 }
 
-void IpfixEncoder::encode_connections(std::span<const nat::ConnectionEvent> events,
+void IpfixEncoder::encode_connections(std::span<const nat::ConnectionEvent> events, ClockError clock_error,
                                       const MessageSink& send_message) {
   FTNAT_ASSERT(events.size() <= kMaxEventCount);
   send_templates_if_due(send_message);
@@ -263,10 +297,19 @@ void IpfixEncoder::encode_connections(std::span<const nat::ConnectionEvent> even
     for (const TemplateId id : {kNat44Session, kNat64Session, kInternalSession}) session_->add_template(id);
     send_message(session_->emit_message());
   }
-  fBuf_t* buffer = session_->buffer.get();
-  session_->check_result(fBufSetInternalTemplate(buffer, kInternalSession, &session_->error));
+  const WallTimeMs error_ms = get_exported_error_ms(clock_error);
+  if (error_ms != 0) {
+    if (events.size() > kMaxInexactEventCount) {
+      encode_connections(events.first(kMaxInexactEventCount), clock_error, send_message);
+      return encode_connections(events.subspan(kMaxInexactEventCount), clock_error, send_message);
+    }
+    for (const TemplateId id : {kNat44Session, kNat64Session})
+      session_->send_inexact_template(id, send_message);
+  }
+  session_->check_result(fBufSetInternalTemplate(session_->buffer.get(), kInternalSession, &session_->error));
   for (const nat::ConnectionEvent& event : events) {
     SessionRecord record{.time_ms = static_cast<std::uint64_t>(event.wall_time_ms.get_value()),
+                         .time_error_ms = static_cast<double>(error_ms.get_value()),
                          .inside_address = event.inside.address.value,
                          .external_address = event.external.address.value,
                          .remote_addresses = {event.remote.address.value, event.remote.address.value},
@@ -277,10 +320,7 @@ void IpfixEncoder::encode_connections(std::span<const nat::ConnectionEvent> even
                          .protocol = static_cast<std::uint8_t>(event.protocol),
                          .originating_realm = static_cast<std::uint8_t>(event.is_inbound ? 2 : 1)};
     store_ipv6_address(record.ipv6_host.data(), event.ipv6_host);
-    session_->check_result(
-        fBufSetExportTemplate(buffer, event.is_ipv6() ? kNat64Session : kNat44Session, &session_->error));
-    session_->check_result(
-        fBufAppend(buffer, reinterpret_cast<std::uint8_t*>(&record), sizeof record, &session_->error));
+    session_->append_record(event.is_ipv6() ? kNat64Session : kNat44Session, record);
   }
   send_message(session_->emit_message());
 }

@@ -54,6 +54,11 @@ std::string_view get_message_id(const nat::NatEvent& event) {
   return "TABLE_FULL";
 }
 
+std::string format_time_error(ClockError clock_error) {
+  const WallTimeMs error_ms = get_exported_error_ms(clock_error);
+  return error_ms == 0 ? "" : fmt::format(" time_error_ms={}", error_ms.get_value());
+}
+
 std::string format_syslog_message(const ExportedEvent& event, std::string_view host_name) {
   const bool has_ports = nat::is_port_event(event.kind);
   std::string message =
@@ -70,7 +75,7 @@ std::string format_syslog_message(const ExportedEvent& event, std::string_view h
   if (event.protocol != packet::Protocol::kNone)
     message += fmt::format(" protocol={}", packet::get_name(event.protocol));
   if (event.limit != 0) message += fmt::format(" limit={}", event.limit);
-  return message;
+  return message += format_time_error(event.clock_error);
 }
 
 }  // namespace
@@ -97,8 +102,9 @@ void SyslogEncoder::encode_events(std::span<const ExportedEvent> events, const M
   send_frames(send_message);
 }
 
-void SyslogEncoder::encode_connections(std::span<const nat::ConnectionEvent> events,
+void SyslogEncoder::encode_connections(std::span<const nat::ConnectionEvent> events, ClockError clock_error,
                                        const MessageSink& send_message) {
+  const std::string time_error = format_time_error(clock_error);
   std::string time;
   fmt::memory_buffer message;
   for (const nat::ConnectionEvent& event : events) {
@@ -114,6 +120,7 @@ void SyslogEncoder::encode_connections(std::span<const nat::ConnectionEvent> eve
         nat::format_inside_address(event), event.inside.port, to_string(event.external.address),
         event.external.port, to_string(event.remote.address), event.remote.port,
         packet::get_name(event.protocol), event.is_inbound ? "inbound" : "outbound");
+    message.append(time_error);
     add_message({message.data(), message.size()}, send_message);
   }
   send_frames(send_message);

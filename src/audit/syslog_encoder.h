@@ -15,7 +15,7 @@ class SyslogEncoder : public EventEncoder {
   explicit SyslogEncoder(config::ExportTransport transport);
 
   void encode_events(std::span<const ExportedEvent> events, const MessageSink& send_message) override;
-  void encode_connections(std::span<const nat::ConnectionEvent> events,
+  void encode_connections(std::span<const nat::ConnectionEvent> events, ClockError clock_error,
                           const MessageSink& send_message) override;
 
  private:

@@ -70,7 +70,7 @@ void add_recovered_allocations(const std::vector<GroupFiles>& groups, const Ende
       if (!has_recovery_after(history, ended)) continue;
       add_holding_warnings(history, warnings);
       source.add_unrecorded_batch({ended.next_position.epoch, 0},
-                                  derive_recovered_allocations(group, history, ended));
+                                  derive_recovered_allocations(group, history, ended), ended.clock_error);
       return;
     }
   }
@@ -135,7 +135,7 @@ std::vector<std::string> replay_events_since(const std::vector<GroupFiles>& grou
   source.set_trail_files(files);
   for (const EndedHistory& ended : list_ended_histories(groups)) {
     if (ended.release_ms >= since_ms)
-      source.add_unrecorded_batch(ended.position, derive_implied_releases(groups, ended));
+      source.add_unrecorded_batch(ended.position, derive_implied_releases(groups, ended), ended.clock_error);
     if (ended.release_ms + 1 >= since_ms) add_recovered_allocations(groups, ended, source, warnings);
   }
   ExportCursor cursor;
@@ -172,18 +172,21 @@ std::vector<std::string> replay_open_holdings(const std::vector<GroupFiles>& gro
                       format_wall_time(other.spans.back().last_time.wall_ms)));
   }
   std::vector<PositionedEvent> events;
-  for (const nat::NatEvent& event : list_open_holdings(group, histories.front()))
-    events.push_back({{}, {event}});
+  for (const ExportedEvent& event : list_open_holdings(group, histories.front()))
+    events.push_back({{}, event});
   // A collector may have a release that a recovery has undone.
   WallTimeMs recovery_ms{INT64_MIN};
+  ClockError recovery_clock_error = ClockError::kUnmeasured;
   for (const EndedHistory& ended : list_ended_histories(groups)) {
-    if (has_recovery_after(histories.front(), ended))
-      recovery_ms = std::max(recovery_ms, ended.release_ms + 1);
+    if (!has_recovery_after(histories.front(), ended) || ended.release_ms < recovery_ms) continue;
+    recovery_ms = ended.release_ms + 1;
+    recovery_clock_error = ended.clock_error;
   }
   for (std::size_t index = 0, count = events.size();
        index < count && events[index].event.wall_time_ms < recovery_ms; ++index) {
     events.push_back(events[index]);
     events.back().event.wall_time_ms = recovery_ms;
+    events.back().event.clock_error = recovery_clock_error;
   }
   std::ranges::stable_sort(events, {}, [](const PositionedEvent& entry) { return entry.event.wall_time_ms; });
   send_events(events);

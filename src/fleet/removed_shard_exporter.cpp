@@ -56,7 +56,8 @@ void append_logged_events(const std::filesystem::path& state_directory, const co
       if (has_connections) connection_store.add_batch(header, connections);
       std::vector<nat::NatEvent> events;
       nat::extract_events(batch, events);
-      exporter.append(audit::get_trail_position(header.position, header.get_branch_id()), events, limits);
+      exporter.append(audit::get_trail_position(header.position, header.get_branch_id()), events, limits,
+                      header.clock_error);
     }
   };
   const std::unique_ptr<recovery::FileSystem> files = recovery::open_directory(state_directory);

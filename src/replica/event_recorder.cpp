@@ -76,7 +76,7 @@ void EventRecorder::report_events(const log::BatchHeader& header, std::span<cons
   // The exporter comes first, or it could read the batch from the trail, which omits the refusals.
   if (event_exporter_ != nullptr)
     event_exporter_->append(audit::get_trail_position(header.position, header.get_branch_id()), events,
-                            events.empty() ? audit::QuotaLimits() : get_quota_limits());
+                            events.empty() ? audit::QuotaLimits() : get_quota_limits(), header.clock_error);
   if (audit_sink_ != nullptr) audit_sink_->append(header, events);
 }
 
@@ -178,7 +178,8 @@ void EventRecorder::report_recovered_allocations(const log::BatchHeader& header)
   if (header.position.epoch != recovery_epoch_.get()) return;
   recovery_epoch_.set(0);
   for (nat::NatEvent& event : recovered_allocations_) event.wall_time_ms = header.wall_time_ms;
-  event_exporter_->append_recovered_allocations(recovery_time_ms_, std::exchange(recovered_allocations_, {}));
+  event_exporter_->append_recovered_allocations(recovery_time_ms_, std::exchange(recovered_allocations_, {}),
+                                                header.clock_error);
 }
 
 void EventRecorder::set_primary(bool is_primary) {

@@ -24,9 +24,9 @@ class CollectorSenderTest : public testing::Test {
       test.clock_.now_ns += test.send_time_ns_;
       encoder.encode_events(events, send_message);
     }
-    void encode_connections(std::span<const nat::ConnectionEvent> events,
+    void encode_connections(std::span<const nat::ConnectionEvent> events, ClockError clock_error,
                             const MessageSink& send_message) override {
-      encoder.encode_connections(events, send_message);
+      encoder.encode_connections(events, clock_error, send_message);
     }
 
     CollectorSenderTest& test;
