@@ -9,5 +9,5 @@
 - **Rejected.** Keeping the files before a fork visible beside the baseline: a coverage is a set of disjoint spans, and 0.5.0 reads it in each backfill request.
   Giving the fork baseline the time of the fork: the peers' baseline would replace it, and 0.5.0 would be certain of the fork's holders for the time of the abandoned branch.
 - **Format.** None. It is an ordinary baseline with the lossy flag.
-- **Test.** `FoldedFork.*`, which replace the expected failure.
+- **Test.** `FoldedFork`, which replaces the expected failure. The first version passed it and failed the script: it took a fork inside the same branch's baseline for present. The test now has both cases.
 - **Cost.** One pass over the survivor's trail, a file at a time.

@@ -152,10 +152,9 @@ bool write_fork_baseline(const std::vector<GroupFiles>& groups, Epoch branch_id,
   const GroupFiles& current = groups.front();
   const AuditCoverage& coverage = current.coverage;
   const AuditHistory branch_history = find_branch_history(coverage, branch_id).value_or(AuditHistory());
-  for (const AuditSpan& span : branch_history.spans) {
-    if (span.predecessor.batch == 0 || span.predecessor.epoch == span.last.epoch ||
-        coverage.contains(coverage.find_predecessor(span)))
-      continue;
+  for (const AuditGap& gap : branch_history.find_gaps()) {
+    const AuditSpan& span = *branch_history.find_span(gap.end + 1);
+    if (span.predecessor.epoch == span.last.epoch) continue;
     // With an earlier time, the other branch's baseline would replace it.
     AuditSpan baseline{.last = {span.last.epoch, span.predecessor.batch},
                        .last_time = span.first_time,

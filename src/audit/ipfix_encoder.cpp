@@ -190,7 +190,7 @@ struct IpfixEncoder::Session {
   fbExporter_t* exporter = fbExporterAllocBuffer(message.data(), message.size());
   std::unique_ptr<fBuf_t, void (*)(fBuf_t*)> buffer{nullptr, fBufFree};
   GError* error = nullptr;
-  std::set<TemplateId> inexact_template_ids;
+  std::set<std::uint16_t> inexact_template_ids;
 
   void check_result(int result) {
     if (result != 0) return;

@@ -60,7 +60,7 @@ struct PrimaryNode final : NodeControl {
 
 // A peer that sends one request, and takes wait_count waits to read each message. It always makes progress.
 struct SlowReaderChannel final : group::BulkChannel {
-  SlowReaderChannel(ManualClock& clock, int wait_count) : clock(clock), wait_count(wait_count) {}
+  SlowReaderChannel(ManualClock& test_clock, int count) : clock(test_clock), wait_count(count) {}
 
   bool try_send(Bytes /*message*/) override {
     remaining_wait_count = wait_count;

@@ -234,15 +234,15 @@ TEST_F(ImpliedReleases, AListingNoticesThatABackupHasShortenedASealedFile) {
   EXPECT_EQ(store.list_groups()[0].coverage.get_end().batch, 10U);
 }
 
-// Node "stopped" misses two branches, which node "a" folds. It then recovers alone, and "a" returns.
-class FoldedFork : public ImpliedReleases {
+// Node "a" misses two files, which node "peer" folds. It then recovers alone, and "peer" returns. The
+// parameter says whether those files have branches of their own.
+class FoldedFork : public ImpliedReleases, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     run_branch(50);
     const std::vector<Batch> stopped_log = log_;
     std::filesystem::copy(make_options("a").directory, make_options("stopped").directory);
-    run_branch(50);
-    run_branch(50);
+    for (int count = 0; count < 2; ++count) GetParam() ? run_branch(50) : extend_branch(50);
     lost_holders_ = get_logged_holders();
     lost_time_ms_ = log_.back().header.wall_time_ms;
     epoch_ = Epoch{log_.back().header.get_branch_id()};
@@ -253,6 +253,14 @@ class FoldedFork : public ImpliedReleases {
     recovery_index_ = log_.size();
     recover_group(0, 0);
     epoch_ = Epoch{log_.back().header.get_branch_id()};
+  }
+
+  void extend_branch(std::size_t batch_count) {
+    AuditTrail trail(make_options("a"));
+    trail.skip_to(get_trail_position(log_.back().header.position, log_.back().header.get_branch_id()));
+    trail.set_group(group_, false);
+    add_changes(batch_count);
+    for (const Batch& batch : std::span(log_).last(batch_count)) trail.append(batch.header, batch.events);
   }
 
   // One pass of the node's maintenance, after its recovery.
@@ -284,7 +292,7 @@ class FoldedFork : public ImpliedReleases {
   std::size_t recovery_index_ = 0;
 };
 
-TEST_F(FoldedFork, TheRecoveryEndsExactlyTheHoldingsThatItLacks) {
+TEST_P(FoldedFork, TheRecoveryEndsExactlyTheHoldingsThatItLacks) {
   maintain_trail("a", "peer");
   Holders expected = lost_holders_;
   std::erase_if(expected, [&](const auto& entry) {
@@ -299,14 +307,14 @@ TEST_F(FoldedFork, TheRecoveryEndsExactlyTheHoldingsThatItLacks) {
   EXPECT_EQ(apply_implied_releases(), expected);
 }
 
-TEST_F(FoldedFork, WithoutTheFilesOfTheForkTheRecoveryEndsEveryHolding) {
+TEST_P(FoldedFork, WithoutTheFilesOfTheForkTheRecoveryEndsEveryHolding) {
   const std::filesystem::path directory = make_options("a").directory;
   std::filesystem::remove(list_audit_files(directory).at(0));
   maintain_trail("a", "peer");
   EXPECT_THAT(apply_implied_releases(), testing::IsEmpty());
 }
 
-TEST_F(FoldedFork, EveryNodeKnowsTheHoldersFromBeforeTheFork) {
+TEST_P(FoldedFork, EveryNodeKnowsTheHoldersFromBeforeTheFork) {
   maintain_trail("a", "peer");
   const std::size_t file_count = list_groups()[0].files.size();
   maintain_trail("peer", "a");
@@ -328,6 +336,8 @@ TEST_F(FoldedFork, EveryNodeKnowsTheHoldersFromBeforeTheFork) {
   apply_retention("a", 10'000);
   EXPECT_EQ(check_lookups("a", log_.size() - 10), 0U);
 }
+
+INSTANTIATE_TEST_SUITE_P(Branches, FoldedFork, testing::Bool());
 
 TEST_F(ImpliedReleases, RandomRestartsRecoveriesAndNewGroups) {
   run_branch(30);

@@ -59,14 +59,15 @@ TEST_F(OperationsMappings, ARunningRemovalDoesNotDelayAStop) {
 TEST_F(OperationsMappings, TheRepetitionOfAFailedRemovalSucceedsOnce) {
   start_group();
   EXPECT_THAT(run_mapping_command({"add", "udp", "100.64.0.1:5000", "203.0.113.1:500"}), HasSubstr("Added"));
-  const std::vector<std::string> arguments = {"remove", "udp", "203.0.113.1:500", "--node", "a"};
-  for (const NodeIndex index : {1, 2}) nodes_[index]->send_signal(SIGSTOP);
+  const NodeIndex primary = wait_until_protected();
+  const std::vector<std::string> arguments = {"remove", "udp", "203.0.113.1:500", "--node",
+                                              config_.nodes[primary].name};
+  for (const NodeIndex offset : {1, 2}) nodes_[(primary + offset) % kGroupSize]->send_signal(SIGSTOP);
   EXPECT_THAT(run_mapping_command(arguments, 1), testing::Not(HasSubstr("Removed")));
-  for (const NodeIndex index : {1, 2}) nodes_[index]->send_signal(SIGCONT);
+  for (const auto& node : nodes_) node->send_signal(SIGCONT);
   wait_until_protected();
-  // Whatever that outcome was, the forward is gone after this.
-  std::ignore = run_command({"mapping", "remove", "udp", "203.0.113.1:500", "--node", "b"});
-  EXPECT_EQ(run_mapping_command(arguments), "No port forward has udp 203.0.113.1:500 now\n");
+  EXPECT_THAT(run_mapping_command(arguments),
+              testing::AnyOf("No port forward has udp 203.0.113.1:500 now\n", HasSubstr("Removed")));
   EXPECT_THAT(run_mapping_command(arguments, 2), HasSubstr("no port forward has"));
 }
 
