@@ -83,8 +83,8 @@ class DiskLogWriter final : public Task {
  private:
   // Writes and syncs every part of `batches` but the last, which it returns.
   Bytes write_backlog(std::uint64_t log_id, Bytes batches);
-  // Puts written_bytes_, which are of log_id, back in front of the queue.
-  void requeue_failed_write(std::uint64_t log_id);
+  // Puts `stored` and written_bytes_, which are of log_id, back in front of the queue.
+  void requeue_failed_write(std::uint64_t log_id, StoredBatches stored);
 
   recovery::DiskStore& store_;
   const Clock& clock_;

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "nat/records.h"
 #include "nat/state/row_changes.h"
 #include "packet/wire.h"
 #include "tests/base/manual_clock.h"
@@ -187,6 +188,26 @@ TEST_F(DiskLogWriterTest, NothingAfterAFailedSyncIsDurableUntilASnapshotCoversIt
   EXPECT_TRUE(store_.has_log_gap());
   write_snapshot(history_.take_snapshot(0));
   check_log_is_durable();
+}
+
+TEST_F(DiskLogWriterTest, AFailedWriteOfATailIsRepeatedWithThatTail) {
+  history_.run_batch();
+  write_snapshot(history_.take_snapshot(0));
+  storage::DiskLogWriter writer(
+      store_, clock_, {.on_sync = [] {}, .on_error = [&](const auto&) { writer.set_paused(true); }});
+  const log::BatchView tail = history_.run_batch();
+  storage::StoredBatches stored{kHistory, {{.last_batch = tail.get_header().position.batch}}};
+  nat::append_disk_batch(tail, stored.parts[0].bytes, /*keeps_counts=*/true);
+  writer.queue_stored_batches(std::move(stored));
+  writer.queue_batches(std::array{history_.run_batch()}, kHistory);
+  fails_log_sync_ = true;
+  writer.step(0);
+  ASSERT_TRUE(writer.is_paused());
+  writer.set_paused(false);
+  writer.step(0);
+  EXPECT_FALSE(store_.has_log_gap());
+  EXPECT_EQ(writer.get_synced_batch(kHistory), history_.nat.get_log().get_last_batch());
+  EXPECT_EQ(load_last_batch(), history_.nat.get_log().get_last_batch());
 }
 
 TEST_F(DiskLogWriterTest, ASnapshotOfTheOldHistoryKeepsTheLogOfTheNewOne) {
