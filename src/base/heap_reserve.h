@@ -11,6 +11,9 @@
 
 namespace ftnat {
 
+// Of each worker and of the link thread.
+constexpr std::size_t kHeapReserveBytes = std::size_t{2} << 20;
+
 class HeapReserve {
  public:
   explicit HeapReserve(std::size_t size_bytes);

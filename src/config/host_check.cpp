@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "base/heap_reserve.h"
 #include "config/log_size.h"
 #include "nat/state/state.h"
 #include "port/xdp/interface.h"
@@ -41,10 +42,13 @@ NodeLimits read_node_limits(const Config& config, NodeIndex self) {
   return limits;
 }
 
-std::size_t check_memory(const Config& config) {
-  return check_memory({read_memory_bytes(), get_log_bytes(config) + kLoadBufferBytes}, config.layout,
+std::size_t check_memory(const Config& config, std::size_t memory_bytes) {
+  // There is one more of each: the operator's stream, and the link thread's reserve.
+  const std::size_t buffer_bytes =
+      kLoadBufferBytes + (config.datapath.worker_count + 1) * (get_stream_bytes(config) + kHeapReserveBytes);
+  return check_memory({memory_bytes, get_log_bytes(config) + buffer_bytes}, config.layout,
                       nat::measure_table_demand(nullptr, config.nat)) -
-         kLoadBufferBytes;
+         buffer_bytes;
 }
 
 std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout,

@@ -23,8 +23,9 @@ std::size_t estimate_memory_bytes(const Config& config);
 std::size_t read_memory_bytes();
 NodeLimits read_node_limits(const Config& config, NodeIndex self);
 
-// Returns the bytes of the tables and the log.
-std::size_t check_memory(const Config& config);
+// Returns the bytes of the tables and the log. The check also counts the buffers of a load and of each
+// worker.
+std::size_t check_memory(const Config& config, std::size_t memory_bytes = read_memory_bytes());
 // The same for any node and policy.
 std::size_t check_memory(const NodeLimits& limits, const nat::NatLayout& layout,
                          const nat::TableDemand& demand);

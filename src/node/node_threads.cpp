@@ -22,7 +22,6 @@ std::jthread start_stream_thread(Task& task, const std::string& name, NamedTask:
 NodeThreads::NodeThreads(NodeComponents& components, ThreadCpuClock& replay_cpu_clock,
                          ThreadCpuClock& operator_cpu_clock) {
   using Kind = NamedTask::Kind;
-  constexpr std::size_t kHeapReserveBytes = std::size_t{2} << 20;
   const config::NodeConfig& node = components.config.nodes[components.self];
   std::vector<PolledTask*> workers;
   for (std::size_t index = 0; index < components.workers.get_worker_count(); ++index)

@@ -144,7 +144,7 @@ class StateLoader {
       }
       if (error.history.group_id != 0) error.change_time_ms = time_ms;
     } catch (const std::system_error& read_error) {
-      report_damage(read_error.what());
+      report_read_error(read_error);
     }
     return error;
   }

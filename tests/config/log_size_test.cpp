@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "base/errors.h"
+#include "config/host_check.h"
 #include "tests/base/test_support.h"
 
 namespace ftnat::config {
@@ -20,6 +22,16 @@ TEST(LogSizeTest, OnlyADefaultLogGrowsAndOnlyWithAmpleMemory) {
   EXPECT_EQ(choose_log_bytes(config, kRequiredBytes, SIZE_MAX), 64 * kCapacity);
   config.replication.log_buffer_mb = 100;
   EXPECT_EQ(choose_log_bytes(config, kRequiredBytes, SIZE_MAX), 100 << 20);
+}
+
+TEST(MemoryCheckTest, CountsTheBuffersOfEachWorker) {
+  Config config;
+  config.layout.max_connections = 1000;
+  config.datapath.worker_count = 1;
+  const std::size_t memory_bytes = check_memory(config, SIZE_MAX) + (std::size_t{256} << 20);
+  EXPECT_NO_THROW(check_memory(config, memory_bytes));
+  config.datapath.worker_count = 32;
+  EXPECT_THROW(check_memory(config, memory_bytes), InputError);
 }
 
 TEST(LogSizeTest, FreeMemoryRespectsEveryEnclosingControlGroup) {
