@@ -29,9 +29,17 @@ That left an old machine that was off during the replacement, if every peer that
 | Add the positions to `owner.json` | Not built. Only a snapshot replaces that, minutes later |
 | **Each node keeps its peers' positions in `state/peer-disks.json`** | Chosen. A thread of its own writes it, so no heartbeat or sync waits. 0.5.0 ignores the file |
 
-What remains needs the surviving peer's disk to have recorded nothing since the successor's first sync: it failed, or lost power within about 50 ms. Then the three disks equal those of a run without any replacement, in which
+The run record keeps the same positions, by the hash of each name, so a peer whose disk fails forgets them only at a reboot.
+
+What remains needs the surviving peer to reboot with a disk that has recorded nothing since the successor's first sync: it failed, or lost power within about 50 ms. Then the three disks equal those of a run without any replacement, in which
 the later batches reached only the disk that is now empty, and that run must recover. Counting the successor's disk only once both peers have recorded it would close that, but one failed disk would then keep a repaired group from opening connections.
 Beside an empty disk and a lagging one, the recovery then loses the later batches, and uses the quarantine for unknown ports.
+
+No rule at the recovery can tell those two runs apart. Call the nodes a, b and c, and b's successor b2. The batches after b's stop are durable on a and b2, and the recovery reads b and c. The two pairs share no disk,
+and b and c have written nothing since before b2 existed, so their bytes are the same whether or not it did. Only a rule at the replacement could help, as in Raft's joint consensus: two of the *old* three disks must record the change before b2 counts.
+With b off and c failed, only one can. So the choice is between this loss, which takes five faults (b replaced and kept, c's disk failed, c rebooted, a's disk lost, b started instead of b2),
+and refusing all new connections after two (c's disk failed, b emptied), although two disks work. A node cannot tell an emptied directory from a new machine either. The fence is no witness: it knows only epochs, and a replacement begins none.
+`ReplacedMachineLimitTest.ExpectedFailureItPassesForIntactAfterARebootOfAPeerWithAFailedDisk` shows the loss.
 
 ## Two disks
 

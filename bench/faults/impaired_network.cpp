@@ -231,6 +231,10 @@ class ImpairedNetwork : public group::PeerNetwork, private group::PeerListener {
                    : nullptr;
   }
 
+  [[nodiscard]] const Counter* find_accept_step_counter() const override {
+    return network_->find_accept_step_counter();
+  }
+
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const override {
     return network_->get_refusal(peer);
   }

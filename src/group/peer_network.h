@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/threads.h"
 #include "group/bulk_channel.h"
 
 namespace ftnat::group {
@@ -59,6 +60,9 @@ class PeerNetwork {
   virtual std::unique_ptr<BulkChannel> open_bulk_channel(NodeIndex peer) = 0;
   // The next channel that a peer opened, or null after timeout_ms. With 0 it does not block.
   virtual std::unique_ptr<BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) = 0;
+  // It advances at least twice a second while a thread accepts connections. Null if there is no such thread.
+  // A decorator must forward it.
+  [[nodiscard]] virtual const Counter* find_accept_step_counter() const { return nullptr; }
   // Why `peer` was last refused (wrong key, configuration or format version), until it is accepted.
   [[nodiscard]] virtual std::optional<std::string> get_refusal(NodeIndex peer) const = 0;
   // Machine replacement: drops the connection with `peer` if its address changes, and refuses the old

@@ -26,6 +26,12 @@ struct SyncedPosition {
   }
 };
 
+// A peer's SyncedPosition. It has the name, since the order of the nodes can change between two runs.
+struct PeerDiskRecord {
+  std::uint64_t name_hash = 0;
+  SyncedPosition position;
+};
+
 // Trivially copyable and without padding. All zeroes are no record. A crash may interrupt a write, and any
 // mix of old and new words is safe: no peer has heard of the new ones. A member may be appended, since a
 // shorter record is extended with zeroes.
@@ -40,6 +46,7 @@ struct RunRecord {
   // repeats what the disk had at the first start.
   std::uint64_t is_verified = 0;
   BatchIndex migrated_batch = 0;  // The last batch of the newest state of an older format that was loaded.
+  std::array<PeerDiskRecord, kGroupSize> peer_disks{};  // See node/peer_disk_recorder.h.
 
   // For a state of an older format that ends at last_batch. If that is later than one migrated before, the
   // older release has run since, without updating the record, which then describes an abandoned log.
@@ -55,6 +62,6 @@ struct RunRecord {
     return is_verified != 0 && synced.group_id == history.group_id;
   }
 };
-static_assert(sizeof(RunRecord) == 104 && std::has_unique_object_representations_v<RunRecord>);
+static_assert(sizeof(RunRecord) == 200 && std::has_unique_object_representations_v<RunRecord>);
 
 }  // namespace ftnat::group

@@ -27,6 +27,7 @@ struct BufferSizes {
   std::size_t fragment_shard_count = nat::FragmentCache::kShardCount;
   std::size_t log_checkpoint_interval_bytes = storage::LogCheckpointWriter::kDefaultIntervalBytes;
   std::size_t extra_stream_count = 0;  // Of a snapshot transfer.
+  std::size_t min_bytes_for_streams = transfer::SnapshotFetcher::kDefaultMinBytesForStreams;
 };
 
 // What its references and pointers name must outlive the components.
@@ -137,7 +138,7 @@ class NodeComponents {
                             environment.network, initial_policy};
   primary::OperatorTask operator_task{state, follower, writer, environment.limits};
   primary::ResetDemoter reset_demoter{writer};
-  PeerDiskRecorder peer_disk_recorder{environment.files, config};
+  PeerDiskRecorder peer_disk_recorder{environment.files, config, environment.run_record};
   primary::WriterCuts cuts{writer, state.worker_gate};
   transfer::SnapshotSource snapshot_source{state, follower, cuts,
                                            environment.sizes.snapshot_chunk_entry_count};
@@ -201,7 +202,6 @@ class NodeComponents {
   // A primary::Host::ServiceStallFinder.
   std::string_view find_service_stall(MonotonicNs now_ns);
 
-  StallDetector bulk_stall_detector_{bulk_server.get_step_counter()};
   StallDetector reset_scan_stall_detector_{reset_demoter.get_step_counter()};
   Relaxed<nat::FormatLevel> minimum_level_;
   // The end of the log when check_group_requirements() first saw a limit above the capacity.

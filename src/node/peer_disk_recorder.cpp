@@ -21,7 +21,7 @@ std::uint64_t compute_peers_checksum(const nlohmann::json& peers) {
 
 }  // namespace
 
-PeerDiskRecorder::Positions PeerDiskRecorder::load_positions() {
+PeerDiskRecorder::Positions PeerDiskRecorder::read_saved_positions() {
   Positions positions{};
   try {
     if (std::ranges::count(files_.list_files(), kPeerDisksName) == 0) return {};
@@ -45,12 +45,28 @@ PeerDiskRecorder::Positions PeerDiskRecorder::load_positions() {
     log_warning("ignoring {}: {}", kPeerDisksName, error.what());
     return {};
   }
+  return positions;
+}
+
+PeerDiskRecorder::Positions PeerDiskRecorder::load_positions() {
+  Positions positions = read_saved_positions();
+  if (run_record_ != nullptr) {
+    const auto records = std::exchange(run_record_->peer_disks, {});
+    for (NodeIndex node = 0; node < std::min<std::size_t>(config_.nodes.size(), kGroupSize); ++node) {
+      const std::string& name = config_.nodes[node].name;
+      const std::uint64_t name_hash = XXH3_64bits(name.data(), name.size());
+      const auto* const record = std::ranges::find(records, name_hash, &group::PeerDiskRecord::name_hash);
+      if (record != records.end() && record->position.group_id != 0) positions[node] = record->position;
+      run_record_->peer_disks[node] = {name_hash, positions[node]};
+    }
+  }
   for (NodeIndex node = 0; node < kGroupSize; ++node) reports_[node].position = positions[node];
   return positions;
 }
 
 void PeerDiskRecorder::record_position(NodeIndex peer, std::uint64_t nonce,
                                        const group::SyncedPosition& position) {
+  if (run_record_ != nullptr) run_record_->peer_disks[peer].position = position;
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) reports_[peer] = {nonce, position};
 }
 

@@ -3,7 +3,8 @@
 // its successor went further.
 //
 // The file needs only a batch after the end of each earlier machine's disk. So it is written when a peer's
-// incarnation first reports a synced batch, and then ever more rarely.
+// incarnation first reports a synced batch, and then ever more rarely. The RunRecord gets every position at
+// once, so a node whose disk fails forgets them only at a reboot.
 #pragma once
 
 #include <mutex>
@@ -21,9 +22,9 @@ class PeerDiskRecorder final : public Task {
  public:
   using Positions = std::array<group::SyncedPosition, kGroupSize>;
 
-  // `files` and `config` outlive it.
-  PeerDiskRecorder(recovery::FileSystem& files, const config::Config& config)
-      : files_(files), config_(config) {}
+  // The arguments outlive it. run_record may be null.
+  PeerDiskRecorder(recovery::FileSystem& files, const config::Config& config, group::RunRecord* run_record)
+      : files_(files), config_(config), run_record_(run_record) {}
 
   // Before the first step. A missing or corrupt file, and a name that it lacks, give no evidence.
   Positions load_positions();
@@ -39,10 +40,12 @@ class PeerDiskRecorder final : public Task {
   };
   using Reports = std::array<Report, kGroupSize>;
 
+  Positions read_saved_positions();
   void save_reports(const Reports& reports);
 
   recovery::FileSystem& files_;
   const config::Config& config_;
+  group::RunRecord* const run_record_;
   std::mutex mutex_;
   Reports reports_{};  // Under mutex_.
   Reports saved_reports_{};

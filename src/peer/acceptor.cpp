@@ -20,11 +20,12 @@ Acceptor::~Acceptor() {
   shutdown(listener_.get(), SHUT_RDWR);  // Wakes the thread.
 }
 
-void Acceptor::accept_connections(const std::stop_token& stop_token) const {
+void Acceptor::accept_connections(const std::stop_token& stop_token) {
   constexpr MonotonicNs kRetryIntervalNs = 50 * kMillisecondNs;
   configure_thread("peer-accept", {});
   HandshakeSet handshakes;
   while (!stop_token.stop_requested()) {
+    step_count_.add();
     if (auto connection = handshakes.advance_handshakes(kHandshakeTimeoutNs / 4, listener_.get())) {
       handle_connection_(*connection);
     }

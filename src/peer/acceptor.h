@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/threads.h"
 #include "peer/handshake_set.h"
 
 namespace ftnat::peer {
@@ -19,13 +20,17 @@ class Acceptor {
            ConnectionHandler handle_connection);
   ~Acceptor();
 
+  // Any thread may read it. It advances at least four times in kHandshakeTimeoutNs.
+  [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
+
  private:
-  void accept_connections(const std::stop_token& stop_token) const;
+  void accept_connections(const std::stop_token& stop_token);
 
   const TlsOptions tls_options_;
   const HelloFactory create_hello_;
   const ConnectionHandler handle_connection_;
   const FileDescriptor listener_;
+  Counter step_count_;
   std::jthread thread_;
 };
 

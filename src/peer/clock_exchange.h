@@ -41,6 +41,9 @@ class ClockExchange final : public group::PeerNetwork, private group::PeerListen
   std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
     return network_->accept_bulk_channel(timeout_ms);
   }
+  [[nodiscard]] const Counter* find_accept_step_counter() const override {
+    return network_->find_accept_step_counter();
+  }
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const override {
     return network_->get_refusal(peer);
   }

@@ -42,6 +42,9 @@ class Connector {
   // between calls. Throws std::runtime_error once the attempt has failed.
   std::optional<Session> advance_bulk_dial(NodeIndex peer, HandshakeSet& handshakes);
   std::optional<Session> accept_bulk_session(std::uint32_t timeout_ms);
+  [[nodiscard]] const Counter& get_accept_step_counter() const {
+    return acceptor_.value().get_step_counter();
+  }
 
  private:
   struct Peer {

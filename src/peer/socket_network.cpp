@@ -131,6 +131,10 @@ class SocketNetwork final : public group::PeerNetwork {
                    : nullptr;
   }
 
+  [[nodiscard]] const Counter* find_accept_step_counter() const override {
+    return &connector_.get_accept_step_counter();
+  }
+
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex peer) const override {
     return connector_.get_refusal(peer);
   }

@@ -16,7 +16,24 @@ BulkServer::BulkServer(group::PeerNetwork& network, SnapshotSource& source, Node
     : network_(network),
       handle_other_request_(std::move(handle_other_request)),
       senders_{{{source, (self + 1) % kGroupSize, extra_stream_count, budget},
-                {source, (self + 2) % kGroupSize, extra_stream_count, budget}}} {}
+                {source, (self + 2) % kGroupSize, extra_stream_count, budget}}} {
+  if (const Counter* const counter = network.find_accept_step_counter()) accept_detector_.emplace(*counter);
+}
+
+std::string_view BulkServer::find_stall(MonotonicNs now_ns, MonotonicNs timeout_ns) {
+  std::string_view stall;
+  for (StallDetector& detector : stall_detectors_) {
+    if (detector.measure_stall_ns(now_ns) > timeout_ns) stall = "the bulk thread is stalled";
+  }
+  for (SnapshotSender& sender : senders_) {
+    for (StreamSender& stream : sender.get_streams()) {
+      if (stream.measure_scan_stall_ns(now_ns) > timeout_ns) stall = "a bulk-stream thread is stalled";
+    }
+  }
+  if (accept_detector_ && accept_detector_->measure_stall_ns(now_ns) > timeout_ns)
+    stall = "the peer-accept thread is stalled";
+  return stall;
+}
 
 MonotonicNs BulkServer::step(MonotonicNs now_ns) {
   step_count_.add();

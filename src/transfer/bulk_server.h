@@ -22,8 +22,9 @@ class BulkServer final : public Task {
 
   // One task for each peer, so that two snapshots are sent in parallel. The caller runs them too.
   [[nodiscard]] std::span<SnapshotSender> get_senders() { return senders_; }
-  // Any thread may read it.
-  [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
+  // For one other thread, every few milliseconds. A fetch from this node needs the network's acceptor, this
+  // task, a sender and its streams. Says which of their threads has stalled for over timeout_ns, if any.
+  std::string_view find_stall(MonotonicNs now_ns, MonotonicNs timeout_ns);
 
  private:
   struct NewChannel {
@@ -41,6 +42,10 @@ class BulkServer final : public Task {
   std::array<SnapshotSender, kGroupSize - 1> senders_;
   std::vector<NewChannel> new_channels_;  // Their requests have not arrived yet.
   Counter step_count_;
+  std::array<StallDetector, kGroupSize> stall_detectors_{StallDetector(step_count_),
+                                                         StallDetector(senders_[0].get_step_counter()),
+                                                         StallDetector(senders_[1].get_step_counter())};
+  std::optional<StallDetector> accept_detector_;
 };
 
 }  // namespace ftnat::transfer

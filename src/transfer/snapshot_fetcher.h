@@ -19,6 +19,7 @@ namespace ftnat::transfer {
 class SnapshotFetcher final : public Task {
  public:
   static constexpr std::size_t kDefaultStagingMarginBytes = std::size_t{1} << 32;
+  static constexpr std::size_t kDefaultMinBytesForStreams = std::size_t{4} << 20;
 
   struct Options {
     NodeIndex self = 0;
@@ -30,7 +31,7 @@ class SnapshotFetcher final : public Task {
     std::size_t staging_margin_bytes = kDefaultStagingMarginBytes;
     std::size_t extra_stream_count = 0;  // For a whole state.
     // See ConcurrentLoader::is_fast(). A small state and a slow link get one stream.
-    std::size_t min_bytes_for_streams = std::size_t{4} << 20;
+    std::size_t min_bytes_for_streams = kDefaultMinBytesForStreams;
     TransferBudget budget;
   };
 

@@ -45,6 +45,7 @@ void SnapshotSender::end_transfer() {
 }
 
 MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
+  step_count_.add();
   std::unique_lock lock(mutex_);
   std::optional<Transfer> new_transfer = std::exchange(new_transfer_, std::nullopt);
   std::vector<NewStream> new_streams = std::exchange(new_streams_, {});
@@ -57,7 +58,7 @@ MonotonicNs SnapshotSender::step(MonotonicNs now_ns) {
   outcome_ = transfer_ ? advance_transfer(*transfer_, now_ns) : Outcome::kEnded;
   if (outcome_ == Outcome::kEnded) {
     end_transfer();
-    return MonotonicNs{INT64_MAX};
+    return now_ns + kMaxStepIntervalNs;
   }
   return outcome_ == Outcome::kSentChunk ? now_ns : now_ns + kTransferPollIntervalNs;
 }

@@ -10,6 +10,8 @@ namespace ftnat::transfer {
 
 class SnapshotSender final : public Task {
  public:
+  static constexpr MonotonicNs kMaxStepIntervalNs = 100 * kMillisecondNs;
+
   SnapshotSender(SnapshotSource& source, NodeIndex receiver, std::size_t extra_stream_count,
                  const TransferBudget& budget)
       : source_(source), receiver_(receiver), streams_(extra_stream_count), permit_(budget, "send") {}
@@ -26,6 +28,8 @@ class SnapshotSender final : public Task {
   void queue_stream(std::unique_ptr<group::BulkChannel> channel, const StreamRequest& request);
   // The caller runs these tasks too.
   [[nodiscard]] std::deque<StreamSender>& get_streams() { return streams_; }
+  // Any thread may read it. It also advances without a transfer.
+  [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
 
  private:
   struct Transfer {
@@ -63,6 +67,7 @@ class SnapshotSender final : public Task {
   std::deque<StreamSender> streams_;
   TransferPermit permit_;
   Outcome outcome_ = Outcome::kEnded;  // Of the last step.
+  Counter step_count_;
 };
 
 }  // namespace ftnat::transfer

@@ -16,6 +16,12 @@ void StreamSender::end_scan() {
   snapshot_ = nullptr;
 }
 
+MonotonicNs StreamSender::measure_scan_stall_ns(MonotonicNs now_ns) {
+  const std::uint64_t count = scan_count_.get();
+  const MonotonicNs stall_ns = scan_detector_.measure_stall_ns(now_ns);
+  return count % 2 == 1 ? stall_ns : 0;
+}
+
 MonotonicNs StreamSender::step(MonotonicNs now_ns) {
   std::unique_lock lock(mutex_);
   std::unique_ptr<group::BulkChannel> new_channel = std::move(new_channel_);
@@ -36,13 +42,16 @@ std::optional<MonotonicNs> StreamSender::advance_stream(MonotonicNs now_ns) try 
   }
   std::unique_lock lock(mutex_);
   if (snapshot_ == nullptr || new_channel_) return std::nullopt;
+  scan_count_.add();
   const Bytes chunk = snapshot_->scan_rows_chunk(buffer_);
+  scan_count_.add();
   lock.unlock();
   if (chunk.empty()) return std::nullopt;
   const bool is_sent = channel_->try_send(chunk);
   FTNAT_ASSERT(is_sent);
   return now_ns;
 } catch (const std::runtime_error& error) {
+  scan_count_.add(scan_count_.get() % 2);
   log_debug("an extra stream to a peer failed: {}", error.what());
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 // The task that scans and sends the rows chunks of one extra stream. See snapshot_request.h for the protocol.
 #pragma once
 
+#include "base/stall_detector.h"
 #include "base/task.h"
 #include "group/bulk_channel.h"
 #include "transfer/snapshot_request.h"
@@ -18,6 +19,9 @@ class StreamSender final : public Task {
   void start_stream(std::unique_ptr<group::BulkChannel> channel, RunningSnapshot& snapshot);
   // Waits for the scan of at most one chunk. The stream still sends that.
   void end_scan();
+  // For one other thread. How long the scan of the current chunk has taken, without which the snapshot cannot
+  // end, or 0. The receiver notices a stall at any other point, and then fetches with one stream.
+  MonotonicNs measure_scan_stall_ns(MonotonicNs now_ns);
 
  private:
   // Returns the time of the next step, or nothing if the stream has ended.
@@ -29,6 +33,8 @@ class StreamSender final : public Task {
   std::unique_ptr<group::BulkChannel> channel_;
   group::BulkTimeout timeout_;
   std::vector<std::uint8_t> buffer_;
+  Counter scan_count_;  // Odd during the scan of a chunk.
+  StallDetector scan_detector_{scan_count_};
 };
 
 }  // namespace ftnat::transfer

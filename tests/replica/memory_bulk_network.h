@@ -48,7 +48,9 @@ class MemoryBulkNetwork final : public group::PeerNetwork {
   void send_datagram(NodeIndex /*peer*/, Bytes /*payload*/) override {}
   void wake() override {}
   [[nodiscard]] std::optional<std::string> get_refusal(NodeIndex /*peer*/) const override { return {}; }
+  [[nodiscard]] const Counter* find_accept_step_counter() const override { return &accept_step_count; }
 
+  Counter accept_step_count;
   bool is_partitioned = false;                  // Nothing arrives, not even the end of a connection.
   int channel_count = 0;                        // Of the ends that exist.
   std::size_t max_connection_count = SIZE_MAX;  // Later ones are closed at once.

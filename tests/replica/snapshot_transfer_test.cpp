@@ -440,6 +440,24 @@ TEST_F(SnapshotTransferTest, AFetchGivesUpOnADeposedSourceThatIsSilent) {
   EXPECT_TRUE(run_until_status(StateStatus::kMissing, 20));
 }
 
+TEST_F(SnapshotTransferTest, ReportsAStallOfTheAcceptorOrOfOneSender) {
+  constexpr MonotonicNs kTimeoutNs = kSecondNs;
+  const auto find_stall = [&](bool runs_acceptor, std::size_t running_sender_count) {
+    std::string_view stall;
+    for (int count = 0; count < 1100; ++count, runner_.now_ns += kMillisecondNs) {
+      if (runs_acceptor) network_.accept_step_count.add();
+      server_.step(runner_.now_ns);
+      for (Task& sender : server_.get_senders().first(running_sender_count))
+        EXPECT_LT(sender.step(runner_.now_ns), runner_.now_ns + kTimeoutNs);
+      stall = server_.find_stall(runner_.now_ns, kTimeoutNs);
+    }
+    return stall;
+  };
+  EXPECT_EQ(find_stall(false, 2), "the peer-accept thread is stalled");
+  EXPECT_EQ(find_stall(true, 1), "the bulk thread is stalled");
+  EXPECT_EQ(find_stall(true, 2), "");
+}
+
 // Connection 0 is the first channel of the first fetch, and the next three are its extra streams.
 class ExtraStreamTest : public SnapshotTransferTest {
  protected:
@@ -603,6 +621,15 @@ TEST_F(TransferBudgetTest, AWaitingFetchFollowsALogReset) {
   held_locks_.clear();
   check_replica_catches_up();
   EXPECT_EQ(base_batches_.size(), 1);
+}
+
+TEST_F(TransferBudgetTest, AFetchTakesNoLockWhileAWorkerIsStalled) {
+  replica_.rows.worker_gate.run_burst(0, [this] {
+    request_state();
+    run_with_commits(4000);
+    EXPECT_TRUE(held_locks_.empty());
+  });
+  check_replica_catches_up();
 }
 
 TEST_F(TransferBudgetTest, AFailedFetchReleasesBothLocks) {

@@ -356,7 +356,10 @@ TEST_P(RecoveryRuleTest, VolumesThatWereRolledBackWithoutARebootWaitForTheOperat
     disks[node] = get_process(node).get_disk().create_crash_image(world_.scheduler);
   run_rounds(8);
   kill_processes({0, 1, 2});
-  for (const NodeIndex node : {0, 1, 2}) world_.machines[node].disk = disks[node];
+  for (const NodeIndex node : {0, 1, 2}) {
+    world_.machines[node].disk = disks[node];
+    world_.machines[node].run_record->peer_disks = {};  // These would show it too.
+  }
   start_nodes({0, 1, 2});
   ASSERT_EQ(resumes_service(), !GetParam());
   if (!GetParam()) return;
@@ -368,15 +371,17 @@ TEST_P(RecoveryRuleTest, VolumesThatWereRolledBackWithoutARebootWaitForTheOperat
 class ReplacedMachineTest : public RecoveryRuleTest {
  protected:
   // Node 2 then lags, node 0 is empty, and only the successor, which is unreachable, has the last batches.
-  void return_old_machine() {
+  void return_old_machine(bool has_failed_disk = false) {
     kill_processes({1});
+    if (has_failed_disk) get_process(2).fail_disk(EIO, 100, 60 * kSecondNs);
     Machine& machine = world_.machines[1];
     const DiskImage old_disk = std::exchange(machine.disk, {});
     const auto old_record = machine.run_record;
     world_.reboot_machine(1);
     start_nodes({1});
-    wait_for_protection(world_);
+    if (!has_failed_disk) wait_for_protection(world_);
     run_rounds(8);
+    ASSERT_NE(get_process(1).get_components().host.get_synced_batch(), 0);
     isolate_node(2);
     run_rounds(8);
     crash_nodes({0, 1});
@@ -408,6 +413,28 @@ TEST_P(ReplacedMachineTest, ARebootedPeersDiskStillShowsThatItWasReplaced) {
   world_.reboot_machine(1);
   start_nodes({0, 1, 2});
   EXPECT_EQ(resumes_service(), !GetParam());
+}
+
+TEST_P(ReplacedMachineTest, ARestartedPeerWithAFailedDiskStillKnowsThatItWasReplaced) {
+  test_rule("trust_replaced_machine");
+  return_old_machine(/*has_failed_disk=*/true);
+  kill_processes({2});
+  start_nodes({0, 1, 2});
+  EXPECT_EQ(resumes_service(), !GetParam());
+}
+
+using ReplacedMachineLimitTest = ReplacedMachineTest;
+
+// An expected failure: it asserts today's wrong result. Nothing that node 2 has learned since its disk failed
+// outlasts its reboot, so the three machines equal those of a run in which node 1 was never replaced.
+TEST_F(ReplacedMachineLimitTest, ExpectedFailureItPassesForIntactAfterARebootOfAPeerWithAFailedDisk) {
+  return_old_machine(/*has_failed_disk=*/true);
+  const BatchIndex committed_batch = world_.log_checker.get_committed_position().batch;
+  cut_power({2});
+  start_nodes({0, 1, 2});
+  wait_for_protection(world_);
+  EXPECT_LT(get_history(0).recoveries[0].origin.batch, committed_batch);
+  EXPECT_TRUE(has_unknown_ports(0));
 }
 
 TEST_P(ReplacedMachineTest, ItStaysStaleWhenThePeerThatKnewRestarts) {

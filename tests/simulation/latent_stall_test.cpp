@@ -31,6 +31,29 @@ TEST_F(LatentStallTest, APrimaryThatCannotRunCommandsHandsOver) {
   wait_for_protection(world_);
 }
 
+// Each fetch stalls the streams at another point, until one of them has claimed a range of slots.
+TEST_F(LatentStallTest, APrimaryWhoseStreamStallsInItsScanHandsOverAndTheFetchEnds) {
+  start_group({.log_bytes = 4 << 20, .extra_stream_count = 2});
+  constexpr MonotonicNs kStallNs = 5 * kSecondNs;
+  for (int attempt = 0; attempt < 50; ++attempt) {
+    const NodeIndex source = world_.find_primary()->get_node();
+    const NodeIndex returning = (source + 1) % kGroupSize;
+    const MonotonicNs end_ns = world_.scheduler.get_time_ns() + kStallNs;
+    get_process(source).stall_tasks_at_any_step("bulk-stream", kStallNs);
+    restart_node(returning);
+    const auto has_fetched = [&] { return get_status(returning).role == group::Role::kReplica; };
+    ASSERT_TRUE(world_.run_until(has_fetched, kStallNs - kSecondNs / 2)) << world_.describe_nodes();
+    const bool was_blocked = get_status(source).role != group::Role::kPrimary;
+    if (was_blocked) {
+      EXPECT_THAT(get_status(source).reason, testing::HasSubstr("a bulk-stream thread is stalled"));
+    }
+    world_.scheduler.run_for(end_ns - world_.scheduler.get_time_ns());
+    wait_for_protection(world_);
+    if (was_blocked) return;
+  }
+  ADD_FAILURE() << "no stream has stalled within its range of slots";
+}
+
 // An idle link task stalls within its poll, so its first step afterwards began before the stall.
 TEST_F(LatentStallTest, ANodeWhoseLeaseEndedDuringAPollGetsNoTraffic) {
   start_group({.steering = SteeringMode::kSpread});

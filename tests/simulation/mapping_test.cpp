@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "tests/simulation/scenario.h"
+#include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
 namespace {
@@ -25,6 +25,16 @@ TEST(MappingTest, ConfirmedForwardsAndStaticAddressesSurviveEveryFault) {
   EXPECT_GE(total.pcp_check_count, 100U);
   EXPECT_GE(total.truncation_count, 1U);
   EXPECT_GE(total.recovery_count, 1U);
+}
+
+TEST_F(MemberTest, TheSimulatorExpectsNoHairpinToAnAddressThatIsNotInThePool) {
+  start_group();
+  const Flow flow{packet::Protocol::kUdp, world_.traffic.draw_udp_flow().inside, {kAssignedAddress, 1024}};
+  const PacketId id = world_.packet_checker.get_next_packet_id();
+  world_.send_packet({flow, Side::kInside, {flow.protocol, flow.inside, flow.remote}});
+  run_rounds(2);
+  EXPECT_TRUE(world_.packet_checker.get_packet(id).is_to_retired_address);
+  check_traffic_counts(world_);
 }
 
 }  // namespace

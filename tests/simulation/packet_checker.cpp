@@ -48,6 +48,16 @@ std::optional<PacketId> PacketChecker::find_first_fragment(PacketId id) const {
   return datagram == datagrams_.end() ? std::nullopt : datagram->second.first_fragment;
 }
 
+void PacketChecker::record_egress(PacketId id, Side egress) {
+  Packet& packet = packets_[id].packet;
+  if (egress != Side::kOutside || packet.flow.remote.address != kAssignedAddress) return;
+  const GroupTimeMs now_ms = log_checker_.get_committed_batch().time.latest_ms;
+  packet.is_to_retired_address = std::ranges::none_of(flows_, [&](const auto& entry) {
+    const FlowRecord& flow = entry.second;
+    return flow.external.address == kAssignedAddress && !flow.is_closed && now_ms < flow.end_ms;
+  });
+}
+
 void PacketChecker::record_refusal(PacketId id, bool is_current, GroupTimeMs primary_ms) {
   const PacketRecord& record = packets_[id];
   if (record.packet.part == DatagramPart::kLaterFragment) return;  // The node may have kept a copy.

@@ -46,6 +46,9 @@ class PacketChecker {
   // For a later fragment: the first fragment of its datagram, if that has left.
   [[nodiscard]] std::optional<PacketId> find_first_fragment(PacketId id) const;
 
+  // The packet is transmitted on `egress`. One to kAssignedAddress is no hairpin if it leaves on the outside
+  // while no live flow has that address, which may then have been retired.
+  void record_egress(PacketId id, Side egress);
   // In these two, is_current says that no recovery has abandoned the log of the packet's node.
   // A verdict drops the packet. primary_ms is its node's group clock, or 0 on a replica.
   void record_refusal(PacketId id, bool is_current, GroupTimeMs primary_ms);

@@ -103,12 +103,16 @@ void Process::create_components() {
           .run_task_until = std::bind_front(&TaskRunner::run_task_until, &runner_),
           .should_skip_rows =
               [this] { return world_.settings.skips_rows && world_.find_primary() != nullptr; },
+          .writes_log_checkpoints = world_.settings.writes_log_checkpoints,
           .sizes = {.log_bytes = world_.settings.log_bytes,
                     .stream_bytes = config::kMinStreamBytes,
                     .disk_queue_bytes = world_.settings.log_bytes,
                     .staging_margin_bytes = std::size_t{1} << 20,
-                    .snapshot_chunk_entry_count = 16,
-                    .fragment_shard_count = 8},
+                    .snapshot_chunk_entry_count = world_.settings.extra_stream_count == 0 ? 16U : 4U,
+                    .fragment_shard_count = 8,
+                    .log_checkpoint_interval_bytes = 1024,
+                    .extra_stream_count = world_.settings.extra_stream_count,
+                    .min_bytes_for_streams = 0},
           .limits = world_.settings.limits});
 }
 
@@ -305,6 +309,7 @@ void Process::save_and_exit() {
     if (const auto stop_state = get_member().get_clean_stop_state()) {
       if (world_.settings.are_hosts_observed) world_.log_checker.record_clean_stop(stop_state->position);
       runner_.stop_tasks("disk");
+      runner_.stop_tasks("checkpoint");
       components_->save_clean_stop(*stop_state);
       // The disk of a replaced process is no longer the node's.
       if (!has_exited() && world_.machines[self_].process.get() == this)

@@ -347,6 +347,8 @@ RunResult run_seed(std::uint64_t seed, std::string_view mutation, TraceLevel tra
     settings.recovers_automatically = seed % 101 < 80;
     settings.has_run_records = seed % 103 % 4 != 0;
     settings.skips_rows = seed % 107 < 64;
+    settings.writes_log_checkpoints = settings.skips_rows && seed % 113 < 80;
+    settings.extra_stream_count = seed % 127 % 2 == 0 ? 2 : 0;
     settings.is_traced = is_traced;
     settings.has_ipv6 = has_ipv6;
     settings.are_packets_traced = trace_level >= TraceLevel::kPackets;

@@ -53,6 +53,11 @@ class SimulatedNetwork::Channel final : public group::BulkChannel {
     SimulatedNetwork& remote = network_.world_.machines[peer_].process->get_network();
     remote.accepted_channels_.push_back(std::make_unique<Channel>(
         remote, network_.self_, Connection{connection_.incoming, connection_.outgoing}));
+    // The fetch of so small a state would otherwise end before its streams are accepted.
+    if (network_.world_.settings.extra_stream_count != 0) {
+      remote.process_.get_components().bulk_server.wake();
+      remote.process_.get_runner().deliver_wakeups();
+    }
     return true;
   }
 

@@ -104,6 +104,7 @@ std::size_t SimulatedQueue::transmit(std::span<const Frame> frames, port::FenceT
     throw Violation("P6: a frame leaves a read lease after its worker checked the lease");
   for (const Frame frame : frames) {
     if (const auto id = find_packet_id(frame); id && is_sent) {
+      world_.packet_checker.record_egress(*id, frame.side);
       process_.count_transmission(world_.packet_checker.get_packet(*id).count_legs());
       if (!is_fenced) emit_frame(frame, *id, checked_ns);
     } else if (is_sent && !is_fenced && is_pcp_frame({frame.data, frame.length})) {

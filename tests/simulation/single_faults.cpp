@@ -184,7 +184,8 @@ class SingleFaults {
         name == "dispatch" || (name == "operator" && duration_ns_ > kWorkerStallTimeoutNs) ||
         (name == "reset-scan" &&
          duration_ns_ > kWorkerStallTimeoutNs + kSecondNs - primary::ResetDemoter::kMaxStepIntervalNs) ||
-        (name == "bulk" && duration_ns_ > kWorkerStallTimeoutNs + kSecondNs);
+        (name == "bulk" &&
+         duration_ns_ > kWorkerStallTimeoutNs + kSecondNs - transfer::SnapshotSender::kMaxStepIntervalNs);
     Allowance allowance = is_primary && hands_over ? allow_switchover() : Allowance();
     if (delays_syncs) allowance = {.delay_ns = allow_outage(true).delay_ns, .takeover_count = 1};
     // The node withdraws before its log is full.

@@ -167,7 +167,8 @@ Packet Traffic::create_tcp_packet(TcpConnection& connection) {
 }
 
 void Traffic::deliver_packet(const Packet& packet, Endpoint external) {
-  if (packet.part == DatagramPart::kLaterFragment || packet.is_hairpin()) return;
+  if (packet.part == DatagramPart::kLaterFragment || packet.is_hairpin() || packet.is_to_retired_address)
+    return;
   if (packet.flow.protocol != packet::Protocol::kTcp) {
     const bool is_new = std::exchange(udp_externals_[packet.flow], external) != external;
     if (is_new && packet.side == Side::kInside) send_reply_(create_reply(packet.flow, external));

@@ -51,11 +51,12 @@ struct Packet {
   test::PacketSpec spec;
   bool ends_flow = false;  // A RST, or the second FIN.
   DatagramPart part = DatagramPart::kWhole;
-  Endpoint peer_inside;  // Of a hairpin's receiver, as the sender knows it.
+  Endpoint peer_inside;                // Of a hairpin's receiver, as the sender knows it.
+  bool is_to_retired_address = false;  // kAssignedAddress was no longer the NAT's when it left.
 
   [[nodiscard]] bool is_hairpin() const {
     return flow.remote.address == kExternalPrefix.address || flow.remote.address == kStaticAddress ||
-           flow.remote.address == kAssignedAddress;
+           (flow.remote.address == kAssignedAddress && !is_to_retired_address);
   }
   [[nodiscard]] std::uint64_t count_legs() const { return is_hairpin() ? 2 : 1; }
   // The frame of this part of `datagram`. It is IPv6 if either address is an alias.

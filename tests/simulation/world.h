@@ -54,8 +54,10 @@ struct WorldSettings {
   bool holds_all_packets = false;  // output_commit = "all"
   bool is_replicated = true;
   bool recovers_automatically = false;
-  bool has_run_records = false;       // Otherwise no machine keeps one.
-  bool skips_rows = false;            // A node that has crashed loads no rows while a primary serves.
+  bool has_run_records = false;         // Otherwise no machine keeps one.
+  bool skips_rows = false;              // A node that has crashed loads no rows while a primary serves.
+  bool writes_log_checkpoints = false;  // For such a start.
+  std::size_t extra_stream_count = 0;   // Of every fetch of a whole state.
   bool compares_digests = true;       // A digest encodes the policy, which takes long if that has megabytes.
   bool are_hosts_observed = true;     // False: no checker sees what the nodes log, commit or save.
   bool has_true_wall_clocks = false;  // Otherwise that of each process starts anywhere.
