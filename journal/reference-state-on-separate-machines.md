@@ -29,4 +29,4 @@ An earlier run of 0.5.0 on four other machines needed 9.9 to 16.9 s, with outage
 - **The waits after a restart remain, with another cause.** The download shares a nearly saturated network with the traffic and the log. The p99 of each millisecond's longest wait was 11 to 22 ms while protected, and 45 to 156 ms during a return. Steady packets waited as long as first ones in the run that was examined for that.
 - **The download takes nearly all of a return,** at 35 to 135 MB/s. The start took 0.3 s in the log that was read, and the indexes 1.1 to 1.4 s. So the gains on one host do not show here.
 - **The new code is no better on this network, and may be worse.** It had four further outages in six returns, each 2 to 11 s after a crash, and 0.5.0 had two in eight. Four streams may take more of a congested link than one. That was not traced, and the new code's returns were all on set Y.
-- The groups often reported `the log reaches a too slowly` without any fault, so this rate was probably above what the network carried with margin. A fetch does not slow down for that. It is a known issue.
+- The groups often reported `the log reaches a too slowly` without any fault, so this rate was probably above what the network carried with margin. A fetch did not slow down for that. It [now does](bugs/fetch-congests-peer-link.md), which was not measured on these machines.

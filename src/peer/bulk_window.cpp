@@ -24,15 +24,21 @@ BulkWindow compute_bulk_window(std::uint64_t rate_bytes_per_s, MonotonicNs round
           true};
 }
 
-void limit_bulk_sender(const FileDescriptor& socket, std::uint64_t rate_bytes_per_s, double share) {
-  const BulkWindow window = compute_bulk_window(rate_bytes_per_s, read_min_round_trip_ns(socket.get()));
+std::size_t limit_bulk_sender(const FileDescriptor& socket, std::uint64_t rate_bytes_per_s, double share,
+                              double window_scale) {
+  const BulkWindow window =
+      compute_bulk_window(rate_bytes_per_s, read_path_measurement(socket.get()).min_round_trip_ns);
+  const auto size_bytes =
+      static_cast<std::size_t>(static_cast<double>(window.size_bytes) * share * window_scale);
   // Linux doubles it. A size beyond net.core.wmem_max needs CAP_NET_ADMIN. Without that the call fails, and
   // the kernel's own tuning applies, which gets further than a capped size would.
   set_socket_option(socket, SOL_SOCKET, window.is_paced ? SO_SNDBUFFORCE : SO_SNDBUF,
-                    static_cast<int>(static_cast<double>(window.size_bytes) * share / 2));
-  if (!window.is_paced) return;
-  const auto pacing_rate = static_cast<std::uint64_t>(static_cast<double>(rate_bytes_per_s) * share);
-  setsockopt(socket.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &pacing_rate, sizeof pacing_rate);
+                    static_cast<int>(size_bytes / 2));
+  if (window.is_paced) {
+    const auto pacing_rate = static_cast<std::uint64_t>(static_cast<double>(rate_bytes_per_s) * share);
+    setsockopt(socket.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &pacing_rate, sizeof pacing_rate);
+  }
+  return size_bytes;
 }
 
 }  // namespace ftnat::peer

@@ -17,7 +17,8 @@ struct BulkWindow {
 
 BulkWindow compute_bulk_window(std::uint64_t rate_bytes_per_s, MonotonicNs round_trip_ns);
 // Applies `share` of the window and of the rate to a connected TCP socket, for the least round trip that the
-// socket has measured.
-void limit_bulk_sender(const FileDescriptor& socket, std::uint64_t rate_bytes_per_s, double share = 1);
+// socket has measured, and window_scale to the window alone. Returns the resulting window's size.
+std::size_t limit_bulk_sender(const FileDescriptor& socket, std::uint64_t rate_bytes_per_s, double share,
+                              double window_scale);
 
 }  // namespace ftnat::peer

@@ -223,7 +223,8 @@ std::optional<Session> Connector::admit_connection(PendingConnection& connection
   const MonotonicNs now_ns = get_monotonic_ns();
   if (!refusal) {
     peer.refusal.reset();
-    return Session{std::move(connection.socket), handshake.take_tls_session(), now_ns - connection.start_ns};
+    return Session{std::move(connection.socket), handshake.take_tls_session(), now_ns - connection.start_ns,
+                   index, is_loopback_address(connection.remote.address)};
   }
   if (!peer.has_link) peer.refusal = refusal;
   if (now_ns >= peer.next_log_ns) {

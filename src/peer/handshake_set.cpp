@@ -49,10 +49,11 @@ void HandshakeSet::add_connection(FileDescriptor socket, const Endpoint& remote,
   connections_.push_back({std::move(socket), remote, std::move(handshake), get_monotonic_ns()});
 }
 
+bool is_loopback_address(Ipv4Address address) { return address.value >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; }
+
 void limit_segment_size(const FileDescriptor& socket, Ipv4Address destination) {
   constexpr int kMaxSegmentBytes = 1460;
-  if (destination.value >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET)
-    set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentBytes);
+  if (!is_loopback_address(destination)) set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentBytes);
 }
 
 void HandshakeSet::dial_peer(Ipv4Address source, const Endpoint& destination, Handshake handshake) {

@@ -48,4 +48,6 @@ void dial_until(Ipv4Address source, const Endpoint& destination, MonotonicNs int
                 const std::function<Handshake()>& create_handshake,
                 const std::function<bool(std::optional<PendingConnection>)>& is_done);
 
+bool is_loopback_address(Ipv4Address address);
+
 }  // namespace ftnat::peer

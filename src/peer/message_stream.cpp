@@ -102,6 +102,17 @@ void MessageStream::flush_output() {
   is_socket_full_ = has_queued_output();
 }
 
+void MessageStream::flush_in_parts(std::size_t max_write_bytes) {
+  while (is_open() && has_queued_output()) {
+    const Bytes bytes = output_.get_bytes().first(std::min(output_.get_bytes().size(), max_write_bytes));
+    const std::size_t sent_bytes =
+        check_transfer(send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_EOR));
+    output_.consume(sent_bytes);
+    if (sent_bytes < bytes.size()) break;
+  }
+  is_socket_full_ = has_queued_output();
+}
+
 bool MessageStream::read_input(std::size_t max_bytes) {
   if (!is_open()) return false;
   // The records are decrypted toward the front of the same space. They start one record further on, because

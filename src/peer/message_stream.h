@@ -12,6 +12,8 @@ struct Session {
   FileDescriptor socket;
   TlsSession tls;
   MonotonicNs handshake_ns = 0;  // How long the handshake took: at least one round trip.
+  NodeIndex peer = 0;
+  bool is_loopback = false;
 };
 
 // A contiguous byte queue that stays within its first kResidentBytes unless one message needs more.
@@ -60,6 +62,9 @@ class MessageStream {
   void send_keepalive();
   [[nodiscard]] bool has_queued_output() const { return !output_.get_bytes().empty(); }
   void flush_output();
+  // The same in writes of at most max_write_bytes. Otherwise the kernel takes 64 KiB whatever its send
+  // buffer.
+  void flush_in_parts(std::size_t max_write_bytes);
 
   // One bounded read. The caller first takes every complete message. Returns whether it made progress: an
   // authentic record, or a segment's worth of an incomplete one. So a slow link does not count as silent, but

@@ -8,7 +8,13 @@ namespace ftnat::peer {
 
 // Zeroes if `descriptor` is no TCP socket.
 group::SegmentCounts read_segment_counts(int descriptor);
-// The least round trip that TCP has measured, or 0.
-MonotonicNs read_min_round_trip_ns(int descriptor);
+
+// As TCP has measured them, or zeroes.
+struct PathMeasurement {
+  MonotonicNs min_round_trip_ns = 0;
+  MonotonicNs smoothed_round_trip_ns = 0;
+  std::size_t segment_bytes = 0;  // The sender's largest.
+};
+PathMeasurement read_path_measurement(int descriptor);
 
 }  // namespace ftnat::peer

@@ -56,7 +56,7 @@ class SocketNetwork final : public group::PeerNetwork {
   explicit SocketNetwork(const PeerNetworkOptions& options)
       : self_(options.self),
         silence_timeout_ns_(options.silence_timeout_ns),
-        bulk_rate_bytes_per_s_(options.bulk_rate_bytes_per_s),
+        bulk_limits_(new BulkLimits{options.bulk_rate_bytes_per_s}),
         peers_{(self_ + 1) % kGroupSize, (self_ + 2) % kGroupSize},
         datagram_sockets_(create_datagram_sockets(get_listen_endpoint(options.addresses[self_]))),
         connector_(options, [this] {
@@ -122,13 +122,12 @@ class SocketNetwork final : public group::PeerNetwork {
   void wake() override { waker_.wake(); }
 
   std::unique_ptr<group::BulkChannel> open_bulk_channel(NodeIndex peer) override {
-    return std::make_unique<SocketBulkChannel>(connector_, peer, bulk_rate_bytes_per_s_);
+    return std::make_unique<SocketBulkChannel>(connector_, peer, bulk_limits_);
   }
 
   std::unique_ptr<group::BulkChannel> accept_bulk_channel(std::uint32_t timeout_ms) override {
     std::optional<Session> session = connector_.accept_bulk_session(timeout_ms);
-    return session ? std::make_unique<SocketBulkChannel>(std::move(*session), bulk_rate_bytes_per_s_)
-                   : nullptr;
+    return session ? std::make_unique<SocketBulkChannel>(std::move(*session), bulk_limits_) : nullptr;
   }
 
   [[nodiscard]] const Counter* find_accept_step_counter() const override {
@@ -232,7 +231,7 @@ class SocketNetwork final : public group::PeerNetwork {
 
   const NodeIndex self_;
   const MonotonicNs silence_timeout_ns_;
-  const std::uint64_t bulk_rate_bytes_per_s_;
+  const std::shared_ptr<BulkLimits> bulk_limits_;
   const std::array<NodeIndex, kGroupSize - 1> peers_;
   const std::array<FileDescriptor, kGroupSize - 1> datagram_sockets_;  // In the order of peers_.
   PollWaker waker_;
