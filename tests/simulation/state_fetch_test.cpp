@@ -8,13 +8,21 @@ namespace {
 
 class StateFetchTest : public MemberTest {
  protected:
-  // Node 2 restarts, and its fetch stalls after the first chunk.
+  // Node 2 restarts, and its fetch stalls after its first connection. The disk has been offered the copy by
+  // then.
   void start_slow_fetch(MonotonicNs stall_ns) {
     restart_node(2);
     const auto has_first_chunk = [&, loaded = get_policy(2)] {
       return get_policy(2) && get_policy(2) != loaded;
     };
     ASSERT_TRUE(world_.run_until(has_first_chunk, kSecondNs, kMicrosecondNs));
+    const auto has_connection = [&state = get_process(2).get_components().state] {
+      for (std::uint32_t slot = 0; slot < state.connections.get_slot_count(); ++slot) {
+        if (state.connections.get_batch(slot) != 0) return true;
+      }
+      return false;
+    };
+    ASSERT_TRUE(world_.run_until(has_connection, kSecondNs, kMicrosecondNs));
     get_process(2).stall_tasks("fetch", stall_ns);
     ASSERT_EQ(get_status(2).role, group::Role::kJoining);
   }
